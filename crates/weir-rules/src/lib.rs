@@ -1,0 +1,1 @@
+//! The pipeline file: parsing, checking and matching.
