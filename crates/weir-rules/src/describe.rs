@@ -1,0 +1,103 @@
+//! One-line descriptions of rules, for logs and `weir check`.
+
+use std::fmt::{self, Display, Formatter};
+use std::time::Duration;
+
+use crate::finding::printable;
+use crate::{DirCommit, DirRule, FileCommit, FileRule, Keep, Stream, Template};
+
+impl Display for FileRule {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: commits {}", self.path, self.commit)?;
+        steps(f, &self.writer, &self.readers, &self.stream)?;
+        if self.short_reads {
+            f.write_str("; short reads")?;
+        }
+        if self.keep != Keep::UntilDeleted {
+            write!(f, "; kept {}", self.keep)?;
+        }
+        if let Some(dir) = &self.save_to {
+            write!(f, "; saved to {}", printable(dir))?;
+        }
+        wait_limit(f, self.wait_limit)
+    }
+}
+
+impl Display for DirRule {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/: fires {}", self.path, self.commit)?;
+        steps(f, &self.writer, &self.readers, &self.stream)?;
+        wait_limit(f, self.wait_limit)
+    }
+}
+
+/// Completes "commits …".
+impl Display for FileCommit {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            FileCommit::Close | FileCommit::Closes(1) => f.write_str("on close"),
+            FileCommit::Closes(count) => write!(f, "after {count} closes"),
+            FileCommit::Bytes(1) => f.write_str("at 1 byte"),
+            FileCommit::Bytes(bytes) => write!(f, "at {bytes} bytes"),
+            FileCommit::Exit => f.write_str("when its task exits 0"),
+            FileCommit::After(paths) => write!(f, "once closed, after {}", joined(paths)),
+        }
+    }
+}
+
+/// Completes "fires …".
+impl Display for DirCommit {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            DirCommit::Files { count, matching } => {
+                write!(f, "at {count} committed file{}", if *count == 1 { "" } else { "s" })?;
+                match matching.as_str() {
+                    "*" => Ok(()),
+                    _ => write!(f, " matching {matching}"),
+                }
+            }
+            DirCommit::Exit => f.write_str("when its writer step succeeds"),
+            DirCommit::After(paths) => write!(f, "after {}", joined(paths)),
+        }
+    }
+}
+
+/// Completes "kept …".
+impl Display for Keep {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Keep::UntilDeleted => f.write_str("until deleted"),
+            Keep::UntilRead => f.write_str("until read"),
+            Keep::Until(path) => write!(f, "until {path} is committed"),
+        }
+    }
+}
+
+fn joined(paths: &[Template]) -> String {
+    paths.iter().map(Template::to_string).collect::<Vec<_>>().join(" and ")
+}
+
+fn steps(
+    f: &mut Formatter<'_>,
+    writer: &Option<String>,
+    readers: &[String],
+    stream: &Stream,
+) -> fmt::Result {
+    if let Some(writer) = writer {
+        write!(f, "; written by {}", printable(writer))?;
+    }
+    let (streaming, waiting): (Vec<&str>, Vec<&str>) =
+        readers.iter().map(String::as_str).partition(|reader| stream.covers(reader));
+    for (verb, names) in [("streamed to", streaming), ("read by", waiting)] {
+        if !names.is_empty() {
+            write!(f, "; {verb} {}", printable(&names.join(", ")))?;
+        }
+    }
+    Ok(())
+}
+
+fn wait_limit(f: &mut Formatter<'_>, limit: Option<Duration>) -> fmt::Result {
+    limit.map_or(Ok(()), |limit| {
+        write!(f, "; waits end after {}", humantime::format_duration(limit))
+    })
+}

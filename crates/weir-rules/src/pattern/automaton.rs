@@ -1,0 +1,147 @@
+//! A pattern as a deterministic automaton, which also answers questions about unfinished paths.
+
+use std::collections::HashMap;
+
+use regex_automata::dfa::{Automaton as _, StartKind, dense};
+use regex_automata::util::{start, syntax};
+use regex_automata::{Anchored, MatchKind, meta, nfa::thompson};
+
+/// Patterns such as `*a????????????????????` need a state for each subset of positions.
+const MAX_TABLE_BYTES: usize = 1 << 20;
+
+/// A row of the table, as the index of its first cell.
+pub(super) type State = u32;
+/// The state that no continuation leads out of.
+pub(super) const DEAD: State = 0;
+
+pub(super) struct Automaton {
+    /// Bytes that the pattern cannot tell apart share a column.
+    columns: [u8; 256],
+    /// Rows are `1 << row_shift` cells wide.
+    row_shift: u32,
+    cells: Vec<State>,
+    outlooks: Vec<Outlook>,
+}
+
+/// How a match can be reached from a state.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Outlook {
+    pub already: bool,
+    /// By one or more bytes, none a slash.
+    pub by_a_name: bool,
+    /// By one or more bytes, the first not a slash.
+    pub by_a_path: bool,
+}
+
+pub(super) fn group_finder(regex: &str) -> Option<meta::Regex> {
+    meta::Regex::builder()
+        .configure(meta::Config::new().utf8_empty(false).dfa(false))
+        .syntax(syntax::Config::new().utf8(false))
+        .build(regex)
+        .ok()
+}
+
+impl Automaton {
+    /// `None` if the table would be too large.
+    pub fn new(regex: &str) -> Option<Automaton> {
+        let config = dense::Config::new()
+            .match_kind(MatchKind::All)
+            .start_kind(StartKind::Anchored)
+            .dfa_size_limit(Some(MAX_TABLE_BYTES))
+            .determinize_size_limit(Some(4 * MAX_TABLE_BYTES));
+        // The empty class never matches, but gives the slash a column of its own.
+        let dfa = dense::Builder::new()
+            .configure(config)
+            .syntax(syntax::Config::new().utf8(false))
+            .thompson(thompson::Config::new().utf8(false))
+            .build(&format!(r"{regex}|\z/"))
+            .ok()?;
+        let first = dfa.start_state(&start::Config::new().anchored(Anchored::Yes)).ok()?;
+        let columns: [u8; 256] = std::array::from_fn(|byte| dfa.byte_classes().get(byte as u8));
+        let mut samples: Vec<u8> = (0..=u8::MAX).collect();
+        samples.dedup_by_key(|byte| columns[usize::from(*byte)]);
+        let row_shift = samples.len().next_power_of_two().trailing_zeros();
+
+        let mut automaton = Automaton {
+            columns,
+            row_shift,
+            cells: vec![DEAD; 1 << row_shift],
+            outlooks: vec![Outlook::default()],
+        };
+        let mut rows = HashMap::from([(first, automaton.start())]);
+        let mut found = vec![first];
+        while let Some(&state) = found.get(automaton.outlooks.len() - 1) {
+            for &byte in &samples {
+                let next = dfa.next_state(state, byte);
+                automaton.cells.push(if dfa.is_dead_state(next) {
+                    DEAD
+                } else {
+                    *rows.entry(next).or_insert_with(|| {
+                        found.push(next);
+                        (found.len() as State) << row_shift
+                    })
+                });
+            }
+            let already = dfa.is_match_state(dfa.next_eoi_state(state));
+            automaton.outlooks.push(Outlook { already, ..Outlook::default() });
+            automaton.cells.resize(automaton.outlooks.len() << row_shift, DEAD);
+        }
+        automaton.look_ahead(&samples);
+        Some(automaton)
+    }
+
+    /// Spreads each match backwards to the states that lead to it, until nothing changes.
+    fn look_ahead(&mut self, samples: &[u8]) {
+        let mut changed = true;
+        while std::mem::take(&mut changed) {
+            for row in (0..self.outlooks.len()).rev() {
+                let mut outlook = self.outlooks[row];
+                for &byte in samples.iter().filter(|&&byte| byte != b'/') {
+                    let state = self.step((row as State) << self.row_shift, byte);
+                    let next = self.outlook(state);
+                    let deeper = self.outlook(self.step(state, b'/'));
+                    outlook.by_a_name |= next.already || next.by_a_name;
+                    outlook.by_a_path |= next.already || next.by_a_path || deeper.by_a_path;
+                }
+                changed |= std::mem::replace(&mut self.outlooks[row], outlook) != outlook;
+            }
+        }
+    }
+
+    pub fn start(&self) -> State {
+        1 << self.row_shift
+    }
+
+    #[inline]
+    pub fn step(&self, state: State, byte: u8) -> State {
+        self.cells[state as usize + usize::from(self.columns[usize::from(byte)])]
+    }
+
+    #[inline]
+    pub fn outlook(&self, state: State) -> Outlook {
+        self.outlooks[(state >> self.row_shift) as usize]
+    }
+
+    #[inline]
+    fn walk(&self, path: &[u8]) -> State {
+        let mut state = self.start();
+        for &byte in path {
+            state = self.step(state, byte);
+            if state == DEAD {
+                break;
+            }
+        }
+        state
+    }
+
+    #[inline]
+    pub fn accepts(&self, path: &[u8]) -> bool {
+        self.outlook(self.walk(path)).already
+    }
+
+    /// The outlook just inside a directory.
+    pub fn inside(&self, dir: &[u8]) -> Outlook {
+        let state = self.walk(dir);
+        self.outlook(if dir.is_empty() { state } else { self.step(state, b'/') })
+    }
+}

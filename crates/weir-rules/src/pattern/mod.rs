@@ -1,0 +1,121 @@
+//! Path patterns. Each is compiled once to a table, so a match costs one look-up a byte.
+
+mod automaton;
+mod syntax;
+
+use std::fmt;
+use std::sync::Arc;
+
+use regex_automata::meta::Regex;
+
+use automaton::Automaton;
+pub(crate) use syntax::normalize;
+
+/// A glob over paths relative to the mount. Clones share their compiled form.
+#[derive(Clone)]
+pub struct Pattern(Arc<Compiled>);
+
+struct Compiled {
+    text: String,
+    automaton: Automaton,
+    /// Finds what each wildcard matched. `None` if there are no wildcards.
+    groups: Option<Regex>,
+    wildcards: usize,
+    asks_for_dot_names: bool,
+}
+
+/// Why some text is not a pattern or a template.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct PatternError(pub(crate) String);
+
+impl Pattern {
+    /// Compiles a glob. `./`, doubled slashes and a trailing slash are dropped; `.` is the root.
+    pub fn new(text: &str) -> Result<Pattern, PatternError> {
+        let text = normalize(text)?;
+        let glob = syntax::translate(&text)?;
+        let too_complex = || PatternError("it is too complex; split it into several rules".into());
+        let automaton = Automaton::new(&glob.regex).ok_or_else(too_complex)?;
+        let groups = (glob.wildcards > 0)
+            .then(|| automaton::group_finder(&glob.regex).ok_or_else(too_complex))
+            .transpose()?;
+        Ok(Pattern(Arc::new(Compiled {
+            text,
+            automaton,
+            groups,
+            wildcards: glob.wildcards,
+            asks_for_dot_names: glob.starts_with_dot,
+        })))
+    }
+
+    /// The pattern `*`.
+    pub(crate) fn any_name() -> Pattern {
+        Pattern::new("*").expect("a star is a pattern")
+    }
+
+    /// Whether the whole of `path` matches.
+    #[inline]
+    pub fn matches(&self, path: &[u8]) -> bool {
+        if path.is_empty() {
+            return self.is_root();
+        }
+        self.0.automaton.accepts(path)
+    }
+
+    /// The pattern in its normal spelling.
+    pub fn as_str(&self) -> &str {
+        &self.0.text
+    }
+
+    /// How many wildcards a template can refer to.
+    pub fn wildcards(&self) -> usize {
+        self.0.wildcards
+    }
+
+    pub(crate) fn is_root(&self) -> bool {
+        self.0.text == "."
+    }
+
+    pub(crate) fn asks_for_dot_names(&self) -> bool {
+        self.0.asks_for_dot_names
+    }
+
+    pub(crate) fn can_match_child(&self, dir: &[u8]) -> bool {
+        self.0.automaton.inside(dir).by_a_name
+    }
+
+    pub(crate) fn can_match_below(&self, dir: &[u8]) -> bool {
+        self.0.automaton.inside(dir).by_a_path
+    }
+
+    /// What each wildcard matched in `path`, in order. Empty if `path` does not match.
+    pub(crate) fn captures<'p>(&self, path: &'p [u8]) -> Vec<&'p [u8]> {
+        let Some(regex) = &self.0.groups else {
+            return Vec::new();
+        };
+        let mut found = regex.create_captures();
+        regex.captures(path, &mut found);
+        let groups = found.iter().skip(1);
+        groups.map(|group| &path[group.map_or(0..0, |span| span.range())]).collect()
+    }
+}
+
+impl PartialEq for Pattern {
+    fn eq(&self, other: &Self) -> bool {
+        self.as_str() == other.as_str()
+    }
+}
+
+impl Eq for Pattern {}
+
+impl fmt::Debug for Pattern {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.as_str().fmt(f)
+    }
+}
+
+impl fmt::Display for Pattern {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&crate::finding::printable(self.as_str()))
+    }
+}

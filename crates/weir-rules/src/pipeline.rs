@@ -1,0 +1,175 @@
+//! What a pipeline says, and the questions that a mount asks of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::{Pattern, Template};
+
+/// The steps and rules of one pipeline file.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Pipeline {
+    /// Only the steps that have a `[steps]` entry; see [`Pipeline::step_names`].
+    pub steps: BTreeMap<String, Step>,
+    pub files: Vec<FileRule>,
+    pub directories: Vec<DirRule>,
+}
+
+/// A `[steps.NAME]` entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Step {
+    /// The step succeeds when this many tasks have exited 0. Never zero.
+    pub tasks: Option<u64>,
+}
+
+/// A `[[files]]` entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FileRule {
+    pub path: Pattern,
+    pub writer: Option<String>,
+    pub readers: Vec<String>,
+    pub commit: FileCommit,
+    pub stream: Stream,
+    /// A streaming `read` returns what has arrived, without waiting for its full count.
+    pub short_reads: bool,
+    pub keep: Keep,
+    /// A directory on ordinary storage that gets a copy once the file is committed.
+    pub save_to: Option<String>,
+    pub wait_limit: Option<Duration>,
+}
+
+/// When a file is complete. Counts and lists are never zero or empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum FileCommit {
+    #[default]
+    Close,
+    Closes(u32),
+    Bytes(u64),
+    Exit,
+    After(Vec<Template>),
+}
+
+/// When a committed file is freed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Keep {
+    #[default]
+    UntilDeleted,
+    UntilRead,
+    Until(Template),
+}
+
+/// Which of a rule's readers follow data before its commit.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Stream {
+    #[default]
+    Off,
+    All,
+    Only(Vec<String>),
+}
+
+/// A `[[directories]]` entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DirRule {
+    pub path: Pattern,
+    pub writer: Option<String>,
+    pub readers: Vec<String>,
+    pub commit: DirCommit,
+    pub stream: Stream,
+    pub wait_limit: Option<Duration>,
+}
+
+/// When a directory is complete. Counts and lists are never zero or empty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DirCommit {
+    Files { count: u64, matching: Pattern },
+    Exit,
+    After(Vec<Template>),
+}
+
+impl Pipeline {
+    /// The first file rule that matches `path`.
+    pub fn file_rule(&self, path: &[u8]) -> Option<&FileRule> {
+        self.files.iter().find(|rule| rule.path.matches(path))
+    }
+
+    /// The first directory rule that matches `path`.
+    pub fn dir_rule(&self, path: &[u8]) -> Option<&DirRule> {
+        self.directories.iter().find(|rule| rule.path.matches(path))
+    }
+
+    /// Whether `dir` has a directory rule, or some file rule can match a direct child of it.
+    pub fn rules_children(&self, dir: &[u8]) -> bool {
+        self.dir_rule(dir).is_some() || self.files.iter().any(|rule| rule.path.can_match_child(dir))
+    }
+
+    /// The `writer` of each rule that lists `step` as a reader and can match `dir` itself or
+    /// something below it. If there is none, a missing `dir` is a plain `ENOENT` for this step.
+    pub fn awaited_below(&self, step: &str, dir: &[u8]) -> Vec<Option<&str>> {
+        let files = (self.files.iter())
+            .filter(|rule| rule.is_reader(step) && rule.path.can_match_below(dir))
+            .map(|rule| rule.writer.as_deref());
+        let directories = (self.directories.iter())
+            .filter(|rule| rule.is_reader(step))
+            .filter(|rule| rule.path.matches(dir) || rule.path.can_match_below(dir))
+            .map(|rule| rule.writer.as_deref());
+        files.chain(directories).collect()
+    }
+
+    /// Every step that is named anywhere.
+    pub fn step_names(&self) -> BTreeSet<&str> {
+        let files = (self.files.iter()).flat_map(|rule| rule.writer.iter().chain(&rule.readers));
+        let directories =
+            (self.directories.iter()).flat_map(|rule| rule.writer.iter().chain(&rule.readers));
+        let names = self.steps.keys().chain(files).chain(directories);
+        names.map(String::as_str).collect()
+    }
+}
+
+impl FileRule {
+    /// Whether `step` is a listed reader.
+    pub fn is_reader(&self, step: &str) -> bool {
+        self.readers.iter().any(|reader| reader == step)
+    }
+
+    /// Whether `step` is a listed reader that follows the file as it grows.
+    pub fn streams_to(&self, step: &str) -> bool {
+        self.stream.covers(step) && self.is_reader(step)
+    }
+
+    /// Whether the file is streamed to anybody.
+    pub fn is_streamed(&self) -> bool {
+        self.readers.iter().any(|reader| self.stream.covers(reader))
+    }
+}
+
+impl DirRule {
+    /// Whether `step` is a listed reader.
+    pub fn is_reader(&self, step: &str) -> bool {
+        self.readers.iter().any(|reader| reader == step)
+    }
+
+    /// Whether `step` is a listed reader that gets names as they commit.
+    pub fn streams_to(&self, step: &str) -> bool {
+        self.stream.covers(step) && self.is_reader(step)
+    }
+
+    /// Whether a file of this name is a member of the directory.
+    pub fn counts(&self, name: &[u8]) -> bool {
+        let hidden = name.starts_with(b".");
+        match &self.commit {
+            DirCommit::Files { matching, .. } => {
+                (!hidden || matching.asks_for_dot_names()) && matching.matches(name)
+            }
+            DirCommit::Exit | DirCommit::After(_) => !hidden,
+        }
+    }
+}
+
+impl Stream {
+    pub(crate) fn covers(&self, reader: &str) -> bool {
+        match self {
+            Stream::Off => false,
+            Stream::All => true,
+            Stream::Only(steps) => steps.iter().any(|step| step == reader),
+        }
+    }
+}

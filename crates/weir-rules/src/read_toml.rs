@@ -1,0 +1,301 @@
+//! Reads weir's own format. Each rule is checked by itself here; `lint` compares them.
+
+use std::time::Duration;
+
+use crate::document::{Node, Table, Value, suggest};
+use crate::finding::Fault;
+use crate::size::parse_exact_size;
+use crate::{
+    DirCommit, DirRule, FileCommit, FileRule, Keep, Pattern, Pipeline, Step, Stream, Template,
+};
+
+const FILE_KEYS: &[&str] = &[
+    "path",
+    "writer",
+    "readers",
+    "commit",
+    "stream",
+    "short_reads",
+    "keep",
+    "save_to",
+    "wait_limit",
+];
+const DIR_KEYS: &[&str] = &["path", "writer", "readers", "commit", "stream", "wait_limit"];
+const MAX_STEP_NAME_BYTES: usize = 255;
+/// Far longer than any run, and short enough to add to any clock's reading.
+const MAX_WAIT_LIMIT: Duration = Duration::from_secs(3650 * 24 * 3600);
+
+pub(crate) fn read(text: &str) -> Result<Pipeline, Fault> {
+    let root = Node::from_toml(text)?;
+    let root = root.table("a pipeline file", &["steps", "files", "directories"])?;
+    let mut pipeline = Pipeline::default();
+    for entry in root.read("steps", Node::entries)?.unwrap_or_default() {
+        check_step_name(&entry.key).map_err(|why| Fault::new(&entry.key_span, why))?;
+        let tasks = entry.node.table("a step", &["tasks"])?.read("tasks", Node::count)?;
+        pipeline.steps.insert(entry.key.clone(), Step { tasks });
+    }
+    for node in rules(&root, "files")? {
+        pipeline.files.push(file_rule(node)?);
+    }
+    for node in rules(&root, "directories")? {
+        pipeline.directories.push(dir_rule(node)?);
+    }
+    Ok(pipeline)
+}
+
+fn rules<'n>(root: &Table<'n>, key: &str) -> Result<&'n [Node], Fault> {
+    match root.get(key) {
+        None => Ok(&[]),
+        Some(Node { value: Value::List(items), .. }) => Ok(items),
+        Some(other) => {
+            Err(other.fault(format!("start each rule with [[{key}]], in double brackets")))
+        }
+    }
+}
+
+fn file_rule(node: &Node) -> Result<FileRule, Fault> {
+    let table = node.table("a file rule", FILE_KEYS)?;
+    let path_node = table.require("path")?;
+    let path = pattern(path_node)?;
+    if path.is_root() || path_node.text()?.ends_with('/') {
+        return Err(path_node.fault(format!(
+            "\"{path}\" is a directory; write \"{path}/*\" for the files in it, or use [[directories]]"
+        )));
+    }
+    let readers = table.read("readers", step_names)?.unwrap_or_default();
+    Ok(FileRule {
+        writer: table.read("writer", step_name)?,
+        commit: table.read("commit", |node| file_commit(node, &path))?.unwrap_or_default(),
+        stream: table.read("stream", |node| stream(node, &readers))?.unwrap_or_default(),
+        short_reads: table.read("short_reads", Node::flag)?.unwrap_or_default(),
+        keep: table.read("keep", |node| keep(node, &path, &readers))?.unwrap_or_default(),
+        save_to: table.read("save_to", save_to)?,
+        wait_limit: table.read("wait_limit", wait_limit)?,
+        path,
+        readers,
+    })
+}
+
+fn dir_rule(node: &Node) -> Result<DirRule, Fault> {
+    let table = node.table("a directory rule", DIR_KEYS)?;
+    let path = pattern(table.require("path")?)?;
+    let writer = table.read("writer", step_name)?;
+    let readers = table.read("readers", step_names)?.unwrap_or_default();
+    let commit_node = table.require("commit")?;
+    let commit = dir_commit(commit_node, &path)?;
+    if commit == DirCommit::Exit && writer.is_none() {
+        return Err(commit_node
+            .fault("\"exit\" waits for the writer step, and this rule has none; add \"writer\""));
+    }
+    Ok(DirRule {
+        stream: table.read("stream", |node| stream(node, &readers))?.unwrap_or_default(),
+        wait_limit: table.read("wait_limit", wait_limit)?,
+        path,
+        writer,
+        readers,
+        commit,
+    })
+}
+
+fn pattern(node: &Node) -> Result<Pattern, Fault> {
+    let text = node.text()?;
+    Pattern::new(text).map_err(|why| node.fault(format!("{text:?} cannot be used: {why}")))
+}
+
+fn template(node: &Node, path: &Pattern) -> Result<Template, Fault> {
+    let text = node.text()?;
+    let template =
+        Template::new(text).map_err(|why| node.fault(format!("{text:?} cannot be used: {why}")))?;
+    let (wanted, present) = (template.highest_wildcard(), path.wildcards());
+    if wanted > present {
+        let plural = if present == 1 { "" } else { "s" };
+        return Err(node.fault(format!(
+            "there is no {{{wanted}}}: \"{path}\" has {present} wildcard{plural}"
+        )));
+    }
+    Ok(template)
+}
+
+fn after(node: &Node, path: &Pattern) -> Result<Vec<Template>, Fault> {
+    match node.one_or_many() {
+        [] => Err(node.fault("\"after\" needs at least one path")),
+        items => items.iter().map(|item| template(item, path)).collect(),
+    }
+}
+
+pub(crate) fn check_step_name(name: &str) -> Result<(), String> {
+    let why = if name.is_empty() || name.len() > MAX_STEP_NAME_BYTES {
+        &format!("it must have 1 to {MAX_STEP_NAME_BYTES} bytes")
+    } else if name.trim() != name {
+        "it starts or ends with a space"
+    } else if name.contains(char::is_control) {
+        "it holds a control character"
+    } else if name.contains(',') {
+        "it holds a comma; list several steps as [\"a\", \"b\"]"
+    } else {
+        return Ok(());
+    };
+    Err(format!("{name:?} cannot name a step: {why}"))
+}
+
+pub(crate) fn step_name(node: &Node) -> Result<String, Fault> {
+    let Value::Text(name) = &node.value else {
+        return Err(node.expected("one step's name in quotes"));
+    };
+    check_step_name(name).map_err(|why| node.fault(why))?;
+    Ok(name.clone())
+}
+
+fn step_names(node: &Node) -> Result<Vec<String>, Fault> {
+    let mut names = Vec::new();
+    for item in node.one_or_many() {
+        let name = step_name(item)?;
+        if !names.contains(&name) {
+            names.push(name);
+        }
+    }
+    Ok(names)
+}
+
+/// The fault of a string that is none of `words`. `keys` are the forms that need a table.
+fn unknown_word(node: &Node, what: &str, word: &str, words: &[&str], keys: &[&str]) -> Fault {
+    let fix = if keys.contains(&word) {
+        format!("it needs a value, as in {{ {word} = … }}")
+    } else {
+        let tables: Vec<String> = keys.iter().map(|key| format!("{{ {key} = … }}")).collect();
+        let tables = tables.iter().map(String::as_str);
+        suggest(word, &words.iter().copied().chain(tables).collect::<Vec<_>>())
+    };
+    node.fault(format!("{what} cannot be {word:?}; {fix}"))
+}
+
+fn file_commit(node: &Node, path: &Pattern) -> Result<FileCommit, Fault> {
+    const WHAT: &str = "a file's commit";
+    const KEYS: &[&str] = &["closes", "bytes", "after"];
+    match &node.value {
+        Value::Text(word) if word == "close" => Ok(FileCommit::Close),
+        Value::Text(word) if word == "exit" => Ok(FileCommit::Exit),
+        Value::Text(word) => Err(unknown_word(node, WHAT, word, &["close", "exit"], KEYS)),
+        Value::Table(_) => {
+            let table = node.table(WHAT, KEYS)?;
+            match (table.get("closes"), table.get("bytes"), table.get("after")) {
+                (Some(closes), None, None) => closes.count().map(FileCommit::Closes),
+                (None, Some(size), None) => bytes(size).map(FileCommit::Bytes),
+                (None, None, Some(paths)) => after(paths, path).map(FileCommit::After),
+                _ => {
+                    Err(node.fault("a file's commit takes exactly one of closes, bytes and after"))
+                }
+            }
+        }
+        _ => Err(node.expected("\"close\", \"exit\" or a table such as { bytes = \"150 MB\" }")),
+    }
+}
+
+fn bytes(node: &Node) -> Result<u64, Fault> {
+    let Value::Text(text) = &node.value else {
+        return node.count();
+    };
+    match parse_exact_size(text).map_err(|why| node.fault(why.to_string()))? {
+        size if size > 0 && i64::try_from(size).is_ok() => Ok(size),
+        _ => Err(node.expected("a size of at least 1 byte, and below 2^63")),
+    }
+}
+
+fn dir_commit(node: &Node, path: &Pattern) -> Result<DirCommit, Fault> {
+    const WHAT: &str = "a directory's commit";
+    match &node.value {
+        Value::Text(word) if word == "exit" => Ok(DirCommit::Exit),
+        Value::Text(word) => Err(unknown_word(node, WHAT, word, &["exit"], &["files", "after"])),
+        Value::Table(_) => {
+            let table = node.table(WHAT, &["files", "matching", "after"])?;
+            match (table.get("files"), table.get("matching"), table.get("after")) {
+                (Some(count), names, None) => Ok(DirCommit::Files {
+                    count: count.count()?,
+                    matching: names.map_or_else(|| Ok(Pattern::any_name()), matching)?,
+                }),
+                (None, None, Some(paths)) => after(paths, path).map(DirCommit::After),
+                _ => Err(node.fault(
+                    "a directory's commit takes files, with or without matching, or else after",
+                )),
+            }
+        }
+        _ => Err(node.expected("\"exit\" or a table such as { files = 1600 }")),
+    }
+}
+
+fn matching(node: &Node) -> Result<Pattern, Fault> {
+    let names = pattern(node)?;
+    if names.is_root() || names.as_str().contains('/') {
+        return Err(
+            node.expected("a pattern for names directly in the directory, such as \"*.vis\"")
+        );
+    }
+    Ok(names)
+}
+
+fn stream(node: &Node, readers: &[String]) -> Result<Stream, Fault> {
+    if let Value::Bool(flag) = node.value {
+        return Ok(if flag { Stream::All } else { Stream::Off });
+    }
+    for item in node.one_or_many() {
+        match &item.value {
+            Value::Text(name) if readers.contains(name) => {}
+            Value::Text(name) if !matches!(name.as_str(), "true" | "false" | "yes" | "no") => {
+                let known: Vec<&str> = readers.iter().map(String::as_str).collect();
+                let fix =
+                    if known.is_empty() { "it has none".into() } else { suggest(name, &known) };
+                return Err(
+                    item.fault(format!("{name:?} is not one of this rule's readers; {fix}"))
+                );
+            }
+            _ => return Err(item.expected("true or false without quotes, or a list of readers")),
+        }
+    }
+    let steps = step_names(node)?;
+    Ok(if steps.is_empty() { Stream::Off } else { Stream::Only(steps) })
+}
+
+fn keep(node: &Node, path: &Pattern, readers: &[String]) -> Result<Keep, Fault> {
+    match &node.value {
+        Value::Text(word) => match word.as_str() {
+            "until-deleted" => Ok(Keep::UntilDeleted),
+            "until-read" if readers.is_empty() => Err(node.fault(
+                "with no readers, \"until-read\" would free each file unread; add \"readers\"",
+            )),
+            "until-read" => Ok(Keep::UntilRead),
+            _ => {
+                Err(unknown_word(node, "keep", word, &["until-deleted", "until-read"], &["until"]))
+            }
+        },
+        Value::Table(_) => {
+            template(node.table("keep", &["until"])?.require("until")?, path).map(Keep::Until)
+        }
+        _ => Err(node.expected("\"until-deleted\", \"until-read\" or { until = \"PATH\" }")),
+    }
+}
+
+fn save_to(node: &Node) -> Result<String, Fault> {
+    match node.text()? {
+        dir if dir.is_empty() || dir.contains('\0') => Err(node.expected("a directory's path")),
+        dir if dir.starts_with(['~', '$']) || dir.contains("${") => {
+            Err(node.fault("~ and variables are not expanded; write the directory in full"))
+        }
+        dir => Ok(dir.into()),
+    }
+}
+
+fn wait_limit(node: &Node) -> Result<Duration, Fault> {
+    let limit = match &node.value {
+        Value::Integer(seconds) => u64::try_from(*seconds).ok().map(Duration::from_secs),
+        Value::Float(seconds) => Duration::try_from_secs_f64(*seconds).ok(),
+        // A capital M is months to the library, and minutes to the person who typed it.
+        Value::Text(text) => match text.trim().parse() {
+            Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
+            Err(_) => humantime::parse_duration(&text.to_lowercase()).ok(),
+        },
+        _ => None,
+    };
+    (limit.filter(|limit| !limit.is_zero() && *limit <= MAX_WAIT_LIMIT)).ok_or_else(|| {
+        node.expected("a time such as \"90s\" or \"1h 30m\", above zero and up to ten years")
+    })
+}

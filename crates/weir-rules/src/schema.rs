@@ -1,0 +1,141 @@
+//! The JSON schema that editors use to complete and check a pipeline file.
+
+use serde_json::{Value, json};
+
+use crate::Pipeline;
+
+impl Pipeline {
+    /// The JSON schema (draft 7) of the TOML format.
+    pub fn json_schema() -> String {
+        let step = table(
+            &[],
+            json!({
+                "tasks": count("The step succeeds when this many tasks have exited 0."),
+            }),
+        );
+        let mut schema = table(
+            &[],
+            json!({
+                "steps": {
+                    "description": "Steps by name. A step needs an entry only to set tasks.",
+                    "type": "object",
+                    "additionalProperties": step,
+                },
+                "files": rules("Rules for files. The first that matches wins.", file_rule()),
+                "directories": rules("Rules for directories. The first that matches wins.", dir_rule()),
+            }),
+        );
+        schema["$schema"] = json!("http://json-schema.org/draft-07/schema#");
+        schema["title"] = json!("weir pipeline file");
+        schema.sort_all_objects();
+        format!("{schema:#}\n")
+    }
+}
+
+fn file_rule() -> Value {
+    let mut keys = shared_keys();
+    keys["commit"] = json!({
+        "description": "When the file is complete.",
+        "default": "close",
+        "oneOf": [
+            word("close", "When the last descriptor open for writing is closed."),
+            word("exit", "When the writing task exits 0."),
+            table(&["closes"], json!({ "closes": count("After this many closes.") })),
+            table(&["bytes"], json!({ "bytes": {
+                "description": "When exactly this much is written, such as 4096 or \"150 MB\".",
+                "type": ["integer", "string"],
+                "minimum": 1,
+            }})),
+            after(),
+        ],
+    });
+    keys["short_reads"] = json!({
+        "description": "A streaming read returns what has arrived, not its full count.",
+        "type": "boolean",
+        "default": false,
+    });
+    keys["keep"] = json!({
+        "description": "When the committed file is freed.",
+        "default": "until-deleted",
+        "oneOf": [
+            word("until-deleted", "When something deletes it."),
+            word("until-read", "When a task of each reading step has read it all and exited 0."),
+            table(&["until"], json!({
+                "until": text("When this file is committed. {1} is the path's first wildcard."),
+            })),
+        ],
+    });
+    keys["save_to"] = text("A directory on ordinary storage that gets a copy once committed.");
+    table(&["path"], keys)
+}
+
+fn dir_rule() -> Value {
+    let mut keys = shared_keys();
+    keys["commit"] = json!({
+        "description": "When the directory is complete.",
+        "oneOf": [
+            word("exit", "When the writer step has succeeded."),
+            table(&["files"], json!({
+                "files": count("When this many matching files are committed."),
+                "matching": text("The names that count; by default, all but those with a leading dot."),
+            })),
+            after(),
+        ],
+    });
+    table(&["path", "commit"], keys)
+}
+
+fn shared_keys() -> Value {
+    json!({
+        "path": text("Relative to the mount. * stays inside one name, ** crosses directories."),
+        "writer": text("The step that writes here."),
+        "readers": {
+            "description": "The steps that wait for what is written here.",
+            "type": ["array", "string"],
+            "items": { "type": "string" },
+        },
+        "stream": {
+            "description": "Whether readers start before the commit: true, false, or some of them.",
+            "type": ["boolean", "array", "string"],
+            "items": { "type": "string" },
+            "default": false,
+        },
+        "wait_limit": {
+            "description": "The longest that any wait lasts: seconds, or a time such as \"1h 30m\".",
+            "type": ["number", "string"],
+            "exclusiveMinimum": 0,
+        },
+    })
+}
+
+fn after() -> Value {
+    table(
+        &["after"],
+        json!({ "after": {
+            "description": "When these files are committed. {1} is the path's first wildcard.",
+            "type": ["array", "string"],
+            "items": { "type": "string" },
+            "minItems": 1,
+        }}),
+    )
+}
+
+fn table(required: &[&str], keys: Value) -> Value {
+    json!({ "type": "object", "properties": keys, "required": required, "additionalProperties": false })
+}
+
+fn rules(description: &str, rule: Value) -> Value {
+    json!({ "description": description, "type": "array", "items": rule })
+}
+
+fn word(word: &str, description: &str) -> Value {
+    json!({ "description": description, "const": word })
+}
+
+fn text(description: &str) -> Value {
+    json!({ "description": description, "type": "string", "minLength": 1 })
+}
+
+fn count(description: &str) -> Value {
+    json!({ "description": description, "type": "integer", "minimum": 1 })
+}

@@ -1,0 +1,107 @@
+//! Prints a pipeline in weir's own format, leaving out what is the default.
+
+use std::time::Duration;
+
+use crate::{DirCommit, DirRule, FileCommit, FileRule, Keep, Pattern, Pipeline, Stream, Template};
+
+/// A key, and its value as TOML unless that is the default.
+type Line = (&'static str, Option<String>);
+
+impl Pipeline {
+    /// This pipeline as TOML, which [`Pipeline::parse`] reads back to an equal one.
+    pub fn to_toml(&self) -> String {
+        let steps = self.steps.iter().map(|(name, step)| {
+            let tasks = step.tasks.map(|tasks| tasks.to_string());
+            section(&format!("[steps.{}]", key(name)), vec![("tasks", tasks)])
+        });
+        let files = self.files.iter().map(|rule| section("[[files]]", file_lines(rule)));
+        let directories =
+            self.directories.iter().map(|rule| section("[[directories]]", dir_lines(rule)));
+        steps.chain(files).chain(directories).collect::<Vec<_>>().join("\n")
+    }
+}
+
+fn section(header: &str, lines: Vec<Line>) -> String {
+    let lines = lines.into_iter().filter_map(|(key, value)| Some(format!("{key} = {}\n", value?)));
+    format!("{header}\n{}", lines.collect::<String>())
+}
+
+fn file_lines(rule: &FileRule) -> Vec<Line> {
+    let commit = match &rule.commit {
+        FileCommit::Close => string("close"),
+        FileCommit::Closes(count) => format!("{{ closes = {count} }}"),
+        FileCommit::Bytes(bytes) => format!("{{ bytes = {bytes} }}"),
+        FileCommit::Exit => string("exit"),
+        FileCommit::After(paths) => after(paths),
+    };
+    let keep = match &rule.keep {
+        Keep::UntilDeleted => None,
+        Keep::UntilRead => Some(string("until-read")),
+        Keep::Until(path) => Some(format!("{{ until = {} }}", string(path.as_str()))),
+    };
+    let mut lines = shared_lines(&rule.path, &rule.writer, &rule.readers, commit, &rule.stream);
+    lines.extend([
+        ("short_reads", rule.short_reads.then(|| "true".into())),
+        ("keep", keep),
+        ("save_to", rule.save_to.as_deref().map(string)),
+        wait_limit(rule.wait_limit),
+    ]);
+    lines
+}
+
+fn dir_lines(rule: &DirRule) -> Vec<Line> {
+    let commit = match &rule.commit {
+        DirCommit::Files { count, matching } => match matching.as_str() {
+            "*" => format!("{{ files = {count} }}"),
+            names => format!("{{ files = {count}, matching = {} }}", string(names)),
+        },
+        DirCommit::Exit => string("exit"),
+        DirCommit::After(paths) => after(paths),
+    };
+    let mut lines = shared_lines(&rule.path, &rule.writer, &rule.readers, commit, &rule.stream);
+    lines.push(wait_limit(rule.wait_limit));
+    lines
+}
+
+fn shared_lines(
+    path: &Pattern,
+    writer: &Option<String>,
+    readers: &[String],
+    commit: String,
+    stream: &Stream,
+) -> Vec<Line> {
+    let stream = match stream {
+        Stream::Off => None,
+        Stream::All => Some("true".into()),
+        Stream::Only(steps) => Some(list(steps)),
+    };
+    vec![
+        ("path", Some(string(path.as_str()))),
+        ("writer", writer.as_deref().map(string)),
+        ("readers", (!readers.is_empty()).then(|| list(readers))),
+        ("commit", Some(commit)),
+        ("stream", stream),
+    ]
+}
+
+fn wait_limit(limit: Option<Duration>) -> Line {
+    ("wait_limit", limit.map(|limit| string(&humantime::format_duration(limit).to_string())))
+}
+
+fn after(paths: &[Template]) -> String {
+    format!("{{ after = {} }}", list(paths.iter().map(Template::as_str)))
+}
+
+fn list(items: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    let items: Vec<String> = items.into_iter().map(|item| string(item.as_ref())).collect();
+    format!("[{}]", items.join(", "))
+}
+
+fn key(name: &str) -> String {
+    let bare = name.chars().all(|char| char.is_ascii_alphanumeric() || matches!(char, '_' | '-'));
+    if bare { name.into() } else { string(name) }
+}
+
+fn string(text: &str) -> String {
+    toml::Value::from(text).to_string()
+}
