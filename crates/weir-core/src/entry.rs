@@ -1,0 +1,174 @@
+//! What the catalog records about a name and about a directory.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DirId, GenId, Incarnation, Name};
+
+/// What a name in a directory stands for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Unique in the cluster, above 1, and kept through renames and rewrites.
+    pub inode: u64,
+    pub meta: Meta,
+    pub kind: Kind,
+}
+
+/// The attributes that programs can set. Times count from the Unix epoch and decide nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meta {
+    /// Permission bits only.
+    pub mode: u16,
+    pub atime_ns: i64,
+    pub mtime_ns: i64,
+    pub ctime_ns: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    Dir(DirId),
+    Symlink(Name),
+    File(File),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct File {
+    /// What readers of this name get.
+    pub current: Generation,
+    /// The last committed generation, kept until a newer one commits.
+    pub previous: Option<Box<Generation>>,
+}
+
+/// One attempt at a file's contents.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation {
+    pub id: GenId,
+    pub shape: Shape,
+    pub state: State,
+    /// The live members that hold its bytes. Empty while it grows: ask its home.
+    pub holders: Vec<Incarnation>,
+    /// The reading steps that are done with it, under `keep = "until-read"`.
+    pub read_by: Vec<Arc<str>>,
+    /// Whether its `save_to` copy is in place.
+    pub saved: bool,
+}
+
+/// What its writer has promised about a generation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape {
+    /// Bytes are final once written, so they may be read before the commit.
+    pub streamed: bool,
+    /// The final size, under a `bytes` rule.
+    pub declared_bytes: Option<u64>,
+}
+
+/// A generation leaves `Growing` once, by one entry in its shard's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    Growing,
+    /// With no holders left it is lost, until a node brings a copy back on its disk.
+    Committed(Sum),
+    Failed(Arc<Failure>),
+    /// Committed, then dropped by its `keep` rule.
+    Freed(Sum),
+}
+
+/// The length and checksum of a whole generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sum {
+    pub bytes: u64,
+    pub crc: u32,
+}
+
+/// Why a generation failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    /// A clause for people, such as "its writer was killed by signal 9".
+    pub cause: String,
+    pub at_ns: i64,
+    /// How much was safe to read by then, where that is known.
+    pub safe_bytes: u64,
+}
+
+/// How far a growing file has come. Soft state: never logged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The prefix that is written and final. Always 0 for a file that is not streamed.
+    pub safe_bytes: u64,
+    /// The size that the writer sees.
+    pub written_bytes: u64,
+}
+
+/// The state of a directory as a whole.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirInfo {
+    /// False once it has been removed.
+    pub exists: bool,
+    /// The path that its rules are matched against.
+    pub path: Name,
+    /// Whether its directory rule has fired. This is never undone.
+    pub fired: bool,
+    /// The count from `weir expect`, which replaces its rule's.
+    pub expected_files: Option<u64>,
+    /// The files that its directory rule counts.
+    pub tally: Tally,
+}
+
+/// Files by state. A freed file counts as committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub growing: u64,
+    pub committed: u64,
+    pub failed: u64,
+}
+
+impl Entry {
+    /// The file that this name stands for, if it is one.
+    pub fn file(&self) -> Option<&File> {
+        match &self.kind {
+            Kind::File(file) => Some(file),
+            Kind::Dir(_) | Kind::Symlink(_) => None,
+        }
+    }
+
+    /// The current generation, then the previous one.
+    pub fn generations(&self) -> impl Iterator<Item = &Generation> {
+        self.file()
+            .into_iter()
+            .flat_map(|file| [Some(&file.current), file.previous.as_deref()])
+            .flatten()
+    }
+
+    /// This entry's record of generation `id`.
+    pub fn generation(&self, id: GenId) -> Option<&Generation> {
+        self.generations().find(|generation| generation.id == id)
+    }
+}
+
+impl Generation {
+    /// Whether it was committed and no live node holds it.
+    pub fn is_lost(&self) -> bool {
+        matches!(self.state, State::Committed(_)) && self.holders.is_empty()
+    }
+}
+
+impl State {
+    /// The committed length and checksum, also of a freed file.
+    pub fn sum(&self) -> Option<Sum> {
+        match self {
+            Self::Committed(sum) | Self::Freed(sum) => Some(*sum),
+            Self::Growing | Self::Failed(_) => None,
+        }
+    }
+}
+
+impl Tally {
+    pub(crate) fn slot(&mut self, state: &State) -> &mut u64 {
+        match state {
+            State::Growing => &mut self.growing,
+            State::Committed(_) | State::Freed(_) => &mut self.committed,
+            State::Failed(_) => &mut self.failed,
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! The core's edge: what its shell tells it, and what it asks its shell to do.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Answer, DirId, Failure, GenId, GroupId, Host, Incarnation, Message, Name, NodeId, Progress,
+    RequestId, Sum,
+};
+
+/// What a server is started with.
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub node: NodeId,
+    pub host: Host,
+    /// The nodes in the cluster's folder, this one included. The first five found the cluster.
+    pub nodes: Vec<NodeId>,
+    /// The pipeline file as TOML. Used only when the cluster is founded.
+    pub rules: Arc<str>,
+    /// How many shards to found the cluster with. See [`Config::default_shards`].
+    pub shards: u16,
+    /// How long a node may be silent before it is retired.
+    pub timeout: Duration,
+    /// Random, and different for each start.
+    pub seed: u64,
+}
+
+impl Config {
+    pub fn default_shards(nodes: usize) -> u16 {
+        (nodes / 16).clamp(4, 64) as u16
+    }
+}
+
+/// What a server found on its disk.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    /// Each group's surviving records, oldest first.
+    pub logs: Vec<(GroupId, Vec<Vec<u8>>)>,
+    /// The whole copies in the spill folder.
+    pub copies: Vec<(GenId, Sum)>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    /// Never goes back, and goes on while the process or its host is suspended.
+    pub steady: Duration,
+    /// Since the Unix epoch. Only ever shown to people.
+    pub wall_ns: i64,
+}
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// Messages may be lost, repeated or reordered, but not damaged.
+    Message { from: NodeId, message: Message },
+    /// The connection with this node broke, so messages may have been lost.
+    LinkBroke(NodeId),
+    /// The node's host refused a connection that was first tried at `dialled`, on the steady
+    /// clock: no server was listening.
+    Refused { node: NodeId, dialled: Duration },
+    /// Every [`Effect::Persist`] up to this one is durable.
+    Persisted { batch: u64 },
+    /// All files growing here. Send it every [`PROGRESS_EVERY`](crate::PROGRESS_EVERY) while any is.
+    Growing(Vec<(GenId, Progress)>),
+    /// This node keeps a copy, as a home, as a second or by repair, until it is told to discard it.
+    /// Send it once the create is logged, and again with the sum once the copy is whole.
+    Holding { generation: GenId, sum: Option<Sum> },
+    /// This node has lost or given up a copy without being told to.
+    Dropped(GenId),
+    /// An [`Effect::Fetch`] could not be done.
+    FetchFailed(GenId),
+}
+
+#[derive(Clone, Debug)]
+pub enum Effect {
+    /// A message to this node itself is never emitted.
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    /// Write these in order, make them durable, then send [`Input::Persisted`]. A crash may keep
+    /// any prefix of what was not yet durable.
+    Persist {
+        batch: u64,
+        writes: Vec<LogWrite>,
+    },
+    Answer {
+        request: RequestId,
+        answer: Answer,
+    },
+    /// A view changed under this name.
+    NameChanged {
+        dir: DirId,
+        name: Name,
+    },
+    /// A view's names or its `DirInfo` changed. With `wholly`, it was loaded or became usable
+    /// again, and any name may have changed.
+    DirChanged {
+        dir: DirId,
+        wholly: bool,
+    },
+    /// The roster changed, or this node started or stopped serving.
+    RosterChanged,
+    /// This node's incarnation is over and it is joining again. Its growing files have failed and
+    /// its tasks are lost.
+    Retired,
+    /// What became of a tracked generation. This is the only source of an end-of-file.
+    Settled {
+        generation: GenId,
+        fate: Fate,
+    },
+    /// Drop the copy once no handle has it open.
+    Discard(GenId),
+    /// Fetch a whole copy to keep, then send [`Input::Holding`] or [`Input::FetchFailed`].
+    Fetch {
+        generation: GenId,
+        sum: Sum,
+        from: Vec<Incarnation>,
+    },
+    /// Copy this node's copy to `path` under the folder `save_to`, then submit `MarkSaved`. It is
+    /// asked again, here or elsewhere, until that is logged.
+    Save {
+        generation: GenId,
+        sum: Sum,
+        path: Name,
+        save_to: String,
+    },
+}
+
+/// A change to the stored records of one group. The records are opaque.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogWrite {
+    Append(GroupId, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// This record replaces all earlier ones, atomically.
+    Replace(GroupId, #[serde(with = "serde_bytes")] Vec<u8>),
+    Erase(GroupId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Committed {
+        sum: Sum,
+        holders: Vec<Incarnation>,
+    },
+    Failed(Arc<Failure>),
+    /// Deleted, and this node cannot tell whether it had been committed.
+    Gone,
+}

@@ -1,0 +1,362 @@
+//! What can be asked of the cluster, and what comes back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DirId, Entry, Failure, GenId, Generation, GroupId, Incarnation, Meta, Name, NodeId, Shape,
+    ShardId, StepState, Sum, TaskId, Topic,
+};
+
+/// The core retries a request until it is answered, and it takes effect once.
+///
+/// When the answer comes, this node's views show the names that the request changed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Changes a shard of the catalog.
+    Shard(ShardId, ShardOp),
+    /// Changes the root group.
+    Root(RootOp),
+    /// Reads from a group's leader. It sees every change that was answered before it was made.
+    Query(Query),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ShardOp {
+    /// The first half of `mkdir`, in the new directory's shard.
+    MakeDir {
+        dir: DirId,
+        path: Name,
+    },
+    /// The first half of `rmdir`, in the directory's own shard. Refused unless it is empty.
+    DropDir {
+        dir: DirId,
+    },
+    /// The second half of `mkdir`, in the parent's shard.
+    LinkDir {
+        dir: DirId,
+        name: Name,
+        meta: Meta,
+        child: DirId,
+    },
+    /// The second half of `rmdir`, in the parent's shard.
+    UnlinkDir {
+        dir: DirId,
+        name: Name,
+        child: DirId,
+    },
+    /// Records that a rename has moved this directory or one above it.
+    SetPath {
+        dir: DirId,
+        path: Name,
+    },
+    Symlink {
+        dir: DirId,
+        name: Name,
+        meta: Meta,
+        target: Name,
+    },
+    /// Starts a growing generation under a new or an existing name.
+    Create(Create),
+    /// Commits a generation of the sender's, which `second` has confirmed holding whole.
+    Commit {
+        generation: GenId,
+        sum: Sum,
+        second: Incarnation,
+        mtime_ns: Option<i64>,
+    },
+    /// Fails a generation of the sender's. What `second` has of it is kept for salvage.
+    Fail {
+        generation: GenId,
+        failure: Failure,
+        second: Option<Incarnation>,
+    },
+    /// Removes a file, in any state, or a symbolic link.
+    Unlink {
+        dir: DirId,
+        name: Name,
+    },
+    Rename(Rename),
+    SetMeta {
+        dir: DirId,
+        name: Name,
+        change: MetaChange,
+    },
+    /// Puts the previous generation back in place of a failed one.
+    Restore {
+        dir: DirId,
+        name: Name,
+    },
+    /// Replaces the count of this directory's rule.
+    Expect {
+        dir: DirId,
+        files: u64,
+    },
+    /// A task of `step` read these to the end and exited 0.
+    MarkRead {
+        generations: Vec<GenId>,
+        step: Arc<str>,
+    },
+    /// This generation's `save_to` copy is in place.
+    MarkSaved {
+        generation: GenId,
+    },
+    /// What the protocol itself asks for.
+    Upkeep(Upkeep),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Create {
+    pub dir: DirId,
+    pub name: Name,
+    pub generation: GenId,
+    pub shape: Shape,
+    /// An existing file keeps its mode.
+    pub meta: Meta,
+    pub over: Over,
+    /// A committed file that is removed in the same step, because this is its rename to a name
+    /// whose rule it has not met yet.
+    pub moved_from: Option<GenId>,
+}
+
+/// What a create may replace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Over {
+    /// The name must be new, or it is refused with [`Refusal::Exists`].
+    Nothing,
+    /// Any file that is not growing.
+    Anything,
+    /// This generation, of which the new one is a copy, or it is refused with [`Refusal::Changed`].
+    Generation(GenId),
+}
+
+/// Both directories must be in one shard. Only its home may rename a growing file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rename {
+    pub from_dir: DirId,
+    pub from: Name,
+    pub to_dir: DirId,
+    pub to: Name,
+    pub no_replace: bool,
+    /// The directory under the new name, which the caller has already dropped.
+    pub replaces_dir: Option<DirId>,
+    /// A growing file's shape under its new rule.
+    pub shape: Option<Shape>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MetaChange {
+    pub mode: Option<u16>,
+    pub atime_ns: Option<i64>,
+    pub mtime_ns: Option<i64>,
+    pub ctime_ns: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Upkeep {
+    /// Brings the shard up to a version of the roster. This is what retires an incarnation.
+    Follow(Box<Following>),
+    /// The sender holds these copies, whole where a sum is given.
+    Claim(Vec<(GenId, Option<Sum>)>),
+    /// The sender no longer holds this copy.
+    Disown(GenId),
+    /// The files that these wait for under `keep = { until = … }` are committed.
+    Free { generations: Vec<GenId>, rules_version: u64 },
+    /// What this directory's `exit` or `after` rule waits for has happened.
+    Fire { dir: DirId, rules_version: u64 },
+}
+
+/// The part of the roster that a shard's decisions depend on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Following {
+    pub version: u64,
+    /// For each node that has had one retired: its name, and its lowest incarnation that is not.
+    pub floors: BTreeMap<NodeId, (String, Incarnation)>,
+    pub draining: Vec<Incarnation>,
+    pub rules_version: u64,
+    pub rules: Arc<str>,
+    pub at_ns: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RootOp {
+    /// Replaces the pipeline file with this TOML. Shards follow just after: see
+    /// [`ShardStats::rules_version`].
+    Apply {
+        rules: Arc<str>,
+    },
+    StartTask {
+        task: TaskId,
+        step: Arc<str>,
+    },
+    /// Refused with [`Refusal::Retired`] if the task was already counted as lost.
+    EndTask {
+        task: TaskId,
+        succeeded: bool,
+    },
+    Finish {
+        step: Arc<str>,
+        succeeded: bool,
+    },
+    /// Moves this node's copies and seats to other nodes.
+    Drain {
+        node: NodeId,
+    },
+    /// Takes a drained or dead node off the roster.
+    Remove {
+        node: NodeId,
+    },
+    /// What the protocol itself asks for.
+    Membership(Membership),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Membership {
+    /// Grants a new incarnation and retires the node's last. `nonce` makes a repeat harmless.
+    Join {
+        node: NodeId,
+        nonce: u64,
+        host: crate::Host,
+        at_ns: i64,
+    },
+    Retire {
+        incarnation: Incarnation,
+        at_ns: i64,
+    },
+    /// Gives each shard its first voters, and the cluster its first rules.
+    Found {
+        shards: Vec<Vec<Incarnation>>,
+        rules: Arc<str>,
+    },
+    /// Tells clients which nodes now hold a group's seats.
+    Seats {
+        group: GroupId,
+        nodes: Vec<NodeId>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Query {
+    /// Answered with [`Outcome::Done`] once this node's view has everything logged so far.
+    Sync(Topic),
+    /// Answered with [`Outcome::Located`].
+    Locate(GenId),
+    /// Answered with [`Outcome::Stats`].
+    Stats(ShardId),
+    /// Answered with [`Outcome::Steps`].
+    Steps,
+    /// Which of the sender's copies are still wanted.
+    Audit(ShardId, Vec<(GenId, Option<Sum>)>),
+}
+
+/// How a request ended.
+pub type Answer = Result<Outcome, Refusal>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    /// The entry that a create, link, rename or change of attributes left.
+    Entry(Entry),
+    Located(Option<Located>),
+    Stats(Box<ShardStats>),
+    Steps(BTreeMap<Arc<str>, StepReport>),
+    Joined(Incarnation),
+    Verdicts {
+        claim: Vec<GenId>,
+        discard: Vec<GenId>,
+    },
+}
+
+/// Where a generation is now.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Located {
+    pub dir: DirId,
+    pub path: Name,
+    /// False for the previous generation of a file that is being rewritten.
+    pub is_current: bool,
+    pub generation: Generation,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardStats {
+    pub files: FileCounts,
+    /// The first few lost files.
+    pub lost_paths: Vec<Name>,
+    /// The first few failed files.
+    pub failed_paths: Vec<Name>,
+    /// The version of the pipeline file that this shard goes by.
+    pub rules_version: u64,
+    /// Whether it has retired all that its leader's roster has, and has all its live voters.
+    pub settled: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileCounts {
+    pub growing: u64,
+    /// Lost files are among these, and freed ones are not.
+    pub committed: u64,
+    pub failed: u64,
+    pub freed: u64,
+    /// Committed, with fewer than two copies on members that are staying.
+    pub under_replicated: u64,
+    pub lost: u64,
+    /// Committed, and still to be copied to `save_to`.
+    pub unsaved: u64,
+    pub committed_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StepReport {
+    pub state: StepState,
+    pub running: u64,
+    pub succeeded: u64,
+    /// Lost tasks are among these.
+    pub failed: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("there is no such file or directory")]
+    NotFound,
+    #[error("the name exists")]
+    Exists,
+    #[error("it is a directory")]
+    IsDir,
+    #[error("it is not a directory")]
+    NotDir,
+    #[error("the directory is not empty")]
+    NotEmpty,
+    #[error("it is still being written")]
+    Busy { home: Incarnation },
+    #[error("its directory's rule has fired, so no file can be added")]
+    Fired,
+    #[error("the two directories are in different shards")]
+    CrossShard,
+    #[error("it was changed meanwhile")]
+    Changed,
+    #[error("it has already failed: {}", .0.cause)]
+    AlreadyFailed(Arc<Failure>),
+    #[error("the node with the second copy is no longer a member")]
+    SecondRetired,
+    /// The request may or may not have taken effect before that.
+    #[error("this node lost its membership")]
+    Retired,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl Request {
+    /// The group that answers it.
+    pub fn group(&self) -> GroupId {
+        match self {
+            Self::Shard(shard, _) | Self::Query(Query::Stats(shard) | Query::Audit(shard, _)) => {
+                GroupId::Shard(*shard)
+            }
+            Self::Root(_) | Self::Query(Query::Steps) => GroupId::Root,
+            Self::Query(Query::Sync(topic)) => topic.group(),
+            Self::Query(Query::Locate(generation)) => GroupId::Shard(generation.shard()),
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! What every node knows about the cluster: members, shards, rules and steps.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use weir_rules::Pipeline;
+
+use crate::change::Change;
+use crate::{GroupId, Incarnation, NodeId, ShardId};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Roster {
+    /// The latest incarnation of every node that has joined.
+    pub members: BTreeMap<NodeId, Member>,
+    /// The nodes that hold each group's seats.
+    pub seats: BTreeMap<GroupId, Vec<NodeId>>,
+    /// Each shard's first voters. Empty until the cluster is founded.
+    pub founders: Arc<Vec<Vec<Incarnation>>>,
+    pub rules: Rules,
+    steps: BTreeMap<Arc<str>, StepState>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub incarnation: Incarnation,
+    pub host: Host,
+    pub standing: Standing,
+    /// When it joined or was retired.
+    pub since_ns: i64,
+}
+
+/// How to find a server.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    pub name: String,
+    /// `host:port`.
+    pub address: String,
+    pub pid: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Up,
+    /// Up, while its copies and seats move elsewhere.
+    Draining,
+    /// It crashed or fell silent, and may come back as a new incarnation.
+    Retired,
+    /// The operator has taken it out of the cluster.
+    Removed,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StepState {
+    /// Not ended, whether or not a task has started.
+    #[default]
+    Open,
+    /// Open, with a lost or failed task that no retry has replaced.
+    Troubled,
+    Succeeded,
+    Failed,
+}
+
+/// The pipeline file in force. It is stored and sent as text.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(try_from = "(u64, Arc<str>)", into = "(u64, Arc<str>)")]
+pub struct Rules {
+    /// Counts from 1, and grows with each `weir apply`.
+    pub version: u64,
+    pub text: Arc<str>,
+    pub pipeline: Arc<Pipeline>,
+}
+
+impl TryFrom<(u64, Arc<str>)> for Rules {
+    type Error = String;
+
+    fn try_from((version, text): (u64, Arc<str>)) -> Result<Self, String> {
+        let pipeline = match &*text {
+            "" => Pipeline::default(),
+            text => {
+                Pipeline::parse("pipeline.toml", text).map_err(|invalid| invalid.to_string())?
+            }
+        };
+        Ok(Self { version, text, pipeline: Arc::new(pipeline) })
+    }
+}
+
+impl From<Rules> for (u64, Arc<str>) {
+    fn from(rules: Rules) -> Self {
+        (rules.version, rules.text)
+    }
+}
+
+impl PartialEq for Rules {
+    fn eq(&self, other: &Self) -> bool {
+        (self.version, &self.text) == (other.version, &other.text)
+    }
+}
+
+impl Member {
+    pub fn is_live(&self) -> bool {
+        matches!(self.standing, Standing::Up | Standing::Draining)
+    }
+
+    /// This node's lowest incarnation that is not retired.
+    pub fn floor(&self) -> Incarnation {
+        Incarnation::new(
+            self.incarnation.node(),
+            self.incarnation.ordinal() + u64::from(!self.is_live()),
+        )
+    }
+}
+
+impl Roster {
+    /// Whether `incarnation` is over. One too new for this roster to know is not.
+    pub fn is_retired(&self, incarnation: Incarnation) -> bool {
+        self.members.get(&incarnation.node()).is_some_and(|member| incarnation < member.floor())
+    }
+
+    /// The members that may be given new copies and seats.
+    pub fn staying(&self) -> impl Iterator<Item = Incarnation> + '_ {
+        self.members
+            .values()
+            .filter(|member| member.standing == Standing::Up)
+            .map(|member| member.incarnation)
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.founders.len() as u16).map(ShardId)
+    }
+
+    pub fn step(&self, name: &str) -> StepState {
+        self.steps.get(name).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn apply(&mut self, change: &Change) {
+        match change {
+            Change::Member(member) => {
+                drop(self.members.insert(member.incarnation.node(), member.clone()))
+            }
+            Change::Seats(group, nodes) => drop(self.seats.insert(*group, nodes.clone())),
+            Change::Founders(founders) => self.founders = founders.clone(),
+            Change::Rules(rules) => self.rules = rules.clone(),
+            Change::Step(name, state) => drop(self.steps.insert(name.clone(), *state)),
+            Change::Entry(..) | Change::Info(_) | Change::Progress(..) => {}
+        }
+    }
+
+    /// The changes that build this roster from an empty one.
+    pub(crate) fn snapshot(&self) -> Vec<Change> {
+        let mut changes =
+            vec![Change::Founders(self.founders.clone()), Change::Rules(self.rules.clone())];
+        changes.extend(self.members.values().cloned().map(Change::Member));
+        changes
+            .extend(self.seats.iter().map(|(group, nodes)| Change::Seats(*group, nodes.clone())));
+        changes.extend(self.steps.iter().map(|(name, state)| Change::Step(name.clone(), *state)));
+        changes
+    }
+}
