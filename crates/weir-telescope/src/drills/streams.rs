@@ -1,0 +1,211 @@
+//! A writer of a series of files, and the reader that follows it.
+//!
+//! The loops are generic over the transport, so that a system which is not a file system can be
+//! measured on the same bytes, with the same checks and the same log.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+
+use crate::clock::now_ns;
+use crate::files::{self, CallBuffer};
+use crate::log::{Entry, FileTiming, Role};
+use crate::pattern::{Noise, mix, uneven_bytes};
+use crate::task::TaskArgs;
+use crate::{parse_bytes, parse_call};
+
+/// How long a polling reader sleeps when it has caught up.
+const POLL_PAUSE: Duration = Duration::from_micros(500);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Files for each task
+    #[arg(long)]
+    pub files: u32,
+    /// Their size
+    #[arg(long, value_parser = parse_bytes)]
+    pub size: u64,
+    /// Vary the sizes by up to a quarter either way
+    #[arg(long)]
+    pub uneven: bool,
+    /// The size of each call
+    #[arg(long, default_value = "1MiB", value_parser = parse_call, value_name = "SIZE")]
+    pub call: usize,
+    /// What the writer writes in a second; 0 is flat out
+    #[arg(long, default_value = "0", value_parser = parse_bytes, value_name = "SIZE")]
+    pub pace: u64,
+    /// Put all tasks' files in one directory, instead of one directory for each task
+    #[arg(long)]
+    pub one_directory: bool,
+    #[command(flatten)]
+    pub task: TaskArgs,
+}
+
+#[derive(clap::Args)]
+pub struct ReadArgs {
+    /// Delete each file once it is read
+    #[arg(long)]
+    delete: bool,
+    /// Retry missing files and early ends, for a file system that does not make readers wait
+    #[arg(long)]
+    poll: bool,
+    /// Read the whole series this many times
+    #[arg(long, default_value_t = 1, conflicts_with = "delete")]
+    passes: u32,
+    #[command(flatten)]
+    stream: Args,
+}
+
+impl Args {
+    fn size_bytes(&self, file: u32) -> u64 {
+        let key = mix(mix(!self.task.seed, self.task.task.into()), file.into());
+        if self.uneven { uneven_bytes(self.size, key) } else { self.size }
+    }
+
+    fn path(&self, file: u32) -> PathBuf {
+        let task = self.task.task;
+        let folder = if self.one_directory { 0 } else { task };
+        self.task.root.join(format!("task{folder}/{task}-{file}.dat"))
+    }
+}
+
+/// Where a writer's bytes go.
+pub trait Outlet {
+    type Open: Write;
+    fn open(&mut self, file: u32) -> Result<Self::Open>;
+    fn close(&mut self, open: Self::Open) -> Result<()>;
+}
+
+/// Where a reader's bytes come from.
+pub trait Inlet {
+    type Open: Read;
+    fn open(&mut self, file: u32, size_bytes: u64) -> Result<Self::Open>;
+    /// Called once the file has been read and checked.
+    fn close(&mut self, _file: u32, _open: Self::Open) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// Runs a writing task.
+pub fn write_to(args: &Args, outlet: &mut impl Outlet) -> Result<()> {
+    let (noise, mut buffer) = (Noise::new(args.task.seed), CallBuffer::new(args.call));
+    let mut task = args.task.start("write")?;
+    let (pace, mut total_bytes) = (task.pace(args.pace), 0);
+    for file in 0..args.files {
+        let mut timing =
+            FileTiming::begin(Role::Write, args.task.task, file, args.size_bytes(file));
+        let mut contents = noise.file(timing.series, file, timing.bytes);
+        let mut write = || {
+            let mut open = outlet.open(file)?;
+            while let Some(bytes) = contents.make(buffer.get()) {
+                pace.wait_for(total_bytes + contents.offset());
+                open.write_all(bytes)?;
+            }
+            timing.ended_ns = now_ns();
+            outlet.close(open)
+        };
+        write().with_context(|| format!("cannot write {:?}", args.path(file)))?;
+        timing.done_ns = now_ns();
+        total_bytes += timing.bytes;
+        task.record(&Entry::File(timing))?;
+    }
+    task.flush()
+}
+
+/// Runs a reading task, which goes through the series `passes` times.
+pub fn read_from(args: &Args, passes: u32, inlet: &mut impl Inlet) -> Result<()> {
+    let (noise, mut buffer) = (Noise::new(args.task.seed), CallBuffer::new(args.call));
+    let mut task = args.task.start("read")?;
+    for file in (0..passes).flat_map(|_| 0..args.files) {
+        let size = args.size_bytes(file);
+        let mut read = || -> Result<FileTiming> {
+            let mut open = inlet.open(file, size)?;
+            let mut timing = FileTiming::begin(Role::Read, args.task.task, file, size);
+            let (mut contents, buffer) = (noise.file(timing.series, file, size), buffer.get());
+            while let count @ 1.. = open.read(buffer)? {
+                contents.check(&buffer[..count])?;
+            }
+            timing.ended_ns = now_ns();
+            contents.check_end()?;
+            inlet.close(file, open)?;
+            timing.done_ns = now_ns();
+            Ok(timing)
+        };
+        let timing = read().with_context(|| format!("cannot read {:?}", args.path(file)))?;
+        task.record(&Entry::File(timing))?;
+    }
+    task.flush()
+}
+
+pub(crate) fn write_files(args: &Args) -> Result<()> {
+    write_to(args, &mut FileOutlet(args))
+}
+
+pub(crate) fn read_files(args: &ReadArgs) -> Result<()> {
+    read_from(&args.stream, args.passes, &mut FileInlet(args))
+}
+
+struct FileOutlet<'a>(&'a Args);
+
+impl Outlet for FileOutlet<'_> {
+    type Open = File;
+
+    fn open(&mut self, file: u32) -> Result<File> {
+        Ok(files::create(&self.0.path(file))?)
+    }
+
+    fn close(&mut self, open: File) -> Result<()> {
+        Ok(files::close(open)?)
+    }
+}
+
+struct FileInlet<'a>(&'a ReadArgs);
+
+impl Inlet for FileInlet<'_> {
+    type Open = Followed;
+
+    fn open(&mut self, file: u32, size_bytes: u64) -> Result<Followed> {
+        let (path, poll) = (self.0.stream.path(file), self.0.poll);
+        loop {
+            match File::open(&path) {
+                Err(error) if poll && error.kind() == ErrorKind::NotFound => {
+                    std::thread::sleep(POLL_PAUSE);
+                }
+                file => {
+                    let awaited_bytes = if poll { size_bytes } else { 0 };
+                    return Ok(Followed { file: file?, awaited_bytes });
+                }
+            }
+        }
+    }
+
+    fn close(&mut self, file: u32, open: Followed) -> Result<()> {
+        files::close(open.file)?;
+        if self.0.delete {
+            fs::remove_file(self.0.stream.path(file))?;
+        }
+        Ok(())
+    }
+}
+
+/// A file whose end is not believed until `awaited_bytes` more have come.
+struct Followed {
+    file: File,
+    awaited_bytes: u64,
+}
+
+impl Read for Followed {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            let count = self.file.read(buffer)?;
+            if count > 0 || self.awaited_bytes == 0 {
+                self.awaited_bytes = self.awaited_bytes.saturating_sub(count as u64);
+                return Ok(count);
+            }
+            std::thread::sleep(POLL_PAUSE);
+        }
+    }
+}
