@@ -1,0 +1,104 @@
+//! A temporary folder, and the clean-up of everything that was started or mounted in it.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+/// Marks every process of a sandbox, however it detaches itself. `janitor.sh` looks for it.
+const MARK: &str = "WEIR_SANDBOX";
+const LOG_TAIL_LINES: usize = 60;
+
+/// A folder whose processes, mounts and files go when this is dropped, when the test's process
+/// dies, or when its lifetime is over. Set `WEIR_TEST_KEEP=1` to keep the files.
+pub struct Sandbox {
+    root: PathBuf,
+    janitor: Child,
+}
+
+impl Sandbox {
+    /// Ends before nextest's limit does, since a thread that hangs in a mount cannot be killed.
+    pub const TEST_LIFETIME: Duration = Duration::from_secs(400);
+
+    pub fn new(lifetime: Duration) -> Sandbox {
+        let folder = tempfile::Builder::new().prefix("weir-test-").tempdir();
+        let root = folder.expect("make a temporary folder").keep();
+        let root = root.canonicalize().expect("resolve the temporary folder");
+        let janitor = Command::new("bash")
+            .args(["-c", include_str!("janitor.sh"), "janitor"])
+            .arg(&root)
+            .arg(lifetime.as_secs().to_string())
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn()
+            .expect("start bash");
+        Sandbox { root, janitor }
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// A command that runs in this folder, and is killed with it, children and all.
+    pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
+        let mut command = Command::new(program);
+        command.env(MARK, &self.root).env("NO_COLOR", "1").current_dir(&self.root);
+        command
+    }
+
+    /// What is mounted under this folder now.
+    pub fn mounts(&self) -> Vec<PathBuf> {
+        let table = fs::read("/proc/self/mountinfo").expect("read the mount table");
+        String::from_utf8_lossy(&table)
+            .lines()
+            .filter_map(|line| line.split(' ').nth(4).map(PathBuf::from))
+            .filter(|mount| mount.starts_with(&self.root))
+            .collect()
+    }
+
+    /// Every ordinary file under `folder`. Mounts are not entered, since they may hang.
+    pub fn files_under(&self, folder: &Path) -> Vec<PathBuf> {
+        let mounts = self.mounts();
+        let (mut files, mut folders) = (Vec::new(), vec![folder.to_owned()]);
+        while let Some(folder) = folders.pop() {
+            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+                match entry.file_type() {
+                    _ if mounts.contains(&entry.path()) => {}
+                    Ok(kind) if kind.is_dir() => folders.push(entry.path()),
+                    Ok(kind) if kind.is_file() => files.push(entry.path()),
+                    _ => {}
+                }
+            }
+        }
+        files.sort();
+        files
+    }
+
+    /// The path and text of every `*.log` file.
+    pub fn logs(&self) -> Vec<(PathBuf, String)> {
+        let read = |path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
+        self.files_under(&self.root)
+            .into_iter()
+            .filter(|path| path.extension() == Some("log".as_ref()))
+            .map(|path| (path.clone(), read(path)))
+            .collect()
+    }
+}
+
+impl Drop for Sandbox {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for (path, text) in self.logs() {
+                let lines: Vec<_> = text.lines().collect();
+                let tail = &lines[lines.len().saturating_sub(LOG_TAIL_LINES)..];
+                eprintln!("──── end of {}\n{}", path.display(), tail.join("\n"));
+            }
+        }
+        // This closes the janitor's input, which sets it to work.
+        let _ = self.janitor.wait();
+    }
+}
