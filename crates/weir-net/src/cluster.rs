@@ -1,0 +1,243 @@
+//! The cluster's folder: `cluster.toml`, `secret` and `pipeline.toml`.
+//!
+//! Servers only read it, so it can be made once and copied to hosts that share no disk.
+
+use std::collections::HashSet;
+use std::fs::{self, DirBuilder};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_core::NodeId;
+
+use crate::secret::Secret;
+
+const FORMAT: u32 = 1;
+const CLUSTER_FILE: &str = "cluster.toml";
+const SECRET_FILE: &str = "secret";
+const RULES_FILE: &str = "pipeline.toml";
+
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    /// The folder, as an absolute path.
+    pub dir: PathBuf,
+    pub settings: Settings,
+    pub nodes: Vec<NodeSpec>,
+    /// The pipeline file, as TOML, that the cluster is founded with.
+    pub rules: String,
+    pub(crate) secret: Secret,
+    /// Above every id that the folder has ever held.
+    next_id: NodeId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// For each node.
+    pub memory_bytes: u64,
+    /// For each node.
+    pub spill_bytes: u64,
+    /// Whether files' bytes are encrypted on the wire. Everything else always is.
+    pub encryption: bool,
+    /// How long a node may be silent before it is retired.
+    pub timeout_ms: u64,
+    /// How many shards the catalog is founded with.
+    pub shards: u16,
+}
+
+/// One node. In `cluster.toml`, paths inside the folder are relative, so that it can be moved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeSpec {
+    pub id: NodeId,
+    pub name: String,
+    /// `host:port`. The server listens on that address if it is an IP address or `localhost`, and
+    /// otherwise on every interface.
+    pub address: String,
+    pub mount: PathBuf,
+    pub data_dir: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Document {
+    format: u32,
+    next_id: NodeId,
+    settings: Settings,
+    nodes: Vec<NodeSpec>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterError {
+    #[error("there is no cluster in {0:?}; make one with `weir up`, or name one with --cluster")]
+    Missing(PathBuf),
+    #[error("there is already a cluster in {0:?}")]
+    Exists(PathBuf),
+    #[error("{path:?}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{path:?}: {cause}")]
+    Invalid { path: PathBuf, cause: String },
+}
+
+impl Settings {
+    pub const DEFAULT_TIMEOUT_MS: u64 = 10_000;
+
+    pub fn timeout(&self) -> Duration {
+        Duration::from_millis(self.timeout_ms)
+    }
+}
+
+impl Cluster {
+    /// Whether `dir` holds a cluster.
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(CLUSTER_FILE).exists()
+    }
+
+    /// Makes the folder, with a new secret. Relative paths in `nodes` start from it.
+    pub fn create(
+        dir: &Path,
+        settings: Settings,
+        nodes: Vec<NodeSpec>,
+        rules: String,
+    ) -> Result<Self, ClusterError> {
+        if Self::exists(dir) {
+            return Err(ClusterError::Exists(dir.into()));
+        }
+        DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(failed(dir))?;
+        let dir = fs::canonicalize(dir).map_err(failed(dir))?;
+        let secret = Secret::generate().map_err(failed(&dir))?;
+        let cluster = Self { dir, settings, nodes, rules, secret, next_id: NodeId(0) };
+        cluster.check()?;
+        cluster.write(SECRET_FILE, &cluster.secret.to_text(), 0o600)?;
+        cluster.save()?;
+        Self::load(&cluster.dir)
+    }
+
+    pub fn load(dir: &Path) -> Result<Self, ClusterError> {
+        if matches!(dir.join(CLUSTER_FILE).try_exists(), Ok(false)) {
+            return Err(ClusterError::Missing(dir.into()));
+        }
+        let dir = fs::canonicalize(dir).map_err(failed(dir))?;
+        let Document { settings, mut nodes, next_id, .. } =
+            read(&dir.join(CLUSTER_FILE), parse_document)?;
+        let secret = read(&dir.join(SECRET_FILE), |text| {
+            Secret::parse(text).ok_or_else(|| "a secret is 64 hexadecimal digits".into())
+        })?;
+        let rules = read(&dir.join(RULES_FILE), |text| Ok(text.to_owned()))?;
+        for node in &mut nodes {
+            node.mount = dir.join(&node.mount);
+            node.data_dir = dir.join(&node.data_dir);
+        }
+        let cluster = Self { dir, settings, nodes, rules, secret, next_id };
+        cluster.check()?;
+        Ok(cluster)
+    }
+
+    /// Writes the settings, nodes and rules back to the folder, each file atomically.
+    pub fn save(&self) -> Result<(), ClusterError> {
+        self.check()?;
+        let mut nodes = self.nodes.clone();
+        for path in nodes.iter_mut().flat_map(|node| [&mut node.mount, &mut node.data_dir]) {
+            *path = path.strip_prefix(&self.dir).unwrap_or(path).into();
+        }
+        let document = Document {
+            format: FORMAT,
+            next_id: self.next_id(),
+            settings: self.settings.clone(),
+            nodes,
+        };
+        let text = toml::to_string(&document).map_err(|cause| self.invalid(cause.to_string()))?;
+        self.write(RULES_FILE, &self.rules, 0o644)?;
+        self.write(CLUSTER_FILE, &text, 0o644)
+    }
+
+    /// The id for a node that is pushed onto [`Self::nodes`] next. No removed node had it.
+    pub fn next_id(&self) -> NodeId {
+        self.nodes
+            .iter()
+            .map(|node| NodeId(node.id.0.saturating_add(1)))
+            .fold(self.next_id, Ord::max)
+    }
+
+    pub fn node(&self, id: NodeId) -> Option<&NodeSpec> {
+        self.nodes.iter().find(|node| node.id == id)
+    }
+
+    pub fn node_named(&self, name: &str) -> Option<&NodeSpec> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// Tells this cluster from any other. It need not be kept secret.
+    pub fn fingerprint(&self) -> u64 {
+        let bytes = self.secret.derive("weir fingerprint");
+        u64::from_le_bytes(std::array::from_fn(|index| bytes[index]))
+    }
+
+    fn check(&self) -> Result<(), ClusterError> {
+        let (mut ids, mut names, mut addresses) = (HashSet::new(), HashSet::new(), HashSet::new());
+        for NodeSpec { id, name, address, .. } in &self.nodes {
+            let is_word = |text: &str| {
+                !text.is_empty() && text.chars().all(|letter| letter.is_ascii_graphic())
+            };
+            let has_port = |(host, port): (&str, &str)| {
+                is_word(host) && port.parse::<u16>().is_ok_and(|port| port != 0)
+            };
+            let fault = if !is_word(name) {
+                "needs a name of printable ASCII characters without spaces"
+            } else if !address.rsplit_once(':').is_some_and(has_port) {
+                "needs an address of the form host:port"
+            } else if !(ids.insert(id) && names.insert(name) && addresses.insert(address)) {
+                "has the id, name or address of an earlier node"
+            } else {
+                continue;
+            };
+            return Err(self.invalid(format!("node {name:?} {fault}")));
+        }
+        if self.settings.shards == 0 || self.settings.timeout_ms == 0 {
+            return Err(self.invalid("shards and timeout_ms must be above 0".into()));
+        }
+        Ok(())
+    }
+
+    fn invalid(&self, cause: String) -> ClusterError {
+        ClusterError::Invalid { path: self.dir.join(CLUSTER_FILE), cause }
+    }
+
+    fn write(&self, name: &str, text: &str, mode: u32) -> Result<(), ClusterError> {
+        let path = self.dir.join(name);
+        let write = || {
+            let mut file = tempfile::Builder::new()
+                .permissions(fs::Permissions::from_mode(mode))
+                .tempfile_in(&self.dir)?;
+            file.write_all(text.as_bytes())?;
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            fs::File::open(&self.dir)?.sync_all()
+        };
+        write().map_err(failed(&path))
+    }
+}
+
+fn failed(path: &Path) -> impl FnOnce(io::Error) -> ClusterError {
+    move |cause| ClusterError::Io { path: path.into(), cause }
+}
+
+fn read<T>(path: &Path, parse: fn(&str) -> Result<T, String>) -> Result<T, ClusterError> {
+    let text = fs::read_to_string(path).map_err(failed(path))?;
+    parse(&text).map_err(|cause| ClusterError::Invalid { path: path.into(), cause })
+}
+
+fn parse_document(text: &str) -> Result<Document, String> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        format: u32,
+    }
+    match toml::from_str(text).map_err(|cause| cause.to_string())? {
+        Versioned { format: FORMAT } => toml::from_str(text).map_err(|cause| cause.to_string()),
+        Versioned { format } => {
+            Err(format!("it has format {format}, and this weir reads only format {FORMAT}"))
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! An authenticated connection, and the socket options of each lane.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+
+/// What a connection is for. Lanes never share one, so heartbeats never queue behind data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    /// The core's messages.
+    Catalog,
+    /// Files' bytes. The connection breaks if its receiver takes nothing for the cluster's timeout.
+    Data,
+    /// The `weir` commands.
+    Admin,
+}
+
+/// A connection whose peer has proved that it holds the cluster's secret. Flush after writing.
+#[derive(Debug)]
+pub enum Conn {
+    /// Only on [`Lane::Data`], with encryption turned off.
+    Plain(TcpStream),
+    Tls(Box<TlsStream<TcpStream>>),
+}
+
+/// Catalog messages are resent, so a fresh connection beats waiting out TCP's back-off.
+const CATALOG_PATIENCE: Duration = Duration::from_secs(3);
+
+impl Conn {
+    /// The socket, for its options and addresses.
+    pub fn tcp(&self) -> &TcpStream {
+        match self {
+            Self::Plain(tcp) => tcp,
+            Self::Tls(tls) => tls.get_ref().0,
+        }
+    }
+
+    /// Makes the kernel give up on a peer that has vanished.
+    pub(crate) fn tune(&self, lane: Lane, timeout: Duration) -> io::Result<()> {
+        let socket = SockRef::from(self.tcp());
+        let patience = if lane == Lane::Catalog { CATALOG_PATIENCE } else { timeout };
+        socket.set_tcp_user_timeout(Some(patience))?;
+        let probes = TcpKeepalive::new()
+            .with_time(Duration::from_secs(15))
+            .with_interval(Duration::from_secs(3));
+        socket.set_tcp_keepalive(&probes)
+    }
+}
+
+/// Options that must be set before the first packet. Accepted sockets inherit them.
+pub(crate) fn prepare(socket: SockRef<'_>) -> io::Result<()> {
+    // BBR, where it is the default, paces bursts and stalls to probe the round trip. A host that
+    // does not let users choose keeps its own.
+    let _ = socket.set_tcp_congestion(b"cubic");
+    socket.set_tcp_nodelay(true)
+}
+
+macro_rules! either {
+    ($conn:expr, $stream:ident => $call:expr) => {
+        match $conn.get_mut() {
+            Conn::Plain(tcp) => {
+                let $stream = Pin::new(tcp);
+                $call
+            }
+            Conn::Tls(tls) => {
+                let $stream = Pin::new(&mut **tls);
+                $call
+            }
+        }
+    };
+}
+
+impl AsyncRead for Conn {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        either!(self, stream => stream.poll_read(cx, buf))
+    }
+}
+
+impl AsyncWrite for Conn {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        either!(self, stream => stream.poll_write(cx, buf))
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bufs: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        either!(self, stream => stream.poll_write_vectored(cx, bufs))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        either!(self, stream => stream.poll_flush(cx))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        either!(self, stream => stream.poll_shutdown(cx))
+    }
+}

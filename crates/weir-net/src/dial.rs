@@ -1,0 +1,163 @@
+//! The address book, and calling a node.
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use socket2::SockRef;
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use weir_core::{NodeId, PROTOCOL_VERSION};
+
+use crate::greeting::{self, Hello};
+use crate::{Cluster, Conn, Lane, Settings, conn, tls};
+
+/// Time for one lost SYN. Past that the kernel backs off, and a new call gets through sooner.
+const CONNECT_LIMIT: Duration = Duration::from_millis(1900);
+/// Long enough for a server that is paused for a moment, or greeting a whole cluster at once.
+pub(crate) const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
+
+/// One process's way into the cluster. Clones share the address book.
+#[derive(Clone)]
+pub struct Net(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub me: Option<NodeId>,
+    pub settings: Settings,
+    pub acceptor: TlsAcceptor,
+    connector: TlsConnector,
+    addresses: RwLock<HashMap<NodeId, String>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DialError {
+    /// The host is up, and no server is listening there.
+    #[error("no server is listening at {0}")]
+    Refused(String),
+    #[error("the address of node {} is not known", .0.0)]
+    Unknown(NodeId),
+    /// Another cluster, release or node answered. Calling again will not help.
+    #[error("cannot talk to {address}: {cause}")]
+    Rejected { address: String, cause: io::Error },
+    #[error("cannot reach {address}: {cause}")]
+    Failed { address: String, cause: io::Error },
+}
+
+impl Net {
+    /// `me` is None for a command, which may dial only [`Lane::Admin`].
+    pub fn new(cluster: &Cluster, me: Option<NodeId>) -> io::Result<Self> {
+        let (connector, acceptor) = tls::endpoints(&cluster.secret).map_err(io::Error::other)?;
+        let addresses = cluster.nodes.iter().map(|node| (node.id, node.address.clone())).collect();
+        let (settings, addresses) = (cluster.settings.clone(), RwLock::new(addresses));
+        Ok(Self(Arc::new(Shared { me, settings, acceptor, connector, addresses })))
+    }
+
+    pub fn me(&self) -> Option<NodeId> {
+        self.0.me
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.0.settings
+    }
+
+    pub fn address(&self, node: NodeId) -> Option<String> {
+        self.0.addresses.read().get(&node).cloned()
+    }
+
+    /// Records where a node listens, which the cluster's folder may be too old to say.
+    pub fn learn(&self, node: NodeId, address: &str) {
+        if self.0.addresses.read().get(&node).is_none_or(|known| known != address) {
+            self.0.addresses.write().insert(node, address.into());
+        }
+    }
+
+    /// Connects and authenticates, or fails within seven seconds.
+    pub async fn dial(&self, node: NodeId, lane: Lane) -> Result<Conn, DialError> {
+        self.dial_as(PROTOCOL_VERSION, node, lane).await
+    }
+
+    async fn dial_as(&self, version: u32, node: NodeId, lane: Lane) -> Result<Conn, DialError> {
+        let address = self.address(node).ok_or(DialError::Unknown(node))?;
+        let tcp = match within(CONNECT_LIMIT, connect(&address)).await {
+            Ok(tcp) => tcp,
+            Err(cause) if cause.kind() == ErrorKind::ConnectionRefused => {
+                return Err(DialError::Refused(address));
+            }
+            Err(cause) => return Err(DialError::Failed { address, cause }),
+        };
+        let Shared { me, settings, connector, .. } = &*self.0;
+        let plain = greeting::is_plain(lane, settings.encryption);
+        let hello = Hello { from: *me, to: node, lane, plain };
+        let greet = async {
+            let tls = connector.connect(tcp.peer_addr()?.ip().into(), tcp).await?;
+            let conn = greeting::offer(tls.into(), version, hello).await?;
+            conn.tune(lane, settings.timeout())?;
+            Ok(conn)
+        };
+        within(HANDSHAKE_LIMIT, greet).await.map_err(|cause| match tls::explain(cause) {
+            cause if cause.kind() == ErrorKind::PermissionDenied => {
+                DialError::Rejected { address, cause }
+            }
+            cause => DialError::Failed { address, cause },
+        })
+    }
+}
+
+pub(crate) async fn within<T>(
+    limit: Duration,
+    work: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let late = |_| io::Error::new(ErrorKind::TimedOut, format!("no answer within {limit:?}"));
+    timeout(limit, work).await.map_err(late)?
+}
+
+/// Both ends prefer IPv4, so that a refusal comes from the address that the server would be on.
+pub(crate) async fn resolve(address: &str) -> io::Result<SocketAddr> {
+    let found = tokio::net::lookup_host(address).await?.min_by_key(SocketAddr::is_ipv6);
+    found.ok_or_else(|| io::Error::new(ErrorKind::NotFound, "the host has no address"))
+}
+
+pub(crate) fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    conn::prepare(SockRef::from(&socket))?;
+    // Also on diallers, whose ports would otherwise keep a server from binding the same number.
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
+}
+
+async fn connect(address: &str) -> io::Result<TcpStream> {
+    let address = resolve(address).await?;
+    socket_for(address)?.connect(address).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn another_version_is_told_both_versions() {
+        let dir = tempfile::tempdir().unwrap();
+        let settings = Settings {
+            memory_bytes: 0,
+            spill_bytes: 0,
+            encryption: true,
+            timeout_ms: 1000,
+            shards: 1,
+        };
+        let cluster = Cluster::create(dir.path(), settings, Vec::new(), String::new()).unwrap();
+        let net = Net::new(&cluster, Some(NodeId(0))).unwrap();
+        net.learn(NodeId(0), "127.0.0.1:0");
+        let listener = net.listen().await.unwrap();
+        net.learn(NodeId(0), &listener.address().unwrap().to_string());
+        tokio::spawn(listener.serve(|_, _, _| panic!("it was let in")));
+
+        let error = net.dial_as(9999, NodeId(0), Lane::Catalog).await.unwrap_err();
+        let wanted = format!("version 9999 and the server version {PROTOCOL_VERSION}");
+        assert!(matches!(error, DialError::Rejected { .. }), "{error}");
+        assert!(error.to_string().contains(&wanted), "{error}");
+    }
+}

@@ -1,0 +1,99 @@
+//! What the two ends say first, inside TLS: a version, a [`Hello`], and the answer to both.
+//!
+//! The version and the answer keep their form in every release, so that any two can tell each
+//! other why they cannot talk.
+
+use std::io::{self, ErrorKind};
+
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+use weir_core::{NodeId, PROTOCOL_VERSION};
+
+use crate::{Conn, Lane, encode_frame, read_frame, write_frame};
+
+const LIMIT_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    /// None for a command.
+    pub from: Option<NodeId>,
+    pub to: NodeId,
+    pub lane: Lane,
+    /// Whether to go on without TLS.
+    pub plain: bool,
+}
+
+type Verdict = Result<(), String>;
+
+/// The dialler's side.
+pub(crate) async fn offer(
+    mut tls: TlsStream<TcpStream>,
+    version: u32,
+    hello: Hello,
+) -> io::Result<Conn> {
+    let mut opening = version.to_le_bytes().to_vec();
+    encode_frame(&mut opening, &hello)?;
+    tls.write_all(&opening).await?;
+    tls.flush().await?;
+    let verdict: Verdict = read_frame(&mut tls, LIMIT_BYTES).await?;
+    verdict.map_err(|cause| refusal(cause.escape_debug().to_string()))?;
+    let mut conn = unwrap_if(hello.plain, tls);
+    if hello.plain {
+        // Until this byte the other end is silent, so TLS cannot have read ahead into plain bytes.
+        conn.write_u8(0).await?;
+    }
+    Ok(conn)
+}
+
+/// The listener's side.
+pub(crate) async fn answer(
+    mut tls: TlsStream<TcpStream>,
+    me: NodeId,
+    encryption: bool,
+) -> io::Result<(Hello, Conn)> {
+    let hello = match tls.read_u32_le().await? {
+        PROTOCOL_VERSION => judge(read_frame(&mut tls, LIMIT_BYTES).await?, me, encryption),
+        version => Err(format!(
+            "the caller speaks protocol version {version} and the server version \
+             {PROTOCOL_VERSION}; run one release of weir everywhere"
+        )),
+    };
+    let verdict: Verdict = hello.clone().map(drop);
+    write_frame(&mut tls, &verdict).await?;
+    let hello = hello.map_err(refusal)?;
+    let mut conn = unwrap_if(hello.plain, tls);
+    if hello.plain {
+        conn.read_u8().await?;
+    }
+    Ok((hello, conn))
+}
+
+pub(crate) fn is_plain(lane: Lane, encryption: bool) -> bool {
+    lane == Lane::Data && !encryption
+}
+
+fn judge(hello: Hello, me: NodeId, encryption: bool) -> Result<Hello, String> {
+    if hello.to != me {
+        Err(format!("the caller wants node {} and the server is node {}", hello.to.0, me.0))
+    } else if hello.plain != is_plain(hello.lane, encryption) {
+        Err("the two cluster folders disagree about encryption".into())
+    } else if hello.from.is_none() && hello.lane != Lane::Admin {
+        Err(format!("only nodes may use the {:?} lane", hello.lane))
+    } else {
+        Ok(hello)
+    }
+}
+
+fn refusal(cause: String) -> io::Error {
+    io::Error::new(ErrorKind::PermissionDenied, cause)
+}
+
+fn unwrap_if(plain: bool, tls: TlsStream<TcpStream>) -> Conn {
+    match tls {
+        TlsStream::Client(tls) if plain => Conn::Plain(tls.into_inner().0),
+        TlsStream::Server(tls) if plain => Conn::Plain(tls.into_inner().0),
+        tls => Conn::Tls(Box::new(tls)),
+    }
+}

@@ -1,0 +1,153 @@
+//! Mutual TLS 1.3 with one key pair, which is derived from the cluster's secret.
+//!
+//! Both ends present it as a raw public key (RFC 7250) and accept no other. With no certificates
+//! there are no dates, so a wrong clock cannot keep a node out.
+
+use std::io;
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs as backend};
+use rustls::pki_types::{
+    CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
+};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::secret::Secret;
+
+/// What precedes the 32-byte seed in an Ed25519 key's PKCS #8 form (RFC 8410).
+const PKCS8_PREFIX: [u8; 16] =
+    [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
+
+const WRONG_KEY: Error =
+    Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
+
+pub(crate) fn endpoints(secret: &Secret) -> Result<(TlsConnector, TlsAcceptor), Error> {
+    let provider = Arc::new(CryptoProvider {
+        cipher_suites: vec![backend::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![backend::kx_group::X25519],
+        ..backend::default_provider()
+    });
+    let private = [&PKCS8_PREFIX[..], &secret.derive("weir tls key")].concat();
+    let private = backend::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(private))?;
+    let public = private.public_key().ok_or(WRONG_KEY)?.to_vec();
+    let key = Arc::new(CertifiedKey::new(vec![public.clone().into()], private));
+    let algorithms = provider.signature_verification_algorithms;
+    let verifier = Arc::new(SameKey { public, algorithms });
+
+    let mut client = ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(verifier.clone())
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
+    client.resumption = Resumption::disabled();
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
+    server.send_tls13_tickets = 0;
+    Ok((Arc::new(client).into(), Arc::new(server).into()))
+}
+
+/// Puts a failed handshake in words that an operator can act on.
+pub(crate) fn explain(error: io::Error) -> io::Error {
+    let cause = match error.get_ref().and_then(|inner| inner.downcast_ref::<Error>()) {
+        Some(Error::InvalidCertificate(_) | Error::NoCertificatesPresented) => {
+            "it does not hold this cluster's secret".into()
+        }
+        Some(Error::AlertReceived(_)) => "it has another secret than this cluster's".into(),
+        Some(other) => format!("it does not speak weir's protocol ({other})"),
+        None => return error,
+    };
+    io::Error::new(io::ErrorKind::PermissionDenied, cause)
+}
+
+/// Accepts the peers that have our own key.
+#[derive(Debug)]
+struct SameKey {
+    public: Vec<u8>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl SameKey {
+    fn check(&self, presented: &CertificateDer<'_>) -> Result<(), Error> {
+        if **presented == *self.public { Ok(()) } else { Err(WRONG_KEY) }
+    }
+}
+
+/// The methods that rustls's two verifier traits have in common.
+macro_rules! signature_methods {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(WRONG_KEY)
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            _: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let key = SubjectPublicKeyInfoDer::from(&*self.public);
+            rustls::crypto::verify_tls13_signature_with_raw_key(
+                message,
+                &key,
+                signature,
+                &self.algorithms,
+            )
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for SameKey {
+    fn verify_server_cert(
+        &self,
+        presented: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.check(presented).map(|()| ServerCertVerified::assertion())
+    }
+
+    signature_methods!();
+}
+
+impl ClientCertVerifier for SameKey {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        presented: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.check(presented).map(|()| ClientCertVerified::assertion())
+    }
+
+    signature_methods!();
+}
