@@ -6,7 +6,7 @@
 
 pub mod clock;
 pub mod drills;
-mod files;
+pub mod files;
 pub mod log;
 pub mod night;
 pub mod pattern;
@@ -19,7 +19,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 
-use drills::{listing, polling, records, streams};
+use drills::{listing, polling, records, streams, tcp};
 use night::Night;
 use task::TaskArgs;
 
@@ -71,6 +71,10 @@ enum Drill {
     Write(streams::Args),
     /// Read and check the files of the writer with the same task number
     Read(streams::ReadArgs),
+    /// Send the same bytes over loopback TCP instead
+    TcpWrite(streams::Args),
+    /// Receive and check them. Start it first, with the same --logs
+    TcpRead(streams::Args),
     /// Append small timestamped records to one file
     Send(records::Args),
     /// Follow those records, and log the delay of each
@@ -108,6 +112,8 @@ fn run(program: Program) -> Result<()> {
         }
         Program::Drill(Drill::Write(args)) => streams::write_files(&args),
         Program::Drill(Drill::Read(args)) => streams::read_files(&args),
+        Program::Drill(Drill::TcpWrite(args)) => tcp::write(&args),
+        Program::Drill(Drill::TcpRead(args)) => tcp::read(&args),
         Program::Drill(Drill::Send(args)) => records::send(&args),
         Program::Drill(Drill::Receive(args)) => records::receive(&args),
         Program::Drill(Drill::Grow(args)) => polling::grow(&args),

@@ -4,3 +4,4 @@ pub mod listing;
 pub mod polling;
 pub mod records;
 pub mod streams;
+pub mod tcp;

@@ -86,6 +86,11 @@ impl Night {
         self.chunk * SIXTEENTHS[scan as usize % SIXTEENTHS.len()] / 16
     }
 
+    /// About how many bytes ingest writes in all.
+    pub fn raw_bytes(&self) -> u64 {
+        (0..self.scans).map(|scan| self.mean_chunk_bytes(scan) * u64::from(self.writers)).sum()
+    }
+
     pub fn chunk_bytes(&self, seed: u64, scan: u32, chunk: u32) -> u64 {
         uneven_bytes(self.mean_chunk_bytes(scan), mix(mix(!seed, chunk.into()), scan.into()))
     }

@@ -1,0 +1,180 @@
+//! Nights that are far larger than the cluster's memory.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use clap::value_parser;
+use weir_telescope::files::CallBuffer;
+use weir_telescope::night::Night;
+use weir_telescope::parse_bytes;
+use weir_telescope::pattern::Noise;
+
+use crate::report::Table;
+use crate::rig::{ClusterSpec, Lab, NightRun, Order, Site, say};
+
+const NODES: u32 = 3;
+const MB: f64 = 1e6;
+/// One full cycle of the telescope's scan sizes, with as little work as the programs can do.
+const CYCLE: Night = Night {
+    writers: 4,
+    calibrators: 4,
+    imagers: 4,
+    scans: 16,
+    chunk: 2_000_000,
+    call: 1 << 20,
+    pace: 0,
+    calibrate_pace: 0,
+    calibrate_work: 1,
+    image_work: 1,
+};
+
+/// `cycle` repeated until it holds `bytes`.
+fn night_of(cycle: Night, bytes: u64) -> Result<Night> {
+    let scans = bytes.div_ceil(cycle.raw_bytes()).saturating_mul(cycle.scans.into());
+    Ok(Night { scans: scans.try_into().context("that night has too many scans")?, ..cycle })
+}
+
+fn cluster<'a>(lab: &'a Lab, memory_bytes: u64, night: &Night) -> Result<Site<'a>> {
+    // Room for a raw and a calibrated copy of everything, so that writers never wait for readers.
+    let spill_bytes = 2 * night.raw_bytes();
+    let spec =
+        ClusterSpec { nodes: NODES, memory_bytes, spill_bytes, encrypted: true, preload: true };
+    Site::weir(lab, spec, &night.pipeline(false))
+}
+
+fn caption(run: &NightRun, memory_bytes: u64) -> String {
+    let raw_bytes = run.summary.raw_bytes as f64;
+    let times = raw_bytes / memory_bytes as f64 / f64::from(NODES);
+    format!(
+        "{:.1} GB, {times:.0} times {NODES} nodes of {} MiB",
+        raw_bytes / 1e9,
+        memory_bytes >> 20
+    )
+}
+
+#[derive(clap::Args)]
+pub struct SpillArgs {
+    /// Memory for each of the three nodes
+    #[arg(long, default_value = "64MiB", value_parser = parse_bytes, value_name = "SIZE")]
+    memory: u64,
+    /// The size of the night, in multiples of the cluster's memory
+    #[arg(long, default_value_t = 20, value_parser = value_parser!(u16).range(1..))]
+    times: u16,
+}
+
+pub fn spill(args: &SpillArgs, lab: &Lab) -> Result<Table> {
+    let ingest_gb_per_s =
+        |run: &NightRun| run.summary.raw_bytes as f64 / 1e9 / run.summary.ingest_s;
+    let cycle = || Night { chunk: 8_000_000, ..CYCLE };
+    say(format_args!("Spill: the disk alone, and a night that fits in memory"));
+    let disk = disk_gb_per_s(lab)? / 2.0;
+    let small = night_of(cycle(), 1_000_000_000)?;
+    let in_memory =
+        NightRun::of(&cluster(lab, 3 << 30, &small)?, &small, fastrand::u64(..), Order::Together)?;
+    let limit = disk.min(ingest_gb_per_s(&in_memory));
+
+    say(format_args!("Spill: a night that does not fit"));
+    let calibrate_pace = (limit * 1e9 / 2.0) as u64 / u64::from(CYCLE.calibrators);
+    let bytes = args.memory.saturating_mul(u64::from(NODES) * u64::from(args.times));
+    let night = night_of(Night { calibrate_pace, ..cycle() }, bytes)?;
+    let site = cluster(lab, args.memory, &night)?;
+    let (spilling, resident) = sampled_night(&site, &night)?;
+
+    let mut table = Table::new("Spill", caption(&spilling, args.memory));
+    table.put("the disk, two copies", "GB/s", disk);
+    for (row, run) in [("writers, in memory", &in_memory), ("writers, spilling", &spilling)] {
+        table.put(row, "GB/s", ingest_gb_per_s(run));
+        table.put(row, "longest stall, ms", run.summary.longest_writer_stall_ms);
+    }
+    let row = "writers, spilling";
+    table.put(row, "x the lower", ingest_gb_per_s(&spilling) / limit);
+    table.put(row, "last image, s", spilling.summary.night_s);
+    table.put(row, "to disk, MB", site.disk_written_bytes()? as f64 / MB);
+    table.put(row, "resident, MiB", peak_mib(&resident));
+    Ok(table)
+}
+
+/// The disk's speed for one direct writer a node, each with large calls.
+fn disk_gb_per_s(lab: &Lab) -> Result<f64> {
+    const EACH_BYTES: u64 = 512 << 20;
+    let folder = lab.new_folder("disk")?;
+    let write = |node: u32| -> std::io::Result<()> {
+        let direct = rustix::fs::OFlags::DIRECT.bits() as i32;
+        let path = folder.join(node.to_string());
+        let mut file =
+            File::options().create_new(true).write(true).custom_flags(direct).open(path)?;
+        let (noise, mut buffer) = (Noise::new(fastrand::u64(..)), CallBuffer::new(8 << 20));
+        let mut contents = noise.file(0, node, EACH_BYTES);
+        while let Some(bytes) = contents.make(buffer.get()) {
+            file.write_all(bytes)?;
+        }
+        Ok(())
+    };
+    let began = Instant::now();
+    std::thread::scope(|scope| {
+        let writers: Vec<_> = (0..NODES).map(|node| scope.spawn(move || write(node))).collect();
+        writers.into_iter().flat_map(|writer| writer.join()).collect::<std::io::Result<()>>()
+    })
+    .with_context(|| format!("cannot write to {folder:?} with O_DIRECT"))?;
+    let seconds = began.elapsed().as_secs_f64();
+    fs::remove_dir_all(folder)?;
+    Ok((EACH_BYTES * u64::from(NODES)) as f64 / 1e9 / seconds)
+}
+
+#[derive(clap::Args)]
+pub struct RetentionArgs {
+    /// Memory for each of the three nodes
+    #[arg(long, default_value = "128MiB", value_parser = parse_bytes, value_name = "SIZE")]
+    memory: u64,
+    /// The size of the night, in multiples of the cluster's memory
+    #[arg(long, default_value_t = 100, value_parser = value_parser!(u16).range(1..))]
+    times: u16,
+    /// What each of the four writers writes in a second
+    #[arg(long, default_value = "250MB", value_parser = parse_bytes, value_name = "SIZE")]
+    pace: u64,
+}
+
+pub fn retention(args: &RetentionArgs, lab: &Lab) -> Result<Table> {
+    let bytes = args.memory.saturating_mul(u64::from(NODES) * u64::from(args.times));
+    let night = night_of(Night { pace: args.pace, chunk: 1_500_000, ..CYCLE }, bytes)?;
+    say(format_args!("Retention: a night of {} scans", night.scans));
+    let site = cluster(lab, args.memory, &night)?;
+    let (run, resident) = sampled_night(&site, &night)?;
+    let (written_bytes, summary) = (site.disk_written_bytes()? as f64, &run.summary);
+
+    let mut table = Table::new("Retention", caption(&run, args.memory));
+    table.put("GB/s", "weir", summary.gb_per_s);
+    table.put("last close to last image, s", "weir", summary.last_close_to_last_image_s);
+    table.put("longest writer stall, ms", "weir", summary.longest_writer_stall_ms);
+    table.put("written to disk, MB", "weir", written_bytes / MB);
+    table.put(
+        "written to disk, % of the night",
+        "weir",
+        100.0 * written_bytes / summary.raw_bytes as f64,
+    );
+    let thirds = resident.chunks(resident.len().div_ceil(3).max(1));
+    for (third, samples) in ["first", "middle", "last"].into_iter().zip(thirds) {
+        table.put(&format!("resident, {third} third, MiB"), "weir", peak_mib(samples));
+    }
+    Ok(table)
+}
+
+/// Runs a night, and samples the resident memory of the largest server all through it.
+fn sampled_night(site: &Site, night: &Night) -> Result<(NightRun, Vec<u64>)> {
+    let (mut resident_bytes, mut sampled) = (Vec::new(), Instant::now());
+    let run = NightRun::watched(site, night, fastrand::u64(..), Order::Together, &mut |_| {
+        if sampled.elapsed() > Duration::from_millis(100) {
+            sampled = Instant::now();
+            resident_bytes.push(site.resident_bytes()?);
+        }
+        Ok(())
+    })?;
+    Ok((run, resident_bytes))
+}
+
+fn peak_mib(samples_bytes: &[u64]) -> f64 {
+    samples_bytes.iter().max().map_or(0.0, |&bytes| bytes as f64 / f64::from(1 << 20))
+}

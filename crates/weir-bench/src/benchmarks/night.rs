@@ -1,0 +1,99 @@
+//! The night benchmark. Versions of weir are compared by it, so its options and defaults stay put.
+
+use anyhow::Result;
+use weir_telescope::night::Night;
+use weir_telescope::parse_bytes;
+
+use crate::report::Table;
+use crate::rig::{ClusterSpec, Lab, NightRun, Order, Site, say};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Servers. Ingest runs on the first half, and calibration and imaging on the rest
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(3..))]
+    nodes: u32,
+    /// Memory for each node
+    #[arg(long, default_value = "1GiB", value_parser = parse_bytes, value_name = "SIZE")]
+    memory: u64,
+    /// Disk for each node to spill to
+    #[arg(long, default_value = "4GiB", value_parser = parse_bytes, value_name = "SIZE")]
+    spill: u64,
+    /// Leave the traffic between nodes unencrypted
+    #[arg(long)]
+    no_encryption: bool,
+    /// Send every call through the mount
+    #[arg(long)]
+    no_preload: bool,
+    /// Keep every file, instead of freeing it once its product is committed
+    #[arg(long)]
+    keep_all: bool,
+    /// Run only one of the two nights
+    #[arg(long, value_name = "NIGHT")]
+    only: Option<Kind>,
+    #[command(flatten)]
+    night: Night,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Kind {
+    /// As the options describe it
+    Paced,
+    /// The same with no pace, chunks twice the size, and the least work
+    FlatOut,
+}
+
+pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
+    let mut tables = Vec::new();
+    if args.only != Some(Kind::FlatOut) {
+        let (mut table, [weir, staged]) = compare("Paced night", &args.night, args, lab)?;
+        let tail_s = weir.summary.last_close_to_last_image_s;
+        table.put(
+            "times sooner than staged",
+            "weir",
+            staged.summary.last_close_to_last_image_s / tail_s,
+        );
+        table.put("work on the last scan, s", "staged", staged.summary.last_scan_work_s);
+        table.put("times that work", "weir", tail_s / staged.summary.last_scan_work_s);
+        tables.push(table);
+    }
+    if args.only != Some(Kind::Paced) {
+        let chunk = args.night.chunk * 2;
+        let night = Night { pace: 0, chunk, calibrate_work: 1, image_work: 1, ..args.night };
+        tables.push(compare("Flat-out night", &night, args, lab)?.0);
+    }
+    Ok(tables)
+}
+
+fn compare(name: &str, night: &Night, args: &Args, lab: &Lab) -> Result<(Table, [NightRun; 2])> {
+    let spec = ClusterSpec {
+        nodes: args.nodes,
+        memory_bytes: args.memory,
+        spill_bytes: args.spill,
+        encrypted: !args.no_encryption,
+        preload: !args.no_preload,
+    };
+    let (seed, pipeline) = (fastrand::u64(..), night.pipeline(args.keep_all));
+    say(format_args!("{name} on weir"));
+    let weir = NightRun::of(&Site::weir(lab, spec, &pipeline)?, night, seed, Order::Together)?;
+    say(format_args!("{name} on disk"));
+    let staged = NightRun::of(&Site::disk(lab)?, night, seed, Order::Staged)?;
+    weir.check_same_images(&staged)?;
+
+    let (gb, files) = (weir.summary.raw_bytes as f64 / 1e9, weir.summary.raw_files);
+    let privacy = if spec.encrypted { "encrypted" } else { "not encrypted" };
+    let (nodes, cores) = (spec.nodes, lab.cores);
+    let caption =
+        format!("{gb:.2} GB in {files} raw files, {nodes} nodes, {cores} cores, {privacy}");
+    let mut table = Table::new(name, caption);
+    for (column, run) in [("weir", &weir), ("staged", &staged)] {
+        let summary = &run.summary;
+        table.put("last close to last image, s", column, summary.last_close_to_last_image_s);
+        table.put("whole night, s", column, summary.night_s);
+        table.put("GB/s", column, summary.gb_per_s);
+        table.put("CPU-s/GB", column, run.cpu_s / gb);
+        table.put("longest writer stall, ms", column, summary.longest_writer_stall_ms);
+        table.put("close to EOF p50, ms", column, summary.close_to_eof.p50_ms);
+        table.put("close to EOF p99, ms", column, summary.close_to_eof.p99_ms);
+    }
+    Ok((table, [weir, staged]))
+}

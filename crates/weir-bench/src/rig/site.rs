@@ -1,0 +1,211 @@
+//! A file system under test: a weir cluster, a plain folder, or a peer's servers.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use super::process::Process;
+use super::{Lab, Side, say};
+
+const STOP_LIMIT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy)]
+pub struct ClusterSpec {
+    pub nodes: u32,
+    pub memory_bytes: u64,
+    pub spill_bytes: u64,
+    pub encrypted: bool,
+    pub preload: bool,
+}
+
+/// A mount and its server, as `weir status --json` and a peer's `ready.json` give them.
+#[derive(Deserialize)]
+struct Node {
+    #[serde(default)]
+    name: String,
+    mount: PathBuf,
+    pid: Option<i32>,
+}
+
+#[derive(Deserialize)]
+struct Status {
+    nodes: Vec<Node>,
+    /// A peer's servers that have no mount.
+    #[serde(default)]
+    other_pids: Vec<i32>,
+}
+
+enum Kind {
+    Folder(PathBuf),
+    Weir { cluster: PathBuf, preload: bool },
+    Peer(Process),
+}
+
+/// Writers run on the first half of the nodes, and readers on the rest.
+pub struct Site<'a> {
+    pub(super) lab: &'a Lab,
+    kind: Kind,
+    status: Status,
+}
+
+impl<'a> Site<'a> {
+    fn empty(lab: &'a Lab, kind: Kind) -> Self {
+        Self { lab, kind, status: Status { nodes: Vec::new(), other_pids: Vec::new() } }
+    }
+
+    /// A folder on the scratch disk.
+    pub fn disk(lab: &'a Lab) -> Result<Self> {
+        Self::folder_in(lab, &lab.scratch)
+    }
+
+    pub fn folder_in(lab: &'a Lab, parent: &Path) -> Result<Self> {
+        let folder = tempfile::Builder::new().prefix("weir-").tempdir_in(parent);
+        let mount = folder.with_context(|| format!("cannot make a folder in {parent:?}"))?.keep();
+        let mut site = Self::empty(lab, Kind::Folder(mount.clone()));
+        site.status.nodes.push(Node { name: String::new(), mount, pid: None });
+        Ok(site)
+    }
+
+    pub fn weir(lab: &'a Lab, spec: ClusterSpec, pipeline: &str) -> Result<Self> {
+        lab.check_interrupt()?;
+        let folder = lab.new_folder("weir")?;
+        let (cluster, pipeline_path) = (folder.join("cluster"), folder.join("pipeline.toml"));
+        fs::write(&pipeline_path, pipeline)?;
+        let mut site =
+            Self::empty(lab, Kind::Weir { cluster: cluster.clone(), preload: spec.preload });
+        let mut up = weir(lab, "up", &cluster);
+        up.arg("--pipeline").arg(pipeline_path).arg(format!("--nodes={}", spec.nodes));
+        up.args([
+            format!("--memory={}", spec.memory_bytes),
+            format!("--spill={}", spec.spill_bytes),
+        ]);
+        up.args((!spec.encrypted).then_some("--no-encryption"));
+        // Not interruptible: `weir down` can only stop servers that have finished starting.
+        run_weir("up", &mut up, &cluster, lab.stage_limit)?;
+        let mut status = weir(lab, "status", &cluster);
+        let json = run_weir("status", status.arg("--json"), &cluster, lab.stage_limit)?;
+        site.take_status(&json).context("cannot use what `weir status --json` printed")?;
+        Ok(site)
+    }
+
+    /// Starts a peer's servers. `command` gets a folder as its last argument, writes `ready.json`
+    /// there once its mounts work, and cleans up when its standard input ends.
+    pub fn peer(lab: &'a Lab, name: &str, command: &mut Command) -> Result<Self> {
+        let folder = lab.new_folder("peer")?;
+        let ready = folder.join("ready.json");
+        command.arg(&folder).stdin(Stdio::piped());
+        let process = Process::start(name.to_owned(), command, folder.join("peer"))?;
+        let mut site = Self::empty(lab, Kind::Peer(process));
+        if let Kind::Peer(process) = &mut site.kind {
+            lab.wait_until(name, || Ok(process.has_succeeded()? || ready.exists()))?;
+        }
+        site.take_status(&fs::read_to_string(ready)?)?;
+        Ok(site)
+    }
+
+    pub fn lab(&self) -> &Lab {
+        self.lab
+    }
+
+    fn take_status(&mut self, json: &str) -> Result<()> {
+        self.status = serde_json::from_str(json)?;
+        ensure!(!self.status.nodes.is_empty(), "it lists no nodes");
+        Ok(())
+    }
+
+    fn node(&self, side: Side, task: u32) -> &Node {
+        let nodes = &self.status.nodes;
+        let (writers, readers) = nodes.split_at(nodes.len() / 2);
+        let choice = match side {
+            Side::Writers if !writers.is_empty() => writers,
+            Side::Readers => readers,
+            Side::OneNode => &nodes[nodes.len() - 1..],
+            Side::Writers => nodes,
+        };
+        &choice[task as usize % choice.len()]
+    }
+
+    pub fn mount(&self, side: Side, task: u32) -> &Path {
+        &self.node(side, task).mount
+    }
+
+    /// A command that runs `program` as a task of `step`.
+    pub(super) fn launch(&self, program: &Path, step: &str, side: Side, task: u32) -> Command {
+        let Kind::Weir { cluster, preload } = &self.kind else { return Command::new(program) };
+        let mut run = weir(self.lab, "run", cluster);
+        run.args(["--step", step, "--node", &self.node(side, task).name]);
+        run.args((!preload).then_some("--no-preload")).arg("--").arg(program);
+        run
+    }
+
+    /// One figure from each server.
+    fn probe<T>(
+        &self,
+        read: fn(procfs::process::Process) -> procfs::ProcResult<T>,
+    ) -> Result<Vec<T>> {
+        let Status { nodes, other_pids } = &self.status;
+        let pids = nodes.iter().filter_map(|node| node.pid).chain(other_pids.iter().copied());
+        pids.map(|pid| {
+            let figure = procfs::process::Process::new(pid).and_then(read);
+            figure.with_context(|| format!("the server with pid {pid} is gone"))
+        })
+        .collect()
+    }
+
+    /// The CPU time so far of the servers, and of all tasks that have ended.
+    pub(super) fn cpu_s(&self) -> Result<f64> {
+        let servers = self.probe(|server| server.stat().map(|stat| stat.utime + stat.stime))?;
+        let own = procfs::process::Process::myself()?.stat()?;
+        let ticks = servers.iter().sum::<u64>() as f64 + (own.cutime + own.cstime) as f64;
+        Ok(ticks / procfs::ticks_per_second() as f64)
+    }
+
+    /// The resident memory of the largest server.
+    pub fn resident_bytes(&self) -> Result<u64> {
+        let pages = self.probe(|server| Ok(server.statm()?.resident))?;
+        Ok(pages.into_iter().max().unwrap_or(0) * procfs::page_size())
+    }
+
+    /// What the servers have written to disk so far.
+    pub fn disk_written_bytes(&self) -> Result<u64> {
+        Ok(self.probe(|server| Ok(server.io()?.write_bytes))?.into_iter().sum())
+    }
+
+    fn stop(&mut self) -> Result<()> {
+        match &mut self.kind {
+            Kind::Folder(folder) => Ok(fs::remove_dir_all(folder)?),
+            Kind::Weir { cluster, .. } if !cluster.exists() => Ok(()),
+            Kind::Weir { cluster, .. } => {
+                let mut down = weir(self.lab, "down", cluster);
+                run_weir("down", down.arg("--discard"), cluster, STOP_LIMIT).map(drop)
+            }
+            Kind::Peer(process) => {
+                process.close_input();
+                process.finish(STOP_LIMIT).map(drop)
+            }
+        }
+    }
+}
+
+impl Drop for Site<'_> {
+    fn drop(&mut self) {
+        if let Err(error) = self.stop() {
+            say(format_args!("weir: cannot clean up: {error:#}"));
+            self.lab.keep_scratch.set(true);
+        }
+    }
+}
+
+fn weir(lab: &Lab, verb: &str, cluster: &Path) -> Command {
+    let mut command = Command::new(&lab.weir_exe);
+    command.arg(verb).arg("--cluster").arg(cluster).stdin(Stdio::null());
+    command
+}
+
+fn run_weir(verb: &str, command: &mut Command, cluster: &Path, limit: Duration) -> Result<String> {
+    Process::start(format!("`weir {verb}`"), command, cluster.with_file_name(verb))?.finish(limit)
+}
