@@ -1,5 +1,7 @@
 //! TOML and JSON as one tree that remembers where each value was written.
 
+use jsonc_parser::ast::Value as Json;
+use jsonc_parser::common::Ranged;
 use toml::de::{DeTable, DeValue};
 
 use crate::finding::{Fault, Span, closest};
@@ -95,6 +97,39 @@ impl Node {
         Node { span, value }
     }
 
+    pub fn from_json(text: &str) -> Result<Node, Fault> {
+        let options =
+            jsonc_parser::ParseOptions { allow_missing_commas: false, ..Default::default() };
+        let parsed =
+            jsonc_parser::parse_to_ast(text, &Default::default(), &options).map_err(|error| {
+                Fault::new(&(error.range().start..error.range().end), error.kind().to_string())
+            })?;
+        parsed.value.map(Node::convert_json).ok_or_else(|| Fault::new(&(0..0), "the file is empty"))
+    }
+
+    fn convert_json(json: Json) -> Node {
+        let span = json.start()..json.end();
+        let value = match json {
+            Json::StringLit(text) => Value::Text(text.value.into_owned()),
+            Json::NumberLit(number) => (number.value.parse().map(Value::Integer))
+                .unwrap_or_else(|_| Value::Float(number.value.parse().unwrap_or(f64::NAN))),
+            Json::BooleanLit(flag) => Value::Bool(flag.value),
+            Json::NullKeyword(_) => Value::Other("null"),
+            Json::Array(list) => {
+                Value::List(list.elements.into_iter().map(Node::convert_json).collect())
+            }
+            Json::Object(object) => {
+                let entries = object.properties.into_iter().map(|property| Entry {
+                    key_span: property.name.start()..property.name.end(),
+                    key: property.name.into_string(),
+                    node: Node::convert_json(property.value),
+                });
+                Value::Table(entries.collect())
+            }
+        };
+        Node { span, value }
+    }
+
     pub fn fault(&self, message: impl AsRef<str>) -> Fault {
         Fault::new(&self.span, message)
     }
@@ -137,6 +172,13 @@ impl Node {
         }
     }
 
+    pub fn list(&self) -> Result<&[Node], Fault> {
+        match &self.value {
+            Value::List(items) => Ok(items),
+            _ => Err(self.expected("a list in square brackets")),
+        }
+    }
+
     /// A list's items, or else this value alone.
     pub fn one_or_many(&self) -> &[Node] {
         match &self.value {
@@ -155,14 +197,16 @@ impl Node {
     /// This value as a table that has no keys but `known`. `what` names it in messages.
     pub fn table<'n>(&'n self, what: &'n str, known: &[&str]) -> Result<Table<'n>, Fault> {
         let entries = self.entries()?;
-        let unknown = entries.iter().filter(|entry| !known.contains(&entry.key.as_str()));
-        match unknown.min_by_key(|entry| entry.key_span.start) {
-            Some(Entry { key, key_span, .. }) => Err(Fault::new(
-                key_span,
-                format!("{what} has no key {key:?}; {}", suggest(key, known)),
-            )),
-            None => Ok(Table { node: self, what, entries }),
+        for (index, Entry { key, key_span, .. }) in entries.iter().enumerate() {
+            if !known.contains(&key.as_str()) {
+                let fix = suggest(key, known);
+                return Err(Fault::new(key_span, format!("{what} has no key {key:?}; {fix}")));
+            }
+            if entries[..index].iter().any(|earlier| earlier.key == *key) {
+                return Err(Fault::new(key_span, format!("{what} has {key:?} twice")));
+            }
         }
+        Ok(Table { node: self, what, entries })
     }
 }
 
@@ -180,6 +224,11 @@ impl<'n> Table<'n> {
 
     pub fn require(&self, key: &str) -> Result<&'n Node, Fault> {
         self.get(key).ok_or_else(|| self.node.fault(format!("{} needs {key:?}", self.what)))
+    }
+
+    /// The items of the list at `key`, or none if the key is not there.
+    pub fn list(&self, key: &str) -> Result<&'n [Node], Fault> {
+        self.get(key).map_or(Ok(&[]), Node::list)
     }
 
     /// The value of `key` as `read` understands it, if the key is there.

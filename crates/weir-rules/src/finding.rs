@@ -10,7 +10,7 @@ use miette::{Diagnostic, LabeledSpan, NamedSource, Severity, SourceCode};
 pub(crate) type Span = Range<usize>;
 
 /// Something wrong, before it is tied to a file's name and text.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Fault {
     pub span: Span,
     /// The cause and, after a semicolon, the fix.
@@ -53,6 +53,13 @@ impl Source {
     pub fn invalid(&self, first: Fault, others: Vec<Fault>) -> Invalid {
         let others = others.into_iter().map(|fault| self.invalid(fault, Vec::new())).collect();
         Invalid { finding: self.locate(first), others }
+    }
+
+    /// In the file's order, each once.
+    pub fn warnings(&self, mut faults: Vec<Fault>) -> Vec<Warning> {
+        faults.sort_by(|a, b| (a.span.start, &a.message).cmp(&(b.span.start, &b.message)));
+        faults.dedup();
+        faults.into_iter().map(|fault| Warning(self.locate(fault))).collect()
     }
 
     fn locate(&self, fault: Fault) -> Finding {

@@ -3,9 +3,11 @@
 //! Paths are byte strings relative to the mount, with no leading slash; the mount's root is the
 //! empty path. Nothing here does I/O, reads a clock or draws a random number.
 
+mod capio;
 mod describe;
 mod document;
 mod finding;
+mod lint;
 mod pattern;
 mod pipeline;
 mod read_toml;
@@ -20,7 +22,9 @@ pub use pipeline::{DirCommit, DirRule, FileCommit, FileRule, Keep, Pipeline, Ste
 pub use size::{SizeError, parse_size};
 pub use template::Template;
 
-use finding::Source;
+use std::collections::BTreeMap;
+
+use finding::{Fault, Source, Span};
 
 impl Pipeline {
     /// Reads a pipeline from TOML or CAPIO-CL JSON. `file_name` is used in messages.
@@ -32,7 +36,31 @@ impl Pipeline {
     pub fn check(file_name: &str, text: &str) -> Result<(Pipeline, Vec<Warning>), Invalid> {
         let text = text.trim_start_matches('\u{feff}');
         let source = Source::new(file_name, text);
-        let pipeline = read_toml::read(text).map_err(|fault| source.invalid(fault, Vec::new()))?;
-        Ok((pipeline, Vec::new()))
+        let read = if is_json(file_name, text) { capio::read } else { read_toml::read };
+        let mut draft = read(text).map_err(|fault| source.invalid(fault, Vec::new()))?;
+        let findings = lint::examine(&draft);
+        let mut errors = findings.errors.into_iter();
+        if let Some(first) = errors.next() {
+            return Err(source.invalid(first, errors.collect()));
+        }
+        draft.warnings.extend(findings.warnings);
+        Ok((draft.pipeline, source.warnings(draft.warnings)))
     }
+}
+
+/// A pipeline whose rules are each valid, but have not been compared with each other.
+#[derive(Default)]
+struct Draft {
+    pipeline: Pipeline,
+    /// Where each step and rule was written.
+    step_spans: BTreeMap<String, Span>,
+    file_spans: Vec<Span>,
+    dir_spans: Vec<Span>,
+    warnings: Vec<Fault>,
+}
+
+/// No TOML starts with a brace or a slash. The name decides only which syntax error to give.
+fn is_json(file_name: &str, text: &str) -> bool {
+    text.trim_start().starts_with(['{', '/'])
+        || (file_name.ends_with(".json") && !text.contains('='))
 }

@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use crate::{Pattern, Template};
 
+/// Of each kind. A lookup tries them in turn.
+pub(crate) const MAX_RULES: usize = 10_000;
+
 /// The steps and rules of one pipeline file.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Pipeline {

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use crate::document::{Node, Table, Value, suggest};
 use crate::finding::Fault;
+use crate::pipeline::MAX_RULES;
 use crate::size::parse_exact_size;
 use crate::{
-    DirCommit, DirRule, FileCommit, FileRule, Keep, Pattern, Pipeline, Step, Stream, Template,
+    DirCommit, DirRule, Draft, FileCommit, FileRule, Keep, Pattern, Step, Stream, Template,
 };
 
 const FILE_KEYS: &[&str] = &[
@@ -25,38 +26,47 @@ const MAX_STEP_NAME_BYTES: usize = 255;
 /// Far longer than any run, and short enough to add to any clock's reading.
 const MAX_WAIT_LIMIT: Duration = Duration::from_secs(3650 * 24 * 3600);
 
-pub(crate) fn read(text: &str) -> Result<Pipeline, Fault> {
+pub(crate) fn read(text: &str) -> Result<Draft, Fault> {
     let root = Node::from_toml(text)?;
     let root = root.table("a pipeline file", &["steps", "files", "directories"])?;
-    let mut pipeline = Pipeline::default();
+    let mut draft = Draft::default();
     for entry in root.read("steps", Node::entries)?.unwrap_or_default() {
         check_step_name(&entry.key).map_err(|why| Fault::new(&entry.key_span, why))?;
         let tasks = entry.node.table("a step", &["tasks"])?.read("tasks", Node::count)?;
-        pipeline.steps.insert(entry.key.clone(), Step { tasks });
+        draft.pipeline.steps.insert(entry.key.clone(), Step { tasks });
+        draft.step_spans.insert(entry.key.clone(), entry.key_span.clone());
     }
     for node in rules(&root, "files")? {
-        pipeline.files.push(file_rule(node)?);
+        let table = node.table("a file rule", FILE_KEYS)?;
+        draft.pipeline.files.push(file_rule(&table)?);
+        draft.file_spans.push(table.require("path")?.span.clone());
     }
     for node in rules(&root, "directories")? {
-        pipeline.directories.push(dir_rule(node)?);
+        let table = node.table("a directory rule", DIR_KEYS)?;
+        draft.pipeline.directories.push(dir_rule(&table)?);
+        draft.dir_spans.push(table.require("path")?.span.clone());
     }
-    Ok(pipeline)
+    Ok(draft)
 }
 
 fn rules<'n>(root: &Table<'n>, key: &str) -> Result<&'n [Node], Fault> {
     match root.get(key) {
         None => Ok(&[]),
-        Some(Node { value: Value::List(items), .. }) => Ok(items),
+        Some(Node { value: Value::List(items), .. }) => match items.get(MAX_RULES) {
+            Some(extra) => {
+                Err(extra.fault(format!("there are over {MAX_RULES} rules; use wildcards")))
+            }
+            None => Ok(items),
+        },
         Some(other) => {
             Err(other.fault(format!("start each rule with [[{key}]], in double brackets")))
         }
     }
 }
 
-fn file_rule(node: &Node) -> Result<FileRule, Fault> {
-    let table = node.table("a file rule", FILE_KEYS)?;
+fn file_rule(table: &Table) -> Result<FileRule, Fault> {
     let path_node = table.require("path")?;
-    let path = pattern(path_node)?;
+    let path = rule_path(path_node)?;
     if path.is_root() || path_node.text()?.ends_with('/') {
         return Err(path_node.fault(format!(
             "\"{path}\" is a directory; write \"{path}/*\" for the files in it, or use [[directories]]"
@@ -76,9 +86,8 @@ fn file_rule(node: &Node) -> Result<FileRule, Fault> {
     })
 }
 
-fn dir_rule(node: &Node) -> Result<DirRule, Fault> {
-    let table = node.table("a directory rule", DIR_KEYS)?;
-    let path = pattern(table.require("path")?)?;
+fn dir_rule(table: &Table) -> Result<DirRule, Fault> {
+    let path = rule_path(table.require("path")?)?;
     let writer = table.read("writer", step_name)?;
     let readers = table.read("readers", step_names)?.unwrap_or_default();
     let commit_node = table.require("commit")?;
@@ -95,6 +104,16 @@ fn dir_rule(node: &Node) -> Result<DirRule, Fault> {
         readers,
         commit,
     })
+}
+
+fn rule_path(node: &Node) -> Result<Pattern, Fault> {
+    let path = pattern(node)?;
+    if path.is_negated() {
+        return Err(node.fault(
+            "a path cannot start with \"!\"; give the exceptions a rule of their own, above",
+        ));
+    }
+    Ok(path)
 }
 
 fn pattern(node: &Node) -> Result<Pattern, Fault> {
@@ -123,7 +142,7 @@ fn after(node: &Node, path: &Pattern) -> Result<Vec<Template>, Fault> {
     }
 }
 
-pub(crate) fn check_step_name(name: &str) -> Result<(), String> {
+fn check_step_name(name: &str) -> Result<(), String> {
     let why = if name.is_empty() || name.len() > MAX_STEP_NAME_BYTES {
         &format!("it must have 1 to {MAX_STEP_NAME_BYTES} bytes")
     } else if name.trim() != name {

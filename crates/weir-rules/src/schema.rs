@@ -77,7 +77,7 @@ fn dir_rule() -> Value {
             word("exit", "When the writer step has succeeded."),
             table(&["files"], json!({
                 "files": count("When this many matching files are committed."),
-                "matching": text("The names that count; by default, all but those with a leading dot."),
+                "matching": text("The names that count or, after a !, those that do not."),
             })),
             after(),
         ],

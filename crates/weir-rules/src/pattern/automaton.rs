@@ -49,12 +49,11 @@ impl Automaton {
             .start_kind(StartKind::Anchored)
             .dfa_size_limit(Some(MAX_TABLE_BYTES))
             .determinize_size_limit(Some(4 * MAX_TABLE_BYTES));
-        // The empty class never matches, but gives the slash a column of its own.
         let dfa = dense::Builder::new()
             .configure(config)
             .syntax(syntax::Config::new().utf8(false))
             .thompson(thompson::Config::new().utf8(false))
-            .build(&format!(r"{regex}|\z/"))
+            .build(regex)
             .ok()?;
         let first = dfa.start_state(&start::Config::new().anchored(Anchored::Yes)).ok()?;
         let columns: [u8; 256] = std::array::from_fn(|byte| dfa.byte_classes().get(byte as u8));
@@ -86,17 +85,19 @@ impl Automaton {
             automaton.outlooks.push(Outlook { already, ..Outlook::default() });
             automaton.cells.resize(automaton.outlooks.len() << row_shift, DEAD);
         }
-        automaton.look_ahead(&samples);
+        automaton.look_ahead();
         Some(automaton)
     }
 
     /// Spreads each match backwards to the states that lead to it, until nothing changes.
-    fn look_ahead(&mut self, samples: &[u8]) {
+    fn look_ahead(&mut self) {
+        let mut samples: Vec<u8> = (0..=u8::MAX).filter(|&byte| byte != b'/').collect();
+        samples.dedup_by_key(|byte| self.columns[usize::from(*byte)]);
         let mut changed = true;
         while std::mem::take(&mut changed) {
             for row in (0..self.outlooks.len()).rev() {
                 let mut outlook = self.outlooks[row];
-                for &byte in samples.iter().filter(|&&byte| byte != b'/') {
+                for &byte in &samples {
                     let state = self.step((row as State) << self.row_shift, byte);
                     let next = self.outlook(state);
                     let deeper = self.outlook(self.step(state, b'/'));

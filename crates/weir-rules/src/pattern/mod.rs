@@ -1,6 +1,7 @@
 //! Path patterns. Each is compiled once to a table, so a match costs one look-up a byte.
 
 mod automaton;
+mod search;
 mod syntax;
 
 use std::fmt;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use regex_automata::meta::Regex;
 
 use automaton::Automaton;
+pub(crate) use search::Example;
 pub(crate) use syntax::normalize;
 
 /// A glob over paths relative to the mount. Clones share their compiled form.
@@ -20,8 +22,11 @@ struct Compiled {
     automaton: Automaton,
     /// Finds what each wildcard matched. `None` if there are no wildcards.
     groups: Option<Regex>,
+    /// The one path that matches, if there are no wildcards.
+    literal: Option<Box<[u8]>>,
     wildcards: usize,
     asks_for_dot_names: bool,
+    negated: bool,
 }
 
 /// Why some text is not a pattern or a template.
@@ -31,9 +36,12 @@ pub struct PatternError(pub(crate) String);
 
 impl Pattern {
     /// Compiles a glob. `./`, doubled slashes and a trailing slash are dropped; `.` is the root.
+    /// A leading `!`, which only a directory's `matching` may have, inverts it.
     pub fn new(text: &str) -> Result<Pattern, PatternError> {
         let text = normalize(text)?;
-        let glob = syntax::translate(&text)?;
+        let positive = text.strip_prefix('!');
+        let negated = positive.is_some();
+        let glob = syntax::translate(positive.unwrap_or(&text))?;
         let too_complex = || PatternError("it is too complex; split it into several rules".into());
         let automaton = Automaton::new(&glob.regex).ok_or_else(too_complex)?;
         let groups = (glob.wildcards > 0)
@@ -43,8 +51,10 @@ impl Pattern {
             text,
             automaton,
             groups,
+            literal: (glob.wildcards == 0).then(|| glob.literal.as_bytes().into()),
             wildcards: glob.wildcards,
-            asks_for_dot_names: glob.starts_with_dot,
+            asks_for_dot_names: glob.starts_with_dot && !negated,
+            negated,
         })))
     }
 
@@ -56,10 +66,11 @@ impl Pattern {
     /// Whether the whole of `path` matches.
     #[inline]
     pub fn matches(&self, path: &[u8]) -> bool {
-        if path.is_empty() {
-            return self.is_root();
-        }
-        self.0.automaton.accepts(path)
+        let matched = match &self.0.literal {
+            Some(literal) => **literal == *path,
+            None => !path.is_empty() && self.0.automaton.accepts(path),
+        };
+        matched != self.0.negated
     }
 
     /// The pattern in its normal spelling.
@@ -74,6 +85,10 @@ impl Pattern {
 
     pub(crate) fn is_root(&self) -> bool {
         self.0.text == "."
+    }
+
+    pub(crate) fn is_negated(&self) -> bool {
+        self.0.negated
     }
 
     pub(crate) fn asks_for_dot_names(&self) -> bool {

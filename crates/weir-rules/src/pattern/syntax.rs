@@ -4,14 +4,14 @@ use super::PatternError;
 
 /// Linux's `PATH_MAX`.
 const MAX_PATTERN_BYTES: usize = 4096;
-/// The bytes that follow the first of a UTF-8 character.
-const CONTINUATION: &str = r"\x80-\xBF";
 
 #[derive(Default)]
 pub(super) struct Glob {
     pub regex: String,
     pub wildcards: usize,
     pub starts_with_dot: bool,
+    /// The characters that stand for themselves: the whole path, if there are no wildcards.
+    pub literal: String,
 }
 
 fn refuse<T>(why: impl Into<String>) -> Result<T, PatternError> {
@@ -96,7 +96,7 @@ impl Parser<'_> {
                 '{' => self.alternatives(place)?,
                 '}' => return refuse("a \"}\" has no \"{\"; write \\} for the character itself"),
                 '\\' => match self.next() {
-                    Some(escaped) if "*?[]{},\\$~ ".contains(escaped) => self.literal(escaped),
+                    Some(escaped) if "*?[]{},\\$~! ".contains(escaped) => self.literal(escaped),
                     _ => return refuse("a backslash escapes a wildcard; names are joined by /"),
                 },
                 _ => self.literal(char),
@@ -108,6 +108,7 @@ impl Parser<'_> {
     }
 
     fn literal(&mut self, char: char) {
+        self.glob.literal.push(char);
         for byte in char.encode_utf8(&mut [0; 4]).bytes() {
             self.glob.regex += &hex(byte);
         }
@@ -177,6 +178,7 @@ impl Parser<'_> {
     }
 
     fn class_member(&mut self) -> Result<u8, PatternError> {
+        self.eat('\\');
         match self.next() {
             None | Some('/') => refuse("a \"[\" has no \"]\"; write \\[ for the character itself"),
             Some(char) if char.is_ascii() => Ok(char as u8),
@@ -191,5 +193,5 @@ fn hex(byte: u8) -> String {
 
 /// One character of a name, which need not be valid UTF-8.
 fn any_char_except(members: &str) -> String {
-    format!(r"[^/\x80-\xFF{members}]|[\xC0-\xFF][{CONTINUATION}]*")
+    format!(r"[^/\x80-\xFF{members}]|[\xC0-\xFF][\x80-\xBF]*")
 }

@@ -1,0 +1,183 @@
+//! Turns statements that add up into rules of which the first match wins.
+
+use std::collections::BTreeSet;
+
+use super::glob::Glob;
+use super::regions::{Facts, Region, Regions, overlap};
+use super::workflow::{Claim, Mention, Statement, Streaming, Workflow};
+use crate::finding::Fault;
+use crate::{DirCommit, DirRule, Draft, FileCommit, FileRule, Keep, Pattern};
+
+/// Where `permanent` files are saved: under their own names, as CAPIO would leave them.
+const PERMANENT_DIR: &str = ".";
+
+pub(super) fn translate(workflow: Workflow) -> Result<Draft, Fault> {
+    let Workflow { mut statements, warnings } = workflow;
+    let mut draft = Draft { warnings, ..Draft::default() };
+    // A later streaming rule replaces an earlier, so the most particular goes last.
+    statements.sort_by_cached_key(|Statement { mention, claim }| {
+        (matches!(claim, Claim::File(_)), mention.glob.specificity())
+    });
+    let directories = directories(&statements);
+    for (path, region) in file_regions(&statements, &directories)?.finish()? {
+        if region.facts.writers.len() > 1 {
+            draft.warnings.push(Fault::new(&region.span, format!("several modules write \"{path}\", so a wait for a missing file does not end when they do")));
+        }
+        draft.pipeline.files.push(file_rule(path, &region.facts));
+        draft.file_spans.push(region.span);
+    }
+    for (path, region) in dir_regions(&statements, &directories)?.finish()? {
+        if let Some(mut rule) = dir_rule(path, &region)? {
+            if let DirCommit::Files { matching, .. } = &mut rule.commit {
+                *matching = members(&region.glob, &statements, &mut draft.warnings)?;
+            }
+            draft.pipeline.directories.push(rule);
+            draft.dir_spans.push(region.span);
+        }
+    }
+    Ok(draft)
+}
+
+/// The names that are directories: a `dirname`, a name with a trailing slash, or one that other
+/// names lie in.
+fn directories(statements: &[Statement]) -> BTreeSet<&Glob> {
+    let parents: BTreeSet<Glob> =
+        statements.iter().map(|each| each.mention.glob.parent()).collect();
+    let directories = statements.iter().filter(|Statement { mention, claim }| {
+        matches!(claim, Claim::Directory(_))
+            || mention.trailing_slash
+            || mention.glob.is_root()
+            || (mention.glob.is_literal() && parents.contains(&mention.glob))
+    });
+    directories.map(|each| &each.mention.glob).collect()
+}
+
+fn file_regions(statements: &[Statement], directories: &BTreeSet<&Glob>) -> Result<Regions, Fault> {
+    let mut regions = Regions::default();
+    for Statement { mention: Mention { glob, span, .. }, claim } in statements {
+        if let Claim::Directory(rule) = claim {
+            // `on_file` is about the directory, and the file that it waits for may be inside.
+            let mut rule = Streaming { n_files: None, ..rule.clone() };
+            if matches!(rule.commit, FileCommit::After(_)) {
+                rule.commit = FileCommit::Exit;
+            }
+            regions.add(&glob.contents(), span, &Claim::File(rule))?;
+            continue;
+        }
+        if !directories.contains(glob) || !glob.is_literal() {
+            regions.add(glob, span, claim)?;
+        }
+        // What is said of a directory holds for what is in it.
+        for directory in directories {
+            for piece in overlap(glob, directory, span)? {
+                regions.add(&piece.contents(), span, claim)?;
+            }
+        }
+    }
+    Ok(regions)
+}
+
+fn dir_regions(statements: &[Statement], directories: &BTreeSet<&Glob>) -> Result<Regions, Fault> {
+    let mut regions = Regions::default();
+    for Statement { mention: Mention { glob, span, .. }, claim } in statements {
+        if directories.contains(glob) && !matches!(claim, Claim::Permanent | Claim::Excluded) {
+            regions.include(glob, span);
+        }
+    }
+    for Statement { mention: Mention { glob, span, .. }, claim } in statements {
+        match claim {
+            Claim::File(_) | Claim::Permanent => {}
+            Claim::Directory(_) | Claim::Excluded => regions.amend(glob, span, claim)?,
+            Claim::WrittenBy(_) | Claim::ReadBy(_) => {
+                regions.amend(glob, span, claim)?;
+                // Whoever writes or reads `dir/*` fills or lists `dir`.
+                if !directories.contains(glob) {
+                    regions.amend(&glob.parent(), span, claim)?;
+                }
+            }
+        }
+    }
+    Ok(regions)
+}
+
+/// An excluded path that a later rule would match gets a rule that says what having none does.
+fn file_rule(path: Pattern, facts: &Facts) -> FileRule {
+    let default = if facts.excluded { FileCommit::Close } else { FileCommit::Exit };
+    FileRule {
+        path,
+        writer: facts.sole_writer(),
+        readers: facts.readers.iter().cloned().collect(),
+        commit: facts.streaming.as_ref().map_or(default, |rule| rule.commit.clone()),
+        stream: facts.stream(),
+        short_reads: false,
+        keep: Keep::UntilDeleted,
+        save_to: facts.permanent.then(|| PERMANENT_DIR.into()),
+        wait_limit: None,
+    }
+}
+
+fn dir_rule(path: Pattern, Region { facts, span, .. }: &Region) -> Result<Option<DirRule>, Fault> {
+    let mut facts = facts.clone();
+    if facts.writers.is_empty() {
+        facts.writers.extend(facts.streaming.as_ref().map(|rule| rule.module.clone()));
+    }
+    let commit = match &facts.streaming {
+        Some(Streaming { n_files: Some(count), .. }) => {
+            DirCommit::Files { count: *count, matching: Pattern::any_name() }
+        }
+        Some(Streaming { commit: FileCommit::After(paths), .. }) => DirCommit::After(paths.clone()),
+        _ if facts.writers.len() == 1 => DirCommit::Exit,
+        _ if facts.writers.is_empty() || facts.readers.is_subset(&facts.writers) => {
+            return Ok(None);
+        }
+        _ => {
+            return Err(Fault::new(
+                span,
+                format!(
+                    "several modules write in \"{path}\", and a directory can wait for the end of only one; give it \"on_n_files\" or \"on_file\""
+                ),
+            ));
+        }
+    };
+    // A module cannot wait for its own end.
+    if commit == DirCommit::Exit {
+        facts.readers = &facts.readers - &facts.writers;
+    }
+    Ok(Some(DirRule {
+        path,
+        writer: facts.sole_writer(),
+        stream: facts.stream(),
+        readers: facts.readers.into_iter().collect(),
+        commit,
+        wait_limit: None,
+    }))
+}
+
+/// The names that count towards `dir`'s `n_files`: all that are not excluded.
+fn members(
+    dir: &Glob,
+    statements: &[Statement],
+    warnings: &mut Vec<Fault>,
+) -> Result<Pattern, Fault> {
+    let mut left_out = BTreeSet::new();
+    let mut members = Pattern::any_name();
+    let exclusions = statements.iter().filter(|each| matches!(each.claim, Claim::Excluded));
+    for Mention { glob, span, .. } in exclusions.map(|each| &each.mention) {
+        for piece in overlap(glob, &dir.contents(), span)? {
+            if glob.covers(&dir.join(&piece.name())) {
+                left_out.insert(piece.name().to_weir());
+            } else if dir.covers(&piece.parent()) {
+                let (piece, dir) = (piece.to_weir(), dir.to_weir());
+                warnings.push(Fault::new(span, format!("\"{piece}\" still counts towards \"n_files\"; exclude that name from all of \"{dir}\"")));
+            }
+        }
+        let text = match &Vec::from_iter(left_out.iter().cloned())[..] {
+            [] => continue,
+            [name] => format!("!{name}"),
+            names => format!("!{{{}}}", names.join(",")),
+        };
+        members = Pattern::new(&text)
+            .map_err(|why| Fault::new(span, format!("this pattern cannot be used: {why}")))?;
+    }
+    Ok(members)
+}

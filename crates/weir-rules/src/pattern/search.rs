@@ -1,0 +1,95 @@
+//! Looks for a path that one pattern matches and others do not, by running their automata abreast.
+
+use std::collections::{HashSet, VecDeque};
+
+use super::Pattern;
+use super::automaton::{DEAD, State};
+
+/// The search is exponential at worst, so it gives up after this many steps of an automaton.
+const MAX_STEPS: usize = 5_000_000;
+
+pub(crate) enum Example {
+    Found(Vec<u8>),
+    /// There is no such path. These rivals, by index, take the paths that match.
+    Taken(Vec<usize>),
+    Unknown,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Position {
+    own: State,
+    /// The rivals that can still match.
+    rivals: Vec<(usize, State)>,
+    starts_name: bool,
+}
+
+impl Pattern {
+    /// A short path that matches this pattern and none of `rivals`.
+    pub(crate) fn example(&self, rivals: &[&Pattern]) -> Example {
+        let Some(path) = &self.0.literal else {
+            return self.search(rivals);
+        };
+        match rivals.iter().position(|rival| rival.matches(path)) {
+            Some(rival) => Example::Taken(vec![rival]),
+            None => Example::Found(path.to_vec()),
+        }
+    }
+
+    fn search(&self, rivals: &[&Pattern]) -> Example {
+        let own = &self.0.automaton;
+        let rival = |index: usize| &rivals[index].0.automaton;
+        let start = Position {
+            own: own.start(),
+            rivals: (0..rivals.len()).map(|index| (index, rival(index).start())).collect(),
+            starts_name: true,
+        };
+        let mut queue = VecDeque::from([(start, Vec::new())]);
+        let (mut seen, mut takers, mut steps) = (HashSet::new(), Vec::new(), 0);
+        while let Some((at, path)) = queue.pop_front() {
+            if !at.starts_name && own.outlook(at.own).already {
+                match at.rivals.iter().find(|&&(index, state)| rival(index).outlook(state).already)
+                {
+                    Some(&(index, _)) => takers.push(index),
+                    None => return Example::Found(self.fill_out(path, rivals)),
+                }
+            }
+            // Letters and digits come first, to make the example readable.
+            for byte in (b'a'..=b'z').chain(b'0'..=b'9').chain(1..=u8::MAX) {
+                let state = own.step(at.own, byte);
+                if state == DEAD || (byte == b'/' && at.starts_name) {
+                    continue;
+                }
+                steps += 1 + at.rivals.len();
+                let moved =
+                    at.rivals.iter().map(|&(index, state)| (index, rival(index).step(state, byte)));
+                let rivals = moved.filter(|&(_, state)| state != DEAD).collect();
+                let next = Position { own: state, rivals, starts_name: byte == b'/' };
+                if !seen.contains(&next) {
+                    seen.insert(next.clone());
+                    queue.push_back((next, [&path[..], &[byte]].concat()));
+                }
+            }
+            if steps > MAX_STEPS {
+                return Example::Unknown;
+            }
+        }
+        takers.sort_unstable();
+        takers.dedup();
+        Example::Taken(takers)
+    }
+
+    /// Gives each star a letter to match where it can: `a.vis` is typical, and `.vis` is not.
+    fn fill_out(&self, mut path: Vec<u8>, rivals: &[&Pattern]) -> Vec<u8> {
+        let empty = |path: &[u8]| self.captures(path).iter().filter(|part| part.is_empty()).count();
+        for place in (0..=path.len()).rev() {
+            let longer = [&path[..place], b"a", &path[place..]].concat();
+            if self.matches(&longer)
+                && empty(&longer) < empty(&path)
+                && !rivals.iter().any(|rival| rival.matches(&longer))
+            {
+                path = longer;
+            }
+        }
+        path
+    }
+}

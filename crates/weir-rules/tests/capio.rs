@@ -1,0 +1,129 @@
+//! CAPIO-CL files keep their meaning.
+
+use serde_json::{Value, json};
+use weir_rules::Pipeline;
+
+const WEATHER: &str = include_str!("samples/weather.json");
+
+fn parse(document: &Value) -> Pipeline {
+    Pipeline::parse("w.json", &document.to_string()).unwrap()
+}
+
+fn described(pipeline: &Pipeline, path: &str) -> String {
+    let rule = pipeline.file_rule(path.as_bytes()).map(ToString::to_string);
+    rule.map_or("no rule".into(), |rule| rule.split_once(": ").unwrap().1.into())
+}
+
+fn with_streaming(rules: Value) -> Value {
+    json!({ "name": "w", "IO_Graph": [
+        { "name": "a", "output_stream": ["d"], "streaming": rules },
+        { "name": "b", "input_stream": ["d"] },
+    ]})
+}
+
+#[test]
+fn each_path_gets_all_that_is_said_of_it() {
+    let (pipeline, warnings) = Pipeline::check("weather.json", WEATHER).unwrap();
+    assert!(warnings.is_empty(), "{warnings:?}");
+    for (path, wanted) in [
+        ("wind.csv", "commits after 3 closes; written by simulate; streamed to publish, render"),
+        ("rain.csv", "commits after 3 closes; written by simulate; streamed to publish"),
+        ("index.db", "commits once closed, after wind.csv; written by simulate"),
+        ("frames/x/1.png", "commits on close; written by simulate; read by render"),
+        ("frames/notes", "commits when its task exits 0; written by simulate; read by render"),
+        ("frames/1.tmp", "commits on close"),
+        (
+            "film.mp4",
+            "commits when its task exits 0; written by render; read by publish; saved to .",
+        ),
+        ("other", "no rule"),
+    ] {
+        assert_eq!(described(&pipeline, path), wanted, "{path}");
+    }
+    let frames = pipeline.dir_rule(b"frames").unwrap();
+    assert!(frames.to_string().starts_with("frames/: fires at 24 committed files"));
+    assert!(frames.is_reader("render") && frames.counts(b"1.png") && !frames.counts(b"1.tmp"));
+    assert_eq!(Pipeline::parse("weather.toml", &pipeline.to_toml()).unwrap(), pipeline);
+}
+
+#[test]
+fn the_spellings_of_the_manual_and_the_schema_agree() {
+    for spellings in [
+        [
+            json!({ "name": ["d"], "committed": "on_file:x" }),
+            json!({ "name": ["d"], "committed": "on_file", "file_deps": ["x"] }),
+            json!({ "name": ["./d"], "committed": "on_file", "files_deps": ["./x"] }),
+        ],
+        [
+            json!({ "dirname": ["d"], "committed": "on_n_files", "n_files": 5 }),
+            json!({ "dirname": ["d/"], "committed": "n_files:5" }),
+            json!({ "dirname": ["d"], "n_files": 5, "file_deps": [], "mode": "update" }),
+        ],
+    ] {
+        let [first, rest @ ..] = spellings.map(|rule| parse(&with_streaming(json!([rule]))));
+        assert!(rest.iter().all(|other| *other == first), "{first:?} {rest:?}");
+    }
+}
+
+#[test]
+fn the_more_particular_streaming_rule_wins_in_any_order() {
+    let mut rules = [
+        json!({ "name": ["d/log"], "committed": "on_close:2" }),
+        json!({ "name": ["d/*"], "committed": "on_close" }),
+    ];
+    for _ in 0..2 {
+        let pipeline = parse(&with_streaming(json!(rules)));
+        assert!(described(&pipeline, "d/log").starts_with("commits after 2 closes"));
+        assert!(described(&pipeline, "d/x").starts_with("commits on close"));
+        let listing = pipeline.dir_rule(b"d").unwrap().to_string();
+        assert_eq!(listing, "d/: fires when its writer step succeeds; written by a; read by b");
+        rules.reverse();
+    }
+}
+
+#[test]
+fn an_excluded_file_has_no_rule() {
+    let mut document = with_streaming(json!([]));
+    document["exclude"] = json!(["d"]);
+    assert_eq!(parse(&document), Pipeline::default());
+}
+
+#[test]
+fn what_is_ignored_is_said() {
+    for (key, value) in [
+        ("storage", json!({ "fs": ["d"] })),
+        ("home_node_policy", json!({ "manual": [{ "name": ["d"], "app_node": "a:0" }] })),
+        ("configuration", json!("engine.toml")),
+        ("permanent", json!(["/scratch/permanent"])),
+    ] {
+        let mut document = with_streaming(json!([]));
+        document[key] = value;
+        let (_, warnings) = Pipeline::check("w.json", &document.to_string()).unwrap();
+        assert!(matches!(&warnings[..], [only] if only.to_string().contains(key)), "{warnings:?}");
+    }
+}
+
+#[test]
+fn mistakes_name_their_line() {
+    for (right, wrong, wanted) in [
+        ("1.1", "2.0", ":2: expected CAPIO-CL version"),
+        ("\"weather\"", "7", ":3: expected a string"),
+        ("\"weather\"", "\"a\", \"name\": \"b\"", ":3: a CAPIO-CL file has \"name\" twice"),
+        ("\"weather\",", "\"weather\"", ":3: "),
+        ("IO_Graph", "io_graph", ":5: a CAPIO-CL file has no key \"io_graph\"; did you mean \"IO_"),
+        ("on_close:3", "on_close:x", ":10: expected a whole number"),
+        ("no_update", "no-update", ":10: \"mode\" cannot be \"no-update\"; did you mean"),
+        ("[\"tables\"]", "\"tables\"", ":10: expected a list"),
+        ("on_close:3", "on_n_files", ":10: \"on_n_files\" is for directories"),
+        ("on_file:wind.csv", "on_file", ":12: \"on_file\" needs \"file_deps\""),
+        ("on_file:wind.csv", "on_file:*.csv", ":12: expected the name of one file"),
+        (", \"n_files\": 24", "", ":13: a streaming rule needs \"n_files\""),
+        (", \"input_stream\": [\"film.mp4\", \"tables\"]", "", ":17: a module needs"),
+    ] {
+        let error = Pipeline::parse("w.json", &WEATHER.replace(right, wrong)).expect_err(wrong);
+        assert!(error.to_string().contains(wanted), "{error}");
+    }
+    let nobody_writes = r#"{"name": "w", "IO_Graph": [{"name": "a", "input_stream": ["x"]}]}"#;
+    assert!(Pipeline::parse("w.json", nobody_writes).is_err());
+    assert!(Pipeline::parse("w.json", "").is_err());
+}

@@ -1,0 +1,184 @@
+//! What people type, and what they are told about it.
+
+use std::time::Duration;
+
+use miette::{GraphicalReportHandler, GraphicalTheme};
+use weir_rules::Pipeline;
+
+const NIGHT: &str = include_str!("samples/night.toml");
+
+fn parse(text: &str) -> Pipeline {
+    Pipeline::parse("p.toml", text).unwrap()
+}
+
+#[track_caller]
+fn assert_refused(text: &str, wanted: &str) {
+    let error = Pipeline::parse("p.toml", text).expect_err(text).to_string();
+    assert!(error.contains(wanted), "{text}\n{error}");
+}
+
+fn warnings(text: &str) -> Vec<String> {
+    Pipeline::check("p.toml", text).unwrap().1.iter().map(ToString::to_string).collect()
+}
+
+#[track_caller]
+fn assert_warned(text: &str, wanted: &str) {
+    let warnings = warnings(text);
+    assert!(matches!(&warnings[..], [only] if only.contains(wanted)), "{text}\n{warnings:#?}");
+}
+
+#[test]
+fn a_sound_pipeline_has_no_findings_and_round_trips() {
+    assert_eq!(warnings(NIGHT), [""; 0]);
+    assert_eq!(parse(&parse(NIGHT).to_toml()), parse(NIGHT));
+}
+
+#[test]
+fn other_spellings_mean_the_same() {
+    for (usual, typed) in [
+        ("[steps.ingest]", "\u{feff}[steps.ingest]"),
+        ("\n", "\r\n"),
+        ("\"raw/*/", "\"./raw//*/"),
+        ("\"cal/*\"", "\"cal/*/\""),
+        ("[\"image\"]", "\"image\""),
+        ("[\"image\"]", "[\"image\", \"image\",]"),
+        ("\"90s\"", "90"),
+        ("\"90s\"", "\"1M 30S\""),
+        ("\"90s\"", "\"1.5 minutes\""),
+        ("\"150 MB\"", "150_000_000"),
+    ] {
+        assert!(NIGHT.contains(usual));
+        assert_eq!(parse(&NIGHT.replace(usual, typed)), parse(NIGHT), "{typed}");
+    }
+    assert_eq!(parse(NIGHT).files[0].wait_limit, Some(Duration::from_secs(90)));
+}
+
+#[test]
+fn a_mistake_in_a_file_rule_names_its_line_and_its_fix() {
+    for (line, wanted) in [
+        ("reader = 'b'", "did you mean \"readers\"?"),
+        ("Save-To = 'b'", "did you mean \"save_to\"?"),
+        ("timeout = 5", "did you mean \"wait_limit\"?"),
+        ("commit = 'clsoe'", "did you mean \"close\"?"),
+        ("commit = 'bytes'", "{ bytes = … }"),
+        ("commit = { closes = 0 }", "from 1 up"),
+        ("commit = { closes = 5000000000 }", "too large"),
+        ("commit = { closes = 2, bytes = 5 }", "exactly one"),
+        ("commit = { bytes = '1.1 KiB' }", "not a whole number of bytes"),
+        ("commit = { after = [] }", "at least one"),
+        ("commit = { after = ['x/*'] }", "cannot hold wildcards"),
+        ("keep = 'until_read'", "did you mean \"until-read\"?"),
+        ("keep = 'until-read'", "no readers"),
+        ("keep = { until = 'c/{3}' }", "has 2 wildcards"),
+        ("keep = { until = '../c' }", "\"..\""),
+        ("stream = ['b']", "not one of this rule's readers"),
+        ("stream = 'true'", "without quotes"),
+        ("readers = 'a, b'", "comma"),
+        ("wait_limit = 0", "above zero"),
+        ("save_to = '~/out'", "not expanded"),
+        ("path = 'again'", "duplicate key"),
+    ] {
+        let text = format!("[[files]]\r\npath = 'a/*/*'\r\n{line}\r\n");
+        assert_refused(&text, "p.toml:3: ");
+        assert_refused(&text, wanted);
+    }
+}
+
+#[test]
+fn paths_that_cannot_be_in_the_mount_are_refused() {
+    for (path, wanted) in [
+        ("/raw/*", "absolute"),
+        ("a/../b", "\"..\""),
+        ("raw/", "is a directory"),
+        (r"raw\a.vis", "backslash"),
+        ("raw/[0-9", "has no \"]\""),
+        ("raw/{scan}", "a choice"),
+        ("!*.tmp", "exceptions"),
+        ("*a????????????????????????", "too complex"),
+    ] {
+        assert_refused(&format!("[[files]]\npath = '{path}'"), wanted);
+    }
+}
+
+#[test]
+fn mistakes_in_the_layout_are_refused() {
+    assert_refused("[files]\npath = 'a'", "[[files]]");
+    assert_refused("[[file]]\npath = 'a'", "did you mean \"files\"?");
+    assert_refused("\n[[files]]\nwriter = 'a'", "p.toml:2: a file rule needs \"path\"");
+    assert_refused("directories = [{ path = 'a', commit = 'exit' }]", "add \"writer\"");
+    assert_refused(
+        "directories = [{ path = 'a', commit = { files = 1, matching = 'a/*' } }]",
+        "directly in",
+    );
+}
+
+#[test]
+fn a_rule_that_can_never_match_is_named() {
+    let rules = |paths: &[&str]| -> String {
+        paths.iter().map(|path| format!("[[files]]\npath = '{path}'\n")).collect()
+    };
+    assert_warned(
+        &rules(&["raw/**", "raw/*.vis"]),
+        "p.toml:4: the rule for \"raw/*.vis\" can never",
+    );
+    assert_warned(
+        &rules(&["a*", "x", "[!a]*", "?*.vis"]).replace("?*", "[a-z]*"),
+        "\"a*\" or \"[!a]*\"",
+    );
+    assert_warned(&rules(&["{a/,b/}"]), "no path has that form");
+    assert_eq!(warnings(&rules(&["raw/*.vis", "raw/*", "raw/**"])), [""; 0]);
+}
+
+#[test]
+fn steps_that_wait_on_each_other_are_named() {
+    let circle = "files = [
+        { path = 'x', writer = 'a', readers = 'b', commit = 'exit' },
+        { path = 'y', writer = 'b', readers = 'a', commit = 'exit' }]";
+    let named = r#""a" waits for "y" from "b", and "b" waits for "x" from "a""#;
+    assert_warned(circle, named);
+    assert_refused(&format!("{circle}\nsteps = {{ a.tasks = 1, b.tasks = 1 }}"), named);
+    assert_refused(
+        "directories = [{ path = 'd', writer = 'a', readers = 'a', commit = 'exit' }]",
+        "for ever",
+    );
+}
+
+#[test]
+fn files_that_could_never_commit_or_be_read_are_refused() {
+    let marker = "{ path = 'out/*', commit.after = 'out/done' }";
+    assert_refused(&format!("files = [{marker}]"), "\"out/done\", which waits for \"out/done\"");
+    assert_eq!(warnings(&format!("files = [{{ path = 'out/done' }}, {marker}]")), [""; 0]);
+    assert_refused("files = [{ path = '*', commit.after = '{1}.ok' }]", "without end");
+    assert_refused(
+        "files = [{ path = '*.a', commit.after = '{1}.b' }, { path = '*.b', commit.after = '{1}.a' }]",
+        "never commit",
+    );
+    assert_refused("files = [{ path = 'a/*', keep.until = 'a/{1}' }]", "itself");
+    assert_refused("files = [{ path = 'a', commit.after = 'b', keep.until = 'b' }]", "only until");
+    assert_eq!(warnings("files = [{ path = 'data*', keep.until = 'data/{1}' }]"), [""; 0]);
+}
+
+#[test]
+fn likely_slips_are_warned_of() {
+    assert_warned(&NIGHT.replace("steps.ingest", "steps.injest"), "did you mean \"ingest\"?");
+    assert_warned(
+        &NIGHT.replace("\"calibrate\",", "\"calibrat\",").replace("[\"calibrate\"]", "true"),
+        "did you mean \"calibrate\"?",
+    );
+    assert_warned(
+        &NIGHT.replace("\"until-read\"", "{ until = 'cal/{1}/{2}.vis' }"),
+        "\"archive\" has not read it",
+    );
+    assert_warned("files = [{ path = 'a', stream = true }]", "add \"readers\"");
+    assert_warned("files = [{ path = 'a', short_reads = true }]", "add stream = true");
+    assert_warned("directories = [{ path = 'd', writer = 'a', commit = 'exit' }]", "weir finish a");
+}
+
+#[test]
+fn a_report_quotes_the_line_without_its_control_characters() {
+    let error = Pipeline::parse("p.toml", "[[files]]\npath = 'é\x1b[2J'").unwrap_err();
+    let mut report = String::new();
+    let handler = GraphicalReportHandler::new_themed(GraphicalTheme::none());
+    handler.render_report(&mut report, &error).unwrap();
+    assert!(report.contains("2 | path = 'é?[2J'") && !report.contains('\x1b'), "{report}");
+}

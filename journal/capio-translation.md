@@ -1,0 +1,35 @@
+# Translating CAPIO-CL
+
+## The problem
+
+In CAPIO-CL, statements about a path add up. One module writes `out/*`, another reads `*.dat`, and `out/a.dat` has both a
+writer and a reader. In weir the first rule that matches says everything. One rule for each name in the JSON would give
+`out/a.dat` a writer and no reader, so its reader would get `ENOENT` where it should wait.
+
+## Options
+
+These were weighed by reasoning, and only the last was built.
+
+| Option | Against it |
+|---|---|
+| Keep the statements and add them up at each lookup | A second engine on the hot path, and `--to-toml` could not print it |
+| Add "and" to weir's patterns | A feature in the manual that only the translation needs |
+| Order the rules by how particular they are, and merge a wider one into a narrower | Wrong when neither pattern contains the other, as above |
+| Write each overlap out as patterns of its own (chosen) | The number of rules can grow fast, so there are limits |
+
+The overlap of two CAPIO-CL patterns is a finite list of patterns, found by a table over their tails. Each statement
+splits the regions that it partly covers. Regions that change nothing are dropped, so the usual file comes out with about
+one rule a name. A property test draws six overlapping patterns and checks every short path against a plain `fnmatch`.
+
+## What the language leaves open
+
+- **Its manual and schema disagree** on whether a module needs both streams. The manual's own example omits one from each
+  module, yet CAPIO-CL's parser cases refuse a lone module with only an input. weir asks for one stream in each module and
+  an `output_stream` somewhere, which satisfies both. All 26 of those cases get their expected verdict.
+- **A missing `mode`** is `update` in the manual and `no_update` in its parser. weir follows the manual: not streaming is
+  slower, but cannot refuse a writer that seeks back.
+- **Absolute names** are valid there, and relative to a `CAPIO_DIR` that the file does not give. Guessing the prefix could
+  put a rule on the wrong file, so they are ignored with a warning.
+- **`*/x` is not `**/x`**, since weir's form also matches `x`. It becomes `*/**/x`.
+- **`exclude` and `n_files`.** The first draft only gave excluded files no rule. An excluded `*.tmp` would then still
+  count towards its directory's `n_files`, and fire it before the real files were there. That is why `matching` takes a `!`.
