@@ -33,3 +33,7 @@ one rule a name. A property test draws six overlapping patterns and checks every
 - **`*/x` is not `**/x`**, since weir's form also matches `x`. It becomes `*/**/x`.
 - **`exclude` and `n_files`.** The first draft only gave excluded files no rule. An excluded `*.tmp` would then still
   count towards its directory's `n_files`, and fire it before the real files were there. That is why `matching` takes a `!`.
+- **Which patterns mean directories.** On a trial workflow with `dirname` `chr1n-*`, another module's output
+  `chr*-freq.tar.gz` made rules for directories called `chr1n-freq.tar.gz`, with two writers. Under `on_termination` that
+  refuses the whole file. A pattern with a dot in its last name is now taken for files, unless it contains a directory's
+  pattern or lies within one.

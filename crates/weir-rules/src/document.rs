@@ -164,12 +164,17 @@ impl Node {
 
     /// A whole number from 1 up that fits both `T` and a TOML integer.
     pub fn count<T: TryFrom<i64>>(&self) -> Result<T, Fault> {
-        match self.value {
-            Value::Integer(number) if number > 0 => (i64::try_from(number).ok())
-                .and_then(|number| T::try_from(number).ok())
-                .ok_or_else(|| self.fault(format!("{number} is too large"))),
-            _ => Err(self.expected("a whole number from 1 up, without quotes")),
-        }
+        let number = match self.value {
+            Value::Integer(number) if number > 0 => number,
+            // Some programs write 24 as 24.0. In this range a float holds a whole number exactly.
+            Value::Float(number) if (1.0..1e15).contains(&number) && number.fract() == 0.0 => {
+                number as i128
+            }
+            Value::Text(_) => return Err(self.expected("a whole number, without quotes")),
+            _ => return Err(self.expected("a whole number from 1 up")),
+        };
+        (i64::try_from(number).ok().and_then(|number| T::try_from(number).ok()))
+            .ok_or_else(|| self.fault(format!("{number} is too large")))
     }
 
     pub fn list(&self) -> Result<&[Node], Fault> {

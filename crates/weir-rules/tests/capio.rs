@@ -127,3 +127,14 @@ fn mistakes_name_their_line() {
     assert!(Pipeline::parse("w.json", nobody_writes).is_err());
     assert!(Pipeline::parse("w.json", "").is_err());
 }
+
+#[test]
+fn a_pattern_for_files_does_not_make_a_second_writer_of_directories() {
+    let pipeline = parse(&json!({ "name": "w", "IO_Graph": [
+        { "name": "a", "output_stream": ["run*"], "streaming": [{ "dirname": ["run*"] }] },
+        { "name": "b", "input_stream": ["run*"], "output_stream": ["*.tar"] },
+        { "name": "c", "input_stream": ["*.tar"] },
+    ]}));
+    let listing = pipeline.dir_rule(b"run1").unwrap().to_string();
+    assert_eq!(listing, "run**/: fires when its writer step succeeds; written by a; read by b");
+}

@@ -46,6 +46,7 @@ fn other_spellings_mean_the_same() {
         ("\"90s\"", "\"1M 30S\""),
         ("\"90s\"", "\"1.5 minutes\""),
         ("\"150 MB\"", "150_000_000"),
+        ("\"150 MB\"", "150e6"),
     ] {
         assert!(NIGHT.contains(usual));
         assert_eq!(parse(&NIGHT.replace(usual, typed)), parse(NIGHT), "{typed}");
@@ -160,6 +161,7 @@ fn files_that_could_never_commit_or_be_read_are_refused() {
 
 #[test]
 fn likely_slips_are_warned_of() {
+    assert_warned("", "no rules");
     assert_warned(&NIGHT.replace("steps.ingest", "steps.injest"), "did you mean \"ingest\"?");
     assert_warned(
         &NIGHT.replace("\"calibrate\",", "\"calibrat\",").replace("[\"calibrate\"]", "true"),
@@ -181,4 +183,12 @@ fn a_report_quotes_the_line_without_its_control_characters() {
     let handler = GraphicalReportHandler::new_themed(GraphicalTheme::none());
     handler.render_report(&mut report, &error).unwrap();
     assert!(report.contains("2 | path = 'é?[2J'") && !report.contains('\x1b'), "{report}");
+}
+
+#[test]
+fn a_finding_in_an_empty_file_can_be_shown() {
+    let (_, warnings) = Pipeline::check("p.toml", "").unwrap();
+    let mut report = String::new();
+    GraphicalReportHandler::new().render_report(&mut report, &warnings[0]).unwrap();
+    assert!(report.contains("no rules") && !report.contains("OutOfBounds"), "{report}");
 }

@@ -81,6 +81,14 @@ impl Glob {
         self.0.iter().all(|token| matches!(token, Token::Char(_)))
     }
 
+    /// Whether this may be meant for some of `directory`'s matches. `*.tar` could match the
+    /// directory `run*` too, but it is meant for files.
+    pub fn may_mean(&self, directory: &Glob) -> bool {
+        !self.name().0.contains(&Token::Char('.'))
+            || self.covers(directory)
+            || directory.covers(self)
+    }
+
     /// Greater for a pattern that says more about its paths.
     pub fn specificity(&self) -> (bool, usize) {
         (self.is_literal(), self.0.iter().filter(|token| **token != Token::Star).count())

@@ -68,7 +68,7 @@ fn file_regions(statements: &[Statement], directories: &BTreeSet<&Glob>) -> Resu
             regions.add(glob, span, claim)?;
         }
         // What is said of a directory holds for what is in it.
-        for directory in directories {
+        for directory in directories.iter().filter(|directory| glob.may_mean(directory)) {
             for piece in overlap(glob, directory, span)? {
                 regions.add(&piece.contents(), span, claim)?;
             }
@@ -89,7 +89,9 @@ fn dir_regions(statements: &[Statement], directories: &BTreeSet<&Glob>) -> Resul
             Claim::File(_) | Claim::Permanent => {}
             Claim::Directory(_) | Claim::Excluded => regions.amend(glob, span, claim)?,
             Claim::WrittenBy(_) | Claim::ReadBy(_) => {
-                regions.amend(glob, span, claim)?;
+                if directories.iter().any(|directory| glob.may_mean(directory)) {
+                    regions.amend(glob, span, claim)?;
+                }
                 // Whoever writes or reads `dir/*` fills or lists `dir`.
                 if !directories.contains(glob) {
                     regions.amend(&glob.parent(), span, claim)?;

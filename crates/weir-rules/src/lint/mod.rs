@@ -26,6 +26,10 @@ impl Findings {
 pub(crate) fn examine(draft: &Draft) -> Findings {
     let pipeline = &draft.pipeline;
     let mut findings = Findings::default();
+    if pipeline.files.is_empty() && pipeline.directories.is_empty() {
+        findings
+            .warn(&(0..0), "there are no rules, so no step waits for another's files to appear");
+    }
     let files: Vec<&Pattern> = pipeline.files.iter().map(|rule| &rule.path).collect();
     let dirs: Vec<&Pattern> = pipeline.directories.iter().map(|rule| &rule.path).collect();
     for (index, (rule, span)) in pipeline.files.iter().zip(&draft.file_spans).enumerate() {

@@ -98,13 +98,14 @@ impl<'w, 'd> Graph<'w, 'd> {
         Some(chain)
     }
 
-    /// Enough circles to name every step that is in one.
+    /// Circles that share no step. One broad pattern can otherwise make dozens.
     fn circles(&self) -> Vec<Vec<&'w Wait<'d>>> {
         let mut named = BTreeSet::new();
         let mut circles = Vec::new();
         for &step in self.0.keys() {
             if !named.contains(step)
                 && let Some(circle) = self.chain(step, step)
+                && circle.iter().all(|wait| !named.contains(wait.reader))
             {
                 named.extend(circle.iter().map(|wait| wait.reader));
                 circles.push(circle);
