@@ -16,6 +16,7 @@ pub struct Builder {
     pub(crate) arguments: Vec<String>,
     pub(crate) environment: Vec<(String, String)>,
     pub(crate) lifetime: Duration,
+    pub(crate) separate_networks: bool,
 }
 
 impl Builder {
@@ -29,6 +30,7 @@ impl Builder {
             arguments: Vec::new(),
             environment: Vec::new(),
             lifetime: Sandbox::TEST_LIFETIME,
+            separate_networks: false,
         }
     }
 
@@ -59,6 +61,11 @@ impl Builder {
     /// When the cluster is killed if nobody has dropped it.
     pub fn lifetime(self, lifetime: Duration) -> Builder {
         Builder { lifetime, ..self }
+    }
+
+    /// Gives each node a network of its own, for [`Cluster::network`]. This needs root.
+    pub fn separate_networks(self) -> Builder {
+        Builder { separate_networks: true, ..self }
     }
 
     /// Starts the cluster, and returns once it is healthy.

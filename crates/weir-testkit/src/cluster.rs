@@ -1,4 +1,4 @@
-//! A running cluster: its mounts, its commands, and the faults of its nodes.
+//! A running cluster: its mounts, its commands, and its state.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -6,16 +6,17 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use crate::network::{self, Namespaces};
 use crate::{
-    Builder, Finished, NodeStatus, PATIENCE, Running, Sandbox, Signal, Status, poll, signal,
-    wait_until,
+    Builder, Finished, Network, NodeStatus, PATIENCE, Running, Sandbox, Status, poll, wait_until,
 };
 
 /// Nodes are numbered from 0, in the order of `weir status`.
 pub struct Cluster {
     settings: Builder,
     nodes: Vec<NodeStatus>,
-    pids: Vec<AtomicU32>,
+    pub(crate) pids: Vec<AtomicU32>,
+    pub(crate) namespaces: Option<Namespaces>,
     sandbox: Sandbox,
 }
 
@@ -33,19 +34,36 @@ impl Cluster {
     #[track_caller]
     pub(crate) fn launch(settings: Builder) -> Cluster {
         let sandbox = Sandbox::new(settings.lifetime);
-        let mut cluster = Cluster { settings, nodes: Vec::new(), pids: Vec::new(), sandbox };
-        let Builder { pipeline, nodes, memory, spill, arguments, .. } = &cluster.settings;
+        let count = settings.nodes;
+        let namespaces = settings.separate_networks.then(|| Namespaces::new(&sandbox, count));
+        let pids = (0..count).map(|_| 0.into()).collect();
+        let mut cluster = Cluster { settings, nodes: Vec::new(), pids, namespaces, sandbox };
+        let Builder { pipeline, memory, spill, arguments, .. } = &cluster.settings;
         fs::create_dir(cluster.scratch()).expect("make the scratch folder");
         fs::write(cluster.root().join("pipeline.toml"), pipeline).expect("write the pipeline file");
 
-        let mut up = cluster.command(&cluster.settings.weir);
-        up.args(["up", "--pipeline", "pipeline.toml", "--nodes", &nodes.to_string()]);
-        up.args(["--memory", memory, "--spill", spill]).args(arguments);
-        cluster.spawn(up).succeeds();
-
+        let mut make = cluster.weir_command(None);
+        if cluster.namespaces.is_some() {
+            let host = |node| format!("--host=n{}={}:7400", node + 1, network::address(node));
+            make.arg("init").args((0..count).map(host));
+        } else {
+            make.args(["up", "--nodes", &count.to_string()]);
+        }
+        make.args(["--pipeline", "pipeline.toml", "--memory", memory, "--spill", spill]);
+        make.args(arguments);
+        cluster.spawn(make).succeeds();
+        if cluster.namespaces.is_some() {
+            (0..count).for_each(|node| cluster.spawn_node(node, &[]));
+        }
         cluster.nodes = cluster.wait_healthy().nodes;
-        cluster.pids = cluster.nodes.iter().map(|node| node.pid.unwrap_or(0).into()).collect();
+        cluster.learn_pids(&cluster.nodes);
         cluster
+    }
+
+    pub(crate) fn learn_pids(&self, nodes: &[NodeStatus]) {
+        for (pid, node) in self.pids.iter().zip(nodes) {
+            pid.store(node.pid.unwrap_or(0), Ordering::Relaxed);
+        }
     }
 
     pub fn node_count(&self) -> usize {
@@ -74,6 +92,16 @@ impl Cluster {
         self.pids[node].load(Ordering::Relaxed)
     }
 
+    /// How much memory the server has resident.
+    #[track_caller]
+    pub fn resident_bytes(&self, node: usize) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid(node)));
+        let kib = status.ok().and_then(|status| {
+            status.split_once("VmRSS:")?.1.split_whitespace().next()?.parse::<u64>().ok()
+        });
+        kib.expect("a running server") << 10
+    }
+
     /// Where `weir` commands run, and `pipeline.toml` is.
     pub fn root(&self) -> &Path {
         self.sandbox.root()
@@ -93,6 +121,13 @@ impl Cluster {
         &self.sandbox
     }
 
+    /// The links between the nodes of a cluster built with [`Builder::separate_networks`].
+    #[track_caller]
+    pub fn network(&self) -> Network<'_> {
+        let namespaces = self.namespaces.as_ref().expect("a cluster with separate networks");
+        Network { sandbox: &self.sandbox, namespaces }
+    }
+
     /// The text of all the servers' logs.
     pub fn logs(&self) -> String {
         self.sandbox.logs().into_iter().map(|(_, text)| text).collect()
@@ -110,6 +145,14 @@ impl Cluster {
         command
     }
 
+    /// The `weir` program with no arguments yet, on a node's network or on one that reaches all.
+    pub fn weir_command(&self, node: Option<usize>) -> Command {
+        let Some(namespaces) = &self.namespaces else { return self.command(&self.settings.weir) };
+        let mut command = self.command("nsenter");
+        command.args(namespaces.entering(node)).arg(&self.settings.weir);
+        command
+    }
+
     #[track_caller]
     pub fn spawn(&self, command: Command) -> Running {
         Running::spawn(&self.sandbox, command)
@@ -118,7 +161,7 @@ impl Cluster {
     /// Starts `weir ARGUMENTS…` on this cluster.
     #[track_caller]
     pub fn spawn_weir(&self, arguments: &[&str]) -> Running {
-        let mut command = self.command(&self.settings.weir);
+        let mut command = self.weir_command(None);
         command.args(arguments);
         self.spawn(command)
     }
@@ -131,7 +174,7 @@ impl Cluster {
 
     /// `weir run --step STEP --node NODE --`, to which the caller adds a program and arguments.
     pub fn task_command(&self, node: usize, step: &str) -> Command {
-        let mut command = self.command(&self.settings.weir);
+        let mut command = self.weir_command(Some(node));
         command.args(["run", "--step", step, "--node", self.name(node), "--"]);
         command
     }
@@ -211,60 +254,4 @@ impl Cluster {
             safe.parse::<u64>().is_ok_and(|safe| safe >= bytes)
         });
     }
-}
-
-/// Faults.
-impl Cluster {
-    /// Kills a server with SIGKILL, and returns once it is gone.
-    #[track_caller]
-    pub fn kill(&self, node: usize) {
-        self.kill_together(&[node]);
-    }
-
-    /// Kills servers at one instant: all are stopped before any dies, so none sees another go.
-    #[track_caller]
-    pub fn kill_together(&self, nodes: &[usize]) {
-        let pids: Vec<_> = nodes.iter().map(|&n| self.pids[n].swap(0, Ordering::Relaxed)).collect();
-        for which in [Signal::STOP, Signal::KILL] {
-            for &pid in &pids {
-                signal(pid, which);
-            }
-        }
-        wait_until("killed servers to end", || pids.iter().all(|&pid| has_ended(pid)));
-    }
-
-    #[track_caller]
-    pub fn pause(&self, node: usize) {
-        assert!(signal(self.pid(node), Signal::STOP), "node {node} is not running");
-    }
-
-    #[track_caller]
-    pub fn resume(&self, node: usize) {
-        assert!(signal(self.pid(node), Signal::CONT), "node {node} is not running");
-    }
-
-    /// Kills a server if it runs, and deletes its `data_dir`.
-    #[track_caller]
-    pub fn wipe(&self, node: usize) {
-        self.kill(node);
-        fs::remove_dir_all(self.data_dir(node)).expect("delete a node's data_dir");
-    }
-
-    /// Starts every node that is not running, with `weir up`. Use it after `weir down` too.
-    #[track_caller]
-    pub fn restart(&self) {
-        self.weir(&["up"]).succeeds();
-        let all_run = |status: &Status| {
-            status.nodes.iter().all(|node| node.pid.is_some_and(|pid| !has_ended(pid)))
-        };
-        for (pid, node) in self.pids.iter().zip(self.wait_status("every pid", all_run).nodes) {
-            pid.store(node.pid.unwrap_or(0), Ordering::Relaxed);
-        }
-    }
-}
-
-/// Whether a process has gone, or is a zombie with no thread left.
-fn has_ended(pid: u32) -> bool {
-    fs::read_to_string(format!("/proc/{pid}/status"))
-        .map_or(true, |status| status.contains("State:\tZ") && status.contains("Threads:\t1\n"))
 }

@@ -26,6 +26,8 @@
 
 mod builder;
 mod cluster;
+mod faults;
+mod network;
 mod process;
 mod sandbox;
 mod status;
@@ -33,6 +35,7 @@ mod wait;
 
 pub use builder::Builder;
 pub use cluster::Cluster;
+pub use network::Network;
 pub use process::{Finished, Running, signal};
 pub use rustix::process::Signal;
 pub use sandbox::Sandbox;

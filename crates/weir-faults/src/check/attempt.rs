@@ -1,0 +1,152 @@
+//! What the writers' own calls say about each attempt at a file.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::history::{Call, Handle, History, NEVER, Task};
+use crate::record::{Fault, Op, Outcome};
+use crate::rules::{DECLARED_BYTES, Rule};
+
+pub struct Attempt<'a> {
+    pub handle: &'a Handle,
+    pub task: &'a Task,
+    pub create: &'a Call,
+    /// When each write began, and the size that it would leave.
+    growth: Vec<(i64, u64)>,
+    /// When its writer set about meeting its rule. No commit can come earlier.
+    pub met_ns: i64,
+    /// When it was first seen to be committed.
+    pub proved_ns: i64,
+    /// When it first had a reason to fail.
+    doomed_ns: i64,
+}
+
+impl<'a> Attempt<'a> {
+    fn new(history: &'a History, handle: &'a Handle) -> Option<Attempt<'a>> {
+        let create = handle.calls.first().filter(|call| call.op == Op::Create)?;
+        let task = history.task_of(handle);
+        let grows = |call: &Call| match call.op {
+            Op::Write { offset, length } => Some((call.began_ns, offset + length)),
+            _ => None,
+        };
+        let growth: Vec<_> = handle.calls.iter().filter_map(grows).collect();
+
+        let (succeeded_ns, died_ns) = match task.quit {
+            Some((at_ns, 0, _)) => (at_ns, NEVER),
+            Some((at_ns, _, _)) => (NEVER, at_ns),
+            None => (NEVER, NEVER),
+        };
+        let close = handle.calls.iter().find(|call| call.op == Op::Close);
+        let closed_ns = close.map_or(succeeded_ns, |call| call.began_ns);
+        let full = growth.iter().find(|&&(_, size)| size == DECLARED_BYTES);
+        let (met_ns, safe_ns) = match Rule::of(&handle.path) {
+            Rule::Close | Rule::Short | Rule::Plain => (closed_ns, closed_ns),
+            Rule::Exit => (succeeded_ns, succeeded_ns),
+            // Its writer's death, with it still open, may overtake the commit.
+            Rule::Bytes => full.map_or((NEVER, NEVER), |&(at_ns, _)| (at_ns, closed_ns)),
+        };
+        let refusal = handle.calls.iter().find(|call| call.errno().is_some());
+        let doomed_ns = (if safe_ns == NEVER { died_ns } else { NEVER })
+            .min(refusal.map_or(NEVER, |call| call.began_ns))
+            .min(history.excused_from_ns(task));
+        let proved_ns = match task.exit {
+            Some((at_ns, 0)) if met_ns != NEVER => at_ns,
+            _ => NEVER,
+        };
+        Some(Attempt { handle, task, create, growth, met_ns, proved_ns, doomed_ns })
+    }
+
+    pub fn size(&self) -> u64 {
+        self.growth.last().map_or(0, |&(_, size)| size)
+    }
+
+    /// The most that its writer can have written by then.
+    pub fn size_by(&self, history: &History, at_ns: i64) -> u64 {
+        let begun = self.growth.partition_point(|&(began, _)| history.may_precede(began, at_ns));
+        self.growth[..begun].last().map_or(0, |&(_, size)| size)
+    }
+
+    pub fn may_be_committed(&self, history: &History, at_ns: i64) -> bool {
+        history.may_precede(self.met_ns, at_ns)
+    }
+
+    /// Whether it may have failed by then, or have been lost in a disaster.
+    pub fn may_be_unreadable(&self, history: &History, at_ns: i64) -> bool {
+        (self.proved_ns == NEVER && history.may_precede(self.doomed_ns, at_ns))
+            || history.disaster_between(self.create.began_ns, at_ns)
+    }
+
+    /// Whether this call on `handle` has to know that this attempt was made.
+    pub fn is_known_to(&self, history: &History, handle: &Handle, call: &Call) -> bool {
+        let reader = history.task_of(handle);
+        let is_logged = self.proved_ns != NEVER
+            || (self.create.outcome == Some(Outcome::Done)
+                && history.excused_from_ns(self.task) == NEVER);
+        if is_logged && history.surely_precedes(self.task.exited_ns(), reader.launched_ns) {
+            return true;
+        }
+        // A task that was already running may trail, for as long as its node's lease lasts.
+        let mut trail = history.limits.trail;
+        let troubles: Vec<_> = history.troubles_during(self.proved_ns, call.began_ns).collect();
+        if !troubles.is_empty() {
+            trail += history.limits.timeout;
+        }
+        let is_retired = troubles.iter().any(|trouble| {
+            (trouble.fault, &trouble.node) == (Fault::Silence, &reader.node)
+                && history.surely_precedes(trouble.retired_ns, call.began_ns)
+                && history.surely_precedes(call.began_ns, trouble.healed_ns)
+        });
+        let trail_ns = if is_retired { 0 } else { trail.as_nanos() as i64 };
+        history.surely_precedes(self.proved_ns.saturating_add(trail_ns), call.began_ns)
+    }
+}
+
+pub struct Attempts<'a> {
+    by_id: BTreeMap<u64, Attempt<'a>>,
+    by_path: HashMap<&'a str, Vec<u64>>,
+}
+
+impl<'a> Attempts<'a> {
+    pub fn new(history: &'a History) -> Attempts<'a> {
+        let mut attempts = Attempts { by_id: BTreeMap::new(), by_path: HashMap::new() };
+        for attempt in history.handles.values().filter_map(|handle| Attempt::new(history, handle)) {
+            attempts.by_path.entry(&attempt.handle.path).or_default().push(attempt.handle.id);
+            attempts.by_id.insert(attempt.handle.id, attempt);
+        }
+        attempts
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Attempt<'a>> {
+        self.by_id.values()
+    }
+
+    pub fn get(&self, id: u64) -> &Attempt<'a> {
+        &self.by_id[&id]
+    }
+
+    pub fn at(&self, path: &str) -> impl Iterator<Item = &Attempt<'a>> {
+        self.by_path.get(path).into_iter().flatten().map(|id| self.get(*id))
+    }
+
+    pub fn prove(&mut self, id: u64, at_ns: i64) {
+        self.by_id.entry(id).and_modify(|attempt| attempt.proved_ns = attempt.proved_ns.min(at_ns));
+    }
+
+    /// The attempts at `path` that a call may have met: begun, and not known to it as replaced.
+    pub fn current(
+        &self,
+        history: &History,
+        path: &str,
+        handle: &Handle,
+        call: &Call,
+    ) -> Vec<&Attempt<'a>> {
+        let is_replaced = |old: &Attempt| {
+            self.at(path).any(|new| {
+                history.surely_precedes(old.create.ended_ns, new.create.began_ns)
+                    && new.is_known_to(history, handle, call)
+            })
+        };
+        let is_begun =
+            |attempt: &Attempt| history.may_precede(attempt.create.began_ns, call.ended_ns);
+        self.at(path).filter(|attempt| is_begun(attempt) && !is_replaced(attempt)).collect()
+    }
+}

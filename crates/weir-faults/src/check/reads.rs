@@ -1,0 +1,141 @@
+//! What readers got from `open` and `read`.
+
+use nix::libc::{EIO, ENOENT};
+
+use super::attempt::{Attempt, Attempts};
+use super::history::{Call, Handle, History, NEVER};
+use super::{Promise, Verdict};
+use crate::pattern::{self, Content};
+use crate::record::{Op, Outcome};
+use crate::rules::{DECLARED_BYTES, Rule, Step};
+
+/// One open file, and the attempts that fit everything that it returned.
+pub struct Reading<'a> {
+    handle: &'a Handle,
+    fitting: Vec<u64>,
+}
+
+/// Checks every byte and every end-of-file, and notes the commits that these prove.
+pub fn check_data<'a>(
+    history: &'a History,
+    attempts: &mut Attempts,
+    verdict: &mut Verdict,
+) -> Vec<Reading<'a>> {
+    let is_reader = |handle: &&Handle| handle.calls.first().is_some_and(|call| call.op == Op::Open);
+    let mut readings = Vec::new();
+    for handle in history.handles.values().filter(is_reader) {
+        let fitting = attempts.at(&handle.path).map(|attempt| attempt.handle.id).collect();
+        let mut reading = Reading { handle, fitting };
+        if handle.calls.iter().all(|call| reading.check_read(history, attempts, call, verdict)) {
+            readings.push(reading);
+        }
+    }
+    readings
+}
+
+impl Reading<'_> {
+    /// Returns false if no attempt explains this read.
+    fn check_read(
+        &mut self,
+        history: &History,
+        attempts: &mut Attempts,
+        call: &Call,
+        verdict: &mut Verdict,
+    ) -> bool {
+        let (Op::Read { offset, length: wanted }, Some(Outcome::Data { length, content })) =
+            (call.op, &call.outcome)
+        else {
+            return true;
+        };
+        let (handle, end, now_ns) = (self.handle, offset + length, call.ended_ns);
+        let rule = Rule::of(&handle.path);
+        let streams = rule.streams_to(history.task_of(handle).step);
+        let is_written = |attempt: &Attempt| {
+            let matches = match content {
+                Content::Of(id) => *id == attempt.handle.id,
+                Content::Few(few) => *few == pattern::bytes(attempt.handle.id, offset, few.len()),
+                Content::Wrong(_) => false,
+            };
+            matches && end <= attempt.size_by(history, now_ns)
+        };
+        let is_whole = |attempt: &Attempt| attempt.may_be_committed(history, now_ns);
+        let ends = *length == 0
+            || (*length < wanted && !(streams && rule == Rule::Short))
+            || (rule == Rule::Bytes && end == DECLARED_BYTES);
+
+        if *length > 0 {
+            let is_right = attempts.at(&handle.path).any(is_written);
+            verdict.require(Promise::RightBytes, is_right, || history.describe(handle, call));
+            if !is_right {
+                return false;
+            }
+        }
+        let mut narrow = |promise, fits: &dyn Fn(&Attempt) -> bool| {
+            self.fitting.retain(|&id| fits(attempts.get(id)));
+            verdict.require(promise, !self.fitting.is_empty(), || history.describe(handle, call));
+            !self.fitting.is_empty()
+        };
+        let is_explained = (*length == 0 || narrow(Promise::OneGeneration, &is_written))
+            && (!ends || narrow(Promise::TrueEnd, &|a| is_whole(a) && a.size() == end))
+            && (streams || narrow(Promise::NoEarlyBytes, &is_whole));
+        if let (&[id], true) = (self.fitting.as_slice(), ends || !streams) {
+            attempts.prove(id, now_ns);
+        }
+        is_explained
+    }
+}
+
+/// Checks that each reader met a current generation, and that each of its errors had a cause.
+pub fn check_errors_and_age(
+    history: &History,
+    attempts: &Attempts,
+    readings: &[Reading],
+    verdict: &mut Verdict,
+) {
+    for Reading { handle, fitting } in readings {
+        let (open, last) = (&handle.calls[0], &handle.calls[handle.calls.len() - 1]);
+        let mut met = attempts.current(history, &handle.path, handle, open);
+        met.retain(|attempt| fitting.contains(&attempt.handle.id));
+        if handle.calls.iter().any(|call| matches!(call.outcome, Some(Outcome::Data { .. }))) {
+            verdict.require(Promise::Fresh, !met.is_empty(), || {
+                format!("{}, and got attempt {fitting:?}", history.describe(handle, open))
+            });
+        }
+        match last.errno() {
+            Some(_) => check_error(history, &met, handle, last, verdict),
+            None if met.iter().any(|attempt| attempt.proved_ns < open.began_ns) => {
+                verdict.require(Promise::CommitsSurvive, true, String::new);
+            }
+            None => {}
+        }
+    }
+}
+
+/// Checks an error from a call that may have met any of these attempts.
+pub fn check_error(
+    history: &History,
+    met: &[&Attempt],
+    handle: &Handle,
+    call: &Call,
+    verdict: &mut Verdict,
+) {
+    if history.is_excused(handle, call) {
+        return;
+    }
+    let tell = || {
+        let ids: Vec<_> =
+            met.iter().map(|attempt| (attempt.handle.id, &attempt.task.node)).collect();
+        format!("{}; attempts {ids:?}", history.describe(handle, call))
+    };
+    if call.errno() == Some(ENOENT) && history.task_of(handle).step == Step::Watch {
+        let exists = met.iter().any(|attempt| attempt.is_known_to(history, handle, call));
+        return verdict.require(Promise::Fresh, !exists, tell);
+    }
+    let has_cause = met.iter().any(|attempt| attempt.may_be_unreadable(history, call.ended_ns));
+    let all_committed = !met.is_empty() && met.iter().all(|attempt| attempt.proved_ns != NEVER);
+    let promise = if all_committed { Promise::CommitsSurvive } else { Promise::ErrorsHaveCause };
+    verdict.require(promise, has_cause, tell);
+    if has_cause {
+        verdict.require(Promise::FailureIsEio, call.errno() == Some(EIO), tell);
+    }
+}

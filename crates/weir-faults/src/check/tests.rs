@@ -1,0 +1,308 @@
+//! Made-up records: each lie must be caught under its own promise, and its honest twin must pass.
+
+use nix::libc::{EBUSY, EIO, ENOENT, ENOTCONN};
+
+use super::Promise::*;
+use super::*;
+use crate::pattern::{self, Content};
+use crate::record::{Event, Fault, Op, Outcome};
+use crate::rules::{DECLARED_BYTES, Step, scan_files};
+
+const FILE: &str = "night/scan-0/0.close";
+const FAILED: Outcome = Outcome::Errno(EIO);
+
+/// Each event comes a millisecond after the last. A task has one handle, with the task's id.
+#[derive(Default, Clone)]
+struct Story {
+    lines: Vec<Line>,
+    now_ns: i64,
+}
+
+impl Story {
+    fn note(&mut self, event: Event) -> &mut Self {
+        self.now_ns += 1_000_000;
+        self.lines.push(Line { at_ns: self.now_ns, event });
+        self
+    }
+
+    fn pass(&mut self, seconds: i64) -> &mut Self {
+        self.now_ns += seconds * 1_000_000_000;
+        self
+    }
+
+    fn launch(&mut self, task: u64, step: Step, path: &str) -> &mut Self {
+        self.note(Event::Launch { task, step, node: format!("n{task}") });
+        self.note(Event::Handle { task, handle: task, path: path.to_owned() })
+    }
+
+    fn call(&mut self, handle: u64, op: Op, outcome: Outcome) -> &mut Self {
+        let began_ns = self.note(Event::Call { handle, op }).now_ns;
+        self.note(Event::Return { handle, began_ns, outcome })
+    }
+
+    fn writer(&mut self, task: u64, path: &str, length: u64) -> &mut Self {
+        self.launch(task, Step::Ingest, path).call(task, Op::Create, Outcome::Done);
+        self.call(task, Op::Write { offset: 0, length }, Outcome::Done)
+    }
+
+    fn close(&mut self, task: u64) -> &mut Self {
+        self.call(task, Op::Close, Outcome::Done)
+    }
+
+    fn end(&mut self, task: u64, status: i32) -> &mut Self {
+        self.note(Event::Quit { task, status, on_purpose: true });
+        self.note(Event::Exit { task, status, stderr: String::new() })
+    }
+
+    fn committed(&mut self, task: u64, path: &str, length: u64) -> &mut Self {
+        self.writer(task, path, length).close(task).end(task, 0)
+    }
+
+    fn reader(&mut self, task: u64, step: Step, path: &str) -> &mut Self {
+        self.launch(task, step, path).call(task, Op::Open, Outcome::Done)
+    }
+
+    /// A read of 100 bytes that gets `length` of them.
+    fn read(&mut self, task: u64, attempt: u64, offset: u64, length: u64) -> &mut Self {
+        let content = pattern::identify(offset, &pattern::bytes(attempt, offset, length as usize));
+        self.call(task, Op::Read { offset, length: 100 }, Outcome::Data { length, content })
+    }
+
+    fn fault(&mut self, fault: Fault, node: &str) -> &mut Self {
+        self.note(Event::Fault { fault, node: node.to_owned(), since_ns: self.now_ns })
+    }
+
+    /// Ends the tasks that still run, and gives the promises that the story breaks.
+    fn broken(&self) -> Vec<Promise> {
+        let mut story = self.clone();
+        for (&id, task) in &History::new(self.lines.clone(), Limits::default()).unwrap().tasks {
+            if task.exit.is_none() && !task.overdue {
+                story.end(id, 1);
+            }
+        }
+        judge(story.lines, Limits::default()).unwrap().broken()
+    }
+}
+
+/// Task 1 has written 200 bytes, and task 2 has followed the first 100.
+fn following(path: &str) -> Story {
+    Story::default()
+        .writer(1, path, 200)
+        .reader(2, Step::Calibrate, path)
+        .read(2, 1, 0, 100)
+        .clone()
+}
+
+#[test]
+fn an_honest_record_passes_and_an_empty_one_does_not() {
+    let mut story = following(FILE);
+    story.read(2, 1, 100, 100).close(1).read(2, 1, 200, 0).end(1, 0).end(2, 0);
+    assert!(judge(story.lines, Limits::default()).unwrap().passed());
+    assert!(!judge(Vec::new(), Limits::default()).unwrap().passed());
+}
+
+#[test]
+fn wrong_bytes_are_caught() {
+    let garbage = Outcome::Data { length: 100, content: Content::Wrong("zeros".to_owned()) };
+    let read = Op::Read { offset: 100, length: 100 };
+    assert_eq!(following(FILE).call(2, read, garbage).broken(), [RightBytes]);
+    assert_eq!(following(FILE).read(2, 1, 150, 100).broken(), [RightBytes], "not yet written");
+    assert_eq!(
+        following(FILE).read(2, u64::MAX, 100, 3).broken(),
+        [RightBytes],
+        "a few stray bytes"
+    );
+    let mut other_file = following(FILE);
+    other_file.writer(3, "night/scan-0/5.close", 200).read(2, 3, 100, 100);
+    assert_eq!(other_file.broken(), [RightBytes]);
+}
+
+#[test]
+fn a_splice_of_two_attempts_is_caught() {
+    let mut story = following(FILE);
+    story.end(1, 137).writer(3, FILE, 200).read(2, 3, 100, 100);
+    assert_eq!(story.broken(), [OneGeneration]);
+}
+
+#[test]
+fn false_ends_are_caught() {
+    assert_eq!(following(FILE).read(2, 1, 200, 0).close(1).broken(), [TrueEnd], "before the close");
+    assert_eq!(following(FILE).end(1, 137).read(2, 1, 200, 0).broken(), [TrueEnd], "after a kill");
+    assert_eq!(following(FILE).close(1).read(2, 1, 100, 0).broken(), [TrueEnd], "cut short");
+    assert_eq!(following(FILE).read(2, 1, 100, 50).broken(), [TrueEnd], "a short read");
+    assert_eq!(following("a/b/c.short").read(2, 1, 100, 50).broken(), []);
+    assert_eq!(following("a/b/c.exit").close(1).read(2, 1, 200, 0).broken(), [TrueEnd]);
+    assert_eq!(following("a/b/c.exit").end(1, 0).read(2, 1, 200, 0).broken(), []);
+    assert_eq!(following("a/b/c.bytes").close(1).read(2, 1, 200, 0).broken(), [TrueEnd]);
+}
+
+#[test]
+fn early_bytes_are_for_streaming_readers_only() {
+    assert_eq!(following("a/b/c.plain").broken(), [NoEarlyBytes]);
+    assert_eq!(
+        following(FILE).reader(3, Step::Image, FILE).read(3, 1, 0, 100).broken(),
+        [NoEarlyBytes]
+    );
+    assert_eq!(
+        following(FILE).reader(3, Step::Watch, FILE).read(3, 1, 0, 100).broken(),
+        [NoEarlyBytes]
+    );
+}
+
+#[test]
+fn only_a_disaster_excuses_the_loss_of_a_commit() {
+    let lost_after = |fault| {
+        let mut story = Story::default();
+        story.committed(1, FILE, 200).fault(fault, "n1").launch(2, Step::Image, FILE);
+        story.call(2, Op::Open, FAILED).broken()
+    };
+    assert_eq!(lost_after(Fault::Crash), [CommitsSurvive]);
+    assert_eq!(lost_after(Fault::Disaster), []);
+
+    let mut revoked = following(FILE);
+    revoked.close(1).read(2, 1, 200, 0).fault(Fault::Crash, "n1");
+    revoked.launch(3, Step::Image, FILE).call(3, Op::Open, FAILED);
+    assert_eq!(revoked.broken(), [CommitsSurvive]);
+}
+
+#[test]
+fn a_readers_error_needs_a_cause() {
+    let read = Op::Read { offset: 100, length: 100 };
+    let after = |story: &mut Story| story.call(2, read, FAILED).broken();
+    assert_eq!(after(&mut following(FILE)), [ErrorsHaveCause]);
+    assert_eq!(after(following(FILE).fault(Fault::Crash, "n7")), [ErrorsHaveCause]);
+    assert_eq!(after(following(FILE).fault(Fault::Harmless, "n1")), [ErrorsHaveCause]);
+    assert_eq!(after(following(FILE).close(1).end(1, 1)), [ErrorsHaveCause]);
+    assert_eq!(after(following(FILE).fault(Fault::Crash, "n1")), []);
+    assert_eq!(after(following(FILE).fault(Fault::Crash, "n2")), []);
+    assert_eq!(after(following(FILE).end(1, 137)), []);
+    let wrong_errno = Outcome::Errno(ENOTCONN);
+    assert_eq!(following(FILE).end(1, 137).call(2, read, wrong_errno).broken(), [FailureIsEio]);
+}
+
+#[test]
+fn a_healed_fault_stops_excusing() {
+    let mut story = Story::default();
+    story.fault(Fault::Crash, "n1").note(Event::Heal { node: "n1".to_owned() }).note(Event::Calm);
+    assert_eq!(
+        story.writer(1, FILE, 9).call(1, Op::Close, FAILED).broken(),
+        [HealthyWritersSucceed]
+    );
+}
+
+#[test]
+fn only_listed_readers_wait_for_missing_files() {
+    let missing = |step| {
+        Story::default().launch(2, step, FILE).call(2, Op::Open, Outcome::Errno(ENOENT)).broken()
+    };
+    assert_eq!(missing(Step::Calibrate), [ErrorsHaveCause]);
+    assert_eq!(missing(Step::Watch), []);
+}
+
+#[test]
+fn a_retry_is_not_busy_unless_the_first_writers_node_is_in_trouble() {
+    let retry = |story: &mut Story| {
+        story
+            .end(1, 137)
+            .launch(3, Step::Ingest, FILE)
+            .call(3, Op::Create, Outcome::Errno(EBUSY))
+            .broken()
+    };
+    assert_eq!(retry(&mut following(FILE)), [HealthyWritersSucceed]);
+    assert_eq!(retry(following(FILE).fault(Fault::Silence, "n1")), []);
+}
+
+#[test]
+fn a_changed_exit_status_is_caught() {
+    for (own, reported) in [(137, 0), (0, 125)] {
+        let mut story = following(FILE);
+        story.note(Event::Quit { task: 1, status: own, on_purpose: true });
+        story.note(Event::Exit { task: 1, status: reported, stderr: String::new() });
+        assert_eq!(story.broken(), [TrueStatus]);
+    }
+}
+
+#[test]
+fn stale_answers_are_caught() {
+    let mut rewritten = Story::default();
+    rewritten.committed(1, FILE, 200).launch(2, Step::Watch, FILE).committed(3, FILE, 300);
+    let old_read =
+        |story: &mut Story| story.call(2, Op::Open, Outcome::Done).read(2, 1, 0, 100).broken();
+    assert_eq!(old_read(&mut rewritten.clone()), [], "a running task may trail");
+    assert_eq!(old_read(rewritten.clone().pass(2)), [Fresh]);
+
+    let cut_off = rewritten.clone().fault(Fault::Silence, "n2").clone();
+    assert_eq!(old_read(cut_off.clone().pass(5)), [], "within its lease");
+    assert_eq!(old_read(cut_off.clone().pass(12)), [Fresh]);
+    assert_eq!(old_read(cut_off.clone().note(Event::Retired { node: "n2".to_owned() })), [Fresh]);
+
+    assert_eq!(rewritten.clone().reader(4, Step::Image, FILE).read(4, 1, 0, 100).broken(), [Fresh]);
+    rewritten.launch(4, Step::Watch, FILE).call(4, Op::Stat, Outcome::Errno(ENOENT));
+    assert_eq!(rewritten.broken(), [Fresh]);
+}
+
+#[test]
+fn false_sizes_and_states_are_caught() {
+    let sizes = |path, step, sizes: &[u64]| {
+        let mut story = following(path);
+        story.launch(3, step, path);
+        sizes.iter().for_each(|&size| _ = story.call(3, Op::Stat, Outcome::Size(size)));
+        story.broken()
+    };
+    assert_eq!(sizes(FILE, Step::Watch, &[0, 100, 200]), []);
+    assert_eq!(sizes(FILE, Step::Watch, &[200, 100]), [TrueSizes]);
+    assert_eq!(sizes(FILE, Step::Watch, &[201]), [TrueSizes]);
+    assert_eq!(sizes(FILE, Step::Image, &[200]), [TrueSizes], "it should have waited");
+    assert_eq!(sizes("a/b/c.bytes", Step::Watch, &[DECLARED_BYTES]), []);
+    assert_eq!(sizes("a/b/c.bytes", Step::Watch, &[200]), [TrueSizes]);
+
+    let state = |story: &mut Story, state: &str| {
+        story
+            .launch(3, Step::Watch, FILE)
+            .call(3, Op::State, Outcome::State(state.to_owned()))
+            .broken()
+    };
+    assert_eq!(state(&mut following(FILE), "growing"), []);
+    assert_eq!(state(&mut following(FILE), "committed"), [TrueState]);
+    assert_eq!(state(&mut following(FILE), "failed"), [TrueState]);
+    assert_eq!(state(following(FILE).close(1).end(1, 0), "growing"), [TrueState]);
+}
+
+#[test]
+fn false_firings_are_caught() {
+    let files = scan_files("night/scan-0");
+    let names: Vec<_> = files.iter().map(|path| path.replace("night/scan-0/", "")).collect();
+    let mut story = Story::default();
+    for (task, path) in (10..).zip(&files[1..]) {
+        story.committed(task, path, DECLARED_BYTES);
+    }
+    story.writer(1, FILE, 200);
+    let list = |story: &mut Story, names: &[String], errno| {
+        let outcome = Outcome::Names { names: names.to_vec(), errno };
+        story.launch(2, Step::Image, "night/scan-0").call(2, Op::List, outcome).broken()
+    };
+    assert_eq!(list(&mut story.clone(), &names, None), [TrueFiring], "one still grows");
+    assert_eq!(list(story.clone().close(1), &names, None), []);
+    assert_eq!(list(story.clone().close(1), &names[1..], None), [TrueFiring], "one is left out");
+    assert_eq!(list(story.clone().end(1, 1), &names, Some(EIO)), []);
+    assert_eq!(list(story.clone().end(1, 1), &names[1..], Some(EIO)), [TrueFiring]);
+}
+
+#[test]
+fn a_commit_from_behind_a_partition_is_caught() {
+    let mut story = following(FILE);
+    story.fault(Fault::Silence, "n1").close(1);
+    assert_eq!(story.clone().end(1, 0).broken(), [CutOffCommitsNothing]);
+    assert_eq!(story.note(Event::Heal { node: "n1".to_owned() }).end(1, 0).broken(), []);
+}
+
+#[test]
+fn a_hang_is_caught() {
+    let mut story = following(FILE);
+    story.end(1, 137).note(Event::Call { handle: 2, op: Op::Read { offset: 100, length: 100 } });
+    assert_eq!(story.note(Event::Overdue { task: 2 }).broken(), [NoEndlessWait]);
+    assert_eq!(
+        following(FILE).note(Event::GaveUp { paths: vec![FILE.to_owned()] }).broken(),
+        [NoEndlessWait]
+    );
+}

@@ -1,0 +1,106 @@
+//! The promises that a record can break, and the outcome of a check.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// Numbered as in `docs/testing.md`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    RightBytes = 1,
+    OneGeneration,
+    TrueEnd,
+    NoEarlyBytes,
+    CommitsSurvive,
+    ErrorsHaveCause,
+    FailureIsEio,
+    HealthyWritersSucceed,
+    TrueStatus,
+    Fresh,
+    TrueSizes,
+    TrueState,
+    TrueFiring,
+    CutOffCommitsNothing,
+    NoEndlessWait,
+}
+
+impl Promise {
+    fn text(self) -> &'static str {
+        match self {
+            Self::RightBytes => "a read returns only what was written there",
+            Self::OneGeneration => "a handle stays on one generation",
+            Self::TrueEnd => "an end-of-file or short read follows a met rule, at the full size",
+            Self::NoEarlyBytes => "only a streaming reader gets bytes before the commit",
+            Self::CommitsSurvive => "a commit is never revoked or lost",
+            Self::ErrorsHaveCause => "a reader's error has a failed writer behind it",
+            Self::FailureIsEio => "a failed file gives EIO",
+            Self::HealthyWritersSucceed => "a healthy writer meets no error",
+            Self::TrueStatus => "weir run passes on its command's status",
+            Self::Fresh => "nobody is served a replaced generation",
+            Self::TrueSizes => "a size never shrinks or runs ahead",
+            Self::TrueState => "user.weir.state tells the truth",
+            Self::TrueFiring => "a directory fires when all its files are committed",
+            Self::CutOffCommitsNothing => "a node that is cut off commits nothing",
+            Self::NoEndlessWait => "every wait ends, and a retry succeeds",
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Verdict {
+    checks: BTreeMap<Promise, u64>,
+    violations: BTreeMap<Promise, Vec<String>>,
+}
+
+impl Verdict {
+    pub(super) fn require(&mut self, promise: Promise, kept: bool, tell: impl FnOnce() -> String) {
+        *self.checks.entry(promise).or_default() += 1;
+        if !kept {
+            self.violations.entry(promise).or_default().push(tell());
+        }
+    }
+
+    /// How many answers were held against this promise.
+    pub fn checks(&self, promise: Promise) -> u64 {
+        self.checks.get(&promise).copied().unwrap_or(0)
+    }
+
+    pub fn broken(&self) -> Vec<Promise> {
+        self.violations.keys().copied().collect()
+    }
+
+    /// A record in which nobody read a file to its end proves nothing, and does not pass.
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty() && self.checks(Promise::TrueEnd) > 0
+    }
+
+    pub fn add(&mut self, other: Verdict) {
+        for (promise, count) in other.checks {
+            *self.checks.entry(promise).or_default() += count;
+        }
+        for (promise, violations) in other.violations {
+            self.violations.entry(promise).or_default().extend(violations);
+        }
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const SHOWN: usize = 4;
+        for (&promise, checks) in &self.checks {
+            let violations = self.violations.get(&promise).map_or(&[][..], Vec::as_slice);
+            let outcome = match violations.len() {
+                0 => "kept".to_owned(),
+                count => format!("BROKEN {count}"),
+            };
+            let (number, text) = (promise as u8, promise.text());
+            writeln!(f, "P{number:<3}{outcome:>11} of {checks:<9} {text}")?;
+            for violation in violations.iter().take(SHOWN) {
+                writeln!(f, "      {violation}")?;
+            }
+        }
+        if self.checks(Promise::TrueEnd) == 0 {
+            writeln!(f, "Nobody read a file to its end, so this record proves nothing.")?;
+        }
+        Ok(())
+    }
+}

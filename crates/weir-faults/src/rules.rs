@@ -1,0 +1,103 @@
+//! The workload's pipeline. A file's extension names its rule, so a path tells the checker enough.
+
+use std::fmt::Write;
+
+use serde::{Deserialize, Serialize};
+
+/// The size of every file under the `bytes` rule.
+pub const DECLARED_BYTES: u64 = 300_007;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// Writes every file.
+    Ingest,
+    /// A listed reader that streams, where the rule does.
+    Calibrate,
+    /// A listed reader that never streams, and the reader of the ruled directories.
+    Image,
+    /// Anyone else.
+    Watch,
+}
+
+impl Step {
+    pub fn name(self) -> &'static str {
+        match self {
+            Step::Ingest => "ingest",
+            Step::Calibrate => "calibrate",
+            Step::Image => "image",
+            Step::Watch => "watch",
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Rule {
+    Close,
+    Bytes,
+    Exit,
+    /// Commits on close, with `short_reads`.
+    Short,
+    /// Commits on close, and is not streamed.
+    Plain,
+}
+
+/// The rules of a scan's files. Its directory fires when all of them are committed.
+pub const SCAN: [Rule; 6] =
+    [Rule::Close, Rule::Bytes, Rule::Plain, Rule::Exit, Rule::Short, Rule::Close];
+
+impl Rule {
+    const ALL: [Rule; 5] = [Rule::Close, Rule::Bytes, Rule::Exit, Rule::Short, Rule::Plain];
+
+    fn extension(self) -> &'static str {
+        match self {
+            Rule::Close => "close",
+            Rule::Bytes => "bytes",
+            Rule::Exit => "exit",
+            Rule::Short => "short",
+            Rule::Plain => "plain",
+        }
+    }
+
+    /// A file with no rule of its own behaves as `Plain` does.
+    pub fn of(path: &str) -> Rule {
+        let extension = path.rsplit('.').next().unwrap_or_default();
+        Rule::ALL.into_iter().find(|rule| rule.extension() == extension).unwrap_or(Rule::Plain)
+    }
+
+    pub fn streams_to(self, step: Step) -> bool {
+        step == Step::Calibrate && self != Rule::Plain
+    }
+}
+
+pub fn scan_folder(night: &str, scan: u32) -> String {
+    format!("{night}/scan-{scan}")
+}
+
+pub fn scan_files(folder: &str) -> Vec<String> {
+    let path = |(index, rule): (usize, &Rule)| format!("{folder}/{index}.{}", rule.extension());
+    SCAN.iter().enumerate().map(path).collect()
+}
+
+pub fn pipeline() -> String {
+    let mut text = format!(
+        "[steps.watch]\n\n[[directories]]\npath = \"*/scan-*\"\nwriter = \"ingest\"\n\
+         readers = [\"image\"]\ncommit = {{ files = {} }}\n",
+        SCAN.len()
+    );
+    for rule in Rule::ALL {
+        let own = match rule {
+            Rule::Close | Rule::Plain => "commit = \"close\"".to_owned(),
+            Rule::Bytes => format!("commit = {{ bytes = {DECLARED_BYTES} }}"),
+            Rule::Exit => "commit = \"exit\"".to_owned(),
+            Rule::Short => "short_reads = true".to_owned(),
+        };
+        let stream = if rule.streams_to(Step::Calibrate) { "[\"calibrate\"]" } else { "false" };
+        let _ = write!(
+            text,
+            "\n[[files]]\npath = \"*/*/*.{}\"\nwriter = \"ingest\"\n\
+             readers = [\"calibrate\", \"image\"]\nstream = {stream}\n{own}\n",
+            rule.extension()
+        );
+    }
+    text
+}

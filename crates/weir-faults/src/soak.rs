@@ -1,0 +1,175 @@
+//! Round after round of load and random faults on one cluster, with an eye on its resources.
+
+use std::ffi::OsString;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use weir_testkit::Cluster;
+
+use crate::Trial;
+use crate::check::{Limits, Verdict};
+use crate::record::Fault;
+use crate::workload::Plan;
+
+const FAULTS_A_ROUND: usize = 3;
+const MIB: u64 = 1 << 20;
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// The weir program
+    #[arg(long, default_value = "target/release/weir")]
+    weir: PathBuf,
+    #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// Decides the faults and the load
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..250))]
+    nodes: u8,
+    /// The time between scans
+    #[arg(long, default_value = "200ms", value_parser = humantime::parse_duration)]
+    every: Duration,
+    /// Give each node its own network, and cut those too; needs root
+    #[arg(long)]
+    partitions: bool,
+}
+
+/// What a server uses while the cluster is empty and idle.
+#[derive(Debug, Clone, Copy, Default)]
+struct Usage {
+    resident_bytes: u64,
+    descriptors: u64,
+    threads: u64,
+    disk_bytes: u64,
+}
+
+pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
+    let settings = Trial::cluster(&options.weir, options.nodes.into())
+        .lifetime(options.duration + Duration::from_secs(1800));
+    let settings = if options.partitions { settings.separate_networks() } else { settings };
+    let mut trial = Trial::new(settings.start(), actor);
+    let (start, mut rng) = (Instant::now(), Rng::with_seed(options.seed));
+    let (mut total, mut usages) = (Verdict::default(), Vec::new());
+
+    while start.elapsed() < options.duration {
+        let night = format!("round-{}", usages.len());
+        trial.start_night(Plan { every: options.every, ..Plan::endless(&night, rng.u64(..)) });
+        let mut faults = Vec::new();
+        for _ in 0..FAULTS_A_ROUND {
+            faults.push(inflict_one(&trial, &mut rng, options.partitions));
+            trial.progress();
+        }
+        total.add(trial.conclude(Limits::default()));
+        trial.cluster.task(0, "watch", &format!("rm -r {night}")).succeeds();
+        trial.forget();
+
+        // Copies are dropped in the background.
+        sleep(Duration::from_secs(3));
+        let usage = Usage::largest(&trial.cluster);
+        println!("{:>5} s  {night}: {usage}; {}", start.elapsed().as_secs(), faults.join(", "));
+        usages.push(usage);
+    }
+    print!("{total}");
+    check_flat(&usages)
+}
+
+/// Breaks one node, heals it, and says what it did.
+fn inflict_one(trial: &Trial, rng: &mut Rng, partitions: bool) -> String {
+    let node = rng.usize(..trial.cluster.node_count());
+    let (victim, others) = ([node], trial.others(&[node]));
+    // Short of the timeout, about at it, or well past it.
+    let lasting = Duration::from_millis(rng.u64(3000..16_000));
+    // The first server is never killed, so that its leaks have the whole soak to show.
+    let first_kind = if node == 0 { 2 } else { 0 };
+    let what = match rng.u32(first_kind..if partitions { 7 } else { 4 }) {
+        kind @ (0 | 1) => {
+            trial.inflict(Fault::Crash, &victim, |c| {
+                if kind == 0 { c.kill(node) } else { c.wipe(node) }
+            });
+            sleep(Duration::from_millis(rng.u64(..3000)));
+            trial.heal(&victim, |cluster| cluster.spawn_node(node, &[]));
+            if kind == 0 { "kill" } else { "wipe" }
+        }
+        kind @ (2 | 3) => {
+            let fault = if kind == 2 { Fault::Harmless } else { Fault::Silence };
+            trial.inflict(fault, &victim, |cluster| cluster.pause(node));
+            sleep(if kind == 2 { Duration::from_secs(2) } else { lasting });
+            trial.heal(&victim, |cluster| cluster.resume(node));
+            if kind == 2 { "short pause" } else { "long pause" }
+        }
+        kind => {
+            trial.inflict(Fault::Silence, &victim, |cluster| match kind {
+                4 => cluster.network().partition(&victim, &others),
+                5 => cluster.network().drop_packets(&victim, &others),
+                _ => cluster.network().drop_packets(&others, &victim),
+            });
+            sleep(lasting);
+            trial.heal(&victim, |cluster| cluster.network().heal());
+            ["partition", "mute", "deafen"][kind as usize - 4]
+        }
+    };
+    trial.wait_calm();
+    format!("{what} {}", trial.cluster.name(node))
+}
+
+/// Compares the last third of the rounds with the middle third. The first is for warming up.
+fn check_flat(usages: &[Usage]) -> Result<()> {
+    let third = usages.len() / 3;
+    if third == 0 {
+        println!("Too few rounds to tell whether resources are flat.");
+        return Ok(());
+    }
+    let peak = |usages: &[Usage]| usages.iter().copied().fold(Usage::default(), Usage::max);
+    let (middle, last) = (peak(&usages[third..2 * third]), peak(&usages[2 * third..]));
+    println!("Peak of the middle third: {middle}\nPeak of the last third:   {last}");
+    let is_flat = |before: u64, after: u64, slack: u64| after <= before + before / 10 + slack;
+    ensure!(is_flat(middle.resident_bytes, last.resident_bytes, 8 * MIB), "memory grows");
+    ensure!(is_flat(middle.descriptors, last.descriptors, 8), "descriptors grow");
+    ensure!(is_flat(middle.threads, last.threads, 8), "threads grow");
+    ensure!(is_flat(middle.disk_bytes, last.disk_bytes, 8 * MIB), "disk use grows");
+    Ok(())
+}
+
+impl Usage {
+    fn largest(cluster: &Cluster) -> Usage {
+        let usages = (0..cluster.node_count()).map(|node| Usage::of(cluster, node));
+        usages.fold(Usage::default(), Usage::max)
+    }
+
+    fn of(cluster: &Cluster, node: usize) -> Usage {
+        let entries = |folder| fs::read_dir(format!("/proc/{}/{folder}", cluster.pid(node)));
+        let count = |folder| entries(folder).map_or(0, Iterator::count) as u64;
+        let files = cluster.sandbox().files_under(cluster.data_dir(node));
+        Usage {
+            resident_bytes: cluster.resident_bytes(node),
+            descriptors: count("fd"),
+            threads: count("task"),
+            disk_bytes: files.iter().flat_map(fs::metadata).map(|file| file.blocks() * 512).sum(),
+        }
+    }
+
+    fn max(self, other: Usage) -> Usage {
+        Usage {
+            resident_bytes: self.resident_bytes.max(other.resident_bytes),
+            descriptors: self.descriptors.max(other.descriptors),
+            threads: self.threads.max(other.threads),
+            disk_bytes: self.disk_bytes.max(other.disk_bytes),
+        }
+    }
+}
+
+impl std::fmt::Display for Usage {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Usage { descriptors, threads, .. } = self;
+        let (resident, disk) = (self.resident_bytes / MIB, self.disk_bytes / MIB);
+        write!(
+            f,
+            "{resident} MiB resident, {descriptors} descriptors, {threads} threads, {disk} MiB on disk"
+        )
+    }
+}

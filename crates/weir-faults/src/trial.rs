@@ -1,0 +1,227 @@
+//! A local cluster under a recorded load, whose faults go into the same record.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use weir_testkit::{Builder, Cluster, wait_until};
+
+use crate::check::{self, Call, History, Limits, Verdict};
+use crate::record::{self, Destination, Event, Fault, Line, Op, now_ns};
+use crate::rules::{self, Step};
+use crate::workload::{Job, Launcher, Night, Plan, Task, Writing, audit};
+
+pub struct Trial {
+    pub cluster: Cluster,
+    pub launcher: Arc<Launcher>,
+    night: Option<Night>,
+    folders: Vec<String>,
+}
+
+/// Files that are half written, and their blocked readers.
+pub struct OpenFiles {
+    pub writers: Vec<Task>,
+    pub readers: Vec<Task>,
+}
+
+impl Trial {
+    /// The settings of a cluster with the workload's pipeline, and default timeouts.
+    pub fn cluster(weir: impl Into<PathBuf>, nodes: usize) -> Builder {
+        Cluster::builder(weir, &rules::pipeline()).nodes(nodes).spill("8GiB")
+    }
+
+    /// `actor` is a program and arguments that call [`crate::workload::act`].
+    pub fn new(cluster: Cluster, actor: Vec<OsString>) -> Trial {
+        let host = |node| (cluster.name(node).to_owned(), cluster.weir_command(Some(node)));
+        let nodes = (0..cluster.node_count()).map(host).collect();
+        let to = Destination { record: cluster.root().join("record.jsonl"), durable: false };
+        let launcher = Launcher::new(nodes, actor, to).expect("create the record");
+        Trial { cluster, launcher, night: None, folders: Vec::new() }
+    }
+
+    /// Starts a night, and returns once it is well under way.
+    #[track_caller]
+    pub fn start_night(&mut self, plan: Plan) {
+        self.night = Some(Night::start(self.launcher.clone(), plan));
+        self.progress();
+    }
+
+    /// Waits until a few more scans' worth of tasks have succeeded.
+    #[track_caller]
+    pub fn progress(&self) {
+        let goal = self.launcher.successes() + 40;
+        wait_until("the night to make progress", || self.launcher.successes() >= goal);
+    }
+
+    /// Lets the scans that are under way finish.
+    pub fn end_night(&mut self) {
+        self.folders.extend(self.night.take().into_iter().flat_map(Night::stop));
+    }
+
+    /// Reads every scan so far on every usable node.
+    pub fn audit(&self) {
+        audit(&self.launcher, &self.folders);
+    }
+
+    /// Runs one task to its end, and returns whether it succeeded.
+    pub fn run(&self, node: usize, step: Step, job: Job) -> bool {
+        self.launcher.start(node, step, job).succeeded()
+    }
+
+    /// Leaves `count` files open on one node, each with a reader blocked on one of the others.
+    #[track_caller]
+    pub fn open_files(&self, night: &str, node: usize, count: usize) -> OpenFiles {
+        const CALL_BYTES: u64 = 1024;
+        let others = self.others(&[node]);
+        let mut open = OpenFiles { writers: Vec::new(), readers: Vec::new() };
+        for (task, files) in Vec::from_iter(0..count).chunks(250).enumerate() {
+            let path = |file| format!("{night}/open-{}/{file}.close", task % 8);
+            let paths: Vec<_> = files.iter().map(path).collect();
+            let files = paths.iter().map(|path| (path.clone(), 2 * CALL_BYTES)).collect();
+            let write = Writing {
+                call_bytes: CALL_BYTES,
+                hold_after_turns: Some(1),
+                ..Writing::new(files)
+            };
+            let read = Job::Read { paths, call_bytes: CALL_BYTES as usize };
+            open.writers.push(self.launcher.start(node, Step::Ingest, Job::Write(write)));
+            open.readers.push(self.launcher.start(
+                others[task % others.len()],
+                Step::Calibrate,
+                read,
+            ));
+        }
+        let second_read = Op::Read { offset: CALL_BYTES, length: CALL_BYTES };
+        let is_second_read =
+            |line: &&Line| matches!(line.event, Event::Call { op, .. } if op == second_read);
+        let blocked = || self.lines().iter().filter(is_second_read).count();
+        let mut seen = 0;
+        while seen < count {
+            wait_until(&format!("more than {seen} readers to block"), || blocked() > seen);
+            seen = blocked();
+        }
+        open
+    }
+
+    /// Waits until a task's calls so far are as `hoped`.
+    #[track_caller]
+    pub fn wait_calls(&self, task: &Task, what: &str, hoped: impl Fn(&[&Call]) -> bool) {
+        wait_until(what, || {
+            let history = self.history();
+            let handles = history.handles.values().filter(|handle| handle.task == task.id());
+            hoped(&handles.flat_map(|handle| &handle.calls).collect::<Vec<_>>())
+        });
+    }
+
+    pub fn others(&self, nodes: &[usize]) -> Vec<usize> {
+        (0..self.cluster.node_count()).filter(|node| !nodes.contains(node)).collect()
+    }
+}
+
+/// Faults.
+impl Trial {
+    /// Breaks nodes, and keeps new tasks off them if they cannot run any. Returns when it began.
+    pub fn inflict(&self, fault: Fault, nodes: &[usize], apply: impl FnOnce(&Cluster)) -> i64 {
+        let since_ns = now_ns();
+        for &node in nodes {
+            self.launcher.avoid(node, !matches!(fault, Fault::Harmless | Fault::Turmoil));
+        }
+        apply(&self.cluster);
+        self.note_each(nodes, |node| Event::Fault { fault, node, since_ns });
+        since_ns
+    }
+
+    pub fn crash(&self, node: usize) -> i64 {
+        self.inflict(Fault::Crash, &[node], |cluster| cluster.kill(node))
+    }
+
+    /// Lifts the faults of these nodes, and waits until they are up and take tasks again.
+    #[track_caller]
+    pub fn heal(&self, nodes: &[usize], lift: impl FnOnce(&Cluster)) {
+        self.note_each(nodes, |node| Event::Heal { node });
+        lift(&self.cluster);
+        for &node in nodes {
+            self.cluster.wait_up(node);
+            self.launcher.avoid(node, false);
+        }
+    }
+
+    /// Starts a crashed node again, and waits for a healthy cluster.
+    #[track_caller]
+    pub fn revive(&self, node: usize) {
+        self.heal(&[node], |cluster| cluster.spawn_node(node, &[]));
+        self.wait_calm();
+    }
+
+    /// Waits for a healthy cluster. After that, the faults that were lifted excuse nothing.
+    #[track_caller]
+    pub fn wait_calm(&self) {
+        self.cluster.wait_healthy();
+        self.launcher.note(Event::Calm);
+    }
+
+    /// Waits until every committed file has two copies again, without the nodes that are down.
+    #[track_caller]
+    pub fn wait_repaired(&self) {
+        self.cluster.wait_status("repair", |status| status.files.under_replicated == 0);
+    }
+
+    pub fn note_each(&self, nodes: &[usize], event: impl Fn(String) -> Event) {
+        for &node in nodes {
+            self.launcher.note(event(self.cluster.name(node).to_owned()));
+        }
+    }
+}
+
+/// The record.
+impl Trial {
+    pub fn lines(&self) -> Vec<Line> {
+        record::load(&self.launcher.destination().record).expect("read the record")
+    }
+
+    pub fn history(&self) -> History {
+        History::new(self.lines(), Limits::default()).expect("a complete record")
+    }
+
+    /// Ends the night, audits it, and panics unless the record keeps every promise.
+    #[track_caller]
+    pub fn conclude(&mut self, limits: Limits) -> Verdict {
+        self.end_night();
+        self.audit();
+        let verdict = check::judge(self.lines(), limits).expect("a complete record");
+        assert!(verdict.passed(), "\n{verdict}");
+        let crashed = self.cluster.crashed_nodes();
+        assert!(crashed.is_empty(), "the servers of nodes {crashed:?} ended by themselves");
+        verdict
+    }
+
+    /// Starts a new record, once the files of the old one are of no more interest.
+    pub fn forget(&mut self) {
+        self.folders.clear();
+        fs::write(&self.launcher.destination().record, "").expect("empty the record");
+    }
+
+    /// Copies the record and the logs to a folder that outlives the cluster.
+    fn keep_evidence(&self) -> std::io::Result<PathBuf> {
+        let folder = tempfile::Builder::new().prefix("weir-evidence-").tempdir()?.keep();
+        fs::copy(&self.launcher.destination().record, folder.join("record.jsonl"))?;
+        for (path, text) in self.cluster.sandbox().logs() {
+            let name = path.strip_prefix(self.cluster.root()).unwrap_or(&path);
+            fs::write(folder.join(name.to_string_lossy().replace('/', "-")), text)?;
+        }
+        Ok(folder)
+    }
+}
+
+impl Drop for Trial {
+    fn drop(&mut self) {
+        if std::thread::panicking()
+            && let Ok(folder) = self.keep_evidence()
+        {
+            eprintln!("The record and the servers' logs are in {}", folder.display());
+        }
+        self.launcher.cancel();
+        self.end_night();
+    }
+}

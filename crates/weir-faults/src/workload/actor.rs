@@ -1,0 +1,250 @@
+//! The program inside a task: ordinary file calls, each one recorded.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use std::{env, process, thread};
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::signal::{Signal, raise};
+
+use super::job::{Ending, Job, Orders, Writing};
+use crate::pattern;
+use crate::record::{Event, Op, Outcome, Recorder, now_ns};
+
+/// The environment variable that holds a task's orders.
+pub const JOB_VARIABLE: &str = "WEIR_FAULTS_JOB";
+
+const WATCH_EVERY: Duration = Duration::from_millis(15);
+const WHOLE_FILE_CALL_BYTES: usize = 256 << 10;
+
+/// Carries out the orders in [`JOB_VARIABLE`], and ends the process.
+pub fn act() -> ! {
+    let orders = env::var(JOB_VARIABLE).expect("orders from the workload's launcher");
+    let Orders { task, to, job } = serde_json::from_str(&orders).expect("well-formed orders");
+    let mount = env::var_os("WEIR_MOUNT").expect("WEIR_MOUNT, from weir run").into();
+    let actor = Actor { task, mount, recorder: Recorder::open(&to).expect("open the record") };
+    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE).expect("read a limit");
+    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files).expect("raise a soft limit");
+    setrlimit(Resource::RLIMIT_CORE, 0, 0).expect("lower a limit");
+
+    let succeeded = match job {
+        Job::Write(writing) => actor.write(&writing),
+        Job::Read { paths, call_bytes } => actor.read_together(&paths, call_bytes),
+        Job::Reread { path } => {
+            let read = || actor.handle(&path).read_to_end(WHOLE_FILE_CALL_BYTES);
+            let first = read();
+            wait_for_end_of_input();
+            read().and(first).is_some()
+        }
+        Job::Gather { folders } => folders.iter().filter(|f| !actor.gather(f)).count() == 0,
+        Job::Watch { paths, for_ms } => actor.watch(&paths, Duration::from_millis(for_ms)),
+    };
+    actor.quit(i32::from(!succeeded), false)
+}
+
+struct Actor {
+    task: u64,
+    mount: PathBuf,
+    recorder: Recorder,
+}
+
+/// A path, and the id under which calls on it are recorded.
+struct Handle<'a> {
+    id: u64,
+    path: PathBuf,
+    recorder: &'a Recorder,
+}
+
+impl Handle<'_> {
+    fn call<T>(
+        &self,
+        op: Op,
+        call: impl FnOnce() -> io::Result<T>,
+        describe: impl FnOnce(&T) -> Outcome,
+    ) -> Option<T> {
+        self.recorder.note(Event::Call { handle: self.id, op });
+        let began_ns = now_ns();
+        let result = call();
+        let outcome = result.as_ref().map_or_else(|error| Outcome::Errno(errno(error)), describe);
+        self.recorder.note(Event::Return { handle: self.id, began_ns, outcome });
+        result.ok()
+    }
+
+    fn plain_call<T>(&self, op: Op, call: impl FnOnce() -> io::Result<T>) -> Option<T> {
+        self.call(op, call, |_| Outcome::Done)
+    }
+
+    fn stat(&self) -> Option<u64> {
+        self.call(Op::Stat, || Ok(fs::metadata(&self.path)?.len()), |&size| Outcome::Size(size))
+    }
+
+    fn state(&self) -> Option<String> {
+        let ask = || {
+            let value = xattr::get(&self.path, "user.weir.state")?.unwrap_or_default();
+            Ok(String::from_utf8_lossy(&value).into_owned())
+        };
+        self.call(Op::State, ask, |state| Outcome::State(state.clone()))
+    }
+
+    fn read_to_end(&self, call_bytes: usize) -> Option<()> {
+        let mut file = self.plain_call(Op::Open, || File::open(&self.path))?;
+        let (mut buffer, mut offset) = (vec![0; call_bytes], 0);
+        loop {
+            let (file, buffer) = (&mut file, buffer.as_mut_slice());
+            let data = self.call(
+                Op::Read { offset, length: call_bytes as u64 },
+                move || file.read(buffer).map(|length| &buffer[..length]),
+                |data| Outcome::Data {
+                    length: data.len() as u64,
+                    content: pattern::identify(offset, data),
+                },
+            )?;
+            if data.is_empty() {
+                return Some(());
+            }
+            offset += data.len() as u64;
+        }
+    }
+}
+
+impl Actor {
+    fn handle(&self, path: &str) -> Handle<'_> {
+        let id = fastrand::u64(..);
+        self.recorder.note(Event::Handle { task: self.task, handle: id, path: path.to_owned() });
+        Handle { id, path: self.mount.join(path), recorder: &self.recorder }
+    }
+
+    /// Ends the process without closing anything.
+    fn quit(&self, status: i32, on_purpose: bool) -> ! {
+        self.recorder.note(Event::Quit { task: self.task, status, on_purpose });
+        if let Ok(signal) = Signal::try_from(status - 128) {
+            // Rust's own handler swallows the first SIGSEGV or SIGBUS.
+            raise(signal).and(raise(signal)).expect("raise a signal");
+        }
+        process::exit(status)
+    }
+
+    /// A writer that meets an error must not unwind, for closing its files would commit them.
+    fn or_quit<T>(&self, result: Option<T>) -> T {
+        result.unwrap_or_else(|| self.quit(1, false))
+    }
+
+    fn write(&self, job: &Writing) -> bool {
+        let mut folders: Vec<_> = job.files.iter().filter_map(|f| f.0.rsplit_once('/')).collect();
+        folders.dedup_by_key(|(folder, _)| *folder);
+        for (folder, _) in folders {
+            let folder = self.handle(folder);
+            self.or_quit(folder.plain_call(Op::MakeFolder, || fs::create_dir_all(&folder.path)));
+        }
+        let create = |(path, size): &(String, u64)| {
+            let handle = self.handle(path);
+            let file = self.or_quit(handle.plain_call(Op::Create, || File::create(&handle.path)));
+            (handle, Some(file), *size)
+        };
+        let mut files: Vec<_> = job.files.iter().map(create).collect();
+
+        let largest = job.files.iter().map(|&(_, size)| size).max().unwrap_or(0);
+        for turn in 0..=largest.div_ceil(job.call_bytes) {
+            if job.hold_after_turns == Some(turn) {
+                wait_for_end_of_input();
+            }
+            if matches!(job.ending, Ending::Die { after_turns, .. } if after_turns == turn) {
+                break;
+            }
+            for (handle, file, size) in &mut files {
+                self.take_turn(job, handle, file, turn * job.call_bytes, *size);
+            }
+            thread::sleep(Duration::from_micros(job.pause_us));
+        }
+        match job.ending {
+            Ending::Clean => true,
+            Ending::LeaveOpen => self.quit(0, true),
+            Ending::Die { status, .. } => self.quit(status, true),
+        }
+    }
+
+    /// Writes a file's next piece, or closes it if there is none.
+    fn take_turn(
+        &self,
+        job: &Writing,
+        to: &Handle,
+        slot: &mut Option<File>,
+        offset: u64,
+        size: u64,
+    ) {
+        let length = size.saturating_sub(offset).min(job.call_bytes);
+        if let Some(file) = slot.as_mut().filter(|_| length > 0) {
+            let data = pattern::bytes(to.id, offset, length as usize);
+            self.or_quit(to.plain_call(Op::Write { offset, length }, || file.write_all(&data)));
+            if job.sync && (offset..offset + length).contains(&(size / 2)) {
+                self.or_quit(to.plain_call(Op::Sync, || file.sync_all()));
+            }
+        } else if let Some(file) = slot.take_if(|_| job.ending != Ending::LeaveOpen) {
+            self.or_quit(to.plain_call(Op::Close, || Ok(nix::unistd::close(file)?)));
+        }
+    }
+
+    fn read_together(&self, paths: &[String], call_bytes: usize) -> bool {
+        thread::scope(|scope| {
+            let start = |path| {
+                let read = move || self.handle(path).read_to_end(call_bytes);
+                let thread = thread::Builder::new().stack_size(128 << 10);
+                thread.spawn_scoped(scope, read).expect("start a thread")
+            };
+            let readers: Vec<_> = paths.iter().map(String::as_str).map(start).collect();
+            readers.into_iter().all(|reader| matches!(reader.join(), Ok(Some(()))))
+        })
+    }
+
+    fn gather(&self, folder: &str) -> bool {
+        let handle = self.handle(folder);
+        let list = || {
+            let mut names = Vec::new();
+            let listed = fs::read_dir(&handle.path).and_then(|mut entries| {
+                entries.try_for_each(|entry| {
+                    names.push(entry?.file_name().to_string_lossy().into_owned());
+                    Ok(())
+                })
+            });
+            Ok(Outcome::Names { names, errno: listed.err().as_ref().map(errno) })
+        };
+        let Some(Outcome::Names { names, errno: None }) = handle.call(Op::List, list, Clone::clone)
+        else {
+            return false;
+        };
+        let is_whole = |name: &&String| {
+            let path = format!("{folder}/{name}");
+            let size = self.handle(&path).stat();
+            self.handle(&path).read_to_end(WHOLE_FILE_CALL_BYTES).and(size).is_some()
+        };
+        names.iter().filter(is_whole).count() == names.len()
+    }
+
+    /// Errors are part of what a watcher is there to see, so it always succeeds.
+    fn watch(&self, paths: &[String], duration: Duration) -> bool {
+        let (start, input) = (Instant::now(), thread::spawn(wait_for_end_of_input));
+        let handles: Vec<_> = paths.iter().map(|path| self.handle(path)).collect();
+        while start.elapsed() < duration && !input.is_finished() {
+            for handle in &handles {
+                handle.stat();
+                handle.state();
+            }
+            let chosen = fastrand::usize(..paths.len());
+            if handles[chosen].state().is_some_and(|state| state != "growing" || fastrand::bool()) {
+                self.handle(&paths[chosen]).read_to_end(WHOLE_FILE_CALL_BYTES);
+            }
+            thread::sleep(WATCH_EVERY);
+        }
+        true
+    }
+}
+
+fn wait_for_end_of_input() {
+    let _ = io::copy(&mut io::stdin(), &mut io::sink());
+}
+
+fn errno(error: &io::Error) -> i32 {
+    error.raw_os_error().unwrap_or(0)
+}

@@ -1,0 +1,77 @@
+//! What one task is told to do.
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::Destination;
+
+/// Paths are relative to the mount. A task exits 1 if any of its calls fails.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Job {
+    Write(Writing),
+    /// Reads files to their ends, all at once.
+    Read {
+        paths: Vec<String>,
+        call_bytes: usize,
+    },
+    /// Reads a file, waits until its input ends, and reads it again.
+    Reread {
+        path: String,
+    },
+    /// Lists each folder, then looks at and reads each file in it.
+    Gather {
+        folders: Vec<String>,
+    },
+    /// Polls sizes and states, and reads what is committed, for this long or until its input ends.
+    Watch {
+        paths: Vec<String>,
+        for_ms: u64,
+    },
+}
+
+/// Files that are created together, written in turns, and each closed when it is whole.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Writing {
+    /// Each path and its size.
+    pub files: Vec<(String, u64)>,
+    pub call_bytes: u64,
+    /// The time between turns.
+    pub pause_us: u64,
+    /// Calls `fsync` halfway through each file.
+    pub sync: bool,
+    /// Waits, once this many turns are done, until its input ends.
+    pub hold_after_turns: Option<u64>,
+    pub ending: Ending,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Clean,
+    /// Exits 0 and leaves the closing to the kernel.
+    LeaveOpen,
+    /// Ends with this status after so many turns, or after its last. 128 + N means by signal N.
+    Die {
+        after_turns: u64,
+        status: i32,
+    },
+}
+
+impl Writing {
+    /// Writes at full speed, and succeeds.
+    pub fn new(files: Vec<(String, u64)>) -> Writing {
+        Writing {
+            files,
+            call_bytes: 64 << 10,
+            pause_us: 0,
+            sync: false,
+            hold_after_turns: None,
+            ending: Ending::Clean,
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Orders {
+    pub task: u64,
+    pub to: Destination,
+    pub job: Job,
+}

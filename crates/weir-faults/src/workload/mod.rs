@@ -1,0 +1,11 @@
+//! Programs that use a mount and record what they get, and a night made of them.
+
+mod actor;
+mod job;
+mod launcher;
+mod night;
+
+pub use actor::{JOB_VARIABLE, act};
+pub use job::{Ending, Job, Writing};
+pub use launcher::{Launcher, Task};
+pub use night::{Night, Plan, audit};

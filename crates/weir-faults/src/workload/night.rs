@@ -1,0 +1,224 @@
+//! A steady load: scans that are written, followed, gathered and watched, with retries.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+
+use super::launcher::TASK_LIMIT;
+use super::{Ending, Job, Launcher, Task, Writing};
+use crate::record::Event;
+use crate::rules::{DECLARED_BYTES, Rule, Step, scan_files, scan_folder};
+
+/// Scans younger than this hold back new ones. Older ones are stuck behind a fault, and do not.
+const YOUNG: Duration = Duration::from_secs(3);
+const MOST_YOUNG_SCANS: usize = 6;
+const MOST_SCANS: usize = 24;
+const READER_TRIES: u32 = 6;
+const CALL_BYTES: [u64; 5] = [1021, 4096, 65_536, 100_003, 1 << 20];
+/// Exit statuses 1 and 3, and SIGHUP, SIGABRT, SIGKILL and SIGTERM.
+const DEATHS: [i32; 6] = [1, 3, 128 + 1, 128 + 6, 128 + 9, 128 + 15];
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct Plan {
+    /// The folder of the mount to work in; use a new one for each run
+    #[arg(long, default_value = "night")]
+    pub night: String,
+    /// Decides sizes, call sizes, nodes and which writers die
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// How many scans of six files to write
+    #[arg(long, default_value_t = 200)]
+    pub scans: u32,
+    /// The time between scans
+    #[arg(long, default_value = "200ms", value_parser = humantime::parse_duration)]
+    pub every: Duration,
+    /// The largest file, in bytes; most are far smaller
+    #[arg(long, default_value_t = 4 << 20)]
+    pub largest: u64,
+    /// How many writers in a hundred kill themselves or exit non-zero
+    #[arg(long, default_value_t = 15)]
+    pub deaths: u32,
+    /// How many machines run this night, each with the same options but --share
+    #[arg(long, default_value_t = 1)]
+    pub shares: u64,
+    /// Which of those machines this is, from 0
+    #[arg(long, default_value_t = 0)]
+    pub share: u64,
+}
+
+impl Plan {
+    /// A night on one machine that goes on until it is stopped.
+    pub fn endless(night: &str, seed: u64) -> Plan {
+        Plan {
+            night: night.to_owned(),
+            seed,
+            scans: u32::MAX,
+            every: Duration::from_millis(200),
+            largest: 4 << 20,
+            deaths: 15,
+            shares: 1,
+            share: 0,
+        }
+    }
+}
+
+/// A night in progress.
+pub struct Night {
+    stop: Arc<AtomicBool>,
+    thread: JoinHandle<Vec<String>>,
+}
+
+impl Night {
+    pub fn start(launcher: Arc<Launcher>, plan: Plan) -> Night {
+        let stop = Arc::new(AtomicBool::new(false));
+        let stopped = stop.clone();
+        Night { stop, thread: thread::spawn(move || run(&launcher, &plan, &stopped)) }
+    }
+
+    /// Starts no more scans, waits for those under way, and returns the folders of all.
+    pub fn stop(self) -> Vec<String> {
+        self.stop.store(true, Ordering::Relaxed);
+        self.wait()
+    }
+
+    pub fn wait(self) -> Vec<String> {
+        self.thread.join().expect("the night's threads do not panic")
+    }
+}
+
+/// Lists and reads every folder on every usable node.
+pub fn audit(launcher: &Arc<Launcher>, folders: &[String]) {
+    for folders in folders.chunks(200) {
+        let job = Job::Gather { folders: folders.to_vec() };
+        let start = |node| launcher.start(node, Step::Image, job.clone());
+        Task::successes(launcher.usable_nodes().into_iter().map(start).collect());
+    }
+}
+
+fn run(launcher: &Arc<Launcher>, plan: &Plan, stop: &AtomicBool) -> Vec<String> {
+    let mut folders = Vec::new();
+    let mut seeds = Rng::with_seed(plan.seed);
+    thread::scope(|scope| {
+        let mut scans: Vec<(Instant, thread::ScopedJoinHandle<()>)> = Vec::new();
+        let is_stopped = || stop.load(Ordering::Relaxed) || launcher.is_cancelled();
+        while folders.len() < plan.scans as usize && !is_stopped() {
+            scans.retain(|(_, scan)| !scan.is_finished());
+            let young = scans.iter().filter(|(start, _)| start.elapsed() < YOUNG).count();
+            if young < MOST_YOUNG_SCANS && scans.len() < MOST_SCANS {
+                let folder = scan_folder(&plan.night, folders.len() as u32);
+                folders.push(folder.clone());
+                let rng = seeds.fork();
+                let scan = scope.spawn(move || Scan { launcher, plan }.run(folder, rng));
+                scans.push((Instant::now(), scan));
+            }
+            thread::sleep(plan.every);
+        }
+    });
+    folders
+}
+
+#[derive(Clone, Copy)]
+struct Scan<'a> {
+    launcher: &'a Arc<Launcher>,
+    plan: &'a Plan,
+}
+
+enum Part {
+    Write(Vec<String>),
+    Read(Step, Job),
+}
+
+impl Scan<'_> {
+    /// Every machine draws the same parts, and plays those that fall to it.
+    fn run(self, folder: String, mut rng: Rng) {
+        let files = scan_files(&folder);
+        let mut parts = Vec::new();
+        for pair in files.chunks(2) {
+            parts.push(Part::Write(pair.to_vec()));
+            // Some files have no follower, so that no reader's node has a copy by chance.
+            for _ in 0..rng.usize(0..=2) {
+                let call_bytes = CALL_BYTES[rng.usize(1..CALL_BYTES.len())] as usize;
+                parts.push(Part::Read(
+                    Step::Calibrate,
+                    Job::Read { paths: pair.to_vec(), call_bytes },
+                ));
+            }
+        }
+        match rng.u32(0..4) {
+            0 => parts.push(Part::Read(Step::Watch, Job::Watch { paths: files, for_ms: 400 })),
+            1 => {
+                parts.push(Part::Read(Step::Image, Job::Read { paths: files, call_bytes: 65_536 }))
+            }
+            2 => parts.push(Part::Read(Step::Image, Job::Gather { folders: vec![folder] })),
+            _ => {}
+        }
+        thread::scope(|scope| {
+            for part in parts {
+                let mut rng = rng.fork();
+                if rng.u64(..self.plan.shares) == self.plan.share {
+                    scope.spawn(move || {
+                        thread::sleep(Duration::from_millis(rng.u64(..100)));
+                        match part {
+                            Part::Write(paths) => self.write(paths, rng),
+                            Part::Read(step, job) => self.read(step, &job, rng),
+                        }
+                    });
+                }
+            }
+        });
+    }
+
+    /// Runs a task on any usable node, and sleeps a little if it fails.
+    fn attempt(self, step: Step, job: Job, tries: u32, rng: &mut Rng) -> bool {
+        let node = rng.choice(self.launcher.usable_nodes());
+        let done = self.launcher.is_cancelled()
+            || node.is_some_and(|node| self.launcher.start(node, step, job).succeeded());
+        if !done {
+            thread::sleep(Duration::from_millis(20 << tries.min(5)));
+        }
+        done
+    }
+
+    fn read(self, step: Step, job: &Job, mut rng: Rng) {
+        (0..READER_TRIES).any(|tries| self.attempt(step, job.clone(), tries, &mut rng));
+    }
+
+    fn write(self, paths: Vec<String>, mut rng: Rng) {
+        let start = Instant::now();
+        let done = (0..).take_while(|_| start.elapsed() < TASK_LIMIT).any(|tries| {
+            let job = Job::Write(self.draw_writing(&paths, &mut rng));
+            self.attempt(Step::Ingest, job, tries, &mut rng)
+        });
+        if !done {
+            self.launcher.note(Event::GaveUp { paths });
+        }
+    }
+
+    fn draw_writing(self, paths: &[String], rng: &mut Rng) -> Writing {
+        let mut draw_size = |path: &str| match (Rule::of(path), rng.u32(0..20)) {
+            (Rule::Bytes, _) => DECLARED_BYTES,
+            (_, 0) => 0,
+            (_, 1) => rng.u64(1..2000),
+            (_, 2) => rng.u64(..=self.plan.largest),
+            (_, 3) => 65_536 * rng.u64(1..5),
+            _ => rng.u64(..=self.plan.largest / 8),
+        };
+        let files: Vec<_> = paths.iter().map(|path| (path.clone(), draw_size(path))).collect();
+        let largest = files.iter().map(|&(_, size)| size).max().unwrap_or(0);
+        let call_bytes = CALL_BYTES[rng.usize(..CALL_BYTES.len())].max(largest / 300);
+        let turns = largest.div_ceil(call_bytes) + 1;
+        let ending = if rng.u32(0..100) < self.plan.deaths {
+            let status = DEATHS[rng.usize(..DEATHS.len())];
+            Ending::Die { after_turns: rng.u64(..=turns), status }
+        } else if rng.u32(0..10) == 0 {
+            Ending::LeaveOpen
+        } else {
+            Ending::Clean
+        };
+        let pause_us = rng.u64(..600_000) / turns;
+        Writing { call_bytes, pause_us, sync: rng.u32(0..4) == 0, ending, ..Writing::new(files) }
+    }
+}

@@ -1,0 +1,95 @@
+//! Killing, pausing, wiping and restarting a cluster's servers.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::process::Stdio;
+use std::sync::atomic::Ordering;
+use std::thread;
+
+use crate::{Cluster, Signal, Status, signal, wait_until};
+
+impl Cluster {
+    /// Kills a server with SIGKILL, and returns once it is gone.
+    #[track_caller]
+    pub fn kill(&self, node: usize) {
+        self.kill_together(&[node]);
+    }
+
+    /// Kills servers at one instant: all are stopped before any dies, so none sees another go.
+    #[track_caller]
+    pub fn kill_together(&self, nodes: &[usize]) {
+        let pids: Vec<_> = nodes.iter().map(|&n| self.pids[n].swap(0, Ordering::Relaxed)).collect();
+        for which in [Signal::STOP, Signal::KILL] {
+            for &pid in &pids {
+                signal(pid, which);
+            }
+        }
+        wait_until("killed servers to end", || pids.iter().all(|&pid| has_ended(pid)));
+    }
+
+    #[track_caller]
+    pub fn pause(&self, node: usize) {
+        assert!(signal(self.pid(node), Signal::STOP), "node {node} is not running");
+    }
+
+    #[track_caller]
+    pub fn resume(&self, node: usize) {
+        assert!(signal(self.pid(node), Signal::CONT), "node {node} is not running");
+    }
+
+    /// Kills a server if it runs, and deletes its `data_dir`.
+    #[track_caller]
+    pub fn wipe(&self, node: usize) {
+        self.kill(node);
+        fs::remove_dir_all(self.data_dir(node)).expect("delete a node's data_dir");
+    }
+
+    /// Starts every node that is not running. Use it after `weir down` too.
+    #[track_caller]
+    pub fn restart(&self) {
+        if self.namespaces.is_some() {
+            let dead = (0..self.node_count()).filter(|&node| has_ended(self.pid(node)));
+            dead.for_each(|node| self.spawn_node(node, &[]));
+        } else {
+            self.weir(&["up"]).succeeds();
+        }
+        let all_run = |status: &Status| {
+            status.nodes.iter().all(|node| node.pid.is_some_and(|pid| !has_ended(pid)))
+        };
+        self.learn_pids(&self.wait_status("every pid", all_run).nodes);
+    }
+
+    /// Starts one server with `weir node` and some variables of its own, and returns at once.
+    #[track_caller]
+    pub fn spawn_node(&self, node: usize, environment: &[(&str, &str)]) {
+        let name = format!("n{}", node + 1);
+        let log = self.root().join(format!("{name}.log"));
+        let log = File::options().create(true).append(true).open(log).expect("open a log");
+        let mut command = self.weir_command(Some(node));
+        command.args(["node", "--name", &name]).envs(environment.iter().copied());
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0);
+        let mut server = command.spawn().expect("start weir node");
+        self.pids[node].store(server.id(), Ordering::Relaxed);
+        thread::spawn(move || server.wait());
+    }
+
+    /// Waits until `weir status` says that the server last started for this node is up.
+    #[track_caller]
+    pub fn wait_up(&self, node: usize) {
+        self.wait_status(&format!("node {node} to be up"), |status| {
+            status.nodes[node].state == "up" && status.nodes[node].pid == Some(self.pid(node))
+        });
+    }
+
+    /// The nodes whose servers have ended without [`Cluster::kill`].
+    pub fn crashed_nodes(&self) -> Vec<usize> {
+        let has_crashed = |&node: &usize| self.pid(node) != 0 && has_ended(self.pid(node));
+        (0..self.node_count()).filter(has_crashed).collect()
+    }
+}
+
+/// Whether a process has gone, or is a zombie with no thread left.
+fn has_ended(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/status"))
+        .map_or(true, |status| status.contains("State:\tZ") && status.contains("Threads:\t1\n"))
+}
