@@ -1,0 +1,294 @@
+//! The memory that holds files' bytes. All of the crate's `unsafe` is here.
+//!
+//! The free list hands each range of the mapping to one [`Block`]. A block is divided among
+//! [`Blank`]s and [`Span`]s, which never overlap because neither can be cloned. A blank is being
+//! filled and nobody can read it. A span can be read through [`Slice`]s, and changed only while its
+//! block has none.
+
+use std::ops::{Deref, DerefMut, Range};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Arc, LazyLock};
+use std::{fmt, io, slice};
+
+use memmap2::{Advice, MmapOptions, MmapRaw};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use crate::budget::{Budget, Claim, Shortage};
+use crate::free_list::{FreeList, GRAIN_BYTES};
+use crate::{PIECE_BYTES, crc};
+
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+pub struct Arena {
+    map: MmapRaw,
+    /// Where the first huge page starts in the mapping.
+    base: usize,
+    pub free: Mutex<FreeList>,
+    pub budget: Arc<Budget>,
+}
+
+impl Arena {
+    pub fn new(budget: Arc<Budget>) -> io::Result<Self> {
+        let len = budget.memory_bytes.next_multiple_of(HUGE_PAGE_BYTES) + HUGE_PAGE_BYTES;
+        let map = MmapRaw::from(MmapOptions::new().len(len).no_reserve_swap().map_anon()?);
+        // Only advice: a kernel without huge pages refuses it and is merely slower.
+        let _ = map.advise(Advice::HugePage);
+        let base = map.as_ptr().align_offset(HUGE_PAGE_BYTES);
+        let free = Mutex::new(FreeList::new(budget.memory_bytes / PIECE_BYTES));
+        Ok(Self { map, base, free, budget })
+    }
+
+    /// Has the kernel back one huge page, so that no writer waits for that.
+    pub fn fault_in(&self, start: usize) {
+        // On failure the first write faults it in instead.
+        let _ = self.map.advise_range(Advice::PopulateWrite, self.base + start, HUGE_PAGE_BYTES);
+    }
+
+    /// One blank for each length, none above a piece, or none at all.
+    pub fn take(
+        self: &Arc<Self>,
+        lens: &[usize],
+        claim: Claim,
+    ) -> Result<SmallVec<[Blank; 4]>, Shortage> {
+        let sizes = || lens.iter().map(|len| len.next_multiple_of(GRAIN_BYTES));
+        let mut free = self.free.lock();
+        self.budget.admit(claim, sizes().sum())?;
+        let starts: SmallVec<[usize; 4]> =
+            sizes().map_while(|size| free.take(size, claim.floor_pieces())).collect();
+        if starts.len() < lens.len() {
+            starts.into_iter().zip(sizes()).for_each(|(start, size)| free.give(start, size));
+            self.budget.keeper.ring();
+            return Err(Shortage::Memory);
+        }
+        self.budget.taken(claim, sizes().sum(), &free);
+        drop(free);
+        let blanks = starts.into_iter().zip(sizes()).zip(lens).map(|((start, size), &len)| {
+            let block = Arc::new(Block {
+                arena: self.clone(),
+                start,
+                size: AtomicU32::new(size as u32),
+                slices: AtomicU32::new(0),
+                kept: AtomicBool::new(claim.is_kept()),
+            });
+            Blank(Span { block, skip: 0, len: len as u32 })
+        });
+        Ok(blanks.collect())
+    }
+}
+
+struct Block {
+    arena: Arc<Arena>,
+    start: usize,
+    size: AtomicU32,
+    slices: AtomicU32,
+    /// Whether it counts as bytes that cannot be dropped.
+    kept: AtomicBool,
+}
+
+impl Block {
+    fn at(&self, skip: u32) -> *mut u8 {
+        self.arena.map.as_mut_ptr().wrapping_add(self.arena.base + self.start + skip as usize)
+    }
+
+    fn shrink(&self, size: usize) {
+        let mut free = self.arena.free.lock();
+        let freed = self.size.swap(size as u32, Relaxed) as usize - size;
+        free.give(self.start + size, freed);
+        if self.kept.load(Relaxed) {
+            self.arena.budget.kept_memory_bytes.fetch_sub(freed as u64, Relaxed);
+        }
+        drop(free);
+        self.arena.budget.freed();
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        self.shrink(0);
+    }
+}
+
+/// Written bytes, with one owner.
+pub struct Span {
+    block: Arc<Block>,
+    skip: u32,
+    len: u32,
+}
+
+impl Span {
+    /// Keeps the first `len` bytes and returns the rest.
+    pub fn split_off(&mut self, len: usize) -> Self {
+        assert!(len <= self.len as usize);
+        let len = len as u32;
+        let rest = Self { block: self.block.clone(), skip: self.skip + len, len: self.len - len };
+        self.len = len;
+        rest
+    }
+
+    /// Takes in `next` if it follows in the same block, and otherwise hands it back.
+    pub fn join(&mut self, next: Self) -> Option<Self> {
+        if !Arc::ptr_eq(&self.block, &next.block) || self.skip + self.len != next.skip {
+            return Some(next);
+        }
+        self.len += next.len;
+        None
+    }
+
+    pub fn slice(&self, crc: u32) -> Slice {
+        let pin = Some(Pin::new(&self.block));
+        Slice { pin, skip: self.skip, len: self.len, crc: Some(crc) }
+    }
+
+    pub fn is_being_read(&self) -> bool {
+        self.block.slices.load(Acquire) != 0
+    }
+
+    /// The bytes, unless a reader may be looking at them.
+    pub fn bytes_mut(&mut self) -> Option<&mut [u8]> {
+        // SAFETY: the range is this span's alone. Its block has no slice, and a new slice of this
+        // range could come only from another slice or from `self`, which stays borrowed.
+        (!self.is_being_read()).then(|| unsafe {
+            slice::from_raw_parts_mut(self.block.at(self.skip), self.len as usize)
+        })
+    }
+
+    /// Counts its block among the bytes that cannot be dropped.
+    pub fn keep(&self) {
+        let Block { arena, kept, size, .. } = &*self.block;
+        let _free = arena.free.lock();
+        if !kept.swap(true, Relaxed) {
+            arena.budget.kept_memory_bytes.fetch_add(size.load(Relaxed).into(), Relaxed);
+        }
+    }
+}
+
+impl Deref for Span {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        // SAFETY: the range is this span's alone, and changes only through `&mut self`.
+        unsafe { slice::from_raw_parts(self.block.at(self.skip), self.len as usize) }
+    }
+}
+
+/// Memory to be filled. It holds whatever was there before.
+pub struct Blank(Span);
+
+impl Blank {
+    /// Cuts off the first `len` bytes.
+    pub fn split_to(&mut self, len: usize) -> Self {
+        let rest = self.0.split_off(len);
+        Self(std::mem::replace(&mut self.0, rest))
+    }
+
+    /// Whether nothing has been cut from its block.
+    pub fn is_unused(&self) -> bool {
+        self.0.skip == 0
+    }
+
+    pub fn filled(self) -> Span {
+        self.0
+    }
+
+    /// Frees it now if it ends its block, where dropping it would wait for the rest of the block.
+    pub fn give_back(self) {
+        let Span { block, skip, len } = self.0;
+        let end = ((skip + len) as usize).next_multiple_of(GRAIN_BYTES);
+        if len as usize >= GRAIN_BYTES && end == block.size.load(Relaxed) as usize {
+            block.shrink((skip as usize).next_multiple_of(GRAIN_BYTES));
+        }
+    }
+}
+
+impl Deref for Blank {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl DerefMut for Blank {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        let Span { block, skip, len } = &self.0;
+        // SAFETY: the range is this blank's alone, and no slice of it has ever been made.
+        unsafe { slice::from_raw_parts_mut(block.at(*skip), *len as usize) }
+    }
+}
+
+struct Pin(Arc<Block>);
+
+impl Pin {
+    fn new(block: &Arc<Block>) -> Self {
+        block.slices.fetch_add(1, AcqRel);
+        Self(block.clone())
+    }
+}
+
+impl Clone for Pin {
+    fn clone(&self) -> Self {
+        Self::new(&self.0)
+    }
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        self.0.slices.fetch_sub(1, Release);
+    }
+}
+
+/// Bytes of a blob. They stay as they are, and in memory, for as long as the slice lives.
+#[derive(Clone)]
+pub struct Slice {
+    /// None for a hole.
+    pin: Option<Pin>,
+    skip: u32,
+    len: u32,
+    crc: Option<u32>,
+}
+
+impl Slice {
+    pub(crate) fn zeros(len: usize) -> Self {
+        Self { pin: None, skip: 0, len: len as u32, crc: None }
+    }
+
+    /// Narrows it to `range`, which must lie inside it.
+    pub fn part(mut self, range: Range<usize>) -> Self {
+        assert!(range.start <= range.end && range.end <= self.len as usize);
+        self.crc = self.crc.filter(|_| range.len() == self.len as usize);
+        self.skip += range.start as u32;
+        self.len = range.len() as u32;
+        self
+    }
+
+    /// Its checksum: the one made when it was written if there is one, else a new one.
+    pub fn crc(&self) -> u32 {
+        self.crc.unwrap_or_else(|| crc(self))
+    }
+}
+
+impl Deref for Slice {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        static ZEROS: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; PIECE_BYTES]);
+        let Some(Pin(block)) = &self.pin else { return &ZEROS[..self.len as usize] };
+        // SAFETY: the range came from a span, and the pin keeps the block both allocated and
+        // unchanged. A block shrinks only by a blank's range.
+        unsafe { slice::from_raw_parts(block.at(self.skip), self.len as usize) }
+    }
+}
+
+impl AsRef<[u8]> for Slice {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+impl fmt::Debug for Slice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Slice({} bytes)", self.len)
+    }
+}

@@ -1,0 +1,208 @@
+//! One copy of one generation.
+
+mod read;
+mod write;
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use weir_core::{GenId, Sum};
+
+pub use self::read::Slices;
+pub use self::write::Buffer;
+use crate::Class;
+use crate::extents::{Extents, PIECE};
+use crate::store::Shared;
+use crate::victims::Cursors;
+
+/// A sparse file whose bytes are in memory or spilled.
+pub struct Blob {
+    id: GenId,
+    /// Counts up as blobs are made.
+    pub(crate) serial: u64,
+    this: Weak<Self>,
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) state: Mutex<State>,
+}
+
+pub(crate) struct State {
+    pub class: Class,
+    pub extents: Extents,
+    pub len: u64,
+    pub prefix: u64,
+    /// Set while it is sealed.
+    pub crc: Option<u32>,
+    /// Memory set aside for the offsets that will probably be written next.
+    spares: Vec<Buffer>,
+    pub cursors: Cursors,
+    /// What it has taken from the reserve for repair.
+    repair_bytes: u64,
+    /// Whether it is in the store's set of blobs with bytes in memory.
+    pub is_resident: bool,
+    /// Whether the index on disk names it.
+    pub is_saved: bool,
+    pub is_discarded: bool,
+    pub has_spilled: bool,
+    pub is_damaged: bool,
+}
+
+impl Blob {
+    pub(crate) fn new(shared: &Arc<Shared>, id: GenId, class: Class) -> Arc<Self> {
+        let state = State {
+            class,
+            extents: Extents::default(),
+            len: 0,
+            prefix: 0,
+            crc: None,
+            spares: Vec::new(),
+            cursors: Cursors::default(),
+            repair_bytes: 0,
+            is_resident: false,
+            is_saved: false,
+            is_discarded: false,
+            has_spilled: false,
+            is_damaged: false,
+        };
+        shared.unsealed.fetch_add(1, Relaxed);
+        Arc::new_cyclic(|this| Self {
+            id,
+            serial: shared.next_serial(),
+            this: this.clone(),
+            shared: shared.clone(),
+            state: Mutex::new(state),
+        })
+    }
+
+    pub fn id(&self) -> GenId {
+        self.id
+    }
+
+    pub fn class(&self) -> Class {
+        self.state.lock().class
+    }
+
+    /// Its size, holes included.
+    pub fn len(&self) -> u64 {
+        self.state.lock().len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Where its first hole or absent byte is.
+    pub fn prefix(&self) -> u64 {
+        self.state.lock().prefix
+    }
+
+    /// Its length and checksum, if it is sealed.
+    pub fn sum(&self) -> Option<Sum> {
+        self.state.lock().sum()
+    }
+
+    /// The parts of `range` that are written, in memory or on disk.
+    pub fn present(&self, range: Range<u64>) -> Vec<Range<u64>> {
+        let mut runs: Vec<Range<u64>> = Vec::new();
+        for extent in self.state.lock().extents.within(range.clone()) {
+            let part = extent.start.max(range.start)..extent.end().min(range.end);
+            match runs.last_mut() {
+                Some(run) if run.end == part.start => run.end = part.end,
+                _ if part.is_empty() => {}
+                _ => runs.push(part),
+            }
+        }
+        runs
+    }
+
+    /// Declares it whole, and gives its length and the CRC32C of its contents, with holes as zeros.
+    /// A later change undoes this.
+    pub fn seal(&self) -> Sum {
+        let mut state = self.state.lock();
+        std::mem::take(&mut state.spares).into_iter().for_each(Buffer::give_back);
+        let crc = state.crc.unwrap_or_else(|| {
+            self.shared.unsealed.fetch_sub(1, Relaxed);
+            state.extents.crc(state.len)
+        });
+        state.crc = Some(crc);
+        Sum { bytes: state.len, crc }
+    }
+
+    /// Changes why it is held. What a cache had dropped stays absent.
+    pub fn promote(&self, class: Class) {
+        let mut state = self.state.lock();
+        if class == Class::Cache {
+            return;
+        }
+        if std::mem::replace(&mut state.class, class) == Class::Cache {
+            self.unseal(&mut state);
+            state.spares.drain(..).for_each(Buffer::give_back);
+            let extents = state.extents.pieces().iter().flatten();
+            extents.filter_map(|extent| extent.memory.as_ref()).for_each(|span| span.keep());
+        }
+    }
+
+    fn unseal(&self, state: &mut State) {
+        if state.crc.take().is_some() {
+            self.shared.unsealed.fetch_add(1, Relaxed);
+            self.unsave(state);
+        }
+    }
+
+    /// Keeps it out of the index from now on.
+    pub(crate) fn discarded(&self) {
+        let mut state = self.state.lock();
+        state.is_discarded = true;
+        self.unsave(&mut state);
+    }
+
+    fn unsave(&self, state: &mut State) {
+        if std::mem::take(&mut state.is_saved) {
+            self.shared.disk.forget(self.id);
+        }
+    }
+
+    fn list_as_resident(&self, state: &mut State) {
+        if !std::mem::replace(&mut state.is_resident, true) {
+            self.shared.resident.lock().insert(self.serial, self.this.clone());
+        }
+    }
+}
+
+impl State {
+    pub fn sum(&self) -> Option<Sum> {
+        self.crc.map(|crc| Sum { bytes: self.len, crc })
+    }
+
+    /// Whether a writer has memory set aside to go on in the piece that starts at `start`.
+    pub fn is_growing_in(&self, start: u64) -> bool {
+        self.spares.iter().any(|spare| spare.offset() / PIECE == start / PIECE)
+    }
+
+    /// Frees the unwritten ends of the blocks in the piece that starts at `start`.
+    pub fn trim(&mut self, start: u64) {
+        let is_end = |spare: &mut Buffer| spare.offset() / PIECE == start / PIECE && spare.is_end();
+        self.spares.extract_if(.., is_end).for_each(Buffer::give_back);
+    }
+}
+
+impl Drop for Blob {
+    fn drop(&mut self) {
+        let state = self.state.get_mut();
+        if state.is_resident {
+            self.shared.resident.lock().remove(&self.serial);
+        }
+        if state.crc.is_none() {
+            self.shared.unsealed.fetch_sub(1, Relaxed);
+        }
+        self.shared.budget.repair_bytes.fetch_sub(state.repair_bytes, Relaxed);
+    }
+}
+
+impl fmt::Debug for Blob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Blob({})", self.id)
+    }
+}

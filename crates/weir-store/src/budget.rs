@@ -1,0 +1,285 @@
+//! Who may take memory, and how those who may not wait their turn.
+//!
+//! There are two tests. A *share* of memory and spill together limits the bytes that cannot be
+//! dropped, and is larger for later steps of the pipeline, so that the step which frees a file can
+//! always write its own. A *floor* of free pieces keeps memory for reads whatever writers do.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex as Queue, Notify};
+use weir_core::GenId;
+
+use crate::PIECE_BYTES;
+use crate::free_list::FreeList;
+use crate::workers::Bell;
+
+/// Later steps than this share its rank.
+const MAX_RANK: u8 = 7;
+const QUEUES: usize = 3 + 2 * (MAX_RANK as usize + 1);
+/// The whole pieces that writers leave free. The largest call needs five.
+pub const RESERVED_PIECES: usize = 8;
+
+/// Why a node holds a blob. A rank is its writer's depth in the pipeline, from 0 for the first step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// It was written here.
+    Home { rank: u8 },
+    /// It is the second copy, taken while it was written.
+    Second { rank: u8 },
+    /// It replaces a copy that was lost.
+    Repair,
+    /// It is here for a reader, and any part of it may be dropped at any time.
+    Cache,
+}
+
+/// What a waiting call lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shortage {
+    /// Its class has had its share of memory and spill. Only freeing files will help.
+    Room,
+    /// Memory, which spilling will free.
+    Memory,
+}
+
+/// A call that is waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    pub generation: GenId,
+    /// `Cache` for any read.
+    pub class: Class,
+    pub lacks: Shortage,
+    pub waited: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Claim {
+    Write(Class),
+    Load,
+    ReadAhead,
+}
+
+impl Claim {
+    pub fn is_kept(self) -> bool {
+        matches!(self, Self::Write(class) if class != Class::Cache)
+    }
+
+    pub fn floor_pieces(self) -> usize {
+        match self {
+            Self::Load => 0,
+            Self::Write(Class::Cache) => RESERVED_PIECES - 5,
+            Self::ReadAhead => 6,
+            Self::Write(_) => RESERVED_PIECES,
+        }
+    }
+
+    fn queue(self) -> usize {
+        match self {
+            Self::Load | Self::ReadAhead => 0,
+            Self::Write(Class::Cache) => 1,
+            Self::Write(Class::Repair) => 2,
+            Self::Write(Class::Home { rank }) => 3 + 2 * rank.min(MAX_RANK) as usize,
+            Self::Write(Class::Second { rank }) => 4 + 2 * rank.min(MAX_RANK) as usize,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Budget {
+    /// A whole number of pieces.
+    pub memory_bytes: usize,
+    pub kept_memory_bytes: AtomicU64,
+    pub spilled_bytes: AtomicU64,
+    /// What may be spilled in all: the allowance, or less while the disk is full or failing.
+    pub spill_limit_bytes: AtomicU64,
+    pub repair_bytes: AtomicU64,
+    pub last_rank: AtomicU8,
+    /// How far the arena's pages are backed.
+    pub faulted_bytes: AtomicUsize,
+    pub keeper: Bell,
+    queues: [Queue<()>; QUEUES],
+    queued: [AtomicUsize; QUEUES],
+    /// Where the heads of the writers' queues take turns while the disk sets the pace.
+    memory_queue: Queue<()>,
+    memory_queued: AtomicUsize,
+    freed: Notify,
+    next_ticket: AtomicU64,
+    stalls: Mutex<BTreeMap<u64, (GenId, Claim, Instant)>>,
+    stalled_ns: AtomicU64,
+}
+
+impl Budget {
+    pub fn new(memory_bytes: usize) -> Self {
+        Self { memory_bytes: memory_bytes / PIECE_BYTES * PIECE_BYTES, ..Self::default() }
+    }
+
+    /// How much more `class` may keep, in memory and spill together.
+    pub fn room_bytes(&self, class: Class) -> u64 {
+        let spill_limit = self.spill_limit_bytes.load(Relaxed);
+        let memory = (self.memory_bytes - RESERVED_PIECES * PIECE_BYTES) as u64;
+        let capacity = memory.saturating_add(spill_limit);
+        let kept = self.kept_memory_bytes.load(Relaxed)
+            + self.spilled_bytes.load(Relaxed).min(spill_limit);
+        let step = capacity / 32;
+        let repair_room = step.saturating_sub(self.repair_bytes.load(Relaxed));
+        let last_rank = u64::from(self.last_rank.load(Relaxed).min(MAX_RANK));
+        let rank_reserve = if last_rank > 1 { capacity / 5 * 2 / last_rank } else { capacity / 4 };
+        let share = |rank: u8| {
+            capacity - repair_room - rank_reserve * last_rank.saturating_sub(rank.into())
+        };
+        match class {
+            Class::Home { rank } => (share(rank) - step).saturating_sub(kept),
+            Class::Second { rank } => share(rank).saturating_sub(kept),
+            Class::Repair => {
+                let own = repair_room.min(capacity.saturating_sub(kept));
+                (share(0) + repair_room).saturating_sub(kept).max(own)
+            }
+            Class::Cache => u64::MAX,
+        }
+    }
+
+    pub fn admit(&self, claim: Claim, bytes: usize) -> Result<(), Shortage> {
+        match claim {
+            Claim::Write(class) if self.room_bytes(class) < bytes as u64 => Err(Shortage::Room),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn taken(&self, claim: Claim, bytes: usize, free: &FreeList) {
+        if claim.is_kept() {
+            self.kept_memory_bytes.fetch_add(bytes as u64, Relaxed);
+        }
+        if self.deficit_bytes(free) > 0 || self.faulted_bytes.load(Relaxed) < self.fault_goal(free)
+        {
+            self.keeper.ring();
+        }
+    }
+
+    pub fn freed(&self) {
+        self.freed.notify_waiters();
+    }
+
+    /// How much the keeper should free, so that writers need not wait for it.
+    pub fn deficit_bytes(&self, free: &FreeList) -> usize {
+        let headroom = (self.memory_bytes / 8).min(512 << 20);
+        let bytes = (RESERVED_PIECES * PIECE_BYTES + headroom).saturating_sub(free.free_bytes());
+        bytes.max((RESERVED_PIECES + 5).saturating_sub(free.whole_pieces()) * PIECE_BYTES)
+    }
+
+    /// How far pages should be backed: ahead of use, in step with it, so an idle server stays small.
+    pub fn fault_goal(&self, free: &FreeList) -> usize {
+        let touched = free.touched_bytes();
+        (touched + touched.min(64 << 20)).min(self.memory_bytes)
+    }
+
+    /// Whether a call that has not waited would be passing one that has.
+    pub fn has_queue(&self, claim: Claim) -> bool {
+        self.queued[claim.queue()].load(SeqCst) > 0
+            || claim.is_kept() && self.memory_queued.load(SeqCst) > 0
+    }
+
+    pub fn readers_wait(&self) -> bool {
+        self.has_queue(Claim::Load) || self.has_queue(Claim::Write(Class::Cache))
+    }
+
+    pub fn writers_wait_for_memory(&self) -> bool {
+        self.memory_queued.load(SeqCst) > 0
+    }
+
+    pub fn anyone_waits(&self) -> bool {
+        self.queued.iter().any(|queued| queued.load(SeqCst) > 0)
+    }
+
+    /// Waits behind earlier calls of the same claim, then repeats `attempt` until it succeeds.
+    pub async fn wait<T>(
+        &self,
+        generation: GenId,
+        claim: Claim,
+        mut attempt: impl FnMut() -> Result<T, Shortage>,
+    ) -> T {
+        let _listed = self.list(generation, claim);
+        let _queued = Counted::new(&self.queued[claim.queue()]);
+        let _turn = self.queues[claim.queue()].lock().await;
+        let mut memory_turn = None;
+        loop {
+            let mut freed = pin!(self.freed.notified());
+            freed.as_mut().enable();
+            let must_queue = claim.is_kept() && memory_turn.is_none();
+            let outcome = if must_queue && self.writers_wait_for_memory() {
+                Err(Shortage::Memory)
+            } else {
+                attempt()
+            };
+            match outcome {
+                Ok(value) => return value,
+                Err(Shortage::Memory) if must_queue => {
+                    let queued = Counted::new(&self.memory_queued);
+                    memory_turn = Some((queued, self.memory_queue.lock().await));
+                    continue;
+                }
+                Err(Shortage::Memory) => {}
+                Err(Shortage::Room) => memory_turn = None,
+            }
+            self.keeper.ring();
+            freed.await;
+        }
+    }
+
+    /// The waiting calls, oldest first.
+    pub fn stalls(&self) -> Vec<Stall> {
+        let stalls = self.stalls.lock();
+        let describe = |&(generation, claim, since): &(GenId, Claim, Instant)| {
+            let class = if let Claim::Write(class) = claim { class } else { Class::Cache };
+            let fits = self.admit(claim, crate::MAX_CALL_BYTES).is_ok();
+            let lacks = if fits { Shortage::Memory } else { Shortage::Room };
+            Stall { generation, class, lacks, waited: since.elapsed() }
+        };
+        stalls.values().map(describe).collect()
+    }
+
+    /// The time that writes have spent in waits that are over.
+    pub fn stalled(&self) -> Duration {
+        Duration::from_nanos(self.stalled_ns.load(Relaxed))
+    }
+
+    fn list(&self, generation: GenId, claim: Claim) -> Listed<'_> {
+        let ticket = self.next_ticket.fetch_add(1, Relaxed);
+        self.stalls.lock().insert(ticket, (generation, claim, Instant::now()));
+        Listed { budget: self, ticket }
+    }
+}
+
+struct Listed<'a> {
+    budget: &'a Budget,
+    ticket: u64,
+}
+
+impl Drop for Listed<'_> {
+    fn drop(&mut self) {
+        if let Some((_, claim, since)) = self.budget.stalls.lock().remove(&self.ticket)
+            && claim.is_kept()
+        {
+            self.budget.stalled_ns.fetch_add(since.elapsed().as_nanos() as u64, Relaxed);
+        }
+    }
+}
+
+struct Counted<'a>(&'a AtomicUsize);
+
+impl<'a> Counted<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, SeqCst);
+        Self(count)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, SeqCst);
+    }
+}

@@ -1,0 +1,324 @@
+//! The spill folder: segment files that are appended to with direct I/O and never overwritten.
+//!
+//! No address is used twice, so whatever a stale reference finds there is its own bytes or a hole,
+//! and a hole fails its checksum. Space returns by punching holes, or by deleting a whole segment.
+
+use std::cell::RefCell;
+use std::fs::{File, OpenOptions};
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
+
+use memmap2::MmapMut;
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl, statvfs};
+use weir_core::GenId;
+
+use crate::budget::Budget;
+use crate::{Damaged, PIECE_BYTES, SPILL_FORMAT, crc};
+
+/// What direct I/O is aligned to.
+pub const PAGE_BYTES: usize = 4096;
+/// The most that one write to a segment carries.
+pub const MAX_BATCH_BYTES: usize = 4 << 20;
+pub const HEADER_BYTES: usize = 12;
+const MAGIC: &[u8; 8] = b"weirspil";
+/// What is left free on the file system, for the catalog's log and the index.
+const MARGIN_BYTES: u64 = 32 << 20;
+
+pub struct Disk {
+    pub dir: PathBuf,
+    pub allowance_bytes: u64,
+    budget: Arc<Budget>,
+    pub next_segment: AtomicU64,
+    /// The segments with room that nobody is writing. One writer a file avoids the inode's lock.
+    heads: Mutex<Vec<Weak<Segment>>>,
+    released: Mutex<Released>,
+    /// Once set, the folder is left as it is.
+    closed: AtomicBool,
+    pub written_bytes: AtomicU64,
+    pub read_bytes: AtomicU64,
+}
+
+/// What has gone from memory's point of view and is still on disk.
+#[derive(Default)]
+pub struct Released {
+    pub copies: Vec<GenId>,
+    pub ranges: Vec<(Arc<Segment>, Range<u64>)>,
+}
+
+impl Disk {
+    pub fn new(dir: &Path, allowance_bytes: u64, budget: Arc<Budget>) -> Arc<Self> {
+        Arc::new(Self {
+            dir: dir.into(),
+            allowance_bytes,
+            budget,
+            next_segment: AtomicU64::new(0),
+            heads: Mutex::default(),
+            released: Mutex::default(),
+            closed: AtomicBool::new(false),
+            written_bytes: AtomicU64::new(0),
+            read_bytes: AtomicU64::new(0),
+        })
+    }
+
+    /// How much more the file system can take.
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        Ok(available_bytes(&self.dir)?.saturating_sub(MARGIN_BYTES))
+    }
+
+    /// Writes page-aligned buffers one after another, and says where they start.
+    pub fn append(self: &Arc<Self>, mut pages: &mut [IoSlice]) -> io::Result<(Arc<Segment>, u64)> {
+        let head = std::iter::from_fn(|| self.heads.lock().pop()).find_map(|head| head.upgrade());
+        let segment = head.map_or_else(|| self.create_segment(), Ok)?;
+        let len = pages.iter().map(|page| page.len() as u64).sum();
+        let start = segment.end.fetch_add(len, Relaxed);
+        let mut next = start;
+        while !pages.is_empty() {
+            let written =
+                rustix::io::retry_on_intr(|| rustix::io::pwritev(&segment.file, pages, next));
+            match written.map_err(io::Error::from) {
+                Ok(written @ 1..) => {
+                    IoSlice::advance_slices(&mut pages, written);
+                    next += written as u64;
+                }
+                failed => {
+                    segment.punch(start..start + len);
+                    let error = failed.err().unwrap_or(io::ErrorKind::WriteZero.into());
+                    return Err(about(&segment.path(), error));
+                }
+            }
+        }
+        self.written_bytes.fetch_add(len, Relaxed);
+        if next < (self.allowance_bytes / 16).clamp(16 << 20, 1 << 30) {
+            self.heads.lock().push(Arc::downgrade(&segment));
+        }
+        Ok((segment, start))
+    }
+
+    fn create_segment(self: &Arc<Self>) -> io::Result<Arc<Segment>> {
+        let number = self.next_segment.fetch_add(1, Relaxed);
+        let path = self.segment_path(number);
+        let create = || {
+            let file = private().read(true).create_new(true).open(&path)?;
+            let segment = self.segment(number, file);
+            let mut page = MmapMut::map_anon(PAGE_BYTES)?;
+            page[..HEADER_BYTES].copy_from_slice(&header());
+            segment.file.write_all_at(&page, 0).map(|()| segment)
+        };
+        create().map_err(|error| about(&path, error))
+    }
+
+    /// Takes charge of a segment's file, which is deleted when the last reference goes.
+    pub fn segment(self: &Arc<Self>, number: u64, file: File) -> Arc<Segment> {
+        // A file system without direct I/O refuses this, and goes through the page cache.
+        let _ = fcntl_setfl(&file, OFlags::DIRECT);
+        let end = AtomicU64::new(PAGE_BYTES as u64);
+        Arc::new(Segment { disk: self.clone(), number, file, end })
+    }
+
+    pub fn segment_path(&self, number: u64) -> PathBuf {
+        self.dir.join(format!("{number:08}.segment"))
+    }
+
+    /// Has a saved copy struck from the index before its space is given back.
+    pub fn forget(&self, copy: GenId) {
+        self.release(|released| released.copies.push(copy));
+    }
+
+    fn release(&self, add: impl FnOnce(&mut Released)) {
+        let mut released = self.released.lock();
+        if !self.is_closed() {
+            add(&mut released);
+            self.budget.keeper.ring();
+        }
+    }
+
+    pub fn has_released(&self) -> bool {
+        let released = self.released.lock();
+        !released.copies.is_empty() || !released.ranges.is_empty()
+    }
+
+    pub fn take_released(&self) -> Released {
+        std::mem::take(&mut self.released.lock())
+    }
+
+    /// Gives space back to the file system and to the allowance.
+    pub fn reclaim(&self, mut ranges: Vec<(Arc<Segment>, Range<u64>)>) {
+        let bytes = ranges.iter().map(|(_, range)| range.end - range.start).sum();
+        ranges.sort_unstable_by_key(|(segment, range)| (segment.number, range.start));
+        ranges.dedup_by(|(segment, range), (before, run)| {
+            let follows = segment.number == before.number && run.end == range.start;
+            run.end = if follows { range.end } else { run.end };
+            follows
+        });
+        for runs in ranges.chunk_by(|(a, _), (b, _)| a.number == b.number) {
+            let outlives_this = Arc::strong_count(&runs[0].0) > runs.len();
+            if outlives_this {
+                runs.iter().for_each(|(segment, run)| segment.punch(run.clone()));
+            }
+        }
+        drop(ranges);
+        self.budget.spilled_bytes.fetch_sub(bytes, Relaxed);
+        self.budget.freed();
+    }
+
+    pub fn close(&self) {
+        self.closed.store(true, Relaxed);
+        drop(self.take_released());
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.load(Relaxed)
+    }
+}
+
+pub struct Segment {
+    disk: Arc<Disk>,
+    pub number: u64,
+    pub file: File,
+    end: AtomicU64,
+}
+
+impl Segment {
+    pub fn path(&self) -> PathBuf {
+        self.disk.segment_path(self.number)
+    }
+
+    /// Takes charge of whole pages, which count against the allowance until the slot goes.
+    pub fn slot(self: &Arc<Self>, pages: Range<u64>) -> Arc<Slot> {
+        self.disk.budget.spilled_bytes.fetch_add(pages.end - pages.start, Relaxed);
+        Arc::new(Slot { segment: self.clone(), pages })
+    }
+
+    pub fn punch(&self, range: Range<u64>) {
+        // Where holes cannot be punched, the space returns with the whole segment.
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let _ = fallocate(&self.file, flags, range.start, range.end.saturating_sub(range.start));
+    }
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        if !self.disk.is_closed()
+            && let Err(error) = std::fs::remove_file(self.path())
+        {
+            tracing::warn!("cannot delete {:?}: {error}", self.path());
+        }
+    }
+}
+
+/// Pages that hold one extent, or one page that several small extents share.
+pub struct Slot {
+    pub segment: Arc<Segment>,
+    pub pages: Range<u64>,
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        let range = (self.segment.clone(), self.pages.clone());
+        self.segment.disk.release(|released| released.ranges.push(range));
+    }
+}
+
+/// Where an extent starts on disk.
+#[derive(Clone)]
+pub struct Place {
+    pub slot: Arc<Slot>,
+    pub skip: u32,
+}
+
+impl Place {
+    /// Fills `bytes`, which is as long as the extent, and checks them.
+    pub fn read(&self, bytes: &mut [u8], expected_crc: u32) -> Result<(), Damaged> {
+        thread_local!(static SCRATCH: Scratch = const { Scratch::new(PIECE_BYTES) });
+        let Slot { segment, pages } = &*self.slot;
+        let read = if self.skip == 0 && is_aligned(bytes) {
+            segment.file.read_exact_at(bytes, pages.start)
+        } else {
+            SCRATCH.with(|scratch| {
+                scratch.with(|scratch| {
+                    let scratch = &mut scratch[..(pages.end - pages.start) as usize];
+                    segment.file.read_exact_at(scratch, pages.start)?;
+                    bytes.copy_from_slice(&scratch[self.skip as usize..][..bytes.len()]);
+                    Ok(())
+                })
+            })
+        };
+        segment.disk.read_bytes.fetch_add(pages.end - pages.start, Relaxed);
+        let cause = match read {
+            Ok(()) if crc(bytes) == expected_crc => return Ok(()),
+            Ok(()) => "they fail their checksum".into(),
+            Err(error) => error.to_string(),
+        };
+        let message = format!("cannot read bytes {pages:?} of {:?}: {cause}", segment.path());
+        tracing::warn!("{message}");
+        Err(Damaged(message.into()))
+    }
+}
+
+/// A worker thread's page-aligned buffer, for bytes that are not aligned in the arena.
+pub struct Scratch {
+    len: usize,
+    map: RefCell<Option<MmapMut>>,
+}
+
+impl Scratch {
+    pub const fn new(len: usize) -> Self {
+        Self { len, map: RefCell::new(None) }
+    }
+
+    pub fn with<T>(&self, work: impl FnOnce(&mut [u8]) -> io::Result<T>) -> io::Result<T> {
+        let mut slot = self.map.borrow_mut();
+        let map = slot.take().map_or_else(|| MmapMut::map_anon(self.len), Ok)?;
+        work(slot.insert(map))
+    }
+}
+
+pub fn is_aligned(bytes: &[u8]) -> bool {
+    (bytes.as_ptr().addr() | bytes.len()).is_multiple_of(PAGE_BYTES)
+}
+
+pub fn available_bytes(dir: &Path) -> io::Result<u64> {
+    let stats = statvfs(dir).map_err(|errno| about(dir, errno.into()))?;
+    Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+}
+
+/// Options for writing a file that only its owner can read.
+pub fn private() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    options.write(true).mode(0o600);
+    options
+}
+
+/// What every file in the folder starts with.
+pub fn header() -> Vec<u8> {
+    [&MAGIC[..], &SPILL_FORMAT.to_le_bytes()].concat()
+}
+
+/// Whether the file has a header. One of another version is an error.
+pub fn has_header(file: &File) -> io::Result<bool> {
+    let mut found = [0; HEADER_BYTES];
+    match file.read_exact_at(&mut found, 0) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(false),
+        read => read?,
+    }
+    let [magic @ .., a, b, c, d] = found;
+    match u32::from_le_bytes([a, b, c, d]) {
+        version if magic == *MAGIC && version != SPILL_FORMAT => Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!(
+                "it has spill format {version}, and this weir reads only format {SPILL_FORMAT}"
+            ),
+        )),
+        _ => Ok(magic == *MAGIC),
+    }
+}
+
+pub fn about(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{path:?}: {error}"))
+}

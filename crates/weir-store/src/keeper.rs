@@ -1,0 +1,233 @@
+//! The thread that keeps free memory ahead of the writers. It sleeps until it is rung.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use parking_lot::Mutex;
+
+use crate::PIECE_BYTES;
+use crate::arena::HUGE_PAGE_BYTES;
+use crate::budget::RESERVED_PIECES;
+use crate::disk::MAX_BATCH_BYTES;
+use crate::spill::Batch;
+use crate::store::Shared;
+use crate::victims::Victims;
+
+/// How many batches are written at once.
+pub const SPILLERS: usize = 4;
+/// How long a choice of victims, or a figure for the disk's free space, is trusted.
+const TRUST: Duration = Duration::from_millis(100);
+/// How long a failing disk is left alone.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// The disk work that is under way.
+#[derive(Default)]
+pub struct Errands {
+    batches: AtomicUsize,
+    memory_bytes: AtomicUsize,
+    disk_bytes: AtomicUsize,
+    is_reclaiming: AtomicBool,
+    /// When and why the last write failed, until one succeeds.
+    pub failure: Mutex<Option<(Instant, String)>>,
+}
+
+struct Keeper {
+    shared: Arc<Shared>,
+    victims: Victims,
+    chosen_at: Instant,
+    /// When it may look over memory again, which is costly if it finds nothing.
+    rest_until: Instant,
+    measured_at: Instant,
+    /// What the allowance and the file system let the folder hold.
+    disk_limit_bytes: u64,
+}
+
+pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
+    let now = Instant::now();
+    let mut keeper = Keeper {
+        shared: shared.clone(),
+        victims: Victims::default(),
+        chosen_at: now,
+        rest_until: now,
+        measured_at: now,
+        disk_limit_bytes: 0,
+    };
+    keeper.measure_disk();
+    let thread = thread::Builder::new().name("weir-keeper".into()).spawn(move || keeper.run())?;
+    shared.budget.keeper.answered_by(thread.thread().clone());
+    Ok(())
+}
+
+impl Keeper {
+    fn run(mut self) {
+        while !self.shared.disk.is_closed() {
+            self.reclaim();
+            if self.measured_at.elapsed() > TRUST {
+                self.measure_disk();
+            }
+            if self.free_memory() || self.fault_in() {
+                continue;
+            }
+            // Nothing rings when a reader lets go of a slice, or another program frees the disk.
+            let budget = &self.shared.budget;
+            if budget.readers_wait() || budget.writers_wait_for_memory() {
+                thread::park_timeout(Duration::from_millis(1));
+            } else if budget.anyone_waits() {
+                thread::park_timeout(TRUST);
+            } else {
+                thread::park();
+            }
+        }
+    }
+
+    fn fault_in(&self) -> bool {
+        let Shared { arena, budget, .. } = &*self.shared;
+        let (goal, touched) = {
+            let free = arena.free.lock();
+            (budget.fault_goal(&free), free.touched_bytes())
+        };
+        let start =
+            budget.faulted_bytes.load(Relaxed).max(touched.next_multiple_of(HUGE_PAGE_BYTES));
+        if start < goal {
+            arena.fault_in(start);
+        }
+        budget.faulted_bytes.store(start + if start < goal { HUGE_PAGE_BYTES } else { 0 }, Relaxed);
+        start < goal
+    }
+
+    fn measure_disk(&mut self) {
+        let Shared { budget, disk, errands, .. } = &*self.shared;
+        let spilled = budget.spilled_bytes.load(Relaxed);
+        let free = disk.free_bytes().unwrap_or(0);
+        self.disk_limit_bytes = disk.allowance_bytes.min(spilled + free);
+        self.measured_at = Instant::now();
+        let usable = if errands.failure.lock().is_some() { spilled } else { u64::MAX };
+        let limit = self.disk_limit_bytes.min(usable);
+        if budget.spill_limit_bytes.swap(limit, Relaxed) < limit {
+            budget.freed();
+        }
+    }
+
+    fn reclaim(&self) {
+        if self.shared.disk.has_released() && !self.shared.errands.is_reclaiming.swap(true, SeqCst)
+        {
+            let shared = self.shared.clone();
+            self.shared.spillers.run(true, move || {
+                shared.reclaim();
+                shared.errands.is_reclaiming.store(false, SeqCst);
+                shared.budget.keeper.ring();
+            });
+        }
+    }
+
+    /// Drops some pieces or starts one batch, if memory is short. Says whether it did.
+    fn free_memory(&mut self) -> bool {
+        let shared = self.shared.clone();
+        let Shared { arena, budget, errands, .. } = &*shared;
+        let deficit_bytes = budget.deficit_bytes(&arena.free.lock());
+        let failed_at = errands.failure.lock().as_ref().map(|failure| failure.0);
+        let is_probe = failed_at.is_some_and(|at| at.elapsed() > RETRY) && budget.anyone_waits();
+        if deficit_bytes == 0 && !is_probe {
+            return false;
+        }
+        let max_batches = if failed_at.is_some() { usize::from(is_probe) } else { SPILLERS };
+        let may_spill = errands.batches.load(SeqCst) < max_batches
+            && (is_probe || errands.memory_bytes.load(SeqCst) < deficit_bytes + self.batch_bytes());
+        if self.chosen_at.elapsed() < TRUST && self.use_victims(may_spill) {
+            return true;
+        }
+        let started = Instant::now();
+        if started < self.rest_until {
+            return false;
+        }
+        self.victims = Victims::choose(&shared, deficit_bytes);
+        self.chosen_at = Instant::now();
+        let progressed = self.use_victims(may_spill) || self.drop_wanted();
+        if !progressed {
+            self.rest_until = self.chosen_at + 4 * (self.chosen_at - started);
+        }
+        progressed
+    }
+
+    fn use_victims(&mut self, may_spill: bool) -> bool {
+        if let Some(victim) = self.victims.to_drop.pop() {
+            victim.drop_memory();
+            return true;
+        }
+        may_spill && self.spill()
+    }
+
+    /// The last resort, when calls wait and no spill will help them in time.
+    fn drop_wanted(&mut self) -> bool {
+        let Shared { arena, budget, errands, .. } = &*self.shared;
+        let is_stuck = budget.writers_wait_for_memory() && errands.batches.load(SeqCst) == 0;
+        let goal_pieces = match (is_stuck, budget.readers_wait()) {
+            (true, _) => RESERVED_PIECES + 5,
+            (false, true) => RESERVED_PIECES + 2,
+            (false, false) => 0,
+        };
+        let mut dropped_bytes = 0;
+        while arena.free.lock().whole_pieces() < goal_pieces
+            && dropped_bytes < PIECE_BYTES
+            && let Some(victim) = self.victims.wanted.pop()
+        {
+            dropped_bytes += victim.drop_memory();
+        }
+        dropped_bytes > 0
+    }
+
+    fn batch_bytes(&self) -> usize {
+        (self.shared.budget.memory_bytes / 32).min(MAX_BATCH_BYTES)
+    }
+
+    fn spill(&mut self) -> bool {
+        let Shared { budget, errands, spillers, .. } = &*self.shared;
+        let promised = errands.disk_bytes.load(SeqCst) as u64;
+        let room_bytes =
+            self.disk_limit_bytes.saturating_sub(promised + budget.spilled_bytes.load(SeqCst));
+        let mut batch = Batch::default();
+        while !batch.is_full(self.batch_bytes())
+            && room_bytes > batch.disk_bytes() as u64
+            && let Some(victim) = self.victims.to_spill.pop()
+        {
+            if let Some(blob) = victim.blob.upgrade() {
+                batch.add(&blob, victim.start, room_bytes);
+            }
+        }
+        if batch.is_empty() {
+            return false;
+        }
+        let (memory_bytes, disk_bytes) = (batch.memory_bytes, batch.disk_bytes());
+        errands.batches.fetch_add(1, SeqCst);
+        errands.memory_bytes.fetch_add(memory_bytes, SeqCst);
+        errands.disk_bytes.fetch_add(disk_bytes, SeqCst);
+        let shared = self.shared.clone();
+        spillers.run(false, move || {
+            let Shared { budget, disk, errands, .. } = &*shared;
+            errands.note(batch.write(disk));
+            errands.disk_bytes.fetch_sub(disk_bytes, SeqCst);
+            errands.memory_bytes.fetch_sub(memory_bytes, SeqCst);
+            errands.batches.fetch_sub(1, SeqCst);
+            budget.keeper.ring();
+        });
+        true
+    }
+}
+
+impl Errands {
+    fn note(&self, written: io::Result<()>) {
+        let failure = written.err().map(|error| (Instant::now(), error.to_string()));
+        let mut last = self.failure.lock();
+        match (&*last, &failure) {
+            (None, Some((_, error))) => {
+                tracing::warn!("cannot spill, so files stay in memory: {error}")
+            }
+            (Some(_), None) => tracing::info!("spilling works again"),
+            _ => {}
+        }
+        *last = failure;
+    }
+}

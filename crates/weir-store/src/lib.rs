@@ -1,0 +1,52 @@
+//! The bytes that one node holds: a capped memory arena, spill to local disk, and checksums.
+//!
+//! A [`Store`] maps generations to [`Blob`]s. A blob is a sparse file cut on a grid of pieces, and
+//! a piece is a list of checksummed extents that are in memory, on disk or both. Writers take
+//! memory through the `budget`, which makes them wait when their class has had its share. The
+//! `keeper` thread frees memory ahead of them, by dropping or spilling what will be read last.
+
+mod arena;
+mod blob;
+mod budget;
+mod crc;
+mod defaults;
+mod disk;
+mod extents;
+mod free_list;
+mod keeper;
+mod saved;
+mod spill;
+mod store;
+mod victims;
+mod workers;
+
+pub use arena::Slice;
+pub use blob::{Blob, Buffer, Slices};
+pub use budget::{Class, Shortage, Stall};
+pub use crc::{crc, crc_join};
+pub use defaults::{Limits, default_limits};
+pub use store::{Store, Usage};
+
+/// The grid on which blobs are cut. No [`Slice`] or [`Buffer`] crosses it.
+pub const PIECE_BYTES: usize = 512 << 10;
+/// The most that one write takes, or one read returns.
+pub const MAX_CALL_BYTES: usize = 4 * PIECE_BYTES;
+/// The smallest memory cap that leaves room for writers beside the reserves.
+pub const MIN_MEMORY_BYTES: u64 = 16 << 20;
+/// The version of the files in the spill folder.
+pub const SPILL_FORMAT: u32 = 1;
+
+/// The call would have to wait, and changed nothing. See [`Blob::room`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("there is no room in memory")]
+pub struct Full;
+
+/// Some of the bytes must first be loaded. See [`Blob::read`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the bytes are on disk")]
+pub struct OnDisk;
+
+/// Bytes failed their checksum, or the disk would not return them.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Damaged(std::sync::Arc<str>);

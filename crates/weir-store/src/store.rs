@@ -1,0 +1,230 @@
+//! All the blobs on one node.
+
+use std::collections::HashMap;
+use std::fs::DirBuilder;
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use weir_core::{GenId, Sum};
+
+use crate::arena::Arena;
+use crate::budget::Budget;
+use crate::disk::{Disk, about};
+use crate::keeper::{self, Errands, SPILLERS};
+use crate::victims::window_for;
+use crate::workers::Workers;
+use crate::{Blob, Class, MIN_MEMORY_BYTES, Stall, saved};
+
+/// How many extents are read from disk at once.
+const LOADERS: usize = 8;
+
+/// A node's blobs, under one cap on memory and one on spill. Clones share them.
+#[derive(Clone)]
+pub struct Store(Arc<Owner>);
+
+struct Owner {
+    shared: Arc<Shared>,
+    blobs: RwLock<HashMap<GenId, Arc<Blob>>>,
+}
+
+/// What the blobs and the keeper have in common.
+pub(crate) struct Shared {
+    pub budget: Arc<Budget>,
+    pub arena: Arc<Arena>,
+    pub disk: Arc<Disk>,
+    pub loaders: Arc<Workers>,
+    pub spillers: Arc<Workers>,
+    pub errands: Errands,
+    /// The blobs that may have bytes in memory, by serial. Locked after a blob, never before.
+    pub resident: Mutex<HashMap<u64, Weak<Blob>>>,
+    pub unsealed: AtomicUsize,
+    /// How far ahead of each reader bytes are loaded and kept.
+    pub window_bytes: AtomicU64,
+    /// Held while the index changes.
+    pub index: Mutex<()>,
+    serial: AtomicU64,
+    opened_at: Instant,
+}
+
+/// What a store holds, and who is waiting for it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub memory_cap_bytes: u64,
+    /// In use, cached bytes included.
+    pub memory_bytes: u64,
+    /// In use by bytes that are nowhere else on this node and cannot be dropped.
+    pub kept_memory_bytes: u64,
+    /// The allowance.
+    pub spill_cap_bytes: u64,
+    /// The allowance, or less while the disk is full or failing.
+    pub spill_limit_bytes: u64,
+    pub spill_bytes: u64,
+    /// Since the store was opened, as are the next two.
+    pub disk_written_bytes: u64,
+    pub disk_read_bytes: u64,
+    /// The time that writes have spent stalled, summed over writers.
+    pub stalled: Duration,
+    pub blobs: u64,
+    /// The calls that are waiting, oldest first.
+    pub stalls: Vec<Stall>,
+    /// Why the last write to disk failed, until one succeeds.
+    pub disk_error: Option<String>,
+}
+
+impl Store {
+    /// Opens a store that spills to the folder `dir`, and lists the copies that were saved there.
+    pub fn open(
+        dir: &Path,
+        memory_bytes: u64,
+        spill_bytes: u64,
+    ) -> io::Result<(Self, Vec<(GenId, Sum)>)> {
+        if !(MIN_MEMORY_BYTES..1 << 46).contains(&memory_bytes) {
+            let message = format!("a memory cap of {memory_bytes} bytes is out of range");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(|e| about(dir, e))?;
+        let budget = Arc::new(Budget::new(memory_bytes as usize));
+        let shared = Arc::new(Shared {
+            arena: Arc::new(Arena::new(budget.clone())?),
+            disk: Disk::new(dir, spill_bytes, budget.clone()),
+            loaders: Workers::new(LOADERS),
+            // One more, so that giving space back never waits behind writes.
+            spillers: Workers::new(SPILLERS + 1),
+            errands: Errands::default(),
+            resident: Mutex::default(),
+            unsealed: AtomicUsize::new(0),
+            window_bytes: AtomicU64::new(window_for(budget.memory_bytes, 1)),
+            index: Mutex::new(()),
+            serial: AtomicU64::new(1),
+            opened_at: Instant::now(),
+            budget,
+        });
+        let blobs = saved::restore(&shared)?;
+        let copies = blobs.iter().filter_map(|blob| Some((blob.id(), blob.sum()?))).collect();
+        let blobs = RwLock::new(blobs.into_iter().map(|blob| (blob.id(), blob)).collect());
+        let store = Self(Arc::new(Owner { shared, blobs }));
+        keeper::start(&store.0.shared)?;
+        Ok((store, copies))
+    }
+
+    /// An empty blob, in place of any that had this id.
+    pub fn create(&self, id: GenId, class: Class) -> Arc<Blob> {
+        let blob = self.detached(id, class);
+        self.adopt(&blob);
+        blob
+    }
+
+    /// An empty blob that cannot be looked up, and goes with its last reference.
+    pub fn detached(&self, id: GenId, class: Class) -> Arc<Blob> {
+        Blob::new(&self.0.shared, id, class)
+    }
+
+    /// Makes `blob` the one that is held under its id.
+    pub fn adopt(&self, blob: &Arc<Blob>) {
+        blob.state.lock().is_discarded = false;
+        let old = self.0.blobs.write().insert(blob.id(), blob.clone());
+        if let Some(old) = old.filter(|old| !Arc::ptr_eq(old, blob)) {
+            old.discarded();
+        }
+    }
+
+    pub fn get(&self, id: GenId) -> Option<Arc<Blob>> {
+        self.0.blobs.read().get(&id).cloned()
+    }
+
+    /// Stops holding a blob. Its bytes stay for as long as someone has a reference to it.
+    pub fn discard(&self, id: GenId) {
+        let old = self.0.blobs.write().remove(&id);
+        if let Some(old) = old {
+            old.discarded();
+        }
+    }
+
+    /// How much more can be written in `class` before it stalls.
+    pub fn room_bytes(&self, class: Class) -> u64 {
+        self.0.shared.budget.room_bytes(class)
+    }
+
+    /// Says how deep the pipeline is. Each rank leaves room for those after it, up to this one.
+    pub fn set_last_rank(&self, rank: u8) {
+        self.0.shared.budget.last_rank.store(rank, Relaxed);
+        self.0.shared.budget.freed();
+    }
+
+    pub fn usage(&self) -> Usage {
+        let Shared { arena, budget, disk, errands, .. } = &*self.0.shared;
+        let free_bytes = arena.free.lock().free_bytes();
+        let blobs = self.0.blobs.read().len() as u64;
+        let disk_error = errands.failure.lock().as_ref().map(|failure| failure.1.clone());
+        Usage {
+            memory_cap_bytes: budget.memory_bytes as u64,
+            memory_bytes: (budget.memory_bytes - free_bytes) as u64,
+            kept_memory_bytes: budget.kept_memory_bytes.load(Relaxed),
+            spill_cap_bytes: disk.allowance_bytes,
+            spill_limit_bytes: budget.spill_limit_bytes.load(Relaxed),
+            spill_bytes: budget.spilled_bytes.load(Relaxed),
+            disk_written_bytes: disk.written_bytes.load(Relaxed),
+            disk_read_bytes: disk.read_bytes.load(Relaxed),
+            stalled: budget.stalled(),
+            blobs,
+            stalls: budget.stalls(),
+            disk_error,
+        }
+    }
+
+    /// Saves every sealed copy for the next [`open`](Self::open), even beyond the allowance. After
+    /// an error the store still holds them all, and those that fitted are saved.
+    pub async fn persist_all(&self) -> io::Result<()> {
+        let owner = self.0.clone();
+        blocking::unblock(move || {
+            let mut blobs: Vec<_> = owner.blobs.read().values().cloned().collect();
+            blobs.retain(|blob| blob.class() != Class::Cache && blob.sum().is_some());
+            blobs.sort_unstable_by_key(|blob| blob.serial);
+            saved::save(&owner.shared, &blobs)
+        })
+        .await
+    }
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.shared.reclaim();
+        self.shared.disk.close();
+        self.shared.budget.keeper.ring();
+    }
+}
+
+impl Shared {
+    /// A number that is never 0 and never repeats.
+    pub fn next_serial(&self) -> u64 {
+        self.serial.fetch_add(1, Relaxed)
+    }
+
+    pub fn now_ms(&self) -> u32 {
+        self.opened_at.elapsed().as_millis() as u32
+    }
+
+    /// Gives back the disk space of what has gone.
+    pub fn reclaim(&self) {
+        let _index = self.index.lock();
+        self.strike_and_reclaim();
+    }
+
+    /// As [`reclaim`](Self::reclaim), for a caller that has locked the index.
+    pub fn strike_and_reclaim(&self) {
+        let released = self.disk.take_released();
+        if !released.copies.is_empty()
+            && let Err(error) = saved::strike(&self.disk, &released.copies)
+        {
+            tracing::warn!("cannot update the index in {:?}: {error}", self.disk.dir);
+        }
+        self.disk.reclaim(released.ranges);
+    }
+}

@@ -1,0 +1,199 @@
+//! What happens as memory, and then the disk, fill up.
+
+use std::sync::Arc;
+
+use tokio::task::JoinSet;
+use weir_store::Shortage;
+
+use super::*;
+
+/// Appends until `blob`'s class has had its share.
+async fn fill(store: &Store, blob: &Blob) {
+    loop {
+        // Bytes on their way to disk count twice for a moment.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        if store.room_bytes(blob.class()) < MIB / 2 {
+            return;
+        }
+        while store.room_bytes(blob.class()) >= MIB / 2 {
+            let appended = tokio::time::timeout(Duration::from_secs(10), append(blob, MIB / 4));
+            assert!(appended.await.is_ok(), "{:?} stalled: {:?}", blob.class(), store.usage());
+        }
+    }
+}
+
+#[tokio::test]
+async fn small_files_do_not_cost_a_block_each() {
+    let (store, dir) = open(32, 1024);
+    for serial in 0..50_000 {
+        let blob = store.create(id(serial), HOME);
+        append(&blob, 100).await;
+        append(&blob, 100).await;
+        blob.seal();
+    }
+    assert!(store.usage().memory_bytes <= 50_000 * 256);
+    assert_eq!(bytes_on_disk(dir.path()), 0);
+
+    // The same memory then serves a large file.
+    (0..50_000).for_each(|serial| store.discard(id(serial)));
+    append(&store.create(id(0), HOME), 20 * MIB).await;
+    assert_eq!(store.usage().disk_written_bytes, 0);
+}
+
+#[tokio::test]
+async fn ten_thousand_files_grow_at_once_in_little_memory() {
+    let (store, _dir) = open(32, 1024);
+    let blobs: Vec<_> = (0..10_000).map(|serial| store.create(id(serial), HOME)).collect();
+    for _ in 0..20 {
+        for blob in &blobs {
+            append(blob, 1500).await;
+        }
+    }
+    for blob in &blobs {
+        assert_holds_pattern(blob, 30_000).await;
+    }
+}
+
+#[tokio::test]
+async fn files_that_are_freed_in_time_never_reach_the_disk() {
+    let (store, dir) = open(32, 1024);
+    let cached = store.create(id(1000), Class::Cache);
+    for serial in 0..60 {
+        append(&store.create(id(serial), HOME), 3 * MIB + 17).await;
+        append(&cached, 2 * MIB).await;
+        store.discard(id(serial.wrapping_sub(3)));
+    }
+    assert_eq!((store.usage().disk_written_bytes, bytes_on_disk(dir.path())), (0, 0));
+    for run in cached.present(0..u64::MAX) {
+        if let Some(slice) = cached.try_read(run.start, 1000).unwrap().first() {
+            assert_eq!(slice[..], pattern(1000, run.start, slice.len() as u64));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_writers_and_readers_share_little_memory() {
+    let (store, dir) = open(16, 1024);
+    let mut tasks = JoinSet::new();
+    for serial in 0..24 {
+        let blob = store.create(id(serial), HOME);
+        tasks.spawn(async move {
+            let call = [MIB, 65_536, 300_001][serial as usize % 3];
+            let calls = 12 * MIB / call;
+            for _ in 0..calls {
+                append(&blob, call).await;
+            }
+            blob.seal();
+            tokio::join!(assert_holds_pattern(&blob, calls * call), contents(&blob));
+        });
+    }
+    tasks.join_all().await;
+    assert!(bytes_on_disk(dir.path()) > 250 * MIB);
+
+    (0..24).step_by(2).for_each(|serial| store.discard(id(serial)));
+    eventually("half of the space back", || bytes_on_disk(dir.path()) < 150 * MIB).await;
+    (0..24).for_each(|serial| store.discard(id(serial)));
+    eventually("all of the space back", || bytes_on_disk(dir.path()) == 0).await;
+}
+
+#[tokio::test]
+async fn what_has_been_read_is_spilled_before_what_is_about_to_be() {
+    let (store, _dir) = open(64, 1024);
+    let (read, next) = (store.create(id(0), HOME), store.create(id(1), HOME));
+    append(&read, 40 * MIB).await;
+    contents(&read).await;
+    append(&next, 30 * MIB).await;
+    assert!((0..30).all(|at| next.try_read(at * MIB, MIB as usize).is_ok()));
+    assert!(read.try_read(0, 1).is_err());
+}
+
+#[tokio::test]
+async fn a_reader_in_order_finds_its_next_bytes_loaded() {
+    let (store, _dir) = open(64, 1024);
+    let blob = store.create(id(0), HOME);
+    append(&blob, 16 * MIB).await;
+    blob.seal();
+    store.persist_all().await.unwrap();
+    assert!(blob.try_read(4 * MIB, 1).is_err());
+    blob.read(0, 4096).await.unwrap();
+    eventually("read-ahead", || blob.try_read(4 * MIB, 1).is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stalled_writers_are_listed_and_resume_in_order() {
+    let (store, _dir) = open(16, 20);
+    let hog = store.create(id(0), HOME);
+    fill(&store, &hog).await;
+    let writer = |serial| {
+        let blob = store.create(id(serial), HOME);
+        tokio::spawn(async move { append(&blob, MIB).await })
+    };
+    let mut writers = Vec::new();
+    for serial in 1..=4 {
+        writers.push(writer(serial));
+        eventually("a stall", || store.usage().stalls.len() == serial as usize).await;
+    }
+    let stalls = store.usage().stalls;
+    assert!((1..).zip(&stalls).all(|(serial, stall)| stall.generation == id(serial)));
+    assert!(stalls.iter().all(|stall| stall.lacks == Shortage::Room));
+    assert!(store.create(id(9), HOME).write(0, b"x").is_err(), "a newcomer passed the queue");
+    assert_holds_pattern(&hog, hog.len()).await;
+
+    // The first gives up, and there is room for exactly one more.
+    writers.remove(0).abort();
+    eventually("the first to leave", || store.usage().stalls.len() == 3).await;
+    hog.truncate(hog.len() - MIB).await.unwrap();
+    writers.remove(0).await.unwrap();
+    assert_eq!(store.usage().stalls.len(), 2);
+
+    store.discard(id(0));
+    drop(hog);
+    for writer in writers {
+        writer.await.unwrap();
+    }
+    assert!(store.get(id(1)).unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn each_class_leaves_room_for_those_that_drain_it() {
+    for spill_mib in [0, 100] {
+        let (store, dir) = open(64, spill_mib);
+        store.set_last_rank(2);
+        let classes = (0..=2).flat_map(|rank| [Class::Home { rank }, Class::Second { rank }]);
+        let mut blobs: Vec<Arc<Blob>> = Vec::new();
+        for (serial, class) in (0..).zip(classes.chain([Class::Repair])) {
+            let blob = store.create(id(serial), class);
+            fill(&store, &blob).await;
+            let least = if matches!(class, Class::Home { .. }) { 8 * MIB } else { MIB };
+            assert!(blob.len() >= least, "{class:?} had room for {} bytes", blob.len());
+            blobs.push(blob);
+        }
+        append(&store.create(id(99), Class::Cache), 20 * MIB).await;
+        for blob in &blobs {
+            assert_holds_pattern(blob, blob.len()).await;
+        }
+        assert!(store.usage().spill_bytes <= spill_mib * MIB);
+        assert!(bytes_on_disk(dir.path()) <= (spill_mib + 1) * MIB);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failing_disk_stalls_writers_until_it_recovers() {
+    let (store, dir) = open(16, 1024);
+    // New segments cannot be made while other files have their names.
+    let squatters: Vec<_> = (0..200).map(|n| dir.path().join(format!("{n:08}.segment"))).collect();
+    squatters.iter().for_each(|path| std::fs::create_dir(path).unwrap());
+    let blob = store.create(id(0), HOME);
+    let writer = tokio::spawn({
+        let blob = blob.clone();
+        async move { append(&blob, 40 * MIB).await }
+    });
+    let is_stalled = || store.usage().disk_error.is_some() && !store.usage().stalls.is_empty();
+    eventually("a stall with its cause", is_stalled).await;
+    assert_eq!(blob.read(0, 9).await.unwrap()[0][..], pattern(0, 0, 9));
+
+    squatters.iter().for_each(|path| std::fs::remove_dir(path).unwrap());
+    writer.await.unwrap();
+    assert_holds_pattern(&blob, 40 * MIB).await;
+    assert_eq!(store.usage().disk_error, None);
+}

@@ -1,0 +1,131 @@
+//! Copies that are saved and found again, and a folder that has been damaged in between.
+
+use std::fs::{self, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use weir_core::Sum;
+
+use super::*;
+
+const SIZES: [u64; 6] = [0, 1, 700, 4096, 70_000, 9 * MIB + 5];
+
+/// A folder with a copy of each size, saved although the allowance is 0.
+async fn saved() -> (TempDir, Vec<(GenId, Sum)>) {
+    let (store, dir) = open(32, 0);
+    let mut copies = Vec::new();
+    for (serial, len) in (0..).zip(SIZES) {
+        let blob = store.create(id(serial), HOME);
+        append(&blob, len).await;
+        copies.push((blob.id(), blob.seal()));
+    }
+    append(&store.create(id(100), HOME), 10).await;
+    store.create(id(101), Class::Cache).seal();
+    store.persist_all().await.unwrap();
+    (dir, copies)
+}
+
+fn reopen(dir: &TempDir) -> std::io::Result<(Store, Vec<(GenId, Sum)>)> {
+    Store::open(dir.path(), 16 * MIB, 0)
+}
+
+fn files(dir: &TempDir) -> Vec<PathBuf> {
+    dir.path().read_dir().unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn patch(path: &Path, offset: u64, bytes: &[u8]) {
+    OpenOptions::new().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
+}
+
+#[tokio::test]
+async fn whole_copies_come_back_until_they_are_discarded() {
+    let (dir, mut copies) = saved().await;
+    assert!(files(&dir).iter().all(|path| path.metadata().unwrap().mode() & 0o777 == 0o600));
+    while let Some(&(last, _)) = copies.last() {
+        let (store, found) = reopen(&dir).unwrap();
+        assert_eq!(found, copies);
+        for (id, sum) in found {
+            assert_holds_pattern(&store.get(id).unwrap(), sum.bytes).await;
+        }
+        store.discard(last);
+        copies.pop();
+    }
+    assert_eq!(reopen(&dir).unwrap().1, []);
+    assert_eq!(files(&dir), [dir.path().join("index")]);
+}
+
+#[tokio::test]
+async fn what_was_spilled_but_not_saved_is_cleared() {
+    let (store, dir) = open(16, 100);
+    append(&store.create(id(0), HOME), 30 * MIB).await;
+    drop(store);
+    assert!(bytes_on_disk(dir.path()) > 0);
+    assert_eq!(reopen(&dir).unwrap().1, []);
+    assert_eq!(bytes_on_disk(dir.path()), 0);
+}
+
+#[tokio::test]
+async fn an_unknown_format_is_refused_by_name_and_nothing_is_lost() {
+    let (dir, copies) = saved().await;
+    for path in files(&dir) {
+        patch(&path, 8, &[99]);
+        let message = reopen(&dir).err().unwrap().to_string();
+        assert!(message.contains("format 99") && message.contains(path.to_str().unwrap()));
+        patch(&path, 8, &[1]);
+    }
+    assert_eq!(reopen(&dir).unwrap().1, copies);
+}
+
+/// Every copy that is found reads back right, or with an error. Returns how many were right.
+async fn count_intact(dir: &TempDir) -> usize {
+    let (store, found) = reopen(dir).unwrap();
+    let mut intact = 0;
+    'copies: for (id, sum) in found {
+        assert_eq!(sum.bytes, SIZES[id.serial as usize]);
+        for offset in (0..sum.bytes).step_by(MIB as usize) {
+            let read = store.get(id).unwrap().read(offset, MIB as usize).await;
+            let Ok(slices) = read else { continue 'copies };
+            let bytes: Vec<u8> = slices.iter().flat_map(|slice| slice.to_vec()).collect();
+            assert!(bytes == pattern(id.serial, offset, MIB.min(sum.bytes - offset)));
+        }
+        intact += 1;
+    }
+    intact
+}
+
+#[tokio::test]
+async fn damage_is_reported_and_never_served() {
+    let damages: [fn(&Path, u64); 3] = [
+        |path, len| patch(path, len / 2, b"rot"),
+        |path, len| OpenOptions::new().write(true).open(path).unwrap().set_len(len / 2).unwrap(),
+        |path, _| fs::remove_file(path).unwrap(),
+    ];
+    for damage in damages {
+        for hits_index in [true, false] {
+            let (dir, _) = saved().await;
+            for path in files(&dir).iter().filter(|path| path.ends_with("index") == hits_index) {
+                damage(path, path.metadata().unwrap().len());
+            }
+            assert!(count_intact(&dir).await < SIZES.len());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stale_index_never_yields_other_bytes() {
+    let (dir, copies) = saved().await;
+    let index = fs::read(dir.path().join("index")).unwrap();
+    let (store, _) = reopen(&dir).unwrap();
+    copies.iter().for_each(|&(id, _)| store.discard(id));
+    drop(store);
+
+    // Other bytes come to lie in files of the same names.
+    let (store, _) = reopen(&dir).unwrap();
+    let other = store.create(id(50), HOME);
+    append(&other, 10 * MIB).await;
+    other.seal();
+    store.persist_all().await.unwrap();
+    drop((store, other));
+    fs::write(dir.path().join("index"), index).unwrap();
+    assert_eq!(count_intact(&dir).await, 1, "only the empty file is left");
+}
