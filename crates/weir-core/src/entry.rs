@@ -107,7 +107,7 @@ pub struct DirInfo {
     pub exists: bool,
     /// The path that its rules are matched against.
     pub path: Name,
-    /// Whether its directory rule has fired. This is never undone.
+    /// Whether its directory rule has fired. Only a rename, to a new rule, undoes this.
     pub fired: bool,
     /// The count from `weir expect`, which replaces its rule's.
     pub expected_files: Option<u64>,
@@ -164,6 +164,11 @@ impl State {
 }
 
 impl Tally {
+    /// Whether no file is growing or failed, which every directory rule needs.
+    pub fn is_quiet(&self) -> bool {
+        self.growing == 0 && self.failed == 0
+    }
+
     pub(crate) fn slot(&mut self, state: &State) -> &mut u64 {
         match state {
             State::Growing => &mut self.growing,

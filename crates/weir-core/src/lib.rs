@@ -1,26 +1,60 @@
-//! weir's protocol, with no I/O, clock or randomness of its own.
-#![allow(dead_code)]
+//! weir's protocol, with no I/O, clock or randomness of its own. The server and the simulator both
+//! drive a [`Core`]: they give it [`Input`]s and [`Request`]s, and carry out its [`Effect`]s.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `client` | What every node does: join, hold a lease, find leaders, ask them, audit its copies |
+//! | `view` | Local copies of the roster and of directories, and the tree that pushes them |
+//! | `group` | What a voter does: apply the log, and as leader serve requests and replace voters |
+//! | `root` | The root group's state (members, rules, steps) and its leader's duties |
+//! | `shard` | A shard's state (names, commits, holders) and its leader's duties |
+//! | `consensus` | The Raft library, and nothing else knows of it |
 
 mod change;
+mod client;
+mod consensus;
 mod entry;
+mod group;
 mod ids;
 mod io;
+mod message;
+mod node;
+mod outbox;
 mod request;
+mod root;
 mod roster;
+mod shard;
+mod view;
+
+use std::time::Duration;
 
 pub use entry::*;
 pub use ids::*;
 pub use io::*;
+pub use message::Message;
+pub use node::Core;
 pub use request::*;
 pub use roster::*;
-
-/// What one node's core says to another's.
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub struct Message;
+pub use view::DirView;
 
 /// Nodes talk only to nodes with the same number.
 pub const PROTOCOL_VERSION: u32 = 1;
-/// The version of the records in a node's log.
+
+/// The format of the records in a [`LogWrite`].
 pub const LOG_FORMAT: u32 = 1;
-/// How often growing files' sizes are reported.
-pub const PROGRESS_EVERY: std::time::Duration = std::time::Duration::from_millis(200);
+
+/// How often a home reports the sizes of its growing files, and a leader passes them on.
+pub const PROGRESS_EVERY: Duration = Duration::from_millis(200);
+
+/// The beat of Raft's clock and of every periodic duty.
+const TICK: Duration = Duration::from_millis(100);
+
+/// The most voters that a group has.
+const MAX_VOTERS: usize = 5;
+
+/// The fewest nodes that can keep two copies and a quorum through the loss of one.
+const MIN_NODES: usize = 3;
+
+fn encode<T: serde::Serialize>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("protocol types always serialise")
+}

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DirId, Entry, Failure, GenId, Generation, GroupId, Incarnation, Meta, Name, NodeId, Shape,
-    ShardId, StepState, Sum, TaskId, Topic,
+    DirId, DirInfo, Entry, Failure, GenId, Generation, GroupId, Incarnation, Meta, Name, NodeId,
+    Shape, ShardId, StepState, Sum, TaskId, Topic,
 };
 
 /// The core retries a request until it is answered, and it takes effect once.
@@ -99,9 +99,11 @@ pub enum ShardOp {
         generations: Vec<GenId>,
         step: Arc<str>,
     },
-    /// This generation's `save_to` copy is in place.
+    /// This generation's `save_to` copy is in place, under this path. If the file has been
+    /// renamed since, it is saved again.
     MarkSaved {
         generation: GenId,
+        path: Name,
     },
     /// What the protocol itself asks for.
     Upkeep(Upkeep),
@@ -172,7 +174,7 @@ pub enum Upkeep {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Following {
     pub version: u64,
-    /// For each node that has had one retired: its name, and its lowest incarnation that is not.
+    /// For each node: its name, and its lowest incarnation that is not.
     pub floors: BTreeMap<NodeId, (String, Incarnation)>,
     pub draining: Vec<Incarnation>,
     pub rules_version: u64,
@@ -263,9 +265,12 @@ pub enum Outcome {
     Stats(Box<ShardStats>),
     Steps(BTreeMap<Arc<str>, StepReport>),
     Joined(Incarnation),
+    /// The audited copies that the sender is not listed as holding.
     Verdicts {
         claim: Vec<GenId>,
+        surplus: Vec<GenId>,
         discard: Vec<GenId>,
+        growing: Vec<GenId>,
     },
 }
 
@@ -274,6 +279,7 @@ pub enum Outcome {
 pub struct Located {
     pub dir: DirId,
     pub path: Name,
+    pub meta: Meta,
     /// False for the previous generation of a file that is being rewritten.
     pub is_current: bool,
     pub generation: Generation,
@@ -286,6 +292,8 @@ pub struct ShardStats {
     pub lost_paths: Vec<Name>,
     /// The first few failed files.
     pub failed_paths: Vec<Name>,
+    /// The first few ruled directories that have files and have not fired.
+    pub filling: Vec<DirInfo>,
     /// The version of the pipeline file that this shard goes by.
     pub rules_version: u64,
     /// Whether it has retired all that its leader's roster has, and has all its live voters.
@@ -358,5 +366,14 @@ impl Request {
             Self::Query(Query::Sync(topic)) => topic.group(),
             Self::Query(Query::Locate(generation)) => GroupId::Shard(generation.shard()),
         }
+    }
+
+    /// Whether it can end an incarnation.
+    pub(crate) fn may_retire(&self) -> bool {
+        matches!(
+            self,
+            Self::Root(RootOp::Membership(_) | RootOp::Remove { .. })
+                | Self::Shard(_, ShardOp::Upkeep(Upkeep::Follow(_)))
+        )
     }
 }

@@ -1,0 +1,228 @@
+//! Keeps the copies on this node and the catalog's lists of holders in step.
+//!
+//! Only a node itself claims a copy, and only after an audit. It has one audit or claim under way
+//! in a shard at a time, so it never discards a copy that it is about to be listed for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::time::Duration;
+
+use super::{Asker, Client};
+use crate::message::{Body, ToHolder, ToLeader};
+use crate::outbox::Outbox;
+use crate::{
+    Answer, Config, Effect, GenId, GroupId, Outcome, Query, Refusal, Request, Roster, ShardId,
+    ShardOp, Sum, TICK, Upkeep,
+};
+
+/// The most copies in one audit.
+const BATCH: usize = 2048;
+
+/// How often a batch is audited for no reason, in case a release was lost.
+const SWEEP_EVERY: Duration = Duration::from_secs(5);
+
+/// How often copies whose fate is open are audited again.
+const RETRY_EVERY: Duration = TICK.saturating_mul(5);
+
+#[derive(Default)]
+pub(crate) struct Copies {
+    held: BTreeMap<GenId, Option<Sum>>,
+    /// To be audited as soon as can be.
+    urgent: BTreeMap<ShardId, BTreeSet<GenId>>,
+    /// To be audited again shortly.
+    undecided: BTreeSet<GenId>,
+    /// Since when each has not been needed. The listed holders may be dead and not yet retired, so
+    /// it is kept until they would have been.
+    surplus: BTreeMap<GenId, Duration>,
+    fetching: BTreeSet<GenId>,
+    /// Whole copies that are gone, while the catalog may still list them.
+    disowning: BTreeSet<GenId>,
+    /// The sum of all nodes' floors, which grows whenever one is retired.
+    floors: u64,
+    cursor: Option<GenId>,
+    swept_at: Duration,
+    retried_at: Duration,
+}
+
+impl Copies {
+    pub fn new(on_disk: Vec<(GenId, Sum)>) -> Self {
+        let mut copies = Self {
+            held: on_disk.into_iter().map(|(id, sum)| (id, Some(sum))).collect(),
+            ..Self::default()
+        };
+        copies.audit_all();
+        copies
+    }
+
+    /// Whether every copy that needed it has been audited and claimed.
+    pub fn are_claimed(&self) -> bool {
+        self.urgent.is_empty()
+    }
+
+    /// A new incarnation is listed for nothing.
+    pub fn audit_all(&mut self) {
+        self.disowning.clear();
+        self.audit(self.held.keys().copied().collect::<Vec<_>>());
+    }
+
+    fn audit(&mut self, ids: impl IntoIterator<Item = GenId>) {
+        for id in ids {
+            self.urgent.entry(id.shard()).or_default().insert(id);
+        }
+    }
+
+    pub fn holding(&mut self, id: GenId, sum: Option<Sum>) {
+        self.held.insert(id, sum);
+        if sum.is_some() && (self.disowning.remove(&id) | self.fetching.remove(&id)) {
+            self.audit([id]);
+        }
+    }
+
+    pub fn dropped(&mut self, id: GenId, client: &mut Client) {
+        if self.held.remove(&id) != Some(None) {
+            self.disowning.insert(id);
+            disown(id, client);
+        }
+    }
+
+    pub fn disowned(&mut self, id: GenId, answer: &Answer) {
+        if !matches!(answer, Err(Refusal::Busy { .. })) && !self.disowning.remove(&id) {
+            // It came back while the request was out.
+            self.audit([id]);
+        }
+    }
+
+    pub fn fetch_failed(&mut self, id: GenId, client: &Client, out: &mut Outbox) {
+        self.fetching.remove(&id);
+        if let Some(leader) = client.routes.known(GroupId::Shard(id.shard())) {
+            out.send(leader, Body::to_shard(id.shard(), ToLeader::RepairFailed(id)));
+        }
+    }
+
+    pub fn handle(&mut self, message: ToHolder, out: &mut Outbox) {
+        match message {
+            ToHolder::Release(ids) => ids.into_iter().for_each(|id| self.discard(id, out)),
+            ToHolder::Repair { generation, sum, .. }
+                if self.held.get(&generation) == Some(&Some(sum)) =>
+            {
+                self.audit([generation])
+            }
+            ToHolder::Repair { generation, sum, from } => {
+                if self.fetching.insert(generation) {
+                    out.emit(Effect::Fetch { generation, sum, from });
+                }
+            }
+            ToHolder::Save { generation, sum, path, save_to } => {
+                out.emit(Effect::Save { generation, sum, path, save_to })
+            }
+        }
+    }
+
+    fn discard(&mut self, id: GenId, out: &mut Outbox) {
+        self.held.remove(&id);
+        self.surplus.remove(&id);
+        out.emit(Effect::Discard(id));
+    }
+
+    /// When a node is retired, spare copies may be needed, and so may parts of its growing files.
+    pub fn roster_changed(&mut self, roster: &Roster) {
+        let floors = roster.members.values().map(|member| member.floor().ordinal()).sum();
+        if std::mem::replace(&mut self.floors, floors) != floors {
+            let parts = self
+                .held
+                .iter()
+                .filter(|(id, sum)| sum.is_none() && roster.is_retired(id.home))
+                .map(|(id, _)| id);
+            self.undecided.extend(parts.chain(self.surplus.keys()));
+        }
+    }
+
+    pub fn audited(
+        &mut self,
+        request: Request,
+        answer: Answer,
+        roster: &Roster,
+        config: &Config,
+        client: &mut Client,
+        out: &mut Outbox,
+    ) {
+        let (
+            Request::Query(Query::Audit(shard, copies)),
+            Ok(Outcome::Verdicts { claim, surplus, discard, growing }),
+        ) = (request, answer)
+        else {
+            return;
+        };
+        // A verdict speaks of a copy as it was when the audit was sent.
+        let unchanged: BTreeSet<GenId> = copies
+            .iter()
+            .filter(|(id, sum)| self.held.get(id) == Some(sum) && !self.fetching.contains(id))
+            .map(|&(id, _)| id)
+            .collect();
+        let earlier: BTreeMap<GenId, Duration> =
+            copies.iter().filter_map(|(id, _)| self.surplus.remove_entry(id)).collect();
+        for id in surplus.into_iter().filter(|id| unchanged.contains(id)) {
+            let since = earlier.get(&id).copied().unwrap_or(out.now);
+            if out.since(since) >= config.timeout * 2 {
+                self.discard(id, out);
+            } else {
+                self.surplus.insert(id, since);
+            }
+        }
+        discard
+            .into_iter()
+            .filter(|id| unchanged.contains(id))
+            .for_each(|id| self.discard(id, out));
+        self.undecided.extend(growing.into_iter().filter(|id| roster.is_retired(id.home)));
+        let claims: Vec<_> =
+            claim.into_iter().filter_map(|id| Some((id, *self.held.get(&id)?))).collect();
+        if !claims.is_empty() {
+            client.ask_unless_asking(
+                Asker::Audit(shard),
+                Request::Shard(shard, ShardOp::Upkeep(Upkeep::Claim(claims))),
+            );
+        }
+    }
+
+    pub fn tick(&mut self, client: &mut Client, out: &Outbox) {
+        if out.every(RETRY_EVERY, &mut self.retried_at) {
+            let undecided = std::mem::take(&mut self.undecided);
+            self.audit(undecided);
+            self.disowning.iter().for_each(|&id| disown(id, client));
+        }
+        if out.every(SWEEP_EVERY, &mut self.swept_at) {
+            self.surplus.retain(|id, _| self.held.contains_key(id));
+            let start = self.cursor.map_or(Bound::Unbounded, Bound::Excluded);
+            let batch: Vec<GenId> =
+                self.held.range((start, Bound::Unbounded)).map(|(&id, _)| id).take(BATCH).collect();
+            self.cursor = batch.get(BATCH - 1).copied();
+            self.audit(batch.into_iter().chain(self.surplus.keys().copied().collect::<Vec<_>>()));
+        }
+    }
+
+    pub fn advance(&mut self, client: &mut Client) {
+        self.urgent.retain(|&shard, ids| {
+            if client.is_asking(Asker::Audit(shard)) {
+                return true;
+            }
+            let held = std::iter::from_fn(|| ids.pop_first())
+                .filter_map(|id| Some((id, *self.held.get(&id)?)));
+            let copies: Vec<_> = held.take(BATCH).collect();
+            let has_work = !copies.is_empty();
+            if has_work {
+                client.ask_unless_asking(
+                    Asker::Audit(shard),
+                    Request::Query(Query::Audit(shard, copies)),
+                );
+            }
+            has_work
+        });
+    }
+}
+
+fn disown(id: GenId, client: &mut Client) {
+    client.ask_unless_asking(
+        Asker::Disown(id),
+        Request::Shard(id.shard(), ShardOp::Upkeep(Upkeep::Disown(id))),
+    );
+}

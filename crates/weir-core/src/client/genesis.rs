@@ -1,0 +1,107 @@
+//! Founding the root group, once.
+//!
+//! An empty disk may be a first start or a wiped node. So the first node founds the cluster only
+//! when all the founders, and most of all nodes, say that they have never seen it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::consensus::Seat;
+use crate::message::{Body, Genesis};
+use crate::outbox::Outbox;
+use crate::{Config, Incarnation, MAX_VOTERS, NodeId, TICK};
+
+/// How long the founders are reminded of their seats.
+const REMIND_FOR: Duration = Duration::from_secs(3);
+
+pub(crate) struct Founding {
+    /// Whether this node has any sign that the cluster exists.
+    pub is_founded: bool,
+    nonce: u64,
+    has_seat: bool,
+    /// On the first node: the nonces of those that have said that they are blank.
+    blank: BTreeMap<NodeId, u64>,
+    founded_at: Option<Duration>,
+}
+
+impl Founding {
+    pub fn new(is_founded: bool, out: &mut Outbox) -> Self {
+        Self {
+            is_founded,
+            nonce: out.rng.u64(..),
+            has_seat: false,
+            blank: BTreeMap::new(),
+            founded_at: None,
+        }
+    }
+
+    /// Returns the root group's first voters when this node is to take its seat among them.
+    pub fn handle(
+        &mut self,
+        from: NodeId,
+        message: Genesis,
+        config: &Config,
+        out: &mut Outbox,
+    ) -> Option<Vec<Seat>> {
+        match message {
+            Genesis::Probe => out.send(
+                from,
+                Body::Genesis(if self.is_founded {
+                    Genesis::Founded
+                } else {
+                    Genesis::Blank(self.nonce)
+                }),
+            ),
+            Genesis::Founded => self.is_founded = true,
+            Genesis::Blank(nonce) if !self.is_founded => {
+                self.blank.insert(from, nonce);
+                if self.founders(config).is_some() && self.blank.len() > config.nodes.len() / 2 {
+                    (self.is_founded, self.founded_at) = (true, Some(out.now));
+                    self.tick(config, out);
+                }
+            }
+            Genesis::Blank(_) => {}
+            Genesis::Found(founders) => {
+                self.is_founded = true;
+                if founders.contains(&(out.me, self.nonce))
+                    && !std::mem::replace(&mut self.has_seat, true)
+                {
+                    return Some(founders.iter().map(|&(node, _)| Self::seat(node)).collect());
+                }
+            }
+        }
+        None
+    }
+
+    pub fn seat(node: NodeId) -> Seat {
+        Seat::of(Incarnation::new(node, 1))
+    }
+
+    /// `None` until all of them have answered.
+    fn founders(&self, config: &Config) -> Option<Vec<(NodeId, u64)>> {
+        config
+            .nodes
+            .iter()
+            .take(MAX_VOTERS)
+            .map(|node| Some((*node, *self.blank.get(node)?)))
+            .collect()
+    }
+
+    pub fn tick(&mut self, config: &Config, out: &mut Outbox) {
+        let founders = self.founders(config);
+        if !self.is_founded && config.nodes.first() == Some(&out.me) {
+            let asked = if founders.is_some() { config.nodes.len() } else { MAX_VOTERS };
+            for &node in
+                config.nodes.iter().take(asked).filter(|node| !self.blank.contains_key(node))
+            {
+                out.send(node, Body::Genesis(Genesis::Probe));
+            }
+        } else if let Some(founders) =
+            founders.filter(|_| self.founded_at.is_some_and(|at| out.since(at) < REMIND_FOR + TICK))
+        {
+            for &(node, _) in &founders {
+                out.send(node, Body::Genesis(Genesis::Found(founders.clone())));
+            }
+        }
+    }
+}

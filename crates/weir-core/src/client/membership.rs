@@ -1,0 +1,105 @@
+//! This node's own membership: joining, and holding a lease.
+
+use std::time::Duration;
+
+use super::{Asker, Client};
+use crate::message::{Body, Heartbeat, LeaseVerdict, ToLeader};
+use crate::outbox::Outbox;
+use crate::root::LEASE_SHARE;
+use crate::{Answer, Config, GroupId, Incarnation, Outcome, Refusal, Request, RootOp, TICK};
+
+/// Heartbeats in one timeout.
+const HEARTBEATS: u32 = 10;
+
+#[derive(Default)]
+pub(crate) struct Membership {
+    pub incarnation: Option<Incarnation>,
+    pub lease_until: Duration,
+    pub joined_at: Duration,
+    /// The operator has taken this node out, so this process does not join again.
+    pub is_removed: bool,
+    join_after: Duration,
+    beat_at: Option<Duration>,
+    heard_at: Duration,
+}
+
+impl Membership {
+    pub fn joined(&mut self, answer: Answer, out: &Outbox) {
+        match answer {
+            Ok(Outcome::Joined(incarnation)) => {
+                tracing::info!(%incarnation, "joined the cluster");
+                *self = Self {
+                    incarnation: Some(incarnation),
+                    joined_at: out.now,
+                    heard_at: out.now,
+                    ..Self::default()
+                };
+            }
+            Err(refusal) if refusal != Refusal::Retired => {
+                tracing::error!("cannot join the cluster: {refusal}");
+                self.join_after = out.now + TICK * 50;
+            }
+            _ => {}
+        }
+    }
+
+    /// True if this incarnation is over.
+    pub fn lease(
+        &mut self,
+        of: Incarnation,
+        sent: Duration,
+        verdict: LeaseVerdict,
+        config: &Config,
+        out: &Outbox,
+    ) -> bool {
+        if self.incarnation != Some(of) || sent > out.now {
+            return false;
+        }
+        self.heard_at = out.now;
+        match verdict {
+            LeaseVerdict::Granted => {
+                self.lease_until = self.lease_until.max(sent + config.timeout.mul_f64(LEASE_SHARE))
+            }
+            LeaseVerdict::AskAgain => self.beat_now(),
+            LeaseVerdict::Retired => return true,
+            LeaseVerdict::Removed => self.is_removed = true,
+        }
+        self.is_removed
+    }
+
+    pub fn retire(&mut self) {
+        *self = Self { is_removed: self.is_removed, ..Self::default() };
+    }
+
+    pub fn beat_now(&mut self) {
+        self.beat_at = None;
+    }
+
+    pub fn advance(&mut self, config: &Config, client: &mut Client, out: &mut Outbox) {
+        let Some(incarnation) = self.incarnation else {
+            if !self.is_removed && out.now >= self.join_after && !client.is_asking(Asker::Join) {
+                let (nonce, host) = (out.rng.u64(..), config.host.clone());
+                let join =
+                    crate::Membership::Join { node: config.node, nonce, host, at_ns: out.wall_ns };
+                client.ask_unless_asking(Asker::Join, Request::Root(RootOp::Membership(join)));
+            }
+            return;
+        };
+        let (period, urgent) = (config.timeout / HEARTBEATS, self.lease_until <= out.now);
+        if self
+            .beat_at
+            .is_some_and(|at| out.since(at) < if urgent { period.min(TICK * 2) } else { period })
+        {
+            return;
+        }
+        let deaf_for = out.since(self.heard_at);
+        if deaf_for > period * 3 / 2 {
+            client.routes.doubt(GroupId::Root, out);
+        }
+        if let Some(leader) = client.routes.leader(GroupId::Root, out) {
+            self.beat_at = Some(out.now);
+            let heartbeat = Heartbeat { incarnation, sent: out.now, deaf_for, urgent };
+            out.send(leader, Body::Leader(GroupId::Root, ToLeader::Heartbeat(heartbeat)));
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! What every node does as a client of the groups. This file sends requests until they are answered.
+
+mod copies;
+mod genesis;
+mod membership;
+mod routes;
+mod sizes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+pub(crate) use self::copies::Copies;
+pub(crate) use self::genesis::Founding;
+pub(crate) use self::membership::Membership;
+pub(crate) use self::routes::Found;
+use self::routes::Routes;
+pub(crate) use self::sizes::Sizes;
+use crate::message::{Ask, Body, ToLeader};
+use crate::outbox::Outbox;
+use crate::{GenId, GroupId, Incarnation, Query, Request, RequestId, ShardId};
+
+/// A request is sent again after this long without an answer.
+const RESEND_AFTER: Duration = Duration::from_millis(700);
+
+/// Who is waiting for an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Asker {
+    Shell,
+    Join,
+    Seats(GroupId),
+    Locate(GenId),
+    /// An audit, or the claim that follows it.
+    Audit(ShardId),
+    Disown(GenId),
+}
+
+pub(crate) struct Pending {
+    pub asker: Asker,
+    pub request: Request,
+    sent_at: Option<Duration>,
+}
+
+pub(crate) struct Client {
+    pub routes: Routes,
+    pending: BTreeMap<GroupId, BTreeMap<RequestId, Pending>>,
+    /// The core's own askers that have a request out.
+    asking: BTreeSet<Asker>,
+    unsent: BTreeMap<GroupId, Vec<RequestId>>,
+    next_id: u64,
+}
+
+impl Client {
+    pub fn new(out: &mut Outbox) -> Self {
+        Self {
+            routes: Routes::default(),
+            pending: BTreeMap::new(),
+            asking: BTreeSet::new(),
+            unsent: BTreeMap::new(),
+            // So that an answer meant for this node's last process matches nothing.
+            next_id: out.rng.u64(..1 << 62),
+        }
+    }
+
+    pub fn ask(&mut self, asker: Asker, request: Request) -> RequestId {
+        self.next_id += 1;
+        let (id, group) = (RequestId(self.next_id), request.group());
+        self.pending
+            .entry(group)
+            .or_default()
+            .insert(id, Pending { asker, request, sent_at: None });
+        self.unsent.entry(group).or_default().push(id);
+        id
+    }
+
+    pub fn is_asking(&self, asker: Asker) -> bool {
+        self.asking.contains(&asker)
+    }
+
+    pub fn ask_unless_asking(&mut self, asker: Asker, request: Request) {
+        if self.asking.insert(asker) {
+            self.ask(asker, request);
+        }
+    }
+
+    /// Forgets a query. A change runs to its end, since it may already be logged.
+    pub fn cancel(&mut self, id: RequestId) {
+        for pending in self.pending.values_mut() {
+            if pending.get(&id).is_some_and(|pending| matches!(pending.request, Request::Query(_)))
+            {
+                pending.remove(&id);
+            }
+        }
+    }
+
+    pub fn answered(&mut self, id: RequestId) -> Option<Pending> {
+        let pending = self.pending.values_mut().find_map(|pending| pending.remove(&id))?;
+        self.asking.remove(&pending.asker);
+        Some(pending)
+    }
+
+    /// Takes back every request that speaks for an incarnation, now that it is over.
+    pub fn abandon(&mut self) -> Vec<(RequestId, Pending)> {
+        let abandoned: Vec<_> = (self.pending.values_mut())
+            .flat_map(|pending| pending.extract_if(.., |_, pending| pending.needs_incarnation()))
+            .collect();
+        for (_, pending) in &abandoned {
+            self.asking.remove(&pending.asker);
+        }
+        abandoned
+    }
+
+    pub fn resend(&mut self, group: GroupId) {
+        if let Some(pending) = self.pending.get(&group).filter(|pending| !pending.is_empty()) {
+            self.unsent.insert(group, pending.keys().copied().collect());
+        }
+    }
+
+    pub fn link_broke(&mut self, node: crate::NodeId) {
+        for group in self.routes.link_broke(node) {
+            self.resend(group);
+        }
+    }
+
+    pub fn tick(&mut self, out: &Outbox) {
+        for (&group, requests) in &mut self.pending {
+            for (&id, pending) in requests {
+                if pending.sent_at.take_if(|at| out.since(*at) >= RESEND_AFTER).is_some() {
+                    self.routes.doubt(group, out);
+                    self.unsent.entry(group).or_default().push(id);
+                }
+            }
+        }
+    }
+
+    pub fn advance(&mut self, sender: Option<Incarnation>, out: &mut Outbox) {
+        self.unsent.retain(|&group, ids| {
+            let Some(leader) = self.routes.leader(group, out) else { return true };
+            let requests = self.pending.entry(group).or_default();
+            let Some(&oldest) = requests.keys().next() else { return false };
+            ids.retain(|&id| match requests.get_mut(&id) {
+                Some(pending) if sender.is_none() && pending.needs_incarnation() => true,
+                Some(pending) => {
+                    pending.sent_at = Some(out.now);
+                    let ask = Ask { id, sender, oldest, request: pending.request.clone() };
+                    out.send(leader, Body::Leader(group, ToLeader::Ask(Box::new(ask))));
+                    false
+                }
+                None => false,
+            });
+            !ids.is_empty()
+        });
+    }
+}
+
+impl Pending {
+    fn needs_incarnation(&self) -> bool {
+        match &self.request {
+            Request::Query(query) => matches!(query, Query::Audit(..)),
+            Request::Shard(..) | Request::Root(_) => self.asker != Asker::Join,
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Finds each group's leader.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::message::{Body, ToLeader};
+use crate::outbox::Outbox;
+use crate::{Config, GroupId, MAX_VOTERS, NodeId, Roster};
+
+/// The first and the longest pause between two rounds of asking.
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(crate) struct Routes {
+    routes: BTreeMap<GroupId, Route>,
+}
+
+#[derive(Default)]
+struct Route {
+    leader: Option<NodeId>,
+    /// The highest term that any leader has claimed.
+    term: u64,
+    search: Option<Search>,
+}
+
+struct Search {
+    rounds: u32,
+    next_at: Duration,
+    /// The nodes asked in this round, so that hints cannot go round in a circle.
+    asked: Vec<NodeId>,
+}
+
+/// What a leader's greeting meant.
+#[derive(PartialEq)]
+pub(crate) enum Found {
+    Nothing,
+    /// The same leader can be reached again. What was sent to it may have been lost.
+    Again,
+    NewLeader,
+}
+
+impl Routes {
+    pub fn known(&self, group: GroupId) -> Option<NodeId> {
+        self.routes.get(&group)?.leader
+    }
+
+    /// Starts a search if the leader is not known.
+    pub fn leader(&mut self, group: GroupId, out: &Outbox) -> Option<NodeId> {
+        let leader = self.known(group);
+        if leader.is_none() {
+            self.doubt(group, out);
+        }
+        leader
+    }
+
+    /// Looks for a newer leader, and goes on using the known one meanwhile.
+    pub fn doubt(&mut self, group: GroupId, out: &Outbox) {
+        self.routes.entry(group).or_default().search.get_or_insert(Search {
+            rounds: 0,
+            next_at: out.now,
+            asked: Vec::new(),
+        });
+    }
+
+    pub fn leads(&mut self, group: GroupId, node: NodeId, term: u64) -> Found {
+        let route = self.routes.entry(group).or_default();
+        if term < route.term {
+            return Found::Nothing;
+        }
+        route.search = None;
+        match (route.leader.replace(node), std::mem::replace(&mut route.term, term)) {
+            (_, old_term) if old_term < term => Found::NewLeader,
+            (None, _) => Found::Again,
+            (Some(_), _) => Found::Nothing,
+        }
+    }
+
+    pub fn not_leader(
+        &mut self,
+        group: GroupId,
+        node: NodeId,
+        hint: Option<NodeId>,
+        out: &mut Outbox,
+    ) {
+        let Some(route) = self.routes.get_mut(&group) else { return };
+        if route.leader.take_if(|leader| *leader == node).is_some() {
+            self.doubt(group, out);
+        } else if let (Some(search), Some(hint)) = (&mut route.search, hint) {
+            search.ask(group, hint, out);
+        }
+    }
+
+    /// Returns the groups that `node` was believed to lead.
+    pub fn link_broke(&mut self, node: NodeId) -> Vec<GroupId> {
+        let led = self.routes.iter_mut().filter_map(|(&group, route)| {
+            route.leader.take_if(|leader| *leader == node).map(|_| group)
+        });
+        led.collect()
+    }
+
+    /// `peers` gives the nodes that this node's own seat in a group knows of.
+    pub fn advance(
+        &mut self,
+        config: &Config,
+        roster: &Roster,
+        peers: impl Fn(GroupId) -> Vec<NodeId>,
+        out: &mut Outbox,
+    ) {
+        for (&group, route) in &mut self.routes {
+            let Some(search) = route.search.as_mut().filter(|search| out.is_due(search.next_at))
+            else {
+                continue;
+            };
+            let mut nodes = match (roster.seats.get(&group), group) {
+                (Some(seats), _) => seats.clone(),
+                (None, GroupId::Root) => config.nodes.iter().copied().take(MAX_VOTERS).collect(),
+                (None, GroupId::Shard(_)) => Vec::new(),
+            };
+            if search.rounds == 0 {
+                // The first is most likely the leader, and each node asked costs a connection.
+                nodes.truncate(1);
+            } else {
+                nodes.extend(peers(group));
+            }
+            nodes.extend(route.leader);
+            if search.rounds >= 4 {
+                // The hint may be wholly out of date. Any node can give a better one.
+                nodes.extend(out.rng.choice(&config.nodes));
+                nodes.extend(out.rng.choice(roster.members.keys()));
+            }
+            search.asked.clear();
+            nodes.into_iter().for_each(|node| search.ask(group, node, out));
+            search.next_at =
+                out.now + (FIRST_PAUSE * (1 << search.rounds.min(8))).min(LONGEST_PAUSE);
+            search.rounds = search.rounds.saturating_add(1);
+            out.is_due(search.next_at);
+        }
+    }
+}
+
+impl Search {
+    fn ask(&mut self, group: GroupId, node: NodeId, out: &mut Outbox) {
+        if !self.asked.contains(&node) {
+            self.asked.push(node);
+            out.send(node, Body::Leader(group, ToLeader::WhoLeads));
+        }
+    }
+}

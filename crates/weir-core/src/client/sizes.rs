@@ -1,0 +1,50 @@
+//! Reports the sizes of the files growing on this node to their shards.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::Client;
+use crate::message::{Body, ToLeader};
+use crate::outbox::Outbox;
+use crate::{GenId, GroupId, Progress, ShardId};
+
+/// Sizes that have not changed are repeated this often, in case a report was lost.
+const REPEAT_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Sizes {
+    reported: FxHashMap<GenId, Progress>,
+    repeated_at: Duration,
+}
+
+impl Sizes {
+    /// The group's leader may know none of them.
+    pub fn forget(&mut self, group: GroupId) {
+        self.reported.retain(|id, _| GroupId::Shard(id.shard()) != group);
+    }
+
+    pub fn report(
+        &mut self,
+        growing: Vec<(GenId, Progress)>,
+        client: &mut Client,
+        out: &mut Outbox,
+    ) {
+        if out.every(REPEAT_EVERY, &mut self.repeated_at) {
+            self.reported = FxHashMap::default();
+        }
+        let mut news = BTreeMap::<ShardId, Vec<_>>::new();
+        for (id, progress) in growing {
+            if self.reported.get(&id).copied().unwrap_or_default() != progress {
+                news.entry(id.shard()).or_default().push((id, progress));
+            }
+        }
+        for (shard, sizes) in news {
+            if let Some(leader) = client.routes.leader(GroupId::Shard(shard), out) {
+                self.reported.extend(sizes.iter().copied());
+                out.send(leader, Body::to_shard(shard, ToLeader::Sizes(sizes)));
+            }
+        }
+    }
+}

@@ -1,0 +1,383 @@
+//! One seat in one Raft group. Only this module knows the Raft library.
+
+mod log;
+mod wire;
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::{self as pb, MessageType};
+use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole, Storage};
+use serde::{Deserialize, Serialize};
+
+use self::log::{Log, Record};
+pub(crate) use self::wire::RaftMessage;
+use self::wire::Snapshot;
+use crate::outbox::Outbox;
+use crate::{GroupId, Incarnation, LogWrite, NodeId, encode};
+
+const HEARTBEAT_TICKS: usize = 2;
+const ELECTION_TICKS: std::ops::Range<usize> = 10..18;
+
+/// The stored records are replaced by a snapshot once they are this large, and larger than it.
+const CHECKPOINT_BYTES: usize = 4 << 20;
+
+/// A voter or learner. It is named after the incarnation that was given it, and so is never given
+/// twice: a node that has lost its log can only join under a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Seat(u64);
+
+impl Seat {
+    pub fn of(incarnation: Incarnation) -> Self {
+        Self(incarnation.0)
+    }
+
+    pub fn incarnation(self) -> Incarnation {
+        Incarnation(self.0)
+    }
+
+    pub fn node(self) -> NodeId {
+        self.incarnation().node()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum SeatChange {
+    AddLearner(Seat),
+    Promote(Seat),
+    Remove(Seat),
+}
+
+/// The state that a group's log builds.
+pub(crate) trait Replicated {
+    fn apply(&mut self, entry: &[u8]);
+    fn snapshot(&self) -> Vec<u8>;
+    fn restore(&mut self, snapshot: &[u8]) -> Result<(), String>;
+}
+
+/// Messages that promise what is in a batch of writes, and wait for it.
+struct Unsynced {
+    batch: u64,
+    ready: u64,
+    messages: Vec<pb::Message>,
+}
+
+pub(crate) struct Replica {
+    group: GroupId,
+    raft: RawNode<Log>,
+    unsynced: VecDeque<Unsynced>,
+    election_ticks: usize,
+    /// The size of the stored base, if there is one yet, and of the records after it.
+    base_bytes: Option<usize>,
+    appended_bytes: usize,
+    /// Messages to send.
+    pub outgoing: Vec<RaftMessage>,
+    /// Reads that a quorum has confirmed: their tag, and the index that must be applied first.
+    pub confirmed_reads: Vec<(u64, u64)>,
+}
+
+impl Replica {
+    /// A first seat of a new group. With no voters, a later seat, which waits for a snapshot.
+    pub fn new(
+        group: GroupId,
+        seat: Seat,
+        voters: &[Seat],
+        state: &impl Replicated,
+        out: &mut Outbox,
+    ) -> Self {
+        let mut log = Log::default();
+        if !voters.is_empty() {
+            log.reset(&Snapshot {
+                index: 1,
+                term: 1,
+                voters: voters.iter().map(|seat| seat.0).collect(),
+                ..Snapshot::default()
+            });
+        }
+        let mut replica = Self::start(group, seat, log).expect("a new log is valid");
+        replica.checkpoint(state, out);
+        replica
+    }
+
+    /// The seat that these records were written by. `state` becomes their base's.
+    pub fn recover(
+        group: GroupId,
+        records: &[Vec<u8>],
+        state: &mut impl Replicated,
+    ) -> Result<Self, String> {
+        let (mut log, mut seat) = (Log::default(), None);
+        for bytes in records {
+            let mut record: Record =
+                postcard::from_bytes(bytes).map_err(|error| error.to_string())?;
+            if let Some((owner, snapshot)) = record.base.take() {
+                state.restore(&snapshot.state)?;
+                log.reset(&snapshot);
+                seat = Some(owner);
+            }
+            if !log.replay(record) {
+                return Err("its records do not follow on".into());
+            }
+        }
+        let mut replica = Self::start(group, seat.ok_or("it has no base")?, log)?;
+        replica.base_bytes = records.first().map(Vec::len);
+        replica.appended_bytes = records.iter().skip(1).map(Vec::len).sum();
+        Ok(replica)
+    }
+
+    fn start(group: GroupId, seat: Seat, log: Log) -> Result<Self, String> {
+        let config = raft::Config {
+            id: seat.0,
+            heartbeat_tick: HEARTBEAT_TICKS,
+            election_tick: ELECTION_TICKS.start,
+            max_election_tick: ELECTION_TICKS.end,
+            applied: log.first_index().map_err(|error| error.to_string())? - 1,
+            max_size_per_msg: 1 << 20,
+            max_uncommitted_size: 64 << 20,
+            check_quorum: true,
+            pre_vote: true,
+            // Followers serve nobody, so they can learn of a commit with the next message.
+            skip_bcast_commit: true,
+            ..raft::Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        Ok(Self {
+            group,
+            raft: RawNode::new(&config, log, &logger).map_err(|error| error.to_string())?,
+            unsynced: VecDeque::new(),
+            election_ticks: ELECTION_TICKS.start,
+            base_bytes: None,
+            appended_bytes: 0,
+            outgoing: Vec::new(),
+            confirmed_reads: Vec::new(),
+        })
+    }
+
+    pub fn seat(&self) -> Seat {
+        Seat(self.raft.raft.id)
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.raft.term
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.raft.raft.raft_log.applied
+    }
+
+    pub fn leader(&self) -> Option<Seat> {
+        Some(Seat(self.raft.raft.leader_id)).filter(|seat| seat.0 != INVALID_ID)
+    }
+
+    /// Whether it leads, and has applied all that earlier leaders committed.
+    pub fn leads(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader && self.raft.raft.apply_to_current_term()
+    }
+
+    pub fn voters(&self) -> Vec<Seat> {
+        sorted(&self.raft.store().seats.voters)
+    }
+
+    pub fn learners(&self) -> Vec<Seat> {
+        sorted(&self.raft.store().seats.learners)
+    }
+
+    /// On a leader: whether `seat` has the log up to `index`.
+    pub fn has_reached(&self, seat: Seat, index: u64) -> bool {
+        self.raft.raft.prs().get(seat.0).is_some_and(|progress| progress.matched >= index)
+    }
+
+    pub fn is_changing_seats(&self) -> bool {
+        self.raft.raft.has_pending_conf()
+    }
+
+    pub fn tick(&mut self, out: &mut Outbox) {
+        // The library would draw its own timeout, which a seed could not replay.
+        if self.raft.raft.election_elapsed == 0 {
+            self.election_ticks = out.rng.usize(ELECTION_TICKS);
+        }
+        self.raft.raft.set_randomized_election_timeout(self.election_ticks);
+        self.raft.tick();
+    }
+
+    /// False if the message proves that this seat has forgotten entries that it acknowledged.
+    #[must_use]
+    pub fn step(&mut self, message: RaftMessage) -> bool {
+        let Some(message) = message.unpack() else { return true };
+        let is_current_heartbeat =
+            message.msg_type == MessageType::MsgHeartbeat && message.term >= self.term();
+        if is_current_heartbeat && message.commit > self.raft.raft.raft_log.last_index() {
+            return false;
+        }
+        // It refuses only answers from seats that have been removed.
+        self.raft.step(message).ok();
+        true
+    }
+
+    /// Stops waiting for a leader that is known to be dead, so that this seat will vote at once.
+    pub fn forget_leader(&mut self) {
+        self.raft.raft.become_follower(self.term(), INVALID_ID);
+    }
+
+    pub fn campaign(&mut self) {
+        if self.raft.raft.promotable() && self.leader().is_none() {
+            self.raft.campaign().ok();
+        }
+    }
+
+    pub fn hand_over(&mut self, to: Seat) {
+        self.raft.transfer_leader(to.0);
+    }
+
+    pub fn link_broke(&mut self, seat: Seat) {
+        self.raft.report_unreachable(seat.0);
+    }
+
+    /// False if it was dropped.
+    pub fn propose(&mut self, entry: Vec<u8>) -> bool {
+        self.raft.propose(Vec::new(), entry).is_ok()
+    }
+
+    pub fn change_seats(&mut self, change: SeatChange) {
+        // The caller looks at the seats again on its next tick.
+        self.raft.propose_conf_change(encode(&change), conf_change(change)).ok();
+    }
+
+    /// Asks a quorum whether this seat still leads. `tag` comes back in `confirmed_reads`.
+    pub fn confirm_read(&mut self, tag: u64) {
+        self.raft.read_index(tag.to_le_bytes().to_vec());
+    }
+
+    pub fn persisted(&mut self, batch: u64) {
+        while let Some(synced) = self.unsynced.pop_front_if(|unsynced| unsynced.batch <= batch) {
+            self.raft.on_persist_ready(synced.ready);
+            self.send(synced.messages);
+        }
+    }
+
+    /// Stores, sends and applies whatever is ready.
+    pub fn advance(&mut self, state: &mut impl Replicated, out: &mut Outbox) -> Result<(), String> {
+        if self.raft.store().wants_snapshot.take() {
+            self.raft.store().snapshot.replace(Some(self.snapshot(state)));
+            self.raft.ping();
+        }
+        while self.raft.has_ready() {
+            let mut ready = self.raft.ready();
+            self.send(ready.take_messages());
+            let batch = self.store(&mut ready, state, out)?;
+            for read in ready.take_read_states() {
+                let tag = read.request_ctx.try_into().map_or(0, u64::from_le_bytes);
+                self.confirmed_reads.push((tag, read.index));
+            }
+            // A heartbeat's answer promises nothing, and must not wait for a slow disk.
+            let (heartbeats, messages) = (ready.take_persisted_messages().into_iter())
+                .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
+            self.send(heartbeats);
+            let batch = batch.or(self.unsynced.back().map(|unsynced| unsynced.batch)).unwrap_or(0);
+            self.unsynced.push_back(Unsynced { batch, ready: ready.number(), messages });
+            let committed = ready.take_committed_entries();
+            self.raft.advance_append_async(ready);
+            self.persisted(0);
+            for entry in &committed {
+                self.apply(entry, state)?;
+            }
+            self.raft.advance_apply();
+        }
+        let applied = self.applied();
+        self.raft.mut_store().trim(applied);
+        if self.appended_bytes > self.base_bytes.unwrap_or(0).max(CHECKPOINT_BYTES) {
+            self.checkpoint(state, out);
+        }
+        Ok(())
+    }
+
+    /// Returns the batch to wait for, if anything had to be written.
+    fn store(
+        &mut self,
+        ready: &mut raft::Ready,
+        state: &mut impl Replicated,
+        out: &mut Outbox,
+    ) -> Result<Option<u64>, String> {
+        let (seat, log) = (self.seat(), self.raft.mut_store());
+        if let Some(hard) = ready.hs() {
+            log.hard = hard.clone();
+        }
+        let snapshot =
+            (!ready.snapshot().is_empty()).then(|| Snapshot::from(ready.snapshot().clone()));
+        if let Some(snapshot) = &snapshot {
+            state.restore(&snapshot.state)?;
+            log.reset(snapshot);
+        }
+        let first_new = ready.entries().first().map_or(u64::MAX, |entry| entry.index);
+        ready.take_entries().into_iter().for_each(|entry| log.append(entry));
+        let record = ready
+            .must_sync()
+            .then(|| log.record(snapshot.map(|snapshot| (seat, snapshot)), first_new));
+        Ok(record.map(|record| self.write(&record, out)))
+    }
+
+    fn write(&mut self, record: &Record, out: &mut Outbox) -> u64 {
+        let bytes = encode(record);
+        if record.base.is_some() {
+            (self.base_bytes, self.appended_bytes) = (Some(bytes.len()), 0);
+            out.write(LogWrite::Replace(self.group, bytes))
+        } else {
+            self.appended_bytes += bytes.len();
+            out.write(LogWrite::Append(self.group, bytes))
+        }
+    }
+
+    fn apply(&mut self, entry: &pb::Entry, state: &mut impl Replicated) -> Result<(), String> {
+        if entry.entry_type != pb::EntryType::EntryNormal {
+            let change = postcard::from_bytes(&entry.context).map_err(|error| error.to_string())?;
+            let seats = self
+                .raft
+                .apply_conf_change(&conf_change(change))
+                .map_err(|error| error.to_string())?;
+            self.raft.mut_store().seats = seats;
+        } else if !entry.data.is_empty() {
+            state.apply(&entry.data);
+        }
+        Ok(())
+    }
+
+    fn snapshot(&self, state: &impl Replicated) -> Snapshot {
+        let (log, index) = (self.raft.store(), self.applied());
+        Snapshot {
+            index,
+            term: log.term(index).expect("the last applied entry is never trimmed"),
+            voters: log.seats.voters.clone(),
+            learners: log.seats.learners.clone(),
+            state: state.snapshot(),
+        }
+    }
+
+    fn checkpoint(&mut self, state: &impl Replicated, out: &mut Outbox) {
+        let record =
+            self.raft.store().record(Some((self.seat(), self.snapshot(state))), self.applied() + 1);
+        self.write(&record, out);
+    }
+
+    fn send(&mut self, messages: Vec<pb::Message>) {
+        for message in messages {
+            if message.msg_type == MessageType::MsgSnapshot {
+                // If it is lost, the follower rejects the next append and is sent another.
+                self.raft.report_snapshot(message.to, SnapshotStatus::Finish);
+            }
+            self.outgoing.extend(RaftMessage::pack(message));
+        }
+    }
+}
+
+fn sorted(ids: &[u64]) -> Vec<Seat> {
+    let mut seats: Vec<Seat> = ids.iter().map(|&id| Seat(id)).collect();
+    seats.sort_unstable();
+    seats
+}
+
+fn conf_change(change: SeatChange) -> pb::ConfChange {
+    let (change_type, seat) = match change {
+        SeatChange::AddLearner(seat) => (pb::ConfChangeType::AddLearnerNode, seat),
+        SeatChange::Promote(seat) => (pb::ConfChangeType::AddNode, seat),
+        SeatChange::Remove(seat) => (pb::ConfChangeType::RemoveNode, seat),
+    };
+    pb::ConfChange { change_type, node_id: seat.0, ..pb::ConfChange::default() }
+}

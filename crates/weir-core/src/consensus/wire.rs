@@ -1,0 +1,153 @@
+//! Raft's messages and entries in weir's own encoding, so that the library's protobuf parser never
+//! sees bytes from a peer or a disk.
+
+use raft::eraftpb::{self as pb, MessageType};
+use serde::{Deserialize, Serialize};
+
+use super::Seat;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    kind: u8,
+    pub to: Seat,
+    pub from: Seat,
+    term: u64,
+    log_term: u64,
+    index: u64,
+    commit: u64,
+    commit_term: u64,
+    reject: bool,
+    reject_hint: u64,
+    context: Vec<u8>,
+    entries: Vec<LogEntry>,
+    snapshot: Option<Snapshot>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct LogEntry {
+    term: u64,
+    pub index: u64,
+    changes_seats: bool,
+    #[serde(with = "serde_bytes")]
+    payload: Vec<u8>,
+}
+
+/// A group's state after the entry at `index`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Snapshot {
+    pub index: u64,
+    pub term: u64,
+    pub voters: Vec<u64>,
+    pub learners: Vec<u64>,
+    #[serde(with = "serde_bytes")]
+    pub state: Vec<u8>,
+}
+
+/// The kinds that travel between nodes. The first three come only from a leader.
+const KINDS: [MessageType; 10] = [
+    MessageType::MsgAppend,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgSnapshot,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgTimeoutNow,
+];
+
+impl RaftMessage {
+    pub fn is_from_leader(&self) -> bool {
+        self.kind < 3
+    }
+
+    pub(super) fn pack(mut message: pb::Message) -> Option<Self> {
+        Some(Self {
+            kind: KINDS.iter().position(|&kind| kind == message.msg_type)? as u8,
+            to: Seat(message.to),
+            from: Seat(message.from),
+            term: message.term,
+            log_term: message.log_term,
+            index: message.index,
+            commit: message.commit,
+            commit_term: message.commit_term,
+            reject: message.reject,
+            reject_hint: message.reject_hint,
+            context: message.context.to_vec(),
+            entries: message.entries.iter().map(LogEntry::from).collect(),
+            snapshot: message.snapshot.take().map(Snapshot::from),
+        })
+    }
+
+    /// `None` for a message that no correct peer sends.
+    pub(super) fn unpack(self) -> Option<pb::Message> {
+        let in_order = self
+            .entries
+            .iter()
+            .zip(1..)
+            .all(|(entry, step)| self.index.checked_add(step) == Some(entry.index));
+        let msg_type = *KINDS.get(usize::from(self.kind)).filter(|_| in_order && self.term > 0)?;
+        let mut message = pb::Message { msg_type, ..pb::Message::default() };
+        (message.to, message.from) = (self.to.0, self.from.0);
+        (message.term, message.log_term, message.index) = (self.term, self.log_term, self.index);
+        (message.commit, message.commit_term) = (self.commit, self.commit_term);
+        (message.reject, message.reject_hint) = (self.reject, self.reject_hint);
+        message.context = self.context.into();
+        message.entries = self.entries.into_iter().map(pb::Entry::from).collect();
+        message.snapshot = self.snapshot.map(pb::Snapshot::from).into();
+        Some(message)
+    }
+}
+
+// A change of seats is proposed with weir's encoding of it as the entry's context.
+impl From<&pb::Entry> for LogEntry {
+    fn from(entry: &pb::Entry) -> Self {
+        let changes_seats = entry.entry_type != pb::EntryType::EntryNormal;
+        let payload = if changes_seats { &entry.context } else { &entry.data };
+        Self { term: entry.term, index: entry.index, changes_seats, payload: payload.to_vec() }
+    }
+}
+
+impl From<LogEntry> for pb::Entry {
+    fn from(stored: LogEntry) -> Self {
+        let mut entry = Self { term: stored.term, index: stored.index, ..Self::default() };
+        if stored.changes_seats {
+            entry.entry_type = pb::EntryType::EntryConfChange;
+            entry.context = stored.payload.into();
+        } else {
+            entry.data = stored.payload.into();
+        }
+        entry
+    }
+}
+
+impl Snapshot {
+    pub fn seats(&self) -> pb::ConfState {
+        (self.voters.clone(), self.learners.clone()).into()
+    }
+}
+
+impl From<pb::Snapshot> for Snapshot {
+    fn from(snapshot: pb::Snapshot) -> Self {
+        let (metadata, seats) = (snapshot.get_metadata(), snapshot.get_metadata().get_conf_state());
+        Self {
+            index: metadata.index,
+            term: metadata.term,
+            voters: seats.voters.clone(),
+            learners: seats.learners.clone(),
+            state: snapshot.data.to_vec(),
+        }
+    }
+}
+
+impl From<Snapshot> for pb::Snapshot {
+    fn from(stored: Snapshot) -> Self {
+        let mut snapshot = Self::default();
+        let metadata = snapshot.mut_metadata();
+        (metadata.index, metadata.term) = (stored.index, stored.term);
+        metadata.set_conf_state(stored.seats());
+        snapshot.data = stored.state.into();
+        snapshot
+    }
+}

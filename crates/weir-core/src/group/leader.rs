@@ -1,0 +1,283 @@
+//! What a group's leader does for one term: log changes, answer queries, publish, and its duties.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+
+use super::Around;
+use super::machine::{Command, Machine, Output, State};
+use super::publisher::Publisher;
+use super::seats::Seats;
+use crate::change::Change;
+use crate::consensus::Replica;
+use crate::message::{Ask, Body, Heartbeat, Reply, ToHolder, ToLeader};
+use crate::outbox::Outbox;
+use crate::root::Leases;
+use crate::shard::Duties;
+use crate::{
+    Answer, GenId, GroupId, NodeId, Outcome, Query, Refusal, Request, RequestId, Topic, encode,
+};
+
+/// The most requests that may be in progress. Senders repeat those that are dropped.
+const MAX_IN_PROGRESS: usize = 1 << 16;
+
+/// What may be answered only once a quorum has confirmed that this node still leads.
+enum Read {
+    Query(NodeId, Box<Ask>),
+    Lease(Heartbeat),
+}
+
+enum Role {
+    Root(Leases),
+    Shard(Duties),
+}
+
+pub(super) struct Leader {
+    pub term: u64,
+    pub seats: Seats,
+    group: GroupId,
+    role: Role,
+    publisher: Publisher,
+    commands: Vec<Command>,
+    /// Requests that are logged or waiting, so that a repeat costs nothing.
+    in_progress: FxHashSet<(NodeId, RequestId)>,
+    /// Reads for the next round of confirmation, and whether anyone is in a hurry for it.
+    reads: Vec<Read>,
+    reads_are_urgent: bool,
+    /// The reads of the round that is under way, whose number is `round`.
+    confirming: Vec<Read>,
+    round: u64,
+}
+
+impl Leader {
+    pub fn new(group: GroupId, term: u64, machine: &Machine, around: &mut Around<'_>) -> Self {
+        tracing::debug!(?group, term, "leading");
+        let role = match &machine.state {
+            State::Root(root) => Role::Root(Leases::new(root, term, around.config, around.out)),
+            State::Shard(_) => Role::Shard(Duties::default()),
+        };
+        around.out.send(around.out.me, Body::Leads { group, term });
+        Self {
+            term,
+            seats: Seats::new(around.out),
+            group,
+            role,
+            publisher: Publisher::default(),
+            commands: Vec::new(),
+            in_progress: FxHashSet::default(),
+            reads: Vec::new(),
+            reads_are_urgent: false,
+            confirming: Vec::new(),
+            round: 0,
+        }
+    }
+
+    /// A new shard serves nobody until it has the rules.
+    pub fn is_open(&self, machine: &Machine) -> bool {
+        !matches!(&machine.state, State::Shard(shard) if shard.rules().version == 0)
+    }
+
+    pub fn handle(
+        &mut self,
+        from: NodeId,
+        message: ToLeader,
+        machine: &Machine,
+        around: &mut Around<'_>,
+    ) {
+        let out = &mut *around.out;
+        match (message, &mut self.role, &machine.state) {
+            (ToLeader::WhoLeads, ..) => {
+                out.send(from, Body::Leads { group: self.group, term: self.term })
+            }
+            (ToLeader::Ask(ask), ..) => self.admit(from, ask),
+            (ToLeader::Watch { topic, have, avoid }, ..) if topic.group() == self.group => {
+                if from == out.me {
+                    let changes = self.contents(topic, machine);
+                    self.publisher.start(topic, machine.version(topic), changes, out);
+                } else {
+                    self.publisher.place(topic, from, have, avoid, around.views, out);
+                }
+            }
+            (ToLeader::Unwatch(topic), ..) => self.publisher.unwatch(topic, from, out),
+            (ToLeader::Heartbeat(heartbeat), Role::Root(leases), _)
+                if self.reads.len() < MAX_IN_PROGRESS =>
+            {
+                leases.heard(&heartbeat, out);
+                self.reads_are_urgent |= heartbeat.urgent;
+                self.reads.push(Read::Lease(heartbeat));
+            }
+            (ToLeader::Sizes(sizes), Role::Shard(duties), State::Shard(shard)) => {
+                for (generation, progress) in sizes {
+                    if let Some(dir) = duties.grew(shard, generation, progress) {
+                        self.publisher.add(Topic::Dir(dir), Change::Progress(generation, progress));
+                    }
+                }
+            }
+            (ToLeader::RepairFailed(generation), Role::Shard(duties), _) => {
+                duties.repairs.failed(generation, from, out)
+            }
+            _ => {}
+        }
+    }
+
+    fn admit(&mut self, from: NodeId, ask: Box<Ask>) {
+        if self.in_progress.len() >= MAX_IN_PROGRESS || !self.in_progress.insert((from, ask.id)) {
+            return;
+        }
+        if matches!(ask.request, Request::Query(_)) {
+            self.reads_are_urgent = true;
+            self.reads.push(Read::Query(from, ask));
+        } else {
+            self.commands.push(Command::Asked(from, ask));
+        }
+    }
+
+    fn contents(&self, topic: Topic, machine: &Machine) -> Vec<Change> {
+        match (&machine.state, &self.role, topic) {
+            (State::Shard(shard), Role::Shard(duties), Topic::Dir(dir)) => {
+                duties.contents(shard, dir)
+            }
+            (State::Root(root), ..) => root.roster.snapshot(),
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn refused(&mut self, node: NodeId, dialled: Duration, out: &Outbox) {
+        if let Role::Root(leases) = &mut self.role {
+            self.commands.extend(leases.refused(node, dialled, out).map(Command::Own));
+        }
+    }
+
+    pub fn tick(&mut self, replica: &mut Replica, machine: &Machine, around: &mut Around<'_>) {
+        self.reads_are_urgent = true;
+        self.publisher.tick(machine, around.views.roster(), around.out);
+        self.seats.tick(self.group, replica, around);
+        let requests = match (&mut self.role, &machine.state) {
+            (Role::Root(leases), State::Root(root)) => leases.tick(root, around.config, around.out),
+            (Role::Shard(duties), State::Shard(shard)) => duties.tick(shard, around.out),
+            _ => Vec::new(),
+        };
+        self.commands.extend(requests.into_iter().map(Command::Own));
+    }
+
+    /// Sends on what was applied. True if it has given the replica more to do.
+    pub fn advance(
+        &mut self,
+        output: Output,
+        replica: &mut Replica,
+        machine: &Machine,
+        around: &mut Around<'_>,
+    ) -> bool {
+        let changed = !output.changes.is_empty();
+        let requests = match (&mut self.role, &machine.state) {
+            (Role::Root(leases), State::Root(root)) if changed => {
+                leases.advance(root, around.config, around.out)
+            }
+            (Role::Shard(duties), State::Shard(shard)) => {
+                duties.advance(shard, changed, around.views, around.out)
+            }
+            _ => Vec::new(),
+        };
+        self.commands.extend(requests.into_iter().map(Command::Own));
+        self.send(output, machine, around.out);
+        self.answer_reads(replica, machine, around);
+        self.propose(replica) | self.confirm_reads(replica)
+    }
+
+    fn send(&mut self, output: Output, machine: &Machine, out: &mut Outbox) {
+        for (topic, change) in output.changes {
+            self.publisher.add(topic, change);
+        }
+        self.publisher.push(machine, out);
+        for (node, reply) in output.replies {
+            self.reply(node, reply, out);
+        }
+        let mut releases = BTreeMap::<NodeId, Vec<GenId>>::new();
+        for (node, generation) in output.releases {
+            releases.entry(node).or_default().push(generation);
+        }
+        for (node, generations) in releases {
+            out.send(node, Body::Holder(ToHolder::Release(generations)));
+        }
+    }
+
+    fn reply(&mut self, node: NodeId, reply: Reply, out: &mut Outbox) {
+        self.in_progress.remove(&(node, reply.id));
+        out.send(node, Body::Reply(Box::new(reply)));
+    }
+
+    fn propose(&mut self, replica: &mut Replica) -> bool {
+        let commands = std::mem::take(&mut self.commands);
+        if !commands.is_empty() && !replica.propose(encode(&commands)) {
+            self.in_progress.clear();
+        }
+        !commands.is_empty()
+    }
+
+    fn confirm_reads(&mut self, replica: &mut Replica) -> bool {
+        if !self.confirming.is_empty()
+            || !std::mem::take(&mut self.reads_are_urgent)
+            || self.reads.is_empty()
+        {
+            return false;
+        }
+        // No tag repeats, so a late acknowledgement cannot confirm a later round.
+        self.round += 1;
+        self.confirming = std::mem::take(&mut self.reads);
+        replica.confirm_read(self.round);
+        true
+    }
+
+    fn answer_reads(&mut self, replica: &mut Replica, machine: &Machine, around: &mut Around<'_>) {
+        let applied = replica.applied();
+        if !replica
+            .confirmed_reads
+            .iter()
+            .any(|&(tag, index)| tag == self.round && index <= applied)
+        {
+            return;
+        }
+        replica.confirmed_reads.clear();
+        for read in std::mem::take(&mut self.confirming) {
+            match (read, &self.role, &machine.state) {
+                (Read::Lease(heartbeat), Role::Root(leases), State::Root(root)) => {
+                    leases.answer(root, &heartbeat, around.out)
+                }
+                (Read::Lease(_), ..) => {}
+                (Read::Query(node, ask), ..) => {
+                    let version = match ask.request {
+                        Request::Query(Query::Sync(topic)) => machine.version(topic),
+                        _ => 0,
+                    };
+                    let answer = self.query(&ask, machine, around);
+                    self.reply(
+                        node,
+                        Reply { id: ask.id, answer, version, names: Vec::new() },
+                        around.out,
+                    );
+                }
+            }
+        }
+    }
+
+    fn query(&self, ask: &Ask, machine: &Machine, around: &Around<'_>) -> Answer {
+        match (&ask.request, &machine.state, ask.sender) {
+            (Request::Query(Query::Sync(_)), ..) => Ok(Outcome::Done),
+            (Request::Query(Query::Steps), State::Root(root), _) => {
+                Ok(Outcome::Steps(root.step_reports()))
+            }
+            (Request::Query(Query::Locate(id)), State::Shard(shard), _) => {
+                Ok(Outcome::Located(shard.locate(*id)))
+            }
+            (Request::Query(Query::Audit(_, copies)), State::Shard(shard), Some(holder)) => {
+                shard.audit(holder, copies)
+            }
+            (Request::Query(Query::Stats(_)), State::Shard(shard), _) => {
+                let settled = self.seats.are_settled() && shard.is_following(around.views.roster());
+                Ok(Outcome::Stats(Box::new(shard.stats(settled))))
+            }
+            _ => Err(Refusal::Invalid("the query went to the wrong group".into())),
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! A group's replicated state, and the sessions that make each request take effect once.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::change::Change;
+use crate::consensus::Replicated;
+use crate::message::{Ask, Reply};
+use crate::root::Root;
+use crate::shard::Shard;
+use crate::{
+    Answer, GenId, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, ShardOp, Topic,
+    encode,
+};
+
+/// One log entry is a list of these.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Asked(NodeId, Box<Ask>),
+    /// The leader's own, which nobody waits for and which may be repeated.
+    Own(Request),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Machine {
+    /// Counts commands. A topic's version is the count at its last change.
+    clock: u64,
+    sessions: BTreeMap<Incarnation, Session>,
+    pub state: State,
+    #[serde(skip)]
+    pub output: Output,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum State {
+    Root(Box<Root>),
+    Shard(Box<Shard>),
+}
+
+/// The replies that one incarnation may not have had yet.
+#[derive(Default, Serialize, Deserialize)]
+struct Session {
+    oldest: u64,
+    replies: BTreeMap<RequestId, Reply>,
+}
+
+/// What applying has produced. A leader sends it on, and a follower drops it.
+#[derive(Default)]
+pub(crate) struct Output {
+    /// The version of the command being applied.
+    pub version: u64,
+    pub changes: Vec<(Topic, Change)>,
+    pub releases: Vec<(NodeId, GenId)>,
+    pub replies: Vec<(NodeId, Reply)>,
+}
+
+impl Machine {
+    pub fn new(group: GroupId) -> Self {
+        let state = match group {
+            GroupId::Root => State::Root(Box::default()),
+            GroupId::Shard(shard) => State::Shard(Box::new(Shard::new(shard))),
+        };
+        // Version 1 names the root group's first seats, so no incarnation gets it.
+        Self { clock: 1, sessions: BTreeMap::new(), state, output: Output::default() }
+    }
+
+    pub fn version(&self, topic: Topic) -> u64 {
+        match (&self.state, topic) {
+            (State::Root(root), _) => root.version,
+            (State::Shard(shard), Topic::Dir(dir)) => shard.version(dir),
+            (State::Shard(_), Topic::Roster) => 0,
+        }
+    }
+
+    fn run(&mut self, sender: Option<Incarnation>, request: Request) -> Answer {
+        self.clock += 1;
+        self.output.version = self.clock;
+        let retires = request.may_retire();
+        let answer = match (&mut self.state, request) {
+            (State::Root(root), Request::Root(op)) => root.apply(op, &mut self.output),
+            (State::Shard(shard), Request::Shard(_, op)) => {
+                shard.apply(sender, op, &mut self.output)
+            }
+            _ => Err(Refusal::Invalid("the request went to the wrong group".into())),
+        };
+        if retires {
+            self.sessions.retain(|&sender, _| !self.state.is_retired(sender));
+        }
+        answer
+    }
+
+    /// `None` for a late copy of a request that its sender has had the answer to.
+    fn run_once(&mut self, ask: Ask) -> Option<Reply> {
+        let Ask { id, sender, oldest, request } = ask;
+        if let Some(sender) = sender {
+            if self.state.is_retired(sender) {
+                return Some(Reply {
+                    id,
+                    answer: Err(Refusal::Retired),
+                    version: 0,
+                    names: Vec::new(),
+                });
+            }
+            let session = self.sessions.entry(sender).or_default();
+            session.oldest = session.oldest.max(oldest.0);
+            session.replies = session.replies.split_off(&RequestId(session.oldest));
+            if id.0 < session.oldest || session.replies.contains_key(&id) {
+                return session.replies.get(&id).cloned();
+            }
+        }
+        let shows_names = !matches!(
+            request,
+            Request::Shard(
+                _,
+                ShardOp::Upkeep(_) | ShardOp::MarkRead { .. } | ShardOp::SetPath { .. }
+            )
+        );
+        let first_change = self.output.changes.len();
+        let answer = self.run(sender, request);
+        let names = self.output.changes[first_change..].iter().filter_map(|change| match change {
+            (Topic::Dir(dir), Change::Entry(name, entry)) if shows_names => {
+                Some((*dir, name.clone(), entry.clone()))
+            }
+            _ => None,
+        });
+        let version = match &self.state {
+            State::Root(root) => root.version,
+            State::Shard(_) => self.clock,
+        };
+        let reply = Reply { id, answer, version, names: names.collect() };
+        if let Some(session) = sender.and_then(|sender| self.sessions.get_mut(&sender)) {
+            session.replies.insert(id, reply.clone());
+        }
+        Some(reply)
+    }
+}
+
+impl State {
+    fn is_retired(&self, incarnation: Incarnation) -> bool {
+        match self {
+            Self::Root(root) => root.roster.is_retired(incarnation),
+            Self::Shard(shard) => shard.is_retired(incarnation),
+        }
+    }
+}
+
+impl Replicated for Machine {
+    fn apply(&mut self, entry: &[u8]) {
+        // Every voter skips an entry that cannot be read, so they still agree.
+        for command in postcard::from_bytes::<Vec<Command>>(entry).unwrap_or_default() {
+            match command {
+                Command::Own(request) => drop(self.run(None, request)),
+                Command::Asked(node, ask) => {
+                    let reply = self.run_once(*ask);
+                    self.output.replies.extend(reply.map(|reply| (node, reply)));
+                }
+            }
+        }
+    }
+
+    fn snapshot(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> Result<(), String> {
+        *self = postcard::from_bytes(snapshot).map_err(|error| error.to_string())?;
+        if let State::Shard(shard) = &mut self.state {
+            shard.reindex();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,246 @@
+//! What a node does for a group in which it holds a seat.
+
+mod leader;
+mod machine;
+mod publisher;
+mod seats;
+
+use std::time::Duration;
+
+use self::leader::Leader;
+use self::machine::Machine;
+pub(crate) use self::machine::Output;
+use crate::client::Client;
+use crate::consensus::{RaftMessage, Replica, Seat};
+use crate::message::{Body, ToLeader, ToVoter};
+use crate::outbox::Outbox;
+use crate::view::Views;
+use crate::{Config, GroupId, Incarnation, NodeId};
+
+/// How long a seat found on disk listens for a leader before it trusts that disk.
+const DORMANT_FOR: Duration = Duration::from_millis(1500);
+
+/// The gap between the campaigns of voters whose leader has crashed.
+const CAMPAIGN_GAP: Duration = Duration::from_millis(40);
+
+/// How long a seat goes without a leader before it asks whether it has been removed.
+const LONELY_AFTER: Duration = Duration::from_secs(4);
+
+/// The rest of the node, as a group needs it.
+pub(crate) struct Around<'a> {
+    pub config: &'a Config,
+    pub incarnation: Option<Incarnation>,
+    pub client: &'a mut Client,
+    pub views: &'a mut Views,
+    pub out: &'a mut Outbox,
+}
+
+pub(crate) struct Group {
+    id: GroupId,
+    replica: Replica,
+    machine: Machine,
+    leader: Option<Leader>,
+    /// A disk may be an old copy, so a seat found on one stays silent while the group has a leader
+    /// without it. That leader replaces it with a new seat.
+    dormant_until: Option<Duration>,
+    /// When to campaign, unless the term has moved on from this one.
+    campaign: Option<(Duration, u64)>,
+    led_at: Duration,
+    /// Set when this seat must be given up, to the reason.
+    pub ended: Option<String>,
+}
+
+impl Group {
+    /// A first seat of a new group, whose first voter campaigns at once. With no voters, a later seat.
+    pub fn new(id: GroupId, seat: Seat, voters: &[Seat], out: &mut Outbox) -> Self {
+        let machine = Machine::new(id);
+        let mut group = Self::of(id, Replica::new(id, seat, voters, &machine, out), machine, out);
+        group.campaign = (voters.first() == Some(&seat)).then_some((out.now, group.replica.term()));
+        group
+    }
+
+    pub fn recover(id: GroupId, records: &[Vec<u8>], out: &Outbox) -> Result<Self, String> {
+        let mut machine = Machine::new(id);
+        let replica = Replica::recover(id, records, &mut machine)?;
+        Ok(Self {
+            dormant_until: Some(out.now + DORMANT_FOR),
+            ..Self::of(id, replica, machine, out)
+        })
+    }
+
+    fn of(id: GroupId, replica: Replica, machine: Machine, out: &Outbox) -> Self {
+        Self {
+            id,
+            replica,
+            machine,
+            leader: None,
+            dormant_until: None,
+            campaign: None,
+            led_at: out.now,
+            ended: None,
+        }
+    }
+
+    pub fn seat(&self) -> Seat {
+        self.replica.seat()
+    }
+
+    /// The nodes that this seat believes to hold the others.
+    pub fn peers(&self) -> Vec<NodeId> {
+        self.replica.voters().into_iter().map(Seat::node).collect()
+    }
+
+    pub fn leader_hint(&self) -> Option<NodeId> {
+        self.replica.leader().map(Seat::node)
+    }
+
+    pub fn on_voter_message(&mut self, from: NodeId, message: ToVoter, out: &mut Outbox) {
+        match message {
+            ToVoter::Raft { speaker, message } => self.on_raft(speaker, *message, out),
+            ToVoter::Seated { seat, applied } => {
+                // It was seated at `applied`, so if it is not seated later it has been removed.
+                let seated = self.replica.voters().contains(&seat)
+                    || self.replica.learners().contains(&seat);
+                if !seated && applied > 0 && self.replica.applied() >= applied {
+                    out.send(from, Body::Voter(self.id, ToVoter::Unseated(seat)));
+                }
+            }
+            ToVoter::Unseated(seat) if seat == self.seat() => {
+                self.ended = Some("it was removed".into())
+            }
+            ToVoter::Unseated(_) => {}
+        }
+    }
+
+    fn on_raft(&mut self, speaker: Option<Incarnation>, message: RaftMessage, out: &mut Outbox) {
+        if message.to != self.seat() {
+            return;
+        }
+        if let Some(until) = &mut self.dormant_until {
+            if message.is_from_leader() {
+                *until = out.now + DORMANT_FOR;
+            }
+            return;
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.seats.heard(message.from, speaker, out);
+        }
+        if !self.replica.step(message) {
+            self.ended = Some("its disk is older than what it had acknowledged".into());
+        }
+    }
+
+    /// False if this node does not lead the group.
+    pub fn on_leader_message(
+        &mut self,
+        from: NodeId,
+        message: ToLeader,
+        around: &mut Around<'_>,
+    ) -> bool {
+        let is_current = self.replica.leads();
+        match &mut self.leader {
+            Some(leader)
+                if is_current
+                    && leader.term == self.replica.term()
+                    && leader.is_open(&self.machine) =>
+            {
+                leader.handle(from, message, &self.machine, around);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    pub fn link_broke(&mut self, node: NodeId) {
+        for seat in self.replica.voters().into_iter().filter(|seat| seat.node() == node) {
+            self.replica.link_broke(seat);
+        }
+    }
+
+    /// No server is listening on `node`, so there is no need to wait out an election timeout.
+    pub fn refused(&mut self, node: NodeId, dialled: Duration, out: &mut Outbox) {
+        if let Some(leader) = &mut self.leader {
+            leader.refused(node, dialled, out);
+        } else if self.leader_hint() == Some(node) {
+            let ahead = self
+                .replica
+                .voters()
+                .into_iter()
+                .filter(|&seat| seat < self.seat() && seat.node() != node)
+                .count();
+            self.replica.forget_leader();
+            self.campaign = Some((
+                out.now + CAMPAIGN_GAP / 8 + CAMPAIGN_GAP * ahead as u32,
+                self.replica.term(),
+            ));
+        }
+    }
+
+    pub fn persisted(&mut self, batch: u64) {
+        self.replica.persisted(batch);
+    }
+
+    pub fn tick(&mut self, around: &mut Around<'_>) {
+        let out = &mut *around.out;
+        if self.dormant_until.take_if(|until| *until <= out.now).is_some() {
+            self.campaign = Some((out.now + CAMPAIGN_GAP * out.rng.u32(0..8), self.replica.term()));
+        }
+        if self.dormant_until.is_none() {
+            self.replica.tick(out);
+        }
+        if self.replica.leader().is_some() && self.replica.voters().contains(&self.seat()) {
+            self.led_at = out.now;
+        } else if out.every(LONELY_AFTER, &mut self.led_at) {
+            let (seat, applied) = (self.seat(), self.replica.applied());
+            for node in
+                around.views.roster().seats.get(&self.id).cloned().unwrap_or_else(|| self.peers())
+            {
+                out.send(node, Body::Voter(self.id, ToVoter::Seated { seat, applied }));
+            }
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.tick(&mut self.replica, &self.machine, around);
+        }
+    }
+
+    /// Does all that can be done now.
+    pub fn advance(&mut self, around: &mut Around<'_>) {
+        self.campaign_if_due(around.out);
+        loop {
+            if let Err(cause) = self.replica.advance(&mut self.machine, around.out) {
+                self.ended = Some(cause);
+                return;
+            }
+            self.follow_role(around);
+            let output = std::mem::take(&mut self.machine.output);
+            let Some(leader) = &mut self.leader else { break };
+            if !leader.advance(output, &mut self.replica, &self.machine, around) {
+                break;
+            }
+        }
+        for message in self.replica.outgoing.drain(..) {
+            let to = message.to.node();
+            let message = ToVoter::Raft { speaker: around.incarnation, message: Box::new(message) };
+            around.out.send(to, Body::Voter(self.id, message));
+        }
+    }
+
+    fn campaign_if_due(&mut self, out: &mut Outbox) {
+        self.campaign
+            .take_if(|(_, term)| *term != self.replica.term() || self.replica.leader().is_some());
+        if let Some((at, _)) = &mut self.campaign
+            && out.is_due(*at)
+        {
+            self.replica.campaign();
+            *at = out.now + CAMPAIGN_GAP * 5;
+        }
+    }
+
+    fn follow_role(&mut self, around: &mut Around<'_>) {
+        let term = self.replica.leads().then(|| self.replica.term());
+        if self.leader.as_ref().map(|leader| leader.term) != term {
+            self.leader = term.map(|term| Leader::new(self.id, term, &self.machine, around));
+            self.replica.confirmed_reads.clear();
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Keeps a group's voters on live nodes, one change at a time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Around;
+use crate::client::Asker;
+use crate::consensus::{Replica, Seat, SeatChange};
+use crate::outbox::Outbox;
+use crate::{
+    GroupId, Incarnation, MAX_VOTERS, MIN_NODES, Membership, NodeId, Request, RootOp, Roster,
+    Standing,
+};
+
+/// A seat that answered within this long is kept, whatever the roster says of its node.
+const QUIET_FOR: Duration = Duration::from_millis(500);
+
+/// How often the roster's hint is corrected.
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Health {
+    Staying,
+    Draining,
+    Gone,
+}
+
+pub(super) struct Seats {
+    /// When each seat last spoke, and as which incarnation. After a whole cluster restarts, seats
+    /// live on under later incarnations than they are named for.
+    heard: BTreeMap<Seat, (Duration, Option<Incarnation>)>,
+    leading_since: Duration,
+    /// What was applied at the last tick. A learner that has it has caught up.
+    applied: u64,
+    announced_at: Duration,
+    settled: bool,
+}
+
+impl Seats {
+    pub fn new(out: &Outbox) -> Self {
+        Self {
+            heard: BTreeMap::new(),
+            leading_since: out.now,
+            applied: u64::MAX,
+            announced_at: Duration::ZERO,
+            settled: false,
+        }
+    }
+
+    pub fn heard(&mut self, seat: Seat, speaker: Option<Incarnation>, out: &Outbox) {
+        self.heard.insert(seat, (out.now, speaker));
+    }
+
+    /// Whether the group had all the live voters that it can have, at the last tick.
+    pub fn are_settled(&self) -> bool {
+        self.settled
+    }
+
+    pub fn tick(&mut self, group: GroupId, replica: &mut Replica, around: &mut Around<'_>) {
+        let (roster, out) = (around.views.roster(), &mut *around.out);
+        self.settled = false;
+        if roster.founders.is_empty() || replica.is_changing_seats() {
+            return;
+        }
+        self.heard(replica.seat(), around.incarnation, out);
+        let (voters, learners) = (replica.voters(), replica.learners());
+        self.heard.retain(|seat, _| voters.contains(seat) || learners.contains(seat));
+        match self.next_change(replica, roster, out) {
+            Some(SeatChange::Remove(seat)) if seat == replica.seat() => {
+                let heirs = voters
+                    .iter()
+                    .filter(|&&seat| self.health(seat, roster, out) == Health::Staying);
+                if let Some(&heir) = heirs.max_by_key(|seat| self.heard.get(seat)) {
+                    replica.hand_over(heir);
+                }
+            }
+            Some(change) => {
+                tracing::debug!(?group, ?change, "changing seats");
+                replica.change_seats(change);
+            }
+            None => {
+                self.settled =
+                    learners.is_empty() && voters.iter().all(|&seat| self.is_present(seat, roster))
+            }
+        }
+        self.applied = replica.applied();
+
+        // Clients try the first node first.
+        let mut nodes: Vec<NodeId> = voters.iter().map(|seat| seat.node()).collect();
+        nodes.sort_by_key(|&node| (node != out.me, node));
+        nodes.dedup();
+        if roster.seats.get(&group) != Some(&nodes)
+            && out.every(ANNOUNCE_EVERY, &mut self.announced_at)
+        {
+            let request = Request::Root(RootOp::Membership(Membership::Seats { group, nodes }));
+            around.client.ask_unless_asking(Asker::Seats(group), request);
+        }
+    }
+
+    fn next_change(
+        &self,
+        replica: &Replica,
+        roster: &Roster,
+        out: &mut Outbox,
+    ) -> Option<SeatChange> {
+        let (voters, learners) = (replica.voters(), replica.learners());
+        let with = |seats: &[Seat], health| -> Vec<Seat> {
+            seats.iter().copied().filter(|&seat| self.health(seat, roster, out) == health).collect()
+        };
+        let (staying, learning) =
+            (with(&voters, Health::Staying), with(&learners, Health::Staying));
+        let wanted = roster.staying().count().min(MAX_VOTERS);
+        if let Some(&seat) = learners.iter().find(|seat| !learning.contains(seat)) {
+            return Some(SeatChange::Remove(seat));
+        }
+        // Below three, a dead voter is worth keeping: it may come back with its disk.
+        if let Some(&seat) =
+            with(&voters, Health::Gone).first().filter(|_| staying.len() >= MIN_NODES)
+        {
+            return Some(SeatChange::Remove(seat));
+        }
+        if let Some(&seat) = learning.iter().find(|&&seat| replica.has_reached(seat, self.applied))
+        {
+            return Some(SeatChange::Promote(seat));
+        }
+        if let Some(&seat) = with(&voters, Health::Draining)
+            .first()
+            .filter(|_| staying.len() >= wanted.max(MIN_NODES))
+        {
+            return Some(SeatChange::Remove(seat));
+        }
+        if staying.len() + learning.len() >= wanted {
+            return None;
+        }
+        let is_free = |member: &Incarnation| {
+            !staying.iter().chain(&learning).any(|seat| seat.node() == member.node())
+        };
+        let free: Vec<Seat> = roster
+            .staying()
+            .filter(is_free)
+            .map(Seat::of)
+            .filter(|seat| !voters.contains(seat))
+            .collect();
+        out.rng.choice(free).map(SeatChange::AddLearner)
+    }
+
+    fn speaker(&self, seat: Seat) -> Incarnation {
+        self.heard.get(&seat).and_then(|&(_, speaker)| speaker).unwrap_or(seat.incarnation())
+    }
+
+    fn is_present(&self, seat: Seat, roster: &Roster) -> bool {
+        roster.members.contains_key(&seat.node()) && !roster.is_retired(self.speaker(seat))
+    }
+
+    fn health(&self, seat: Seat, roster: &Roster, out: &Outbox) -> Health {
+        let heard_at = self.heard.get(&seat).map_or(self.leading_since, |&(at, _)| at);
+        match roster.members.get(&seat.node()).map(|member| member.standing) {
+            _ if !self.is_present(seat, roster) && out.since(heard_at) >= QUIET_FOR => Health::Gone,
+            Some(Standing::Draining | Standing::Removed) => Health::Draining,
+            _ => Health::Staying,
+        }
+    }
+}

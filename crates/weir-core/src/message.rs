@@ -1,0 +1,169 @@
+//! What cores say to each other.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::change::Change;
+use crate::consensus::{RaftMessage, Seat};
+use crate::{
+    Answer, DirId, Entry, GenId, GroupId, Incarnation, Name, NodeId, Progress, Request, RequestId,
+    ShardId, Sum, Topic,
+};
+
+/// What one node's core says to another's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Message(pub(crate) Body);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Genesis(Genesis),
+    /// For whichever of the group's seats the receiver holds.
+    Voter(GroupId, ToVoter),
+    /// Answered with `NotLeader` by anyone but the group's leader.
+    Leader(GroupId, ToLeader),
+    Leads {
+        group: GroupId,
+        term: u64,
+    },
+    NotLeader {
+        group: GroupId,
+        hint: Option<NodeId>,
+    },
+    Reply(Box<Reply>),
+    Lease {
+        incarnation: Incarnation,
+        sent: Duration,
+        verdict: LeaseVerdict,
+    },
+    View(Topic, ToView),
+    Holder(ToHolder),
+}
+
+/// Founding the root group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Genesis {
+    Probe,
+    /// The sender, known by this nonce, has never seen the cluster.
+    Blank(u64),
+    Founded,
+    /// The processes with these nonces take the root group's first seats.
+    Found(Vec<(NodeId, u64)>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToVoter {
+    Raft {
+        speaker: Option<Incarnation>,
+        message: Box<RaftMessage>,
+    },
+    /// From a seat that has heard no leader for a while: has it been removed?
+    Seated {
+        seat: Seat,
+        applied: u64,
+    },
+    Unseated(Seat),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToLeader {
+    WhoLeads,
+    Ask(Box<Ask>),
+    Heartbeat(Heartbeat),
+    /// Asks for a place in the topic's tree, above the parent that let the sender down.
+    Watch {
+        topic: Topic,
+        have: Option<u64>,
+        avoid: Option<NodeId>,
+    },
+    Unwatch(Topic),
+    Sizes(Vec<(GenId, Progress)>),
+    RepairFailed(GenId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ask {
+    pub id: RequestId,
+    pub sender: Option<Incarnation>,
+    /// The sender's requests to this group below this one are all answered.
+    pub oldest: RequestId,
+    pub request: Request,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Reply {
+    pub id: RequestId,
+    pub answer: Answer,
+    /// A view at this version shows what the answer speaks of.
+    pub version: u64,
+    /// The names that the request changed.
+    pub names: Vec<(DirId, Name, Option<Entry>)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub incarnation: Incarnation,
+    /// On the sender's clock. A lease counts from here.
+    pub sent: Duration,
+    /// How long since the sender had a reply. A node that can speak but not hear is silent too.
+    pub deaf_for: Duration,
+    /// The sender is without a lease, so its programs are waiting.
+    pub urgent: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LeaseVerdict {
+    Granted,
+    /// The sender has been deaf too long for a full lease. Now that it has heard this, it is not.
+    AskAgain,
+    Retired,
+    Removed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToView {
+    /// The leader's answer to a watch.
+    Parent(NodeId),
+    Attach {
+        have: Option<u64>,
+    },
+    Detach,
+    /// `age` is how long ago the sender last knew its own view to be current.
+    Update {
+        update: Arc<Update>,
+        age: Duration,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Update {
+    /// The version that the changes apply to. Without one they are the whole topic.
+    pub from: Option<u64>,
+    pub to: u64,
+    pub changes: Vec<Change>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToHolder {
+    /// These generations are gone for good.
+    Release(Vec<GenId>),
+    Repair {
+        generation: GenId,
+        sum: Sum,
+        from: Vec<Incarnation>,
+    },
+    Save {
+        generation: GenId,
+        sum: Sum,
+        path: Name,
+        save_to: String,
+    },
+}
+
+impl Body {
+    pub fn to_shard(shard: ShardId, message: ToLeader) -> Self {
+        Self::Leader(GroupId::Shard(shard), message)
+    }
+}

@@ -1,0 +1,406 @@
+//! One node's core: routes inputs to its parts, and keeps them moving.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, Hasher};
+use std::time::Duration;
+
+use crate::client::{Asker, Client, Copies, Found, Founding, Membership, Pending, Sizes};
+use crate::consensus::Seat;
+use crate::group::{Around, Group};
+use crate::message::{Body, Reply, ToVoter};
+use crate::outbox::Outbox;
+use crate::view::Views;
+use crate::{
+    Config, DirId, DirView, Effect, GenId, GroupId, Incarnation, Input, LogWrite, NodeId, Now,
+    Outcome, Query, Recovered, Refusal, Request, RequestId, Roster, ShardId, Standing, TICK,
+    TaskId, Topic,
+};
+
+/// How long after joining a node puts off serving, to claim the copies that it has.
+const CLAIM_LIMIT: Duration = Duration::from_secs(5);
+
+/// The protocol as one node runs it. Call [`poll`](Self::poll) after anything else that takes the
+/// time, and at the [`deadline`](Self::deadline).
+pub struct Core {
+    config: Config,
+    out: Outbox,
+    founding: Founding,
+    membership: Membership,
+    client: Client,
+    views: Views,
+    copies: Copies,
+    sizes: Sizes,
+    groups: BTreeMap<GroupId, Group>,
+    /// The seats that this process has taken. One that it has given up must never start afresh.
+    taken: BTreeSet<(GroupId, Seat)>,
+    serial: u64,
+    next_tick: Duration,
+    roster_seen: u64,
+    /// Whether this incarnation has done all that comes before serving.
+    is_ready: bool,
+    was_serving: bool,
+}
+
+impl Core {
+    /// Fails if the stored records cannot be read.
+    pub fn new(config: Config, disk: Recovered, now: Now) -> Result<Self, String> {
+        let mut out = Outbox::new(config.node, config.seed, now);
+        let mut groups = BTreeMap::new();
+        for (id, records) in disk.logs.iter().filter(|(_, records)| !records.is_empty()) {
+            let group = Group::recover(*id, records, &out)
+                .map_err(|cause| format!("the log of {id:?} is unreadable: {cause}"))?;
+            groups.insert(*id, group);
+        }
+        Ok(Self {
+            founding: Founding::new(!groups.is_empty() || !disk.copies.is_empty(), &mut out),
+            membership: Membership::default(),
+            client: Client::new(&mut out),
+            views: Views::new(&out),
+            copies: Copies::new(disk.copies),
+            sizes: Sizes::default(),
+            groups,
+            taken: BTreeSet::new(),
+            serial: 0,
+            next_tick: now.steady,
+            roster_seen: 0,
+            is_ready: false,
+            was_serving: false,
+            config,
+            out,
+        })
+    }
+
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.membership.incarnation
+    }
+
+    /// Whether programs may be answered. While it is false they wait.
+    pub fn is_serving(&self, now: Now) -> bool {
+        now.steady < self.lease_until()
+    }
+
+    /// When this node stops serving unless it hears more, on the steady clock.
+    pub fn lease_until(&self) -> Duration {
+        if self.is_ready { self.membership.lease_until } else { Duration::ZERO }
+    }
+
+    pub fn deadline(&self) -> Duration {
+        self.out.wake
+    }
+
+    pub fn roster(&self) -> &Roster {
+        self.views.roster()
+    }
+
+    /// `None` while the view is being loaded or is stale. [`Effect::DirChanged`] follows.
+    pub fn directory(&mut self, now: Now, dir: DirId) -> Option<&DirView> {
+        self.out.set_time(now);
+        self.views.directory(dir, &self.out)
+    }
+
+    /// Keeps a view, which is otherwise dropped some time after its last use.
+    pub fn pin(&mut self, now: Now, dir: DirId) {
+        self.out.set_time(now);
+        self.views.pin(dir, &self.out);
+    }
+
+    pub fn unpin(&mut self, dir: DirId) {
+        self.views.unpin(dir, &self.out);
+    }
+
+    /// One [`Effect::Settled`] follows, however the file is renamed or replaced.
+    pub fn track(&mut self, now: Now, dir: DirId, generation: GenId) {
+        self.out.set_time(now);
+        self.views.track(dir, generation, &self.out);
+    }
+
+    pub fn untrack(&mut self, generation: GenId) {
+        self.views.untrack(generation);
+    }
+
+    /// `None` while this node is not a member, as for the next two.
+    pub fn new_generation(&mut self, dir: DirId) -> Option<GenId> {
+        self.new_serial(dir.shard()).map(|(home, serial)| GenId { home, serial })
+    }
+
+    pub fn new_task(&mut self) -> Option<TaskId> {
+        self.new_serial(ShardId(0)).map(|(node, serial)| TaskId { node, serial })
+    }
+
+    /// Directories at the top, and those that rules write into, are spread over the shards. Others
+    /// stay with their parent, so that renames between them are atomic.
+    pub fn new_dir(&mut self, parent: DirId, path: &[u8]) -> Option<DirId> {
+        let roster = self.views.roster();
+        let mut shard = parent.shard();
+        if parent == DirId::ROOT || roster.rules.pipeline.rules_children(path) {
+            let mut hasher = rustc_hash::FxBuildHasher.build_hasher();
+            hasher.write(path);
+            shard = ShardId(hasher.finish().checked_rem(roster.founders.len() as u64)? as u16);
+        }
+        self.new_serial(shard).map(|(maker, serial)| DirId { maker, serial })
+    }
+
+    fn new_serial(&mut self, shard: ShardId) -> Option<(Incarnation, u64)> {
+        self.serial += 1;
+        Some((self.membership.incarnation?, self.serial << 16 | u64::from(shard.0)))
+    }
+
+    /// An [`Effect::Answer`] follows.
+    pub fn submit(&mut self, now: Now, request: Request) -> RequestId {
+        self.set_time(now);
+        if let Request::Query(Query::Sync(topic)) = request {
+            self.views.prepare(topic, &self.out);
+        }
+        self.client.ask(Asker::Shell, request)
+    }
+
+    /// Stops retrying a query. A change runs to its end.
+    pub fn cancel(&mut self, request: RequestId) {
+        self.client.cancel(request);
+    }
+
+    pub fn handle(&mut self, now: Now, input: Input) {
+        self.set_time(now);
+        let out = &mut self.out;
+        match input {
+            Input::Message { from, message } => self.on_message(from, message.0),
+            Input::LinkBroke(node) => self.link_broke(node),
+            Input::Refused { node, dialled } => {
+                self.groups.values_mut().for_each(|group| group.refused(node, dialled, out));
+                self.link_broke(node);
+            }
+            Input::Persisted { batch } => {
+                self.groups.values_mut().for_each(|group| group.persisted(batch))
+            }
+            Input::Growing(growing) => self.sizes.report(growing, &mut self.client, out),
+            Input::Holding { generation, sum } => self.copies.holding(generation, sum),
+            Input::Dropped(generation) => self.copies.dropped(generation, &mut self.client),
+            Input::FetchFailed(generation) => {
+                self.copies.fetch_failed(generation, &self.client, out)
+            }
+        }
+    }
+
+    pub fn poll(&mut self, now: Now) -> Vec<Effect> {
+        self.set_time(now);
+        self.out.wake = self.next_tick;
+        loop {
+            while let Some(body) = self.out.to_self.pop_front() {
+                self.on_message(self.out.me, body);
+            }
+            self.advance();
+            if self.out.to_self.is_empty() {
+                break;
+            }
+        }
+        let is_serving = self.is_serving(now);
+        if std::mem::replace(&mut self.was_serving, is_serving) != is_serving {
+            self.out.emit(Effect::RosterChanged);
+        }
+        self.out.take()
+    }
+
+    /// Ticks first, so that after a pause the timeouts run out before old messages are believed.
+    fn set_time(&mut self, now: Now) {
+        self.out.set_time(now);
+        if self.out.now >= self.next_tick {
+            self.next_tick = self.out.now + TICK;
+            self.founding.tick(&self.config, &mut self.out);
+            self.client.tick(&self.out);
+            self.views.tick(&mut self.client, &mut self.out);
+            self.copies.tick(&mut self.client, &self.out);
+            let (groups, mut around) = self.split();
+            groups.values_mut().for_each(|group| group.tick(&mut around));
+        }
+    }
+
+    fn split(&mut self) -> (&mut BTreeMap<GroupId, Group>, Around<'_>) {
+        let Self { config, out, client, views, groups, membership, .. } = self;
+        (groups, Around { config, incarnation: membership.incarnation, client, views, out })
+    }
+
+    fn advance(&mut self) {
+        if std::mem::replace(&mut self.roster_seen, self.views.roster_version()) != self.roster_seen
+        {
+            self.follow_roster();
+        }
+        self.membership.advance(&self.config, &mut self.client, &mut self.out);
+        self.copies.advance(&mut self.client);
+        let (groups, mut around) = self.split();
+        groups.retain(|&id, group| {
+            if group.ended.is_none() {
+                group.advance(&mut around);
+            }
+            if let Some(cause) = &group.ended {
+                tracing::info!(group = ?id, "giving up a seat: {cause}");
+                around.out.write(LogWrite::Erase(id));
+            }
+            group.ended.is_none()
+        });
+        self.views.advance(&mut self.client, &mut self.out);
+        self.client.advance(self.membership.incarnation, &mut self.out);
+        let peers = |id| self.groups.get(&id).map(Group::peers).unwrap_or_default();
+        self.client.routes.advance(&self.config, self.views.roster(), peers, &mut self.out);
+
+        if let (false, Some(me), roster) = (self.is_ready, self.incarnation(), self.views.roster())
+        {
+            let is_listed =
+                roster.members.get(&me.node()).is_some_and(|member| member.incarnation == me);
+            let has_claimed = self.copies.are_claimed()
+                || self.out.since(self.membership.joined_at) >= CLAIM_LIMIT;
+            self.is_ready = is_listed && !roster.founders.is_empty() && has_claimed;
+        }
+    }
+
+    fn follow_roster(&mut self) {
+        let roster = self.views.roster();
+        self.copies.roster_changed(roster);
+        let Some(me) = self.incarnation() else { return };
+        if roster.is_retired(me) {
+            self.membership.is_removed |= roster.members[&me.node()].standing == Standing::Removed;
+            return self.retire();
+        }
+        for (shard, voters) in roster
+            .shards()
+            .zip(roster.founders.clone().iter())
+            .filter(|(_, voters)| voters.contains(&me))
+        {
+            self.take_seat(
+                GroupId::Shard(shard),
+                Seat::of(me),
+                &voters.iter().copied().map(Seat::of).collect::<Vec<_>>(),
+            );
+        }
+    }
+
+    fn take_seat(&mut self, id: GroupId, seat: Seat, first_voters: &[Seat]) {
+        if self.taken.insert((id, seat)) {
+            self.groups.insert(id, Group::new(id, seat, first_voters, &mut self.out));
+        }
+    }
+
+    fn retire(&mut self) {
+        tracing::warn!("this node has lost its membership: its growing files have failed");
+        self.membership.retire();
+        self.is_ready = false;
+        self.out.emit(Effect::Retired);
+        for (request, _) in
+            self.client.abandon().into_iter().filter(|(_, pending)| pending.asker == Asker::Shell)
+        {
+            self.out.emit(Effect::Answer { request, answer: Err(Refusal::Retired) });
+        }
+        self.copies.audit_all();
+    }
+
+    fn link_broke(&mut self, node: NodeId) {
+        self.groups.values_mut().for_each(|group| group.link_broke(node));
+        self.client.link_broke(node);
+        self.views.link_broke(node, &mut self.out);
+    }
+
+    fn on_message(&mut self, from: NodeId, body: Body) {
+        let out = &mut self.out;
+        match body {
+            Body::Genesis(message) => {
+                if let Some(voters) = self.founding.handle(from, message, &self.config, out) {
+                    self.take_seat(GroupId::Root, Founding::seat(self.config.node), &voters);
+                }
+            }
+            Body::Voter(id, message) => self.on_voter_message(from, id, message),
+            Body::Leader(id, message) => {
+                let (groups, mut around) = self.split();
+                if !groups
+                    .get_mut(&id)
+                    .is_some_and(|group| group.on_leader_message(from, message, &mut around))
+                {
+                    let hint = self
+                        .groups
+                        .get(&id)
+                        .and_then(Group::leader_hint)
+                        .or(self.client.routes.known(id));
+                    self.out.send(from, Body::NotLeader { group: id, hint });
+                }
+            }
+            Body::Leads { group, term } => self.on_leads(from, group, term),
+            Body::NotLeader { group, hint } => {
+                self.client.routes.not_leader(group, from, hint, out)
+            }
+            Body::Reply(reply) => {
+                if let Some(pending) = self.client.answered(reply.id) {
+                    self.on_reply(pending, *reply);
+                }
+            }
+            Body::Lease { incarnation, sent, verdict } => {
+                if self.membership.lease(incarnation, sent, verdict, &self.config, out) {
+                    self.retire();
+                }
+            }
+            Body::View(topic, message) => self.views.handle(from, topic, message, out),
+            Body::Holder(message) => self.copies.handle(message, out),
+        }
+    }
+
+    fn on_voter_message(&mut self, from: NodeId, id: GroupId, message: ToVoter) {
+        // A leader that writes to this very incarnation has given it a seat.
+        if let (ToVoter::Raft { message, .. }, Some(me)) = (&message, self.incarnation())
+            && message.is_from_leader()
+            && message.to == Seat::of(me)
+        {
+            self.take_seat(id, message.to, &[]);
+        }
+        if let Some(group) = self.groups.get_mut(&id) {
+            group.on_voter_message(from, message, &mut self.out);
+        }
+    }
+
+    fn on_leads(&mut self, leader: NodeId, group: GroupId, term: u64) {
+        self.founding.is_founded = true;
+        let found = self.client.routes.leads(group, leader, term);
+        if found != Found::Nothing {
+            self.client.resend(group);
+            self.sizes.forget(group);
+            if group == GroupId::Root {
+                self.membership.beat_now();
+            }
+            self.views.leader_found(group, found == Found::NewLeader, &mut self.out);
+        }
+    }
+
+    fn on_reply(&mut self, pending: Pending, reply: Reply) {
+        let Reply { id, answer, version, names } = reply;
+        let out = &mut self.out;
+        match (pending.asker, pending.request) {
+            (Asker::Shell, Request::Query(Query::Sync(topic))) => {
+                self.views.answer_at(topic, version, id, answer, out)
+            }
+            (Asker::Shell, Request::Root(_)) => {
+                self.views.answer_at(Topic::Roster, version, id, answer, out)
+            }
+            (Asker::Shell, _) => {
+                for (dir, name, entry) in names {
+                    self.views.run_ahead(dir, name, entry, version, out);
+                }
+                out.emit(Effect::Answer { request: id, answer });
+            }
+            (Asker::Join, _) => {
+                self.membership.joined(answer, out);
+                self.follow_roster();
+            }
+            (Asker::Seats(_), _) => {}
+            (Asker::Locate(generation), _) => {
+                if let Ok(Outcome::Located(located)) = answer {
+                    self.views.located(generation, located, out);
+                }
+            }
+            (Asker::Audit(_), request) => self.copies.audited(
+                request,
+                answer,
+                self.views.roster(),
+                &self.config,
+                &mut self.client,
+                out,
+            ),
+            (Asker::Disown(generation), _) => self.copies.disowned(generation, &answer),
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! The root leader's duties: grant leases, retire the dead and the silent, and found the shards.
+//!
+//! All spans are shares of the timeout. A lease ends at 0.6 after its heartbeat was sent, and is
+//! granted only to a node last heard at most 0.3 before that. A new leader counts every node as
+//! last heard 0.2 before its election. So a lease always ends a tenth before its node is retired.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Root;
+use crate::message::{Body, Heartbeat, LeaseVerdict};
+use crate::outbox::Outbox;
+use crate::{
+    Config, GroupId, Incarnation, MAX_VOTERS, MIN_NODES, Membership, NodeId, Request, RootOp,
+    Standing, TICK,
+};
+
+pub(crate) const LEASE_SHARE: f64 = 0.6;
+const DEAF_SHARE: f64 = 0.3;
+const ELECTION_SHARE: f64 = 0.2;
+
+/// Founding waits this long for the next node to join, unless all have.
+const STRAGGLER_WAIT: Duration = Duration::from_secs(3);
+
+pub(crate) struct Leases {
+    term: u64,
+    timeout: Duration,
+    members: BTreeMap<NodeId, Watched>,
+    ticked_at: Duration,
+    joined_at: Duration,
+}
+
+struct Watched {
+    incarnation: Incarnation,
+    /// Its server was listening by then, so a later refusal means that it has crashed.
+    known_since: Duration,
+    heard_at: Duration,
+    called_at: Duration,
+    /// Its retirement has been proposed, so it gets no more leases.
+    condemned: bool,
+}
+
+impl Leases {
+    pub fn new(root: &Root, term: u64, config: &Config, out: &mut Outbox) -> Self {
+        let mut leases = Self {
+            term,
+            timeout: config.timeout,
+            members: BTreeMap::new(),
+            ticked_at: out.now,
+            joined_at: out.now,
+        };
+        leases.follow(root, out.now.saturating_sub(config.timeout.mul_f64(ELECTION_SHARE)), out);
+        // Calling each member shows which have crashed, the last leader among them.
+        for &node in leases.members.keys() {
+            out.send(node, Body::Leads { group: GroupId::Root, term });
+        }
+        leases
+    }
+
+    fn follow(&mut self, root: &Root, heard_at: Duration, out: &Outbox) {
+        self.members.retain(|_, watched| root.live_member(watched.incarnation).is_some());
+        for (&node, member) in root.roster.members.iter().filter(|(_, member)| member.is_live()) {
+            self.members.entry(node).or_insert_with(|| {
+                self.joined_at = out.now;
+                Watched {
+                    incarnation: member.incarnation,
+                    known_since: out.now,
+                    heard_at,
+                    called_at: out.now,
+                    condemned: false,
+                }
+            });
+        }
+    }
+
+    fn watched(&self, incarnation: Incarnation) -> Option<&Watched> {
+        self.members.get(&incarnation.node()).filter(|watched| watched.incarnation == incarnation)
+    }
+
+    pub fn heard(&mut self, heartbeat: &Heartbeat, out: &Outbox) {
+        if let Some(watched) = self.members.get_mut(&heartbeat.incarnation.node())
+            && watched.incarnation == heartbeat.incarnation
+        {
+            watched.heard_at = watched.heard_at.max(out.now.saturating_sub(heartbeat.deaf_for));
+        }
+    }
+
+    /// Call this only once a quorum has confirmed, after the heartbeat came, that this node leads.
+    pub fn answer(&self, root: &Root, heartbeat: &Heartbeat, out: &mut Outbox) {
+        let Heartbeat { incarnation, sent, deaf_for, .. } = *heartbeat;
+        let standing = root.roster.members.get(&incarnation.node()).map(|member| member.standing);
+        let verdict = match self.watched(incarnation) {
+            Some(watched) if watched.condemned => return,
+            Some(_) if deaf_for > self.timeout.mul_f64(DEAF_SHARE) => LeaseVerdict::AskAgain,
+            Some(_) => LeaseVerdict::Granted,
+            None if standing == Some(Standing::Removed) => LeaseVerdict::Removed,
+            None => LeaseVerdict::Retired,
+        };
+        out.send(incarnation.node(), Body::Lease { incarnation, sent, verdict });
+    }
+
+    pub fn refused(&mut self, node: NodeId, dialled: Duration, out: &Outbox) -> Option<Request> {
+        let watched = self
+            .members
+            .get_mut(&node)
+            .filter(|watched| dialled >= watched.known_since && !watched.condemned)?;
+        Some(watched.condemn("its host refused a connection", out))
+    }
+
+    /// Call this when the roster has changed.
+    pub fn advance(&mut self, root: &Root, config: &Config, out: &Outbox) -> Vec<Request> {
+        self.follow(root, out.now, out);
+        self.found(root, config, out).into_iter().collect()
+    }
+
+    pub fn tick(&mut self, root: &Root, config: &Config, out: &mut Outbox) -> Vec<Request> {
+        // While this node was itself held up it could hear nobody.
+        let held_up =
+            out.since(std::mem::replace(&mut self.ticked_at, out.now)).saturating_sub(TICK * 5);
+        let mut requests = Vec::from_iter(self.found(root, config, out));
+        for (&node, watched) in &mut self.members {
+            watched.heard_at = (watched.heard_at + held_up).min(out.now);
+            let silence = out.since(watched.heard_at);
+            if (silence >= self.timeout || watched.condemned)
+                && (!watched.condemned || out.every(TICK * 10, &mut watched.called_at))
+            {
+                requests.push(watched.condemn("it fell silent", out));
+            } else if silence > self.timeout / 4 && out.every(TICK * 5, &mut watched.called_at) {
+                out.send(node, Body::Leads { group: GroupId::Root, term: self.term });
+            }
+        }
+        requests
+    }
+
+    /// Spreads the shards' seats, and their first leaders, evenly over the members.
+    fn found(&self, root: &Root, config: &Config, out: &Outbox) -> Option<Request> {
+        let has_waited =
+            self.members.len() >= config.nodes.len() || out.since(self.joined_at) >= STRAGGLER_WAIT;
+        if !root.roster.founders.is_empty() || self.members.len() < MIN_NODES || !has_waited {
+            return None;
+        }
+        let members: Vec<Incarnation> = root.roster.staying().collect();
+        let size = members.len().min(MAX_VOTERS);
+        let voters = |nth: usize| {
+            (0..size)
+                .map(|seat| members[(nth * size + (seat + nth) % size) % members.len()])
+                .collect()
+        };
+        let shards = (1..=usize::from(config.shards.max(1))).map(voters).collect();
+        Some(Request::Root(RootOp::Membership(Membership::Found {
+            shards,
+            rules: config.rules.clone(),
+        })))
+    }
+}
+
+impl Watched {
+    fn condemn(&mut self, cause: &str, out: &Outbox) -> Request {
+        if !std::mem::replace(&mut self.condemned, true) {
+            tracing::warn!(incarnation = %self.incarnation, "retiring a node: {cause}");
+        }
+        self.called_at = out.now;
+        Request::Root(RootOp::Membership(Membership::Retire {
+            incarnation: self.incarnation,
+            at_ns: out.wall_ns,
+        }))
+    }
+}

@@ -1,0 +1,171 @@
+//! The root group's state: who is a member, the shard map, the rules and the steps.
+
+mod leases;
+mod steps;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::leases::{LEASE_SHARE, Leases};
+use self::steps::Steps;
+use crate::change::Change;
+use crate::group::Output;
+use crate::{
+    Answer, GroupId, Host, Incarnation, MIN_NODES, Member, Membership, NodeId, Outcome, Refusal,
+    RootOp, Roster, Rules, ShardId, Standing, StepReport, Topic,
+};
+
+/// How many of a node's joins are remembered, so that a late repeat does not unseat a later one.
+const JOINS_KEPT: usize = 4;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Root {
+    pub roster: Roster,
+    /// The version of the roster's last change.
+    pub version: u64,
+    /// The nonces of each node's latest joins, newest first.
+    joins: BTreeMap<NodeId, Vec<u64>>,
+    steps: Steps,
+}
+
+impl Root {
+    pub fn apply(&mut self, op: RootOp, output: &mut Output) -> Answer {
+        let mut outcome = Outcome::Done;
+        match op {
+            RootOp::Apply { rules } => self.set_rules(rules, output)?,
+            RootOp::StartTask { task, .. } if self.roster.is_retired(task.node) => {
+                return Err(Refusal::Retired);
+            }
+            RootOp::StartTask { task, step } => self.steps.start(task, step),
+            RootOp::EndTask { task, succeeded } => self.steps.end(task, succeeded)?,
+            RootOp::Finish { step, succeeded } => self.steps.finish(step, succeeded),
+            RootOp::Drain { node } => self.drain(node, output)?,
+            RootOp::Remove { node } => {
+                let member = self.roster.members.get(&node).ok_or(Refusal::NotFound)?.clone();
+                if member.standing == Standing::Up {
+                    return Err(Refusal::Invalid(format!(
+                        "{} is up, so drain it first",
+                        member.host.name
+                    )));
+                }
+                self.set_member(Member { standing: Standing::Removed, ..member }, output);
+            }
+            RootOp::Membership(Membership::Join { node, nonce, host, at_ns }) => {
+                outcome = Outcome::Joined(self.join(node, nonce, host, at_ns, output)?);
+            }
+            RootOp::Membership(Membership::Retire { incarnation, at_ns }) => {
+                if let Some(member) = self.live_member(incarnation) {
+                    self.set_member(
+                        Member { standing: Standing::Retired, since_ns: at_ns, ..member.clone() },
+                        output,
+                    );
+                }
+            }
+            RootOp::Membership(Membership::Found { shards, rules }) => {
+                self.found(shards, rules, output)?
+            }
+            RootOp::Membership(Membership::Seats { group, nodes }) => {
+                self.change(Change::Seats(group, nodes), output)
+            }
+        }
+        for (name, report) in self.step_reports() {
+            if self.roster.step(&name) != report.state {
+                self.change(Change::Step(name, report.state), output);
+            }
+        }
+        Ok(outcome)
+    }
+
+    pub fn step_reports(&self) -> BTreeMap<Arc<str>, StepReport> {
+        self.steps.reports(&self.roster.rules.pipeline)
+    }
+
+    fn live_member(&self, incarnation: Incarnation) -> Option<&Member> {
+        self.roster
+            .members
+            .get(&incarnation.node())
+            .filter(|member| member.incarnation == incarnation && member.is_live())
+    }
+
+    fn change(&mut self, change: Change, output: &mut Output) {
+        self.roster.apply(&change);
+        self.version = output.version;
+        output.changes.push((Topic::Roster, change));
+    }
+
+    fn set_member(&mut self, member: Member, output: &mut Output) {
+        self.steps.lose(member.incarnation.node(), member.floor());
+        self.change(Change::Member(member), output);
+    }
+
+    fn set_rules(&mut self, text: Arc<str>, output: &mut Output) -> Result<(), Refusal> {
+        let rules =
+            Rules::try_from((self.roster.rules.version + 1, text)).map_err(Refusal::Invalid)?;
+        self.change(Change::Rules(rules), output);
+        Ok(())
+    }
+
+    fn join(
+        &mut self,
+        node: NodeId,
+        nonce: u64,
+        host: Host,
+        at_ns: i64,
+        output: &mut Output,
+    ) -> Result<Incarnation, Refusal> {
+        let (joins, last) = (self.joins.entry(node).or_default(), self.roster.members.get(&node));
+        match (joins.iter().position(|&earlier| earlier == nonce), last) {
+            (Some(0), Some(last)) if last.is_live() => return Ok(last.incarnation),
+            (Some(_), _) => return Err(Refusal::Retired),
+            (None, Some(last))
+                if last.host.name != host.name && last.standing != Standing::Removed =>
+            {
+                return Err(Refusal::Invalid(format!(
+                    "{} has the same number as {}",
+                    host.name, last.host.name
+                )));
+            }
+            (None, _) => {}
+        }
+        joins.insert(0, nonce);
+        joins.truncate(JOINS_KEPT);
+        let incarnation = Incarnation::new(node, output.version);
+        self.set_member(
+            Member { incarnation, host, standing: Standing::Up, since_ns: at_ns },
+            output,
+        );
+        Ok(incarnation)
+    }
+
+    fn drain(&mut self, node: NodeId, output: &mut Output) -> Result<(), Refusal> {
+        let member = self.roster.members.get(&node).ok_or(Refusal::NotFound)?.clone();
+        if member.standing == Standing::Up {
+            if self.roster.staying().count() <= MIN_NODES {
+                return Err(Refusal::Invalid(format!(
+                    "fewer than {MIN_NODES} nodes would be left"
+                )));
+            }
+            self.set_member(Member { standing: Standing::Draining, ..member }, output);
+        }
+        Ok(())
+    }
+
+    fn found(
+        &mut self,
+        shards: Vec<Vec<Incarnation>>,
+        rules: Arc<str>,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        if self.roster.founders.is_empty() {
+            self.set_rules(rules, output)?;
+            for (shard, voters) in (0..).map(ShardId).zip(&shards) {
+                let nodes = voters.iter().map(|voter| voter.node()).collect();
+                self.change(Change::Seats(GroupId::Shard(shard), nodes), output);
+            }
+            self.change(Change::Founders(Arc::new(shards)), output);
+        }
+        Ok(())
+    }
+}

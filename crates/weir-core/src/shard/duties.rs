@@ -1,0 +1,154 @@
+//! A shard leader's duties: follow the roster, keep sizes, and act on what happens in other groups.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use weir_rules::DirCommit;
+
+use super::Shard;
+use super::repairs::Repairs;
+use crate::change::Change;
+use crate::outbox::Outbox;
+use crate::view::Views;
+use crate::{
+    DirId, DirInfo, Following, GenId, Progress, Request, ShardOp, State, StepState, TICK, Upkeep,
+};
+
+/// The least rest between two looks for work, and the rest for each thing looked at. So the looks
+/// are prompt when little waits, and take a bounded share of the time when much does.
+const REST: Duration = Duration::from_millis(2);
+const REST_PER_ITEM: Duration = Duration::from_micros(5);
+
+#[derive(Default)]
+pub(crate) struct Duties {
+    pub repairs: Repairs,
+    sizes: FxHashMap<GenId, Progress>,
+    /// The roster's version that was last compared with the shard.
+    followed: u64,
+    /// Whether something has changed since the last look for work.
+    is_stale: bool,
+    views_seen: u64,
+    next_look: Duration,
+    /// What has been proposed lately, and need not be again yet.
+    freeing: BTreeSet<GenId>,
+    firing: BTreeSet<DirId>,
+    tidied_at: Duration,
+}
+
+impl Duties {
+    /// Notes a growing file's size, and returns its directory if that is news.
+    pub fn grew(&mut self, shard: &Shard, id: GenId, progress: Progress) -> Option<DirId> {
+        shard.generation(id).filter(|generation| generation.state == State::Growing)?;
+        shard
+            .index
+            .places
+            .get(&id)
+            .map(|(dir, _)| *dir)
+            .filter(|_| self.sizes.insert(id, progress) != Some(progress))
+    }
+
+    /// The changes that build a view of `dir` from nothing.
+    pub fn contents(&self, shard: &Shard, dir: DirId) -> Vec<Change> {
+        let Ok(dir) = shard.dir(dir) else { return vec![Change::Info(DirInfo::default())] };
+        crate::view::contents(&dir.info, &dir.entries, |id| self.sizes.get(&id).copied())
+    }
+
+    pub fn tick(&mut self, shard: &Shard, out: &Outbox) -> Vec<Request> {
+        self.is_stale = true;
+        if out.every(TICK * 10, &mut self.tidied_at) {
+            self.sizes.retain(|&id, _| {
+                shard.generation(id).is_some_and(|generation| generation.state.sum().is_none())
+            });
+            self.followed = 0;
+            self.freeing.clear();
+            self.firing.clear();
+        }
+        Vec::new()
+    }
+
+    pub fn advance(
+        &mut self,
+        shard: &Shard,
+        changed: bool,
+        views: &mut Views,
+        out: &mut Outbox,
+    ) -> Vec<Request> {
+        let mut work = Vec::new();
+        let version = views.roster_version();
+        if version > self.followed.max(shard.following.version) {
+            self.followed = version;
+            if !shard.is_following(views.roster()) {
+                work.push(Upkeep::Follow(Box::new(Following::of(
+                    views.roster(),
+                    version,
+                    out.wall_ns,
+                ))));
+            }
+        }
+        let index = &shard.index;
+        self.is_stale |=
+            changed || std::mem::replace(&mut self.views_seen, views.changes()) != views.changes();
+        let is_idle = index.needy.is_empty()
+            && index.unsaved.is_empty()
+            && index.kept_until.is_empty()
+            && index.unfired.is_empty();
+        if self.is_stale && !is_idle && out.is_due(self.next_look) {
+            self.is_stale = false;
+            self.repairs.hand_out(shard, views.roster(), out);
+            work.extend(self.free(shard, views, out));
+            work.extend(self.fire(shard, views, out));
+            let items = index.kept_until.values().map(BTreeSet::len).sum::<usize>()
+                + index.unfired.len()
+                + index.needy.len().min(1000);
+            self.next_look = out.now + REST + REST_PER_ITEM * items as u32;
+        }
+        work.into_iter().map(|work| Request::Shard(shard.id, ShardOp::Upkeep(work))).collect()
+    }
+
+    /// Frees the files whose `keep = { until = … }` has come.
+    fn free(&mut self, shard: &Shard, views: &mut Views, out: &mut Outbox) -> Option<Upkeep> {
+        let mut generations = Vec::new();
+        for (dir, waiting) in &shard.index.kept_until {
+            let Some(view) = views.resolve(dir, out) else { continue };
+            let has_come = |name: &[u8]| {
+                view.get(name).and_then(|entry| entry.file()?.current.state.sum()).is_some()
+            };
+            generations.extend(
+                waiting
+                    .iter()
+                    .filter(|(name, id)| has_come(name) && self.freeing.insert(*id))
+                    .map(|&(_, id)| id),
+            );
+        }
+        (!generations.is_empty())
+            .then_some(Upkeep::Free { generations, rules_version: shard.rules.version })
+    }
+
+    /// Fires the directories whose `exit` or `after` rule is met.
+    fn fire(&mut self, shard: &Shard, views: &mut Views, out: &mut Outbox) -> Vec<Upkeep> {
+        let mut fired = Vec::new();
+        for &dir in &shard.index.unfired {
+            let Some(info) =
+                shard.dirs.get(&dir).map(|dir| &dir.info).filter(|info| info.tally.is_quiet())
+            else {
+                continue;
+            };
+            let Some(rule) = shard.rules.pipeline.dir_rule(&info.path) else { continue };
+            let is_met = match &rule.commit {
+                DirCommit::Files { .. } => false,
+                DirCommit::Exit => rule
+                    .writer
+                    .as_ref()
+                    .is_some_and(|step| views.roster().step(step) == StepState::Succeeded),
+                DirCommit::After(paths) => paths.iter().all(|path| {
+                    views.is_complete(&path.expand(&rule.path, &info.path)[..].into(), out)
+                }),
+            };
+            if is_met && self.firing.insert(dir) {
+                fired.push(Upkeep::Fire { dir, rules_version: shard.rules.version });
+            }
+        }
+        fired
+    }
+}

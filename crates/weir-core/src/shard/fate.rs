@@ -1,0 +1,285 @@
+//! The commands that decide a generation's fate, and who holds it.
+
+use std::sync::Arc;
+
+use super::Shard;
+use super::index::{Judged, staying};
+use crate::group::Output;
+use crate::{
+    Answer, Entry, Failure, Following, GenId, Generation, Incarnation, Kind, Outcome, Refusal,
+    Roster, Rules, Standing, State, Sum,
+};
+
+/// What is to become of a copy.
+#[derive(PartialEq)]
+enum Verdict {
+    Keep,
+    /// It is needed, and not listed yet.
+    Claim,
+    /// It is good, but two others are listed.
+    Surplus,
+    Discard,
+}
+
+impl Shard {
+    pub(super) fn commit(
+        &mut self,
+        id: GenId,
+        sum: Sum,
+        [home, second]: [Incarnation; 2],
+        mtime_ns: Option<i64>,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        let declared = self.growing(home, id)?.shape.declared_bytes;
+        if second.node() == home.node() || self.is_retired(second) {
+            return Err(Refusal::SecondRetired);
+        }
+        if let Some(declared) = declared.filter(|&declared| declared != sum.bytes) {
+            return Err(Refusal::Invalid(format!(
+                "it has {} bytes, and its rule declares {declared}",
+                sum.bytes
+            )));
+        }
+        let (dir, name) = self.index.places.get(&id).cloned().ok_or(Refusal::NotFound)?;
+        let mut entry = self.entry(dir, &name)?.clone();
+        if let Some(mtime_ns) = mtime_ns {
+            entry.meta.mtime_ns = mtime_ns;
+            entry.meta.ctime_ns = entry.meta.ctime_ns.max(mtime_ns);
+        }
+        if let Kind::File(file) = &mut entry.kind {
+            file.current.state = State::Committed(sum);
+            file.current.holders = vec![home, second];
+            file.previous = None;
+        }
+        self.replace(dir, &name, Some(entry), output);
+        Ok(())
+    }
+
+    pub(super) fn fail(
+        &mut self,
+        home: Incarnation,
+        id: GenId,
+        failure: Failure,
+        second: Option<Incarnation>,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        self.growing(home, id)?;
+        let second = second.filter(|&second| second != home && !self.is_retired(second));
+        self.edit(id, output, |generation| {
+            generation.state = State::Failed(Arc::new(failure));
+            generation.holders = [home].into_iter().chain(second).collect();
+        });
+        Ok(())
+    }
+
+    /// A generation whose fate `sender` may still decide.
+    fn growing(&self, sender: Incarnation, id: GenId) -> Result<&Generation, Refusal> {
+        let generation = self.generation(id).ok_or(Refusal::NotFound)?;
+        match &generation.state {
+            State::Growing if id.home == sender => Ok(generation),
+            State::Growing => Err(Refusal::Retired),
+            State::Failed(failure) => Err(Refusal::AlreadyFailed(failure.clone())),
+            State::Committed(_) | State::Freed(_) => Err(Refusal::Changed),
+        }
+    }
+
+    pub(super) fn mark_read(
+        &mut self,
+        generations: &[GenId],
+        step: &Arc<str>,
+        output: &mut Output,
+    ) {
+        for &id in generations {
+            if self.generation(id).is_some_and(|generation| {
+                matches!(generation.state, State::Committed(_))
+                    && !generation.read_by.contains(step)
+            }) {
+                self.edit(id, output, |generation| generation.read_by.push(step.clone()));
+            }
+        }
+    }
+
+    pub(super) fn free_awaited(&mut self, generations: &[GenId], output: &mut Output) {
+        for &id in generations {
+            let Some((dir, name)) = self.index.places.get(&id).cloned() else { continue };
+            let (Ok(parent), Ok(entry)) = (self.dir(dir), self.entry(dir, &name)) else { continue };
+            let (judged, mut entry) =
+                (Judged::new(&self.rules.pipeline, &[], dir, &parent.info, &name), entry.clone());
+            if let Kind::File(file) = &mut entry.kind
+                && file.current.id == id
+                && judged.awaited_by(&file.current).is_some()
+            {
+                free(&mut file.current, output);
+                self.replace(dir, &name, Some(entry), output);
+            }
+        }
+    }
+
+    /// Whether this shard has acted on all that `roster` says.
+    pub fn is_following(&self, roster: &Roster) -> bool {
+        let wanted = Following::of(roster, 0, 0);
+        let ours = &self.following;
+        (&ours.floors, &ours.draining, ours.rules_version)
+            == (&wanted.floors, &wanted.draining, wanted.rules_version)
+    }
+
+    pub(super) fn follow(
+        &mut self,
+        following: Following,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        if following.version <= self.following.version {
+            return Ok(());
+        }
+        let new_rules = following.rules_version != self.rules.version;
+        if new_rules {
+            self.rules = Rules::try_from((following.rules_version, following.rules.clone()))
+                .map_err(Refusal::Invalid)?;
+            self.touched.extend(self.dirs.keys());
+        }
+        let old = std::mem::replace(&mut self.following, following);
+        if new_rules || old.draining != self.following.draining {
+            self.reindex();
+        }
+        if old.floors != self.following.floors {
+            self.retire(output);
+        }
+        Ok(())
+    }
+
+    /// Fails the growing files of retired incarnations, and strikes those from all holders.
+    fn retire(&mut self, output: &mut Output) {
+        let is_hit = |generation: &&Generation| match generation.state {
+            State::Growing => self.is_retired(generation.id.home),
+            _ => generation.holders.iter().any(|&holder| self.is_retired(holder)),
+        };
+        let entries = self.dirs.values().flat_map(|dir| dir.entries.values());
+        let hit: Vec<Generation> =
+            entries.flat_map(Entry::generations).filter(is_hit).cloned().collect();
+        for mut changed in hit {
+            changed.holders.retain(|&holder| !self.is_retired(holder));
+            if let (State::Growing, Some((name, _))) =
+                (&changed.state, self.following.floors.get(&changed.id.home.node()))
+            {
+                let cause = format!("its writer's node {name} was lost");
+                changed.state = State::Failed(Arc::new(Failure {
+                    cause,
+                    at_ns: self.following.at_ns,
+                    safe_bytes: 0,
+                }));
+            }
+            self.edit(changed.id, output, |generation| *generation = changed);
+        }
+    }
+
+    fn verdict(&self, holder: Incarnation, id: GenId, held: Option<Sum>) -> Verdict {
+        let Some(generation) = self.generation(id) else { return Verdict::Discard };
+        let is_replaced = generation.holders.iter().any(|other| other.node() == holder.node());
+        let is_short = staying(generation, &self.following.draining) < 2;
+        match generation.state {
+            _ if generation.holders.contains(&holder) => Verdict::Keep,
+            State::Growing => Verdict::Keep,
+            State::Freed(_) => Verdict::Discard,
+            State::Committed(sum) if held != Some(sum) => Verdict::Discard,
+            _ if is_replaced || (is_short && !self.following.draining.contains(&holder)) => {
+                Verdict::Claim
+            }
+            _ => Verdict::Surplus,
+        }
+    }
+
+    pub fn audit(&self, holder: Incarnation, copies: &[(GenId, Option<Sum>)]) -> Answer {
+        if self.is_retired(holder) {
+            return Err(Refusal::Retired);
+        }
+        let (mut claim, mut surplus, mut discard, mut growing) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for &(id, held) in copies {
+            match self.verdict(holder, id, held) {
+                Verdict::Keep
+                    if self.generation(id).is_some_and(|kept| kept.state == State::Growing) =>
+                {
+                    growing.push(id)
+                }
+                Verdict::Keep => {}
+                Verdict::Claim => claim.push(id),
+                Verdict::Surplus => surplus.push(id),
+                Verdict::Discard => discard.push(id),
+            }
+        }
+        Ok(Outcome::Verdicts { claim, surplus, discard, growing })
+    }
+
+    pub(super) fn claim(
+        &mut self,
+        holder: Incarnation,
+        copies: &[(GenId, Option<Sum>)],
+        output: &mut Output,
+    ) {
+        let draining = self.following.draining.clone();
+        for &(id, held) in copies {
+            if self.verdict(holder, id, held) == Verdict::Claim {
+                self.edit(id, output, |generation| {
+                    generation.holders.retain(|other| other.node() != holder.node());
+                    generation.holders.push(holder);
+                    if staying(generation, &draining) >= 2 {
+                        generation.holders.retain(|other| !draining.contains(other));
+                    }
+                });
+            }
+        }
+    }
+
+    /// Refused while the file grows, because a commit that names `holder` may still be on its way.
+    pub(super) fn disown(
+        &mut self,
+        holder: Incarnation,
+        id: GenId,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        match self.generation(id) {
+            Some(generation) if generation.state == State::Growing => {
+                return Err(Refusal::Busy { home: id.home });
+            }
+            Some(generation) if generation.holders.contains(&holder) => {
+                self.edit(id, output, |generation| {
+                    generation.holders.retain(|&other| other != holder)
+                });
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// Drops a committed generation's bytes, and keeps its name.
+pub(super) fn free(generation: &mut Generation, output: &mut Output) {
+    if let State::Committed(sum) = generation.state {
+        generation.state = State::Freed(sum);
+        generation.read_by = Vec::new();
+        output.releases.extend(
+            std::mem::take(&mut generation.holders)
+                .into_iter()
+                .map(|holder| (holder.node(), generation.id)),
+        );
+    }
+}
+
+impl Following {
+    pub(super) fn of(roster: &Roster, version: u64, at_ns: i64) -> Self {
+        let draining =
+            roster.members.values().filter(|member| member.standing == Standing::Draining);
+        Self {
+            version,
+            floors: roster
+                .members
+                .iter()
+                .map(|(&node, member)| (node, (member.host.name.clone(), member.floor())))
+                .collect(),
+            draining: draining.map(|member| member.incarnation).collect(),
+            rules_version: roster.rules.version,
+            rules: roster.rules.text.clone(),
+            at_ns,
+        }
+    }
+}

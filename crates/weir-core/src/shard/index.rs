@@ -1,0 +1,153 @@
+//! What a shard derives from its entries: where each generation is, counts, and work to be done.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use weir_rules::{DirCommit, FileRule, Keep, Pipeline};
+
+use crate::{
+    DirId, DirInfo, Entry, FileCounts, GenId, Generation, Incarnation, Name, State, Tally,
+};
+
+#[derive(Default)]
+pub(super) struct Index {
+    pub places: FxHashMap<GenId, (DirId, Name)>,
+    /// Committed, with a copy to repair from, and short of two on members that are staying.
+    pub needy: BTreeSet<GenId>,
+    pub lost: BTreeSet<GenId>,
+    pub failed: BTreeSet<GenId>,
+    pub unsaved: BTreeSet<GenId>,
+    /// Files under `keep = { until = … }`, by the directory and the name that they wait for.
+    pub kept_until: BTreeMap<Name, BTreeSet<(Name, GenId)>>,
+    /// Directories whose `exit` or `after` rule has not fired.
+    pub unfired: BTreeSet<DirId>,
+    tally: Tally,
+    freed: u64,
+    committed_bytes: u64,
+}
+
+/// A name, with what the rules say about it.
+pub(super) struct Judged<'a> {
+    dir: DirId,
+    name: &'a Name,
+    path: Name,
+    pub rule: Option<&'a FileRule>,
+    /// Whether its directory's rule counts it.
+    pub is_member: bool,
+    draining: &'a [Incarnation],
+}
+
+impl<'a> Judged<'a> {
+    pub fn new(
+        pipeline: &'a Pipeline,
+        draining: &'a [Incarnation],
+        dir: DirId,
+        info: &DirInfo,
+        name: &'a Name,
+    ) -> Self {
+        let path = info.path.join(name);
+        let is_member = pipeline.dir_rule(&info.path).is_some_and(|rule| rule.counts(name));
+        Self { dir, name, rule: pipeline.file_rule(&path), path, is_member, draining }
+    }
+
+    /// The path whose commit frees `generation`, once nothing else holds it back.
+    pub fn awaited_by(&self, generation: &Generation) -> Option<Name> {
+        let rule = self.rule.filter(|rule| generation.saved || rule.save_to.is_none())?;
+        match (&rule.keep, &generation.state) {
+            (Keep::Until(template), State::Committed(_)) => {
+                Some(template.expand(&rule.path, &self.path)[..].into())
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Index {
+    /// Adds an entry, or takes back exactly what adding it did.
+    pub fn account(
+        &mut self,
+        judged: &Judged<'_>,
+        entry: Option<&Entry>,
+        add: bool,
+        dir_tally: &mut Tally,
+    ) {
+        let Some((entry, file)) = entry.and_then(|entry| Some((entry, entry.file()?))) else {
+            return;
+        };
+        let count = |total: &mut u64, amount: u64| {
+            *total = if add { total.wrapping_add(amount) } else { total.wrapping_sub(amount) }
+        };
+        let current = &file.current;
+        count(self.tally.slot(&current.state), 1);
+        count(dir_tally.slot(&current.state), u64::from(judged.is_member));
+        match &current.state {
+            State::Growing => {}
+            State::Freed(_) => count(&mut self.freed, 1),
+            State::Failed(_) => mark(&mut self.failed, current.id, add),
+            State::Committed(sum) => count(&mut self.committed_bytes, sum.bytes),
+        }
+        if current.is_lost() {
+            mark(&mut self.lost, current.id, add);
+        }
+        if let Some(awaited) = judged.awaited_by(current) {
+            let (dir, name) = awaited.split();
+            let waiting = self.kept_until.entry(dir.into()).or_default();
+            mark(waiting, (name.into(), current.id), add);
+            if waiting.is_empty() {
+                self.kept_until.remove(dir);
+            }
+        }
+        for generation in entry.generations() {
+            self.account_generation(judged, generation, add);
+        }
+    }
+
+    fn account_generation(&mut self, judged: &Judged<'_>, generation: &Generation, add: bool) {
+        if add {
+            self.places.insert(generation.id, (judged.dir, judged.name.clone()));
+        } else {
+            self.places.remove(&generation.id);
+        }
+        if matches!(generation.state, State::Committed(_)) && !generation.is_lost() {
+            if staying(generation, judged.draining) < 2 {
+                mark(&mut self.needy, generation.id, add);
+            }
+            if !generation.saved && judged.rule.is_some_and(|rule| rule.save_to.is_some()) {
+                mark(&mut self.unsaved, generation.id, add);
+            }
+        }
+    }
+
+    pub fn account_dir(&mut self, pipeline: &Pipeline, dir: DirId, info: &DirInfo) {
+        let waits = pipeline
+            .dir_rule(&info.path)
+            .is_some_and(|rule| !matches!(rule.commit, DirCommit::Files { .. }));
+        mark(&mut self.unfired, dir, waits && !info.fired && info.expected_files.is_none());
+    }
+
+    pub fn counts(&self) -> FileCounts {
+        FileCounts {
+            growing: self.tally.growing,
+            committed: self.tally.committed - self.freed,
+            failed: self.tally.failed,
+            freed: self.freed,
+            under_replicated: (self.needy.len() + self.lost.len()) as u64,
+            lost: self.lost.len() as u64,
+            unsaved: self.unsaved.len() as u64,
+            committed_bytes: self.committed_bytes,
+        }
+    }
+}
+
+/// How many of a generation's holders are not being drained.
+pub(super) fn staying(generation: &Generation, draining: &[Incarnation]) -> usize {
+    generation.holders.iter().filter(|holder| !draining.contains(holder)).count()
+}
+
+fn mark<T: Ord>(set: &mut BTreeSet<T>, item: T, present: bool) {
+    if present {
+        set.insert(item);
+    } else {
+        set.remove(&item);
+    }
+}

@@ -1,0 +1,328 @@
+//! One shard of the catalog: some directories, their files, and every decision about those.
+
+mod duties;
+mod fate;
+mod index;
+mod names;
+mod repairs;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use weir_rules::{DirCommit, Keep};
+
+pub(crate) use self::duties::Duties;
+use self::index::Index;
+use crate::change::Change;
+use crate::group::Output;
+use crate::{
+    Answer, DirId, DirInfo, Entry, Following, GenId, Generation, Incarnation, Kind, Located, Name,
+    Outcome, Refusal, Rules, ShardId, ShardOp, ShardStats, State, Tally, Topic, Upkeep,
+};
+
+/// How many lost files, failed files and filling directories a report names.
+const NAMED_IN_STATS: usize = 100;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Shard {
+    id: ShardId,
+    dirs: BTreeMap<DirId, Dir>,
+    following: Following,
+    rules: Rules,
+    /// The version at which a directory was last removed, which stands for all that are missing.
+    dropped_at: u64,
+    #[serde(skip)]
+    index: Index,
+    /// The directories that the command being applied has changed.
+    #[serde(skip)]
+    touched: Vec<DirId>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Dir {
+    info: DirInfo,
+    version: u64,
+    entries: BTreeMap<Name, Entry>,
+}
+
+impl Dir {
+    fn at(path: Name) -> Self {
+        Self { info: DirInfo { exists: true, path, ..DirInfo::default() }, ..Self::default() }
+    }
+}
+
+impl Shard {
+    pub fn new(id: ShardId) -> Self {
+        Self {
+            id,
+            dirs: (id == DirId::ROOT.shard())
+                .then(|| (DirId::ROOT, Dir::at(Name::default())))
+                .into_iter()
+                .collect(),
+            following: Following::default(),
+            rules: Rules::default(),
+            dropped_at: 0,
+            index: Index::default(),
+            touched: Vec::new(),
+        }
+    }
+
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    pub fn version(&self, dir: DirId) -> u64 {
+        self.dirs.get(&dir).map_or(self.dropped_at, |dir| dir.version)
+    }
+
+    pub fn is_retired(&self, incarnation: Incarnation) -> bool {
+        self.following
+            .floors
+            .get(&incarnation.node())
+            .is_some_and(|&(_, floor)| incarnation < floor)
+    }
+
+    pub fn apply(
+        &mut self,
+        sender: Option<Incarnation>,
+        op: ShardOp,
+        output: &mut Output,
+    ) -> Answer {
+        let answer = self.dispatch(sender, op, output);
+        // Only now, so that the two halves of a rename are seen together.
+        let mut touched = std::mem::take(&mut self.touched);
+        touched.sort_unstable();
+        touched.dedup();
+        for dir in touched {
+            self.conclude(dir, output);
+        }
+        answer
+    }
+
+    fn dispatch(
+        &mut self,
+        sender: Option<Incarnation>,
+        op: ShardOp,
+        output: &mut Output,
+    ) -> Answer {
+        let member = sender.ok_or(Refusal::Retired);
+        match op {
+            ShardOp::LinkDir { dir, name, meta, child } => {
+                return self.link(dir, name, meta, Kind::Dir(child), output);
+            }
+            ShardOp::Symlink { dir, name, meta, target } => {
+                return self.link(dir, name, meta, Kind::Symlink(target), output);
+            }
+            ShardOp::Create(create) => return self.create(member?, create, output),
+            ShardOp::Rename(rename) => return self.rename(member?, rename, output),
+            ShardOp::SetMeta { dir, name, change } => {
+                return self.set_meta(dir, name, change, output);
+            }
+            ShardOp::Restore { dir, name } => return self.restore(dir, name, output),
+            ShardOp::MakeDir { dir, path } => self.make_dir(dir, path)?,
+            ShardOp::DropDir { dir } => self.drop_dir(dir, output)?,
+            ShardOp::UnlinkDir { dir, name, child } => {
+                self.unlink(dir, name, Some(child), output)?
+            }
+            ShardOp::Unlink { dir, name } => self.unlink(dir, name, None, output)?,
+            ShardOp::SetPath { dir, path } => self.set_path(dir, path, output)?,
+            ShardOp::Expect { dir, files } => self.expect(dir, files)?,
+            ShardOp::Commit { generation, sum, second, mtime_ns } => {
+                self.commit(generation, sum, [member?, second], mtime_ns, output)?;
+            }
+            ShardOp::Fail { generation, failure, second } => {
+                self.fail(member?, generation, failure, second, output)?
+            }
+            ShardOp::MarkRead { generations, step } => self.mark_read(&generations, &step, output),
+            ShardOp::MarkSaved { generation, path } => {
+                let is_same = self.path_of(generation) == Some(path);
+                self.edit(generation, output, |generation| generation.saved |= is_same);
+            }
+            ShardOp::Upkeep(Upkeep::Follow(following)) => self.follow(*following, output)?,
+            ShardOp::Upkeep(Upkeep::Claim(copies)) => self.claim(member?, &copies, output),
+            ShardOp::Upkeep(Upkeep::Disown(generation)) => {
+                self.disown(member?, generation, output)?
+            }
+            ShardOp::Upkeep(
+                Upkeep::Free { rules_version, .. } | Upkeep::Fire { rules_version, .. },
+            ) if rules_version != self.rules.version => {}
+            ShardOp::Upkeep(Upkeep::Free { generations, .. }) => {
+                self.free_awaited(&generations, output)
+            }
+            ShardOp::Upkeep(Upkeep::Fire { dir, .. }) => self.fire(dir),
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn dir(&self, dir: DirId) -> Result<&Dir, Refusal> {
+        self.dirs.get(&dir).ok_or(Refusal::NotFound)
+    }
+
+    fn entry(&self, dir: DirId, name: &[u8]) -> Result<&Entry, Refusal> {
+        self.dir(dir)?.entries.get(name).ok_or(Refusal::NotFound)
+    }
+
+    fn generation(&self, id: GenId) -> Option<&Generation> {
+        let (dir, name) = self.index.places.get(&id)?;
+        self.entry(*dir, name).ok()?.generation(id)
+    }
+
+    fn path_of(&self, id: GenId) -> Option<Name> {
+        let (dir, name) = self.index.places.get(&id)?;
+        Some(self.dirs.get(dir)?.info.path.join(name))
+    }
+
+    /// Every change to a name goes through here. Returns what was there.
+    fn put(
+        &mut self,
+        id: DirId,
+        name: &Name,
+        mut entry: Option<Entry>,
+        output: &mut Output,
+    ) -> Option<Entry> {
+        let dir = self.dirs.get_mut(&id)?;
+        let judged =
+            index::Judged::new(&self.rules.pipeline, &self.following.draining, id, &dir.info, name);
+        if let (Some(Entry { kind: Kind::File(file), .. }), Some(rule)) = (&mut entry, judged.rule)
+            && matches!(rule.keep, Keep::UntilRead)
+            && (file.current.saved || rule.save_to.is_none())
+            && !rule.readers.is_empty()
+            && rule
+                .readers
+                .iter()
+                .all(|reader| file.current.read_by.iter().any(|step| **step == **reader))
+        {
+            fate::free(&mut file.current, output);
+        }
+        let old = match &entry {
+            Some(entry) => dir.entries.insert(name.clone(), entry.clone()),
+            None => dir.entries.remove(name),
+        };
+        self.index.account(&judged, old.as_ref(), false, &mut dir.info.tally);
+        self.index.account(&judged, entry.as_ref(), true, &mut dir.info.tally);
+        self.touched.push(id);
+        output.changes.push((Topic::Dir(id), Change::Entry(name.clone(), entry)));
+        old
+    }
+
+    /// Like `put`, and tells the holders of any generation that is now in no entry to drop it.
+    fn replace(&mut self, dir: DirId, name: &Name, entry: Option<Entry>, output: &mut Output) {
+        let old = self.put(dir, name, entry, output);
+        for gone in old
+            .iter()
+            .flat_map(Entry::generations)
+            .filter(|old| !self.index.places.contains_key(&old.id))
+        {
+            let home = (gone.state == State::Growing).then_some(&gone.id.home);
+            output
+                .releases
+                .extend(gone.holders.iter().chain(home).map(|holder| (holder.node(), gone.id)));
+        }
+    }
+
+    /// Changes one generation, if it still exists.
+    fn edit(&mut self, id: GenId, output: &mut Output, change: impl FnOnce(&mut Generation)) {
+        let Some((dir, name)) = self.index.places.get(&id).cloned() else { return };
+        let Ok(mut entry) = self.entry(dir, &name).cloned() else { return };
+        if let Kind::File(file) = &mut entry.kind {
+            change(
+                file.previous
+                    .as_deref_mut()
+                    .filter(|previous| previous.id == id)
+                    .unwrap_or(&mut file.current),
+            );
+        }
+        self.replace(dir, &name, Some(entry), output);
+    }
+
+    /// Fires a changed directory if its count is met, and publishes its summary.
+    fn conclude(&mut self, id: DirId, output: &mut Output) {
+        let Some(dir) = self.dirs.get_mut(&id) else { return };
+        let info = &mut dir.info;
+        if let Some(rule) = self.rules.pipeline.dir_rule(&info.path) {
+            let wanted = info.expected_files.or(match rule.commit {
+                DirCommit::Files { count, .. } => Some(count),
+                DirCommit::Exit | DirCommit::After(_) => None,
+            });
+            info.fired |= info.tally.is_quiet()
+                && wanted.is_some_and(|wanted| info.tally.committed >= wanted);
+        }
+        self.index.account_dir(&self.rules.pipeline, id, info);
+        dir.version = output.version;
+        output.changes.push((Topic::Dir(id), Change::Info(info.clone())));
+    }
+
+    fn fire(&mut self, id: DirId) {
+        if let Some(dir) = self
+            .dirs
+            .get_mut(&id)
+            .filter(|dir| self.index.unfired.contains(&id) && dir.info.tally.is_quiet())
+        {
+            dir.info.fired = true;
+            self.touched.push(id);
+        }
+    }
+
+    fn expect(&mut self, id: DirId, files: u64) -> Result<(), Refusal> {
+        let info = &mut self.dirs.get_mut(&id).ok_or(Refusal::NotFound)?.info;
+        if self.rules.pipeline.dir_rule(&info.path).is_none() {
+            return Err(Refusal::Invalid("no directory rule matches it".into()));
+        }
+        if info.fired && files > info.tally.committed {
+            return Err(Refusal::Fired);
+        }
+        info.expected_files = Some(files);
+        self.touched.push(id);
+        Ok(())
+    }
+
+    /// Builds the index, and each directory's tally, from the entries alone.
+    pub fn reindex(&mut self) {
+        self.index = Index::default();
+        for (&id, dir) in &mut self.dirs {
+            dir.info.tally = Tally::default();
+            for (name, entry) in &dir.entries {
+                let judged = index::Judged::new(
+                    &self.rules.pipeline,
+                    &self.following.draining,
+                    id,
+                    &dir.info,
+                    name,
+                );
+                self.index.account(&judged, Some(entry), true, &mut dir.info.tally);
+            }
+            self.index.account_dir(&self.rules.pipeline, id, &dir.info);
+        }
+    }
+
+    pub fn locate(&self, id: GenId) -> Option<Located> {
+        let (dir, name) = self.index.places.get(&id)?;
+        let entry = self.entry(*dir, name).ok()?;
+        let is_current = entry.file()?.current.id == id;
+        Some(Located {
+            dir: *dir,
+            path: self.path_of(id)?,
+            meta: entry.meta,
+            is_current,
+            generation: entry.generation(id)?.clone(),
+        })
+    }
+
+    pub fn stats(&self, settled: bool) -> ShardStats {
+        let paths = |ids: &std::collections::BTreeSet<GenId>| {
+            ids.iter().take(NAMED_IN_STATS).filter_map(|&id| self.path_of(id)).collect()
+        };
+        ShardStats {
+            files: self.index.counts(),
+            lost_paths: paths(&self.index.lost),
+            failed_paths: paths(&self.index.failed),
+            filling: (self.dirs.values().map(|dir| &dir.info))
+                .filter(|info| !info.fired && info.tally != Tally::default())
+                .take(NAMED_IN_STATS)
+                .cloned()
+                .collect(),
+            rules_version: self.rules.version,
+            settled,
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! The commands that make, move and remove names.
+
+use super::index::Judged;
+use super::{Dir, Shard};
+use crate::change::Change;
+use crate::group::Output;
+use crate::{
+    Answer, Create, DirId, DirInfo, Entry, File, Generation, Incarnation, Kind, Meta, MetaChange,
+    Name, Outcome, Over, Refusal, Rename, State, Topic,
+};
+
+/// The longest name that Linux allows.
+const MAX_NAME_BYTES: usize = 255;
+
+impl Shard {
+    pub(super) fn make_dir(&mut self, dir: DirId, path: Name) -> Result<(), Refusal> {
+        if dir.shard() != self.id {
+            return Err(Refusal::CrossShard);
+        }
+        self.dirs.entry(dir).or_insert_with(|| Dir::at(path));
+        self.touched.push(dir);
+        Ok(())
+    }
+
+    /// A directory that is already gone is dropped again without complaint, so that an `rmdir`
+    /// that was cut off between its halves can be repeated.
+    pub(super) fn drop_dir(&mut self, dir: DirId, output: &mut Output) -> Result<(), Refusal> {
+        if dir == DirId::ROOT || self.dirs.get(&dir).is_some_and(|dir| !dir.entries.is_empty()) {
+            return Err(Refusal::NotEmpty);
+        }
+        if self.dirs.remove(&dir).is_some() {
+            self.index.unfired.remove(&dir);
+            self.dropped_at = output.version;
+            output.changes.push((Topic::Dir(dir), Change::Info(DirInfo::default())));
+        }
+        Ok(())
+    }
+
+    /// Under a new path a directory and its files are judged afresh.
+    pub(super) fn set_path(
+        &mut self,
+        id: DirId,
+        path: Name,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        if self.dir(id)?.info.path == path {
+            return Ok(());
+        }
+        let names: Vec<Name> = self.dir(id)?.entries.keys().cloned().collect();
+        let first_change = output.changes.len();
+        let entries: Vec<_> = names.iter().map(|name| self.put(id, name, None, output)).collect();
+        output.changes.truncate(first_change);
+        if let Some(dir) = self.dirs.get_mut(&id) {
+            dir.info = Dir::at(path).info;
+        }
+        for (name, entry) in names.iter().zip(entries) {
+            self.put(id, name, entry.map(moved), output);
+        }
+        self.touched.push(id);
+        Ok(())
+    }
+
+    pub(super) fn link(
+        &mut self,
+        dir: DirId,
+        name: Name,
+        meta: Meta,
+        kind: Kind,
+        output: &mut Output,
+    ) -> Answer {
+        if self.vacancy(dir, &name, false)?.is_some() {
+            return Err(Refusal::Exists);
+        }
+        self.enter(dir, &name, Entry { inode: self.new_inode(output), meta, kind }, output)
+    }
+
+    /// Removes a file or link, or with `child` that directory's name.
+    pub(super) fn unlink(
+        &mut self,
+        dir: DirId,
+        name: Name,
+        child: Option<DirId>,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        check_kind(self.entry(dir, &name)?, child)?;
+        self.replace(dir, &name, None, output);
+        Ok(())
+    }
+
+    pub(super) fn create(
+        &mut self,
+        sender: Incarnation,
+        create: Create,
+        output: &mut Output,
+    ) -> Answer {
+        let Create { dir, name, generation: id, shape, meta, over, moved_from } = create;
+        if id.home != sender {
+            return Err(Refusal::Retired);
+        }
+        if id.shard() != self.id || self.index.places.contains_key(&id) {
+            return Err(Refusal::Invalid(
+                "the generation's id is not a new one of this shard".into(),
+            ));
+        }
+        let old = self.vacancy(dir, &name, true)?;
+        match (over, old) {
+            (Over::Nothing, Some(_)) => return Err(Refusal::Exists),
+            (_, Some(old)) => check_replaceable(old, None)?,
+            (_, None) => {}
+        }
+        let old_file = old.and_then(Entry::file);
+        if matches!(over, Over::Generation(copied) if old_file.is_none_or(|file| file.current.id != copied))
+        {
+            return Err(Refusal::Changed);
+        }
+        let previous = old_file.and_then(|file| match file.current.state {
+            State::Committed(_) => Some(Box::new(file.current.clone())),
+            _ => file.previous.clone(),
+        });
+        let source = moved_from
+            .map(|source| self.index.places.get(&source).cloned().ok_or(Refusal::Changed))
+            .transpose()?;
+        let (inode, meta) = match (&source, old.filter(|old| old.file().is_some())) {
+            (Some((dir, name)), _) => match self.entry(*dir, name)? {
+                source if source.file().map(|file| file.current.id) == moved_from => {
+                    (source.inode, source.meta)
+                }
+                _ => return Err(Refusal::Changed),
+            },
+            (None, Some(old)) => (old.inode, Meta { mode: old.meta.mode, ..meta }),
+            (None, None) => (self.new_inode(output), meta),
+        };
+        if let Some((dir, name)) = source {
+            self.replace(dir, &name, None, output);
+        }
+        let current = Generation {
+            id,
+            shape,
+            state: State::Growing,
+            holders: Vec::new(),
+            read_by: Vec::new(),
+            saved: false,
+        };
+        self.enter(
+            dir,
+            &name,
+            Entry { inode, meta, kind: Kind::File(File { current, previous }) },
+            output,
+        )
+    }
+
+    pub(super) fn rename(
+        &mut self,
+        sender: Incarnation,
+        rename: Rename,
+        output: &mut Output,
+    ) -> Answer {
+        let Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape } = rename;
+        if from_dir.shard() != to_dir.shard() {
+            return Err(Refusal::CrossShard);
+        }
+        let mut entry = self.entry(from_dir, &from)?.clone();
+        if (from_dir, &from) == (to_dir, &to) {
+            return if no_replace { Err(Refusal::Exists) } else { Ok(Outcome::Entry(entry)) };
+        }
+        if let Some(old) = self.vacancy(to_dir, &to, entry.file().is_some())? {
+            match (&entry.kind, &old.kind) {
+                _ if no_replace => return Err(Refusal::Exists),
+                (Kind::Dir(_), Kind::Dir(child)) if replaces_dir == Some(*child) => {}
+                (Kind::Dir(_), Kind::Dir(_)) => return Err(Refusal::NotEmpty),
+                (Kind::Dir(_), _) => return Err(Refusal::NotDir),
+                _ => check_replaceable(old, Some(sender))?,
+            }
+        }
+        match &mut entry.kind {
+            Kind::Dir(child) if *child == to_dir => {
+                return Err(Refusal::Invalid("a directory cannot hold itself".into()));
+            }
+            Kind::File(File { current, .. }) if current.state == State::Growing => {
+                if current.id.home != sender {
+                    return Err(Refusal::Busy { home: current.id.home });
+                }
+                current.shape = shape.unwrap_or(current.shape);
+            }
+            _ => {}
+        }
+        self.put(from_dir, &from, None, output);
+        self.enter(to_dir, &to, moved(entry), output)
+    }
+
+    pub(super) fn set_meta(
+        &mut self,
+        dir: DirId,
+        name: Name,
+        change: MetaChange,
+        output: &mut Output,
+    ) -> Answer {
+        let mut entry = self.entry(dir, &name)?.clone();
+        entry.meta = Meta {
+            mode: change.mode.unwrap_or(entry.meta.mode),
+            atime_ns: change.atime_ns.unwrap_or(entry.meta.atime_ns),
+            mtime_ns: change.mtime_ns.unwrap_or(entry.meta.mtime_ns),
+            ctime_ns: change.ctime_ns,
+        };
+        self.enter(dir, &name, entry, output)
+    }
+
+    pub(super) fn restore(&mut self, dir: DirId, name: Name, output: &mut Output) -> Answer {
+        let mut entry = self.entry(dir, &name)?.clone();
+        let Kind::File(file) = &mut entry.kind else { return Err(Refusal::IsDir) };
+        match (&file.current.state, file.previous.take()) {
+            (State::Failed(_), Some(previous)) => file.current = *previous,
+            (State::Failed(_), None) => {
+                return Err(Refusal::Invalid("it has no earlier generation".into()));
+            }
+            _ => return Err(Refusal::Invalid("it has not failed".into())),
+        }
+        self.enter(dir, &name, entry, output)
+    }
+
+    /// What is under a name that is about to be given to a file, or to something else.
+    fn vacancy(&self, id: DirId, name: &Name, for_file: bool) -> Result<Option<&Entry>, Refusal> {
+        if matches!(&name[..], b"" | b"." | b"..")
+            || name.len() > MAX_NAME_BYTES
+            || name.contains(&b'/')
+            || name.contains(&0)
+        {
+            return Err(Refusal::Invalid(format!("{name:?} cannot be a file name")));
+        }
+        let dir = self.dir(id)?;
+        let old = dir.entries.get(name);
+        let adds_file = for_file && old.and_then(Entry::file).is_none();
+        if adds_file
+            && dir.info.fired
+            && Judged::new(&self.rules.pipeline, &[], id, &dir.info, name).is_member
+        {
+            return Err(Refusal::Fired);
+        }
+        Ok(old)
+    }
+
+    fn enter(&mut self, dir: DirId, name: &Name, entry: Entry, output: &mut Output) -> Answer {
+        self.replace(dir, name, Some(entry), output);
+        self.entry(dir, name).cloned().map(Outcome::Entry)
+    }
+
+    fn new_inode(&self, output: &Output) -> u64 {
+        output.version << 16 | u64::from(self.id.0)
+    }
+}
+
+/// Under a new name, a file has been neither read nor saved.
+fn moved(mut entry: Entry) -> Entry {
+    if let Kind::File(file) = &mut entry.kind {
+        file.current.read_by.clear();
+        file.current.saved = false;
+    }
+    entry
+}
+
+fn check_kind(entry: &Entry, child: Option<DirId>) -> Result<(), Refusal> {
+    match (&entry.kind, child) {
+        (Kind::Dir(dir), Some(child)) if *dir != child => Err(Refusal::Changed),
+        (Kind::Dir(_), None) => Err(Refusal::IsDir),
+        (Kind::File(_) | Kind::Symlink(_), Some(_)) => Err(Refusal::NotDir),
+        _ => Ok(()),
+    }
+}
+
+/// A growing file gives way only to a rename by its own home.
+fn check_replaceable(old: &Entry, renamer: Option<Incarnation>) -> Result<(), Refusal> {
+    match old.file().map(|file| &file.current) {
+        Some(current) if current.state == State::Growing && Some(current.id.home) != renamer => {
+            Err(Refusal::Busy { home: current.id.home })
+        }
+        _ => check_kind(old, None),
+    }
+}

@@ -1,0 +1,145 @@
+//! Hands out copying work: second copies to restore, and `save_to` copies to make.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::time::Duration;
+
+use super::Shard;
+use crate::message::{Body, ToHolder};
+use crate::outbox::Outbox;
+use crate::{GenId, Incarnation, NodeId, Roster};
+
+/// How many of one shard's jobs of a kind a node is given at once.
+const JOBS_PER_NODE: usize = 16;
+
+/// How many of one shard's jobs of a kind may be under way, or are looked at in one go.
+const MAX_JOBS: usize = 1024;
+
+/// A job is sent again after this long, in case it was lost.
+const REMIND_AFTER: Duration = Duration::from_secs(2);
+
+/// How long a job rests after it has failed.
+const REST_FOR: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Repairs {
+    copies: Jobs,
+    saves: Jobs,
+}
+
+#[derive(Default)]
+struct Jobs {
+    given: BTreeMap<GenId, Job>,
+    /// Where the last search for work stopped, so that files which cannot be helped block none.
+    cursor: Option<GenId>,
+}
+
+struct Job {
+    worker: Incarnation,
+    sent_at: Option<Duration>,
+    failed_at: Option<Duration>,
+}
+
+impl Repairs {
+    pub fn failed(&mut self, id: GenId, node: NodeId, out: &Outbox) {
+        if let Some(job) = self.copies.given.get_mut(&id).filter(|job| job.worker.node() == node) {
+            job.failed_at = Some(out.now);
+        }
+    }
+
+    pub(super) fn hand_out(&mut self, shard: &Shard, roster: &Roster, out: &mut Outbox) {
+        let holders = |id| {
+            shard.generation(id).map(|generation| generation.holders.clone()).unwrap_or_default()
+        };
+        let is_candidate = |id, worker: Incarnation| {
+            !roster.is_retired(worker)
+                && !holders(id).iter().any(|holder| holder.node() == worker.node())
+        };
+        let members: Vec<Incarnation> =
+            if shard.index.needy.is_empty() { Vec::new() } else { roster.staying().collect() };
+        for (generation, worker) in
+            self.copies.due(&shard.index.needy, is_candidate, |_| members.clone(), out)
+        {
+            if let Some(sum) =
+                shard.generation(generation).and_then(|generation| generation.state.sum())
+            {
+                out.send(
+                    worker.node(),
+                    Body::Holder(ToHolder::Repair { generation, sum, from: holders(generation) }),
+                );
+            }
+        }
+
+        let is_holder = |id, worker| holders(id).contains(&worker);
+        for (generation, worker) in self.saves.due(&shard.index.unsaved, is_holder, holders, out) {
+            if let Some(path) = shard.path_of(generation)
+                && let Some(save_to) =
+                    shard.rules.pipeline.file_rule(&path).and_then(|rule| rule.save_to.clone())
+                && let Some(sum) =
+                    shard.generation(generation).and_then(|generation| generation.state.sum())
+            {
+                out.send(
+                    worker.node(),
+                    Body::Holder(ToHolder::Save { generation, sum, path, save_to }),
+                );
+            }
+        }
+    }
+}
+
+impl Jobs {
+    /// Gives each wanted job that it can to a suitable worker, and returns those to send now.
+    fn due(
+        &mut self,
+        wanted: &std::collections::BTreeSet<GenId>,
+        suits: impl Fn(GenId, Incarnation) -> bool,
+        workers: impl Fn(GenId) -> Vec<Incarnation>,
+        out: &mut Outbox,
+    ) -> Vec<(GenId, Incarnation)> {
+        self.given.retain(|id, job| {
+            wanted.contains(id)
+                && suits(*id, job.worker)
+                && job.failed_at.is_none_or(|at| out.since(at) < REST_FOR)
+        });
+        let mut load = BTreeMap::<Incarnation, usize>::new();
+        for job in self.given.values() {
+            *load.entry(job.worker).or_default() += 1;
+        }
+        let start = self.cursor.take().map_or(Bound::Unbounded, Bound::Excluded);
+        let mut misses = 0;
+        for &id in wanted
+            .range((start, Bound::Unbounded))
+            .filter(|id| !self.given.contains_key(id))
+            .take(MAX_JOBS)
+            .collect::<Vec<_>>()
+        {
+            if self.given.len() >= MAX_JOBS || misses >= JOBS_PER_NODE {
+                break;
+            }
+            self.cursor = Some(id);
+            let mut workers = workers(id);
+            out.rng.shuffle(&mut workers);
+            match workers.into_iter().find(|worker| {
+                load.get(worker).is_none_or(|&jobs| jobs < JOBS_PER_NODE) && suits(id, *worker)
+            }) {
+                Some(worker) => {
+                    *load.entry(worker).or_default() += 1;
+                    self.given.insert(id, Job { worker, sent_at: None, failed_at: None });
+                }
+                None => misses += 1,
+            }
+        }
+        // The next search starts from the top if this one reached the end.
+        self.cursor.take_if(|cursor| wanted.last() == Some(cursor));
+        let unsent = self
+            .given
+            .iter_mut()
+            .filter(|(_, job)| job.sent_at.is_none_or(|at| out.since(at) >= REMIND_AFTER));
+        unsent
+            .map(|(&id, job)| {
+                job.sent_at = Some(out.now);
+                (id, job.worker)
+            })
+            .collect()
+    }
+}

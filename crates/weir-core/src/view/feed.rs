@@ -1,0 +1,194 @@
+//! One view's place in its push tree: where its updates come from, and who gets them next.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::client::Client;
+use crate::message::{Body, ToLeader, ToView, Update};
+use crate::outbox::Outbox;
+use crate::{NodeId, Topic};
+
+/// A leader pushes this often even when nothing has changed.
+pub(crate) const PULSE_EVERY: Duration = Duration::from_millis(500);
+
+/// A relay that has had nothing to pass on for this long says that it is still there.
+const KEEPALIVE_AFTER: Duration = Duration::from_millis(800);
+
+/// A parent that is silent for this long is left for one further up.
+const SILENT_AFTER: Duration = Duration::from_millis(1400);
+
+/// A view that the leader has not vouched for in this long answers nobody.
+const STALE_AFTER: Duration = Duration::from_secs(3);
+
+/// How long the answer to a watch, or a first load, may take.
+const WATCH_LIMIT: Duration = Duration::from_secs(1);
+const LOAD_LIMIT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy)]
+enum Source {
+    /// A watch is to be sent, or was at this time.
+    Seeking { asked_at: Option<Duration>, avoid: Option<NodeId> },
+    Parent {
+        node: NodeId,
+        since: Duration,
+        heard_at: Option<Duration>,
+        asked_whole_at: Option<Duration>,
+    },
+}
+
+pub(super) struct Feed {
+    topic: Topic,
+    source: Source,
+    /// `None` until it is loaded.
+    pub version: Option<u64>,
+    /// When the leader last vouched for this version.
+    pub vouched_at: Option<Duration>,
+    pub children: BTreeSet<NodeId>,
+    sent_at: Duration,
+}
+
+impl Feed {
+    pub fn new(topic: Topic) -> Self {
+        let source = Source::Seeking { asked_at: None, avoid: None };
+        Self {
+            topic,
+            source,
+            version: None,
+            vouched_at: None,
+            children: BTreeSet::new(),
+            sent_at: Duration::ZERO,
+        }
+    }
+
+    pub fn is_fresh(&self, out: &Outbox) -> bool {
+        self.vouched_at.is_some_and(|at| out.since(at) < STALE_AFTER)
+    }
+
+    pub fn parent(&self) -> Option<NodeId> {
+        match self.source {
+            Source::Parent { node, .. } => Some(node),
+            Source::Seeking { .. } => None,
+        }
+    }
+
+    /// Leaves the parent, to ask the leader for another. With `blame`, for one further up.
+    pub fn seek(&mut self, blame: bool, out: &mut Outbox) {
+        self.detach(out);
+        let avoid = match self.source {
+            Source::Parent { node, .. } => blame.then_some(node),
+            Source::Seeking { avoid, .. } => avoid,
+        };
+        self.source = Source::Seeking { asked_at: None, avoid };
+    }
+
+    pub fn detach(&self, out: &mut Outbox) {
+        if let Some(parent) = self.parent() {
+            out.send(parent, Body::View(self.topic, ToView::Detach));
+        }
+    }
+
+    /// Sends the watch, if one is due. False while it has to wait for a leader to be found.
+    pub fn watch(&mut self, client: &mut Client, out: &mut Outbox) -> bool {
+        let Source::Seeking { asked_at: asked_at @ None, avoid } = &mut self.source else {
+            return true;
+        };
+        let Some(leader) = client.routes.leader(self.topic.group(), out) else { return false };
+        *asked_at = Some(out.now);
+        let watch = ToLeader::Watch { topic: self.topic, have: self.version, avoid: *avoid };
+        out.send(leader, Body::Leader(self.topic.group(), watch));
+        true
+    }
+
+    pub fn adopt(&mut self, leader: NodeId, parent: NodeId, out: &mut Outbox) {
+        if self.parent().is_none() {
+            self.source = Source::Parent {
+                node: parent,
+                since: out.now,
+                heard_at: None,
+                asked_whole_at: None,
+            };
+            self.children.remove(&parent);
+            // A leader that names itself has attached this node already.
+            if parent != leader {
+                out.send(parent, Body::View(self.topic, ToView::Attach { have: self.version }));
+            }
+        }
+    }
+
+    /// Whether an update from `from` leads on from this version, or replaces it. Asks for the
+    /// whole topic if one was missed.
+    pub fn admits(&mut self, from: NodeId, update: &Update, out: &mut Outbox) -> bool {
+        let Source::Parent { node, heard_at, asked_whole_at, .. } = &mut self.source else {
+            return false;
+        };
+        if *node != from {
+            out.send(from, Body::View(self.topic, ToView::Detach));
+            return false;
+        }
+        *heard_at = Some(out.now);
+        if self.version > Some(update.to) {
+            return false;
+        }
+        if update.from.is_none() || update.from == self.version {
+            *asked_whole_at = None;
+            return true;
+        }
+        if self.version != Some(update.to)
+            && asked_whole_at.is_none_or(|at| out.since(at) >= WATCH_LIMIT)
+        {
+            *asked_whole_at = Some(out.now);
+            if from == out.me {
+                self.seek(false, out);
+            } else {
+                out.send(from, Body::View(self.topic, ToView::Attach { have: self.version }));
+            }
+        }
+        false
+    }
+
+    pub fn send(&self, child: NodeId, update: Arc<Update>, out: &mut Outbox) {
+        let age = self.vouched_at.map_or(STALE_AFTER, |at| out.since(at));
+        out.send(child, Body::View(self.topic, ToView::Update { update, age }));
+    }
+
+    pub fn forward(&mut self, update: &Arc<Update>, out: &mut Outbox) {
+        self.sent_at = out.now;
+        for &child in &self.children {
+            self.send(child, update.clone(), out);
+        }
+    }
+
+    /// True if a watch is now due.
+    pub fn tick(&mut self, client: &mut Client, out: &mut Outbox) -> bool {
+        if let Some(version) = self.version.filter(|_| out.since(self.sent_at) >= KEEPALIVE_AFTER) {
+            self.forward(
+                &Arc::new(Update { from: Some(version), to: version, changes: Vec::new() }),
+                out,
+            );
+        }
+        match &mut self.source {
+            Source::Seeking { asked_at, .. } => {
+                if asked_at.take_if(|at| out.since(*at) >= WATCH_LIMIT).is_some() {
+                    client.routes.doubt(self.topic.group(), out);
+                }
+            }
+            &mut Source::Parent { since, heard_at, .. } => {
+                let limit = if self.version.is_some() { SILENT_AFTER } else { LOAD_LIMIT };
+                let is_silent = out.since(heard_at.unwrap_or(since)) >= limit;
+                // A parent that speaks but is never current is cut off itself, and will move.
+                let is_adrift =
+                    out.since(self.vouched_at.unwrap_or(since).max(since)) >= STALE_AFTER;
+                if is_silent || is_adrift {
+                    client.routes.doubt(self.topic.group(), out);
+                    self.seek(true, out);
+                }
+            }
+        }
+        self.needs_watch()
+    }
+
+    pub fn needs_watch(&self) -> bool {
+        matches!(self.source, Source::Seeking { asked_at: None, .. })
+    }
+}

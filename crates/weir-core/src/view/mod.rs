@@ -1,0 +1,327 @@
+//! This node's views: its copies of the roster and of the directories that it looks at.
+//!
+//! Programs are answered from here, so polling never reaches a leader. Each view is fed by a
+//! parent and feeds a few children, so a leader's work does not grow with the number of watchers.
+
+mod dir;
+mod feed;
+mod tracker;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use self::dir::DirView;
+pub(crate) use self::dir::contents;
+use self::feed::Feed;
+pub(crate) use self::feed::PULSE_EVERY;
+use self::tracker::Tracker;
+use crate::change::Change;
+use crate::client::Client;
+use crate::message::{Body, ToLeader, ToView, Update};
+use crate::outbox::Outbox;
+use crate::{
+    Answer, DirId, Effect, Entry, GenId, GroupId, Kind, Located, Name, NodeId, RequestId, Roster,
+    Topic,
+};
+
+/// A view that nobody uses is dropped after this long.
+const UNUSED_FOR: Duration = Duration::from_secs(30);
+
+pub(crate) struct Views {
+    views: BTreeMap<Topic, View>,
+    roster: Roster,
+    /// The views whose watch is still to be sent.
+    seeking: BTreeSet<Topic>,
+    tracker: Tracker,
+    /// Counts the updates that changed more than sizes.
+    changes: u64,
+}
+
+struct View {
+    feed: Feed,
+    /// Unused by the roster's view.
+    dir: DirView,
+    used_at: Duration,
+    pins: usize,
+    /// Answers that are held back until the view has reached a version.
+    held: Vec<(u64, RequestId, Answer)>,
+}
+
+impl Views {
+    pub fn new(out: &Outbox) -> Self {
+        let (views, seeking) = (BTreeMap::new(), BTreeSet::new());
+        let mut all = Self {
+            views,
+            roster: Roster::default(),
+            seeking,
+            tracker: Tracker::default(),
+            changes: 0,
+        };
+        all.view(Topic::Roster, out).pins = 1;
+        all
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn roster_version(&self) -> u64 {
+        self.views.get(&Topic::Roster).and_then(|view| view.feed.version).unwrap_or(0)
+    }
+
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    /// Starts the view if need be, and keeps it for a while.
+    fn view(&mut self, topic: Topic, out: &Outbox) -> &mut View {
+        let view = self.views.entry(topic).or_insert_with(|| {
+            self.seeking.insert(topic);
+            View {
+                feed: Feed::new(topic),
+                dir: DirView::default(),
+                used_at: out.now,
+                pins: 0,
+                held: Vec::new(),
+            }
+        });
+        view.used_at = out.now;
+        view
+    }
+
+    pub fn directory(&mut self, dir: DirId, out: &Outbox) -> Option<&DirView> {
+        let view = self.view(Topic::Dir(dir), out);
+        view.feed.is_fresh(out).then_some(&view.dir)
+    }
+
+    /// The directory at `path`, if it exists and the views on the way are loaded.
+    pub fn resolve(&mut self, path: &[u8], out: &Outbox) -> Option<&DirView> {
+        let mut dir = DirId::ROOT;
+        for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
+            let Kind::Dir(child) = self.directory(dir, out)?.get(name)?.kind else { return None };
+            dir = child;
+        }
+        self.directory(dir, out)
+    }
+
+    /// Whether `path` is known to be a committed file or a fired directory.
+    pub fn is_complete(&mut self, path: &Name, out: &Outbox) -> bool {
+        let (dir, name) = path.split();
+        match self.resolve(dir, out).and_then(|view| view.get(name)).map(|entry| &entry.kind) {
+            Some(Kind::File(file)) => file.current.state.sum().is_some(),
+            Some(&Kind::Dir(dir)) => self.directory(dir, out).is_some_and(|view| view.info().fired),
+            Some(Kind::Symlink(_)) | None => false,
+        }
+    }
+
+    pub fn pin(&mut self, dir: DirId, out: &Outbox) {
+        self.view(Topic::Dir(dir), out).pins += 1;
+    }
+
+    pub fn unpin(&mut self, dir: DirId, out: &Outbox) {
+        let view = self.view(Topic::Dir(dir), out);
+        view.pins = view.pins.saturating_sub(1);
+    }
+
+    /// Starts loading a view that will be needed soon.
+    pub fn prepare(&mut self, topic: Topic, out: &Outbox) {
+        self.view(topic, out);
+    }
+
+    /// Gives `answer` once the view has reached `version`.
+    pub fn answer_at(
+        &mut self,
+        topic: Topic,
+        version: u64,
+        request: RequestId,
+        answer: Answer,
+        out: &mut Outbox,
+    ) {
+        let view = self.view(topic, out);
+        view.held.push((version, request, answer));
+        view.release(out);
+    }
+
+    /// Shows at once what one of this node's own requests did.
+    pub fn run_ahead(
+        &mut self,
+        dir: DirId,
+        name: Name,
+        entry: Option<Entry>,
+        version: u64,
+        out: &mut Outbox,
+    ) {
+        self.tracker.saw(entry.as_ref(), out);
+        let view = self.view(Topic::Dir(dir), out);
+        if view.feed.version < Some(version)
+            && view.dir.run_ahead(&name, entry, version, out.wall_ns)
+        {
+            self.changes += 1;
+            out.emit(Effect::NameChanged { dir, name });
+            out.emit(Effect::DirChanged { dir, wholly: false });
+        }
+    }
+
+    pub fn track(&mut self, dir: DirId, generation: GenId, out: &Outbox) {
+        let is_shown = self.view(Topic::Dir(dir), out).dir.is_growing(generation);
+        self.tracker.track(dir, generation, is_shown);
+    }
+
+    pub fn untrack(&mut self, generation: GenId) {
+        self.tracker.untrack(generation);
+    }
+
+    pub fn located(&mut self, generation: GenId, located: Option<Located>, out: &mut Outbox) {
+        if let Some(dir) = self.tracker.located(generation, located, out) {
+            self.prepare(Topic::Dir(dir), out);
+        }
+    }
+
+    pub fn handle(&mut self, from: NodeId, topic: Topic, message: ToView, out: &mut Outbox) {
+        match (message, self.views.get_mut(&topic)) {
+            (ToView::Attach { have }, _) => self.attach(topic, from, have, out),
+            (ToView::Parent(parent), Some(view)) => view.feed.adopt(from, parent, out),
+            (ToView::Detach, Some(view)) => drop(view.feed.children.remove(&from)),
+            (ToView::Update { update, age }, Some(view)) => {
+                if view.feed.admits(from, &update, out) {
+                    self.update(topic, update, age, out);
+                } else if view.feed.needs_watch() {
+                    self.seeking.insert(topic);
+                }
+            }
+            (ToView::Update { .. }, None) => out.send(from, Body::View(topic, ToView::Detach)),
+            (ToView::Parent(_) | ToView::Detach, None) => {}
+        }
+    }
+
+    pub fn attach(&mut self, topic: Topic, child: NodeId, have: Option<u64>, out: &mut Outbox) {
+        self.view(topic, out).feed.children.insert(child);
+        let view = &self.views[&topic];
+        if let Some(to) = view.feed.version {
+            let changes = match topic {
+                // Sizes have no version, so a child that is otherwise current may lack some.
+                _ if have >= Some(to) => view.dir.sizes(),
+                Topic::Roster => self.roster.snapshot(),
+                Topic::Dir(_) => view.dir.contents(),
+            };
+            let from = (have >= Some(to)).then_some(to);
+            view.feed.send(child, Arc::new(Update { from, to, changes }), out);
+        }
+    }
+
+    fn update(&mut self, topic: Topic, mut update: Arc<Update>, age: Duration, out: &mut Outbox) {
+        let Some(view) = self.views.get_mut(&topic) else { return };
+        let (was_fresh, from) = (view.feed.is_fresh(out), view.feed.version);
+        if update.from.is_none() && from.is_some() && topic != Topic::Roster {
+            update = Arc::new(Update {
+                from,
+                to: update.to,
+                changes: view.dir.difference(&update.changes),
+            });
+        }
+        view.feed.version = Some(update.to);
+        view.feed.vouched_at = view.feed.vouched_at.max(out.now.checked_sub(age));
+        view.feed.forward(&update, out);
+        let changed = from != Some(update.to);
+        self.changes += u64::from(changed);
+        match topic {
+            Topic::Roster => {
+                update.changes.iter().for_each(|change| self.roster.apply(change));
+                if changed {
+                    out.emit(Effect::RosterChanged);
+                }
+            }
+            Topic::Dir(dir) => {
+                let taken = view.dir.apply(&update.changes, update.to, out.wall_ns);
+                let wholly = !was_fresh && view.feed.is_fresh(out);
+                for change in &update.changes {
+                    if let Change::Entry(name, entry) = change {
+                        self.tracker.saw(entry.as_ref(), out);
+                        if was_fresh {
+                            out.emit(Effect::NameChanged { dir, name: name.clone() });
+                        }
+                    }
+                }
+                self.tracker.lost_sight_of(&taken);
+                if wholly || changed {
+                    out.emit(Effect::DirChanged { dir, wholly });
+                }
+            }
+        }
+        view.release(out);
+    }
+
+    /// Asks the leader for a place again, starting the view if need be.
+    pub fn watch_again(&mut self, topic: Topic, out: &mut Outbox) {
+        self.view(topic, out).feed.seek(false, out);
+        self.seeking.insert(topic);
+    }
+
+    /// Repeats unanswered watches. A new leader knows nothing of the old one's trees, so it is
+    /// sent all.
+    pub fn leader_found(&mut self, group: GroupId, is_new: bool, out: &mut Outbox) {
+        for (&topic, view) in self.views.iter_mut().filter(|(topic, _)| topic.group() == group) {
+            if is_new || view.feed.parent().is_none() {
+                view.feed.seek(false, out);
+                self.seeking.insert(topic);
+            }
+        }
+    }
+
+    pub fn link_broke(&mut self, node: NodeId, out: &mut Outbox) {
+        for (&topic, view) in &mut self.views {
+            view.feed.children.remove(&node);
+            if view.feed.parent() == Some(node) {
+                view.feed.seek(true, out);
+                self.seeking.insert(topic);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, client: &mut Client, out: &mut Outbox) {
+        for dir in self.tracker.tick(
+            |dir, id| self.views.get(&Topic::Dir(dir)).is_some_and(|view| view.dir.is_growing(id)),
+            out,
+        ) {
+            self.prepare(Topic::Dir(dir), out);
+        }
+        self.views.retain(|&topic, view| {
+            view.feed.children.retain(|child| {
+                self.roster.members.get(child).is_none_or(|member| member.is_live())
+                    || topic == Topic::Roster
+            });
+            let is_used = view.pins > 0
+                || !view.held.is_empty()
+                || !view.feed.children.is_empty()
+                || out.since(view.used_at) < UNUSED_FOR;
+            if !is_used {
+                view.feed.detach(out);
+                if let Some(leader) = client.routes.known(topic.group()) {
+                    out.send(leader, Body::Leader(topic.group(), ToLeader::Unwatch(topic)));
+                }
+            } else if view.feed.tick(client, out) {
+                self.seeking.insert(topic);
+            }
+            is_used
+        });
+    }
+
+    /// Sends the watches and lookups that are due.
+    pub fn advance(&mut self, client: &mut Client, out: &mut Outbox) {
+        self.seeking.retain(|topic| {
+            self.views.get_mut(topic).is_some_and(|view| !view.feed.watch(client, out))
+        });
+        self.tracker.advance(client);
+    }
+}
+
+impl View {
+    fn release(&mut self, out: &mut Outbox) {
+        for (_, request, answer) in
+            self.held.extract_if(.., |(version, ..)| Some(*version) <= self.feed.version)
+        {
+            out.emit(Effect::Answer { request, answer });
+        }
+    }
+}
