@@ -1,0 +1,185 @@
+//! What all files on a node share: the table of them, the links, and the timers.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::{Instant, sleep_until};
+use weir_core::{GenId, Sum};
+use weir_net::Net;
+use weir_store::Store;
+
+use crate::file::{File, State};
+use crate::link::Links;
+use crate::placement::Placement;
+use crate::{Catalog, ReadError, repair};
+
+/// How soon something that could not be done is tried again.
+pub const TICK: Duration = Duration::from_millis(100);
+/// How long a cache outlives its last reader, unless its memory is needed first.
+pub const LINGER: Duration = Duration::from_secs(60);
+
+pub struct Engine {
+    pub store: Store,
+    pub net: Net,
+    pub catalog: Arc<dyn Catalog>,
+    pub links: Links,
+    pub placement: Placement,
+    pub counts: Counts,
+    pub repairs: Semaphore,
+    files: Mutex<HashMap<GenId, Arc<File>>>,
+    /// The files that have a writer here.
+    pub growing: Mutex<HashMap<GenId, Arc<File>>>,
+    /// A file is in each of these at most once.
+    timers: [mpsc::UnboundedSender<(Instant, GenId)>; 2],
+    reports: mpsc::UnboundedSender<(GenId, Report)>,
+    runtime: Handle,
+    stopped: watch::Sender<bool>,
+    tokens: AtomicU64,
+}
+
+#[derive(Default)]
+pub struct Counts {
+    pub sent_bytes: AtomicU64,
+    pub received_bytes: AtomicU64,
+    pub seconds_replaced: AtomicU64,
+    pub damaged: AtomicU64,
+    pub open_readings: AtomicU64,
+}
+
+#[derive(Clone, Copy)]
+pub enum Timer {
+    Tick,
+    Linger,
+}
+
+/// News for the catalog. It is decided under a file's lock, and passed on in order outside it.
+pub enum Report {
+    Holding(Option<Sum>),
+    Dropped,
+}
+
+impl Engine {
+    pub fn start(store: Store, net: Net, catalog: Arc<dyn Catalog>) -> Arc<Self> {
+        let (ticks, ticks_due) = mpsc::unbounded_channel();
+        let (lingers, lingers_due) = mpsc::unbounded_channel();
+        let (reports, mut reported) = mpsc::unbounded_channel();
+        let engine = Arc::new(Self {
+            store,
+            net,
+            catalog: catalog.clone(),
+            links: Links::default(),
+            placement: Placement::default(),
+            counts: Counts::default(),
+            repairs: Semaphore::new(repair::PERMITS as usize),
+            files: Mutex::default(),
+            growing: Mutex::default(),
+            timers: [ticks, lingers],
+            reports,
+            runtime: Handle::current(),
+            stopped: watch::Sender::new(false),
+            tokens: AtomicU64::new(1),
+        });
+        engine.spawn(engine.clone().run_timer(Timer::Tick, ticks_due));
+        engine.spawn(engine.clone().run_timer(Timer::Linger, lingers_due));
+        engine.spawn(async move {
+            while let Some((id, report)) = reported.recv().await {
+                match report {
+                    Report::Holding(sum) => catalog.holding(id, sum),
+                    Report::Dropped => catalog.dropped(id),
+                }
+            }
+        });
+        engine
+    }
+
+    /// Runs `work` until it ends or the engine is shut down.
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        let mut stopped = self.stopped.subscribe();
+        self.runtime.spawn(async move {
+            tokio::select! {
+                biased;
+                _ = stopped.wait_for(|&stopped| stopped) => {}
+                () = work => {}
+            }
+        });
+    }
+
+    pub fn shutdown(&self) {
+        self.stopped.send_replace(true);
+        self.links.all().iter().for_each(|link| link.close());
+        self.growing.lock().clear();
+        let files = std::mem::take(&mut *self.files.lock());
+        for file in files.into_values() {
+            file.update(|state| state.fail_reads(ReadError::Lost));
+        }
+    }
+
+    /// A number that this node has not used before, and greater than all that it has.
+    pub fn token(&self) -> u64 {
+        self.tokens.fetch_add(1, Relaxed)
+    }
+
+    pub fn report(&self, id: GenId, report: Report) {
+        let _ = self.reports.send((id, report));
+    }
+
+    pub fn file(&self, id: GenId) -> Option<Arc<File>> {
+        self.files.lock().get(&id).cloned()
+    }
+
+    pub fn growing_files(&self) -> Vec<Arc<File>> {
+        self.growing.lock().values().cloned().collect()
+    }
+
+    /// Changes a generation's state, which is blank if nothing was known of it.
+    pub fn update<R>(
+        self: &Arc<Self>,
+        id: GenId,
+        change: impl FnOnce(&mut State, &Arc<File>) -> R,
+    ) -> R {
+        loop {
+            let file = self.files.lock().entry(id).or_insert_with(|| File::new(self, id)).clone();
+            let mut state = file.lock();
+            if !state.forgotten {
+                let result = change(&mut state, &file);
+                file.finish(state);
+                return result;
+            }
+        }
+    }
+
+    /// Call it under the file's lock, so that nobody can see it forgotten and find it again.
+    pub fn forget(&self, id: GenId) {
+        let _dropped_outside_the_lock = self.files.lock().remove(&id);
+    }
+
+    /// Has these files look again at their links and peers.
+    pub fn tend_all(&self, ids: Vec<GenId>) {
+        ids.into_iter().filter_map(|id| self.file(id)).for_each(|file| file.update(|_| ()));
+    }
+
+    pub fn set_timer(&self, timer: Timer, id: GenId) {
+        let delay = [TICK, LINGER][timer as usize];
+        let _ = self.timers[timer as usize].send((Instant::now() + delay, id));
+    }
+
+    async fn run_timer(
+        self: Arc<Self>,
+        timer: Timer,
+        mut queue: mpsc::UnboundedReceiver<(Instant, GenId)>,
+    ) {
+        while let Some((due, id)) = queue.recv().await {
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            if let Some(file) = self.file(id) {
+                file.update(|state| state.timer_rang(timer));
+            }
+        }
+    }
+}

@@ -1,0 +1,303 @@
+//! One connection, shared by many files in both directions.
+//!
+//! A link never resends. When it breaks, each file bound to it is told, and starts over on another.
+
+mod pool;
+mod receive;
+mod send;
+
+use std::collections::{HashMap, VecDeque};
+use std::io::{self, ErrorKind};
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::task::Waker;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{sleep, timeout};
+use weir_core::{GenId, NodeId};
+use weir_net::{Conn, Lane};
+
+pub use self::pool::Links;
+pub use self::send::Batch;
+use self::send::Outgoing;
+use crate::engine::{Engine, TICK, Timer};
+use crate::file::File;
+use crate::wire::{Message, Remains};
+
+/// Silence is counted in ticks, so that this node's own pause is not taken for its peer's.
+const PING_TICKS: u32 = 2;
+/// After this, whoever is waiting for the peer turns to another.
+pub const SILENT_TICKS: u32 = 8;
+/// After this, a new connection is likely to get through before TCP's next attempt on this one.
+const DEAD_TICKS: u32 = 50;
+/// An unused link is watched this long, so that a run of short files does not wake it for each.
+const DOZE_TICKS: u32 = 10;
+const IDLE_LIMIT: Duration = Duration::from_secs(60);
+/// A peer that lets this much of our messages pile up is cut off.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+
+pub struct Link {
+    pub peer: NodeId,
+    engine: Arc<Engine>,
+    /// Whether this node made the connection. Only that end gives it new work, or closes it.
+    dialled: bool,
+    queue: Mutex<Queue>,
+    outgoing: Mutex<Option<Outgoing>>,
+    dead: AtomicBool,
+    /// Whether any byte has come in, or gone out, since the last tick.
+    heard: AtomicBool,
+    spoke: AtomicBool,
+    /// Whether a frame is half sent, or half received. Either pins memory.
+    sending: AtomicBool,
+    receiving: AtomicBool,
+    quiet_ticks: AtomicU32,
+    roused: Notify,
+    closed: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Encoded messages, which go ahead of files' bytes.
+    messages: Vec<u8>,
+    /// Files with bytes to send, in turn.
+    ready: VecDeque<Arc<File>>,
+    /// Set while the sending task has nothing to do.
+    sleeper: Option<Waker>,
+    /// How many bindings each file has.
+    bound: HashMap<GenId, u32>,
+    calls: HashMap<u64, oneshot::Sender<Option<Remains>>>,
+    dozing: bool,
+}
+
+/// A file's use of a link. The file is tended when the link breaks or falls silent.
+pub struct Binding {
+    link: Arc<Link>,
+    id: GenId,
+}
+
+impl Link {
+    fn new(engine: &Arc<Engine>, peer: NodeId, dialled: bool) -> Arc<Self> {
+        Arc::new(Self {
+            peer,
+            engine: engine.clone(),
+            dialled,
+            queue: Mutex::default(),
+            outgoing: Mutex::default(),
+            dead: false.into(),
+            heard: false.into(),
+            spoke: false.into(),
+            sending: false.into(),
+            receiving: false.into(),
+            quiet_ticks: 0.into(),
+            roused: Notify::new(),
+            closed: Notify::new(),
+        })
+    }
+
+    pub fn accept(engine: &Arc<Engine>, peer: NodeId, conn: Conn) {
+        let link = Self::new(engine, peer, false);
+        engine.links.add(link.clone());
+        engine.spawn(link.run(Some(conn)));
+    }
+
+    async fn run(self: Arc<Self>, accepted: Option<Conn>) {
+        let result = tokio::select! {
+            biased;
+            () = self.closed.notified() => Ok(()),
+            result = self.carry(accepted) => result,
+            result = self.watch() => result,
+        };
+        match result {
+            Err(cause) if cause.kind() == ErrorKind::InvalidData => {
+                self.engine.counts.damaged.fetch_add(1, Relaxed);
+                tracing::warn!("closed a data connection with node {}: {cause}", self.peer.0);
+            }
+            Err(cause) => tracing::debug!("lost a data link with node {}: {cause}", self.peer.0),
+            Ok(()) => {}
+        }
+        self.close();
+        self.engine.tend_all(self.bound());
+    }
+
+    async fn carry(self: &Arc<Self>, accepted: Option<Conn>) -> io::Result<()> {
+        let conn = match accepted {
+            Some(conn) => conn,
+            None => self.engine.net.dial(self.peer, Lane::Data).await.map_err(|cause| {
+                self.engine.links.suspect(self.peer);
+                io::Error::other(cause)
+            })?,
+        };
+        self.heard.store(true, Relaxed);
+        match conn {
+            Conn::Plain(tcp) => {
+                let (from, to) = tcp.into_split();
+                self.start_sending(Box::pin(to));
+                self.receive(from).await
+            }
+            encrypted => {
+                let (from, to) = tokio::io::split(encrypted);
+                self.start_sending(Box::pin(to));
+                self.receive(from).await
+            }
+        }
+    }
+
+    /// Pings a quiet peer while the link is in use. Ends when it is given up or no longer needed.
+    async fn watch(&self) -> io::Result<()> {
+        let (mut unused_ticks, mut mute_ticks) = (0, 0);
+        loop {
+            sleep(TICK).await;
+            let heard = self.heard.swap(false, Relaxed);
+            let quiet_ticks = if heard { 0 } else { self.quiet_ticks() + 1 };
+            mute_ticks = if self.spoke.swap(false, Relaxed) { 0 } else { mute_ticks + 1 };
+            if !self.is_used(&self.queue.lock()) {
+                self.quiet_ticks.store(0, Relaxed);
+                unused_ticks += 1;
+                if unused_ticks >= DOZE_TICKS && !self.doze().await {
+                    return Ok(());
+                }
+                continue;
+            }
+            unused_ticks = 0;
+            self.quiet_ticks.store(quiet_ticks, Relaxed);
+            match quiet_ticks {
+                // The peer's own ping may be far back among the bytes that it is sending.
+                0 if mute_ticks >= PING_TICKS => self.send(&Message::Pong),
+                PING_TICKS => self.send(&Message::Ping),
+                SILENT_TICKS..DEAD_TICKS => {
+                    self.engine.links.suspect(self.peer);
+                    self.engine.tend_all(self.bound());
+                }
+                DEAD_TICKS.. => return Err(ErrorKind::TimedOut.into()),
+                _ => {}
+            }
+        }
+    }
+
+    fn is_used(&self, queue: &Queue) -> bool {
+        !(queue.bound.is_empty() && queue.calls.is_empty())
+            || self.sending.load(Relaxed)
+            || self.receiving.load(Relaxed)
+    }
+
+    /// Waits for the link to be used again, and says whether it is to stay open.
+    async fn doze(&self) -> bool {
+        {
+            let mut queue = self.queue.lock();
+            if self.is_used(&queue) {
+                return true;
+            }
+            queue.dozing = true;
+        }
+        timeout(IDLE_LIMIT, self.roused.notified()).await.is_ok() || !self.dialled
+    }
+
+    fn rouse(&self, queue: &mut Queue) {
+        if std::mem::take(&mut queue.dozing) {
+            self.roused.notify_one();
+        }
+    }
+
+    pub fn close(&self) {
+        self.break_off(self.queue.lock());
+        self.engine.links.remove(self);
+    }
+
+    /// Safe under a file's lock: the link's own tasks do the rest.
+    fn break_off(&self, mut queue: MutexGuard<'_, Queue>) {
+        self.dead.store(true, Relaxed);
+        queue.messages = Vec::new();
+        queue.calls.clear();
+        let _dropped_outside_the_lock = std::mem::take(&mut queue.ready);
+        Self::wake_sender(queue);
+        self.closed.notify_one();
+    }
+
+    pub fn is_dead(&self) -> bool {
+        self.dead.load(Relaxed)
+    }
+
+    /// How long the peer has been silent, though it was pinged.
+    pub fn quiet_ticks(&self) -> u32 {
+        self.quiet_ticks.load(Relaxed)
+    }
+
+    pub fn bound(&self) -> Vec<GenId> {
+        self.queue.lock().bound.keys().copied().collect()
+    }
+
+    pub fn bind(self: &Arc<Self>, id: GenId) -> Binding {
+        let mut queue = self.queue.lock();
+        *queue.bound.entry(id).or_default() += 1;
+        self.rouse(&mut queue);
+        if self.is_dead() {
+            self.engine.set_timer(Timer::Tick, id);
+        }
+        Binding { link: self.clone(), id }
+    }
+
+    pub fn send(&self, message: &Message) {
+        let mut queue = self.queue.lock();
+        if self.is_dead() || queue.messages.len() > MAX_QUEUED_BYTES {
+            return self.break_off(queue);
+        }
+        message.encode(&mut queue.messages);
+        Self::wake_sender(queue);
+    }
+
+    /// Gives `file` a turn to send.
+    pub fn enqueue(&self, file: &Arc<File>) {
+        let mut queue = self.queue.lock();
+        if !self.is_dead() {
+            queue.ready.push_back(file.clone());
+            Self::wake_sender(queue);
+        }
+    }
+
+    fn wake_sender(mut queue: MutexGuard<'_, Queue>) {
+        let sleeper = queue.sleeper.take();
+        drop(queue);
+        if let Some(sleeper) = sleeper {
+            sleeper.wake();
+        }
+    }
+
+    /// Asks the peer for what it has of a failed generation.
+    pub async fn salvage(&self, id: GenId, offset: u64, len: u32) -> Option<Remains> {
+        let (token, (reply, replied)) = (self.engine.token(), oneshot::channel());
+        {
+            let mut queue = self.queue.lock();
+            queue.calls.insert(token, reply);
+            self.rouse(&mut queue);
+        }
+        self.send(&Message::Salvage { token, id, offset, len });
+        replied.await.ok()?
+    }
+}
+
+impl Binding {
+    pub fn is(&self, link: &Link) -> bool {
+        std::ptr::eq(&*self.link, link)
+    }
+}
+
+impl Deref for Binding {
+    type Target = Arc<Link>;
+
+    fn deref(&self) -> &Arc<Link> {
+        &self.link
+    }
+}
+
+impl Drop for Binding {
+    fn drop(&mut self) {
+        let bound = &mut self.link.queue.lock().bound;
+        match bound.get_mut(&self.id) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(bound.remove(&self.id)),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! The links to each peer: none until one is needed, and several when one would be crowded.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use weir_core::NodeId;
+
+use super::Link;
+use crate::engine::Engine;
+
+/// Each end of a connection is worked by one core at a time, which limits its speed.
+const MAX_DIALLED: usize = 4;
+const SUSPICION: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Links {
+    open: Mutex<HashMap<NodeId, Vec<Arc<Link>>>>,
+    /// When each peer last refused a call or was found silent.
+    suspects: Mutex<HashMap<NodeId, Instant>>,
+}
+
+impl Links {
+    pub fn all(&self) -> Vec<Arc<Link>> {
+        self.open.lock().values().flatten().cloned().collect()
+    }
+
+    pub(super) fn add(&self, link: Arc<Link>) {
+        self.suspects.lock().remove(&link.peer);
+        self.open.lock().entry(link.peer).or_default().push(link);
+    }
+
+    pub(super) fn remove(&self, link: &Link) {
+        if let Some(links) = self.open.lock().get_mut(&link.peer) {
+            links.retain(|other| !std::ptr::eq(&**other, link));
+        }
+    }
+
+    /// How many files are using links with `peer`.
+    pub fn load(&self, peer: NodeId) -> usize {
+        self.open.lock().get(&peer).into_iter().flatten().map(|link| link.load()).sum()
+    }
+
+    pub(super) fn suspect(&self, peer: NodeId) {
+        self.suspects.lock().insert(peer, Instant::now());
+    }
+
+    pub fn is_suspect(&self, peer: NodeId) -> bool {
+        self.suspects.lock().get(&peer).is_some_and(|since| since.elapsed() < SUSPICION)
+    }
+}
+
+impl Link {
+    fn load(&self) -> usize {
+        self.queue.lock().bound.len()
+    }
+}
+
+impl Engine {
+    /// The least used link to `peer`. It takes messages at once, even while it is being dialled.
+    pub fn link_to(self: &Arc<Self>, peer: NodeId) -> Arc<Link> {
+        let mut open = self.links.open.lock();
+        let links = open.entry(peer).or_default();
+        let usable = || links.iter().filter(|link| link.dialled && !link.is_dead());
+        if let Some((load, link)) = usable().map(|link| (link.load(), link)).min_by_key(|x| x.0)
+            && (load == 0 || usable().count() >= MAX_DIALLED)
+        {
+            return link.clone();
+        }
+        let link = Link::new(self, peer, true);
+        links.push(link.clone());
+        self.spawn(link.clone().run(None));
+        link
+    }
+}

@@ -1,0 +1,179 @@
+//! A link's incoming half. Bytes go straight into the arena, or are skipped if there is no room.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::timeout;
+use weir_store::{Blob, Buffer, crc_join};
+
+use super::Link;
+use crate::salvage;
+use crate::wire::{self, Bytes, HEAD_BYTES, Message};
+
+const BUFFER_BYTES: usize = 16 << 10;
+/// How long one frame may hold up the link while the store spills or evicts to make room for it.
+/// That is usually enough, and cheaper than having it sent again.
+const ROOM_PATIENCE: Duration = Duration::from_millis(20);
+/// Other tasks get this thread after so many bytes.
+const TURN_BYTES: usize = 1 << 20;
+
+struct Incoming<'a, R> {
+    link: &'a Link,
+    socket: R,
+    buffer: Box<[u8]>,
+    unread: Range<usize>,
+}
+
+impl<R: AsyncRead + Unpin> Incoming<'_, R> {
+    /// Fills `out`, without the buffer where that saves a copy of any size.
+    async fn read(&mut self, mut out: &mut [u8]) -> io::Result<()> {
+        while !out.is_empty() {
+            let count = if self.unread.is_empty() && out.len() >= BUFFER_BYTES {
+                self.link.count(self.socket.read(out).await?)?
+            } else {
+                let taken = self.take(out.len()).await?;
+                out[..taken.len()].copy_from_slice(taken);
+                taken.len()
+            };
+            out = &mut out[count..];
+        }
+        Ok(())
+    }
+
+    /// Between one and `most` bytes.
+    async fn take(&mut self, most: usize) -> io::Result<&[u8]> {
+        if self.unread.is_empty() {
+            self.unread = 0..self.link.count(self.socket.read(&mut self.buffer).await?)?;
+        }
+        let start = self.unread.start;
+        self.unread.start += most.min(self.unread.len());
+        Ok(&self.buffer[start..self.unread.start])
+    }
+
+    async fn skip(&mut self, mut len: usize) -> io::Result<()> {
+        while len > 0 {
+            len -= self.take(len).await?.len();
+        }
+        Ok(())
+    }
+
+    async fn message(&mut self) -> io::Result<Message> {
+        let mut head = [0; HEAD_BYTES];
+        self.read(&mut head).await?;
+        let (len, crc) = wire::parse_head(&head)?;
+        let mut message = SmallVec::<[u8; 128]>::from_elem(0, len);
+        self.read(&mut message).await?;
+        Message::decode(&message, crc)
+    }
+}
+
+impl Link {
+    fn count(&self, received: usize) -> io::Result<usize> {
+        self.heard.store(true, Relaxed);
+        self.engine.counts.received_bytes.fetch_add(received as u64, Relaxed);
+        if received == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(received) }
+    }
+
+    pub(super) async fn receive(
+        self: &Arc<Self>,
+        socket: impl AsyncRead + Unpin,
+    ) -> io::Result<()> {
+        let buffer = vec![0; BUFFER_BYTES].into();
+        let mut incoming = Incoming { link: self, socket, buffer, unread: 0..0 };
+        let mut turn_bytes = 0;
+        loop {
+            match incoming.message().await? {
+                Message::Bytes(head) => {
+                    self.receiving.store(true, Relaxed);
+                    self.land(&mut incoming, head).await?;
+                    self.receiving.store(false, Relaxed);
+                    turn_bytes += head.len as usize;
+                }
+                message => self.dispatch(message),
+            }
+            if turn_bytes >= TURN_BYTES {
+                turn_bytes = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn dispatch(self: &Arc<Self>, message: Message) {
+        let engine = &self.engine;
+        match message {
+            Message::Ping => self.send(&Message::Pong),
+            Message::Pong | Message::Bytes(_) => {}
+            Message::ToServer(id, message) => {
+                engine.update(id, |state, file| state.hear_fetcher(file, self, message));
+            }
+            Message::ToFetcher(id, message) => {
+                engine.update(id, |state, file| state.hear_server(file, self, message));
+            }
+            Message::ToKeeper(id, session, message) => {
+                engine.update(id, |state, file| state.hear_pusher(file, self, session, message));
+            }
+            Message::ToPusher(id, session, message) => {
+                engine.update(id, |state, file| state.hear_keeper(file, self, session, message));
+            }
+            Message::Salvage { token, id, offset, len } => {
+                let link = self.clone();
+                engine.spawn(async move {
+                    let remains = salvage::remains(&link.engine, id, offset, len).await;
+                    link.send(&Message::Salvaged { token, remains });
+                });
+            }
+            Message::Salvaged { token, remains } => {
+                if let Some(reply) = self.queue.lock().calls.remove(&token) {
+                    let _ = reply.send(remains);
+                }
+            }
+        }
+    }
+
+    async fn land(
+        self: &Arc<Self>,
+        incoming: &mut Incoming<'_, impl AsyncRead + Unpin>,
+        head: Bytes,
+    ) -> io::Result<()> {
+        let file = self.engine.file(head.id);
+        let place = file.as_ref().and_then(|file| file.lock().landing_place(self, &head));
+        let (Some(file), Some((blob, may_wait))) = (file, place) else {
+            return incoming.skip(head.len as usize).await;
+        };
+        let mut buffers = reserve(&blob, head.range());
+        if buffers.is_none() && may_wait && self.engine.store.room_bytes(blob.class()) > 0 {
+            let _ = timeout(ROOM_PATIENCE, blob.room(head.offset, head.len as usize)).await;
+            buffers = reserve(&blob, head.range());
+        }
+        let Some(mut buffers) = buffers else {
+            file.update(|state| state.missed(&file, &blob, &head));
+            return incoming.skip(head.len as usize).await;
+        };
+        let mut crc = None;
+        for buffer in &mut buffers {
+            incoming.read(buffer).await?;
+            let (right, len) = (buffer.crc(), buffer.len() as u64);
+            crc = Some(crc.map_or(right, |left| crc_join(left, right, len)));
+        }
+        if crc != Some(head.crc) {
+            return Err(wire::nonsense("bytes with a wrong checksum"));
+        }
+        file.land(self, &head, &blob, buffers);
+        Ok(())
+    }
+}
+
+fn reserve(blob: &Arc<Blob>, mut range: Range<u64>) -> Option<SmallVec<[Buffer; 2]>> {
+    let mut buffers = SmallVec::new();
+    while !range.is_empty() {
+        let buffer = blob.buffer(range.start, (range.end - range.start) as usize).ok()?;
+        range.start += buffer.len() as u64;
+        buffers.push(buffer);
+    }
+    Some(buffers)
+}

@@ -1,0 +1,71 @@
+//! Where a second copy goes when no reader's node has offered itself.
+
+use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use weir_core::{Incarnation, NodeId};
+
+use crate::engine::Engine;
+
+/// A node that has read one of this home's files is likely to read the next.
+const AFFINITY: Duration = Duration::from_secs(10);
+const FULL_FOR: Duration = Duration::from_millis(300);
+/// Other copies go to this many nodes. More would spread repair wider, and cost more connections.
+const PARTNERS: usize = 16;
+
+#[derive(Default)]
+pub struct Placement(Mutex<HashMap<NodeId, Peer>>);
+
+#[derive(Default)]
+struct Peer {
+    read_at: Option<Instant>,
+    full_at: Option<Instant>,
+    picked_at: Option<Instant>,
+}
+
+impl Placement {
+    pub fn has_read(&self, node: NodeId) {
+        self.0.lock().entry(node).or_default().read_at = Some(Instant::now());
+    }
+
+    pub fn is_full(&self, node: NodeId) {
+        self.0.lock().entry(node).or_default().full_at = Some(Instant::now());
+    }
+}
+
+/// The same on every call, and unrelated from one pair to the next.
+pub fn scatter(pair: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    pair.hash(&mut hasher);
+    hasher.finish()
+}
+
+impl Engine {
+    /// The least busy of the recent readers, or else of this node's partners.
+    pub fn pick_second(&self, is_avoided: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
+        let (me, now) = (self.net.me()?, Instant::now());
+        let mut nodes = self.catalog.candidates().to_vec();
+        nodes.retain(|&node| {
+            node.node() != me && !is_avoided(node) && !self.links.is_suspect(node.node())
+        });
+        let mut peers = self.placement.0.lock();
+        let is_recent = |node: &Incarnation, at: fn(&Peer) -> Option<Instant>, span| {
+            peers.get(&node.node()).and_then(at).is_some_and(|at| now - at < span)
+        };
+        nodes.retain(|node| !is_recent(node, |peer| peer.full_at, FULL_FOR));
+        let has_read = |node: &Incarnation| is_recent(node, |peer| peer.read_at, AFFINITY);
+        if nodes.iter().any(has_read) {
+            nodes.retain(has_read);
+        } else {
+            nodes.sort_by_cached_key(|node| scatter((me, node.node())));
+            nodes.truncate(PARTNERS);
+        }
+        let picked_at = |node| peers.get(&node).and_then(|peer| peer.picked_at);
+        let busyness = |node: &Incarnation| (self.links.load(node.node()), picked_at(node.node()));
+        let picked = nodes.into_iter().min_by_key(busyness)?;
+        peers.entry(picked.node()).or_default().picked_at = Some(now);
+        Some(picked)
+    }
+}

@@ -1,0 +1,111 @@
+//! Getting a whole copy of a committed generation, by having one of its holders push it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::timeout;
+use weir_core::{GenId, Incarnation, Sum};
+
+use crate::ReadError;
+use crate::engine::{Engine, Report};
+use crate::file::{File, State};
+use crate::link::{Binding, Link};
+use crate::wire::{Message, ToServer};
+
+/// A repair takes a permit for each MiB, up to half of them. So two large files are fetched at a
+/// time, which leaves writers most of the network, or enough small ones to hide the round trips.
+pub const PERMITS: u32 = 16;
+/// A repair that gets nowhere for this long, such as for want of room, is given up.
+const STALL_LIMIT: Duration = Duration::from_secs(10);
+
+pub struct Repair {
+    link: Binding,
+    error: Option<ReadError>,
+}
+
+impl State {
+    pub fn expects_repair(&self, link: &Link) -> bool {
+        self.repair.as_ref().is_some_and(|repair| repair.link.is(link))
+    }
+
+    pub fn repair_refused(&mut self, link: &Link, damaged: bool) {
+        if let Some(repair) = self.repair.as_mut().filter(|repair| repair.link.is(link)) {
+            repair.error.get_or_insert(if damaged { ReadError::Damaged } else { ReadError::Lost });
+        }
+    }
+}
+
+pub async fn fetch_copy(
+    engine: &Arc<Engine>,
+    id: GenId,
+    sum: Sum,
+    mut from: Vec<Incarnation>,
+) -> Result<(), ReadError> {
+    let weight = (sum.bytes >> 20).clamp(1, u64::from(PERMITS / 2)) as u32;
+    let _permits = engine.repairs.acquire_many(weight).await;
+    if engine.file(id).is_some_and(|file| file.lock().kept_sum() == Some(sum)) {
+        engine.report(id, Report::Holding(Some(sum)));
+        return Ok(());
+    }
+    from.retain(|holder| Some(holder.node()) != engine.net.me());
+    from.sort_by_key(|holder| engine.links.is_suspect(holder.node()));
+    let mut result = Err(ReadError::Lost);
+    for holder in from {
+        if result.is_err() && !engine.catalog.is_retired(holder) {
+            result = fetch_from(engine, id, sum, holder).await;
+        }
+    }
+    result
+}
+
+async fn fetch_from(
+    engine: &Arc<Engine>,
+    id: GenId,
+    sum: Sum,
+    holder: Incarnation,
+) -> Result<(), ReadError> {
+    let to = engine.catalog.me().ok_or(ReadError::Lost)?;
+    let started = engine.update(id, |state, file| {
+        if state.repair.is_some() {
+            return None;
+        }
+        if state.kept_sum().is_some_and(|kept| kept != sum) {
+            state.drop_copy(file);
+        }
+        let link = engine.link_to(holder.node()).bind(id);
+        link.send(&Message::ToServer(id, ToServer::Repair { to, sum }));
+        state.repair = Some(Box::new(Repair { link, error: None }));
+        Some(Attempt(file.clone()))
+    });
+    let attempt = started.ok_or(ReadError::Lost)?;
+    let outcome = |state: &mut State| match state.repair.as_deref() {
+        _ if state.kept_sum() == Some(sum) => Some(Ok(())),
+        Some(Repair { link, error: None }) if !link.is_dead() => None,
+        repair => Some(Err(repair.and_then(|r| r.error.clone()).unwrap_or(ReadError::Lost))),
+    };
+    let mut had_bytes = 0;
+    loop {
+        if let Ok(result) = timeout(STALL_LIMIT, attempt.0.wait(outcome)).await {
+            return result;
+        }
+        let has_bytes = attempt.0.lock().keeping().map_or(0, |(_, blob)| blob.len());
+        if std::mem::replace(&mut had_bytes, has_bytes) == has_bytes {
+            return Err(ReadError::Lost);
+        }
+    }
+}
+
+/// Clears away an unfinished copy, however the attempt ends.
+struct Attempt(Arc<File>);
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        let file = &self.0;
+        file.update(|state| {
+            state.repair = None;
+            if state.keeping().is_some_and(|(keeping, _)| keeping.is_repair) {
+                state.discard(file);
+            }
+        });
+    }
+}

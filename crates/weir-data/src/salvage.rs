@@ -1,0 +1,98 @@
+//! Reading what survives of a failed generation. It is rare, so it is simple rather than fast.
+
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use tokio::sync::OnceCell;
+use weir_core::{GenId, Incarnation, NodeId};
+use weir_store::{Blob, Damaged};
+
+use crate::ReadError;
+use crate::engine::Engine;
+use crate::file::Role;
+use crate::wire::{FRAME_BYTES, MAX_FILE_BYTES, Remains};
+
+pub struct Salvage {
+    holders: Vec<Incarnation>,
+    /// The node with the most. Two copies of a file that was rewritten in place must not be mixed.
+    chosen: OnceCell<NodeId>,
+}
+
+impl Salvage {
+    pub fn new(holders: Vec<Incarnation>) -> Self {
+        Self { holders, chosen: OnceCell::new() }
+    }
+
+    pub async fn read(
+        &self,
+        engine: &Arc<Engine>,
+        id: GenId,
+        offset: u64,
+        len: usize,
+    ) -> Result<Vec<u8>, ReadError> {
+        let node = *self.chosen.get_or_try_init(|| self.choose(engine, id)).await?;
+        let mut bytes = Vec::new();
+        while bytes.len() < len {
+            let at = offset.saturating_add(bytes.len() as u64).min(MAX_FILE_BYTES);
+            let wanted = FRAME_BYTES.min(len - bytes.len()) as u32;
+            let remains = ask(engine, node, id, at, wanted).await.ok_or(ReadError::Lost)?;
+            if remains.bytes.is_empty() {
+                break;
+            }
+            bytes.extend(remains.bytes);
+        }
+        Ok(bytes)
+    }
+
+    async fn choose(&self, engine: &Arc<Engine>, id: GenId) -> Result<NodeId, ReadError> {
+        let probes = self.holders.iter().map(|&holder| async move {
+            let remains = ask(engine, holder.node(), id, 0, 0).await?;
+            Some((holder == id.home, remains.extent_bytes, holder.node()))
+        });
+        let best = join_all(probes).await.into_iter().flatten().max();
+        best.map(|(_, _, node)| node).ok_or(ReadError::Lost)
+    }
+}
+
+async fn ask(
+    engine: &Arc<Engine>,
+    node: NodeId,
+    id: GenId,
+    offset: u64,
+    len: u32,
+) -> Option<Remains> {
+    if engine.net.me() == Some(node) {
+        remains(engine, id, offset, len).await
+    } else {
+        engine.link_to(node).salvage(id, offset, len).await
+    }
+}
+
+/// What this node has of a generation, up to the first byte that it cannot vouch for.
+pub async fn remains(engine: &Engine, id: GenId, offset: u64, len: u32) -> Option<Remains> {
+    let (blob, extent_bytes) = {
+        let file = engine.file(id)?;
+        let state = file.lock();
+        let copy = state.copy.as_ref()?;
+        let extent_bytes = match copy.role {
+            Role::Whole(_) | Role::Written { streamed: false } => copy.blob.len(),
+            Role::Written { streamed: true } | Role::Keeping(_) => copy.blob.prefix(),
+        };
+        (copy.blob.clone(), extent_bytes)
+    };
+    let len = extent_bytes.saturating_sub(offset).min(len.into()) as usize;
+    Some(Remains { extent_bytes, bytes: copy_out(&blob, offset, len).await.ok()? })
+}
+
+/// Up to `len` bytes, as far as the blob has them.
+pub async fn copy_out(blob: &Arc<Blob>, offset: u64, len: usize) -> Result<Vec<u8>, Damaged> {
+    let mut bytes = Vec::new();
+    while bytes.len() < len {
+        let slices = blob.read(offset + bytes.len() as u64, len - bytes.len()).await?;
+        if slices.is_empty() {
+            break;
+        }
+        slices.iter().for_each(|slice| bytes.extend_from_slice(slice));
+    }
+    Ok(bytes)
+}
