@@ -1,0 +1,166 @@
+//! The one task that polls the core and carries out its effects.
+//!
+//! Having one keeps effects in order, and lets inputs that arrive together share a poll. It costs
+//! no hop: a task that is woken from a worker runs next on that worker.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use weir_core::{Answer, Effect, Input, Now, Refusal, RequestId};
+
+use crate::rank::last_rank;
+use crate::shell::{Asker, Known, State};
+use crate::watchers::Woken;
+use crate::{Node, clock};
+
+/// Tokio's timers stand still while the host is suspended, so none is trusted for longer.
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+
+/// What one poll leaves to be done once the mutex is free.
+#[derive(Default)]
+struct Chores {
+    effects: Vec<Effect>,
+    answers: Vec<(Asker, Answer)>,
+    woken: Woken,
+    roster_changed: bool,
+}
+
+impl Node {
+    pub(crate) async fn drive(self) {
+        let mut chores = Chores::default();
+        let mut alarm = pin!(sleep(Duration::ZERO));
+        loop {
+            let deadline = self.0.shell.with(|state, now| self.poll(state, now, &mut chores));
+            self.carry_out(&mut chores);
+            let due = Instant::now() + deadline.saturating_sub(clock::steady()).min(LONGEST_SLEEP);
+            // An alarm that rings early costs a poll. Moving it each time would cost more.
+            if alarm.is_elapsed() || due + Duration::from_millis(1) < alarm.deadline() {
+                alarm.as_mut().reset(due);
+            }
+            tokio::select! {
+                () = self.0.shell.poll_due.notified() => {}
+                () = &mut alarm => {}
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    /// The part under the mutex. Returns the core's next deadline.
+    fn poll(&self, state: &mut State, now: Now, chores: &mut Chores) -> Duration {
+        for effect in state.core.poll(now) {
+            match effect {
+                Effect::Answer { request, answer } => {
+                    chores.answers.extend(self.asker(state, now, request).map(|to| (to, answer)));
+                }
+                Effect::NameChanged { dir, name } => {
+                    state.watchers.name_changed(dir, name, &mut chores.woken);
+                }
+                Effect::DirChanged { dir, wholly } => {
+                    let State { core, watchers, .. } = state;
+                    watchers.dir_changed(core, now, dir, wholly, &mut chores.woken);
+                }
+                Effect::RosterChanged => chores.roster_changed = true,
+                effect => {
+                    if let Effect::Settled { generation, .. } = &effect {
+                        state.tracked.remove(generation);
+                    }
+                    chores.roster_changed |= matches!(effect, Effect::Retired);
+                    chores.effects.push(effect);
+                }
+            }
+        }
+        let shell = &self.0.shell;
+        let is_serving = state.core.is_serving(now);
+        chores.roster_changed |= is_serving && !shell.is_serving();
+        if chores.roster_changed {
+            self.follow_roster(state, is_serving);
+            state.watchers.roster_changed(&mut chores.woken);
+        }
+        let until = if is_serving { state.core.lease_until() } else { Duration::ZERO };
+        let until_ns = until.as_nanos().try_into().unwrap_or(u64::MAX);
+        let old_ns = shell.serving_until_ns.swap(until_ns, Ordering::AcqRel);
+        // The old lease may have run out since the check above, and someone may have seen that.
+        if is_serving && u128::from(old_ns) <= clock::steady().as_nanos() {
+            chores.roster_changed = true;
+        }
+        state.core.deadline()
+    }
+
+    /// Who waits for `request`. If it was a sync, the next one of its topic starts.
+    fn asker(&self, state: &mut State, now: Now, request: RequestId) -> Option<Asker> {
+        let asker = state.askers.remove(&request)?;
+        if let Asker::Sync(topic, _) = asker
+            && let Some(Some(next)) = state.syncing.remove(&topic)
+        {
+            state.start_sync(now, topic, next);
+            self.0.shell.poll_due.notify_one();
+        }
+        Some(asker)
+    }
+
+    fn follow_roster(&self, state: &State, is_serving: bool) {
+        let (net, known) = (self.net(), Known::of(&state.core));
+        for (&node, member) in &state.core.roster().members {
+            // A roster from disk, or a retired member, may have an address that is out of date.
+            let is_current = is_serving && member.is_live();
+            if node != self.spec().id && (is_current || net.address(node).is_none()) {
+                net.learn(node, &member.host.address);
+            }
+        }
+        if !Arc::ptr_eq(&self.pipeline(), &known.roster.rules.pipeline) {
+            self.0.store.set_last_rank(last_rank(&known.roster.rules.pipeline));
+        }
+        *self.0.shell.known.write() = known;
+    }
+
+    fn carry_out(&self, chores: &mut Chores) {
+        for effect in chores.effects.drain(..) {
+            self.perform(effect);
+        }
+        if std::mem::take(&mut chores.roster_changed) {
+            self.0.data.roster_changed();
+            self.0.shell.roster_changes.send_replace(());
+        }
+        chores.woken.wake();
+        for (asker, answer) in chores.answers.drain(..) {
+            match asker {
+                Asker::One(asker) => drop(asker.send(answer)),
+                Asker::Sync(_, round) => drop(round.send_replace(answer != Err(Refusal::Retired))),
+            }
+        }
+    }
+
+    fn perform(&self, effect: Effect) {
+        let data = &self.0.data;
+        match effect {
+            Effect::Send { to, message } => self.0.links.send(to, &message),
+            Effect::Persist { batch, writes } => self.0.log.push(batch, writes),
+            Effect::Settled { generation, fate } => data.settle(generation, fate),
+            Effect::Discard(generation) => data.discard(generation),
+            Effect::Retired => {
+                data.retired();
+                self.0.shell.retirements.send_modify(|count| *count += 1);
+            }
+            Effect::Fetch { generation, sum, from } => {
+                let node = self.clone();
+                self.spawn(async move {
+                    if let Err(cause) = node.0.data.fetch_copy(generation, sum, from).await {
+                        tracing::warn!("cannot repair generation {generation}: {cause}");
+                        node.0.shell.input(Input::FetchFailed(generation));
+                    }
+                });
+            }
+            Effect::Save { generation, sum, path, save_to } => {
+                self.save(generation, sum, path, save_to);
+            }
+            // Dealt with under the mutex.
+            Effect::Answer { .. }
+            | Effect::NameChanged { .. }
+            | Effect::DirChanged { .. }
+            | Effect::RosterChanged => {}
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Where a generation's bytes meet its record: creating, committing, failing and opening.
+
+use std::ops::Deref;
+use std::sync::{Arc, Weak};
+
+use tokio::sync::oneshot;
+use weir_core::{
+    Answer, Create, DirId, Entry, Failure, Fate, GenId, Generation, Input, Meta, Name, Over,
+    PROGRESS_EVERY, Refusal, Request, Shape, ShardOp, State, Sum,
+};
+use weir_data::{ReadError, Reading, Source, WriteError, Writing};
+
+use crate::names::entry_of;
+use crate::shell::Shell;
+use crate::{Node, wall_ns};
+
+/// A generation that grows on this node. It must be committed or failed: dropping it does neither.
+#[derive(Clone)]
+pub struct Writer {
+    node: Node,
+    writing: Writing,
+}
+
+/// An open generation. While a clone lives, the catalog's decision reaches its reads.
+#[derive(Clone)]
+pub struct Reader {
+    reading: Reading,
+    _tracking: Option<Arc<Tracking>>,
+}
+
+/// The readers of one growing generation share this.
+pub(crate) struct Tracking {
+    shell: Arc<Shell>,
+    generation: GenId,
+}
+
+/// A create that is not answered yet. If its caller leaves, the file must not grow for ever.
+struct Creating {
+    writer: Writer,
+    answer: Option<oneshot::Receiver<Answer>>,
+}
+
+impl Node {
+    /// Starts a generation, and returns once that is logged. `rank` is its step's place in the
+    /// pipeline, which decides who gets memory when it is short.
+    #[expect(clippy::too_many_arguments, reason = "they are the fields of `Create`")]
+    pub async fn create(
+        &self,
+        dir: DirId,
+        name: Name,
+        shape: Shape,
+        meta: Meta,
+        over: Over,
+        moved_from: Option<GenId>,
+        rank: u8,
+    ) -> Result<(Writer, Entry), Refusal> {
+        let shell = &self.0.shell;
+        let generation = shell.when_serving(|core| core.new_generation(dir)).await;
+        let writing = self.0.data.create(generation, shape, rank);
+        let create = Create { dir, name, generation, shape, meta, over, moved_from };
+        let (_, answer) = shell.submit(Request::Shard(dir.shard(), ShardOp::Create(create)));
+        let writer = Writer { node: self.clone(), writing };
+        let mut creating = Creating { writer, answer: Some(answer) };
+        let entry = creating.finish().await?;
+        Ok((creating.writer.clone(), entry))
+    }
+
+    /// Opens a generation that was found in `dir`.
+    pub fn open(&self, dir: DirId, generation: &Generation) -> Result<Reader, ReadError> {
+        let source = match &generation.state {
+            State::Growing => Source::Growing,
+            &State::Committed(sum) => {
+                Source::Committed { sum, holders: generation.holders.clone() }
+            }
+            State::Failed(failure) => return Err(ReadError::Failed(failure.clone())),
+            State::Freed(_) => return Err(ReadError::Gone),
+        };
+        let reading = self.0.data.open(generation.id, generation.shape, source);
+        let is_growing = generation.state == State::Growing;
+        Ok(Reader { reading, _tracking: is_growing.then(|| self.track(dir, generation.id)) })
+    }
+
+    /// Whatever survives of a generation. Its reads end where that does.
+    pub fn salvage(&self, generation: &Generation) -> Reading {
+        let holders = generation.holders.clone();
+        let source = match generation.state {
+            State::Committed(sum) => Source::Committed { sum, holders },
+            State::Growing => Source::Failed { holders: vec![generation.id.home] },
+            State::Failed(_) | State::Freed(_) => Source::Failed { holders },
+        };
+        self.0.data.open(generation.id, generation.shape, source)
+    }
+
+    fn track(&self, dir: DirId, generation: GenId) -> Arc<Tracking> {
+        let shell = &self.0.shell;
+        shell.change(|state, now| {
+            state.tracked.get(&generation).and_then(Weak::upgrade).unwrap_or_else(|| {
+                let tracking = Arc::new(Tracking { shell: shell.clone(), generation });
+                if state.tracked.insert(generation, Arc::downgrade(&tracking)).is_none() {
+                    state.core.track(now, dir, generation);
+                }
+                tracking
+            })
+        })
+    }
+
+    /// Tells the core how far this node's files have grown, and sleeps while none grows.
+    pub(crate) async fn report_progress(self) {
+        loop {
+            self.0.created.notified().await;
+            let mut is_growing = true;
+            while is_growing {
+                tokio::time::sleep(PROGRESS_EVERY).await;
+                let growing = self.0.data.growing();
+                is_growing = !growing.is_empty();
+                self.0.shell.input(Input::Growing(growing));
+            }
+        }
+    }
+}
+
+impl Creating {
+    async fn finish(&mut self) -> Result<Entry, Refusal> {
+        let answer = self.answer.as_mut().ok_or(Refusal::Retired)?.await;
+        self.answer = None;
+        let (node, generation) = (&self.writer.node.0, self.writer.id());
+        let entry = answer.unwrap_or(Err(Refusal::Retired)).and_then(entry_of);
+        if entry.is_ok() {
+            node.shell.input(Input::Holding { generation, sum: None });
+            node.created.notify_one();
+        } else {
+            node.data.discard(generation);
+        }
+        entry
+    }
+}
+
+impl Drop for Creating {
+    fn drop(&mut self) {
+        let Some(answer) = self.answer.take() else { return };
+        let writer = self.writer.clone();
+        self.writer.node.spawn(async move {
+            let mut creating = Self { writer, answer: Some(answer) };
+            if creating.finish().await.is_ok() {
+                // A refusal means that it has been deleted or has failed already.
+                let _ = creating.writer.fail("its creation was interrupted".into()).await;
+            }
+        });
+    }
+}
+
+impl Writer {
+    /// Waits until a second node holds every byte, then has the commit logged.
+    ///
+    /// [`Refusal::NotFound`] means that the file was deleted. After [`Refusal::Retired`] only the
+    /// catalog knows whether it was committed.
+    pub async fn commit(&self, mtime_ns: Option<i64>) -> Result<Sum, Refusal> {
+        let generation = self.id();
+        loop {
+            let (sum, second) = match self.seal().await {
+                Ok(sealed) => sealed,
+                Err(cause) => return Err(self.cannot_seal(cause).await),
+            };
+            match self.log(ShardOp::Commit { generation, sum, second, mtime_ns }).await {
+                Ok(_) => {
+                    let holders = vec![generation.home, second];
+                    self.node.0.data.settle(generation, Fate::Committed { sum, holders });
+                    return Ok(sum);
+                }
+                Err(Refusal::SecondRetired) => self.replace_second(second),
+                Err(refusal) => return Err(refusal),
+            }
+        }
+    }
+
+    /// Has the failure logged. `cause` is a clause such as "its writer was killed by signal 9".
+    pub async fn fail(&self, cause: String) -> Result<(), Refusal> {
+        let failure = Failure { cause, at_ns: wall_ns(), safe_bytes: self.progress().safe_bytes };
+        let second = self.second();
+        self.abandon();
+        self.log(ShardOp::Fail { generation: self.id(), failure, second }).await.map(drop)
+    }
+
+    async fn cannot_seal(&self, cause: WriteError) -> Refusal {
+        if matches!(cause, WriteError::Deleted) {
+            return Refusal::NotFound;
+        }
+        if self.node.incarnation() != Some(self.id().home) {
+            return Refusal::Retired;
+        }
+        let cause = format!("it could not be committed: {cause}");
+        self.fail(cause.clone()).await.err().unwrap_or(Refusal::Invalid(cause))
+    }
+
+    async fn log(&self, op: ShardOp) -> Answer {
+        self.node.call(Request::Shard(self.id().shard(), op)).await
+    }
+}
+
+impl Drop for Tracking {
+    fn drop(&mut self) {
+        let mut state = self.shell.state.lock();
+        if state.tracked.get(&self.generation).is_some_and(|last| std::ptr::eq(last.as_ptr(), self))
+        {
+            state.tracked.remove(&self.generation);
+            state.core.untrack(self.generation);
+        }
+    }
+}
+
+impl Deref for Writer {
+    type Target = Writing;
+
+    fn deref(&self) -> &Writing {
+        &self.writing
+    }
+}
+
+impl Deref for Reader {
+    type Target = Reading;
+
+    fn deref(&self) -> &Reading {
+        &self.reading
+    }
+}

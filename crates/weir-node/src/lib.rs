@@ -1,0 +1,26 @@
+//! One server: the sockets, clocks and disks around [`weir_core::Core`], and the API above it.
+//!
+//! Any thread may give the core an input or read its views, under one mutex (`shell`). One task
+//! (`driver`) then polls it and carries out its effects in order.
+
+mod clock;
+mod driver;
+mod files;
+mod links;
+mod log;
+mod names;
+mod node;
+mod rank;
+mod save;
+mod shell;
+mod tasks;
+mod views;
+mod watchers;
+
+pub use clock::wall_ns;
+pub use files::{Reader, Writer};
+pub use node::{Node, discard};
+pub use rank::rank;
+pub use views::{Changes, Missing};
+pub use weir_data::{Parked, ReadError, Reading, WriteError, Writing};
+pub use weir_store::Usage;

@@ -1,0 +1,185 @@
+//! The Raft groups' records on disk: one file, one thread, and one sync for all that is waiting.
+
+mod file;
+mod format;
+mod keeper;
+mod records;
+#[cfg(test)]
+mod tests;
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
+use weir_core::LogWrite;
+
+use self::file::Place;
+pub(crate) use self::format::Owner;
+use self::format::Unreadable;
+use self::keeper::Keeper;
+pub(crate) use self::records::Records;
+
+/// A disk that falls further behind than this is treated as failed.
+const MAX_QUEUED_BYTES: u64 = 512 << 20;
+const RETRY_EVERY: Duration = Duration::from_secs(5);
+
+pub(crate) struct Log(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    queue: Mutex<Queue>,
+    queued: Condvar,
+    problem: Mutex<Option<String>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    writes: Vec<LogWrite>,
+    bytes: u64,
+    last_batch: Option<u64>,
+    overflowed: bool,
+    /// Dropped once all that was queued before them has been written.
+    flushes: Vec<oneshot::Sender<()>>,
+    stopping: bool,
+}
+
+impl Log {
+    /// Reads the log in `dir`. A damaged one counts as none, and another's is an error.
+    pub fn recover(dir: &Path, owner: Owner) -> io::Result<Records> {
+        let name = file::NAME;
+        match Place::new(dir, owner).read(None) {
+            Ok(records) => Ok(records),
+            Err(Unreadable::Io(cause)) if cause.kind() == ErrorKind::NotFound => {
+                Ok(Records::default())
+            }
+            // Only a bad medium is a reason to give up data. The rest can be put right.
+            Err(Unreadable::Io(cause))
+                if cause.raw_os_error() != Some(rustix::io::Errno::IO.raw_os_error()) =>
+            {
+                Err(io::Error::new(cause.kind(), format!("cannot read {name}: {cause}")))
+            }
+            Err(Unreadable::Foreign(cause)) => {
+                Err(io::Error::other(format!("cannot use {name}: {cause}")))
+            }
+            Err(cause) => {
+                tracing::error!(
+                    "discarding {:?}, to catch up from other nodes: {cause}",
+                    dir.join(name)
+                );
+                Ok(Records::default())
+            }
+        }
+    }
+
+    /// Goes on from `records`. `persisted` is told the last batch that each sync covered.
+    pub fn start(
+        dir: &Path,
+        owner: Owner,
+        records: Records,
+        persisted: impl Fn(u64) + Send + 'static,
+    ) -> io::Result<Self> {
+        let shared = Arc::<Shared>::default();
+        let (place, log) = (Place::new(dir, owner), Self(shared.clone()));
+        let run = move || shared.run(Keeper::new(place, records), persisted);
+        std::thread::Builder::new().name("log".into()).spawn(run)?;
+        Ok(log)
+    }
+
+    pub fn push(&self, batch: u64, writes: Vec<LogWrite>) {
+        let mut queue = self.0.queue.lock();
+        queue.overflowed |= queue.bytes > MAX_QUEUED_BYTES;
+        if queue.overflowed {
+            queue.writes = Vec::new();
+        } else {
+            queue.bytes += writes.iter().map(records::record_bytes).sum::<u64>();
+            queue.writes.extend(writes);
+        }
+        queue.last_batch = Some(batch);
+        drop(queue);
+        self.0.queued.notify_one();
+    }
+
+    /// Returns once all that was pushed is on disk, or says why it is not.
+    pub async fn flush(&self) -> io::Result<()> {
+        self.drain(false).await;
+        self.problem().map_or(Ok(()), |problem| Err(io::Error::other(problem)))
+    }
+
+    pub async fn stop(&self) {
+        self.drain(true).await;
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        self.0.problem.lock().clone()
+    }
+
+    async fn drain(&self, then_stop: bool) {
+        let (flush, flushed) = oneshot::channel();
+        {
+            let mut queue = self.0.queue.lock();
+            if queue.stopping {
+                return;
+            }
+            queue.stopping = then_stop;
+            queue.flushes.push(flush);
+        }
+        self.0.queued.notify_one();
+        let _ = flushed.await;
+    }
+}
+
+impl Shared {
+    fn run(&self, mut keeper: Keeper, persisted: impl Fn(u64)) {
+        let mut retry_at = Instant::now() + RETRY_EVERY;
+        let mut unacknowledged = None;
+        loop {
+            let is_troubled = self.report(keeper.problem());
+            let work = self.take(is_troubled.then_some(retry_at));
+            if work.overflowed {
+                keeper.leave_disk(&io::Error::other("the disk is too slow"), None);
+            } else if !work.writes.is_empty() {
+                keeper.write(work.writes);
+            }
+            if is_troubled && (Instant::now() >= retry_at || !work.flushes.is_empty()) {
+                keeper.retry();
+                retry_at = Instant::now() + RETRY_EVERY;
+            }
+            unacknowledged = work.last_batch.or(unacknowledged);
+            if let Some(batch) = unacknowledged.take_if(|_| keeper.is_safe()) {
+                persisted(batch);
+            }
+            keeper.tidy();
+            self.report(keeper.problem());
+            if work.stopping {
+                return keeper.close();
+            }
+        }
+    }
+
+    /// Waits for work, or until `deadline`.
+    fn take(&self, deadline: Option<Instant>) -> Queue {
+        let mut queue = self.queue.lock();
+        let is_idle = |queue: &mut Queue| queue.last_batch.is_none() && queue.flushes.is_empty();
+        match deadline {
+            Some(deadline) => drop(self.queued.wait_while_until(&mut queue, is_idle, deadline)),
+            None => self.queued.wait_while(&mut queue, is_idle),
+        }
+        let next = Queue { stopping: queue.stopping, ..Queue::default() };
+        std::mem::replace(&mut queue, next)
+    }
+
+    /// Returns whether there is a problem.
+    fn report(&self, problem: Option<String>) -> bool {
+        let mut known = self.problem.lock();
+        match &problem {
+            _ if problem == *known => {}
+            Some(problem) => tracing::error!("{problem}"),
+            None => tracing::info!("the catalog's log is on disk again"),
+        }
+        *known = problem;
+        known.is_some()
+    }
+}

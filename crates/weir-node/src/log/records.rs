@@ -1,0 +1,38 @@
+//! What a log comes to once replaced and erased records are left out.
+
+use std::collections::BTreeMap;
+
+use weir_core::{GroupId, LogWrite};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Records(BTreeMap<GroupId, Vec<Vec<u8>>>);
+
+impl Records {
+    pub fn apply(&mut self, writes: impl IntoIterator<Item = LogWrite>) {
+        for write in writes {
+            match write {
+                LogWrite::Append(group, record) => self.0.entry(group).or_default().push(record),
+                LogWrite::Replace(group, record) => drop(self.0.insert(group, vec![record])),
+                LogWrite::Erase(group) => drop(self.0.remove(&group)),
+            }
+        }
+    }
+
+    pub fn to_logs(&self) -> Vec<(GroupId, Vec<Vec<u8>>)> {
+        self.0.clone().into_iter().collect()
+    }
+
+    /// For each group, the writes that rebuild it.
+    pub fn to_writes(&self) -> impl Iterator<Item = Vec<LogWrite>> {
+        self.0.iter().map(|(&group, records)| {
+            records.iter().map(|record| LogWrite::Append(group, record.clone())).collect()
+        })
+    }
+}
+
+pub(super) fn record_bytes(write: &LogWrite) -> u64 {
+    match write {
+        LogWrite::Append(_, record) | LogWrite::Replace(_, record) => record.len() as u64,
+        LogWrite::Erase(_) => 0,
+    }
+}

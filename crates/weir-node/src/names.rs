@@ -1,0 +1,126 @@
+//! Changes of names that span two shards: a directory's entries are in one, its name in another.
+//!
+//! Each runs in a task of its own, so that a caller who leaves does not leave it half done.
+
+use weir_core::{
+    DirId, Entry, Kind, Meta, Name, Outcome, Refusal, Rename, Request, ShardOp, Topic,
+};
+
+use crate::Node;
+
+impl Node {
+    pub async fn mkdir(&self, parent: DirId, name: Name, meta: Meta) -> Result<Entry, Refusal> {
+        let node = self.clone();
+        self.to_the_end(async move {
+            let path = node.path_of(parent, &name).await;
+            let child = node.0.shell.when_serving(|core| core.new_dir(parent, &path)).await;
+            node.alter(child, ShardOp::MakeDir { dir: child, path }).await?;
+            let link = ShardOp::LinkDir { dir: parent, name, meta, child };
+            let linked = node.alter(parent, link).await;
+            if linked.as_ref().is_err_and(|refusal| *refusal != Refusal::Retired) {
+                node.drop_dir(child).await?;
+            }
+            entry_of(linked?)
+        })
+        .await
+    }
+
+    pub async fn rmdir(&self, parent: DirId, name: Name) -> Result<(), Refusal> {
+        let node = self.clone();
+        self.to_the_end(async move {
+            let child = node.subdir(parent, &name).await?;
+            node.drop_dir(child).await?;
+            node.alter(parent, ShardOp::UnlinkDir { dir: parent, name, child }).await.map(drop)
+        })
+        .await
+    }
+
+    /// Renames anything. `replaces_dir` is filled in here.
+    pub async fn rename(&self, mut rename: Rename) -> Result<Entry, Refusal> {
+        if rename.from_dir.shard() != rename.to_dir.shard() {
+            return Err(Refusal::CrossShard);
+        }
+        let node = self.clone();
+        self.to_the_end(async move {
+            let path = node.path_of(rename.to_dir, &rename.to).await;
+            if let Ok(moved) = node.subdir(rename.from_dir, &rename.from).await {
+                let old_path = node.path_of(rename.from_dir, &rename.from).await;
+                if path.starts_with(&old_path.join(b"")) {
+                    return Err(Refusal::Invalid("a directory cannot move into itself".into()));
+                }
+                if let Ok(replaced) = node.subdir(rename.to_dir, &rename.to).await
+                    && replaced != moved
+                    && !rename.no_replace
+                {
+                    node.drop_dir(replaced).await?;
+                    rename.replaces_dir = Some(replaced);
+                }
+            }
+            let entry = entry_of(node.alter(rename.to_dir, ShardOp::Rename(rename)).await?)?;
+            if let Kind::Dir(moved) = entry.kind {
+                node.set_paths(moved, path).await?;
+            }
+            Ok(entry)
+        })
+        .await
+    }
+
+    /// Tells a moved directory, and all below it, their new paths.
+    async fn set_paths(&self, top: DirId, path: Name) -> Result<(), Refusal> {
+        let mut pending = vec![(top, path)];
+        let mut seen = rustc_hash::FxHashSet::from_iter([top]);
+        while let Some((dir, path)) = pending.pop() {
+            match self.alter(dir, ShardOp::SetPath { dir, path: path.clone() }).await {
+                Err(Refusal::NotFound) => continue,
+                other => other?,
+            };
+            self.sync(Topic::Dir(dir)).await;
+            self.look(dir, |view| {
+                pending.extend(view.entries().filter_map(|(name, entry)| match entry.kind {
+                    Kind::Dir(child) if seen.insert(child) => Some((child, path.join(name))),
+                    _ => None,
+                }));
+            })
+            .await;
+        }
+        Ok(())
+    }
+
+    /// A directory that is gone already is the first half of an `rmdir` whose node died.
+    async fn drop_dir(&self, dir: DirId) -> Result<(), Refusal> {
+        match self.alter(dir, ShardOp::DropDir { dir }).await {
+            Ok(_) | Err(Refusal::NotFound) => Ok(()),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    async fn subdir(&self, parent: DirId, name: &[u8]) -> Result<DirId, Refusal> {
+        self.look(parent, |view| match view.get(name).ok_or(Refusal::NotFound)?.kind {
+            Kind::Dir(child) => Ok(child),
+            Kind::File(_) | Kind::Symlink(_) => Err(Refusal::NotDir),
+        })
+        .await
+    }
+
+    async fn path_of(&self, dir: DirId, name: &[u8]) -> Name {
+        self.look(dir, |view| view.info().path.join(name)).await
+    }
+
+    async fn alter(&self, dir: DirId, op: ShardOp) -> Result<Outcome, Refusal> {
+        self.call(Request::Shard(dir.shard(), op)).await
+    }
+
+    async fn to_the_end<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, Refusal>> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        self.runtime().spawn(work).await.unwrap_or(Err(Refusal::Retired))
+    }
+}
+
+pub(crate) fn entry_of(outcome: Outcome) -> Result<Entry, Refusal> {
+    match outcome {
+        Outcome::Entry(entry) => Ok(entry),
+        other => Err(Refusal::Invalid(format!("the catalog gave {other:?} in place of an entry"))),
+    }
+}

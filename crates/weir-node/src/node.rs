@@ -1,0 +1,246 @@
+//! Starting and stopping a server, and the parts of its API that need no logic of their own.
+
+use std::fs::{DirBuilder, File, TryLockError};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, watch};
+use weir_core::{
+    Answer, Config, Core, Host, Incarnation, Input, NodeId, Recovered, Request, Roster, TaskId,
+    Topic,
+};
+use weir_data::Data;
+use weir_net::{Cluster, Conn, Lane, Net, NodeSpec};
+use weir_rules::Pipeline;
+use weir_store::{Store, Usage};
+
+use crate::clock;
+use crate::links::Links;
+use crate::log::{Log, Owner};
+use crate::rank::last_rank;
+use crate::save::Saves;
+use crate::shell::Shell;
+use crate::tasks::Tasks;
+
+const CATALOG_DIR: &str = "catalog";
+const SPILL_DIR: &str = "spill";
+
+/// A running server. Its methods work from any thread.
+#[derive(Clone)]
+pub struct Node(pub(crate) Arc<Parts>);
+
+pub(crate) struct Parts {
+    pub shell: Arc<Shell>,
+    pub links: Arc<Links>,
+    pub log: Log,
+    pub data: Data,
+    pub store: Store,
+    pub saves: Saves,
+    /// A file has started to grow.
+    pub created: Notify,
+    tasks: Tasks,
+    net: Net,
+    cluster: Cluster,
+    spec: NodeSpec,
+    /// Locked against a second server.
+    data_dir: File,
+}
+
+impl Node {
+    /// Reads the node's disk and opens its port. It joins the cluster afterwards: see
+    /// [`Self::serving`]. `admin` gets each connection on [`Lane::Admin`].
+    pub async fn start(
+        cluster: Cluster,
+        id: NodeId,
+        admin: impl Fn(Self, Conn) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let unknown = || io::Error::other(format!("{:?} has no node {}", cluster.dir, id.0));
+        let spec = cluster.node(id).ok_or_else(unknown)?.clone();
+        let in_data_dir = |cause: io::Error| {
+            io::Error::new(cause.kind(), format!("data_dir {:?}: {cause}", spec.data_dir))
+        };
+        let data_dir = lock(&spec.data_dir).map_err(in_data_dir)?;
+        let net = Net::new(&cluster, Some(id))?;
+        let listener = net.listen().await?;
+
+        let owner = Owner { cluster: cluster.fingerprint(), node: id };
+        let log_dir = spec.data_dir.join(CATALOG_DIR);
+        let records = Log::recover(&log_dir, owner).map_err(in_data_dir)?;
+        let (memory_bytes, spill_bytes) = (net.settings().memory_bytes, net.settings().spill_bytes);
+        let (store, copies) =
+            Store::open(&spec.data_dir.join(SPILL_DIR), memory_bytes, spill_bytes)
+                .map_err(in_data_dir)?;
+        let disk = Recovered { logs: records.to_logs(), copies: copies.clone() };
+        let core = Core::new(config(&cluster, &spec), disk, clock::now());
+        let shell = Arc::new(Shell::new(core.map_err(io::Error::other)?));
+
+        store.set_last_rank(last_rank(&shell.known.read().roster.rules.pipeline));
+
+        let (tasks, to_core) = (Tasks::new(), shell.clone());
+        let tell = move |input| to_core.input(input);
+        let links = Links::new(net.clone(), tasks.clone(), tell.clone());
+        let persisted = move |batch| tell(Input::Persisted { batch });
+        let log = Log::start(&log_dir, owner, records, persisted)?;
+        let data = Data::start(store.clone(), &copies, net.clone(), shell.clone());
+        let (saves, created) = (Saves::default(), Notify::new());
+        #[rustfmt::skip]
+        let node = Self(Arc::new(Parts {
+            shell, links, log, data, store, saves, created, tasks, net, cluster, spec, data_dir,
+        }));
+
+        let served = node.clone();
+        node.spawn(listener.serve(move |lane, peer, conn| match (lane, peer) {
+            (Lane::Catalog, Some(peer)) => served.0.links.accept(peer, conn),
+            (Lane::Data, Some(peer)) => served.0.data.accept(peer, conn),
+            (Lane::Admin, _) | (_, None) => admin(served.clone(), conn),
+        }));
+        node.spawn(node.clone().drive());
+        node.spawn(node.clone().report_progress());
+        Ok(node)
+    }
+
+    /// Puts this node's copies and its part of the catalog on disk, and goes on serving.
+    pub async fn persist_all(&self) -> io::Result<()> {
+        let copies = self.0.store.persist_all().await;
+        self.0.log.flush().await.and(copies)
+    }
+
+    /// Closes the port, which other nodes take for a crash. With `save` it first calls
+    /// [`Self::persist_all`], and stops even if that fails.
+    pub async fn shutdown(&self, save: bool) -> io::Result<()> {
+        let saved = if save { self.persist_all().await } else { Ok(()) };
+        self.0.tasks.stop().await;
+        self.0.shell.serving_until_ns.store(0, std::sync::atomic::Ordering::Release);
+        self.0.data.shutdown();
+        self.0.log.stop().await;
+        saved.and(self.0.data_dir.unlock())
+    }
+
+    /// What an operator should know about this node's disks.
+    pub fn problems(&self) -> Vec<String> {
+        self.0.log.problem().into_iter().chain(self.0.saves.problems()).collect()
+    }
+
+    /// Whether programs may be answered now. It takes no lock.
+    pub fn is_serving(&self) -> bool {
+        self.0.shell.is_serving()
+    }
+
+    /// Waits until this node is a member with a lease.
+    pub async fn serving(&self) {
+        self.0.shell.serving().await;
+    }
+
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.0.shell.known.read().me
+    }
+
+    /// How many of this process's incarnations have ended.
+    pub fn retirements(&self) -> watch::Receiver<u64> {
+        self.0.shell.retirements.subscribe()
+    }
+
+    /// Marked when the roster changes, and when this node starts or stops serving.
+    pub fn roster_changes(&self) -> watch::Receiver<()> {
+        self.0.shell.roster_changes.subscribe()
+    }
+
+    pub fn roster<R>(&self, read: impl FnOnce(&Roster) -> R) -> R {
+        let roster = self.0.shell.known.read().roster.clone();
+        read(&roster)
+    }
+
+    /// The rules in force.
+    pub fn pipeline(&self) -> Arc<Pipeline> {
+        self.0.shell.known.read().roster.rules.pipeline.clone()
+    }
+
+    /// Retries until there is an answer. Dropping the future stops a query, but not a change.
+    pub async fn call(&self, request: Request) -> Answer {
+        self.0.shell.call(request).await
+    }
+
+    /// Returns once this node's view has everything that was logged before the call.
+    pub async fn sync(&self, topic: Topic) {
+        self.0.shell.sync(topic).await;
+    }
+
+    pub async fn new_task(&self) -> TaskId {
+        self.0.shell.when_serving(Core::new_task).await
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.0.store.usage()
+    }
+
+    /// How many files are growing with their home here.
+    pub fn growing_files(&self) -> usize {
+        self.0.data.growing().len()
+    }
+
+    pub fn traffic(&self) -> weir_data::Stats {
+        self.0.data.stats()
+    }
+
+    /// The cluster's folder as it was at the start.
+    pub fn cluster(&self) -> &Cluster {
+        &self.0.cluster
+    }
+
+    pub fn spec(&self) -> &NodeSpec {
+        &self.0.spec
+    }
+
+    pub fn net(&self) -> &Net {
+        &self.0.net
+    }
+
+    pub fn runtime(&self) -> &Handle {
+        &self.0.tasks.runtime
+    }
+
+    pub(crate) fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.0.tasks.spawn(work);
+    }
+}
+
+/// Deletes all that a stopped server keeps in `data_dir`.
+pub fn discard(data_dir: &Path) -> io::Result<()> {
+    let _locked = lock(data_dir)?;
+    [CATALOG_DIR, SPILL_DIR].iter().try_for_each(|dir| std::fs::remove_dir_all(data_dir.join(dir)))
+}
+
+/// Also makes its subfolders.
+fn lock(data_dir: &Path) -> io::Result<File> {
+    for dir in [CATALOG_DIR, SPILL_DIR] {
+        DirBuilder::new().recursive(true).mode(0o700).create(data_dir.join(dir))?;
+    }
+    let dir = File::open(data_dir)?;
+    dir.sync_all()?;
+    match dir.try_lock() {
+        Ok(()) => Ok(dir),
+        Err(TryLockError::WouldBlock) => Err(io::Error::other("another server is using it")),
+        Err(TryLockError::Error(cause)) => Err(cause),
+    }
+}
+
+fn config(cluster: &Cluster, spec: &NodeSpec) -> Config {
+    let (name, address) = (spec.name.clone(), spec.address.clone());
+    Config {
+        node: spec.id,
+        host: Host { name, address, pid: std::process::id() },
+        nodes: cluster.nodes.iter().map(|node| node.id).collect(),
+        rules: cluster.rules.as_str().into(),
+        shards: cluster.settings.shards,
+        timeout: cluster.settings.timeout(),
+        seed: random(),
+    }
+}
+
+/// From the operating system, by way of the standard library's hash keys.
+pub(crate) fn random() -> u64 {
+    std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ())
+}

@@ -1,0 +1,240 @@
+//! `save_to`: copying a committed generation to ordinary storage.
+//!
+//! The copy is made in a hidden folder beside its destination, synced, and renamed into place. A
+//! node that was paused must not put an old generation over a new one, so each saver makes its own
+//! file, removes those of other generations, and only then asks whether its generation is still the
+//! newest. Whichever is older has then renamed already, lost its file, or been told no.
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use tokio::sync::Semaphore;
+use weir_core::{GenId, Located, Meta, Name, Request, ShardOp, State, Sum};
+
+use crate::Node;
+
+const CONCURRENT_SAVES: usize = 4;
+/// More are left for the core to ask for again.
+const MAX_PENDING_SAVES: usize = 4096;
+const CHUNK_BYTES: usize = 1 << 20;
+
+pub(crate) struct Saves {
+    turns: Semaphore,
+    pending: Mutex<FxHashSet<GenId>>,
+    /// For each folder, why the last save there failed.
+    problems: Mutex<BTreeMap<String, String>>,
+}
+
+/// A copy that is not in place yet. Dropping it removes what is left.
+struct Draft {
+    file: File,
+    path: PathBuf,
+    folder: PathBuf,
+    destination: PathBuf,
+}
+
+impl Default for Saves {
+    fn default() -> Self {
+        let (pending, problems) = Default::default();
+        Self { turns: Semaphore::new(CONCURRENT_SAVES), pending, problems }
+    }
+}
+
+impl Saves {
+    pub fn problems(&self) -> Vec<String> {
+        self.problems.lock().values().cloned().collect()
+    }
+}
+
+impl Node {
+    /// Starts a save, unless it is under way. After a failure the core asks again.
+    pub(crate) fn save(&self, generation: GenId, sum: Sum, path: Name, save_to: String) {
+        let mut pending = self.0.saves.pending.lock();
+        if pending.len() >= MAX_PENDING_SAVES || !pending.insert(generation) {
+            return;
+        }
+        let node = self.clone();
+        self.spawn(async move {
+            let saves = &node.0.saves;
+            let _turn = saves.turns.acquire().await;
+            match node.copy_out(generation, sum, &path, Path::new(&save_to)).await {
+                Ok(()) => drop(saves.problems.lock().remove(&save_to)),
+                Err(cause) => {
+                    let problem = format!("cannot save {path:?} to {save_to:?}: {cause}");
+                    if saves.problems.lock().insert(save_to, problem.clone()).is_none() {
+                        tracing::error!("{problem}; it is kept, and will be tried again");
+                    }
+                }
+            }
+            saves.pending.lock().remove(&generation);
+        });
+    }
+
+    async fn copy_out(&self, id: GenId, sum: Sum, path: &Name, save_to: &Path) -> io::Result<()> {
+        let relative = Path::new(OsStr::from_bytes(path));
+        if !relative.components().all(|part| matches!(part, Component::Normal(_))) {
+            return Err(io::Error::other("the path leads out of the folder"));
+        }
+        let destination = save_to.join(relative);
+        let draft = Arc::new(blocking(move || Draft::create(destination, id)).await?);
+        let filled = self.fill(&draft, id, sum, path).await;
+        let is_in_place = blocking(move || match filled? {
+            Some(meta) => draft.install(meta),
+            None => Ok(false),
+        });
+        if is_in_place.await? {
+            // A refusal means that it has been renamed or deleted meanwhile.
+            let saved = ShardOp::MarkSaved { generation: id, path: path.clone() };
+            let _ = self.call(Request::Shard(id.shard(), saved)).await;
+        }
+        Ok(())
+    }
+
+    /// Gives the file's attributes, or None if it no longer needs saving.
+    async fn fill(
+        &self,
+        draft: &Arc<Draft>,
+        id: GenId,
+        sum: Sum,
+        path: &Name,
+    ) -> io::Result<Option<Meta>> {
+        let Some(located) = self.still_due(id, path).await else { return Ok(None) };
+        let reader = self.open(located.dir, &located.generation).map_err(io::Error::other)?;
+        let mut offset = 0;
+        while offset < sum.bytes {
+            let bytes =
+                reader.read_vec(offset, CHUNK_BYTES, false).await.map_err(io::Error::other)?;
+            if bytes.is_empty() {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            offset += bytes.len() as u64;
+            let draft = draft.clone();
+            blocking(move || (&draft.file).write_all(&bytes)).await?;
+        }
+        // Asked again, because programs often set a file's mode and times just after closing it.
+        Ok(self.still_due(id, path).await.map(|located| located.meta))
+    }
+
+    /// The catalog keeps an older generation only until a newer one commits, so one that it still
+    /// has at `path` is the newest.
+    async fn still_due(&self, id: GenId, path: &Name) -> Option<Located> {
+        self.0.shell.locate(id).await.filter(|Located { path: now_at, generation, .. }| {
+            now_at == path && !generation.saved && matches!(generation.state, State::Committed(_))
+        })
+    }
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}
+
+impl Draft {
+    fn create(destination: PathBuf, generation: GenId) -> io::Result<Self> {
+        // A checksum, because the name itself may be as long as a name can be.
+        let name = destination.file_name().unwrap_or_default().as_bytes();
+        let folder = destination.with_file_name(format!(".weir-{:08x}", weir_store::crc(name)));
+        let prefix = format!("{generation}.");
+        let path = folder.join(format!("{prefix}{:016x}", crate::node::random()));
+        create_dirs(folder.parent().unwrap_or(&folder))?;
+        fs::create_dir_all(&folder)?;
+        let draft = Self { file: File::create_new(&path)?, path, folder, destination };
+        draft.remove_others(|name| !name.starts_with(prefix.as_bytes()))?;
+        Ok(draft)
+    }
+
+    fn remove_others(&self, is_other: impl Fn(&[u8]) -> bool) -> io::Result<()> {
+        for entry in fs::read_dir(&self.folder)? {
+            let entry = entry?;
+            if is_other(entry.file_name().as_bytes())
+                && let Err(cause) = fs::remove_file(entry.path())
+                && cause.kind() != ErrorKind::NotFound
+            {
+                return Err(cause);
+            }
+        }
+        Ok(())
+    }
+
+    /// False if another saver has removed this draft.
+    fn install(&self, meta: Meta) -> io::Result<bool> {
+        let age = Duration::from_nanos(meta.mtime_ns.unsigned_abs());
+        let mtime = if meta.mtime_ns < 0 { UNIX_EPOCH - age } else { UNIX_EPOCH + age };
+        self.file.set_permissions(Permissions::from_mode(u32::from(meta.mode) & 0o777))?;
+        self.file.set_modified(mtime)?;
+        self.file.sync_all()?;
+        match fs::rename(&self.path, &self.destination) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(false),
+            renamed => renamed?,
+        }
+        sync_parent(&self.destination)?;
+        // What savers of this generation left when they died. It does no harm if it stays.
+        let generation = self.path.with_extension("");
+        let generation = generation.file_name().unwrap_or_default().as_bytes();
+        let _ = self.remove_others(|name| name.starts_with(generation));
+        Ok(true)
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.path);
+        let _ = fs::remove_dir(&self.folder);
+    }
+}
+
+/// Like `create_dir_all`, but the new directories survive a power cut.
+fn create_dirs(dir: &Path) -> io::Result<()> {
+    if dir.as_os_str().is_empty() || dir.is_dir() {
+        return Ok(());
+    }
+    dir.parent().map_or(Ok(()), create_dirs)?;
+    fs::create_dir_all(dir)?;
+    sync_parent(dir)
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(Path::new(".").join(path.parent().unwrap_or(path)))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::Incarnation;
+
+    use super::*;
+
+    fn draft(destination: &Path, serial: u64, text: &str) -> Draft {
+        let generation = GenId { home: Incarnation(1), serial };
+        let draft = Draft::create(destination.into(), generation).unwrap();
+        (&draft.file).write_all(text.as_bytes()).unwrap();
+        draft
+    }
+
+    #[test]
+    fn a_paused_saver_cannot_replace_a_newer_generation() {
+        let top = tempfile::tempdir().unwrap();
+        let destination = top.path().join("images/a.fits");
+        let meta = Meta { mode: 0o640, mtime_ns: 1_000_000_007, ..Meta::default() };
+        let paused = draft(&destination, 1, "old");
+        std::mem::forget(draft(&destination, 2, "half of the n"));
+        assert!(draft(&destination, 2, "new").install(meta).unwrap());
+        assert!(!paused.install(meta).unwrap());
+        drop(paused);
+
+        assert_eq!(fs::read_to_string(&destination).unwrap(), "new");
+        let saved = destination.metadata().unwrap();
+        assert_eq!(saved.permissions().mode() & 0o777, 0o640);
+        assert_eq!(saved.modified().unwrap(), UNIX_EPOCH + Duration::new(1, 7));
+        assert_eq!(fs::read_dir(top.path().join("images")).unwrap().count(), 1);
+    }
+}

@@ -1,0 +1,214 @@
+//! The core under its mutex: inputs, requests, and what may be known without the mutex.
+
+use std::collections::hash_map::Entry;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use futures_util::future::BoxFuture;
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, oneshot, watch};
+use weir_core::{
+    Answer, Core, GenId, Generation, Incarnation, Input, Located, Now, Outcome, Query, Refusal,
+    Request, RequestId, Roster, Sum, Topic,
+};
+
+use crate::clock;
+use crate::files::Tracking;
+use crate::watchers::Watchers;
+
+pub(crate) struct Shell {
+    pub state: Mutex<State>,
+    /// Asks the driver for a poll.
+    pub poll_due: Notify,
+    pub known: RwLock<Known>,
+    /// On the steady clock, or 0 while this node is not serving.
+    pub serving_until_ns: AtomicU64,
+    pub roster_changes: watch::Sender<()>,
+    pub retirements: watch::Sender<u64>,
+}
+
+pub(crate) struct State {
+    pub core: Core,
+    pub askers: FxHashMap<RequestId, Asker>,
+    /// The topics with a sync under way, each with those who wait for the one after it.
+    pub syncing: FxHashMap<Topic, Option<Round>>,
+    pub watchers: Watchers,
+    pub tracked: FxHashMap<GenId, Weak<Tracking>>,
+}
+
+pub(crate) enum Asker {
+    One(oneshot::Sender<Answer>),
+    Sync(Topic, Round),
+}
+
+/// Tells all who share one [`Query::Sync`] whether it counted.
+pub(crate) type Round = watch::Sender<bool>;
+
+/// The roster as of the last poll, for those who must not wait for the core's mutex.
+pub(crate) struct Known {
+    pub me: Option<Incarnation>,
+    pub roster: Arc<Roster>,
+    staying: Arc<[Incarnation]>,
+}
+
+impl Known {
+    pub fn of(core: &Core) -> Self {
+        let roster = Arc::new(core.roster().clone());
+        Self { me: core.incarnation(), staying: roster.staying().collect(), roster }
+    }
+}
+
+impl State {
+    pub fn start_sync(&mut self, now: Now, topic: Topic, round: Round) {
+        let request = self.core.submit(now, Request::Query(Query::Sync(topic)));
+        self.askers.insert(request, Asker::Sync(topic, round));
+        self.syncing.insert(topic, None);
+    }
+}
+
+impl Shell {
+    pub fn new(core: Core) -> Self {
+        Self {
+            known: RwLock::new(Known::of(&core)),
+            state: Mutex::new(State {
+                core,
+                askers: FxHashMap::default(),
+                syncing: FxHashMap::default(),
+                watchers: Watchers::default(),
+                tracked: FxHashMap::default(),
+            }),
+            poll_due: Notify::new(),
+            serving_until_ns: AtomicU64::new(0),
+            roster_changes: watch::Sender::new(()),
+            retirements: watch::Sender::new(0),
+        }
+    }
+
+    /// The clock is read under the mutex, so that the core never sees it go back.
+    pub fn with<R>(&self, work: impl FnOnce(&mut State, Now) -> R) -> R {
+        let mut state = self.state.lock();
+        work(&mut state, clock::now())
+    }
+
+    /// Like [`Self::with`], for work that may give the core something to do.
+    pub fn change<R>(&self, work: impl FnOnce(&mut State, Now) -> R) -> R {
+        let result = self.with(work);
+        self.poll_due.notify_one();
+        result
+    }
+
+    pub fn input(&self, input: Input) {
+        self.change(|state, now| state.core.handle(now, input));
+    }
+
+    pub fn is_serving(&self) -> bool {
+        clock::steady().as_nanos() < self.serving_until_ns.load(Ordering::Acquire).into()
+    }
+
+    pub async fn serving(&self) {
+        if !self.is_serving() {
+            // The sender is in `self`, so this cannot fail.
+            let _ = self.roster_changes.subscribe().wait_for(|()| self.is_serving()).await;
+        }
+    }
+
+    /// Runs `make` on the core once this node is serving.
+    pub async fn when_serving<R>(&self, mut make: impl FnMut(&mut Core) -> Option<R>) -> R {
+        loop {
+            self.serving().await;
+            if let Some(made) = make(&mut self.state.lock().core) {
+                return made;
+            }
+            // The incarnation has just ended, and the driver is about to say so.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Submits at once. A change runs to its end whether or not the answer is awaited.
+    pub fn submit(&self, request: Request) -> (RequestId, oneshot::Receiver<Answer>) {
+        let (asker, answer) = oneshot::channel();
+        self.change(|state, now| {
+            let request = state.core.submit(now, request);
+            state.askers.insert(request, Asker::One(asker));
+            (request, answer)
+        })
+    }
+
+    pub async fn call(&self, request: Request) -> Answer {
+        let is_query = matches!(request, Request::Query(_));
+        let (request, answer) = self.submit(request);
+        let mut query = CancelOnDrop(self, is_query.then_some(request));
+        let answer = answer.await.unwrap_or(Err(Refusal::Retired));
+        query.1 = None;
+        answer
+    }
+
+    /// Callers share a round trip, but never one that began before they asked.
+    pub async fn sync(&self, topic: Topic) {
+        loop {
+            self.serving().await;
+            let mut counted = self.change(|state, now| match state.syncing.entry(topic) {
+                Entry::Occupied(next) => next.into_mut().get_or_insert_default().subscribe(),
+                Entry::Vacant(_) => {
+                    let (round, counted) = watch::channel(false);
+                    state.start_sync(now, topic, round);
+                    counted
+                }
+            });
+            if counted.wait_for(|counted| *counted).await.is_ok() {
+                return;
+            }
+        }
+    }
+
+    /// None only if the catalog has no such generation.
+    pub async fn locate(&self, generation: GenId) -> Option<Located> {
+        loop {
+            match self.call(Request::Query(Query::Locate(generation))).await {
+                Ok(Outcome::Located(located)) => return located,
+                Err(Refusal::Retired) => self.serving().await,
+                Ok(_) | Err(_) => return None,
+            }
+        }
+    }
+}
+
+/// Stops the retries of a query whose caller has left.
+struct CancelOnDrop<'a>(&'a Shell, Option<RequestId>);
+
+impl Drop for CancelOnDrop<'_> {
+    fn drop(&mut self) {
+        if let Some(request) = self.1 {
+            let mut state = self.0.state.lock();
+            state.askers.remove(&request);
+            state.core.cancel(request);
+        }
+    }
+}
+
+impl weir_data::Catalog for Shell {
+    fn me(&self) -> Option<Incarnation> {
+        self.known.read().me
+    }
+
+    fn candidates(&self) -> Arc<[Incarnation]> {
+        self.known.read().staying.clone()
+    }
+
+    fn is_retired(&self, who: Incarnation) -> bool {
+        self.known.read().roster.is_retired(who)
+    }
+
+    fn holding(&self, generation: GenId, sum: Option<Sum>) {
+        self.input(Input::Holding { generation, sum });
+    }
+
+    fn dropped(&self, generation: GenId) {
+        self.input(Input::Dropped(generation));
+    }
+
+    fn locate(&self, generation: GenId) -> BoxFuture<'_, Option<Generation>> {
+        Box::pin(async move { Some(Self::locate(self, generation).await?.generation) })
+    }
+}

@@ -1,0 +1,33 @@
+//! The tasks that end when the server does.
+
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+#[derive(Clone)]
+pub(crate) struct Tasks {
+    pub runtime: Handle,
+    running: TaskTracker,
+    stopping: CancellationToken,
+}
+
+impl Tasks {
+    /// Call it inside the runtime. Afterwards any thread may spawn.
+    pub fn new() -> Self {
+        let (running, stopping) = Default::default();
+        Self { runtime: Handle::current(), running, stopping }
+    }
+
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        if !self.stopping.is_cancelled() {
+            let work = self.stopping.clone().run_until_cancelled_owned(work);
+            self.running.spawn_on(work, &self.runtime);
+        }
+    }
+
+    pub async fn stop(&self) {
+        self.stopping.cancel();
+        self.running.close();
+        self.running.wait().await;
+    }
+}

@@ -1,0 +1,148 @@
+//! The node's API on a real cluster.
+
+mod common;
+
+use std::time::Duration;
+
+use common::{META, cluster, create, start};
+use futures_util::FutureExt;
+use weir_core::{DirId, Kind, Over, Refusal, Rename, Shape, State};
+use weir_node::{Node, ReadError, Reader};
+
+async fn write(node: &Node, dir: DirId, name: &str, bytes: &[u8]) {
+    let writer = create(node, dir, name).await;
+    writer.write(0, bytes).await.unwrap();
+    writer.commit(None).await.unwrap();
+}
+
+async fn open(node: &Node, path: &str) -> Reader {
+    let (dir, entry) = node.resolve(path.as_bytes(), true).await.unwrap();
+    node.open(dir, &entry.file().unwrap().current).unwrap()
+}
+
+async fn read(node: &Node, path: &str) -> Vec<u8> {
+    open(node, path).await.read_vec(0, 1 << 20, false).await.unwrap()
+}
+
+async fn mkdir(node: &Node, parent: DirId, name: &str) -> DirId {
+    match node.mkdir(parent, name.into(), META).await.unwrap().kind {
+        Kind::Dir(dir) => dir,
+        other => panic!("mkdir made {other:?}"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_waiter_follows_a_file_to_its_commit() {
+    let top = tempfile::tempdir().unwrap();
+    let nodes = start(&cluster(top.path(), 3, "")).await;
+    let mut changes = nodes[2].changed_names(DirId::ROOT);
+    let follow = async {
+        let found = nodes[1].wait_for(DirId::ROOT, Some(b"a"), |view, _| view.get(b"a").cloned());
+        let reader = nodes[1].open(DirId::ROOT, &found.await.file().unwrap().current).unwrap();
+        reader.read_vec(0, 100, false).await.unwrap()
+    };
+    let (followed, ()) = tokio::join!(follow, write(&nodes[0], DirId::ROOT, "a", b"whole"));
+    assert_eq!(followed, b"whole");
+
+    assert_eq!(read(&nodes[2], "a").await, b"whole");
+    changes.next().await;
+    write(&nodes[0], DirId::ROOT, "b", b"").await;
+    while !changes.next().await.unwrap().contains(&"b".into()) {}
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_node_fails_what_grew_there_and_nothing_else() {
+    let top = tempfile::tempdir().unwrap();
+    let nodes = start(&cluster(top.path(), 4, "")).await;
+    write(&nodes[0], DirId::ROOT, "done", b"kept").await;
+    create(&nodes[0], DirId::ROOT, "half").await.write(0, b"ha").await.unwrap();
+    let reader = open(&nodes[1], "half").await;
+    nodes[0].shutdown(false).await.unwrap();
+    assert!(matches!(reader.read_vec(0, 9, false).await, Err(ReadError::Failed(_))));
+    for node in &nodes[1..] {
+        assert_eq!(read(node, "done").await, b"kept");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_interrupted_create_fails_its_file() {
+    let top = tempfile::tempdir().unwrap();
+    let nodes = start(&cluster(top.path(), 3, "")).await;
+    let create =
+        nodes[0].create(DirId::ROOT, "a".into(), Shape::default(), META, Over::Nothing, None, 0);
+    assert!(create.now_or_never().is_none());
+    let failed = nodes[1].wait_for(DirId::ROOT, Some(b"a"), |view, _| {
+        match &view.get(b"a")?.file()?.current.state {
+            State::Failed(failure) => Some(failure.cause.clone()),
+            _ => None,
+        }
+    });
+    assert!(failed.await.contains("interrupted"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn directories_are_made_moved_and_removed() {
+    let top = tempfile::tempdir().unwrap();
+    let nodes = start(&cluster(top.path(), 3, "")).await;
+    let (node, root) = (&nodes[0], DirId::ROOT);
+    let outer = mkdir(node, root, "a").await;
+    let inner = mkdir(node, outer, "b").await;
+    mkdir(node, root, "empty").await;
+    write(node, inner, "f", b"x").await;
+    assert_eq!(node.mkdir(root, "a".into(), META).await, Err(Refusal::Exists));
+    assert_eq!(node.rmdir(outer, "b".into()).await, Err(Refusal::NotEmpty));
+
+    let rename = |to_dir, to: &str| {
+        let (from, to) = ("a".into(), to.into());
+        let (no_replace, replaces_dir, shape) = (false, None, None);
+        node.rename(Rename { from_dir: root, from, to_dir, to, no_replace, replaces_dir, shape })
+    };
+    rename(inner, "loop").await.unwrap_err();
+    rename(root, "empty").await.unwrap();
+    assert_eq!(read(&nodes[1], "empty/b/f").await, b"x");
+    assert_eq!(nodes[1].look(inner, |view| view.info().path.clone()).await, "empty/b".into());
+    assert!(nodes[1].resolve(b"empty/b/f/g", true).await.unwrap_err().is_not_dir);
+
+    mkdir(node, root, "brief").await;
+    node.rmdir(root, "brief".into()).await.unwrap();
+    assert_eq!(nodes[2].resolve(b"brief/x", true).await.unwrap_err().name, "brief".into());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn committed_files_come_back_after_a_full_stop() {
+    let top = tempfile::tempdir().unwrap();
+    let cluster = cluster(top.path(), 3, "");
+    let nodes = start(&cluster).await;
+    write(&nodes[0], DirId::ROOT, "a", b"kept").await;
+    let second = Node::start(cluster.clone(), cluster.nodes[0].id, |_, _| ()).await;
+    assert!(second.err().unwrap().to_string().contains("another server"));
+    for node in &nodes {
+        node.persist_all().await.unwrap();
+    }
+    for node in nodes {
+        node.shutdown(true).await.unwrap();
+    }
+    for node in start(&cluster).await {
+        assert_eq!(read(&node, "a").await, b"kept");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_save_that_fails_is_reported_and_tried_again() {
+    let top = tempfile::tempdir().unwrap();
+    let results = top.path().join("results");
+    std::fs::write(&results, "a file in the way").unwrap();
+    let rules = format!("[[files]]\npath = \"*.fits\"\nwriter = \"w\"\nsave_to = {results:?}\n");
+    let nodes = start(&cluster(&top.path().join("cluster"), 3, &rules)).await;
+    write(&nodes[0], DirId::ROOT, "a.fits", b"image").await;
+    let problems = || nodes.iter().flat_map(Node::problems).collect::<String>();
+    while !problems().contains("a.fits") {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    std::fs::remove_file(&results).unwrap();
+    let is_saved =
+        |view: &weir_core::DirView| view.get(b"a.fits")?.file()?.current.saved.then_some(());
+    nodes[1].wait_for(DirId::ROOT, None, |view, _| is_saved(view)).await;
+    assert_eq!(std::fs::read(results.join("a.fits")).unwrap(), b"image");
+    assert_eq!(std::fs::read_dir(&results).unwrap().count(), 1);
+}
