@@ -16,10 +16,11 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::budget::{Budget, Claim, Shortage};
+use crate::disk::PAGE_BYTES;
 use crate::free_list::{FreeList, GRAIN_BYTES};
 use crate::{PIECE_BYTES, crc};
 
-pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub struct Arena {
     map: MmapRaw,
@@ -40,10 +41,26 @@ impl Arena {
         Ok(Self { map, base, free, budget })
     }
 
-    /// Has the kernel back one huge page, so that no writer waits for that.
-    pub fn fault_in(&self, start: usize) {
-        // On failure the first write faults it in instead.
-        let _ = self.map.advise_range(Advice::PopulateWrite, self.base + start, HUGE_PAGE_BYTES);
+    /// Has the kernel back one more huge page if writers will soon need it, and says whether it did.
+    ///
+    /// It writes to the pages. `MADV_POPULATE_WRITE` would hold the lock on the address space
+    /// meanwhile, and stop every thread that maps or unmaps anything for milliseconds.
+    pub fn fault_ahead(&self) -> bool {
+        let mut free = self.free.lock();
+        if !free.wants_faulting() {
+            return false;
+        }
+        let range = free.take_untouched(HUGE_PAGE_BYTES);
+        drop(free);
+        for at in range.clone().step_by(PAGE_BYTES) {
+            // SAFETY: the range is inside the mapping, and the free list has given it to nobody else.
+            unsafe { self.map.as_mut_ptr().add(self.base + at).write_volatile(0) };
+        }
+        let mut free = self.free.lock();
+        range.step_by(PIECE_BYTES).for_each(|start| free.give(start, PIECE_BYTES));
+        drop(free);
+        self.budget.freed();
+        true
     }
 
     /// One blank for each length, none above a piece, or none at all.

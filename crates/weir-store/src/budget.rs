@@ -99,8 +99,6 @@ pub struct Budget {
     pub spill_limit_bytes: AtomicU64,
     pub repair_bytes: AtomicU64,
     pub last_rank: AtomicU8,
-    /// How far the arena's pages are backed.
-    pub faulted_bytes: AtomicUsize,
     pub keeper: Bell,
     queues: [Queue<()>; QUEUES],
     queued: [AtomicUsize; QUEUES],
@@ -154,8 +152,7 @@ impl Budget {
         if claim.is_kept() {
             self.kept_memory_bytes.fetch_add(bytes as u64, Relaxed);
         }
-        if self.deficit_bytes(free) > 0 || self.faulted_bytes.load(Relaxed) < self.fault_goal(free)
-        {
+        if self.deficit_bytes(free) > 0 || free.wants_faulting() {
             self.keeper.ring();
         }
     }
@@ -169,12 +166,6 @@ impl Budget {
         let headroom = (self.memory_bytes / 8).min(512 << 20);
         let bytes = (RESERVED_PIECES * PIECE_BYTES + headroom).saturating_sub(free.free_bytes());
         bytes.max((RESERVED_PIECES + 5).saturating_sub(free.whole_pieces()) * PIECE_BYTES)
-    }
-
-    /// How far pages should be backed: ahead of use, in step with it, so an idle server stays small.
-    pub fn fault_goal(&self, free: &FreeList) -> usize {
-        let touched = free.touched_bytes();
-        (touched + touched.min(64 << 20)).min(self.memory_bytes)
     }
 
     /// Whether a call that has not waited would be passing one that has.

@@ -4,11 +4,13 @@
 //! blocks are back it is whole again, so memory moves freely between large and small files.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use crate::PIECE_BYTES;
 
 /// Every block's size is a multiple of this.
 pub const GRAIN_BYTES: usize = 128;
+const MAX_LEAD_PIECES: usize = (64 << 20) / PIECE_BYTES;
 
 #[derive(Default)]
 pub struct FreeList {
@@ -35,9 +37,18 @@ impl FreeList {
         self.whole_pieces() * PIECE_BYTES + self.scrap_bytes
     }
 
-    /// How much of the arena has ever been in use.
-    pub fn touched_bytes(&self) -> usize {
-        self.untouched * PIECE_BYTES
+    /// Whether more pages should be backed ahead of use. The lead grows with what is in use, so that
+    /// an idle server stays small.
+    pub fn wants_faulting(&self) -> bool {
+        let in_use = self.untouched - self.recycled.len();
+        self.untouched < self.pieces && self.recycled.len() < in_use.min(MAX_LEAD_PIECES)
+    }
+
+    /// Takes the pieces that have never been used, up to the next multiple of `align_bytes`.
+    pub fn take_untouched(&mut self, align_bytes: usize) -> Range<usize> {
+        let start = self.untouched * PIECE_BYTES;
+        self.untouched = self.pieces.min((start + 1).next_multiple_of(align_bytes) / PIECE_BYTES);
+        start..self.untouched * PIECE_BYTES
     }
 
     /// The start of `len` free bytes, if at least `floor` whole pieces are left afterwards.

@@ -9,7 +9,6 @@ use std::{io, thread};
 use parking_lot::Mutex;
 
 use crate::PIECE_BYTES;
-use crate::arena::HUGE_PAGE_BYTES;
 use crate::budget::RESERVED_PIECES;
 use crate::disk::MAX_BATCH_BYTES;
 use crate::spill::Batch;
@@ -68,7 +67,7 @@ impl Keeper {
             if self.measured_at.elapsed() > TRUST {
                 self.measure_disk();
             }
-            if self.free_memory() || self.fault_in() {
+            if self.free_memory() || self.shared.arena.fault_ahead() {
                 continue;
             }
             // Nothing rings when a reader lets go of a slice, or another program frees the disk.
@@ -81,21 +80,6 @@ impl Keeper {
                 thread::park();
             }
         }
-    }
-
-    fn fault_in(&self) -> bool {
-        let Shared { arena, budget, .. } = &*self.shared;
-        let (goal, touched) = {
-            let free = arena.free.lock();
-            (budget.fault_goal(&free), free.touched_bytes())
-        };
-        let start =
-            budget.faulted_bytes.load(Relaxed).max(touched.next_multiple_of(HUGE_PAGE_BYTES));
-        if start < goal {
-            arena.fault_in(start);
-        }
-        budget.faulted_bytes.store(start + if start < goal { HUGE_PAGE_BYTES } else { 0 }, Relaxed);
-        start < goal
     }
 
     fn measure_disk(&mut self) {
