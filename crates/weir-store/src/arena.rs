@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, LazyLock};
 use std::{fmt, io, slice};
 
-use memmap2::{Advice, MmapOptions, MmapRaw};
+use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
@@ -76,7 +76,9 @@ impl Arena {
             sizes().map_while(|size| free.take(size, claim.floor_pieces())).collect();
         if starts.len() < lens.len() {
             starts.into_iter().zip(sizes()).for_each(|(start, size)| free.give(start, size));
-            self.budget.keeper.ring();
+            if claim != Claim::Records {
+                self.budget.keeper.ring();
+            }
             return Err(Shortage::Memory);
         }
         self.budget.taken(claim, sizes().sum(), &free);
@@ -207,6 +209,20 @@ impl Blank {
 
     pub fn filled(self) -> Span {
         self.0
+    }
+
+    /// Returns the pages of a whole piece to the kernel.
+    pub fn release_pages(&mut self) {
+        let Block { arena, start, .. } = &*self.0.block;
+        let start = arena.base + start;
+        if self.len() == PIECE_BYTES {
+            // Without the first, the kernel would fill the gap again to make a huge page.
+            let _ = arena.map.advise_range(Advice::NoHugePage, start, PIECE_BYTES);
+            // SAFETY: this only zeroes the piece, which is this blank's alone.
+            let _ = unsafe {
+                arena.map.unchecked_advise_range(UncheckedAdvice::DontNeed, start, PIECE_BYTES)
+            };
+        }
     }
 
     /// Frees it now if it ends its block, where dropping it would wait for the rest of the block.

@@ -62,11 +62,13 @@ pub enum Claim {
     Write(Class),
     Load,
     ReadAhead,
+    /// Memory that is left unused, to make up for the records of spilled extents.
+    Records,
 }
 
 impl Claim {
     pub fn is_kept(self) -> bool {
-        matches!(self, Self::Write(class) if class != Class::Cache)
+        !matches!(self, Self::Write(Class::Cache) | Self::Load | Self::ReadAhead)
     }
 
     pub fn floor_pieces(self) -> usize {
@@ -74,13 +76,13 @@ impl Claim {
             Self::Load => 0,
             Self::Write(Class::Cache) => RESERVED_PIECES - 5,
             Self::ReadAhead => 6,
-            Self::Write(_) => RESERVED_PIECES,
+            Self::Write(_) | Self::Records => RESERVED_PIECES,
         }
     }
 
     fn queue(self) -> usize {
         match self {
-            Self::Load | Self::ReadAhead => 0,
+            Self::Load | Self::ReadAhead | Self::Records => 0,
             Self::Write(Class::Cache) => 1,
             Self::Write(Class::Repair) => 2,
             Self::Write(Class::Home { rank }) => 3 + 2 * rank.min(MAX_RANK) as usize,
@@ -95,6 +97,8 @@ pub struct Budget {
     pub memory_bytes: usize,
     pub kept_memory_bytes: AtomicU64,
     pub spilled_bytes: AtomicU64,
+    /// How many separate places on disk those bytes are in.
+    pub slots: AtomicUsize,
     /// What may be spilled in all: the allowance, or less while the disk is full or failing.
     pub spill_limit_bytes: AtomicU64,
     pub repair_bytes: AtomicU64,

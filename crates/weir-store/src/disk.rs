@@ -192,6 +192,7 @@ impl Segment {
     /// Takes charge of whole pages, which count against the allowance until the slot goes.
     pub fn slot(self: &Arc<Self>, pages: Range<u64>) -> Arc<Slot> {
         self.disk.budget.spilled_bytes.fetch_add(pages.end - pages.start, Relaxed);
+        self.disk.budget.slots.fetch_add(1, Relaxed);
         Arc::new(Slot { segment: self.clone(), pages })
     }
 
@@ -220,6 +221,7 @@ pub struct Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
+        self.segment.disk.budget.slots.fetch_sub(1, Relaxed);
         let range = (self.segment.clone(), self.pages.clone());
         self.segment.disk.release(|released| released.ranges.push(range));
     }

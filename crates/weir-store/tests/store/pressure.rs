@@ -197,3 +197,19 @@ async fn a_failing_disk_stalls_writers_until_it_recovers() {
     assert_holds_pattern(&blob, 40 * MIB).await;
     assert_eq!(store.usage().disk_error, None);
 }
+
+#[tokio::test]
+async fn the_records_of_spilled_bytes_count_against_the_cap() {
+    let (store, _dir) = open(32, 1024);
+    let blob = store.create(id(0), HOME);
+    // No two of these can be merged, so each is an extent with a page of its own.
+    for at in 0..135_000 {
+        blob.write_all(at * 8192, &[1; 2100]).await.unwrap();
+    }
+    blob.seal();
+    store.persist_all().await.unwrap();
+    eventually("memory withheld", || store.usage().memory_bytes >= MIB).await;
+    store.discard(id(0));
+    drop(blob);
+    eventually("memory returned", || store.usage().memory_bytes < MIB).await;
+}
