@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -49,7 +49,7 @@ pub struct ReadArgs {
     /// Delete each file once it is read
     #[arg(long)]
     delete: bool,
-    /// Retry missing files and early ends, for a file system that does not make readers wait
+    /// Poll until each file has its full size, for a file system that does not make readers wait
     #[arg(long)]
     poll: bool,
     /// Read the whole series this many times
@@ -165,25 +165,18 @@ impl Outlet for FileOutlet<'_> {
 struct FileInlet<'a>(&'a ReadArgs);
 
 impl Inlet for FileInlet<'_> {
-    type Open = Followed;
+    type Open = File;
 
-    fn open(&mut self, file: u32, size_bytes: u64) -> Result<Followed> {
-        let (path, poll) = (self.0.stream.path(file), self.0.poll);
-        loop {
-            match File::open(&path) {
-                Err(error) if poll && error.kind() == ErrorKind::NotFound => {
-                    std::thread::sleep(POLL_PAUSE);
-                }
-                file => {
-                    let awaited_bytes = if poll { size_bytes } else { 0 };
-                    return Ok(Followed { file: file?, awaited_bytes });
-                }
-            }
+    fn open(&mut self, file: u32, size_bytes: u64) -> Result<File> {
+        let path = self.0.stream.path(file);
+        while self.0.poll && !has_reached(&path, size_bytes)? {
+            std::thread::sleep(POLL_PAUSE);
         }
+        Ok(File::open(path)?)
     }
 
-    fn close(&mut self, file: u32, open: Followed) -> Result<()> {
-        files::close(open.file)?;
+    fn close(&mut self, file: u32, open: File) -> Result<()> {
+        files::close(open)?;
         if self.0.delete {
             fs::remove_file(self.0.stream.path(file))?;
         }
@@ -191,21 +184,9 @@ impl Inlet for FileInlet<'_> {
     }
 }
 
-/// A file whose end is not believed until `awaited_bytes` more have come.
-struct Followed {
-    file: File,
-    awaited_bytes: u64,
-}
-
-impl Read for Followed {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        loop {
-            let count = self.file.read(buffer)?;
-            if count > 0 || self.awaited_bytes == 0 {
-                self.awaited_bytes = self.awaited_bytes.saturating_sub(count as u64);
-                return Ok(count);
-            }
-            std::thread::sleep(POLL_PAUSE);
-        }
+fn has_reached(path: &Path, size_bytes: u64) -> io::Result<bool> {
+    match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        metadata => Ok(metadata?.len() >= size_bytes),
     }
 }

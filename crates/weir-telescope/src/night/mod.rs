@@ -50,7 +50,7 @@ pub struct Night {
     #[arg(long, default_value_t = 64, value_name = "PASSES")]
     pub calibrate_work: u32,
     /// Imaging's cost: how many times it grids each sample
-    #[arg(long, default_value_t = 24, value_name = "PASSES")]
+    #[arg(long, default_value_t = 48, value_name = "PASSES")]
     pub image_work: u32,
 }
 
