@@ -147,9 +147,7 @@ impl State {
     /// From here on the copy is dropped only on the catalog's word, or if it is found damaged.
     fn complete(&mut self, file: &File, sum: Sum) -> bool {
         let Some(copy) = &mut self.copy else { return false };
-        let is_long_enough =
-            copy.blob.len() >= sum.bytes || copy.blob.try_truncate(sum.bytes).is_ok();
-        if !is_long_enough || copy.blob.seal() != sum {
+        if copy.blob.try_truncate(sum.bytes).is_err() || copy.blob.seal() != sum {
             return false;
         }
         copy.role = Role::Whole(sum);

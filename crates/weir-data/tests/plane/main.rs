@@ -1,0 +1,7 @@
+//! Several data planes in one process, over real sockets, with a stand-in for the catalog.
+
+mod copies;
+mod faults;
+mod reads;
+mod rig;
+mod wiretap;
