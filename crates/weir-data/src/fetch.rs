@@ -35,6 +35,8 @@ pub struct Fetch {
     stalled: bool,
     /// A relay has let this node down.
     shuns_relays: bool,
+    /// Going back to the same holder keeps this node from being a relay in both holders' trees.
+    last_holder: Option<Incarnation>,
     search: Search,
 }
 
@@ -178,6 +180,7 @@ impl State {
         fetch.asked = Ranges::default();
         let first = fetch.lacks(first).pop().filter(|_| is_fresh).unwrap_or_default();
         fetch.asked.add(first.clone());
+        fetch.last_holder = holder.or(fetch.last_holder);
         let link = file.engine.link_to(node).bind(file.id);
         link.send(&Message::ToServer(file.id, ToServer::Open(Open { first, route, offer })));
         fetch.upstream = Some(Upstream { link, route, holder, is_open: false });
@@ -218,6 +221,7 @@ impl State {
                 asked: Ranges::default(),
                 stalled: false,
                 shuns_relays: false,
+                last_holder: None,
                 search: Search::default(),
             }));
         }
@@ -235,8 +239,10 @@ impl State {
             _ => vec![file.id.home],
         };
         holders.retain(|&holder| Some(holder.node()) != me && !engine.catalog.is_retired(holder));
-        holders.sort_by_cached_key(|holder| {
-            (engine.links.is_suspect(holder.node()), scatter((me, file.id, *holder)))
+        let last = self.fetch.as_ref().and_then(|fetch| fetch.last_holder);
+        holders.sort_by_cached_key(|&holder| {
+            let is_suspect = engine.links.is_suspect(holder.node());
+            (is_suspect, Some(holder) != last, scatter((me, file.id, holder)))
         });
         holders
     }
