@@ -45,6 +45,11 @@ impl Keeper {
         keeper
     }
 
+    /// Whether all that was written may be acknowledged.
+    pub fn is_safe(&self) -> bool {
+        !matches!(self.medium, Medium::Memory { is_erased: false, .. })
+    }
+
     pub fn problem(&self) -> Option<String> {
         let Medium::Memory { is_erased, cause, .. } = &self.medium else { return None };
         let meanwhile = match is_erased {

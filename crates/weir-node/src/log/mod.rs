@@ -1,7 +1,4 @@
-//! The Raft groups' records, acknowledged from memory and written behind.
-//!
-//! A file may then lack what its node acknowledged, so it is believed only if it was closed in good
-//! order. After a crash the node starts empty, and is given new seats.
+//! The Raft groups' records on disk: one file, one thread, and one sync for all that is waiting.
 
 mod file;
 mod format;
@@ -27,12 +24,9 @@ pub(crate) use self::records::Records;
 
 /// A disk that falls further behind than this is treated as failed.
 const MAX_QUEUED_BYTES: u64 = 512 << 20;
-/// Exists only while no server runs and the file has everything.
-const CLOSED_MARK: &str = "catalog.closed";
-const WRITE_EVERY: Duration = Duration::from_millis(50);
 const RETRY_EVERY: Duration = Duration::from_secs(5);
 
-pub(crate) struct Log(Arc<Shared>, Box<dyn Fn(u64) + Send + Sync>);
+pub(crate) struct Log(Arc<Shared>);
 
 #[derive(Default)]
 struct Shared {
@@ -56,9 +50,6 @@ impl Log {
     /// Reads the log in `dir`. A damaged one counts as none, and another's is an error.
     pub fn recover(dir: &Path, owner: Owner) -> io::Result<Records> {
         let name = file::NAME;
-        if !dir.join(CLOSED_MARK).exists() {
-            return Ok(Records::default());
-        }
         match Place::new(dir, owner).read(None) {
             Ok(records) => Ok(records),
             Err(Unreadable::Io(cause)) if cause.kind() == ErrorKind::NotFound => {
@@ -83,21 +74,16 @@ impl Log {
         }
     }
 
-    /// Goes on from `records`. `persisted` is told of each batch as soon as it is queued.
+    /// Goes on from `records`. `persisted` is told the last batch that each sync covered.
     pub fn start(
         dir: &Path,
         owner: Owner,
         records: Records,
-        persisted: impl Fn(u64) + Send + Sync + 'static,
+        persisted: impl Fn(u64) + Send + 'static,
     ) -> io::Result<Self> {
         let shared = Arc::<Shared>::default();
-        let (place, log) = (Place::new(dir, owner), Self(shared.clone(), Box::new(persisted)));
-        let mark = dir.join(CLOSED_MARK);
-        if mark.exists() {
-            std::fs::remove_file(&mark)?;
-            std::fs::File::open(dir)?.sync_all()?;
-        }
-        let run = move || shared.run(Keeper::new(place, records), &mark);
+        let (place, log) = (Place::new(dir, owner), Self(shared.clone()));
+        let run = move || shared.run(Keeper::new(place, records), persisted);
         std::thread::Builder::new().name("log".into()).spawn(run)?;
         Ok(log)
     }
@@ -114,7 +100,6 @@ impl Log {
         queue.last_batch = Some(batch);
         drop(queue);
         self.0.queued.notify_one();
-        (self.1)(batch);
     }
 
     /// Returns once all that was pushed is on disk, or says why it is not.
@@ -147,8 +132,9 @@ impl Log {
 }
 
 impl Shared {
-    fn run(&self, mut keeper: Keeper, mark: &Path) {
+    fn run(&self, mut keeper: Keeper, persisted: impl Fn(u64)) {
         let mut retry_at = Instant::now() + RETRY_EVERY;
+        let mut unacknowledged = None;
         loop {
             let is_troubled = self.report(keeper.problem());
             let work = self.take(is_troubled.then_some(retry_at));
@@ -161,17 +147,15 @@ impl Shared {
                 keeper.retry();
                 retry_at = Instant::now() + RETRY_EVERY;
             }
+            unacknowledged = work.last_batch.or(unacknowledged);
+            if let Some(batch) = unacknowledged.take_if(|_| keeper.is_safe()) {
+                persisted(batch);
+            }
             keeper.tidy();
             self.report(keeper.problem());
             if work.stopping {
-                if keeper.problem().is_none() {
-                    // Without the mark the next start is an empty one, which is safe.
-                    let _ = std::fs::File::create(mark).and_then(|mark| mark.sync_all());
-                }
                 return keeper.close();
             }
-            drop(work.flushes);
-            std::thread::sleep(WRITE_EVERY);
         }
     }
 

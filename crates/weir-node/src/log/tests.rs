@@ -1,4 +1,5 @@
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::sync::mpsc;
 
 use weir_core::{GroupId, NodeId, ShardId};
@@ -40,7 +41,6 @@ async fn three_records(dir: &Path) -> (Vec<u8>, Vec<Records>) {
     let mut models = Vec::new();
     for letter in *b"ABC" {
         rig.write(LogWrite::Append(ROOT, vec![letter; 100]));
-        rig.log.flush().await.unwrap();
         models.push(rig.model.clone());
     }
     rig.log.stop().await;
@@ -72,6 +72,8 @@ async fn records_survive_restarts_and_compaction() {
         expected = rig.model;
     }
     assert_eq!(Log::recover(dir.path(), OWNER).unwrap(), expected);
+    let file_bytes = dir.path().join(file::NAME).metadata().unwrap().len();
+    assert!(file_bytes < 24_000_000, "32 MB were written, and {file_bytes} bytes remain");
 }
 
 #[tokio::test]
@@ -114,11 +116,15 @@ async fn anothers_log_is_refused_by_name() {
 }
 
 #[tokio::test]
-async fn a_crash_loses_even_what_was_written() {
+async fn a_full_disk_leaves_no_stale_log_and_is_used_again_later() {
     let dir = tempfile::tempdir().unwrap();
     three_records(dir.path()).await;
-    let rig = Rig::start(dir.path());
-    assert_ne!(rig.model, Records::default());
-    rig.log.flush().await.unwrap();
+    symlink("/dev/full", dir.path().join("catalog.log.new")).unwrap();
+    let mut rig = Rig::start(dir.path());
+    rig.write(LogWrite::Append(SHARD, vec![1]));
+    assert!(rig.log.problem().unwrap().contains("No space left"));
     assert_eq!(Log::recover(dir.path(), OWNER).unwrap(), Records::default());
+
+    rig.log.flush().await.unwrap();
+    assert_eq!(Log::recover(dir.path(), OWNER).unwrap(), rig.model);
 }
