@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -108,13 +109,13 @@ impl Node {
         self.0.log.flush().await.and(copies)
     }
 
-    /// Closes the port, which other nodes take for a crash. With `save` it first calls
-    /// [`Self::persist_all`], and stops even if that fails.
+    /// Closes the port, which other nodes take for a crash. With `save` it then calls
+    /// [`Self::persist_all`], which no copy can slip past now. It stops even if that fails.
     pub async fn shutdown(&self, save: bool) -> io::Result<()> {
-        let saved = if save { self.persist_all().await } else { Ok(()) };
         self.0.tasks.stop().await;
-        self.0.shell.serving_until_ns.store(0, std::sync::atomic::Ordering::Release);
+        self.0.shell.serving_until_ns.store(0, Ordering::Release);
         self.0.data.shutdown();
+        let saved = if save { self.persist_all().await } else { Ok(()) };
         self.0.log.stop().await;
         saved.and(self.0.data_dir.unlock())
     }
