@@ -1,0 +1,293 @@
+//! Waiting for a path to exist, to commit or to fire, and knowing when it never will.
+
+use std::future::pending;
+use std::time::Duration;
+
+use futures_util::future::{BoxFuture, try_join_all};
+use tokio::time::{Instant, sleep_until};
+use weir_core::{DirId, DirInfo, Entry, GenId, Kind, Name, State, StepState, Topic};
+use weir_node::Node;
+use weir_rules::{DirCommit, DirRule, Pattern, Template};
+
+use crate::error::{Error, Result, Why};
+use crate::inodes::Place;
+
+/// How long a wait lasts while its writer step has a lost or failed task, without a `wait_limit`.
+const TROUBLE_LIMIT: Duration = Duration::from_secs(600);
+
+/// Waits until the file at `path` is committed, or the directory there has fired.
+pub async fn await_commit(node: &Node, path: &[u8]) -> std::result::Result<(), Error> {
+    let path = Name::from(path);
+    within(&path, Source::of(node, &path).limit, committed(node, &path)).await
+}
+
+async fn committed(node: &Node, path: &Name) -> Result<()> {
+    if path.is_empty() {
+        return await_ruled(node, DirId::ROOT, path).await;
+    }
+    loop {
+        let (place, entry) = match walk(node, path, true).await? {
+            Walk::Found(place, entry) => (place, entry),
+            Walk::Missing(_) => await_entry(node, path).await?,
+        };
+        let current = match entry.kind {
+            Kind::Dir(dir) => return await_ruled(node, dir, path).await,
+            Kind::Symlink(_) => return Ok(()),
+            Kind::File(file) => file.current,
+        };
+        let settled = await_settled(node, &place, current.id).await;
+        match settled.as_ref().and_then(|entry| entry.generation(current.id)) {
+            Some(settled) if settled.is_lost() => return Err(Why::Lost.at(path)),
+            Some(settled) => match &settled.state {
+                State::Failed(failure) => {
+                    return Err(Why::Failed((&*failure.cause).into()).at(path));
+                }
+                _ => return Ok(()),
+            },
+            None => {}
+        }
+    }
+}
+
+async fn await_ruled(node: &Node, dir: DirId, path: &Name) -> Result<()> {
+    match node.pipeline().dir_rule(path) {
+        Some(rule) => await_fired(node, dir, path, rule).await,
+        None => Ok(()),
+    }
+}
+
+/// Waits for all that an `after` rule names.
+pub(crate) fn await_all<'a>(node: &'a Node, paths: &'a [Name]) -> BoxFuture<'a, Result<()>> {
+    let each = paths.iter().map(async |path| {
+        let blame = |error: Error| Why::Prerequisite(path.clone(), error.why.into()).at(path);
+        await_commit(node, path).await.map_err(blame)
+    });
+    let all = try_join_all(each);
+    Box::pin(async { all.await.map(drop) })
+}
+
+/// Whether all of these are committed or fired right now.
+pub(crate) async fn are_committed(node: &Node, paths: &[Name]) -> bool {
+    for path in paths {
+        let Ok(Walk::Found(_, entry)) = walk(node, path, true).await else { return false };
+        let is_committed = match entry.kind {
+            Kind::File(file) => file.current.state.sum().is_some(),
+            Kind::Dir(dir) if node.pipeline().dir_rule(path).is_some() => {
+                node.sync(Topic::Dir(dir)).await;
+                node.look(dir, |view| view.info().fired).await
+            }
+            Kind::Dir(_) | Kind::Symlink(_) => true,
+        };
+        if !is_committed {
+            return false;
+        }
+    }
+    true
+}
+
+pub(crate) fn expand(templates: &[Template], pattern: &Pattern, path: &[u8]) -> Vec<Name> {
+    templates.iter().map(|template| template.expand(pattern, path)[..].into()).collect()
+}
+
+pub(crate) async fn within<T>(
+    path: &Name,
+    limit: Option<Duration>,
+    future: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let Some(limit) = limit else { return future.await };
+    (tokio::time::timeout(limit, future).await)
+        .unwrap_or_else(|_| Err(Why::WaitLimit(limit).at(path)))
+}
+
+/// What the rules say about where a path is to come from.
+pub(crate) struct Source {
+    writer: Option<String>,
+    pub limit: Option<Duration>,
+}
+
+impl Source {
+    pub fn of(node: &Node, path: &Name) -> Self {
+        let pipeline = node.pipeline();
+        let of_dir = |rule: &DirRule| (rule.writer.clone(), rule.wait_limit);
+        let (writer, limit) = (pipeline.dir_rule(path).map(of_dir))
+            .or_else(|| pipeline.file_rule(path).map(|rule| (rule.writer.clone(), rule.wait_limit)))
+            .unwrap_or_default();
+        Self { writer, limit }
+    }
+
+    fn state(&self, node: &Node) -> StepState {
+        self.writer.as_ref().map_or(StepState::Open, |step| node.roster(|all| all.step(step)))
+    }
+
+    /// Returns once the writer step has failed or been troubled for too long, or, with
+    /// `or_succeeded`, has succeeded. The roster has then been brought up to date.
+    async fn given_up(&self, node: &Node, or_succeeded: bool) -> Why {
+        let Some(step) = self.writer.clone() else { return pending().await };
+        let mut changes = node.roster_changes();
+        let mut deadline = None;
+        loop {
+            let state = self.state(node);
+            deadline = (state == StepState::Troubled && self.limit.is_none())
+                .then(|| deadline.unwrap_or_else(|| Instant::now() + TROUBLE_LIMIT));
+            if state == StepState::Failed || state == StepState::Succeeded && or_succeeded {
+                node.sync(Topic::Roster).await;
+                match self.state(node) {
+                    now if now != state => continue,
+                    StepState::Failed => return Why::StepFailed(step),
+                    _ => return Why::NeverWritten(step),
+                }
+            }
+            tokio::select! {
+                Ok(()) = changes.changed() => {}
+                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
+                    return Why::StepTroubled(step);
+                }
+                else => pending().await,
+            }
+        }
+    }
+}
+
+pub(crate) enum Walk {
+    Found(Place, Entry),
+    /// The first name on the path that does not exist.
+    Missing(Place),
+}
+
+/// Follows a path that is not empty from the top of the mount.
+pub(crate) async fn walk(node: &Node, path: &Name, sync: bool) -> Result<Walk> {
+    let (mut dir, mut so_far) = (DirId::ROOT, Name::default());
+    for name in path.split_inclusive(|&byte| byte == b'/') {
+        let inner = name.strip_suffix(b"/");
+        let name = inner.unwrap_or(name);
+        so_far = so_far.join(name);
+        if sync {
+            node.sync(Topic::Dir(dir)).await;
+        }
+        let place = Place { dir, name: name.into(), path: so_far.clone() };
+        match node.look(dir, |view| view.get(name).cloned()).await {
+            None => return Ok(Walk::Missing(place)),
+            Some(entry) if inner.is_none() => return Ok(Walk::Found(place, entry)),
+            Some(Entry { kind: Kind::Dir(child), .. }) => dir = child,
+            // The kernel follows a link when it looks the path up again.
+            Some(entry @ Entry { kind: Kind::Symlink(_), .. }) => {
+                return Ok(Walk::Found(place, entry));
+            }
+            Some(_) => break,
+        }
+    }
+    Err(Why::Plain(libc::ENOTDIR).at(path))
+}
+
+/// Waits until something exists at `path`, or cannot any more.
+pub(crate) async fn await_entry(node: &Node, path: &Name) -> Result<(Place, Entry)> {
+    let source = Source::of(node, path);
+    let why = tokio::select! {
+        biased;
+        found = appears(node, path) => return found,
+        why = source.given_up(node, true) => why,
+    };
+    // The step's end may have reached this node ahead of its last files.
+    match walk(node, path, true).await? {
+        Walk::Found(place, entry) => Ok((place, entry)),
+        Walk::Missing(_) => Err(why.at(path)),
+    }
+}
+
+async fn appears(node: &Node, path: &Name) -> Result<(Place, Entry)> {
+    loop {
+        let missing = match walk(node, path, false).await? {
+            Walk::Found(place, entry) => return Ok((place, entry)),
+            Walk::Missing(place) => place,
+        };
+        let (parent, name) = missing.path.split();
+        let is_member = missing.path == *path
+            && node.pipeline().dir_rule(parent).is_some_and(|rule| rule.counts(name));
+        let change = node.wait_for(missing.dir, Some(name), |view, _| match view.info() {
+            _ if view.get(name).is_some() => Some(Change::Appeared),
+            info if !info.exists || *info.path != *parent => Some(Change::Moved),
+            info => (info.fired && is_member).then_some(Change::Fired),
+        });
+        match change.await {
+            Change::Appeared => {}
+            // A directory is removed or renamed in two steps, and its parent may be behind.
+            Change::Moved => tokio::time::sleep(Duration::from_millis(20)).await,
+            Change::Fired => return Err(Why::LeftOut.at(path)),
+        }
+    }
+}
+
+enum Change {
+    Appeared,
+    Moved,
+    Fired,
+}
+
+/// Waits until `generation` no longer grows at `place`, and returns what is there then.
+pub(crate) async fn await_settled(node: &Node, place: &Place, generation: GenId) -> Option<Entry> {
+    let settled = node.wait_for(place.dir, Some(&place.name), |view, _| {
+        let entry = view.get(&place.name);
+        let state = entry.and_then(|entry| entry.generation(generation)).map(|found| &found.state);
+        (state != Some(&State::Growing)).then(|| entry.cloned())
+    });
+    settled.await
+}
+
+/// Waits until a directory's rule fires, one of its members fails, or it can no longer fire.
+pub(crate) async fn await_fired(
+    node: &Node,
+    dir: DirId,
+    path: &Name,
+    rule: &DirRule,
+) -> Result<()> {
+    let source = Source { writer: rule.writer.clone(), limit: rule.wait_limit };
+    let verdict = |info: &DirInfo| match info {
+        _ if !info.exists => Some(Err(Why::Gone.at(path))),
+        _ if info.tally.failed > 0 => Some(Err(Why::MemberFailed.at(path))),
+        _ => info.fired.then_some(Ok(())),
+    };
+    let why = tokio::select! {
+        biased;
+        ended = node.wait_for(dir, None, |view, _| verdict(view.info())) => {
+            if ended.is_ok() {
+                return ended;
+            }
+            Why::MemberFailed
+        }
+        why = cannot_fire(node, dir, path, rule, &source) => why,
+    };
+    node.sync(Topic::Dir(dir)).await;
+    match (node.look(dir, |view| verdict(view.info())).await, why) {
+        (Some(ended), _) => ended,
+        // This node's view was behind: the member has been written again.
+        (None, Why::MemberFailed) => Box::pin(await_fired(node, dir, path, rule)).await,
+        (None, why) => Err(why.at(path)),
+    }
+}
+
+async fn cannot_fire(node: &Node, dir: DirId, path: &Name, rule: &DirRule, source: &Source) -> Why {
+    match &rule.commit {
+        DirCommit::Exit => source.given_up(node, false).await,
+        DirCommit::After(templates) => {
+            let paths = expand(templates, &rule.path, path);
+            tokio::select! {
+                Err(error) = await_all(node, &paths) => error.why,
+                why = source.given_up(node, false) => why,
+            }
+        }
+        DirCommit::Files { count, .. } => match source.given_up(node, true).await {
+            Why::NeverWritten(step) => {
+                // Files that are still growing may yet make up the count.
+                node.sync(Topic::Dir(dir)).await;
+                let falls_short = node.wait_for(dir, None, |view, _| {
+                    let DirInfo { tally, expected_files, .. } = view.info();
+                    (tally.committed + tally.growing < expected_files.unwrap_or(*count))
+                        .then_some(())
+                });
+                falls_short.await;
+                Why::NeverFired(step)
+            }
+            why => why,
+        },
+    }
+}

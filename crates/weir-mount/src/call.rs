@@ -1,0 +1,235 @@
+//! The mount's state, and one request's view of it.
+
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant, SystemTime};
+
+use dashmap::DashMap;
+use futures_util::future::poll_immediate;
+use parking_lot::Mutex;
+use weir_core::{DirId, DirView, Entry, GenId, Meta, Name, Outcome, Request, ShardOp, Topic};
+use weir_node::Node;
+pub(crate) use weir_node::wall_ns as now_ns;
+
+use crate::callers::{Callers, Process};
+use crate::calls::Listing;
+use crate::error::{Error, ErrorLog, Logged, Result, Why};
+use crate::handles::{Handle, Table};
+use crate::inodes::{Detour, Inodes, Link, Place};
+use crate::waits::{Awaited, Waiter, Waiters};
+use crate::write::Draft;
+
+pub(crate) struct Fs {
+    pub node: Node,
+    pub runtime: tokio::runtime::Handle,
+    pub callers: Arc<Callers>,
+    pub inodes: Inodes,
+    pub handles: Table<Handle>,
+    pub listings: Table<Listing>,
+    /// The files that grow here, until their end is logged.
+    pub drafts: DashMap<GenId, Arc<Draft>>,
+    pub waiters: Arc<Waiters>,
+    pub errors: ErrorLog,
+    /// The top of the mount has no entry in the catalog.
+    pub root_meta: Mutex<Meta>,
+    /// Every file belongs to the server's user and group.
+    pub owner: (u32, u32),
+}
+
+impl Fs {
+    pub fn new(node: Node) -> Arc<Self> {
+        Arc::new(Self {
+            node,
+            runtime: tokio::runtime::Handle::current(),
+            callers: Arc::default(),
+            inodes: Inodes::new(),
+            handles: Table::default(),
+            listings: Table::default(),
+            drafts: DashMap::new(),
+            waiters: Arc::default(),
+            errors: ErrorLog::default(),
+            root_meta: Mutex::new(new_meta(0o755)),
+            owner: (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()),
+        })
+    }
+
+    /// The draft of an entry's current generation, if that grows here.
+    pub fn draft_of(&self, entry: &Entry) -> Option<Arc<Draft>> {
+        self.drafts.get(&entry.file()?.current.id).map(|draft| draft.clone())
+    }
+
+    /// Logs an error that thread `tid` is about to get, and returns its errno.
+    pub fn report(&self, tid: u32, error: &Error) -> i32 {
+        if error.why.is_logged() {
+            let _runtime = self.runtime.enter();
+            let process = self.callers.process(tid);
+            self.errors.record(Logged {
+                at: SystemTime::now(),
+                errno: error.errno(),
+                path: error.path.clone(),
+                rule: self.describe_rule(&error.path),
+                cause: error.to_string(),
+                step: process.task.step.clone(),
+                pid: process.pid,
+            });
+        }
+        error.errno()
+    }
+
+    pub fn describe_rule(&self, path: &Name) -> String {
+        let pipeline = self.node.pipeline();
+        let dir_rule = |path| pipeline.dir_rule(path).map(ToString::to_string);
+        (pipeline.file_rule(path).map(ToString::to_string))
+            .or_else(|| dir_rule(path))
+            .or_else(|| dir_rule(path.split().0))
+            .unwrap_or_else(|| "no rule".into())
+    }
+}
+
+/// One request from a program.
+pub(crate) struct Call {
+    pub fs: Arc<Fs>,
+    pub request: u64,
+    pub tid: u32,
+    pub uid: u32,
+    /// Only a fatal signal may end its waits.
+    pub patient: bool,
+    process: OnceLock<Arc<Process>>,
+}
+
+impl Call {
+    pub fn new(fs: Arc<Fs>, request: u64, tid: u32, uid: u32) -> Self {
+        Self { fs, request, tid, uid, patient: false, process: OnceLock::new() }
+    }
+
+    pub fn process(&self) -> &Arc<Process> {
+        self.process.get_or_init(|| self.fs.callers.process(self.tid))
+    }
+
+    /// The caller's step, if `is_listed` holds for it.
+    pub fn is_step(&self, is_listed: impl FnOnce(&str) -> bool) -> bool {
+        self.process().task.step.as_deref().is_some_and(is_listed)
+    }
+
+    /// Awaits `future` where `weir status` can see it and a signal can end it.
+    pub async fn wait<T>(
+        &self,
+        path: &Name,
+        awaited: Awaited,
+        future: impl Future<Output = T>,
+    ) -> Result<T> {
+        struct Leave<'a>(&'a Call);
+        impl Drop for Leave<'_> {
+            fn drop(&mut self) {
+                self.0.fs.waiters.waiting.remove(&self.0.request);
+            }
+        }
+        let mut future = pin!(future);
+        if let Some(value) = poll_immediate(&mut future).await {
+            return Ok(value);
+        }
+        let (interrupt, interrupted) = tokio::sync::oneshot::channel::<()>();
+        let waiter = Waiter {
+            path: path.clone(),
+            tid: self.tid,
+            awaited,
+            since: Instant::now(),
+            patient: self.patient,
+            interrupt: Box::new(move || drop(interrupt)),
+        };
+        self.fs.waiters.waiting.insert(self.request, waiter);
+        let _leave = Leave(self);
+        tokio::select! {
+            biased;
+            value = future => Ok(value),
+            _ = interrupted => Err(Why::Interrupted.at(path)),
+        }
+    }
+
+    /// As [`Call::wait`], for no longer than a rule's `wait_limit`.
+    pub async fn wait_within<T>(
+        &self,
+        path: &Name,
+        awaited: Awaited,
+        limit: Option<Duration>,
+        future: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.wait(path, awaited, crate::awaiting::within(path, limit, future)).await?
+    }
+
+    pub async fn serving(&self, path: &Name) -> Result<()> {
+        if self.fs.node.is_serving() {
+            return Ok(());
+        }
+        self.wait(path, Awaited::Cluster, self.fs.node.serving()).await
+    }
+
+    /// Looks at a directory. The task's first look brings this node's view of it up to date.
+    pub async fn look<R>(
+        &self,
+        dir: DirId,
+        path: &Name,
+        mut look: impl FnMut(&DirView) -> R + Send,
+    ) -> Result<R> {
+        let (node, task) = (&self.fs.node, &self.process().task);
+        self.serving(path).await?;
+        if !task.has_synced(dir) {
+            self.wait(path, Awaited::Cluster, node.sync(Topic::Dir(dir))).await?;
+            task.note_synced(dir);
+        }
+        match node.try_look(dir, &mut look) {
+            Some(seen) => Ok(seen),
+            None => self.wait(path, Awaited::Cluster, node.look(dir, look)).await,
+        }
+    }
+
+    /// What is at a place now.
+    pub async fn entry_at(&self, place: &Place) -> Result<Option<Entry>> {
+        self.look(place.dir, &place.path, |view| view.get(&place.name).cloned()).await
+    }
+
+    /// A link's entry, unless it has been removed, or renamed through another node.
+    pub async fn entry_of(&self, link: &Link) -> Result<Option<Entry>> {
+        if link.unlinked.load(Relaxed) {
+            return Ok(None);
+        }
+        let entry = self.entry_at(&link.place()).await?.filter(|entry| entry.inode == link.inode);
+        Ok(entry.inspect(|entry| link.saw(entry)))
+    }
+
+    /// Logs a change in a place's directory. Once sent, it runs to its end.
+    pub async fn change(&self, place: &Place, change: ShardOp) -> Result<Outcome> {
+        self.serving(&place.path).await?;
+        let answer = self.fs.node.call(Request::Shard(place.dir.shard(), change)).await;
+        answer.map_err(|refusal| Why::from(refusal).at(&place.path))
+    }
+
+    /// The error that makes the kernel look the path up again, once.
+    pub fn detour(&self, detour: Detour) -> Error {
+        drop(self.take_detour());
+        self.process().detours.lock().push((self.tid, detour));
+        Error::plain(libc::ESTALE)
+    }
+
+    pub fn take_detour(&self) -> Option<Detour> {
+        let mut detours = self.process().detours.lock();
+        let position = detours.iter().position(|(tid, _)| *tid == self.tid)?;
+        Some(detours.swap_remove(position).1)
+    }
+
+    /// Refuses a caller that lacks these `rwx` bits of `mode`.
+    pub fn permit(&self, mode: u16, wanted: u16) -> Result<()> {
+        let granted = match self.uid {
+            0 => 0o6 | u16::from(mode & 0o111 != 0),
+            // With `allow_other`, all users share the one owner's files.
+            _ => mode >> 6,
+        };
+        if wanted & !granted == 0 { Ok(()) } else { Err(Error::plain(libc::EACCES)) }
+    }
+}
+
+pub(crate) fn new_meta(mode: u16) -> Meta {
+    let now_ns = now_ns();
+    Meta { mode, atime_ns: now_ns, mtime_ns: now_ns, ctime_ns: now_ns }
+}

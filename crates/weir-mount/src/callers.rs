@@ -1,0 +1,149 @@
+//! Who is calling: from a request's thread to its process, and from there to its task.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::process::ExitStatus;
+use std::sync::{Arc, OnceLock};
+
+use dashmap::DashMap;
+use parking_lot::Mutex;
+
+use tokio::io::unix::AsyncFd;
+
+use crate::inodes::Detour;
+use crate::os;
+use crate::task::{Totals, Work};
+
+const THREADS_REMEMBERED: usize = 1024;
+const ANCESTORS_SEARCHED: usize = 256;
+
+pub(crate) struct Process {
+    /// 0 if the server cannot see it.
+    pub pid: u32,
+    pub task: Arc<Work>,
+    pidfd: Option<AsyncFd<OwnedFd>>,
+    /// Seen while it closed files on its way out. Kernels before 6.15 keep no record of it.
+    status: OnceLock<ExitStatus>,
+    threads: Mutex<Vec<u32>>,
+    /// The threads that have been sent to look a path up again.
+    pub detours: Mutex<Vec<(u32, Detour)>>,
+}
+
+impl Process {
+    /// How thread `tid` is ending, if badly.
+    pub fn mishap(&self, tid: u32) -> Option<String> {
+        let status = os::exit::exiting(tid)?;
+        os::exit::mishap(*self.status.get_or_init(|| status))
+    }
+
+    /// The status of a process that is exiting or has exited.
+    pub fn exit_status(&self) -> Option<ExitStatus> {
+        let reaped = || os::exit::reaped(self.pidfd.as_ref()?.as_fd());
+        (self.status.get().copied())
+            .or_else(reaped)
+            .or_else(|| os::exit::exiting(self.pid))
+            .or_else(reaped)
+    }
+
+    pub fn is_running(&self) -> bool {
+        os::is_thread_of(self.pid, self.pid) && os::exit::exiting(self.pid).is_none()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Callers {
+    /// By thread id. A process's own id is among its threads'.
+    threads: DashMap<u32, Arc<Process>>,
+    /// By the process id of their `weir run`.
+    pub tasks: DashMap<u32, Arc<Work>>,
+    /// By step. Processes outside `weir run` count under the empty name.
+    pub totals: DashMap<Arc<str>, Arc<Totals>>,
+}
+
+impl Callers {
+    pub fn process(self: &Arc<Self>, tid: u32) -> Arc<Process> {
+        if let Some(process) = self.known(tid) {
+            return process;
+        }
+        let Some((pid, parent)) = os::family(tid) else { return self.new_process(0, None) };
+        let process = self.known(pid).unwrap_or_else(|| self.admit(pid, parent));
+        if tid != pid {
+            let mut threads = process.threads.lock();
+            if threads.len() == THREADS_REMEMBERED {
+                threads.drain(..).for_each(|tid| self.forget(tid, &process));
+            }
+            threads.push(tid);
+            self.threads.insert(tid, process.clone());
+        }
+        process
+    }
+
+    pub fn totals(&self, step: &str) -> Arc<Totals> {
+        self.totals.entry(step.into()).or_default().clone()
+    }
+
+    fn known(&self, tid: u32) -> Option<Arc<Process>> {
+        let process = self.threads.get(&tid)?.clone();
+        (process.pid == tid || os::is_thread_of(tid, process.pid)).then_some(process)
+    }
+
+    fn forget(&self, tid: u32, process: &Arc<Process>) {
+        self.threads.remove_if(&tid, |_, known| Arc::ptr_eq(known, process));
+    }
+
+    fn new_process(&self, pid: u32, task: Option<Arc<Work>>) -> Arc<Process> {
+        let pidfd = os::exit::watch(pid);
+        let is_watched = pidfd.is_some();
+        let task = task.unwrap_or_else(|| Work::lone(self.totals(""), is_watched));
+        let (status, threads, detours) = Default::default();
+        Arc::new(Process { pid, task, pidfd, status, threads, detours })
+    }
+
+    fn admit(self: &Arc<Self>, pid: u32, parent: u32) -> Arc<Process> {
+        let process = self.new_process(pid, self.task_above(pid, parent));
+        if process.pidfd.is_none() {
+            return process;
+        }
+        match self.threads.entry(pid) {
+            dashmap::Entry::Occupied(first) if first.get().pid == pid => {
+                return first.get().clone();
+            }
+            entry => drop(entry.insert(process.clone())),
+        }
+        tokio::spawn(self.clone().see_out(process.clone()));
+        process
+    }
+
+    /// The nearest `weir run` among a process's ancestors. Each is a subreaper, so orphans stay
+    /// below it.
+    fn task_above(&self, pid: u32, mut ancestor: u32) -> Option<Arc<Work>> {
+        for _ in 0..ANCESTORS_SEARCHED {
+            if let Some(task) = self.tasks.get(&ancestor) {
+                return Some(task.clone());
+            }
+            if let Some(known) = self.known(ancestor) {
+                return known.task.step.is_some().then(|| known.task.clone());
+            }
+            if ancestor <= 1 || self.tasks.is_empty() {
+                break;
+            }
+            // An ancestor that has just exited has handed its children on: start again.
+            ancestor = os::family(ancestor).or_else(|| os::family(pid))?.1;
+        }
+        None
+    }
+
+    async fn see_out(self: Arc<Self>, process: Arc<Process>) {
+        if let Some(pidfd) = &process.pidfd {
+            drop(pidfd.readable().await);
+        }
+        process.threads.lock().iter().for_each(|&tid| self.forget(tid, &process));
+        self.forget(process.pid, &process);
+        process.detours.lock().clear();
+        if process.task.step.is_none() {
+            process.task.conclude(|| match process.exit_status() {
+                Some(status) => os::exit::mishap(status),
+                None => Some("ended, and only `weir run` can tell how on this kernel".into()),
+            });
+        }
+    }
+}

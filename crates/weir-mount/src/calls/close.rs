@@ -1,0 +1,90 @@
+//! FLUSH, which comes with every `close` and with a process's death; RELEASE, which comes after the
+//! last; and `fsync`.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::call::{Call, Fs};
+use crate::error::{Result, Why};
+use crate::handles::{Content, Handle, Pen};
+use crate::os::exit::mishap;
+use crate::waits::Awaited;
+use crate::write::Draft;
+
+impl Call {
+    pub async fn flush(&self, handle: &Handle, lock_owner: u64) -> Result<()> {
+        let link = &handle.file.link;
+        link.locks.release(|lock| !lock.is_flock && lock.owner == lock_owner);
+        let Some(pen) = handle.pen.get() else {
+            let failure = match handle.file.content() {
+                Content::Reader(reader) => match reader.try_size() {
+                    Some(Err(why @ Why::Failed(_))) => Some(why),
+                    _ => {
+                        reader.broke.get().filter(|why| !matches!(why, Why::WaitLimit(_))).cloned()
+                    }
+                },
+                Content::Draft(draft) => draft.failure(),
+                Content::Unreadable(_) => None,
+            };
+            return failure.map_or(Ok(()), |why| Err(why.at(&link.path())));
+        };
+        let (draft, process) = (&pen.draft, self.process());
+        let cause = (process.mishap(self.tid))
+            .map(|mishap| format!("its writer (process {}) {mishap} with it open", process.pid));
+        // A child that only inherited the descriptor matters if its copy turns out to be the last.
+        let synced = match (draft.has_author(process), &cause) {
+            (false, _) => Ok(()),
+            (true, Some(cause)) => {
+                draft.fail(cause);
+                return Ok(());
+            }
+            (true, None) => self.sync(draft).await,
+        };
+        *pen.last_mishap.lock() = cause;
+        draft.set_flushed(pen, true);
+        synced
+    }
+
+    pub async fn fsync(&self, handle: &Handle) -> Result<()> {
+        match handle.file.content() {
+            Content::Draft(draft) => self.sync(&draft).await,
+            Content::Reader(_) | Content::Unreadable(_) => Ok(()),
+        }
+    }
+
+    /// Returns once the bytes so far are on two nodes.
+    async fn sync(&self, draft: &Draft) -> Result<()> {
+        let path = draft.link.path();
+        let mut synced = Ok(());
+        if draft.len() > 0 && draft.failure().is_none() && !draft.link.unlinked.load(Relaxed) {
+            self.serving(&path).await?;
+            synced = self.wait(&path, Awaited::SecondCopy, draft.writer.sync()).await?;
+        }
+        draft.failure().map_or(synced.map_err(Why::from), Err).map_err(|why| why.at(&path))
+    }
+}
+
+impl Fs {
+    pub fn release(&self, number: u64) {
+        let Some(handle) = self.handles.remove(number) else { return };
+        handle.file.link.locks.release(|lock| lock.handle == number);
+        if let Content::Reader(reader) = handle.file.content() {
+            handle.opener.task.end_read(&reader);
+        }
+        let Some(pen) = handle.pen.get() else { return };
+        if let Some(cause) = pen.last_mishap.lock().take() {
+            pen.draft.fail(&cause);
+        }
+        if pen.mapped.load(Relaxed) {
+            self.blame_mapping(&handle, pen);
+        }
+        pen.draft.release(pen);
+    }
+
+    /// Fails a file whose mapping ended with a bad end of its process.
+    pub fn blame_mapping(&self, handle: &Handle, pen: &Pen) {
+        if let Some(mishap) = handle.opener.exit_status().and_then(mishap) {
+            let pid = handle.opener.pid;
+            pen.draft.fail(&format!("its writer (process {pid}) {mishap} with it mapped"));
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! LOOKUP: which node id a caller gets for a name. It never waits for a writer.
+
+use std::sync::Arc;
+
+use weir_core::{DirId, Entry, Generation, Kind, Name, State};
+
+use super::attributes::{Attributes, UNKNOWN_SIZE};
+use crate::awaiting::{Walk, walk};
+use crate::call::Call;
+use crate::error::{Error, Result};
+use crate::inodes::{Dir, Inode, Key, Link, Place, Placeholder, Role, Want};
+use crate::os::syscall::{self, Syscall};
+use crate::waits::Awaited;
+
+const MAX_NAME_BYTES: usize = 255;
+
+pub(crate) struct Found {
+    pub node_id: u64,
+    pub attributes: Attributes,
+}
+
+impl Call {
+    pub async fn lookup(&self, parent: u64, name: Name) -> Result<Found> {
+        if name.len() > MAX_NAME_BYTES {
+            return Err(Error::plain(libc::ENAMETOOLONG));
+        }
+        let parent = self.fs.inodes.get(parent)?;
+        let (dir, parent_inode) = match &*parent {
+            Inode::Dir(dir) => (Ok(dir.id), dir.inode()),
+            Inode::Placeholder(placeholder) => {
+                (self.existing_dir(&placeholder.path).await?.ok_or(&placeholder.path), 1)
+            }
+            _ => return Err(Error::plain(libc::ENOTDIR)),
+        };
+        let path = match dir {
+            Ok(dir) => match self.place_in(dir, name).await? {
+                (place, Some(entry)) => return Ok(self.found(place, &entry, parent_inode)),
+                (place, None) => place.path,
+            },
+            Err(missing) => missing.join(&name),
+        };
+        let is_writing = self.take_detour().is_some_and(|detour| detour.want == Want::Write);
+        let placeholder = if is_writing { None } else { self.placeholder(path).await };
+        let placeholder = placeholder.ok_or_else(|| Error::plain(libc::ENOENT))?;
+        let attributes = Attributes::of_placeholder(&placeholder);
+        let key = Some(Key::Placeholder(placeholder.clone()));
+        let node_id = self.fs.inodes.look_up(key, || Inode::Placeholder(placeholder));
+        Ok(Found { node_id, attributes })
+    }
+
+    /// A name's place in a directory, and what is there.
+    pub async fn place_in(&self, dir: DirId, name: Name) -> Result<(Place, Option<Entry>)> {
+        let seen = self.look(dir, &name, |view| {
+            view.info().exists.then(|| (view.info().path.join(&name), view.get(&name).cloned()))
+        });
+        // A directory that another node has removed may have been made again.
+        let (path, entry) = seen.await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
+        Ok((Place { dir, name, path }, entry))
+    }
+
+    async fn existing_dir(&self, path: &Name) -> Result<Option<DirId>> {
+        match self.wait(path, Awaited::Cluster, walk(&self.fs.node, path, false)).await?? {
+            Walk::Found(_, Entry { kind: Kind::Dir(dir), .. }) => Ok(Some(dir)),
+            _ => Ok(None),
+        }
+    }
+
+    /// Counts a lookup of an entry.
+    pub fn found(&self, place: Place, entry: &Entry, parent_inode: u64) -> Found {
+        let want = {
+            let detours = self.process().detours.lock();
+            let mine =
+                detours.iter().find(|(tid, detour)| *tid == self.tid && detour.path == place.path);
+            mine.map(|(_, detour)| detour.want)
+        };
+        let link = self.fs.inodes.link(place, entry);
+        let mut attributes = Attributes::of(entry);
+        let shared = Some(Key::Entry(entry.inode));
+        let node_id = match &entry.kind {
+            &Kind::Dir(id) => {
+                let private = want == Some(Want::List);
+                let dir = Dir { id, link: Some(link), parent_inode, private };
+                self.fs.inodes.look_up(shared.filter(|_| !private), || Inode::Dir(dir))
+            }
+            Kind::Symlink(_) => self.fs.inodes.look_up(shared, || Inode::Symlink(link)),
+            Kind::File(file) => self.file_id(link, &file.current, want, &mut attributes.size),
+        };
+        Found { node_id, attributes }
+    }
+
+    /// Also sets the size that the kernel will go by until it asks again.
+    fn file_id(
+        &self,
+        link: Arc<Link>,
+        current: &Generation,
+        want: Option<Want>,
+        size: &mut u64,
+    ) -> u64 {
+        let id = current.id;
+        let draft = self.fs.drafts.get(&id).map(|draft| draft.clone());
+        let is_writing = matches!(want, Some(Want::Write | Want::Rewrite));
+        let (role, key) = match (draft, &current.state, want) {
+            (Some(draft), ..) if is_writing || draft.is_written_by(self.process()) => {
+                *size = draft.len();
+                (Role::Private, (want != Some(Want::Rewrite)).then_some(Key::Draft(id)))
+            }
+            (_, _, Some(Want::Rewrite)) => (Role::Private, None),
+            (_, _, Some(Want::Write)) => {
+                (Role::Private, Some(Key::Writable(id, self.process().task.key)))
+            }
+            (_, State::Committed(_), None | Some(Want::Read)) => {
+                (Role::Committed(id), Some(Key::Committed(id)))
+            }
+            (_, _, Some(Want::Read | Want::Follow)) => {
+                // The generation that gets opened may be a later one than this.
+                *size = UNKNOWN_SIZE;
+                (Role::Private, None)
+            }
+            _ => (Role::Growing(id), Some(Key::Growing(id))),
+        };
+        self.fs.inodes.look_up(key, || Inode::file(link, role))
+    }
+
+    /// What a missing name is shown as, if the caller is a listed reader on its way to `open` it
+    /// or something below it.
+    async fn placeholder(&self, path: Name) -> Option<Placeholder> {
+        let step = self.process().task.step.as_deref()?;
+        let pipeline = self.fs.node.pipeline();
+        let rule = pipeline.file_rule(&path);
+        let may_be_file = rule.is_some_and(|rule| rule.is_reader(step));
+        let may_be_dir = !pipeline.awaited_below(step, &path).is_empty();
+        if !may_be_file && !may_be_dir {
+            return None;
+        }
+        let writes = |writer: &Option<String>| writer.as_deref() == Some(step);
+        let (is_dir, passes_for_real) = match syscall::current(self.tid).await {
+            Syscall::Other => return None,
+            Syscall::Open { flags, path_address } => {
+                // gfortran asks for O_RDWR | O_CREAT even to read.
+                let creates = flags & libc::O_CREAT != 0;
+                if flags & (libc::O_WRONLY | libc::O_TRUNC | libc::O_EXCL | libc::O_PATH) != 0
+                    || creates && rule.is_some_and(|rule| writes(&rule.writer))
+                {
+                    return None;
+                }
+                let is_last = match may_be_dir && (may_be_file || creates) {
+                    true => syscall::last_name(self.tid, path_address).await? == path.split().1,
+                    false => !may_be_dir,
+                };
+                let is_dir = !is_last || flags & libc::O_DIRECTORY != 0;
+                (if is_dir { may_be_dir } else { may_be_file }).then_some((is_dir, false))?
+            }
+            // The caller may be about to make this name, so go by what its step writes.
+            Syscall::Unknown if may_be_file => {
+                (!writes(&rule?.writer)).then_some((false, false))?
+            }
+            Syscall::Unknown => {
+                let is_writer = pipeline.files.iter().any(|rule| writes(&rule.writer));
+                let is_file = rule.is_some() || is_writer && path.split().1.contains(&b'.');
+                (!is_file).then_some((true, is_writer))?
+            }
+        };
+        Some(Placeholder { path, is_dir, passes_for_real })
+    }
+}

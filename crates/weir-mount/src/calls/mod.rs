@@ -1,0 +1,17 @@
+//! What each file call does. Nothing here knows the kernel's protocol.
+
+mod attributes;
+mod close;
+mod listing;
+mod lookup;
+mod names;
+mod open;
+mod read;
+mod write;
+
+pub(crate) use attributes::{Attributes, Changes, FileKind};
+pub(crate) use listing::Listing;
+pub(crate) use lookup::Found;
+pub(crate) use open::{Access, Opened};
+pub(crate) use read::ReadRequest;
+pub(crate) use write::WriteRequest;

@@ -1,0 +1,130 @@
+//! READ. One that can be answered at once is, on the thread that took the request.
+
+use std::io::IoSlice;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+
+use super::attributes::UNKNOWN_SIZE;
+use crate::call::{Call, Fs};
+use crate::error::{Result, Why};
+use crate::handles::{Content, Handle, Pace, Reader};
+use crate::waits::{Awaited, Waiter};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReadRequest {
+    pub offset: u64,
+    pub len: usize,
+    /// The kernel is filling its page cache, and takes a short answer for the end of the file.
+    pub for_cache: bool,
+}
+
+impl ReadRequest {
+    fn may_be_short(self, reader: &Reader) -> bool {
+        reader.pace == Pace::Short && !self.for_cache
+    }
+
+    /// The program has taken [`UNKNOWN_SIZE`] for real, and has moved to near that end.
+    fn is_misled(self, reader: &Reader) -> bool {
+        self.offset >= UNKNOWN_SIZE / 2 && reader.size_asked.load(Relaxed)
+    }
+}
+
+impl Handle {
+    /// What [`Fs::read_direct`] can serve, if this read needs nothing but its bytes.
+    pub fn direct_reader(&self, fs: &Fs, read: ReadRequest) -> Option<Arc<Reader>> {
+        let Content::Reader(reader) = self.file.content() else { return None };
+        let is_simple = reader.pace != Pace::AfterCommit && reader.wait_limit.is_none()
+            || reader.try_size().is_some();
+        (is_simple && !read.is_misled(&reader) && fs.node.is_serving()).then_some(reader)
+    }
+
+    fn note_read(&self, reader: &Reader, read: ReadRequest, got: std::result::Result<usize, &Why>) {
+        match got {
+            Ok(len) => {
+                self.opener.task.totals.bytes_read.fetch_add(len as u64, Relaxed);
+                if let Some(reached) = reader.reached.as_ref().filter(|_| len > 0) {
+                    reached.fetch_max(read.offset + len as u64, Relaxed);
+                }
+            }
+            Err(Why::Interrupted) => {}
+            Err(why) => drop(reader.broke.set(why.clone())),
+        }
+    }
+}
+
+impl Fs {
+    /// Passes the bytes to `answer` where they lie: now, or from the thread that receives them.
+    pub fn read_direct(
+        &self,
+        (request, tid): (u64, u32),
+        handle: &Arc<Handle>,
+        reader: &Arc<Reader>,
+        read: ReadRequest,
+        answer: impl FnOnce(Result<&[IoSlice<'_>]>) + Send + 'static,
+    ) {
+        // Whichever takes the answer first, the bytes or a signal, gives it.
+        let pending = Arc::new(Mutex::new((Some(answer), None::<Arc<crate::waits::Waiters>>)));
+        let (for_bytes, on, by) = (pending.clone(), handle.clone(), reader.clone());
+        let done = move |bytes: std::result::Result<&[IoSlice<'_>], weir_node::ReadError>| {
+            let (answer, waiters) = std::mem::take(&mut *for_bytes.lock());
+            let bytes = bytes.map_err(Why::from);
+            let len = bytes.as_ref().map(|bytes| bytes.iter().map(|slice| slice.len()).sum());
+            on.note_read(&by, read, len);
+            if let Some(answer) = answer {
+                answer(bytes.map_err(|why| why.at(&on.file.link.path())));
+            }
+            drop(waiters.map(|waiters| waiters.waiting.remove(&request)));
+        };
+        let short = read.may_be_short(reader);
+        let Some(parked) = reader.reading.read(read.offset, read.len, short, done) else { return };
+        let for_signal = pending.clone();
+        let interrupt = Box::new(move || {
+            if parked.cancel()
+                && let Some(answer) = for_signal.lock().0.take()
+            {
+                answer(Err(Why::Interrupted.at(&weir_core::Name::default())));
+            }
+        });
+        let (path, awaited, since) = (handle.file.link.path(), Awaited::Bytes, Instant::now());
+        let waiter = Waiter { path, tid, awaited, since, patient: read.for_cache, interrupt };
+        if let (Some(_), waiters) = &mut *pending.lock() {
+            *waiters = Some(self.waiters.clone());
+            self.waiters.waiting.insert(request, waiter);
+        }
+    }
+}
+
+impl Call {
+    /// Any read, at the cost of a copy.
+    pub async fn read(&self, handle: &Handle, read: ReadRequest) -> Result<Vec<u8>> {
+        let path = handle.file.link.path();
+        self.serving(&path).await?;
+        let reader = match handle.file.content() {
+            Content::Reader(reader) => reader,
+            Content::Unreadable(why) => return Err(why.at(&path)),
+            Content::Draft(draft) => {
+                if let Some(pen) = handle.pen.get().filter(|_| read.for_cache) {
+                    pen.mapped.store(true, Relaxed);
+                }
+                let bytes = draft.writer.read(read.offset, read.len).await.map_err(Why::from);
+                return draft.failure().map_or(bytes, Err).map_err(|why| why.at(&path));
+            }
+        };
+        let bytes = async {
+            if read.is_misled(&reader) {
+                return Err(Why::SizeUnknown);
+            }
+            if reader.pace == Pace::AfterCommit {
+                reader.size().await?;
+            }
+            Ok(reader.reading.read_vec(read.offset, read.len, read.may_be_short(&reader)).await?)
+        };
+        let bytes = async { bytes.await.map_err(|why: Why| why.at(&path)) };
+        let bytes = self.wait_within(&path, Awaited::Bytes, reader.wait_limit, bytes).await;
+        handle.note_read(&reader, read, bytes.as_ref().map(Vec::len).map_err(|error| &error.why));
+        bytes
+    }
+}

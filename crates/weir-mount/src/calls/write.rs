@@ -1,0 +1,246 @@
+//! WRITE, `truncate` and `fallocate`. A handle's first write makes it one of the file's writers.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+
+use weir_core::Topic;
+use weir_node::WriteError;
+
+use crate::call::{Call, Fs};
+use crate::error::{Error, Result, Why};
+use crate::handles::{Content, Handle, Pen};
+use crate::inodes::{Detour, Inode, Key, Role, Want};
+use crate::waits::Awaited;
+use crate::write::{Draft, Hold, Origin, committed_bytes};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WriteRequest {
+    /// `None` appends.
+    pub offset: Option<u64>,
+    /// The kernel is writing back a mapped page, on nobody's behalf.
+    pub from_cache: bool,
+}
+
+/// What a first write is about to do, which decides what it needs of the old bytes.
+#[derive(Clone, Copy)]
+enum Edit {
+    Write { offset: Option<u64>, len: u64 },
+    Resize(u64),
+}
+
+impl Fs {
+    /// Makes a write that needs no waiting and no bookkeeping. Otherwise it does nothing, and
+    /// [`Call::write`] must.
+    pub fn try_write(&self, tid: u32, handle: &Handle, write: WriteRequest, bytes: &[u8]) -> bool {
+        let Some(pen @ Pen { draft, .. }) = handle.pen.get() else { return false };
+        let is_routine = !write.from_cache && pen.last_tid.load(Relaxed) == tid;
+        if !is_routine || draft.is_decided() || !self.node.is_serving() {
+            return false;
+        }
+        let appending = write.offset.is_none().then(|| draft.appending.try_lock());
+        if matches!(appending, Some(Err(_))) {
+            return false;
+        }
+        if pen.flushed.load(Relaxed) {
+            draft.set_flushed(pen, false);
+        }
+        let is_written = draft.writer.try_write(write.offset.unwrap_or_else(|| draft.len()), bytes);
+        is_written.map(|()| handle.wrote(draft, bytes)).is_ok()
+    }
+}
+
+impl Handle {
+    fn wrote(&self, draft: &Draft, bytes: &[u8]) {
+        self.opener.task.totals.bytes_written.fetch_add(bytes.len() as u64, Relaxed);
+        draft.wrote();
+    }
+}
+
+impl Draft {
+    /// A refused write fails the file: its writer may not notice, and close it as if it were whole.
+    pub fn refuse(&self, why: Why) -> Error {
+        let why = self.failure().unwrap_or(why);
+        self.fail(&format!("a write was refused: {why}"));
+        why.at(&self.link.path())
+    }
+
+    /// Refuses a change, reaching to `end`, to a file whose end has been decided.
+    fn check_open(&self, end: u64) -> Result<()> {
+        match self.is_decided() {
+            true if end > self.declared_bytes() => Err(self.refuse(Why::TooBig)),
+            true => Err(self.refuse(Why::Complete)),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Call {
+    pub async fn write(&self, handle: &Handle, write: WriteRequest, bytes: &[u8]) -> Result<()> {
+        let len = bytes.len() as u64;
+        let pen = self.pen(handle, Edit::Write { offset: write.offset, len }).await?;
+        let (draft, path) = (&pen.draft, handle.file.link.path());
+        if write.from_cache {
+            pen.mapped.store(true, Relaxed);
+        } else {
+            self.sign(pen);
+        }
+        let written = async {
+            let _appending = match write.offset {
+                None => Some(draft.appending.lock().await),
+                Some(_) => None,
+            };
+            let offset = write.offset.unwrap_or_else(|| draft.len());
+            draft.check_open(offset.saturating_add(len))?;
+            draft.writer.write(offset, bytes).await.map_err(|error| draft.refuse(error.into()))
+        };
+        self.wait(&path, Awaited::Room, written).await??;
+        // A dying process gives up its mappings after its last `close`, so this is the only sign.
+        if write.from_cache && !handle.opener.is_running() {
+            self.fs.blame_mapping(handle, pen);
+        }
+        handle.wrote(draft, bytes);
+        Ok(())
+    }
+
+    /// Returns the new size.
+    pub async fn truncate(&self, node_id: u64, handle: Option<u64>, size: u64) -> Result<u64> {
+        if let Some(handle) = handle {
+            return self.resize(&*self.fs.handles.get(handle)?, size).await.map(|()| size);
+        }
+        let Inode::File(node) = &*self.fs.inodes.get(node_id)? else {
+            return Err(Error::plain(libc::ENOENT));
+        };
+        let path = node.link.path();
+        let is_retry = self.take_detour().is_some_and(|detour| detour.path == path);
+        // The kernel is about to cut this node id's pages and size, which readers may be using.
+        let is_readers =
+            matches!(node.open_file().map(|file| file.content()), Some(Content::Reader(_)));
+        if node.role != Role::Private || is_readers && !is_retry {
+            return Err(self.detour(Detour { path, want: Want::Rewrite, fetched: None }));
+        }
+        self.permit(node.link.last_entry().meta.mode, 0o2)?;
+        let content = Content::Unreadable(Why::Gone).into();
+        let file = Arc::new(crate::handles::OpenFile { link: node.link.clone(), node_id, content });
+        let handle = Handle { file, opener: self.process().clone(), pen: OnceLock::new() };
+        let resized = self.resize(&handle, size).await;
+        if let Some(pen) = handle.pen.get() {
+            pen.draft.release(pen);
+        }
+        resized.map(|()| size)
+    }
+
+    async fn resize(&self, handle: &Handle, size: u64) -> Result<()> {
+        let pen = self.pen(handle, Edit::Resize(size)).await?;
+        let draft = &pen.draft;
+        // Many programs finish by cutting a file to the size that it has.
+        if size == draft.len() && draft.failure().is_none() {
+            return Ok(());
+        }
+        self.sign(pen);
+        draft.check_open(size)?;
+        let resized =
+            self.wait(&draft.link.path(), Awaited::Room, draft.writer.truncate(size)).await?;
+        resized.map_err(|error: WriteError| draft.refuse(error.into()))?;
+        draft.wrote();
+        Ok(())
+    }
+
+    /// No room is set aside: writes stall instead of failing when there is none.
+    pub async fn fallocate(&self, handle: &Handle, end: u64) -> Result<()> {
+        let size = match handle.file.content() {
+            Content::Draft(draft) => draft.len(),
+            Content::Reader(reader) => reader.try_size().and_then(|size| size.ok()).unwrap_or(0),
+            Content::Unreadable(_) => 0,
+        };
+        if end > size { self.resize(handle, end).await } else { Ok(()) }
+    }
+
+    fn sign(&self, pen: &Pen) {
+        pen.draft.add_author(self.process());
+        pen.last_tid.store(self.tid, Relaxed);
+        if pen.flushed.load(Relaxed) {
+            pen.draft.set_flushed(pen, false);
+        }
+    }
+
+    async fn pen<'a>(&self, handle: &'a Handle, edit: Edit) -> Result<&'a Pen> {
+        let (file, path) = (&handle.file, handle.file.link.path());
+        self.serving(&path).await?;
+        if let Some(pen) = handle.pen.get() {
+            return Ok(pen);
+        }
+        let _starting = self.wait(&path, Awaited::Room, file.link.starting.lock()).await?;
+        if let Some(pen) = handle.pen.get() {
+            return Ok(pen);
+        }
+        let joined = match file.content() {
+            Content::Draft(draft) if draft.failure().is_some() => {
+                return Err(draft.refuse(Why::Gone));
+            }
+            Content::Draft(draft) => draft.hold(),
+            _ => None,
+        };
+        let hold = match joined {
+            Some(hold) => hold,
+            None => self.draft_for(handle, edit).await?,
+        };
+        *file.content.write() = Content::Draft(hold.draft().clone());
+        Ok(handle.pen.get_or_init(|| hold.pen(&handle.opener)))
+    }
+
+    /// The generation that grows here under the handle's name, started if there is none.
+    async fn draft_for(&self, handle: &Handle, edit: Edit) -> Result<Hold> {
+        let link = &handle.file.link;
+        loop {
+            let place = link.place();
+            let entry =
+                self.writable_entry(&place).await?.filter(|entry| entry.inode == link.inode);
+            let Some((entry, file)) = entry.as_ref().and_then(|entry| Some((entry, entry.file()?)))
+            else {
+                return Err(Why::Gone.at(&place.path));
+            };
+            if let Some(draft) = self.fs.draft_of(entry) {
+                match draft.hold() {
+                    Some(hold) => return Ok(hold),
+                    None => continue,
+                }
+            }
+            let of = &file.current;
+            let (origin, end) = match (edit, committed_bytes(of)) {
+                (Edit::Resize(0), _) => (Origin::Emptied, 0),
+                (Edit::Write { offset: Some(0), len }, Err(_)) => (Origin::Emptied, len),
+                (_, Err(why)) => return Err(why.at(&place.path)),
+                (Edit::Resize(size), Ok(old)) => {
+                    (Origin::Copy { of, bytes: size.min(old), appends: false }, size)
+                }
+                (Edit::Write { offset, len }, Ok(bytes)) => {
+                    let offset = offset.unwrap_or(bytes);
+                    (
+                        Origin::Copy { of, bytes, appends: offset == bytes },
+                        offset.saturating_add(len),
+                    )
+                }
+            };
+            if self.terms(&place.path).shape.declared_bytes.is_some_and(|most| end > most) {
+                return Err(Why::TooBig.at(&place.path));
+            }
+            match self.start(&place, &place, origin).await {
+                Err(Error {
+                    why: Why::Busy | Why::Refused(weir_core::Refusal::Changed), ..
+                }) => {
+                    self.wait(
+                        &place.path,
+                        Awaited::Cluster,
+                        self.fs.node.sync(Topic::Dir(place.dir)),
+                    )
+                    .await?;
+                }
+                started => {
+                    let hold = started?;
+                    self.fs.inodes.rekey(handle.file.node_id, Key::Draft(hold.draft().id));
+                    return Ok(hold);
+                }
+            }
+        }
+    }
+}

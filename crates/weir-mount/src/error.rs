@@ -1,0 +1,206 @@
+//! Why a call failed, the errno that stands for it, and the record kept for `weir why`.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use weir_core::{Name, Refusal};
+use weir_node::{ReadError, WriteError};
+
+const ERRORS_KEPT: usize = 4096;
+/// A program that retries in a loop gets one log line in this time.
+const REPEAT_AFTER: Duration = Duration::from_secs(1);
+
+pub(crate) type Result<T> = std::result::Result<T, Error>;
+
+/// Why a call on a path did not succeed.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{why}")]
+pub struct Error {
+    pub(crate) path: Name,
+    pub(crate) why: Why,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum Why {
+    /// An answer that any file system would give. It is not logged.
+    #[error("{}", std::io::Error::from_raw_os_error(*.0))]
+    Plain(i32),
+    #[error("a signal interrupted the wait")]
+    Interrupted,
+    #[error("it failed: {0}")]
+    Failed(Arc<str>),
+    #[error("it was freed by its `keep` rule")]
+    Freed,
+    #[error("it was deleted or replaced while it was open")]
+    Gone,
+    #[error("no live node holds it")]
+    Lost,
+    #[error("its bytes are damaged on every node that holds them")]
+    Damaged,
+    #[error("it does not exist, and its writer step {0:?} has succeeded")]
+    NeverWritten(String),
+    #[error("it does not exist, and its directory's rule has fired")]
+    LeftOut,
+    #[error("its rule has not fired, and its writer step {0:?} has succeeded")]
+    NeverFired(String),
+    #[error("its writer step {0:?} has failed")]
+    StepFailed(String),
+    #[error("its writer step {0:?} has had a lost or failed task for 10 minutes, with no retry")]
+    StepTroubled(String),
+    #[error("the wait reached its wait_limit of {0:?}")]
+    WaitLimit(Duration),
+    #[error("a file in it has failed")]
+    MemberFailed,
+    #[error("it waits for {0}, and {1}")]
+    Prerequisite(Name, Box<Why>),
+    #[error("another node is writing it")]
+    Busy,
+    #[error(
+        "bytes of a streamed file are final once written; \
+         with `stream = false` a program may go back and rewrite them"
+    )]
+    Rewrite,
+    #[error(
+        "its `bytes` rule was met, so it is committed; \
+         with `commit = \"close\"` or `\"exit\"` a program may go on writing"
+    )]
+    Complete,
+    #[error("it would be longer than its `bytes` rule allows")]
+    TooBig,
+    #[error("its size is not known before it commits; a `bytes` rule declares one")]
+    SizeUnknown,
+    #[error("weir has no {0}")]
+    Unsupported(&'static str),
+    #[error("{0}")]
+    Refused(Refusal),
+}
+
+impl Error {
+    /// The errno that a program gets for this.
+    pub fn errno(&self) -> i32 {
+        self.why.errno()
+    }
+
+    pub(crate) fn plain(errno: i32) -> Self {
+        Self { path: Name::default(), why: Why::Plain(errno) }
+    }
+}
+
+impl Why {
+    pub(crate) fn at(self, path: &Name) -> Error {
+        Error { path: path.clone(), why: self }
+    }
+
+    pub(crate) fn is_logged(&self) -> bool {
+        !matches!(self, Self::Plain(_) | Self::Interrupted)
+    }
+
+    fn errno(&self) -> i32 {
+        match self {
+            Self::Plain(errno) => *errno,
+            Self::Interrupted => libc::EINTR,
+            Self::Freed => libc::ENODATA,
+            Self::NeverWritten(_) | Self::LeftOut => libc::ENOENT,
+            Self::StepTroubled(_) | Self::WaitLimit(_) => libc::ETIMEDOUT,
+            Self::Busy => libc::EBUSY,
+            Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
+            Self::TooBig => libc::EFBIG,
+            Self::SizeUnknown => libc::ESPIPE,
+            Self::Refused(Refusal::Fired) => libc::EPERM,
+            Self::Refused(Refusal::CrossShard) => libc::EXDEV,
+            Self::Refused(Refusal::Changed) => libc::EBUSY,
+            Self::Refused(Refusal::Invalid(_)) => libc::EINVAL,
+            Self::Failed(_)
+            | Self::Gone
+            | Self::Lost
+            | Self::Damaged
+            | Self::NeverFired(_)
+            | Self::StepFailed(_)
+            | Self::MemberFailed
+            | Self::Prerequisite(..)
+            | Self::Refused(_) => libc::EIO,
+        }
+    }
+}
+
+impl From<Refusal> for Why {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::NotFound => Self::Plain(libc::ENOENT),
+            Refusal::Exists => Self::Plain(libc::EEXIST),
+            Refusal::IsDir => Self::Plain(libc::EISDIR),
+            Refusal::NotDir => Self::Plain(libc::ENOTDIR),
+            Refusal::NotEmpty => Self::Plain(libc::ENOTEMPTY),
+            Refusal::Busy { .. } => Self::Busy,
+            Refusal::AlreadyFailed(failure) => Self::Failed(failure.cause.as_str().into()),
+            other => Self::Refused(other),
+        }
+    }
+}
+
+impl From<ReadError> for Why {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Failed(failure) => Self::Failed(failure.cause.as_str().into()),
+            ReadError::Gone => Self::Gone,
+            ReadError::Lost => Self::Lost,
+            ReadError::Damaged => Self::Damaged,
+        }
+    }
+}
+
+impl From<WriteError> for Why {
+    fn from(error: WriteError) -> Self {
+        match error {
+            WriteError::Full => Self::Plain(libc::ENOSPC),
+            WriteError::Rewrite => Self::Rewrite,
+            WriteError::TooBig => Self::TooBig,
+            WriteError::Sealed => Self::Complete,
+            WriteError::Abandoned => Self::Refused(Refusal::Retired),
+            WriteError::Deleted => Self::Gone,
+            WriteError::Damaged => Self::Damaged,
+        }
+    }
+}
+
+/// An errno that weir chose for a program on this node.
+#[derive(Clone, Debug)]
+pub struct Logged {
+    pub at: SystemTime,
+    pub errno: i32,
+    pub path: Name,
+    pub rule: String,
+    pub cause: String,
+    pub step: Option<Arc<str>>,
+    pub pid: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct ErrorLog(Mutex<VecDeque<Logged>>);
+
+impl ErrorLog {
+    pub fn record(&self, error: Logged) {
+        let mut kept = self.0.lock();
+        let is_repeat = |last: &Logged| {
+            (last.errno, &last.path) == (error.errno, &error.path)
+                && last.at.elapsed().is_ok_and(|age| age < REPEAT_AFTER)
+        };
+        if kept.back().is_some_and(is_repeat) {
+            return;
+        }
+        if kept.len() == ERRORS_KEPT {
+            kept.pop_front();
+        }
+        kept.push_back(error.clone());
+        drop(kept);
+        let Logged { path, rule, cause, pid, errno, .. } = error;
+        let errno = std::io::Error::from_raw_os_error(errno);
+        tracing::warn!("{path} ({rule}): process {pid} got \"{errno}\": {cause}");
+    }
+
+    pub fn of(&self, path: &[u8]) -> Vec<Logged> {
+        self.0.lock().iter().filter(|error| *error.path == *path).cloned().collect()
+    }
+}

@@ -1,0 +1,377 @@
+//! Each kernel request, handed to its call.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use fuser::{
+    AccessFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem, FopenFlags, Generation,
+    INodeNo, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen,
+    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, WriteFlags,
+};
+use weir_core::{MetaChange, Name};
+
+use super::{Edge, NO_CACHING, Refusable, file_type, nanoseconds, negotiate, open_flags};
+use crate::call::{Call, now_ns};
+use crate::calls::{Access, Changes, Found, ReadRequest, WriteRequest};
+use crate::error::{Error, Result};
+use crate::locks::Lock;
+use crate::waits::Awaited;
+
+/// Runs `$body` with `$call` bound to the request.
+macro_rules! serve {
+    ($edge:ident, $request:ident, |$call:pat_param| $body:expr) => {{
+        let call = $edge.call($request);
+        $edge.run(async move {
+            let $call = call;
+            $body
+        })
+    }};
+}
+
+fn named(name: &OsStr) -> Name {
+    name.as_bytes().into()
+}
+
+impl Call {
+    fn entry(&self, reply: ReplyEntry, found: Result<Found>) {
+        self.answer(reply, found, |reply, found| {
+            let attr = self.file_attr(found.attributes, Some(found.node_id));
+            reply.entry(NO_CACHING, &attr, Generation(0));
+        });
+    }
+
+    fn done(&self, reply: ReplyEmpty, result: Result<()>) {
+        self.answer(reply, result, |reply, ()| reply.ok());
+    }
+
+    async fn lock(&self, lock: Lock, sleep: bool) -> Result<()> {
+        let link = self.fs.handles.get(lock.handle)?.file.link.clone();
+        match sleep {
+            true => self.wait(&link.path(), Awaited::Lock, link.locks.set(lock)).await,
+            false => link.locks.try_set(lock).then_some(()).ok_or(Error::plain(libc::EAGAIN)),
+        }
+    }
+}
+
+fn new_lock(
+    fh: FileHandle,
+    owner: LockOwner,
+    range: Option<(u64, u64)>,
+    kind: LockType,
+    pid: u32,
+) -> Lock {
+    let (first, last) = range.unwrap_or((0, u64::MAX));
+    let exclusive = (kind != LockType::Unlock).then_some(kind == LockType::Write);
+    Lock { is_flock: range.is_none(), owner: owner.0, handle: fh.0, pid, first, last, exclusive }
+}
+
+#[rustfmt::skip]
+impl Filesystem for Edge {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        negotiate(config)
+    }
+
+    fn interrupt(&self, _: &Request, request: RequestId) -> std::result::Result<(), Errno> {
+        let _runtime = self.0.runtime.enter();
+        self.0.waiters.signalled(request.0);
+        // This has fuser repeat it until the request is answered, in case it waits again.
+        Err(Errno::EAGAIN)
+    }
+
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = named(name);
+        serve!(self, request, |call| call.entry(reply, call.lookup(parent.0, name).await));
+    }
+
+    fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
+        self.0.inodes.forget(ino.0, lookups);
+    }
+
+    fn getattr(&self, request: &Request, ino: INodeNo, fh: Option<FileHandle>, reply: ReplyAttr) {
+        serve!(self, request, |call| {
+            let found = call.getattr(ino.0, fh.is_some()).await;
+            call.answer(reply, found, |reply, found| {
+                reply.attr(NO_CACHING, &call.file_attr(found, None));
+            });
+        });
+    }
+
+    fn setattr(
+        &self, request: &Request, ino: INodeNo, set: SetAttr, fh: Option<FileHandle>, _: bool,
+        reply: ReplyAttr,
+    ) {
+        let meta = MetaChange {
+            mode: set.mode.map(|mode| mode.bits()),
+            atime_ns: set.atime.map(nanoseconds),
+            mtime_ns: set.mtime.map(nanoseconds),
+            ctime_ns: now_ns(),
+        };
+        let changes = Changes { size: set.size, uid: set.uid, gid: set.gid, meta };
+        serve!(self, request, |call| {
+            let changed = call.setattr(ino.0, fh.map(|fh| fh.0), changes).await;
+            call.answer(reply, changed, |reply, changed| {
+                reply.attr(NO_CACHING, &call.file_attr(changed, None));
+            });
+        });
+    }
+
+    fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
+        let call = self.call(request);
+        call.answer(reply, call.readlink(ino.0), |reply, target| reply.data(&target));
+    }
+
+    fn mknod(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, kind: FileType, mode: Mode,
+        _: Mode, _: u32, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
+    ) {
+        let (name, mode) = (named(name), (kind == FileType::RegularFile).then_some(mode.bits()));
+        serve!(self, request, |call| call.entry(reply, call.mknod(parent.0, name, mode).await));
+    }
+
+    fn mkdir(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner,
+        _: &[SecurityContext<'_>], reply: ReplyEntry,
+    ) {
+        let (name, mode) = (named(name), mode.bits());
+        serve!(self, request, |call| call.entry(reply, call.mkdir(parent.0, name, mode).await));
+    }
+
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = named(name);
+        serve!(self, request, |call| call.done(reply, call.unlink(parent.0, name).await));
+    }
+
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = named(name);
+        serve!(self, request, |call| call.done(reply, call.rmdir(parent.0, name).await));
+    }
+
+    fn symlink(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, _: Owner,
+        _: &[SecurityContext<'_>], reply: ReplyEntry,
+    ) {
+        let (name, to) = (named(name), named(target.as_os_str()));
+        serve!(self, request, |call| call.entry(reply, call.symlink(parent.0, name, to).await));
+    }
+
+    fn rename(
+        &self, request: &Request, from_dir: INodeNo, from: &OsStr, to_dir: INodeNo, to: &OsStr,
+        flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
+    ) {
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return reply.error(Errno::EINVAL);
+        }
+        let (from, to) = ((from_dir.0, named(from)), (to_dir.0, named(to)));
+        let no_replace = !flags.is_empty();
+        serve!(self, request, |call| call.done(reply, call.rename(from, to, no_replace).await));
+    }
+
+    fn link(&self, request: &Request, _: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = named(name);
+        serve!(self, request, |call| {
+            call.entry(reply, Err(call.unsupported(dir.0, name, "hard links").await));
+        });
+    }
+
+    fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        serve!(self, request, |call| {
+            let opened = call.open(ino.0, Access(flags.0)).await;
+            call.answer(reply, opened, |reply, opened| {
+                reply.opened(FileHandle(opened.handle), open_flags(&opened));
+            });
+        });
+    }
+
+    fn create(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode,
+        flags: OpenFlags, _: bool, _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
+    ) {
+        let name = named(name);
+        serve!(self, request, |call| {
+            let created = call.create(parent.0, name, mode.bits(), Access(flags.0)).await;
+            call.answer(reply, created, |reply, (found, opened)| {
+                let attr = call.file_attr(found.attributes, Some(found.node_id));
+                let (handle, flags) = (FileHandle(opened.handle), open_flags(&opened));
+                reply.created(NO_CACHING, &attr, Generation(0), handle, flags);
+            });
+        });
+    }
+
+    fn read(
+        &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64, len: u32, _: OpenFlags,
+        owner: Option<LockOwner>, reply: ReplyData,
+    ) {
+        let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
+        let read = ReadRequest { offset, len: len as usize, for_cache: owner.is_none() };
+        if let Some(reader) = handle.direct_reader(&self.0, read) {
+            let (fs, tid) = (self.0.clone(), request.pid());
+            let caller = (request.request_id().0, tid);
+            return self.0.read_direct(caller, &handle, &reader, read, move |bytes| match bytes {
+                Ok(bytes) => reply.data_vectored(bytes),
+                Err(error) => reply.refuse(fs.report(tid, &error)),
+            });
+        }
+        serve!(self, request, |mut call| {
+            call.patient = read.for_cache;
+            call.answer(reply, call.read(&handle, read).await, |reply, bytes| reply.data(&bytes));
+        });
+    }
+
+    fn write(
+        &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64, bytes: &[u8],
+        how: WriteFlags, flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
+    ) {
+        let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
+        let from_cache = how.contains(WriteFlags::FUSE_WRITE_CACHE);
+        // The kernel's idea of where the file ends may be out of date.
+        let offset = (from_cache || !Access(flags.0).appends()).then_some(offset);
+        let (write, len) = (WriteRequest { offset, from_cache }, bytes.len() as u32);
+        if self.0.try_write(request.pid(), &handle, write, bytes) {
+            return reply.written(len);
+        }
+        let bytes = bytes.to_vec();
+        serve!(self, request, |mut call| {
+            call.patient = from_cache;
+            let written = call.write(&handle, write, &bytes).await;
+            call.answer(reply, written, |reply, ()| reply.written(len));
+        });
+    }
+
+    fn fallocate(
+        &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64, len: u64,
+        mode: FallocateFlags, reply: ReplyEmpty,
+    ) {
+        let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
+        match mode.bits() {
+            0 => serve!(self, request, |call| {
+                call.done(reply, call.fallocate(&handle, offset.saturating_add(len)).await);
+            }),
+            libc::FALLOC_FL_KEEP_SIZE => reply.ok(),
+            _ => reply.error(Errno::EOPNOTSUPP),
+        }
+    }
+
+    fn flush(
+        &self, request: &Request, _: INodeNo, fh: FileHandle, owner: LockOwner, reply: ReplyEmpty,
+    ) {
+        let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
+        serve!(self, request, |mut call| {
+            call.patient = true;
+            call.done(reply, call.flush(&handle, owner.0).await);
+        });
+    }
+
+    fn fsync(&self, request: &Request, _: INodeNo, fh: FileHandle, _: bool, reply: ReplyEmpty) {
+        let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
+        serve!(self, request, |mut call| {
+            call.patient = true;
+            call.done(reply, call.fsync(&handle).await);
+        });
+    }
+
+    fn release(
+        &self, _: &Request, _: INodeNo, fh: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.0.release(fh.0);
+        reply.ok();
+    }
+
+    fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        serve!(self, request, |call| {
+            call.answer(reply, call.opendir(ino.0).await, |reply, handle| {
+                reply.opened(FileHandle(handle), FopenFlags::empty());
+            });
+        });
+    }
+
+    fn readdir(
+        &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64,
+        mut reply: ReplyDirectory,
+    ) {
+        serve!(self, request, |call| {
+            let listed = call.readdir(fh.0, offset, |item, next| {
+                let name = OsStr::from_bytes(&item.name);
+                reply.add(INodeNo(item.inode), next, file_type(item.kind), name)
+            });
+            let listed = listed.await;
+            call.answer(reply, listed, |reply, ()| reply.ok());
+        });
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, fh: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        let _runtime = self.0.runtime.enter();
+        self.0.listings.remove(fh.0);
+        reply.ok();
+    }
+
+    /// Changes to names are logged before their calls return.
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
+    }
+
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        const UNIT: u64 = 4096;
+        let (capacity, free) = self.call(request).statfs();
+        let (capacity, free) = (capacity / UNIT, free / UNIT);
+        reply.statfs(capacity, free, free, capacity, free, UNIT as u32, 255, UNIT as u32);
+    }
+
+    fn getxattr(
+        &self, request: &Request, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr,
+    ) {
+        let name = named(name);
+        serve!(self, request, |call| {
+            call.answer(reply, call.getxattr(ino.0, &name).await, |reply, value| match room {
+                // A growing size may have more digits by the time that it is fetched.
+                0 => reply.size(u64::MAX.ilog10() + 1),
+                room if (room as usize) < value.len() => reply.error(Errno::ERANGE),
+                _ => reply.data(&value),
+            });
+        });
+    }
+
+    /// weir's own attributes are not listed, so that `cp -a` and `rsync -X` leave them behind.
+    fn listxattr(&self, _: &Request, _: INodeNo, room: u32, reply: ReplyXattr) {
+        if room == 0 { reply.size(0) } else { reply.data(&[]) }
+    }
+
+    fn access(&self, request: &Request, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
+        let wanted = mask.bits() as u16 & 0o7;
+        serve!(self, request, |call| call.done(reply, call.access(ino.0, wanted).await));
+    }
+
+    fn getlk(
+        &self, _: &Request, _: INodeNo, fh: FileHandle, owner: LockOwner, first: u64, last: u64,
+        kind: LockType, reply: ReplyLock,
+    ) {
+        let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
+        let wanted = new_lock(fh, owner, Some((first, last)), kind, 0);
+        match handle.file.link.locks.conflict(&wanted) {
+            Some(Lock { first, last, pid, exclusive: Some(true), .. }) => {
+                reply.locked(first, last, LockType::Write, pid);
+            }
+            Some(Lock { first, last, pid, .. }) => reply.locked(first, last, LockType::Read, pid),
+            None => reply.locked(first, last, LockType::Unlock, 0),
+        }
+    }
+
+    fn setlk(
+        &self, request: &Request, _: INodeNo, fh: FileHandle, owner: LockOwner, first: u64,
+        last: u64, kind: LockType, pid: u32, sleep: bool, reply: ReplyEmpty,
+    ) {
+        let lock = new_lock(fh, owner, Some((first, last)), kind, pid);
+        serve!(self, request, |call| call.done(reply, call.lock(lock, sleep).await));
+    }
+
+    fn flock(
+        &self, request: &Request, _: INodeNo, fh: FileHandle, owner: LockOwner, kind: LockType,
+        pid: u32, sleep: bool, reply: ReplyEmpty,
+    ) {
+        let lock = new_lock(fh, owner, None, kind, pid);
+        serve!(self, request, |call| call.done(reply, call.lock(lock, sleep).await));
+    }
+}

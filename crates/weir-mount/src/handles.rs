@@ -1,0 +1,135 @@
+//! Open files.
+
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use dashmap::DashMap;
+use parking_lot::{Mutex, RwLock};
+use weir_core::{Fate, GenId, Shape};
+
+use crate::callers::Process;
+use crate::error::{Error, Result, Why};
+use crate::inodes::Link;
+use crate::write::Draft;
+
+/// Hands out the numbers by which the kernel refers to open things.
+pub(crate) struct Table<T> {
+    open: DashMap<u64, Arc<T>>,
+    next: AtomicU64,
+}
+
+impl<T> Default for Table<T> {
+    fn default() -> Self {
+        Self { open: DashMap::new(), next: 1.into() }
+    }
+}
+
+impl<T> Table<T> {
+    pub fn insert(&self, value: Arc<T>) -> u64 {
+        let number = self.next.fetch_add(1, Relaxed);
+        self.open.insert(number, value);
+        number
+    }
+
+    pub fn get(&self, number: u64) -> Result<Arc<T>> {
+        self.open.get(&number).map(|value| value.clone()).ok_or_else(|| Error::plain(libc::EBADF))
+    }
+
+    pub fn remove(&self, number: u64) -> Option<Arc<T>> {
+        self.open.remove(&number).map(|(_, value)| value)
+    }
+}
+
+/// One `open`, shared by every descriptor that is copied or inherited from it.
+pub(crate) struct Handle {
+    pub file: Arc<OpenFile>,
+    pub opener: Arc<Process>,
+    /// Set once it is one of a growing file's writing descriptors.
+    pub pen: OnceLock<Pen>,
+}
+
+/// What the handles on one private node id see. A first write moves them all to the new generation.
+pub(crate) struct OpenFile {
+    pub link: Arc<Link>,
+    pub node_id: u64,
+    pub content: RwLock<Content>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Content {
+    Reader(Arc<Reader>),
+    Draft(Arc<Draft>),
+    /// Failed, freed or lost, and opened by a program that may write it again.
+    Unreadable(Why),
+}
+
+/// A generation that another task writes, or has written.
+pub(crate) struct Reader {
+    pub reading: weir_node::Reader,
+    pub shape: Shape,
+    pub pace: Pace,
+    pub wait_limit: Option<Duration>,
+    /// Whether the one `fstat` that does not wait for the size has been used.
+    pub size_asked: AtomicBool,
+    /// The end of the furthest read, under `keep = "until-read"`.
+    pub reached: Option<Arc<AtomicU64>>,
+    /// A read has failed, so `close` must as well: `numpy.fromfile` ignores a failed read.
+    pub broke: OnceLock<Why>,
+}
+
+/// When a read of a growing file returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pace {
+    FullCount,
+    Short,
+    AfterCommit,
+}
+
+/// A handle's part in writing a draft.
+pub(crate) struct Pen {
+    pub draft: Arc<Draft>,
+    /// The last thread that wrote, which is already among the draft's authors.
+    pub last_tid: AtomicU32,
+    /// Nothing has been written since a descriptor was closed, so that may have been the last.
+    pub flushed: AtomicBool,
+    /// It has been mapped, so it can outlive its last descriptor.
+    pub mapped: AtomicBool,
+    /// How the process that last closed a descriptor ended, if badly.
+    pub last_mishap: Mutex<Option<String>>,
+}
+
+impl OpenFile {
+    pub fn content(&self) -> Content {
+        self.content.read().clone()
+    }
+}
+
+impl Content {
+    pub fn generation(&self) -> Option<GenId> {
+        match self {
+            Self::Reader(reader) => Some(reader.reading.id()),
+            Self::Draft(draft) => Some(draft.id),
+            Self::Unreadable(_) => None,
+        }
+    }
+}
+
+impl Reader {
+    /// The committed size or the reason that there will be none, once either is known.
+    pub fn try_size(&self) -> Option<std::result::Result<u64, Why>> {
+        self.reading.try_fate().map(size_of_fate)
+    }
+
+    pub async fn size(&self) -> std::result::Result<u64, Why> {
+        size_of_fate(self.reading.fate().await)
+    }
+}
+
+fn size_of_fate(fate: Fate) -> std::result::Result<u64, Why> {
+    match fate {
+        Fate::Committed { sum, .. } => Ok(sum.bytes),
+        Fate::Failed(failure) => Err(Why::Failed(failure.cause.as_str().into())),
+        Fate::Gone => Err(Why::Gone),
+    }
+}

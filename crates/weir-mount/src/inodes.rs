@@ -1,0 +1,265 @@
+//! The kernel's node ids.
+//!
+//! The kernel keeps one size, one page cache and one lock for each node id, whoever the caller is.
+//! So a name has a different id for each generation, and more for callers that must not share:
+//!
+//! | Role | For | Why apart |
+//! |---|---|---|
+//! | `Committed` | every reader of a committed generation | its pages never change |
+//! | `Growing` | `stat`, waiting, and readers of a declared size | its size is not final |
+//! | `Private` | a file's writers, or one reader of an unknown size | `fstat` must be told from `stat`, and `O_TRUNC` must spare readers |
+//!
+//! LOOKUP cannot tell what the caller will do, so it gives a shared id. An OPEN that needs another
+//! answers `ESTALE` and leaves a [`Detour`] for its thread, and the kernel looks the path up again.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use dashmap::DashMap;
+use parking_lot::Mutex;
+use weir_core::{DirId, Entry, GenId, Name};
+use weir_node::Reader;
+
+use crate::error::{Error, Result};
+use crate::handles::OpenFile;
+use crate::locks::Locks;
+
+pub(crate) const ROOT: u64 = 1;
+
+/// Where an entry is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Place {
+    pub dir: DirId,
+    pub name: Name,
+    pub path: Name,
+}
+
+/// One file, directory or symbolic link, through all its renames, generations and node ids.
+pub(crate) struct Link {
+    pub inode: u64,
+    last_seen: Mutex<(Place, Entry)>,
+    /// Removed through this mount.
+    pub unlinked: AtomicBool,
+    pub locks: Locks,
+    /// Held while a new generation is started, so that this node starts only one.
+    pub starting: tokio::sync::Mutex<()>,
+    table: Weak<DashMap<u64, Weak<Link>>>,
+}
+
+impl Link {
+    pub fn place(&self) -> Place {
+        self.last_seen.lock().0.clone()
+    }
+
+    pub fn path(&self) -> Name {
+        self.last_seen.lock().0.path.clone()
+    }
+
+    pub fn last_entry(&self) -> Entry {
+        self.last_seen.lock().1.clone()
+    }
+
+    pub fn saw(&self, entry: &Entry) {
+        self.last_seen.lock().1 = entry.clone();
+    }
+
+    pub fn moved(&self, place: Place) {
+        self.last_seen.lock().0 = place;
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        if let Some(table) = self.table.upgrade() {
+            table.remove_if(&self.inode, |_, link| link.strong_count() == 0);
+        }
+    }
+}
+
+pub(crate) enum Inode {
+    Dir(Dir),
+    Symlink(Arc<Link>),
+    File(FileNode),
+    /// A name that does not exist yet, shown only to a reader that will wait for it.
+    Placeholder(Placeholder),
+}
+
+pub(crate) struct Dir {
+    pub id: DirId,
+    /// `None` for the top of the mount.
+    pub link: Option<Arc<Link>>,
+    pub parent_inode: u64,
+    /// One streamed listing's own, so that it may wait while it holds the kernel's lock.
+    pub private: bool,
+}
+
+pub(crate) struct FileNode {
+    pub link: Arc<Link>,
+    pub role: Role,
+    /// What was last opened through it, while that is open.
+    pub open: Mutex<Weak<OpenFile>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Committed(GenId),
+    Growing(GenId),
+    Private,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Placeholder {
+    pub path: Name,
+    pub is_dir: bool,
+    /// `stat` says that it exists, because its caller may be `mkdir -p`.
+    pub passes_for_real: bool,
+}
+
+/// What makes two LOOKUPs share a node id.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Key {
+    /// A directory or symbolic link, by its inode number.
+    Entry(u64),
+    Committed(GenId),
+    Growing(GenId),
+    /// The writers of a generation that grows here.
+    Draft(GenId),
+    /// One task's handles that could write to this generation's file, and have not yet.
+    Writable(GenId, u64),
+    Placeholder(Placeholder),
+}
+
+/// Which node id a thread's second LOOKUP of `path` is to get.
+#[derive(Clone)]
+pub(crate) struct Detour {
+    pub path: Name,
+    pub want: Want,
+    /// Keeps the bytes that arrived while the thread waited.
+    pub fetched: Option<Reader>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Want {
+    /// The shared id if it is committed, and otherwise as `Follow`.
+    Read,
+    Follow,
+    Write,
+    /// A new id, with the size that a writer sees.
+    Rewrite,
+    List,
+}
+
+struct Slot {
+    inode: Arc<Inode>,
+    lookups: u64,
+    key: Option<Key>,
+}
+
+pub(crate) struct Inodes {
+    slots: DashMap<u64, Slot>,
+    keys: DashMap<Key, u64>,
+    links: Arc<DashMap<u64, Weak<Link>>>,
+    next: AtomicU64,
+}
+
+impl Inodes {
+    pub fn new() -> Self {
+        let root = Dir { id: DirId::ROOT, link: None, parent_inode: ROOT, private: false };
+        let root = Slot { inode: Arc::new(Inode::Dir(root)), lookups: u64::MAX, key: None };
+        let slots = DashMap::from_iter([(ROOT, root)]);
+        Self { slots, keys: DashMap::new(), links: Arc::default(), next: (ROOT + 1).into() }
+    }
+
+    pub fn get(&self, id: u64) -> Result<Arc<Inode>> {
+        self.slots.get(&id).map(|slot| slot.inode.clone()).ok_or(Error::plain(libc::ESTALE))
+    }
+
+    /// Counts one more lookup of the id under `key`, or of a new one.
+    pub fn look_up(&self, key: Option<Key>, make: impl FnOnce() -> Inode) -> u64 {
+        let mut known = key.clone().map(|key| self.keys.entry(key).or_default());
+        if let Some(mut slot) = known.as_ref().and_then(|id| self.slots.get_mut(&**id)) {
+            slot.lookups += 1;
+            return *slot.key();
+        }
+        let id = self.next.fetch_add(1, Relaxed);
+        self.slots.insert(id, Slot { inode: Arc::new(make()), lookups: 1, key });
+        if let Some(known) = &mut known {
+            **known = id;
+        }
+        id
+    }
+
+    /// Makes `id` the answer to lookups of `key`, in place of its old key.
+    pub fn rekey(&self, id: u64, key: Key) {
+        let Some(old) = self.slots.get_mut(&id).map(|mut slot| slot.key.replace(key.clone()))
+        else {
+            return;
+        };
+        self.drop_key(old, id);
+        self.keys.insert(key, id);
+    }
+
+    pub fn forget(&self, id: u64, lookups: u64) {
+        let unused = self.slots.remove_if_mut(&id, |_, slot| {
+            slot.lookups = slot.lookups.saturating_sub(lookups);
+            slot.lookups == 0
+        });
+        self.drop_key(unused.and_then(|(_, slot)| slot.key), id);
+    }
+
+    fn drop_key(&self, key: Option<Key>, id: u64) {
+        if let Some(key) = key {
+            self.keys.remove_if(&key, |_, known| *known == id);
+        }
+    }
+
+    /// The link of an entry that has just been seen at `place`.
+    pub fn link(&self, place: Place, entry: &Entry) -> Arc<Link> {
+        let mut known = self.links.entry(entry.inode).or_default();
+        let seen = (place, entry.clone());
+        if let Some(link) = known.upgrade() {
+            *link.last_seen.lock() = seen;
+            return link;
+        }
+        let link = Arc::new(Link {
+            inode: entry.inode,
+            last_seen: Mutex::new(seen),
+            unlinked: false.into(),
+            locks: Locks::default(),
+            starting: tokio::sync::Mutex::default(),
+            table: Arc::downgrade(&self.links),
+        });
+        *known = Arc::downgrade(&link);
+        link
+    }
+}
+
+impl Inode {
+    pub fn file(link: Arc<Link>, role: Role) -> Self {
+        Self::File(FileNode { link, role, open: Mutex::default() })
+    }
+
+    pub fn link(&self) -> Option<&Arc<Link>> {
+        match self {
+            Self::Dir(dir) => dir.link.as_ref(),
+            Self::Symlink(link) | Self::File(FileNode { link, .. }) => Some(link),
+            Self::Placeholder(_) => None,
+        }
+    }
+}
+
+impl Dir {
+    pub fn inode(&self) -> u64 {
+        self.link.as_ref().map_or(ROOT, |link| link.inode)
+    }
+
+    pub fn path(&self) -> Name {
+        self.link.as_ref().map(|link| link.path()).unwrap_or_default()
+    }
+}
+
+impl FileNode {
+    pub fn open_file(&self) -> Option<Arc<OpenFile>> {
+        self.open.lock().upgrade()
+    }
+}

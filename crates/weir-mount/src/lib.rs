@@ -1,0 +1,112 @@
+//! weir's mount: kernel requests in, replies out.
+//!
+//! - `fuse` is the thin edge that knows the kernel's protocol.
+//! - `calls` says what each file call does, for whom, and when it waits.
+//! - `write` follows a file that grows here, until its rule is met or it fails.
+//! - `awaiting` is the one logic for waiting on a path.
+
+mod awaiting;
+mod call;
+mod callers;
+mod calls;
+mod error;
+mod fuse;
+mod handles;
+mod inodes;
+mod locks;
+mod os;
+mod task;
+mod waits;
+mod write;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_core::Refusal;
+use weir_node::Node;
+
+pub use awaiting::await_commit;
+use call::Fs;
+pub use error::{Error, Logged};
+pub use task::{Task, TaskEnd, TaskReport};
+pub use waits::{Awaited, Wait};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Serve every user, and not only the one who started the server.
+    pub allow_other: bool,
+    /// How many threads take requests from the kernel. None of them ever waits.
+    pub threads: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(2, usize::from);
+        Self { allow_other: false, threads: cores.clamp(2, 8) }
+    }
+}
+
+/// What one step's programs have moved through this mount.
+#[derive(Clone, Debug)]
+pub struct StepTotals {
+    /// Empty for programs outside `weir run`.
+    pub step: Arc<str>,
+    pub bytes_written: u64,
+    /// Reads that the kernel answers from its page cache are not seen.
+    pub bytes_read: u64,
+}
+
+/// A node's mount. Dropping it unmounts the path that it was started on.
+pub struct Mount {
+    fs: Arc<Fs>,
+    _session: fuser::BackgroundSession,
+}
+
+impl Mount {
+    /// Must be called inside the node's runtime. Calls wait until the node is serving.
+    pub fn start(node: Node, mountpoint: &Path, options: Options) -> io::Result<Mount> {
+        let fs = Fs::new(node);
+        Ok(Mount { _session: fuse::mount(fs.clone(), mountpoint, &options)?, fs })
+    }
+
+    pub fn unmount(self) {}
+
+    /// Starts a task of `step`, made of the descendants of `pid`, which must be a subreaper.
+    pub async fn begin_task(&self, step: &str, pid: u32) -> Result<Task, Refusal> {
+        Task::begin(self.fs.clone(), step, pid).await
+    }
+
+    pub fn waits(&self) -> Vec<Wait> {
+        let _runtime = self.fs.runtime.enter();
+        let waiting = self.fs.waiters.waiting.iter();
+        let waiting = waiting.map(|wait| (wait.tid, wait.path.clone(), wait.awaited, wait.since));
+        let describe = |(tid, path, awaited, since): (_, _, _, std::time::Instant)| {
+            let process = self.fs.callers.process(tid);
+            let (step, pid) = (process.task.step.clone(), process.pid);
+            Wait { path, step, pid, awaited, waited: since.elapsed() }
+        };
+        waiting.collect::<Vec<_>>().into_iter().map(describe).collect()
+    }
+
+    /// The recent errors that programs on this node got for `path`, oldest first.
+    pub fn errors(&self, path: &[u8]) -> Vec<Logged> {
+        self.fs.errors.of(path)
+    }
+
+    pub fn steps(&self) -> Vec<StepTotals> {
+        let steps = self.fs.callers.totals.iter().map(|totals| StepTotals {
+            step: totals.key().clone(),
+            bytes_written: totals.bytes_written.load(Relaxed),
+            bytes_read: totals.bytes_read.load(Relaxed),
+        });
+        steps.collect()
+    }
+
+    /// What `path` still needs in order to commit, if it is growing on this node.
+    pub fn growing(&self, path: &[u8]) -> Option<String> {
+        let mut drafts = self.fs.drafts.iter();
+        drafts.find(|draft| *draft.link.path() == *path).map(|draft| draft.needs())
+    }
+}

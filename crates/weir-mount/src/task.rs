@@ -1,0 +1,274 @@
+//! Tasks: one `weir run` with its descendants, or one process outside any.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use weir_core::{
+    DirId, GenId, Name, Outcome, Query, Refusal, Request, RootOp, ShardId, ShardOp, State, TaskId,
+};
+
+use crate::call::Fs;
+use crate::handles::Reader;
+use crate::inodes::Link;
+use crate::write::Draft;
+
+const PATHS_REPORTED: usize = 100;
+const DIRECTORIES_REMEMBERED: usize = 1 << 16;
+/// Files read past this many stay until another task reads them.
+const READS_REMEMBERED: usize = 1 << 20;
+const FAILURES_REMEMBERED: usize = 1 << 16;
+const MARKED_AT_ONCE: usize = 4096;
+
+/// How a task's command ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TaskEnd {
+    Exited(i32),
+    /// It was killed by this signal, or `weir run` passed it on.
+    Signalled(i32),
+    /// `weir run` itself was killed.
+    Vanished,
+}
+
+/// What became of a task's files. The lists hold the first hundred.
+#[derive(Clone, Debug, Default)]
+pub struct TaskReport {
+    pub committed: Vec<Name>,
+    pub committed_count: u64,
+    /// Each with its cause. Files that were deleted or written again since are left out.
+    pub failed: Vec<(Name, String)>,
+    pub failed_count: u64,
+    /// Whether `weir run` may exit 0.
+    pub ok: bool,
+    /// Why not, although the command did.
+    pub cause: Option<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct Totals {
+    pub bytes_written: AtomicU64,
+    pub bytes_read: AtomicU64,
+}
+
+/// What the mount keeps about a task.
+pub(crate) struct Work {
+    pub key: u64,
+    /// `None` outside `weir run`.
+    pub step: Option<Arc<str>>,
+    /// How many steps come before its own.
+    pub rank: u8,
+    pub totals: Arc<Totals>,
+    /// False where many processes may hide behind it, so that every look is a first one.
+    remembers: bool,
+    synced: Mutex<HashSet<DirId>>,
+    ledger: Mutex<Ledger>,
+}
+
+#[derive(Default)]
+struct Ledger {
+    drafts: HashMap<GenId, Arc<Draft>>,
+    report: TaskReport,
+    failures: Vec<(Arc<Link>, GenId, Arc<str>)>,
+    /// How far it has read each `until-read` file, and the size if it was committed when opened.
+    reads: HashMap<GenId, (Arc<AtomicU64>, Option<u64>)>,
+    ended: bool,
+}
+
+impl Work {
+    fn new(step: Option<Arc<str>>, rank: u8, totals: Arc<Totals>, remembers: bool) -> Arc<Self> {
+        static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
+        let (key, (synced, ledger)) = (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
+        Arc::new(Self { key, step, rank, totals, remembers, synced, ledger })
+    }
+
+    pub fn lone(totals: Arc<Totals>, remembers: bool) -> Arc<Self> {
+        Self::new(None, 0, totals, remembers)
+    }
+
+    pub fn has_synced(&self, dir: DirId) -> bool {
+        self.synced.lock().contains(&dir)
+    }
+
+    pub fn note_synced(&self, dir: DirId) {
+        let mut synced = self.synced.lock();
+        if synced.len() == DIRECTORIES_REMEMBERED {
+            synced.clear();
+        }
+        synced.extend(self.remembers.then_some(dir));
+    }
+
+    /// The counter that a [`Reader`] raises as this task reads an `until-read` file.
+    pub fn begin_read(&self, generation: GenId, size: Option<u64>) -> Option<Arc<AtomicU64>> {
+        let reads = &mut self.ledger.lock().reads;
+        (reads.len() < READS_REMEMBERED)
+            .then(|| reads.entry(generation).or_insert_with(|| (Arc::default(), size)).0.clone())
+    }
+
+    /// Spares a question to the catalog when the task ends.
+    pub fn end_read(&self, reader: &Reader) {
+        if let (Some(_), Some(Ok(size))) = (&reader.reached, reader.try_size())
+            && let Some(read) = self.ledger.lock().reads.get_mut(&reader.reading.id())
+        {
+            read.1 = Some(size);
+        }
+    }
+
+    /// Makes this one of the tasks that write `draft`. False if its end cannot be reported.
+    pub fn adopt(&self, draft: &Arc<Draft>) -> bool {
+        let mut ledger = self.ledger.lock();
+        let is_running = self.remembers && !ledger.ended;
+        ledger.drafts.extend(is_running.then(|| (draft.id, draft.clone())));
+        is_running
+    }
+
+    /// Records that a draft's end is in the log.
+    pub fn settled(&self, draft: &Draft, failure: Option<&Arc<str>>) {
+        let mut ledger = self.ledger.lock();
+        ledger.drafts.remove(&draft.id);
+        match failure {
+            _ if self.step.is_none() || draft.link.unlinked.load(Relaxed) => {}
+            Some(cause) if ledger.failures.len() < FAILURES_REMEMBERED => {
+                ledger.failures.push((draft.link.clone(), draft.id, cause.clone()));
+            }
+            Some(_) => ledger.report.failed_count += 1,
+            None => {
+                ledger.report.committed_count += 1;
+                if ledger.report.committed.len() < PATHS_REPORTED {
+                    ledger.report.committed.push(draft.link.path());
+                }
+            }
+        }
+    }
+
+    /// Tells the task's growing files that it is over. `mishap` says how, if badly.
+    pub fn conclude(&self, mishap: impl FnOnce() -> Option<String>) -> Vec<Arc<Draft>> {
+        let mut ledger = self.ledger.lock();
+        let was_running = !std::mem::replace(&mut ledger.ended, true);
+        let drafts: Vec<_> = ledger.drafts.values().filter(|_| was_running).cloned().collect();
+        drop(ledger);
+        if !drafts.is_empty() {
+            let mishap = mishap();
+            drafts.iter().for_each(|draft| draft.task_ended(mishap.as_deref()));
+        }
+        drafts
+    }
+}
+
+/// A running `weir run`.
+pub struct Task {
+    fs: Arc<Fs>,
+    id: TaskId,
+    pid: u32,
+    step: Arc<str>,
+    work: Arc<Work>,
+}
+
+impl Task {
+    pub(crate) async fn begin(fs: Arc<Fs>, step: &str, pid: u32) -> Result<Self, Refusal> {
+        let id = fs.node.new_task().await;
+        let step = Arc::<str>::from(step);
+        fs.node.call(Request::Root(RootOp::StartTask { task: id, step: step.clone() })).await?;
+        let rank = weir_node::rank(&fs.node.pipeline(), &step);
+        let work = Work::new(Some(step.clone()), rank, fs.callers.totals(&step), true);
+        fs.callers.tasks.insert(pid, work.clone());
+        Ok(Self { fs, id, pid, step, work })
+    }
+
+    /// Settles the task's files, waits until that is logged, and then logs the task's end.
+    pub async fn end(self, end: TaskEnd) -> TaskReport {
+        let drafts = self.work.conclude(|| match end {
+            TaskEnd::Exited(0) => None,
+            TaskEnd::Exited(code) => Some(format!("exited with status {code}")),
+            TaskEnd::Signalled(signal) => Some(format!("was ended by signal {signal}")),
+            TaskEnd::Vanished => Some("lost its `weir run`".into()),
+        });
+        self.settle(drafts).await;
+        let mut report = self.report().await;
+        let exited_well = end == TaskEnd::Exited(0);
+        report.ok = exited_well && report.failed_count == 0;
+        if report.ok {
+            self.mark_reads().await;
+        } else if exited_well {
+            report.cause = Some("a file that it wrote has failed".into());
+        }
+        let ended = RootOp::EndTask { task: self.id, succeeded: report.ok };
+        if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {
+            report.ok = false;
+            report.cause = Some(format!("it was counted as lost: {refusal}"));
+        }
+        report
+    }
+
+    /// One commit may be what another file's `after` rule was waiting for, hence the rounds.
+    async fn settle(&self, mut drafts: Vec<Arc<Draft>>) {
+        join_all(drafts.iter().map(|draft| draft.released())).await;
+        loop {
+            let before = drafts.len();
+            let ended = join_all(drafts.iter().map(|draft| draft.conclude(&self.fs.node))).await;
+            let mut ended = ended.into_iter();
+            drafts.retain(|_| ended.next() == Some(false));
+            if drafts.is_empty() || drafts.len() == before {
+                return;
+            }
+        }
+    }
+
+    async fn report(&self) -> TaskReport {
+        let (mut report, failures) = {
+            let mut ledger = self.work.ledger.lock();
+            (std::mem::take(&mut ledger.report), std::mem::take(&mut ledger.failures))
+        };
+        for (link, generation, cause) in failures {
+            let place = link.place();
+            let is_made_good = self.fs.node.look(place.dir, |view| {
+                let current = view.get(&place.name).and_then(|entry| entry.file());
+                current.map_or(link.unlinked.load(Relaxed), |file| file.current.id != generation)
+            });
+            if !self.fs.node.is_serving() || !is_made_good.await {
+                report.failed_count += 1;
+                if report.failed.len() < PATHS_REPORTED {
+                    report.failed.push((place.path, cause.to_string()));
+                }
+            }
+        }
+        report
+    }
+
+    /// Frees, for this step's part, the `until-read` files that the task read to the end.
+    async fn mark_reads(&self) {
+        let reads = std::mem::take(&mut self.work.ledger.lock().reads);
+        let mut by_shard = HashMap::<ShardId, Vec<GenId>>::new();
+        for (generation, (reached, size)) in reads {
+            let size = if size.is_some() { size } else { self.committed_size(generation).await };
+            if size.is_some_and(|size| reached.load(Relaxed) >= size) {
+                by_shard.entry(generation.shard()).or_default().push(generation);
+            }
+        }
+        for (shard, generations) in by_shard {
+            for batch in generations.chunks(MARKED_AT_ONCE) {
+                let mark = ShardOp::MarkRead { generations: batch.into(), step: self.step.clone() };
+                // Only a retired node is refused, and then the task's end is too.
+                drop(self.fs.node.call(Request::Shard(shard, mark)).await);
+            }
+        }
+    }
+
+    async fn committed_size(&self, generation: GenId) -> Option<u64> {
+        match self.fs.node.call(Request::Query(Query::Locate(generation))).await {
+            Ok(Outcome::Located(Some(found))) => match found.generation.state {
+                State::Committed(sum) => Some(sum.bytes),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.fs.callers.tasks.remove_if(&self.pid, |_, work| Arc::ptr_eq(work, &self.work));
+        self.work.conclude(|| Some("lost its `weir run`".into()));
+    }
+}

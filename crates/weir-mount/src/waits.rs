@@ -1,0 +1,120 @@
+//! The requests that are waiting, and how a signal ends one.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dashmap::DashMap;
+use weir_core::Name;
+
+use crate::os::signals::{self, Pending};
+
+/// The kernel reports only a request's first signal, so later ones have to be looked for.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// A wait for the cluster is usually a round trip, which no program expects to be interrupted.
+const BRIEF: Duration = Duration::from_secs(1);
+
+/// What a call is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    Missing,
+    Commit,
+    Bytes,
+    Directory,
+    Room,
+    SecondCopy,
+    Lock,
+    Cluster,
+}
+
+/// A call that is blocked on this node.
+#[derive(Clone, Debug)]
+pub struct Wait {
+    pub path: Name,
+    pub step: Option<Arc<str>>,
+    pub pid: u32,
+    pub awaited: Awaited,
+    pub waited: Duration,
+}
+
+pub(crate) struct Waiter {
+    pub path: Name,
+    pub tid: u32,
+    pub awaited: Awaited,
+    pub since: Instant,
+    /// Only a fatal signal ends it: `close` and page faults cannot be repeated.
+    pub patient: bool,
+    /// Makes the call return `EINTR`, unless it has been answered.
+    pub interrupt: Box<dyn FnOnce() + Send + Sync>,
+}
+
+/// By request id.
+#[derive(Default)]
+pub(crate) struct Waiters {
+    pub waiting: DashMap<u64, Waiter>,
+    signalled: dashmap::DashSet<u64>,
+}
+
+impl Waiters {
+    /// Watches the request's caller for signals, for as long as this wait lasts.
+    pub fn signalled(self: &Arc<Self>, request: u64) {
+        if !self.waiting.contains_key(&request) || !self.signalled.insert(request) {
+            return;
+        }
+        let waiters = self.clone();
+        tokio::spawn(async move {
+            while waiters.look(request).await.is_some() {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+            waiters.signalled.remove(&request);
+        });
+    }
+
+    /// Acts on the caller's signals. `None` once the request is not waiting.
+    async fn look(self: &Arc<Self>, request: u64) -> Option<()> {
+        let (tid, patient) = self.waiting.get(&request).map(|waiter| {
+            let is_brief = waiter.awaited == Awaited::Cluster && waiter.since.elapsed() < BRIEF;
+            (waiter.tid, waiter.patient || is_brief)
+        })?;
+        match signals::pending(tid) {
+            Pending::Fatal => self.interrupt(request),
+            signal @ (Pending::Handled | Pending::Stop) if !patient => {
+                let waiters = self.clone();
+                let (tell, told) = tokio::sync::oneshot::channel::<()>();
+                let interrupt = move |restarts| {
+                    if restarts || signal == Pending::Handled {
+                        waiters.interrupt(request);
+                    }
+                    drop(tell);
+                };
+                // A thread of its own, because a tracer's exit is what surely lets go.
+                let tracer = std::thread::Builder::new().name("weir-restart".into());
+                drop(tracer.spawn(move || signals::with_restart(tid, interrupt)));
+                drop(told.await);
+            }
+            _ => {}
+        }
+        self.waiting.contains_key(&request).then_some(())
+    }
+
+    fn interrupt(&self, request: u64) {
+        if let Some((_, waiter)) = self.waiting.remove(&request) {
+            (waiter.interrupt)();
+        }
+    }
+}
+
+impl fmt::Display for Awaited {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Missing => "it to be created",
+            Self::Commit => "its commit",
+            Self::Bytes => "more bytes",
+            Self::Directory => "its directory rule",
+            Self::Room => "room to write",
+            Self::SecondCopy => "its second copy",
+            Self::Lock => "a lock",
+            Self::Cluster => "the cluster",
+        })
+    }
+}

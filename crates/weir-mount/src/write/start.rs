@@ -1,0 +1,150 @@
+//! Starting a generation: empty, or as a copy of a committed one.
+
+use std::time::Duration;
+
+use weir_core::{Entry, Generation, Kind, Name, Over, State};
+use weir_node::Reading;
+
+use super::Draft;
+use super::draft::Hold;
+use super::progress::{Facts, Terms};
+use crate::awaiting::await_settled;
+use crate::call::{Call, new_meta};
+use crate::error::{Result, Why};
+use crate::inodes::Place;
+use crate::waits::Awaited;
+
+const COPY_PIECE_BYTES: usize = 1 << 20;
+/// A commit is logged just after `close` returns, so a file that looks busy gets this long.
+const BUSY_GRACE: Duration = Duration::from_millis(500);
+
+/// What a new generation starts from.
+pub(crate) enum Origin<'a> {
+    /// A name that must be new.
+    New { mode: u16 },
+    /// Whatever is under the name now, emptied.
+    Emptied,
+    /// The first `bytes` of the committed generation under the name. `appends` says that the
+    /// write which calls for the copy leaves them alone, so that it can be streamed.
+    Copy { of: &'a Generation, bytes: u64, appends: bool },
+    /// A committed file that is being renamed to here.
+    Moved { of: &'a Generation, entry: &'a Entry, no_replace: bool },
+}
+
+impl Call {
+    pub fn terms(&self, path: &Name) -> Terms {
+        Terms::of(&self.fs.node.pipeline(), path, self.process().task.step.as_ref())
+    }
+
+    /// Logs a new generation at `place`, and fills it from its origin. `from` is where that is.
+    pub async fn start(&self, place: &Place, from: &Place, origin: Origin<'_>) -> Result<Hold> {
+        let (node, path) = (&self.fs.node, &place.path);
+        let mut terms = self.terms(path);
+        let mut facts = Facts::default();
+        let mut meta = new_meta(0o644);
+        let (over, moved_from, source) = match origin {
+            Origin::New { mode } => {
+                meta.mode = mode;
+                (Over::Nothing, None, None)
+            }
+            Origin::Emptied => (Over::Anything, None, None),
+            Origin::Copy { of, bytes, appends } => {
+                terms.shape.streamed &= appends;
+                facts.is_copy = true;
+                (Over::Generation(of.id), None, Some((of, bytes)))
+            }
+            Origin::Moved { of, entry, no_replace } => {
+                (meta, facts.closes) = (entry.meta, 1);
+                let over = if no_replace { Over::Nothing } else { Over::Anything };
+                (over, Some(of.id), Some((of, committed_bytes(of).map_err(|why| why.at(path))?)))
+            }
+        };
+        let source = match source {
+            Some((_, bytes)) if terms.shape.declared_bytes.is_some_and(|most| bytes > most) => {
+                return Err(Why::TooBig.at(path));
+            }
+            Some((generation, bytes)) => {
+                let reading = node.open(from.dir, generation);
+                Some((reading.map_err(|error| Why::from(error).at(path))?, bytes))
+            }
+            None => None,
+        };
+        self.serving(path).await?;
+        if let Some((reading, _)) = &source {
+            reading.ready().await;
+        }
+        let rank = self.process().task.rank;
+        let name = place.name.clone();
+        let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank).await;
+        let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
+        let link = self.fs.inodes.link(place.clone(), &entry);
+        let hold = Draft::spawn(&self.fs, writer, link, terms, facts);
+        if let Some((reading, bytes)) = source {
+            let copied = self.wait(path, Awaited::Room, copy(&reading, hold.draft(), bytes));
+            if let Err(why) = copied.await.unwrap_or_else(|error| Err(error.why)) {
+                hold.draft().fail(&format!("its old bytes could not be copied: {why}"));
+                return Err(why.at(path));
+            }
+        }
+        Ok(hold)
+    }
+
+    /// What is at a place once any `close` that came just before has taken effect there.
+    pub async fn settled_entry(&self, place: &Place) -> Result<Option<Entry>> {
+        loop {
+            let entry = self.entry_at(place).await?;
+            let Some(draft) = entry.as_ref().and_then(|entry| self.fs.draft_of(entry)) else {
+                // A draft is forgotten once its end is logged, which may have been just now.
+                let file = entry.as_ref().and_then(Entry::file);
+                let was_growing = file.is_some_and(|file| file.current.state == State::Growing);
+                return if was_growing { self.entry_at(place).await } else { Ok(entry) };
+            };
+            if !self.wait(&place.path, Awaited::Cluster, draft.catch_up()).await? {
+                return Ok(entry);
+            }
+        }
+    }
+
+    /// As [`Call::settled_entry`], for a caller that will write: `EBUSY` if another node is.
+    pub async fn writable_entry(&self, place: &Place) -> Result<Option<Entry>> {
+        let deadline = tokio::time::Instant::now() + BUSY_GRACE;
+        loop {
+            let entry = self.settled_entry(place).await?;
+            let generation = match &entry {
+                Some(found @ Entry { kind: Kind::File(file), .. })
+                    if file.current.state == State::Growing
+                        && self.fs.draft_of(found).is_none() =>
+                {
+                    file.current.id
+                }
+                _ => return Ok(entry),
+            };
+            let settled = await_settled(&self.fs.node, place, generation);
+            let settled = tokio::time::timeout_at(deadline, settled);
+            if self.wait(&place.path, Awaited::Cluster, settled).await?.is_err() {
+                // Its create may have been answered, here, since the first look.
+                let is_here = self.fs.drafts.contains_key(&generation);
+                return if is_here { Ok(entry) } else { Err(Why::Busy.at(&place.path)) };
+            }
+        }
+    }
+}
+
+async fn copy(from: &Reading, to: &Draft, bytes: u64) -> std::result::Result<(), Why> {
+    for offset in (0..bytes).step_by(COPY_PIECE_BYTES) {
+        let len = (bytes - offset).min(COPY_PIECE_BYTES as u64) as usize;
+        to.writer.write(offset, &from.read_vec(offset, len, false).await?).await?;
+    }
+    Ok(())
+}
+
+/// The size of a generation that can be read whole, or why it cannot.
+pub(crate) fn committed_bytes(generation: &Generation) -> std::result::Result<u64, Why> {
+    match &generation.state {
+        State::Committed(_) if generation.is_lost() => Err(Why::Lost),
+        State::Committed(sum) => Ok(sum.bytes),
+        State::Growing => Err(Why::Busy),
+        State::Failed(failure) => Err(Why::Failed(failure.cause.as_str().into())),
+        State::Freed(_) => Err(Why::Freed),
+    }
+}
