@@ -119,11 +119,13 @@ async fn committed_files_come_back_after_a_full_stop() {
     for node in &nodes {
         node.persist_all().await.unwrap();
     }
+    write(&nodes[1], DirId::ROOT, "late", b"also").await;
     for node in nodes {
         node.shutdown(true).await.unwrap();
     }
     for node in start(&cluster).await {
         assert_eq!(read(&node, "a").await, b"kept");
+        assert_eq!(read(&node, "late").await, b"also");
     }
 }
 
