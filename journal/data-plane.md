@@ -1,0 +1,79 @@
+# How bytes move between nodes
+
+## The problem
+
+Three kinds of traffic share the network: second copies, remote reads and repairs. One node may have
+10,000 files open and 300 peers, so nothing may cost a task, a socket or a buffer for each file, and
+little may be kept for each peer. A receiver that is full must not stop the other files on its
+connection. A file that is not streamed can be rewritten, cut and left with holes while its second
+copy is on the way.
+
+## What was chosen (reasoned, not measured)
+
+**A sender keeps a set of owed ranges, and no queue of bytes.** A write adds its range to the set.
+When the socket can take more, the sender takes the lowest range and sends what the file holds *now*,
+straight from the arena. This one idea covers five cases that would each have needed their own code:
+
+| Case | What happens |
+|---|---|
+| Small writes | They merge in the set while the socket is busy, so batches form with no timer |
+| A rewrite | Its range is owed again. Ten rewrites of a header are sent once |
+| A hole | It is never owed. A 2 TiB file with three bytes in it costs under 4 KiB to copy twice |
+| A full receiver | It skips the frame and names its range, which is owed again |
+| A broken connection | The receiver says how long its unbroken prefix is, and the rest is owed again |
+
+The other way, a log of operations replayed in order, needs memory in proportion to the backlog and
+an acknowledgement to trim it. Whatever goes wrong in the set's bookkeeping is caught at the end,
+because the second compares the whole file's length and checksum before it confirms.
+
+**Refusal, not credit.** Credit means reserving memory for each file ahead of its bytes: with 10,000
+files, either the windows are tiny or the reservations exceed the node. A receiver instead takes each
+frame if it can. If the store is only busy spilling, it waits up to 20 ms, which usually turns a refusal
+into ordinary back-pressure. Otherwise it skips the frame, and that file alone pauses until there is room.
+The price is that what was already in the socket is sent twice.
+
+**A copy and a cache are different blobs.** The first sketch promoted a reader's cache to be the second
+copy. That needs a dialogue about which pieces were evicted, and a reader on a full second could not
+have used the room reserved for reads. Kept apart, a reader looks in the copy, then in the cache, and
+fetches only while no push is feeding it.
+
+**Repair is a push too**, asked for by the node that wants the copy. So it skips holes, pauses when
+full and is checked against the sum, with no code of its own for any of that.
+
+**One `tend` after every event.** A file's parts (copy, pushes, fetch, serves, parked reads) depend on
+each other and on links and the roster. No handler works out whom it affects: it records its fact, and
+`State::tend` brings everything in line. Only writes and arriving frames take a shorter path.
+
+**Silence is a property of a link**, counted in ticks of 100 ms so that a node's own pause is not blamed
+on its peer. A link in use pings after 2 quiet ticks. After 8, whoever is waiting turns to another node
+if there is one. A home doubles its patience with each second that it gives up, or a cluster in which
+everything is slow would never commit anything.
+
+## Popular files
+
+A holder numbers the nodes that ask. It serves the first three, and sends number *n* to number
+(*n* − 3) / 3, so a reader is redirected once however deep the tree is. (Letting each relay redirect in
+turn would have cost a connection for each level.) A relay fetches for those below it whether or not its own
+program is reading, so a slow reader slows nobody. Whoever is let down by a relay goes to a holder.
+
+A relay that forgets a file and is later sent to its own former child would wait for itself for ever.
+So the number travels as a ticket, and a relay serves only tickets above its own.
+
+A wrong guess: that a node is in one tree only. A relay whose reader had closed the file reopened it at
+whichever holder hashed first, got a second set of children, and sent the file up to six times. The test with
+40 nodes caught this in 3 of 16 runs. A node now goes back to the holder that it asked before.
+
+## Sending without a copy (measured, and rejected)
+
+A C program moved 512 KiB calls over four loopback connections on 8 cores, copying each into a 256 MiB arena
+first and out of another afterwards, as weir does. Two runs, on a machine that was busy with other work:
+
+| | GB/s | Sender's CPU-s/GB | Receiver's |
+|---|---|---|---|
+| Plain TCP from and to one hot buffer | 24.5, 23.7 | 0.16, 0.17 | 0.10, 0.10 |
+| `write` from the arena | 18.6, 15.1 | 0.20, 0.26 | 0.14, 0.14 |
+| `vmsplice` and `splice` | 19.5, 14.3 | 0.11, 0.16 | 0.19, 0.25 |
+| `sendfile` from a memfd arena | 16.4, 14.5 | 0.23, 0.25 | 0.20, 0.22 |
+
+Splicing moves the cost to the receiver and saves nothing in all. It would also need every slice pinned
+until the peer had read it. weir uses vectored writes. On a real network card the answer may differ.
