@@ -25,7 +25,8 @@ pub fn default_limits(dir: &Path, nodes: usize) -> Limits {
     divide(host_memory_bytes(), disk_bytes.unwrap_or(0), nodes.max(1) as u64)
 }
 
-fn host_memory_bytes() -> u64 {
+/// The host's memory, or this process's cgroup limit if that is lower.
+pub fn host_memory_bytes() -> u64 {
     let Ok(mut system) = System::new() else { return 0 };
     system.refresh_memory();
     let cgroup = sysinfo::get_current_pid().ok().and_then(|pid| {

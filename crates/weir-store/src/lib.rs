@@ -24,7 +24,7 @@ pub use arena::Slice;
 pub use blob::{Blob, Buffer, Slices};
 pub use budget::{Class, Shortage, Stall};
 pub use crc::{crc, crc_join};
-pub use defaults::{Limits, default_limits};
+pub use defaults::{Limits, default_limits, host_memory_bytes};
 pub use store::{Store, Usage};
 
 /// The grid on which blobs are cut. No [`Slice`] or [`Buffer`] crosses it.
