@@ -1,0 +1,172 @@
+//! Asking servers.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde::de::DeserializeOwned;
+use tokio::time::{sleep, timeout};
+use weir_core::{Name, NodeId};
+use weir_net::{Cluster, Conn, DialError, Lane, Net, read_frame, write_frame};
+
+use super::{Ask, FRAME_BYTES, Listed, Overview, Vitals};
+use crate::text;
+
+/// How long a server may take to say how it is.
+const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+/// How long one node is given before the next is asked too.
+const STAGGER: Duration = Duration::from_millis(50);
+
+pub struct Client {
+    pub cluster: Cluster,
+    pub(super) net: Net,
+}
+
+impl Client {
+    pub fn new(cluster: Cluster) -> Result<Self> {
+        Ok(Self { net: Net::new(&cluster, None)?, cluster })
+    }
+
+    pub fn load(dir: &Path) -> Result<Self> {
+        Self::new(Cluster::load(dir)?)
+    }
+
+    /// Sends `ask`, and leaves the reading of the frames to the caller.
+    pub async fn open(&self, node: NodeId, ask: &Ask) -> Result<Conn> {
+        let mut conn = self.net.dial(node, Lane::Admin).await?;
+        write_frame(&mut conn, ask).await?;
+        Ok(conn)
+    }
+
+    /// Waits as long as the server takes.
+    pub async fn ask<T: DeserializeOwned>(&self, node: NodeId, ask: &Ask) -> Result<T> {
+        next_frame(&mut self.open(node, ask).await?).await
+    }
+
+    /// For what a server answers from its own memory.
+    pub async fn ask_soon<T: DeserializeOwned>(&self, node: NodeId, ask: &Ask) -> Result<T> {
+        let limit = ANSWER_LIMIT + Duration::from_millis(2) * self.cluster.nodes.len() as u32;
+        timeout(limit, self.ask(node, ask))
+            .await
+            .map_err(|_| anyhow!("no answer within {}", text::span(limit)))?
+    }
+
+    /// Runs `work`, which may take long, but gives it up if `node` stops answering.
+    pub async fn while_alive<T>(
+        &self,
+        node: NodeId,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let silence = async {
+            let mut misses = 0;
+            loop {
+                sleep(ANSWER_LIMIT).await;
+                match self.ask_soon::<Vitals>(node, &Ask::Vitals).await {
+                    Ok(_) => misses = 0,
+                    // A server that is stopping has closed its port, and will answer or hang up.
+                    Err(error) if misses >= 2 && !Self::is_down(&error) => return error,
+                    Err(_) => misses += 1,
+                }
+            }
+        };
+        tokio::select! {
+            done = work => done,
+            error = silence => Err(error),
+        }
+    }
+
+    /// Whether `error` says that no server is listening, rather than that one did not answer.
+    pub fn is_down(error: &anyhow::Error) -> bool {
+        matches!(error.downcast_ref(), Some(DialError::Refused(_)))
+    }
+
+    /// A node that is a member now. One that has just lost its leader is given a moment.
+    pub async fn serving_node(&self) -> Result<NodeId> {
+        let search = async {
+            loop {
+                if let Some(node) = self.find_serving().await? {
+                    return Ok(node);
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(Duration::from_secs(10), search).await.or(Err(NoQuorum))?
+    }
+
+    async fn find_serving(&self) -> Result<Option<NodeId>> {
+        let mut ids: Vec<NodeId> = self.cluster.nodes.iter().map(|node| node.id).collect();
+        fastrand::shuffle(&mut ids);
+        let (mut asking, mut all_down) = (FuturesUnordered::new(), true);
+        while !(ids.is_empty() && asking.is_empty()) {
+            asking.extend(
+                ids.pop().map(async |id| (id, self.ask_soon::<Vitals>(id, &Ask::Vitals).await)),
+            );
+            match timeout(STAGGER, asking.next()).await {
+                Ok(Some((id, Ok(vitals)))) if vitals.serving => return Ok(Some(id)),
+                Ok(Some((_, Err(error)))) if Self::is_down(&error) => {}
+                Ok(Some(_)) => all_down = false,
+                Ok(None) | Err(_) => {}
+            }
+        }
+        if all_down {
+            bail!(
+                "no node of the cluster in {} is running; start it with `weir up`",
+                text::path(&self.cluster.dir)
+            );
+        }
+        Ok(None)
+    }
+
+    /// Asks the catalog through `node`, and does not wait for ever for a group without a leader.
+    pub async fn ask_catalog<T: DeserializeOwned>(&self, node: NodeId, ask: &Ask) -> Result<T> {
+        timeout(self.catalog_limit(), self.ask(node, ask)).await.or(Err(NoQuorum))?
+    }
+
+    /// Like [`Client::ask_catalog`], for a change, whose fate is unknown if no answer comes.
+    pub async fn change(&self, ask: &Ask) -> Result<NodeId> {
+        let node = self.serving_node().await?;
+        let answer = timeout(self.catalog_limit(), self.ask(node, ask)).await;
+        answer.or(Err(NoQuorum)).context("the change may or may not take effect")?.map(|()| node)
+    }
+
+    pub async fn overview(&self, node: NodeId) -> Result<Overview> {
+        timeout(ANSWER_LIMIT * 3 / 2, self.ask(node, &Ask::Overview)).await.or(Err(NoQuorum))?
+    }
+
+    /// The entries of directory `path`, by name.
+    pub async fn list(&self, node: NodeId, path: &Name) -> Result<Vec<Listed>> {
+        let mut conn = self.open(node, &Ask::List(path.clone())).await?;
+        let mut all = Vec::new();
+        loop {
+            let page: Vec<Listed> =
+                timeout(self.catalog_limit(), next_frame(&mut conn)).await.or(Err(NoQuorum))??;
+            if page.is_empty() {
+                all.sort_by(|a: &Listed, b| a.name.cmp(&b.name));
+                return Ok(all);
+            }
+            all.extend(page);
+        }
+    }
+
+    /// Time for a silent leader to be noticed and replaced.
+    pub fn catalog_limit(&self) -> Duration {
+        self.cluster.settings.timeout() + Duration::from_secs(5)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster does not answer; `weir status` shows which nodes it lacks")]
+pub struct NoQuorum;
+
+/// The server's refusal, as opposed to a broken connection.
+#[derive(Debug, thiserror::Error)]
+#[error("{}", text::printable(.0))]
+pub struct Refused(String);
+
+pub async fn next_frame<T: DeserializeOwned>(conn: &mut Conn) -> Result<T> {
+    let frame: Result<T, String> =
+        read_frame(conn, FRAME_BYTES).await.context("the server hung up")?;
+    Ok(frame.map_err(Refused)?)
+}

@@ -1,0 +1,253 @@
+//! What the commands ask of servers, over the Admin lane.
+//!
+//! A connection carries one [`Ask`]. Each frame that comes back is a `Result<T, String>`, with the
+//! `T` that the ask names. Closing the connection calls the ask off.
+
+mod client;
+mod survey;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_core::{
+    DirInfo, Entry, FileCounts, Incarnation, Member, Name, NodeId, Progress, RootOp, Rules,
+    ShardStats, StepReport,
+};
+
+pub use client::{Client, NoQuorum, Refused, next_frame};
+pub use survey::{NodeState, Seen, Survey};
+
+/// The most that a frame may hold: room for a large pipeline file.
+pub const FRAME_BYTES: usize = 16 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub enum Ask {
+    /// [`Vitals`], at once and from this server alone.
+    Vitals,
+    /// [`Overview`], within seconds, of whatever part of the catalog answers.
+    Overview,
+    /// `()`, once the mount works.
+    Ready,
+    /// `()`, once this server's committed files are on its disk.
+    Persist,
+    /// `()`, once no new program can reach the mount.
+    Unmount,
+    /// `()`, just before the server ends.
+    Stop { discard: bool },
+    /// `()`, once it is logged.
+    Change(RootOp),
+    /// `()`.
+    Expect { dir: Name, files: u64 },
+    /// [`Facts`].
+    Inspect(Name),
+    /// Pages of `Vec<Listed>` for a directory, and an empty one at the end.
+    List(Name),
+    /// [`Notes`] on this path, from this server alone.
+    Notes(Name),
+    /// `()`, once the file is committed or the directory has fired.
+    Wait(Name),
+    /// [`Salvaged`], then pieces of the file as `ByteBuf`, and an empty one at the end.
+    Salvage { path: Name, partial: bool },
+    /// `()`, once the last committed generation is back in place of a failed one.
+    Restore(Name),
+    /// This many MiB as `ByteBuf` pieces, to time the network.
+    Ballast { mib: u8 },
+}
+
+/// How one server is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Vitals {
+    pub pid: u32,
+    pub version: String,
+    pub incarnation: Option<Incarnation>,
+    pub serving: bool,
+    pub usage: Usage,
+    /// The longest waits, with stalled writers first.
+    pub waits: Vec<Wait>,
+    pub steps: Vec<Traffic>,
+    /// Sentences on what is wrong with its disks.
+    pub problems: Vec<String>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub memory_bytes: u64,
+    /// The part that cannot simply be dropped.
+    pub kept_memory_bytes: u64,
+    pub memory_limit_bytes: u64,
+    pub spill_bytes: u64,
+    pub spill_limit_bytes: u64,
+    /// Since the server started, as is the next.
+    pub disk_written_bytes: u64,
+    pub disk_read_bytes: u64,
+    pub tasks: u64,
+    /// The files being written on this node.
+    pub growing_files: u64,
+    pub stalled_writers: u64,
+    pub waiting_readers: u64,
+}
+
+/// A program's call that is blocked.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Wait {
+    pub path: Name,
+    pub step: Option<String>,
+    pub pid: u32,
+    pub wanted: Wanted,
+    pub lasted: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Wanted {
+    Room,
+    SecondCopy,
+    Cluster,
+    Creation,
+    Bytes,
+    Commit,
+    Directory,
+    Lock,
+}
+
+/// What a step's programs have moved through one mount since its server started.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    pub step: String,
+    pub written_bytes: u64,
+    pub read_bytes: u64,
+}
+
+/// The cluster as its catalog has it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Overview {
+    pub members: BTreeMap<NodeId, Member>,
+    /// The nodes that hold a seat in any group.
+    pub seated: BTreeSet<NodeId>,
+    pub rules: Rules,
+    /// `None` if the root group did not answer, in which case all the above may be old.
+    pub steps: Option<BTreeMap<Arc<str>, StepReport>>,
+    /// `None` for each shard that did not answer.
+    pub shards: Vec<Option<ShardStats>>,
+}
+
+/// What stands at a path.
+#[derive(Serialize, Deserialize)]
+pub enum Facts {
+    Missing,
+    /// A file or a symbolic link.
+    Leaf(Listed),
+    Dir(DirInfo),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Listed {
+    pub name: Name,
+    pub entry: Entry,
+    /// Of a growing file.
+    pub progress: Progress,
+}
+
+/// What one mount knows that the catalog does not.
+#[derive(Serialize, Deserialize)]
+pub struct Notes {
+    /// The waits for the path, and the longest others.
+    pub waits: Vec<Wait>,
+    /// The errors that programs were lately given for the path: when, and why.
+    pub errors: Vec<(i64, String)>,
+    /// What the file still needs, if it is being written here.
+    pub needs: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Salvaged {
+    /// The file is committed, so this is all of it.
+    Whole,
+    /// The last committed generation of a file whose rewrite has not committed.
+    Previous,
+    /// The start of a failed generation.
+    Part { cause: String },
+}
+
+impl Wanted {
+    /// Whether it is a writer that waits.
+    pub fn is_stall(self) -> bool {
+        matches!(self, Self::Room | Self::SecondCopy)
+    }
+
+    /// Completes "waits …", before the path.
+    pub fn words(self) -> &'static str {
+        match self {
+            Self::Room => "for room in memory or spill to write",
+            Self::SecondCopy => "for a second copy of",
+            Self::Cluster => "for the cluster to answer about",
+            Self::Creation => "for the creation of",
+            Self::Bytes => "for more bytes of",
+            Self::Commit => "for the commit of",
+            Self::Directory => "for the rest of directory",
+            Self::Lock => "for a lock on",
+        }
+    }
+}
+
+impl Wait {
+    pub fn describe(&self, node: &str) -> String {
+        let who = self
+            .step
+            .as_ref()
+            .map_or("a program".into(), |step| crate::text::safe(step).to_string());
+        let (lasted, path) = (crate::text::span(self.lasted), crate::paths::show(&self.path));
+        format!(
+            "{who} (pid {} on {node}) has waited {lasted} {} {path}",
+            self.pid,
+            self.wanted.words()
+        )
+    }
+}
+
+impl Overview {
+    pub fn answered(&self) -> impl Iterator<Item = &ShardStats> {
+        self.shards.iter().flatten()
+    }
+
+    /// Whether every group answered.
+    pub fn is_complete(&self) -> bool {
+        self.steps.is_some() && !self.shards.is_empty() && self.shards.iter().all(Option::is_some)
+    }
+
+    /// Whether every group answered, has all its voters, and counts no copy on a retired node.
+    pub fn is_settled(&self) -> bool {
+        self.is_complete() && self.answered().all(|shard| shard.settled)
+    }
+
+    /// The sum over the shards that answered.
+    pub fn files(&self) -> FileCounts {
+        self.answered().map(|shard| shard.files).fold(FileCounts::default(), |sum, shard| {
+            FileCounts {
+                growing: sum.growing + shard.growing,
+                committed: sum.committed + shard.committed,
+                failed: sum.failed + shard.failed,
+                freed: sum.freed + shard.freed,
+                under_replicated: sum.under_replicated + shard.under_replicated,
+                lost: sum.lost + shard.lost,
+                unsaved: sum.unsaved + shard.unsaved,
+                committed_bytes: sum.committed_bytes + shard.committed_bytes,
+            }
+        })
+    }
+
+    pub fn lost_paths(&self) -> impl Iterator<Item = &Name> {
+        self.answered().flat_map(|shard| &shard.lost_paths)
+    }
+
+    pub fn failed_paths(&self) -> impl Iterator<Item = &Name> {
+        self.answered().flat_map(|shard| &shard.failed_paths)
+    }
+
+    pub fn name_of(&self, incarnation: Incarnation) -> String {
+        let member = self.members.get(&incarnation.node());
+        member.map_or(format!("node {}", incarnation.node().0), |member| member.host.name.clone())
+    }
+}

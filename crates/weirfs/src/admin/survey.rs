@@ -1,0 +1,178 @@
+//! Asks every node who it is, and compares the answers with the roster.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use serde::Serialize;
+use tokio::time::{Instant, sleep_until};
+use weir_core::{FileCounts, Member, NodeId, Standing};
+use weir_net::NodeSpec;
+
+use super::{Ask, Client, Overview, Vitals};
+use crate::data_dir;
+
+/// How many nodes are asked for the catalog, in case the first is cut off from it.
+const WITNESSES: usize = 3;
+const WITNESS_GAP: Duration = Duration::from_millis(250);
+
+pub struct Survey {
+    pub nodes: Vec<Seen>,
+    pub overview: Option<Overview>,
+}
+
+pub struct Seen {
+    /// Its folders are empty paths if it was added after this copy of the cluster's folder was made.
+    pub spec: NodeSpec,
+    pub state: NodeState,
+    pub vitals: Result<Vitals>,
+    pub member: Option<Member>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    /// A member under its current process.
+    Up,
+    /// Likewise, while its copies move elsewhere.
+    Draining,
+    /// Its server answers, but holds no membership.
+    Joining,
+    /// Paused, cut off, or not this cluster's.
+    Unreachable,
+    /// Nothing listens at its address.
+    Down,
+}
+
+impl Survey {
+    /// Takes a few seconds at most, whatever is dead, paused or without a quorum.
+    pub async fn take(client: &Client) -> Self {
+        let (mut answers, overview) = ask_all(client).await;
+        let mut specs = client.cluster.nodes.clone();
+        let no_members = BTreeMap::new();
+        let members = overview.as_ref().map_or(&no_members, |overview| &overview.members);
+        let is_removed = |id: &NodeId| {
+            members.get(id).is_some_and(|member| member.standing == Standing::Removed)
+        };
+        let newcomers =
+            members.iter().filter(|(id, _)| client.cluster.node(**id).is_none() && !is_removed(id));
+        let newcomers = newcomers.map(async |(&id, Member { host, .. })| {
+            client.net.learn(id, &host.address);
+            let (name, address) = (host.name.clone(), host.address.clone());
+            let spec = NodeSpec { id, name, address, mount: "".into(), data_dir: "".into() };
+            (spec, client.ask_soon(id, &Ask::Vitals).await)
+        });
+        for (spec, vitals) in join_all(newcomers).await {
+            answers.insert(spec.id, vitals);
+            specs.push(spec);
+        }
+        let seen = |spec: NodeSpec| {
+            let (vitals, member) = (answers.remove(&spec.id)?, members.get(&spec.id).cloned());
+            Some(Seen { state: state(&vitals, member.as_ref()), spec, vitals, member })
+        };
+        let nodes =
+            specs.into_iter().filter(|spec| !is_removed(&spec.id)).filter_map(seen).collect();
+        Self { nodes, overview }
+    }
+
+    pub fn files(&self) -> FileCounts {
+        self.overview.as_ref().map(Overview::files).unwrap_or_default()
+    }
+
+    /// Whether every node is a member under its current process, and every committed file has two
+    /// copies on live nodes.
+    pub fn is_healthy(&self) -> bool {
+        let files = self.files();
+        self.nodes.iter().all(|node| matches!(node.state, NodeState::Up | NodeState::Draining))
+            && self.overview.as_ref().is_some_and(Overview::is_settled)
+            && files.under_replicated + files.lost == 0
+    }
+
+    /// Whether every server answers, and the catalog has yet to catch up with that.
+    pub fn is_settling(&self) -> bool {
+        self.nodes.iter().all(|node| node.vitals.is_ok())
+            && (self.nodes.iter().any(|node| node.state == NodeState::Joining)
+                || !self.overview.as_ref().is_some_and(Overview::is_settled))
+    }
+
+    /// The nodes that answered.
+    pub fn answering(&self) -> impl Iterator<Item = (&NodeSpec, &Vitals)> {
+        self.nodes.iter().filter_map(|node| Some((&node.spec, node.vitals.as_ref().ok()?)))
+    }
+}
+
+impl Seen {
+    pub fn pid(&self) -> Option<u32> {
+        match (&self.vitals, self.state) {
+            (Ok(vitals), _) => Some(vitals.pid),
+            (_, NodeState::Down) => None,
+            _ => (data_dir::holder(&self.spec.data_dir).map(|pid| pid.as_raw_pid() as u32))
+                .or(self.member.as_ref().map(|member| member.host.pid)),
+        }
+    }
+}
+
+impl NodeState {
+    pub fn word(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
+fn state(vitals: &Result<Vitals>, member: Option<&Member>) -> NodeState {
+    match (vitals, member) {
+        (Err(error), _) if Client::is_down(error) => NodeState::Down,
+        (Err(_), _) => NodeState::Unreachable,
+        (Ok(vitals), Some(member))
+            if vitals.serving && vitals.incarnation == Some(member.incarnation) =>
+        {
+            match member.standing {
+                Standing::Up => NodeState::Up,
+                Standing::Draining => NodeState::Draining,
+                Standing::Retired | Standing::Removed => NodeState::Joining,
+            }
+        }
+        (Ok(_), _) => NodeState::Joining,
+    }
+}
+
+/// The catalog is asked for as soon as a member answers, so silent nodes delay it by nothing.
+async fn ask_all(client: &Client) -> (BTreeMap<NodeId, Result<Vitals>>, Option<Overview>) {
+    let ask = |node: &NodeSpec| {
+        client.ask_soon::<Vitals>(node.id, &Ask::Vitals).map({
+            let id = node.id;
+            move |vitals| (id, vitals)
+        })
+    };
+    let mut asking: FuturesUnordered<_> = client.cluster.nodes.iter().map(ask).collect();
+    let (mut answers, mut best, mut called) = (BTreeMap::new(), None::<Overview>, 0);
+    let start = Instant::now();
+    let witness = async |id, turn: usize| {
+        sleep_until(start + WITNESS_GAP * turn as u32).await;
+        client.overview(id).await
+    };
+    let mut witnesses = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            Some((id, vitals)) = asking.next() => {
+                let is_last_hope = asking.is_empty() && called == 0;
+                let serving = vitals.as_ref().is_ok_and(|vitals| vitals.serving);
+                answers.insert(id, vitals);
+                // Even a node without a lease can say which members it last knew.
+                let answering = || answers.iter().find(|(_, vitals)| vitals.is_ok()).map(|(id, _)| *id);
+                let chosen = if serving { Some(id) } else { is_last_hope.then(answering).flatten() };
+                if let Some(id) = chosen.filter(|_| called < WITNESSES) {
+                    witnesses.push(witness(id, called));
+                    called += 1;
+                }
+            }
+            Some(overview) = witnesses.next(), if !best.as_ref().is_some_and(Overview::is_complete) => {
+                let worth = |overview: &Overview| (overview.steps.is_some(), overview.answered().count());
+                best = best.into_iter().chain(overview).max_by_key(worth);
+            }
+            else => return (answers, best),
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! `weir down`. Every node saves before any stops, so a full disk is found while nothing is lost.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use rustix::process::Signal;
+use tokio::time::{Instant, sleep};
+use weir_net::{Cluster, NodeSpec};
+
+use crate::admin::{Ask, Client, NodeState, Refused, Seen, Survey};
+use crate::launch::local::Process;
+use crate::{data_dir, folder, mountpoint, text};
+
+/// How long `save_to` copies are waited for while none of them finishes.
+const SAVE_PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Delete every file instead of saving it
+    #[arg(long)]
+    discard: bool,
+}
+
+pub async fn run(dir: &Path, Args { discard }: Args) -> Result<()> {
+    let _lock = folder::lock(&Cluster::load(dir)?.dir)?;
+    let client = Client::load(dir)?;
+    let here = folder::nodes_here(&client.cluster);
+    let processes: Vec<Process> = here.iter().filter_map(|node| Process::of(node)).collect();
+    // A paused server may hold the only copy of a file.
+    processes.iter().for_each(|process| process.signal(Signal::CONT));
+    let survey = finish_save_to(&client).await;
+    let running: Vec<&NodeSpec> = survey.answering().map(|(node, _)| node).collect();
+    if !discard {
+        let failures = tell(&client, &running, &Ask::Persist).await;
+        if let Some((node, error)) = failures.iter().find(|(_, error)| error.is::<Refused>()) {
+            bail!(
+                "{} cannot save its files: {error}. Nothing was stopped: make room on its disk or delete files, \
+                 or give them all up with `weir down --discard`",
+                node.name
+            );
+        }
+    }
+    let failures = tell(&client, &running, &Ask::Stop { discard }).await;
+    join_all(processes.iter().map(|process| process.end(Duration::from_secs(3)))).await;
+    clear_here(&here, discard).await?;
+    for (node, error) in &failures {
+        eprintln!("weir: {} did not stop cleanly: {error:#}", node.name);
+    }
+    summarize(&survey, &failures, discard);
+    let elsewhere =
+        || survey.nodes.iter().filter(|node| here.iter().all(|local| local.id != node.spec.id));
+    let stopped: Vec<_> = elsewhere()
+        .filter(|node| node.state == NodeState::Down)
+        .map(|node| &node.spec.name)
+        .collect();
+    if discard && !stopped.is_empty() {
+        eprintln!(
+            "weir: {} were not running; run this on their hosts too, unless you have",
+            text::some_of(stopped)
+        );
+    }
+    let is_left = |node: &&Seen| {
+        node.state == NodeState::Unreachable
+            || failures.iter().any(|(failed, _)| failed.id == node.spec.id)
+    };
+    let left: Vec<_> = elsewhere().filter(is_left).map(|node| &node.spec.name).collect();
+    ensure!(
+        left.is_empty(),
+        "{} may still be running; run this on their hosts too",
+        text::some_of(left)
+    );
+    ensure!(
+        discard || !failures.iter().any(|(_, error)| error.is::<Refused>()),
+        "not every file was saved"
+    );
+    Ok(())
+}
+
+/// Kills whichever of this host's `nodes` still run, and removes their mounts.
+pub async fn clear_here(nodes: &[&NodeSpec], discard: bool) -> Result<()> {
+    let clear = async |node: &&NodeSpec| {
+        if let Some(process) = Process::of(node) {
+            process.end(Duration::ZERO).await?;
+        }
+        mountpoint::remove(&node.mount)?;
+        if discard { data_dir::wipe(&node.data_dir) } else { Ok(()) }.context(node.name.clone())
+    };
+    join_all(nodes.iter().map(clear)).await.into_iter().collect()
+}
+
+async fn finish_save_to(client: &Client) -> Survey {
+    let (mut fewest, mut since) = (u64::MAX, Instant::now());
+    loop {
+        let survey = Survey::take(client).await;
+        let files = survey.files();
+        if files.unsaved < fewest {
+            (fewest, since) = (files.unsaved, Instant::now());
+        }
+        if files.unsaved == 0 || since.elapsed() > SAVE_PATIENCE {
+            return survey;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Asks all of `nodes` at once, and returns those that failed.
+async fn tell<'n>(
+    client: &Client,
+    nodes: &[&'n NodeSpec],
+    ask: &Ask,
+) -> Vec<(&'n NodeSpec, anyhow::Error)> {
+    let tell = async |node: &&'n NodeSpec| {
+        let answer = client.while_alive(node.id, client.ask::<()>(node.id, ask)).await;
+        answer.err().map(|error| (*node, error))
+    };
+    join_all(nodes.iter().map(tell)).await.into_iter().flatten().collect()
+}
+
+fn summarize(survey: &Survey, failures: &[(&NodeSpec, anyhow::Error)], discard: bool) {
+    let (files, running) = (survey.files(), survey.answering().count());
+    if files.unsaved > 0 {
+        let fate = if discard { "and are gone" } else { "and will be after `weir up`" };
+        let unsaved = text::count(files.unsaved, "file");
+        eprintln!(
+            "weir: {unsaved} could not be copied to save_to, {fate}; the nodes' logs say why"
+        );
+    }
+    let stopped = if running == 0 {
+        "No node was running".into()
+    } else {
+        format!("Stopped {}", text::count(running, "node"))
+    };
+    if discard {
+        return println!("{stopped}. All files are discarded.");
+    }
+    let silent = survey.nodes.iter().filter(|node| node.vitals.is_err()).map(|node| &node.spec);
+    let absent: Vec<_> =
+        silent.chain(failures.iter().map(|(node, _)| *node)).map(|node| &node.name).collect();
+    let was_clean = running == 0 && survey.nodes.iter().all(|node| node.state == NodeState::Down);
+    if absent.len() > 1 && !was_clean {
+        eprintln!(
+            "weir: {} saved nothing, so files that only they held in memory are lost",
+            text::some_of(absent)
+        );
+    }
+    if let Some(overview) = survey.overview.as_ref().filter(|_| files.lost > 0) {
+        let (lost, paths) =
+            (text::count(files.lost, "committed file"), text::some_of(overview.lost_paths()));
+        eprintln!("weir: no running node held {lost}: {paths}");
+    }
+    if files.growing > 0 {
+        eprintln!(
+            "weir: {} had not been committed, and will have failed",
+            text::count(files.growing, "growing file")
+        );
+    }
+    match survey.overview.as_ref().filter(|overview| overview.is_complete()) {
+        Some(_) => println!(
+            "{stopped}. {} will be back after `weir up`.",
+            text::count(files.committed - files.lost, "committed file")
+        ),
+        None => println!("{stopped}."),
+    }
+}

@@ -1,0 +1,46 @@
+//! `weir init`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+
+use crate::folder::{Place, Recipe};
+use crate::{server, text};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A host to run a node on; give three or more, with commas or the flag again. The port is 7744
+    /// unless given
+    #[arg(
+        long = "host",
+        visible_alias = "hosts",
+        value_name = "[NAME=]HOST[:PORT]",
+        value_delimiter = ',',
+        required = true
+    )]
+    hosts: Vec<Place>,
+    /// Mount at this same path on every host
+    #[arg(long, value_name = "DIR", conflicts_with = "mount_dir")]
+    mount: Option<PathBuf>,
+    #[command(flatten)]
+    recipe: Recipe,
+    #[command(flatten)]
+    server: server::Options,
+}
+
+pub fn run(dir: &Path, args: Args) -> Result<()> {
+    let mut cluster = args.recipe.create(dir, args.hosts, args.recipe.rules()?)?;
+    if let Some(mount) = args.mount {
+        let mount = std::path::absolute(mount)?;
+        cluster.nodes.iter_mut().for_each(|node| node.mount = mount.clone());
+        cluster.save()?;
+    }
+    args.server.remember(&cluster.dir)?;
+    let (nodes, dir) = (text::count(cluster.nodes.len(), "node"), text::path(&cluster.dir));
+    println!("Made a cluster of {nodes} in {dir}.");
+    println!(
+        "Copy that folder to each host that cannot see it, and keep it private: it holds the secret."
+    );
+    println!("Then run `weir up` on each host, or `weir node` under a service manager.");
+    Ok(())
+}

@@ -1,0 +1,182 @@
+//! `weir add` and `weir drain`: changing the set of nodes while a night runs.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tokio::time::{Instant, sleep};
+use weir_core::RootOp;
+use weir_net::NodeSpec;
+
+use crate::admin::{Ask, Client, NodeState, Seen, Survey};
+use crate::commands::{down, up};
+use crate::folder::{self, LEAST_NODES, Place};
+use crate::launch::local::Process;
+use crate::launch::ports::Ports;
+use crate::{host, launch, text};
+
+#[derive(clap::Args)]
+pub struct AddArgs {
+    /// Where the node runs [default: here, in a cluster that is all on this host]
+    #[arg(long, value_name = "[NAME=]HOST[:PORT]")]
+    host: Option<Place>,
+}
+
+#[derive(clap::Args)]
+pub struct DrainArgs {
+    /// The node to take out
+    #[arg(value_name = "NAME")]
+    node: String,
+    /// Do not wait for its tasks, which fail, or for lost files that its disk may hold
+    #[arg(long)]
+    force: bool,
+}
+
+pub async fn add(dir: &Path, args: AddArgs) -> Result<()> {
+    let mut ports = Ports::default();
+    let (cluster, id) = folder::edit(dir, |cluster| {
+        ensure!(
+            args.host.is_some() || up::is_local(cluster),
+            "say where the node runs, with --host"
+        );
+        let place = args
+            .host
+            .map_or_else(|| ports.next(&up::addresses(cluster)).map(Place::unnamed), Ok)?;
+        place.add_to(cluster)
+    })?;
+    let client = Client::new(cluster)?;
+    let node = client.cluster.node(id).context("the node is not in the cluster's folder")?;
+    if !host::owns(&node.address) {
+        println!(
+            "Added {}. Give its host this cluster folder as it is now, and run `weir up` there.",
+            node.name
+        );
+    } else if Survey::take(&client).await.answering().next().is_none() {
+        println!("Added {}. `weir up` starts it with the others.", node.name);
+    } else {
+        launch::start_here(&client, &[node]).await?;
+        launch::wait_until_ready(&client, &[node]).await?;
+        println!("{} is up, mounted at {}", node.name, text::path(&node.mount));
+    }
+    Ok(())
+}
+
+/// Each stage may be repeated, so a drain that was interrupted is finished by running it again.
+pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Result<()> {
+    let client = Client::load(dir)?;
+    let node = folder::node_named(&client.cluster, &name)?;
+    client.serving_node().await?;
+    let survey = Survey::take(&client).await;
+    let staying = survey
+        .nodes
+        .iter()
+        .filter(|other| other.spec.id != node.id && other.state == NodeState::Up)
+        .count();
+    ensure!(
+        staying >= LEAST_NODES,
+        "only {} would stay up, and a cluster needs {LEAST_NODES}; `weir add` one first",
+        text::count(staying, "node")
+    );
+    let seen = survey.nodes.iter().find(|seen| seen.spec.id == node.id);
+    if seen.is_some_and(|seen| seen.member.as_ref().is_some_and(|member| member.is_live())) {
+        client.change(&Ask::Change(RootOp::Drain { node: node.id })).await?;
+    }
+    if !force {
+        wait_while(&client, node, |_, seen| Ok(work_left(seen))).await?;
+    }
+    // A node that does not answer has no mount to close.
+    let _ = client.ask_soon::<()>(node.id, &Ask::Unmount).await;
+    wait_while(&client, node, |survey, seen| {
+        Ok(work_left(seen).filter(|_| !force).or(copies_left(survey, seen, force)?))
+    })
+    .await?;
+    if seen.is_some_and(|seen| seen.member.is_some()) {
+        client.change(&Ask::Change(RootOp::Remove { node: node.id })).await?;
+    }
+    dismiss(&client, node).await?;
+    folder::edit(dir, |cluster| {
+        cluster.nodes.retain(|other| other.id != node.id);
+        Ok(())
+    })?;
+    println!("{name} is drained and out of the cluster.");
+    Ok(())
+}
+
+/// Waits until `obstacle` finds none, and says now and then what it is.
+async fn wait_while(
+    client: &Client,
+    node: &NodeSpec,
+    obstacle: impl Fn(&Survey, &Seen) -> Result<Option<String>>,
+) -> Result<()> {
+    let (mut said, mut said_at) = (String::new(), Instant::now());
+    loop {
+        let survey = Survey::take(client).await;
+        ensure!(
+            survey.answering().next().is_some(),
+            "the cluster has stopped; run this again after `weir up`"
+        );
+        let Some(seen) = survey.nodes.iter().find(|seen| seen.spec.id == node.id) else {
+            return Ok(());
+        };
+        let Some(obstacle) = obstacle(&survey, seen)? else { return Ok(()) };
+        if seen.state == NodeState::Up {
+            // It has joined again since the drain began, as a member that stays.
+            client.change(&Ask::Change(RootOp::Drain { node: node.id })).await?;
+        }
+        if obstacle != said && said_at.elapsed() > Duration::from_secs(2) {
+            eprintln!("{}: waiting for {obstacle}", node.name);
+            (said, said_at) = (obstacle, Instant::now());
+        }
+        sleep(Duration::from_millis(100 + 2 * survey.nodes.len() as u64)).await;
+    }
+}
+
+fn work_left(node: &Seen) -> Option<String> {
+    let usage = node.vitals.as_ref().ok()?.usage;
+    let (tasks, files) =
+        (text::count(usage.tasks, "task"), text::count(usage.growing_files, "growing file"));
+    (usage.tasks + usage.growing_files > 0)
+        .then(|| format!("its {tasks} and {files} to end (--force fails them)"))
+}
+
+fn copies_left(survey: &Survey, node: &Seen, force: bool) -> Result<Option<String>> {
+    let Some(overview) = survey.overview.as_ref().filter(|overview| overview.is_settled()) else {
+        return Ok(Some("the catalog to settle".into()));
+    };
+    let files = overview.files();
+    ensure!(
+        files.lost == 0 || force,
+        "{} lost, and a copy may be on this node's disk; start it or delete them, or add --force",
+        text::count(files.lost, "file")
+    );
+    Ok(if node.state == NodeState::Up {
+        Some("the drain to begin".into())
+    } else if files.under_replicated > files.lost {
+        Some(format!(
+            "{} to be copied to other nodes",
+            text::count(files.under_replicated - files.lost, "file")
+        ))
+    } else {
+        overview.seated.contains(&node.spec.id).then(|| "its seats in the catalog to move".into())
+    })
+}
+
+/// Stops a node that has been removed, and empties its disk.
+async fn dismiss(client: &Client, node: &NodeSpec) -> Result<()> {
+    let process = Process::of(node);
+    let stopped =
+        client.while_alive(node.id, client.ask::<()>(node.id, &Ask::Stop { discard: true })).await;
+    if let Some(process) = process {
+        process.end(Duration::from_secs(3)).await?;
+    }
+    if host::owns(&node.address) {
+        down::clear_here(&[node], true).await?;
+    } else if stopped.is_err() {
+        eprintln!(
+            "weir: {} did not answer; stop it on its host, and delete {}",
+            node.name,
+            text::path(&node.data_dir)
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,17 @@
+//! One module for each command, or family of commands.
+
+pub mod check;
+pub mod doctor;
+pub mod down;
+pub mod init;
+pub mod ls;
+pub mod manual;
+pub mod members;
+pub mod run;
+pub mod salvage;
+pub mod status;
+pub mod steer;
+pub mod top;
+pub mod up;
+pub mod wait;
+pub mod why;

@@ -1,0 +1,144 @@
+//! `weir run`. It starts no thread and no runtime, since every task pays for its start.
+
+use std::ffi::OsString;
+use std::io::{BufRead, BufReader, ErrorKind, Write};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::process::{Command, ExitCode};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use weir_net::{Cluster, NodeSpec};
+
+use crate::task::supervise::{Supervised, supervise};
+use crate::task::{Begin, Begun, Ending, Report, SocketPath, to_line};
+use crate::{folder, text};
+
+/// The exit status when the fault is not the command's.
+pub const FAILED: u8 = 125;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The step that this task belongs to
+    #[arg(long, value_name = "NAME")]
+    step: String,
+    /// The node to run on, where this host has several [default: the first that runs]
+    #[arg(long, value_name = "NAME", env = "WEIR_NODE")]
+    node: Option<String>,
+    /// Send every file call through the mount
+    #[arg(long, hide = true)]
+    no_preload: bool,
+    /// The command and its arguments. It finds the mount in WEIR_MOUNT
+    #[arg(value_name = "CMD", required = true, trailing_var_arg = true)]
+    command: Vec<OsString>,
+}
+
+pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
+    ensure!((1..=255).contains(&args.step.len()), "a step's name has from 1 to 255 bytes");
+    let cluster = Cluster::load(dir)?;
+    let (node, socket) = connect(&cluster, args.node.as_deref())?;
+    let mut server = Server { name: &node.name, socket: BufReader::new(socket) };
+    let begun: Result<Begun, String> = server.ask(&Begin { step: args.step.clone() })?;
+    if let Some(similar) = begun.map_err(|refusal| anyhow!(refusal))?.similar_step {
+        eprintln!(
+            "weir: no rule names step {}; did you mean {}?",
+            text::safe(&args.step),
+            text::safe(similar)
+        );
+    }
+    let mut command = Command::new(&args.command[0]);
+    command
+        .args(&args.command[1..])
+        .env("WEIR_MOUNT", &node.mount)
+        .env("WEIR_CLUSTER", &cluster.dir);
+    let ending = match supervise(command) {
+        Ok(Supervised { command: Ending::Exited(0), interrupted_by: Some(signal) }) => {
+            Ending::Signalled(signal)
+        }
+        Ok(Supervised { command, .. }) => command,
+        Err(error) => {
+            eprintln!("weir: cannot run {}: {error}", text::path(args.command[0].as_ref()));
+            Ending::Exited(if error.kind() == ErrorKind::NotFound { 127 } else { 126 })
+        }
+    };
+    let report = server.ask::<Report>(&ending).context("the task has failed");
+    let succeeded = report.map(|report| tell(&report)).unwrap_or_else(|error| {
+        eprintln!("weir: {error:#}");
+        false
+    });
+    Ok(ExitCode::from(match ending {
+        Ending::Exited(0) if !succeeded => FAILED,
+        Ending::Exited(code) => code as u8,
+        Ending::Signalled(signal) => 128 + signal as u8,
+    }))
+}
+
+/// Says what went wrong, and returns whether nothing did.
+fn tell(report: &Report) -> bool {
+    for problem in &report.problems {
+        eprintln!("weir: {}", text::printable(problem));
+    }
+    if !report.succeeded && report.committed_count > 0 {
+        eprintln!(
+            "weir: the task failed after it had committed {}:",
+            text::count(report.committed_count, "file")
+        );
+        report.committed.iter().for_each(|path| eprintln!("  {path}"));
+        if let more @ 1.. = report.committed_count.saturating_sub(report.committed.len() as u64) {
+            eprintln!("  and {more} more");
+        }
+    }
+    report.succeeded
+}
+
+/// Only a node on this host has a socket that takes a connection.
+fn connect<'c>(cluster: &'c Cluster, name: Option<&str>) -> Result<(&'c NodeSpec, UnixStream)> {
+    let dial = |node: &NodeSpec| UnixStream::connect(SocketPath::new(&node.data_dir)?.get());
+    if let Some(name) = name {
+        let node = folder::node_named(cluster, name)?;
+        return match dial(node) {
+            Ok(socket) => Ok((node, socket)),
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                bail!("node {name} belongs to another user")
+            }
+            Err(_) => bail!("node {name} is not running on this host; start it with `weir up`"),
+        };
+    }
+    // Relative paths go through the mount that the caller stands in, so that node comes first.
+    let here = std::env::current_dir().unwrap_or_default();
+    let mut nodes =
+        cluster.nodes.iter().filter(|node| here.starts_with(&node.mount)).chain(&cluster.nodes);
+    nodes
+        .find_map(|node| Some((node, dial(node).ok()?)))
+        .context("no node is running on this host; start one with `weir up`")
+}
+
+struct Server<'n> {
+    name: &'n str,
+    socket: BufReader<UnixStream>,
+}
+
+impl Server<'_> {
+    fn ask<T: DeserializeOwned>(&mut self, message: &impl Serialize) -> Result<T> {
+        let gone = || format!("the server of node {} has stopped", self.name);
+        self.socket.get_mut().write_all(&to_line(message)?).map_err(|_| anyhow!(gone()))?;
+        self.socket.get_ref().set_read_timeout(Some(Duration::from_secs(15)))?;
+        let mut line = Vec::new();
+        while self
+            .socket
+            .read_until(b'\n', &mut line)
+            .is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+        {
+            eprintln!(
+                "weir: still waiting for node {}; `weir status` shows what it lacks",
+                self.name
+            );
+            self.socket.get_ref().set_read_timeout(None)?;
+        }
+        ensure!(line.ends_with(b"\n"), gone());
+        serde_json::from_slice(&line)
+            .context("the server is from another release of weir; restart it")
+    }
+}

@@ -1,0 +1,289 @@
+//! `weir status`.
+
+use std::path::Path;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use weir_core::{Standing, StepReport};
+
+use crate::admin::{Client, NodeState, Overview, Seen, Survey, Wait};
+use crate::text;
+
+/// How many waits are shown as text.
+const WAITS_SHOWN: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
+    let survey = Survey::take(&Client::load(dir)?).await;
+    if args.json {
+        println!("{:#}", to_json(&survey));
+        return Ok(());
+    }
+    println!("{}", headline(&survey));
+    problems(&survey).iter().for_each(|problem| println!("  {problem}"));
+    println!(
+        "\n{}",
+        text::table(
+            &["NODE", "STATE", "PID", "MEMORY", "SPILL", "TASKS", "MOUNT"],
+            survey.nodes.iter().map(node_row)
+        )
+    );
+    let steps: Vec<_> = survey.overview.iter().flat_map(step_rows).collect();
+    if !steps.is_empty() {
+        println!("\n{}", text::table(&["STEP", "STATE", "RUNNING", "SUCCEEDED", "FAILED"], steps));
+    }
+    let waits = waits(&survey);
+    if !waits.is_empty() {
+        println!("\nWaiting (`weir why PATH` explains):");
+        waits
+            .iter()
+            .take(WAITS_SHOWN)
+            .for_each(|(node, wait)| println!("  {}", wait.describe(node)));
+    }
+    Ok(())
+}
+
+pub fn headline(survey: &Survey) -> String {
+    let up = survey
+        .nodes
+        .iter()
+        .filter(|node| matches!(node.state, NodeState::Up | NodeState::Draining))
+        .count();
+    let health = if survey.is_healthy() { "healthy" } else { "NOT healthy" };
+    let nodes = format!("{health}: {up} of {} up", text::count(survey.nodes.len(), "node"));
+    if survey.overview.iter().all(|overview| overview.answered().next().is_none()) {
+        return nodes;
+    }
+    let files = survey.files();
+    let (committed, bytes) =
+        (text::count(files.committed, "file"), text::size(files.committed_bytes));
+    format!(
+        "{nodes}; {committed} committed ({bytes}), {} growing, {} failed, {} freed",
+        files.growing, files.failed, files.freed
+    )
+}
+
+/// What an operator should know about, each with what to do.
+pub fn problems(survey: &Survey) -> Vec<String> {
+    let mut problems = Vec::new();
+    let advice = [
+        (NodeState::Down, "down; `weir up` starts the nodes of this host"),
+        (
+            NodeState::Unreachable,
+            "not answering; a node that was paused or cut off rejoins by itself",
+        ),
+        (
+            NodeState::Joining,
+            "running but not a member, so programs there wait; joining needs most of the catalog's voters",
+        ),
+    ];
+    for (state, advice) in advice {
+        let names: Vec<_> = survey
+            .nodes
+            .iter()
+            .filter(|node| node.state == state)
+            .map(|node| &node.spec.name)
+            .collect();
+        problems.extend((!names.is_empty()).then(|| format!("{}: {advice}", text::some_of(names))));
+    }
+    let rejection = |node: &Seen| match node.vitals.as_ref().err()?.downcast_ref()? {
+        error @ weir_net::DialError::Rejected { .. } => {
+            Some(format!("{}: {error}", node.spec.name))
+        }
+        _ => None,
+    };
+    problems.extend(survey.nodes.iter().filter_map(rejection).take(3));
+    problems.extend(survey.overview.iter().flat_map(catalog_problems));
+    let of_disks = survey
+        .answering()
+        .flat_map(|(node, vitals)| vitals.problems.iter().map(|problem| (&node.name, problem)));
+    problems.extend(
+        of_disks.take(10).map(|(name, problem)| format!("{name}: {}", text::printable(problem))),
+    );
+    let stalled: Vec<_> =
+        survey.answering().filter(|(_, vitals)| vitals.usage.stalled_writers > 0).collect();
+    if !stalled.is_empty() {
+        let names = text::some_of(stalled.iter().map(|(node, _)| &node.name));
+        let relief = survey.overview.as_ref().map_or("", relief);
+        problems.push(format!(
+            "{names}: writers are stalled until there is room in memory or spill. {relief}"
+        ));
+    }
+    problems
+}
+
+/// What will end a stall.
+pub fn relief(overview: &Overview) -> &'static str {
+    if overview.rules.pipeline.files.iter().any(|rule| rule.keep != weir_rules::Keep::UntilDeleted)
+    {
+        "They go on once `keep` rules free files, files are deleted, or `weir add` adds a node"
+    } else {
+        "No rule frees any file, so once the spill is full nothing will make room until files are deleted, \
+         `weir apply` adds a `keep` rule, or `weir add` adds a node"
+    }
+}
+
+fn catalog_problems(overview: &Overview) -> Vec<String> {
+    let mut problems = Vec::new();
+    let files = overview.files();
+    if !overview.is_complete() {
+        let (answered, shards) = (overview.answered().count(), overview.shards.len());
+        problems.push(format!(
+            "{answered} of the catalog's {shards} shards answered, and only their files are counted"
+        ));
+    } else if !overview.is_settled() {
+        problems.push("the catalog is catching up with a change of members".into());
+    }
+    if files.lost > 0 {
+        let (lost, paths) =
+            (text::count(files.lost, "committed file"), text::some_of(overview.lost_paths()));
+        problems.push(format!(
+            "{lost} lost, unless a node comes back with a copy on its disk: {paths}"
+        ));
+    }
+    if files.under_replicated > files.lost {
+        problems.push(format!(
+            "{} waiting for a second copy",
+            text::count(files.under_replicated - files.lost, "file")
+        ));
+    }
+    if files.failed > 0 {
+        problems.push(format!(
+            "{} failed: {}",
+            text::count(files.failed, "file"),
+            text::some_of(overview.failed_paths())
+        ));
+    }
+    if files.unsaved > 0 {
+        problems
+            .push(format!("{} still to be copied to save_to", text::count(files.unsaved, "file")));
+    }
+    problems
+}
+
+/// Stalled writers first, then the longest waits.
+pub fn waits(survey: &Survey) -> Vec<(&str, &Wait)> {
+    let of_nodes = survey
+        .answering()
+        .flat_map(|(node, vitals)| vitals.waits.iter().map(|wait| (&*node.name, wait)));
+    let mut waits: Vec<_> = of_nodes.collect();
+    waits.sort_by_key(|(_, wait)| (!wait.wanted.is_stall(), std::cmp::Reverse(wait.lasted)));
+    waits
+}
+
+fn node_row(node: &Seen) -> Vec<String> {
+    let mut state = node.state.word();
+    if let Some(member) = node.member.as_ref().filter(|member| member.standing == Standing::Retired)
+    {
+        state = format!("{state} since {}", text::moment(member.since_ns));
+    }
+    let pid = node.pid().map_or("-".into(), |pid| pid.to_string());
+    let share = |used, limit| format!("{} of {}", text::size(used), text::size(limit));
+    let [memory, spill, tasks] =
+        node.vitals.as_ref().map_or(["-"; 3].map(String::from), |vitals| {
+            let usage = vitals.usage;
+            [
+                share(usage.memory_bytes, usage.memory_limit_bytes),
+                share(usage.spill_bytes, usage.spill_limit_bytes),
+                usage.tasks.to_string(),
+            ]
+        });
+    vec![
+        node.spec.name.clone(),
+        state,
+        pid,
+        memory,
+        spill,
+        tasks,
+        text::path(&node.spec.mount).to_string(),
+    ]
+}
+
+/// Every step that a rule names or a task has run under, unless the root group did not answer.
+pub fn steps(overview: &Overview) -> Vec<(&str, StepReport)> {
+    let Some(reports) = &overview.steps else { return Vec::new() };
+    let mut names = overview.rules.pipeline.step_names();
+    names.extend(reports.keys().map(|name| &**name));
+    let idle = StepReport { state: Default::default(), running: 0, succeeded: 0, failed: 0 };
+    names.into_iter().map(|name| (name, reports.get(name).unwrap_or(&idle).clone())).collect()
+}
+
+pub fn tasks_wanted(overview: &Overview, step: &str) -> Option<u64> {
+    overview.rules.pipeline.steps.get(step)?.tasks
+}
+
+pub fn step_state(report: &StepReport) -> String {
+    format!("{:?}", report.state).to_lowercase()
+}
+
+pub fn step_rows(overview: &Overview) -> Vec<Vec<String>> {
+    let row = |(name, report): (&str, StepReport)| {
+        let wanted =
+            tasks_wanted(overview, name).map_or(String::new(), |tasks| format!(" of {tasks}"));
+        let succeeded = format!("{}{wanted}", report.succeeded);
+        vec![
+            text::safe(name).to_string(),
+            step_state(&report),
+            report.running.to_string(),
+            succeeded,
+            report.failed.to_string(),
+        ]
+    };
+    steps(overview).into_iter().map(row).collect()
+}
+
+fn to_json(survey: &Survey) -> Value {
+    let overview = survey.overview.as_ref();
+    let paths = |paths: Vec<&weir_core::Name>| {
+        Value::from_iter(paths.into_iter().map(|path| String::from_utf8_lossy(path)))
+    };
+    let step = |overview, (name, report): (&str, StepReport)| {
+        json!({
+            "name": name, "state": step_state(&report), "tasks": tasks_wanted(overview, name),
+            "running": report.running, "succeeded": report.succeeded, "failed": report.failed,
+        })
+    };
+    let wait = |(node, wait): (&str, &Wait)| {
+        json!({
+            "node": node, "step": wait.step, "pid": wait.pid, "path": String::from_utf8_lossy(&wait.path),
+            "for": wait.wanted, "seconds": wait.lasted.as_secs_f64(),
+        })
+    };
+    json!({
+        "healthy": survey.is_healthy(),
+        "problems": problems(survey),
+        "nodes": Value::from_iter(survey.nodes.iter().map(node_json)),
+        "files": survey.files(),
+        "lost_paths": paths(overview.into_iter().flat_map(Overview::lost_paths).collect()),
+        "failed_paths": paths(overview.into_iter().flat_map(Overview::failed_paths).collect()),
+        "catalog": {
+            "complete": overview.is_some_and(Overview::is_complete),
+            "settled": overview.is_some_and(Overview::is_settled),
+            "shards": overview.map(|overview| overview.shards.len()),
+            "rules_version": overview.map(|overview| overview.rules.version),
+        },
+        "steps": Value::from_iter(overview.into_iter().flat_map(|overview| steps(overview).into_iter().map(move |report| step(overview, report)))),
+        "waits": Value::from_iter(waits(survey).into_iter().map(wait)),
+    })
+}
+
+fn node_json(node: &Seen) -> Value {
+    let mut fields = json!({
+        "name": node.spec.name, "state": node.state, "pid": node.pid(), "address": node.spec.address,
+        "mount": node.spec.mount.to_string_lossy(), "data_dir": node.spec.data_dir.to_string_lossy(),
+    });
+    let more = match &node.vitals {
+        Ok(vitals) => vec![json!({ "version": vitals.version }), json!(vitals.usage)],
+        Err(error) => vec![json!({ "error": format!("{error:#}") })],
+    };
+    for (key, value) in more.iter().filter_map(Value::as_object).flatten() {
+        fields[key] = value.clone();
+    }
+    fields
+}

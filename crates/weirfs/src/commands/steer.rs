@@ -1,0 +1,123 @@
+//! `weir apply`, `weir expect` and `weir finish`: changing a night while it runs.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use tokio::time::{Instant, sleep};
+use weir_core::RootOp;
+
+use crate::admin::{Ask, Client, Facts};
+use crate::commands::{check, status};
+use crate::{folder, paths, text};
+
+#[derive(clap::Args)]
+pub struct ApplyArgs {
+    /// The pipeline file that replaces the one in force
+    file: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct ExpectArgs {
+    /// A directory whose rule counts files
+    dir: PathBuf,
+    /// How many committed files make it fire
+    #[arg(long, value_name = "N")]
+    files: u64,
+}
+
+#[derive(clap::Args)]
+pub struct FinishArgs {
+    /// The step that has ended
+    step: String,
+    /// It has failed, rather than succeeded
+    #[arg(long)]
+    failed: bool,
+}
+
+pub async fn apply(dir: &Path, args: ApplyArgs) -> Result<()> {
+    let rules = check::rules_for_servers(&args.file)?;
+    if !put_in_force(&Client::load(dir)?, rules.clone()).await? {
+        println!("These rules are already in force.");
+    }
+    let remember = |cluster: &mut weir_net::Cluster| {
+        cluster.rules = rules;
+        Ok(())
+    };
+    // The catalog has them now. The folder's copy only matters after `weir down --discard`.
+    if let Err(error) = folder::edit(dir, remember) {
+        eprintln!("weir: the cluster's folder keeps the old rules: {error:#}");
+    }
+    Ok(())
+}
+
+/// Returns whether `rules` were new, once every shard goes by them.
+pub async fn put_in_force(client: &Client, rules: String) -> Result<bool> {
+    let overview = client.overview(client.serving_node().await?).await?;
+    if overview.is_complete() && *overview.rules.text == rules {
+        return Ok(false);
+    }
+    let node = client.change(&Ask::Change(RootOp::Apply { rules: rules.into() })).await?;
+    let deadline = Instant::now() + client.catalog_limit();
+    loop {
+        let overview = client.overview(node).await?;
+        if overview.is_complete()
+            && overview.answered().all(|shard| shard.rules_version >= overview.rules.version)
+        {
+            println!("The new rules are in force.");
+            return Ok(true);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "the rules are logged, but a part of the catalog has yet to take them up; see `weir status`"
+        );
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub async fn expect(dir: &Path, args: ExpectArgs) -> Result<()> {
+    let client = Client::load(dir)?;
+    let path = paths::inside(&client.cluster, &args.dir)?;
+    let node = client.change(&Ask::Expect { dir: path.clone(), files: args.files }).await?;
+    if let Facts::Dir(info) = client.ask_catalog(node, &Ask::Inspect(path.clone())).await? {
+        let (shown, tally) = (paths::show(&path), info.tally);
+        if info.fired {
+            println!("{shown} has fired with {}.", text::count(tally.committed, "file"));
+        } else {
+            let files = text::count(args.files, "committed file");
+            println!(
+                "{shown} fires at {files}. It has {}, with {} growing and {} failed.",
+                tally.committed, tally.growing, tally.failed
+            );
+        }
+        if !info.fired && tally.failed > 0 {
+            println!("It cannot fire until the failed files are written again or deleted.");
+        }
+    }
+    Ok(())
+}
+
+pub async fn finish(dir: &Path, args: FinishArgs) -> Result<()> {
+    let client = Client::load(dir)?;
+    let overview = client.overview(client.serving_node().await?).await?;
+    let (steps, shown) = (status::steps(&overview), text::safe(&args.step));
+    let report = steps.iter().find(|(name, _)| *name == args.step).map(|(_, report)| report);
+    if report.is_none() && overview.steps.is_some() {
+        let known = text::some_of(steps.iter().map(|(name, _)| text::safe(name)));
+        bail!(
+            "no rule or task names a step {shown}; the steps are: {}",
+            if known.is_empty() { "none" } else { &known }
+        );
+    }
+    client
+        .change(&Ask::Change(RootOp::Finish {
+            step: args.step.as_str().into(),
+            succeeded: !args.failed,
+        }))
+        .await?;
+    println!("Step {shown} has {}.", if args.failed { "failed" } else { "succeeded" });
+    if let Some(report) = report.filter(|report| report.running > 0) {
+        println!("It still has {} running.", text::count(report.running, "task"));
+    }
+    Ok(())
+}

@@ -1,0 +1,189 @@
+//! `weir up`.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use weir_net::{Cluster, NodeSpec};
+
+use crate::admin::{Client, Survey};
+use crate::commands::{down, steer};
+use crate::folder::{self, LEAST_NODES, MOST_NODES, Place, Recipe};
+use crate::launch::ports::{self, Ports};
+use crate::{data_dir, launch, server, text};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many nodes to run on this host [default: 3, or as many as the cluster has]
+    #[arg(long, value_name = "N", value_parser = parse_nodes)]
+    nodes: Option<usize>,
+    /// Start only this node of an existing cluster
+    #[arg(long = "node", value_name = "NAME", conflicts_with = "nodes")]
+    only: Vec<String>,
+    #[command(flatten)]
+    recipe: Recipe,
+    #[command(flatten)]
+    server: server::Options,
+}
+
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
+    let rules = args.recipe.rules()?;
+    let lock = folder::lock(dir)?;
+    let mut ports = Ports::default();
+    let is_new = !Cluster::exists(dir) && args.only.is_empty();
+    let cluster = if is_new {
+        let places =
+            (0..args.nodes.unwrap_or(LEAST_NODES)).map(|_| ports.next(&[]).map(Place::unnamed));
+        args.recipe.create(dir, places.collect::<Result<_>>()?, rules.clone())?
+    } else {
+        revise(Cluster::load(dir)?, &args, rules.as_ref(), &mut ports)?
+    };
+    args.server.remember(&cluster.dir)?;
+    let client = Client::new(cluster)?;
+    let nodes = chosen(&client.cluster, &args.only)?;
+    // Hosts that share the folder start their own nodes at the same time.
+    let lock = lock.filter(|_| is_local(&client.cluster));
+    let started = launch::start_here(&client, &nodes).await;
+    if started.is_err() && is_new {
+        down::clear_here(&nodes, true).await?;
+    }
+    started?;
+    drop((lock, ports));
+    if nodes.len() < client.cluster.nodes.len() && lacks_founders(&client).await {
+        println!(
+            "Started {}. Programs will wait until the other nodes are started too.",
+            names(&nodes)
+        );
+        return Ok(());
+    }
+    launch::wait_until_ready(&client, &nodes).await?;
+    if let Some(rules) = rules.filter(|_| !is_new) {
+        steer::put_in_force(&client, rules).await?;
+    }
+    announce(&client.cluster, &nodes);
+    Ok(())
+}
+
+/// Brings an existing cluster's folder into line with the flags.
+fn revise(
+    mut cluster: Cluster,
+    args: &Args,
+    rules: Option<&String>,
+    ports: &mut Ports,
+) -> Result<Cluster> {
+    let before = cluster.clone();
+    let is_running = |node: &NodeSpec| data_dir::holder(&node.data_dir).is_some();
+    let is_stopped = !cluster.nodes.iter().any(is_running);
+    let is_blank = is_local(&cluster) && !cluster.nodes.iter().any(|node| node.data_dir.exists());
+    args.recipe.check_folders(&cluster)?;
+    args.recipe.amend(&mut cluster.settings);
+    cluster.rules = rules.unwrap_or(&cluster.rules).clone();
+    let (old, new) = (&before.settings, &cluster.settings);
+    ensure!(
+        is_blank || old.shards == new.shards,
+        "the catalog keeps its {} shards until `weir down --discard`",
+        old.shards
+    );
+    ensure!(
+        is_stopped || (old.encryption, old.timeout_ms) == (new.encryption, new.timeout_ms),
+        "all nodes must agree on encryption and the timeout; run `weir down` before changing them"
+    );
+    if !is_stopped && old != new {
+        eprintln!(
+            "weir: nodes that are running keep their memory and spill until they are restarted"
+        );
+    }
+    let count = args.nodes.unwrap_or(cluster.nodes.len());
+    if count != cluster.nodes.len() {
+        let now = text::count(cluster.nodes.len(), "node");
+        ensure!(
+            is_local(&cluster),
+            "this cluster has {now} on named hosts; use `weir add --host` or `weir drain`"
+        );
+        ensure!(
+            is_blank || count > cluster.nodes.len(),
+            "this cluster has {now}; take one out with `weir drain NAME`"
+        );
+        cluster.nodes.truncate(count);
+    }
+    if is_stopped
+        && is_local(&cluster)
+        && !cluster.nodes.iter().all(|node| ports::is_free(&node.address))
+    {
+        move_to_free_ports(&mut cluster, ports)?;
+    }
+    while cluster.nodes.len() < count {
+        Place::unnamed(ports.next(&addresses(&cluster))?).add_to(&mut cluster)?;
+    }
+    if (&cluster.settings, &cluster.nodes, &cluster.rules)
+        != (&before.settings, &before.nodes, &before.rules)
+    {
+        cluster.save()?;
+    }
+    Ok(cluster)
+}
+
+/// Another program has taken a port while the whole cluster was down.
+fn move_to_free_ports(cluster: &mut Cluster, ports: &mut Ports) -> Result<()> {
+    let old = addresses(cluster);
+    for node in &mut cluster.nodes {
+        node.address = ports.next(&old)?;
+    }
+    Ok(())
+}
+
+pub fn addresses(cluster: &Cluster) -> Vec<String> {
+    cluster.nodes.iter().map(|node| node.address.clone()).collect()
+}
+
+/// Whether the whole cluster is on one host.
+pub fn is_local(cluster: &Cluster) -> bool {
+    cluster.nodes.iter().all(|node| ports::is_loopback(&node.address))
+}
+
+fn chosen<'c>(cluster: &'c Cluster, only: &[String]) -> Result<Vec<&'c NodeSpec>> {
+    if !only.is_empty() {
+        return only.iter().map(|name| folder::node_named(cluster, name)).collect();
+    }
+    let nodes = folder::nodes_here(cluster);
+    ensure!(
+        !nodes.is_empty(),
+        "no node has an address of this host; run `weir up` on the nodes' hosts, or name one with --node"
+    );
+    Ok(nodes)
+}
+
+/// Whether waiting would be in vain: no node serves, and some have not been started.
+async fn lacks_founders(client: &Client) -> bool {
+    let survey = Survey::take(client).await;
+    survey.answering().count() < survey.nodes.len()
+        && survey.answering().all(|(_, vitals)| !vitals.serving)
+}
+
+fn names(nodes: &[&NodeSpec]) -> String {
+    text::some_of(nodes.iter().map(|node| &node.name))
+}
+
+fn announce(cluster: &Cluster, nodes: &[&NodeSpec]) {
+    let (memory, spill) =
+        (text::size(cluster.settings.memory_bytes), text::size(cluster.settings.spill_bytes));
+    println!(
+        "{} up, each with {memory} of memory and {spill} of spill",
+        text::count(nodes.len(), "node")
+    );
+    for node in nodes.iter().take(8) {
+        println!("  {}  {}", node.name, text::path(&node.mount));
+    }
+    if nodes.len() > 8 {
+        println!("  `weir status` lists the rest");
+    }
+}
+
+fn parse_nodes(text: &str) -> Result<usize> {
+    let count = text.parse()?;
+    ensure!(
+        count >= LEAST_NODES,
+        "a cluster needs at least {LEAST_NODES} nodes to survive the loss of one"
+    );
+    ensure!(count <= MOST_NODES, "a cluster has at most {MOST_NODES} nodes");
+    Ok(count)
+}

@@ -1,0 +1,52 @@
+//! `weir wait`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use tokio::time::{sleep, timeout};
+use weir_core::Name;
+
+use crate::admin::{Ask, Client, NoQuorum, Refused};
+use crate::{folder, paths, text};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Files to wait for until they are committed, and ruled directories until they fire
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
+    /// Give up after this long, such as 90s or 10min
+    #[arg(long, value_name = "TIME", value_parser = folder::parse_time)]
+    timeout: Option<Duration>,
+}
+
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
+    let client = Client::load(dir)?;
+    let deadline = args.timeout.map(|limit| (limit, std::time::Instant::now()));
+    for path in &args.paths {
+        let path = paths::inside(&client.cluster, path)?;
+        let left =
+            deadline.map_or(Duration::MAX, |(limit, began)| limit.saturating_sub(began.elapsed()));
+        match timeout(left, wait_for(&client, &path)).await {
+            Ok(waited) => waited.with_context(|| paths::show(&path))?,
+            Err(_) => {
+                bail!("timed out; `weir why {}` says what it waits for", text::shell_word(&path))
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The loss of the node that is asked only moves the wait to another.
+async fn wait_for(client: &Client, path: &Name) -> Result<()> {
+    loop {
+        let node = match client.serving_node().await {
+            Err(error) if error.is::<NoQuorum>() => continue,
+            node => node?,
+        };
+        match client.while_alive(node, client.ask(node, &Ask::Wait(path.clone()))).await {
+            Err(error) if !error.is::<Refused>() => sleep(Duration::from_millis(100)).await,
+            answer => return answer,
+        }
+    }
+}

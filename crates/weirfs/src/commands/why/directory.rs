@@ -1,0 +1,100 @@
+//! Why a directory has or has not fired.
+
+use std::collections::BTreeMap;
+
+use weir_core::{DirInfo, Failure, Name, State};
+use weir_rules::{DirCommit, DirRule};
+
+use super::{Case, FEW};
+use crate::admin::Listed;
+use crate::{paths, text};
+
+impl Case<'_> {
+    pub(super) fn directory(&mut self, info: &DirInfo, entries: &[Listed]) {
+        let (shown, tally) = (paths::show(&self.path), info.tally);
+        let Some(rule) = self.overview.rules.pipeline.dir_rule(&self.path) else {
+            return self.say(format!(
+                "{shown} is a directory with no rule, so a listing never waits; it has {}",
+                text::count(entries.len(), "name")
+            ));
+        };
+        let wanted = match &rule.commit {
+            DirCommit::Files { count, .. } => Some(info.expected_files.unwrap_or(*count)),
+            DirCommit::Exit | DirCommit::After(_) => None,
+        };
+        let others = format!("{} growing and {} failed", tally.growing, tally.failed);
+        self.say(match wanted {
+            _ if info.fired => {
+                format!("{shown} has fired, with {}", text::count(tally.committed, "file"))
+            }
+            Some(wanted) if wanted > tally.committed => {
+                let lacks = wanted - tally.committed;
+                format!(
+                    "{shown} has not fired: it lacks {lacks} of {}, with {} committed, {others}",
+                    text::count(wanted, "file"),
+                    tally.committed
+                )
+            }
+            _ => format!(
+                "{shown} has not fired: it has {}, {others}",
+                text::count(tally.committed, "committed file")
+            ),
+        });
+        self.say(format!("rule {rule}"));
+        if info.fired {
+            return;
+        }
+        let present = tally.committed + tally.growing + tally.failed;
+        if rule.commit == DirCommit::Exit || wanted.is_some_and(|wanted| wanted > present) {
+            self.writer_step(rule.writer.as_deref());
+        }
+        if let DirCommit::After(others) = &rule.commit {
+            self.leads
+                .extend(others.iter().map(|other| other.expand(&rule.path, &self.path)[..].into()));
+        }
+        self.members(rule, entries);
+        let sound = tally.committed + tally.growing;
+        if wanted.is_some_and(|wanted| wanted > sound) && sound > 0 {
+            let first = if tally.failed > 0 { "delete the failed files, and then " } else { "" };
+            self.remedy(format!(
+                "to go on without the rest, {first}lower the count: weir expect {} --files {sound}",
+                self.word()
+            ));
+        }
+    }
+
+    /// Names the members that hold the directory back. Failed ones are grouped by cause.
+    fn members(&mut self, rule: &DirRule, entries: &[Listed]) {
+        let mut growing = Vec::new();
+        let mut failed: BTreeMap<&str, (&Failure, Vec<&Name>)> = BTreeMap::new();
+        for listed in entries.iter().filter(|listed| rule.counts(&listed.name)) {
+            match listed.entry.file().map(|file| &file.current.state) {
+                Some(State::Growing) => growing.push(self.path.join(&listed.name)),
+                Some(State::Failed(failure)) => failed
+                    .entry(&failure.cause)
+                    .or_insert((failure, Vec::new()))
+                    .1
+                    .push(&listed.name),
+                _ => {}
+            }
+        }
+        for (failure, names) in failed.values().take(2 * FEW) {
+            self.say(format!(
+                "{} failed at {}: {}",
+                text::some_of(names),
+                text::moment(failure.at_ns),
+                failure.cause
+            ));
+        }
+        if !failed.is_empty() {
+            let how = rule.writer.as_ref().map_or(String::new(), |step| {
+                format!(": weir run --step {} -- CMD", text::shell_word(step.as_bytes()))
+            });
+            self.remedy(format!(
+                "write the failed files of {} again{how}",
+                paths::show(&self.path)
+            ));
+        }
+        self.leads.extend(growing.into_iter().take(FEW));
+    }
+}

@@ -1,0 +1,136 @@
+//! Why a file is as it is.
+
+use weir_core::{Failure, File, Generation, Kind, Progress, State};
+use weir_rules::{FileCommit, FileRule, Keep};
+
+use super::Case;
+use crate::admin::Listed;
+use crate::text;
+
+impl Case<'_> {
+    pub(super) fn file(&mut self, listed: &Listed) {
+        let file = match &listed.entry.kind {
+            Kind::File(file) => file,
+            Kind::Symlink(target) => {
+                return self.say(format!("{} is a symbolic link to {target}", self.path));
+            }
+            Kind::Dir(_) => return,
+        };
+        let rule = self.overview.rules.pipeline.file_rule(&self.path);
+        match &file.current.state {
+            State::Growing => self.growing(&file.current, listed.progress, rule),
+            State::Committed(sum) => self.committed(&file.current, sum.bytes, rule),
+            State::Failed(failure) => self.failed(file, failure, rule),
+            State::Freed(sum) => {
+                self.say(format!(
+                    "{} was committed with {}, and then freed by its keep rule",
+                    self.path,
+                    text::count(sum.bytes, "byte")
+                ));
+            }
+        }
+        let rule = rule
+            .map_or("no rule matches it: it commits on close and is not streamed".into(), |rule| {
+                format!("rule {rule}")
+            });
+        self.lines.insert(1, rule);
+    }
+
+    fn growing(&mut self, generation: &Generation, progress: Progress, rule: Option<&FileRule>) {
+        let (home, written) = (generation.id.home, text::count(progress.written_bytes, "byte"));
+        let name = self.overview.name_of(home);
+        self.say(format!(
+            "{} is growing on {name}: {written} written, {} safe to read",
+            self.path, progress.safe_bytes
+        ));
+        match self
+            .notes
+            .iter()
+            .find(|(node, _)| node.id == home.node())
+            .map(|(_, notes)| notes.needs.clone())
+        {
+            Some(needs) => self.lines.extend(needs),
+            None => self.say(format!(
+                "{name} does not answer; the file fails if that lasts for the cluster's timeout"
+            )),
+        }
+        let Some(rule) = rule else { return };
+        if let FileCommit::After(others) = &rule.commit {
+            self.leads
+                .extend(others.iter().map(|other| other.expand(&rule.path, &self.path)[..].into()));
+        }
+        if let Some(step) = &rule.writer {
+            self.follow_step(step, Some(home.node()));
+        }
+    }
+
+    fn committed(&mut self, generation: &Generation, bytes: u64, rule: Option<&FileRule>) {
+        let bytes = text::count(bytes, "byte");
+        if generation.is_lost() {
+            self.say(format!(
+                "{} is lost: it was committed with {bytes}, and no running node has a copy",
+                self.path
+            ));
+            self.lost_nodes();
+            return self.remedy(
+                "start the lost nodes, whose disks may hold it (weir up), or write it again",
+            );
+        }
+        let holders =
+            text::some_of(generation.holders.iter().map(|holder| self.overview.name_of(*holder)));
+        self.say(format!("{} is committed: {bytes}, on {holders}", self.path));
+        if generation.holders.len() < 2 {
+            self.say("a second copy has yet to be made");
+        }
+        let Some(rule) = rule else { return };
+        if let Some(folder) = &rule.save_to {
+            let state = if generation.saved { "is saved" } else { "has yet to be saved" };
+            self.say(format!("it {state} to {}", text::safe(folder)));
+        }
+        match &rule.keep {
+            Keep::UntilDeleted => {}
+            Keep::UntilRead => {
+                let left = rule
+                    .readers
+                    .iter()
+                    .filter(|step| generation.read_by.iter().all(|done| **done != ***step));
+                let left = text::some_of(left.map(text::safe));
+                self.lines.extend((!left.is_empty()).then(|| {
+                    format!("it is kept until a task of {left} has read it all and exited 0")
+                }));
+            }
+            Keep::Until(other) => {
+                self.say(format!(
+                    "it is kept until {} is committed",
+                    text::safe(other.expand(&rule.path, &self.path))
+                ));
+            }
+        }
+    }
+
+    fn failed(&mut self, file: &File, failure: &Failure, rule: Option<&FileRule>) {
+        self.say(format!(
+            "{} failed at {}: {}",
+            self.path,
+            text::moment(failure.at_ns),
+            failure.cause
+        ));
+        self.say("readers get EIO until it is written again or deleted");
+        let word = self.word();
+        match rule.and_then(|rule| rule.writer.as_ref()) {
+            Some(step) => self.remedy(format!(
+                "write {} again: weir run --step {} -- CMD",
+                self.path,
+                text::shell_word(step.as_bytes())
+            )),
+            None => self.remedy(format!("write {} again, or delete it", self.path)),
+        }
+        if file.previous.is_some() {
+            self.remedy(format!(
+                "or put its last committed version back: weir salvage --restore {word}"
+            ));
+        } else if !file.current.holders.is_empty() {
+            self.remedy(format!("or copy out what survives: weir salvage {word} DEST"));
+        }
+    }
+}

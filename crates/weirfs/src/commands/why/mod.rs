@@ -1,0 +1,249 @@
+//! `weir why`: says what stands at a path, and follows whatever it waits for to the root.
+
+mod directory;
+mod file;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use weir_core::{Name, NodeId, Standing, StepState};
+use weir_net::NodeSpec;
+
+use crate::admin::{Ask, Client, Facts, Notes, Overview, Survey, Wait};
+use crate::commands::status;
+use crate::{paths, text};
+
+/// The most paths that one explanation covers.
+const MOST_PATHS: usize = 12;
+/// Of many waits of a kind, how many are shown and followed.
+const FEW: usize = 2;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A file or directory, which need not exist yet
+    path: PathBuf,
+}
+
+/// What is known about one path.
+struct Case<'a> {
+    path: Name,
+    overview: &'a Overview,
+    notes: Vec<(&'a NodeSpec, Notes)>,
+    lines: Vec<String>,
+    /// The paths that it waits for.
+    leads: Vec<Name>,
+    /// What the operator can do.
+    remedies: Vec<String>,
+}
+
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
+    let client = Client::load(dir)?;
+    let path = paths::inside(&client.cluster, &args.path)?;
+    let node = client.serving_node().await?;
+    let survey = Survey::take(&client).await;
+    let overview = survey.overview.as_ref().ok_or(crate::admin::NoQuorum)?;
+    let (mut pending, mut seen, mut remedies) = (vec![(path, 0)], BTreeSet::new(), Vec::new());
+    while let Some((path, depth)) = pending.pop().filter(|_| seen.len() < MOST_PATHS) {
+        if !seen.insert(path.clone()) {
+            continue;
+        }
+        let case = examine(&client, node, &survey, overview, path).await?;
+        for (index, line) in case.lines.iter().enumerate() {
+            println!(
+                "{}{}",
+                "  ".repeat(2 * depth + usize::from(index > 0)),
+                text::printable(line)
+            );
+        }
+        pending.extend(case.leads.into_iter().rev().map(|lead| (lead, depth + 1)));
+        // The deepest cause is the one to act on, so its remedies come first.
+        remedies.splice(0..0, case.remedies);
+    }
+    let mut shown = BTreeSet::new();
+    remedies.retain(|remedy| shown.insert(remedy.clone()));
+    if !remedies.is_empty() {
+        println!("\nTo move on:");
+        remedies.iter().for_each(|remedy| println!("  {}", text::printable(remedy)));
+    }
+    Ok(())
+}
+
+async fn examine<'a>(
+    client: &Client,
+    node: NodeId,
+    survey: &'a Survey,
+    overview: &'a Overview,
+    path: Name,
+) -> Result<Case<'a>> {
+    let ask = Ask::Notes(path.clone());
+    let notes = survey
+        .answering()
+        .map(async |(node, _)| Some((node, client.ask_soon(node.id, &ask).await.ok()?)));
+    let notes = join_all(notes).await.into_iter().flatten().collect();
+    let mut case = Case {
+        path: path.clone(),
+        overview,
+        notes,
+        lines: Vec::new(),
+        leads: Vec::new(),
+        remedies: Vec::new(),
+    };
+    match client.ask_catalog(node, &Ask::Inspect(path.clone())).await? {
+        Facts::Missing => case.missing(),
+        Facts::Leaf(listed) => case.file(&listed),
+        Facts::Dir(info) => case.directory(&info, &client.list(node, &path).await?),
+    }
+    case.programs();
+    Ok(case)
+}
+
+impl Case<'_> {
+    fn say(&mut self, line: impl Into<String>) {
+        self.lines.push(line.into());
+    }
+
+    fn remedy(&mut self, remedy: impl Into<String>) {
+        self.remedies.push(remedy.into());
+    }
+
+    /// The path as a word of a command.
+    fn word(&self) -> String {
+        text::shell_word(&self.path)
+    }
+
+    fn waits(&self) -> impl Iterator<Item = (&NodeSpec, &Wait)> {
+        self.notes
+            .iter()
+            .flat_map(|(node, notes)| notes.waits.iter().map(move |wait| (*node, wait)))
+    }
+
+    fn missing(&mut self) {
+        let pipeline = &self.overview.rules.pipeline;
+        self.say(format!("{} does not exist", self.path));
+        let file_rule = pipeline.file_rule(&self.path).map(|rule| (rule.to_string(), &rule.writer));
+        match file_rule
+            .or(pipeline.dir_rule(&self.path).map(|rule| (rule.to_string(), &rule.writer)))
+        {
+            None => self.say("no rule matches it, so nobody waits for it to appear"),
+            Some((rule, writer)) => {
+                self.say(format!("rule {rule}"));
+                self.writer_step(writer.as_deref());
+            }
+        }
+    }
+
+    /// Explains why `step` has not produced something yet.
+    fn writer_step(&mut self, step: Option<&str>) {
+        let steps = status::steps(self.overview);
+        let Some((step, report)) = steps.iter().find(|(name, _)| Some(*name) == step) else {
+            return;
+        };
+        let (shown, word) = (text::safe(step), text::shell_word(step.as_bytes()));
+        let wanted = status::tasks_wanted(self.overview, step);
+        let of = wanted.map_or(String::new(), |tasks| format!(" of {tasks}"));
+        let tasks = format!(
+            "{} running, {}{of} succeeded, {} failed or lost",
+            report.running, report.succeeded, report.failed
+        );
+        let retry = format!("run the missing task of {shown} again: weir run --step {word} -- CMD");
+        match report.state {
+            StepState::Succeeded | StepState::Failed => {
+                let state = status::step_state(report);
+                self.say(format!("step {shown} has {state} ({tasks}), so waits for what it has not written end in an error"));
+                self.remedy(retry);
+            }
+            StepState::Troubled => {
+                self.say(format!(
+                    "step {shown} has a lost or failed task that no retry has replaced ({tasks})"
+                ));
+                self.remedy(retry);
+                self.remedy(format!("or give the step up, which ends its readers' waits: weir finish {word} --failed"));
+            }
+            StepState::Open if report.running > 0 => {
+                self.say(format!("step {shown} is running ({tasks})"))
+            }
+            StepState::Open if report.succeeded == 0 => {
+                self.say(format!("no task of step {shown} has started"));
+                self.remedy(format!("start {shown}: weir run --step {word} -- CMD"));
+            }
+            StepState::Open => {
+                self.say(format!("step {shown} has no task running, and has not ended ({tasks})"));
+                self.remedy(format!(
+                    "start the rest of {shown}, or say that it is over: weir finish {word}"
+                ));
+            }
+        }
+        if report.failed > 0 {
+            self.lost_nodes();
+        }
+        self.follow_step(step, None);
+    }
+
+    fn lost_nodes(&mut self) {
+        let lost =
+            self.overview.members.values().filter(|member| member.standing == Standing::Retired);
+        for member in lost.take(FEW) {
+            self.say(format!(
+                "node {} was lost at {}",
+                member.host.name,
+                text::moment(member.since_ns)
+            ));
+        }
+    }
+
+    /// Follows what the tasks of `step` are themselves blocked on, those with the likest path first.
+    fn follow_step(&mut self, step: &str, only_on: Option<NodeId>) {
+        let is_relevant = |(node, wait): &(&NodeSpec, &Wait)| {
+            wait.step.as_deref() == Some(step)
+                && wait.path != self.path
+                && only_on.is_none_or(|id| id == node.id)
+        };
+        let mut waits: Vec<_> = self.waits().filter(is_relevant).collect();
+        let likeness = |wait: &Wait| {
+            wait.path.iter().rev().zip(self.path.iter().rev()).take_while(|(a, b)| a == b).count()
+        };
+        waits.sort_by_key(|(_, wait)| std::cmp::Reverse((likeness(wait), wait.lasted)));
+        waits.dedup_by_key(|(_, wait)| &wait.path);
+        let found: Vec<_> = waits
+            .iter()
+            .take(FEW)
+            .map(|(node, wait)| (wait.describe(&node.name), wait.path.clone()))
+            .collect();
+        for (line, lead) in found {
+            self.say(line);
+            self.leads.push(lead);
+        }
+    }
+
+    /// Who is blocked on this path, and which errors programs were given for it.
+    fn programs(&mut self) {
+        let mut waits: Vec<_> = self.waits().filter(|(_, wait)| wait.path == self.path).collect();
+        waits.sort_by_key(|(_, wait)| (wait.wanted, std::cmp::Reverse(wait.lasted)));
+        let is_stalled = waits.iter().any(|(_, wait)| wait.wanted.is_stall());
+        let mut lines: Vec<_> =
+            waits.iter().take(FEW).map(|(node, wait)| wait.describe(&node.name)).collect();
+        if waits.len() > FEW {
+            lines.push(format!("{} for it too", text::count(waits.len() - FEW, "other wait")));
+        }
+        let errors = self.notes.iter().flat_map(|(node, notes)| {
+            notes.errors.iter().map(move |(at_ns, what)| (*at_ns, &node.name, what))
+        });
+        let mut errors: Vec<_> = errors.collect();
+        errors.sort();
+        let latest = &errors[errors.len().saturating_sub(2 * FEW)..];
+        lines.extend(
+            latest.iter().map(|(at_ns, node, what)| {
+                format!("at {} on {node}, {what}", text::moment(*at_ns))
+            }),
+        );
+        self.lines.extend(lines);
+        if is_stalled {
+            self.remedy(format!(
+                "Writers stall while memory and spill are full. {}",
+                status::relief(self.overview)
+            ));
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! A node's `data_dir`, whose lock says whether its server runs here, and as which process.
+
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
+
+use crate::text;
+
+const FILE_NAME: &str = "lock";
+
+/// Held until it is dropped or the process ends.
+pub struct Lock {
+    _file: File,
+}
+
+/// Makes `data_dir`, for its owner only, and locks it.
+pub fn lock(data_dir: &Path) -> Result<Lock> {
+    let shown = text::path(data_dir);
+    let open = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(data_dir)?;
+        File::create(data_dir.join(FILE_NAME))
+    };
+    let file = open().with_context(|| format!("cannot use {shown} as the node's data_dir"))?;
+    let Err(error) = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) else {
+        return Ok(Lock { _file: file });
+    };
+    match holder(data_dir) {
+        Some(pid) => bail!("this node already runs, as process {pid}"),
+        None => bail!("cannot lock {shown}: {error}; a data_dir belongs on a local disk"),
+    }
+}
+
+/// The process that holds the lock. The holder itself must not ask: closing the file would unlock it.
+pub fn holder(data_dir: &Path) -> Option<Pid> {
+    let file = File::open(data_dir.join(FILE_NAME)).ok()?;
+    fcntl_getlk(file, &Flock::from(FlockType::WriteLock)).ok()??.pid
+}
+
+/// Deletes all that a stopped server kept. Anything else in `data_dir` is not weir's to delete.
+pub fn wipe(data_dir: &Path) -> Result<()> {
+    weir_node::discard(data_dir)
+        .with_context(|| format!("cannot empty {}", text::path(data_dir)))?;
+    for name in [crate::task::SOCKET_NAME, FILE_NAME] {
+        let _ = std::fs::remove_file(data_dir.join(name));
+    }
+    let _ = std::fs::remove_dir(data_dir);
+    Ok(())
+}

@@ -1,0 +1,45 @@
+//! What weir needs of Linux.
+
+use anyhow::{Result, ensure};
+use procfs::KernelVersion;
+
+const fn version(major: u8, minor: u8) -> KernelVersion {
+    KernelVersion { major, minor, patch: 0 }
+}
+
+/// The first with process descriptors and `close_range`.
+pub const OLDEST: KernelVersion = version(5, 11);
+
+/// What later kernels add: since when, what, and what happens without it.
+pub const FEATURES: [(KernelVersion, &str, &str); 3] = [
+    (
+        version(6, 5),
+        "replacing a mount in one step",
+        "a restarting node's mount is a bare folder for a moment",
+    ),
+    (
+        version(6, 6),
+        "shared mmap of a growing file",
+        "programs that map a file while it grows get ENODEV",
+    ),
+    (
+        version(6, 15),
+        "exit status of a writer that has closed",
+        "a program that is killed between mmap and munmap can commit its file; give such files commit = \"exit\"",
+    ),
+];
+
+pub fn show(version: KernelVersion) -> String {
+    format!("{}.{}", version.major, version.minor)
+}
+
+pub fn check() -> Result<()> {
+    let running = KernelVersion::current()?;
+    ensure!(
+        running >= OLDEST,
+        "weir needs Linux {} or later, and this is {}",
+        show(OLDEST),
+        show(running)
+    );
+    Ok(())
+}

@@ -1,0 +1,109 @@
+//! Starting and ending server processes on this host.
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use tokio::time::{sleep, timeout};
+use weir_net::{Cluster, NodeSpec};
+
+use crate::admin::{Ask, Client, Vitals};
+use crate::{data_dir, text};
+
+/// Starts `node` unless it runs, and returns once its server answers. That needs no other node.
+pub async fn start(client: &Client, node: &NodeSpec) -> Result<()> {
+    let mut child = None;
+    let mut pause = Duration::from_millis(5);
+    loop {
+        match (&mut child, data_dir::holder(&node.data_dir)) {
+            (None, None) => child = Some(spawn(&client.cluster, node)?),
+            (Some(child), None) => {
+                if let Some(status) = child.try_wait()? {
+                    return Err(last_words(&client.cluster, node)
+                        .unwrap_or(anyhow!("its server ended with {status}")));
+                }
+            }
+            (_, Some(_)) if client.ask_soon::<Vitals>(node.id, &Ask::Vitals).await.is_ok() => {
+                return Ok(());
+            }
+            (_, Some(_)) => {}
+        }
+        sleep(pause).await;
+        pause = (pause * 5 / 4).min(Duration::from_millis(250));
+    }
+}
+
+/// Where a node that `weir up` started writes its `log`, and its `stderr`.
+pub fn log_path(cluster: &Cluster, node: &NodeSpec, kind: &str) -> PathBuf {
+    cluster.dir.join("logs").join(format!("{}.{kind}", node.name))
+}
+
+fn spawn(cluster: &Cluster, node: &NodeSpec) -> Result<Child> {
+    let logs = cluster.dir.join("logs");
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(&logs);
+    let stderr = made.and_then(|()| File::create(log_path(cluster, node, "stderr")));
+    let stderr = stderr.with_context(|| format!("cannot write logs in {}", text::path(&logs)))?;
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg("node").arg("--cluster").arg(&cluster.dir).arg(format!("--name={}", node.name));
+    command.arg("--log-file").arg(log_path(cluster, node, "log"));
+    command.current_dir("/").stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr);
+    // SAFETY: `detach` makes two system calls, and neither allocates nor locks.
+    unsafe { command.pre_exec(detach) }.spawn().context("cannot start a server")
+}
+
+/// Leaves the caller's terminal and process group, and lets go of whatever pipes it passed down.
+fn detach() -> io::Result<()> {
+    rustix::process::setsid()?;
+    // SAFETY: this only marks descriptors to be closed by the coming exec.
+    unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+    Ok(())
+}
+
+/// Why the node's server ended, if it has and said so.
+pub fn last_words(cluster: &Cluster, node: &NodeSpec) -> Option<anyhow::Error> {
+    let said = fs::read_to_string(log_path(cluster, node, "stderr")).ok()?;
+    let said =
+        said.trim().trim_start_matches("weir: ").lines().take(2).collect::<Vec<_>>().join(" ");
+    (!said.is_empty()).then(|| anyhow!(text::printable(&said)))
+}
+
+/// A server on this host. Signals sent through it never reach a later process with the same id.
+pub struct Process(OwnedFd, Pid);
+
+impl Process {
+    pub fn of(node: &NodeSpec) -> Option<Self> {
+        let pid = data_dir::holder(&node.data_dir)?;
+        Some(Self(pidfd_open(pid, PidfdFlags::empty()).ok()?, pid))
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        // One that has just ended needs no signal.
+        let _ = pidfd_send_signal(&self.0, signal);
+    }
+
+    /// Gives it `grace` to end by itself, and then kills it.
+    pub async fn end(&self, grace: Duration) -> Result<()> {
+        if timeout(grace, self.ended()).await.is_err() {
+            self.signal(Signal::KILL);
+            if timeout(Duration::from_secs(30), self.ended()).await.is_err() {
+                bail!("process {} has not ended 30 s after it was killed", self.1);
+            }
+        }
+        Ok(())
+    }
+
+    async fn ended(&self) {
+        while poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&Timespec::default())) != Ok(1)
+        {
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+}

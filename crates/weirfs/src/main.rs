@@ -1,0 +1,154 @@
+//! The `weir` program: a node's server, and the commands that start, use and watch a cluster.
+
+mod admin;
+mod commands;
+mod data_dir;
+mod folder;
+mod host;
+mod kernel;
+mod launch;
+mod mountpoint;
+mod paths;
+mod server;
+mod task;
+mod text;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+use commands::{
+    check, doctor, down, init, ls, manual, members, run, salvage, status, steer, top, up, wait, why,
+};
+
+/// A distributed in-memory file layer that lets a pipeline's steps run at once
+#[derive(Parser)]
+#[command(name = "weir", version, after_help = "Try `weir demo` first.")]
+struct Cli {
+    /// The folder with the cluster's addresses and secret
+    #[arg(
+        long,
+        global = true,
+        value_name = "DIR",
+        env = "WEIR_CLUSTER",
+        default_value = ".weir",
+        display_order = 900
+    )]
+    cluster: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Run a small night on a local cluster and on disk, check every byte and compare the times
+    Demo(weir_bench::DemoArgs),
+    /// Start a cluster, or whichever of its nodes are not running
+    Up(up::Args),
+    /// Run a command as a task of a step
+    Run(run::Args),
+    /// Show the nodes, the files, the steps and what is stalled
+    Status(status::Args),
+    /// Save the committed files, then stop and unmount every node
+    Down(down::Args),
+    /// Validate a pipeline file, and show which rule a path gets
+    Check(check::Args),
+    /// List files with their states and the nodes that hold them
+    Ls(ls::Args),
+    /// Explain a path's state, and follow what it waits for to the root
+    Why(why::Args),
+    /// Wait until files are committed or directories have fired
+    Wait(wait::Args),
+    /// Watch steps, nodes, directories and stalls as they change
+    Top(top::Args),
+    /// Replace the rules of a running cluster
+    Apply(steer::ApplyArgs),
+    /// Change how many files one directory waits for
+    Expect(steer::ExpectArgs),
+    /// Say that a step has ended
+    Finish(steer::FinishArgs),
+    /// Copy out what survives of a failed file
+    Salvage(salvage::Args),
+    /// Make the folder of a cluster of several hosts, without starting it
+    Init(init::Args),
+    /// Run one node's server in the foreground
+    Node(server::Args),
+    /// Add a node
+    Add(members::AddArgs),
+    /// Move a node's files to the others, and take it out
+    Drain(members::DrainArgs),
+    /// Check this host and its peers, and say how to fix what is wrong
+    Doctor(doctor::Args),
+    /// Measure weir on this host
+    Bench(weir_bench::BenchArgs),
+    /// Print a shell's completion script
+    Completions(manual::CompletionsArgs),
+    /// Write the man pages
+    Man(manual::ManArgs),
+}
+
+fn main() -> ExitCode {
+    let Cli { cluster, command } = Cli::parse();
+    let failure = if matches!(command, Command::Run(_)) { run::FAILED } else { 1 };
+    dispatch(&cluster, command).unwrap_or_else(|error| {
+        let message = format!("{error:#}");
+        eprintln!(
+            "weir: {}",
+            message.lines().map(text::printable).collect::<Vec<_>>().join("\n  ")
+        );
+        ExitCode::from(failure)
+    })
+}
+
+fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Run(args) => return run::run(dir, args),
+        Command::Node(args) => server::run(dir, args),
+        Command::Demo(args) => weir_bench::demo(args, &std::env::current_exe()?),
+        Command::Bench(args) => weir_bench::bench(args, &std::env::current_exe()?),
+        Command::Up(args) => client(up::run(dir, args)),
+        Command::Status(args) => client(status::run(dir, args)),
+        Command::Down(args) => client(down::run(dir, args)),
+        Command::Check(args) => client(async { check::run(args) }),
+        Command::Ls(args) => client(ls::run(dir, args)),
+        Command::Why(args) => client(why::run(dir, args)),
+        Command::Wait(args) => client(wait::run(dir, args)),
+        Command::Top(args) => client(top::run(dir, args)),
+        Command::Apply(args) => client(steer::apply(dir, args)),
+        Command::Expect(args) => client(steer::expect(dir, args)),
+        Command::Finish(args) => client(steer::finish(dir, args)),
+        Command::Salvage(args) => client(salvage::run(dir, args)),
+        Command::Init(args) => client(async { init::run(dir, args) }),
+        Command::Add(args) => client(members::add(dir, args)),
+        Command::Drain(args) => client(members::drain(dir, args)),
+        Command::Doctor(args) => client(doctor::run(dir, args)),
+        Command::Completions(args) => client(async { manual::completions(args) }),
+        Command::Man(args) => manual::man(args),
+    }
+    .map(|()| ExitCode::SUCCESS)
+}
+
+/// Runs a command that talks to servers, perhaps a thousand at once, and prints what they say.
+fn client(command: impl Future<Output = Result<()>>) -> Result<()> {
+    host::raise_file_limit();
+    end_quietly_when_output_is_closed();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(command);
+    // A name lookup that has been given up on must not hold back the exit.
+    runtime.shutdown_background();
+    result
+}
+
+/// `weir ls | head` should not end in a panic's message. SIGPIPE stays ignored, since a server that
+/// hangs up would raise it too.
+fn end_quietly_when_output_is_closed() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if panic.payload_as_str().is_some_and(|message| message.contains("Broken pipe")) {
+            std::process::exit(128 + libc::SIGPIPE);
+        }
+        report(panic);
+    }));
+}

@@ -1,0 +1,58 @@
+//! From the paths that people type to paths inside the mount. No mount is touched: it may be dead.
+
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use weir_core::Name;
+use weir_net::Cluster;
+
+use crate::text;
+
+/// Takes a path through any node's mount, or one that starts from the top of the mount.
+pub fn inside(cluster: &Cluster, path: &Path) -> Result<Name> {
+    let absolute =
+        std::path::absolute(if path.as_os_str().is_empty() { Path::new(".") } else { path });
+    let absolute = absolute.ok().and_then(|absolute| without_dots(&absolute));
+    let through_mount = |absolute: &PathBuf| {
+        cluster
+            .nodes
+            .iter()
+            .find_map(|node| absolute.strip_prefix(&node.mount).ok())
+            .map(Path::to_owned)
+    };
+    match absolute.as_ref().and_then(through_mount) {
+        Some(relative) => normalize(&relative),
+        None => normalize(path),
+    }
+}
+
+/// A path from the top of the mount, in the form that rules are matched against.
+pub fn normalize(path: &Path) -> Result<Name> {
+    let shown = text::path(path);
+    let plain = without_dots(path).with_context(|| format!("{shown} leads out of the mount"))?;
+    let bytes = plain.as_os_str().as_bytes();
+    ensure!(
+        bytes.len() < libc::PATH_MAX as usize,
+        "a path has fewer than {} bytes",
+        libc::PATH_MAX
+    );
+    Ok(bytes.strip_prefix(b"/").unwrap_or(bytes).into())
+}
+
+/// How to show a path inside the mount.
+pub fn show(path: &Name) -> String {
+    if path.is_empty() { ".".into() } else { path.to_string() }
+}
+
+fn without_dots(path: &Path) -> Option<PathBuf> {
+    let mut plain = PathBuf::new();
+    for component in path.components() {
+        match component {
+            Component::CurDir => {}
+            Component::ParentDir => plain.pop().then_some(())?,
+            other => plain.push(other),
+        }
+    }
+    Some(plain)
+}

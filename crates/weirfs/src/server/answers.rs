@@ -1,0 +1,212 @@
+//! The server's end of the commands.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
+use serde_bytes::Bytes;
+use tokio::io::{AsyncReadExt, WriteHalf};
+use tokio::time::timeout;
+use weir_core::{DirId, DirView, Entry, File, Kind, Name, Request, RootOp, ShardOp, State, Topic};
+use weir_net::{Conn, read_frame, write_frame};
+use weir_rules::DirCommit;
+
+use super::Server;
+use crate::admin::{Ask, FRAME_BYTES, Facts, Listed, Salvaged};
+use crate::{mountpoint, paths, text};
+
+const PAGE_ENTRIES: usize = 1024;
+const PIECE_BYTES: usize = 1 << 20;
+
+struct Reply(WriteHalf<Conn>);
+
+impl Reply {
+    async fn send<T: Serialize + Sync + ?Sized>(&mut self, value: &T) -> Result<()> {
+        Ok(write_frame(&mut self.0, &Ok::<_, &str>(value)).await?)
+    }
+}
+
+impl Server {
+    pub(super) async fn answer(&self, mut conn: Conn) {
+        let Ok(Ok(ask)) =
+            timeout(Duration::from_secs(30), read_frame(&mut conn, FRAME_BYTES)).await
+        else {
+            return;
+        };
+        let (mut hangup, reply) = tokio::io::split(conn);
+        let (mut reply, is_stop) = (Reply(reply), matches!(ask, Ask::Stop { .. }));
+        let outcome = tokio::select! {
+            outcome = self.carry_out(ask, &mut reply) => outcome,
+            _ = hangup.read_u8(), if !is_stop => return,
+        };
+        if let Err(error) = outcome {
+            // If this cannot be sent either, nobody is left to tell.
+            let _ = write_frame(&mut reply.0, &Err::<(), _>(format!("{error:#}"))).await;
+        }
+        if is_stop {
+            self.dismissed.notify_one();
+        }
+    }
+
+    async fn carry_out(&self, ask: Ask, reply: &mut Reply) -> Result<()> {
+        match ask {
+            Ask::Vitals => return reply.send(&self.vitals()).await,
+            Ask::Overview => return reply.send(&self.overview().await).await,
+            Ask::Notes(path) => return reply.send(&self.notes(&path)).await,
+            Ask::Inspect(path) => return reply.send(&self.inspect(&path).await).await,
+            Ask::List(path) => return self.list(&path, reply).await,
+            Ask::Salvage { path, partial } => return self.salvage(&path, partial, reply).await,
+            Ask::Ballast { mib } => return send_ballast(mib, reply).await,
+            Ask::Ready => self.ready().await?,
+            Ask::Persist => self.node.persist_all().await?,
+            Ask::Unmount => self.unmount().await?,
+            Ask::Stop { discard } => self.stop(discard).await?,
+            Ask::Change(change) => self.change(change).await?,
+            Ask::Expect { dir, files } => self.expect(&dir, files).await?,
+            Ask::Restore(path) => self.restore(&path).await?,
+            Ask::Wait(path) => weir_mount::await_commit(&self.node, &path).await?,
+        }
+        reply.send(&()).await
+    }
+
+    async fn ready(&self) -> Result<()> {
+        self.node.serving().await;
+        let pid = std::process::id();
+        ensure!(
+            mountpoint::is_mounted(&self.node.spec().mount)?,
+            "its mount was removed; run `kill {pid}`, which saves its files, and then `weir up`"
+        );
+        Ok(())
+    }
+
+    async fn change(&self, change: RootOp) -> Result<()> {
+        match &change {
+            RootOp::Apply { .. } => tracing::info!("the operator applies new rules"),
+            RootOp::Finish { step, succeeded } => {
+                tracing::info!(succeeded, "the operator finishes step {}", text::safe(&**step))
+            }
+            RootOp::Drain { .. } | RootOp::Remove { .. } => {
+                tracing::info!("the operator asks for {change:?}")
+            }
+            _ => bail!("that change is not a command's to make"),
+        }
+        self.node.call(Request::Root(change)).await?;
+        Ok(())
+    }
+
+    async fn expect(&self, path: &Name, files: u64) -> Result<()> {
+        let (pipeline, shown) = (self.node.pipeline(), paths::show(path));
+        let counts_files = pipeline
+            .dir_rule(path)
+            .is_some_and(|rule| matches!(rule.commit, DirCommit::Files { .. }));
+        ensure!(counts_files, "{shown} has no directory rule that counts files");
+        let dir = self.directory(path).await?;
+        tracing::info!("the operator expects {} in {shown}", text::count(files, "file"));
+        self.node
+            .call(Request::Shard(dir.shard(), ShardOp::Expect { dir, files }))
+            .await
+            .context(shown)?;
+        Ok(())
+    }
+
+    async fn restore(&self, path: &Name) -> Result<()> {
+        let (dir, file) = self.file(path).await?;
+        ensure!(matches!(file.current.state, State::Failed(_)), "it has not failed");
+        ensure!(file.previous.is_some(), "it has no earlier committed version");
+        tracing::info!("the operator restores {path}");
+        self.node
+            .call(Request::Shard(
+                dir.shard(),
+                ShardOp::Restore { dir, name: path.split().1.into() },
+            ))
+            .await?;
+        Ok(())
+    }
+
+    async fn inspect(&self, path: &Name) -> Facts {
+        match self.node.resolve(path, true).await {
+            Err(_) => Facts::Missing,
+            Ok((_, Entry { kind: Kind::Dir(dir), .. })) => {
+                self.node.sync(Topic::Dir(dir)).await;
+                Facts::Dir(self.node.look(dir, |view| view.info().clone()).await)
+            }
+            Ok((dir, entry)) => Facts::Leaf(
+                self.node.look(dir, |view| listed(view, path.split().1.into(), entry)).await,
+            ),
+        }
+    }
+
+    /// Entries are copied a page at a time, since looking holds up the node's catalog.
+    async fn list(&self, path: &Name, reply: &mut Reply) -> Result<()> {
+        let dir = self.directory(path).await?;
+        self.node.sync(Topic::Dir(dir)).await;
+        let names: Vec<Name> = self
+            .node
+            .look(dir, |view| view.entries().map(|(name, _)| name.clone()).collect())
+            .await;
+        for names in names.chunks(PAGE_ENTRIES) {
+            let page = |view: &DirView| -> Vec<Listed> {
+                names
+                    .iter()
+                    .filter_map(|name| Some(listed(view, name.clone(), view.get(name)?.clone())))
+                    .collect()
+            };
+            let page = self.node.look(dir, page).await;
+            if !page.is_empty() {
+                reply.send(&page).await?;
+            }
+        }
+        reply.send::<[Listed]>(&[]).await
+    }
+
+    async fn salvage(&self, path: &Name, partial: bool, reply: &mut Reply) -> Result<()> {
+        let (_, File { current, previous }) = self.file(path).await?;
+        let (generation, salvaged) = match (&current.state, previous.filter(|_| !partial)) {
+            (State::Committed(_), _) => (current, Salvaged::Whole),
+            (State::Freed(_), _) => bail!("its keep rule has freed it"),
+            (_, Some(previous)) => (*previous, Salvaged::Previous),
+            (State::Growing, None) => bail!("it is still being written"),
+            (State::Failed(failure), None) => {
+                (current.clone(), Salvaged::Part { cause: failure.cause.clone() })
+            }
+        };
+        ensure!(!generation.holders.is_empty(), "nothing of it survives on a running node");
+        reply.send(&salvaged).await?;
+        let (reading, mut offset) = (self.node.salvage(&generation), 0);
+        loop {
+            let piece = reading.read_vec(offset, PIECE_BYTES, false).await?;
+            reply.send(Bytes::new(&piece)).await?;
+            if piece.is_empty() {
+                return Ok(());
+            }
+            offset += piece.len() as u64;
+        }
+    }
+
+    async fn directory(&self, path: &Name) -> Result<DirId> {
+        match self.node.resolve(path, true).await?.1.kind {
+            Kind::Dir(dir) => Ok(dir),
+            _ => bail!("{path} is not a directory"),
+        }
+    }
+
+    async fn file(&self, path: &Name) -> Result<(DirId, File)> {
+        match self.node.resolve(path, true).await? {
+            (dir, Entry { kind: Kind::File(file), .. }) => Ok((dir, file)),
+            _ => bail!("it is not a file"),
+        }
+    }
+}
+
+fn listed(view: &DirView, name: Name, entry: Entry) -> Listed {
+    let progress = entry.file().map(|file| view.progress(file.current.id)).unwrap_or_default();
+    Listed { name, entry, progress }
+}
+
+async fn send_ballast(mib: u8, reply: &mut Reply) -> Result<()> {
+    let piece = vec![0; PIECE_BYTES];
+    for _ in 0..mib {
+        reply.send(Bytes::new(&piece)).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,160 @@
+//! `weir node`: one server, with its mount, its control socket and its answers to commands.
+
+mod answers;
+mod logs;
+mod metrics;
+mod options;
+mod tasks;
+mod vitals;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use anyhow::{Context, Result, bail};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{Notify, OnceCell, SetOnce};
+use weir_mount::Mount;
+use weir_net::{Cluster, NodeSpec};
+use weir_node::Node;
+
+use crate::{data_dir, folder, host, kernel, mountpoint, text};
+pub use options::Options;
+
+const MOST_WORKERS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Which of the cluster's nodes this is [default: the one with an address of this host]
+    #[arg(long, visible_alias = "node", value_name = "NAME")]
+    name: Option<String>,
+    /// Log to this file, which is rotated, and not to standard error
+    #[arg(long, value_name = "FILE")]
+    log_file: Option<PathBuf>,
+    #[command(flatten)]
+    options: Options,
+}
+
+struct Server {
+    node: Node,
+    mount: Mount,
+    running_tasks: AtomicU64,
+    /// How stopping went.
+    stopped: OnceCell<Result<(), String>>,
+    /// A command has stopped the server, and has been told how that went.
+    dismissed: Notify,
+}
+
+pub fn run(dir: &Path, args: Args) -> Result<()> {
+    kernel::check()?;
+    let cluster = Cluster::load(dir)?;
+    let spec = this_node(&cluster, args.name.as_deref())?.clone();
+    let options = args.options.or_remembered(&cluster.dir)?;
+    let _lock = data_dir::lock(&spec.data_dir)?;
+    logs::install(
+        options.log_format.unwrap_or(logs::Format::Text),
+        args.log_file,
+        options.log_bytes.unwrap_or(64 << 20),
+    )?;
+    host::raise_file_limit();
+    let workers = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_WORKERS);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    let result = runtime.block_on(serve(cluster, spec, options));
+    if let Err(error) = &result {
+        tracing::error!("{}", text::printable(&format!("{error:#}")));
+    }
+    runtime.shutdown_background();
+    result
+}
+
+fn this_node<'c>(cluster: &'c Cluster, name: Option<&str>) -> Result<&'c NodeSpec> {
+    if let Some(name) = name {
+        return folder::node_named(cluster, name);
+    }
+    match folder::nodes_here(cluster)[..] {
+        [node] => Ok(node),
+        [] => bail!("no node has an address of this host; say which this is with --name"),
+        ref nodes => bail!(
+            "this host has {}; say which with --name",
+            text::some_of(nodes.iter().map(|node| &node.name))
+        ),
+    }
+}
+
+async fn serve(cluster: Cluster, spec: NodeSpec, options: Options) -> Result<()> {
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut hangup = signal(SignalKind::hangup())?;
+    let metrics =
+        options.metrics.map(|address| metrics::bind(address, &cluster, &spec)).transpose()?;
+    let control = tasks::bind(&spec.data_dir).context("cannot make the control socket")?;
+    let started = Arc::new(SetOnce::<Arc<Server>>::new());
+    let for_commands = started.clone();
+    let on_command = move |_, conn| {
+        let started = for_commands.clone();
+        tokio::spawn(async move { started.wait().await.answer(conn).await });
+    };
+    let node = Node::start(cluster, spec.id, on_command).await?;
+    let mount_options =
+        || weir_mount::Options { allow_other: options.allow_other, ..Default::default() };
+    let mount = mountpoint::take_over(&spec.mount, |path| {
+        Mount::start(node.clone(), path, mount_options())
+    })?;
+    let server = Arc::new(Server {
+        node,
+        mount,
+        running_tasks: 0.into(),
+        stopped: OnceCell::new(),
+        dismissed: Notify::new(),
+    });
+    let _ = started.set(server.clone());
+    tokio::spawn(tasks::serve(server.clone(), control));
+    if let Some(metrics) = metrics {
+        metrics::serve(server.clone(), metrics);
+    }
+    let (version, mount) = (env!("CARGO_PKG_VERSION"), text::path(&spec.mount));
+    tracing::info!(
+        "weir {version} runs node {} at {}, mounted on {mount}",
+        spec.name,
+        spec.address
+    );
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        _ = hangup.recv() => {}
+        () = server.dismissed.notified() => {}
+    }
+    let stopped = server.stop(false).await;
+    // Programs may still hold files open. The end of the process is what gives them their errors.
+    std::mem::forget(server);
+    stopped
+}
+
+impl Server {
+    /// Unmounts, leaves the cluster, and saves or discards this node's files. It happens once.
+    async fn stop(&self, discard: bool) -> Result<()> {
+        let stop = async || {
+            tracing::info!(
+                "stopping, and {} this node's files",
+                if discard { "discarding" } else { "saving" }
+            );
+            let unmounted = self.unmount().await;
+            self.node.shutdown(!discard).await.context("cannot save every file")?;
+            if discard {
+                data_dir::wipe(&self.node.spec().data_dir)?;
+            }
+            unmounted
+        };
+        let stopped = self
+            .stopped
+            .get_or_init(async || stop().await.map_err(|error| format!("{error:#}")))
+            .await;
+        stopped.clone().map_err(anyhow::Error::msg)
+    }
+
+    async fn unmount(&self) -> Result<()> {
+        let path = self.node.spec().mount.clone();
+        tokio::task::spawn_blocking(move || mountpoint::remove(&path)).await?
+    }
+}

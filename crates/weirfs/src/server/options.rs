@@ -1,0 +1,73 @@
+//! How servers log and who may look at them. The cluster's folder remembers these choices, so that
+//! a node that is restarted with a bare `weir up` keeps them.
+
+use std::io::{ErrorKind, Write};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use super::logs::Format;
+use crate::text;
+
+const FILE_NAME: &str = "servers.toml";
+
+#[derive(Clone, Default, PartialEq, clap::Args, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[command(next_help_heading = "Servers")]
+pub struct Options {
+    /// Serve Prometheus metrics at /metrics, on loopback unless IP is given. The nodes of a
+    /// local cluster take the ports that follow
+    #[arg(long, value_name = "[IP:]PORT", value_parser = parse_metrics)]
+    pub metrics: Option<SocketAddr>,
+    /// How log lines are written; WEIR_LOG sets the level [default: text]
+    #[arg(long, value_enum, value_name = "FORMAT")]
+    pub log_format: Option<Format>,
+    /// The most that one node's log files take together [default: 64MiB]
+    #[arg(long = "log-size", value_name = "SIZE", value_parser = weir_rules::parse_size)]
+    pub log_bytes: Option<u64>,
+    /// Let the host's other users into the mount. Only its owner can start tasks
+    #[arg(long)]
+    pub allow_other: bool,
+}
+
+impl Options {
+    /// These options, with those of the cluster in `dir` for whatever was not given.
+    pub fn or_remembered(&self, dir: &Path) -> Result<Self> {
+        let path = dir.join(FILE_NAME);
+        let read = || match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(Self::default()),
+            text => Ok(toml::from_str(&text?)?),
+        };
+        let remembered = read().with_context(|| format!("cannot read {}", text::path(&path)))?;
+        Ok(Self {
+            metrics: self.metrics.or(remembered.metrics),
+            log_format: self.log_format.or(remembered.log_format),
+            log_bytes: self.log_bytes.or(remembered.log_bytes),
+            allow_other: self.allow_other || remembered.allow_other,
+        })
+    }
+
+    pub fn remember(&self, dir: &Path) -> Result<()> {
+        let merged = self.or_remembered(dir)?;
+        if merged == Self::default().or_remembered(dir)? {
+            return Ok(());
+        }
+        let write = || {
+            let mut file = tempfile::NamedTempFile::new_in(dir)?;
+            file.write_all(toml::to_string(&merged)?.as_bytes())?;
+            file.persist(dir.join(FILE_NAME))?;
+            anyhow::Ok(())
+        };
+        write().with_context(|| format!("cannot write {}", text::path(&dir.join(FILE_NAME))))
+    }
+}
+
+fn parse_metrics(text: &str) -> Result<SocketAddr> {
+    let on_loopback = text.parse::<u16>().map(|port| (Ipv4Addr::LOCALHOST, port).into());
+    on_loopback
+        .or_else(|_| text.parse())
+        .ok()
+        .context("write a port, or an IP address and a port, as in 0.0.0.0:9744")
+}

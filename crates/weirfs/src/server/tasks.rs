@@ -1,0 +1,134 @@
+//! The server's end of `weir run`.
+
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{UnixListener, UnixStream};
+use weir_core::Standing;
+use weir_mount::{Task, TaskEnd, TaskReport};
+
+use super::Server;
+use crate::task::{Begin, Begun, Ending, Report, SocketPath, to_line};
+use crate::text;
+
+const LINE_BYTES: u64 = 4096;
+
+type Socket = BufReader<UnixStream>;
+
+/// The caller holds the lock on `data_dir`, so a socket that is already there is a dead server's.
+pub fn bind(data_dir: &Path) -> io::Result<UnixListener> {
+    let path = SocketPath::new(data_dir)?;
+    let _ = fs::remove_file(path.get());
+    let listener = UnixListener::bind(path.get())?;
+    fs::set_permissions(path.get(), Permissions::from_mode(0o600))?;
+    Ok(listener)
+}
+
+pub(super) async fn serve(server: Arc<Server>, listener: UnixListener) {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => {
+                let server = server.clone();
+                tokio::spawn(async move {
+                    server.running_tasks.fetch_add(1, Ordering::SeqCst);
+                    if let Err(error) = attend(&server, BufReader::with_capacity(256, socket)).await
+                    {
+                        tracing::debug!("a `weir run` hung up: {error}");
+                    }
+                    server.running_tasks.fetch_sub(1, Ordering::SeqCst);
+                });
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a task: {error}");
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        }
+    }
+}
+
+async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
+    let Begin { step } = receive(&mut socket).await?;
+    // A task that was given up while the node was not serving must not count as failed later.
+    tokio::select! {
+        () = server.node.serving() => {}
+        _ = socket.fill_buf() => return Ok(()),
+    }
+    let task = match begin(server, &step, socket.get_ref()).await {
+        Ok(task) => task,
+        Err(refusal) => return send(&mut socket, &Err::<Begun, _>(refusal)).await,
+    };
+    let run = async {
+        send(&mut socket, &Ok::<_, String>(Begun { similar_step: similar_step(server, &step) }))
+            .await?;
+        receive(&mut socket).await
+    };
+    let end = match run.await {
+        Ok(Ending::Exited(code)) => TaskEnd::Exited(code),
+        Ok(Ending::Signalled(signal)) => TaskEnd::Signalled(signal),
+        Err(_) => TaskEnd::Vanished,
+    };
+    send(&mut socket, &report(task.end(end).await)).await
+}
+
+async fn begin(server: &Server, step: &str, socket: &UnixStream) -> Result<Task, String> {
+    let spec = server.node.spec();
+    let caller = socket.peer_cred().map_err(|error| error.to_string())?;
+    if ![0, rustix::process::geteuid().as_raw()].contains(&caller.uid()) {
+        return Err(format!("node {} belongs to another user", spec.name));
+    }
+    let pid = caller
+        .pid()
+        .filter(|pid| *pid > 0)
+        .ok_or("the server cannot see this process; run both in one PID namespace")?;
+    if server.node.roster(|roster| {
+        roster.members.get(&spec.id).is_some_and(|me| me.standing == Standing::Draining)
+    }) {
+        return Err(format!("node {} is being drained; run the task on another", spec.name));
+    }
+    server
+        .mount
+        .begin_task(step, pid as u32)
+        .await
+        .map_err(|refusal| format!("cannot start the task: {refusal}"))
+}
+
+/// A mistyped step would quietly get none of its rules.
+fn similar_step(server: &Server, step: &str) -> Option<String> {
+    let pipeline = server.node.pipeline();
+    let names = pipeline.step_names();
+    let stem =
+        |name: &str| name.trim_end_matches(|letter: char| letter.is_ascii_digit()).to_owned();
+    let is_close = |name: &&&str| {
+        stem(name) != stem(step) && strsim::osa_distance(name, step) <= name.len() / 4
+    };
+    names.iter().find(is_close).filter(|_| !names.contains(step)).map(ToString::to_string)
+}
+
+fn report(report: TaskReport) -> Report {
+    let mut problems: Vec<_> =
+        report.failed.iter().map(|(path, cause)| format!("{path} failed: {cause}")).collect();
+    if let more @ 1.. = report.failed_count.saturating_sub(problems.len() as u64) {
+        problems.push(format!("{} failed too", text::count(more, "more file")));
+    }
+    problems.extend(report.cause.map(|cause| format!("the task has failed: {cause}")));
+    let committed = report.committed.iter().map(ToString::to_string).collect();
+    Report { succeeded: report.ok, committed, committed_count: report.committed_count, problems }
+}
+
+async fn receive<T: DeserializeOwned>(socket: &mut Socket) -> io::Result<T> {
+    let mut line = Vec::new();
+    socket.take(LINE_BYTES).read_until(b'\n', &mut line).await?;
+    Ok(serde_json::from_slice(&line)?)
+}
+
+async fn send(socket: &mut Socket, message: &(impl Serialize + Sync)) -> io::Result<()> {
+    socket.write_all(&to_line(message)?).await
+}

@@ -1,0 +1,133 @@
+//! What a server says of itself, and of the catalog as a whole.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::time::{Instant, timeout_at};
+use weir_core::{Name, Outcome, Query, Request, Topic};
+use weir_mount::Awaited;
+
+use super::Server;
+use crate::admin::{Notes, Overview, Traffic, Usage, Vitals, Wait, Wanted};
+use crate::text;
+
+/// How long the catalog's groups have to answer: enough for an election after a crash.
+const CATALOG_LIMIT: Duration = Duration::from_millis(1500);
+/// A shorter wait for room or for the cluster is ordinary flow control.
+const NOTICEABLE: Duration = Duration::from_millis(100);
+const WAITS_IN_VITALS: usize = 16;
+const WAITS_IN_NOTES: usize = 256;
+
+impl Server {
+    pub(super) fn vitals(&self) -> Vitals {
+        let (store, mut waits) = (self.node.usage(), self.waits());
+        let count = |is_kind: fn(Wanted) -> bool| {
+            waits.iter().filter(|wait| is_kind(wait.wanted)).count() as u64
+        };
+        let usage = Usage {
+            memory_bytes: store.memory_bytes,
+            kept_memory_bytes: store.kept_memory_bytes,
+            memory_limit_bytes: store.memory_cap_bytes,
+            spill_bytes: store.spill_bytes,
+            spill_limit_bytes: store.spill_limit_bytes,
+            disk_written_bytes: store.disk_written_bytes,
+            disk_read_bytes: store.disk_read_bytes,
+            tasks: self.running_tasks.load(Ordering::SeqCst),
+            growing_files: self.node.growing_files() as u64,
+            stalled_writers: count(Wanted::is_stall),
+            waiting_readers: count(|wanted| !wanted.is_stall()),
+        };
+        waits.truncate(WAITS_IN_VITALS);
+        let traffic = |totals: weir_mount::StepTotals| Traffic {
+            step: totals.step.to_string(),
+            written_bytes: totals.bytes_written,
+            read_bytes: totals.bytes_read,
+        };
+        let spill_problem = store.disk_error.map(|error| format!("cannot spill to disk: {error}"));
+        Vitals {
+            pid: std::process::id(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            incarnation: self.node.incarnation(),
+            serving: self.node.is_serving(),
+            usage,
+            waits,
+            steps: self.mount.steps().into_iter().map(traffic).collect(),
+            problems: spill_problem.into_iter().chain(self.node.problems()).collect(),
+        }
+    }
+
+    pub(super) fn notes(&self, path: &Name) -> Notes {
+        let mut waits = self.waits();
+        waits.sort_by_key(|wait| wait.path != *path);
+        waits.truncate(WAITS_IN_NOTES);
+        let error = |logged: weir_mount::Logged| {
+            let who = logged.step.map_or("a program".into(), |step| text::safe(&*step).to_string());
+            let errno = nix::errno::Errno::from_raw(logged.errno);
+            (
+                text::to_ns(logged.at),
+                format!("{who} (pid {}) got {errno:?}: {}", logged.pid, logged.cause),
+            )
+        };
+        Notes {
+            waits,
+            errors: self.mount.errors(path).into_iter().map(error).collect(),
+            needs: self.mount.growing(path),
+        }
+    }
+
+    /// Stalled writers first, then the longest waits.
+    fn waits(&self) -> Vec<Wait> {
+        let convert = |wait: weir_mount::Wait| {
+            let wanted = match wait.awaited {
+                Awaited::Room | Awaited::SecondCopy | Awaited::Cluster
+                    if wait.waited < NOTICEABLE =>
+                {
+                    return None;
+                }
+                Awaited::Room => Wanted::Room,
+                Awaited::SecondCopy => Wanted::SecondCopy,
+                Awaited::Cluster => Wanted::Cluster,
+                Awaited::Missing => Wanted::Creation,
+                Awaited::Bytes => Wanted::Bytes,
+                Awaited::Commit => Wanted::Commit,
+                Awaited::Directory => Wanted::Directory,
+                Awaited::Lock => Wanted::Lock,
+            };
+            let step = wait.step.map(|step| step.to_string());
+            Some(Wait { path: wait.path, step, pid: wait.pid, wanted, lasted: wait.waited })
+        };
+        let mut waits: Vec<Wait> = self.mount.waits().into_iter().filter_map(convert).collect();
+        waits.sort_by_key(|wait| (!wait.wanted.is_stall(), Reverse(wait.lasted)));
+        waits
+    }
+
+    /// Whatever part of the catalog answers in time.
+    pub(super) async fn overview(&self) -> Overview {
+        let deadline =
+            Instant::now() + if self.node.is_serving() { CATALOG_LIMIT } else { Duration::ZERO };
+        let query = async |query| {
+            timeout_at(deadline, self.node.call(Request::Query(query))).await.ok()?.ok()
+        };
+        let steps = async {
+            query(Query::Sync(Topic::Roster)).await?;
+            let Outcome::Steps(steps) = query(Query::Steps).await? else { return None };
+            Some(steps)
+        };
+        let stats = async |shard| {
+            let Outcome::Stats(stats) = query(Query::Stats(shard)).await? else { return None };
+            Some(*stats)
+        };
+        let (steps, shards) =
+            tokio::join!(steps, join_all(self.node.roster(|roster| roster.shards()).map(stats)));
+        self.node.roster(|roster| Overview {
+            members: roster.members.clone(),
+            seated: roster.seats.values().flatten().copied().collect::<BTreeSet<_>>(),
+            rules: roster.rules.clone(),
+            steps,
+            shards,
+        })
+    }
+}

@@ -1,0 +1,65 @@
+//! What `weir run` and its node's server say to each other, one JSON line at a time, over a Unix
+//! socket in the node's `data_dir`. The connection lasts as long as the task.
+
+pub mod supervise;
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+pub const SOCKET_NAME: &str = "control.sock";
+
+/// The first line from `weir run`. The server answers with a `Result<Begun, String>`.
+#[derive(Serialize, Deserialize)]
+pub struct Begin {
+    pub step: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Begun {
+    /// A step of the pipeline that the given name looks like a slip for.
+    pub similar_step: Option<String>,
+}
+
+/// The second line from `weir run`. The server answers with a [`Report`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Exited(i32),
+    Signalled(i32),
+}
+
+/// What became of a task's files. Paths and causes are already escaped.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    /// Whether the task was counted as a success.
+    pub succeeded: bool,
+    /// The first of the files that it committed.
+    pub committed: Vec<String>,
+    pub committed_count: u64,
+    /// Sentences on what failed.
+    pub problems: Vec<String>,
+}
+
+/// A short name for a node's socket. Socket addresses end at 108 bytes, and cluster folders can be
+/// deeper than that, so it goes through an open descriptor of the folder.
+pub struct SocketPath(File);
+
+impl SocketPath {
+    pub fn new(data_dir: &Path) -> io::Result<Self> {
+        File::open(data_dir).map(Self)
+    }
+
+    /// Valid while `self` lives.
+    pub fn get(&self) -> PathBuf {
+        format!("/proc/self/fd/{}/{SOCKET_NAME}", self.0.as_raw_fd()).into()
+    }
+}
+
+pub fn to_line(message: &impl Serialize) -> io::Result<Vec<u8>> {
+    let mut line = serde_json::to_vec(message)?;
+    line.push(b'\n');
+    Ok(line)
+}

@@ -1,0 +1,103 @@
+//! Runs a task's command, adopting its orphans and passing on signals.
+
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use nix::sys::signal::{SigSet, SigmaskHow, Signal, kill};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use nix::unistd::Pid;
+use rustix::process::{
+    WaitOptions, getpid, getppid, set_child_subreaper, set_parent_process_death_signal, wait,
+};
+
+use super::Ending;
+
+/// Signals that ask a program to stop. A task that was passed one has failed.
+const TERMINATING: [Signal; 4] = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGQUIT, Signal::SIGTERM];
+/// Signals that programs give a meaning of their own, such as a scheduler's warning.
+const OTHERS: [Signal; 4] = [Signal::SIGUSR1, Signal::SIGUSR2, Signal::SIGALRM, Signal::SIGWINCH];
+
+pub struct Supervised {
+    pub command: Ending,
+    /// The first terminating signal that reached the task through this process.
+    pub interrupted_by: Option<i32>,
+}
+
+/// Starts `command` and returns when it has ended. The process must have only one thread.
+pub fn supervise(mut command: Command) -> io::Result<Supervised> {
+    set_child_subreaper(Some(getpid()))?;
+    let watched: SigSet = TERMINATING.into_iter().chain(OTHERS).chain([Signal::SIGCHLD]).collect();
+    // SAFETY: the default action runs no code of ours. Were SIGCHLD left ignored, as a launcher
+    // may leave it, the kernel would throw the command's status away.
+    unsafe { nix::sys::signal::signal(Signal::SIGCHLD, nix::sys::signal::SigHandler::SigDfl) }?;
+    let signals = SignalFd::with_flags(&watched, SfdFlags::SFD_CLOEXEC)?;
+    let inherited = watched.thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
+    let supervisor = getpid();
+    let prepare = move || {
+        // An orphan would go on writing outside any task.
+        set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+        if getppid() != Some(supervisor) {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
+        Ok(inherited.thread_set_mask()?)
+    };
+    // SAFETY: `prepare` makes three system calls, and neither allocates nor locks.
+    let child = unsafe { command.pre_exec(prepare) }.spawn();
+    let supervised = child.and_then(|child| relay(&signals, Pid::from_raw(child.id() as i32)));
+    inherited.thread_set_mask()?;
+    supervised
+}
+
+fn relay(signals: &SignalFd, child: Pid) -> io::Result<Supervised> {
+    let mut interrupted_by = None;
+    loop {
+        let info = match signals.read_signal() {
+            Ok(Some(info)) => info,
+            Ok(None) | Err(nix::Error::EINTR) => continue,
+            Err(error) => return Err(error.into()),
+        };
+        let signal = Signal::try_from(info.ssi_signo as i32)?;
+        if signal == Signal::SIGCHLD {
+            match reap(child) {
+                Some(command) => return Ok(Supervised { command, interrupted_by }),
+                None => continue,
+            }
+        }
+        if TERMINATING.contains(&signal) && !is_ignored(signal) {
+            interrupted_by.get_or_insert(signal as i32);
+        }
+        // A terminal's keys signal the whole foreground group, so the command has those already.
+        let from_keys =
+            info.ssi_code == libc::SI_KERNEL && matches!(signal, Signal::SIGINT | Signal::SIGQUIT);
+        if !from_keys {
+            // This fails only for a command that has changed its user, which is then beyond reach.
+            let _ = kill(child, signal);
+        }
+    }
+}
+
+/// Collects every descendant that has ended, and says how `child` did if it is among them.
+fn reap(child: Pid) -> Option<Ending> {
+    let mut ending = None;
+    while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
+        if pid.as_raw_pid() == child.as_raw() {
+            ending = status
+                .exit_status()
+                .map(Ending::Exited)
+                .or(status.terminating_signal().map(Ending::Signalled));
+        }
+    }
+    ending
+}
+
+/// Whether whoever started this process, such as `nohup`, wanted `signal` to do nothing.
+fn is_ignored(signal: Signal) -> bool {
+    let mut action = MaybeUninit::<libc::sigaction>::zeroed();
+    // SAFETY: with no new action this only fills in `action`, for which all zeros are valid too.
+    unsafe {
+        libc::sigaction(signal as i32, std::ptr::null(), action.as_mut_ptr());
+        action.assume_init().sa_sigaction == libc::SIG_IGN
+    }
+}
