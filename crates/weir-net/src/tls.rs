@@ -14,7 +14,7 @@ use rustls::pki_types::{
 };
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::sign::CertifiedKey;
+use rustls::sign::{CertifiedKey, SigningKey};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
     SignatureScheme,
@@ -31,15 +31,24 @@ const WRONG_KEY: Error =
     Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
 
 pub(crate) fn endpoints(secret: &Secret) -> Result<(TlsConnector, TlsAcceptor), Error> {
+    let (public, private) = key_pair(secret)?;
+    configure(CertifiedKey::new(vec![public.clone().into()], private), public)
+}
+
+fn key_pair(secret: &Secret) -> Result<(Vec<u8>, Arc<dyn SigningKey>), Error> {
+    let private = [&PKCS8_PREFIX[..], &secret.derive("weir tls key")].concat();
+    let private = backend::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(private))?;
+    Ok((private.public_key().ok_or(WRONG_KEY)?.to_vec(), private))
+}
+
+/// Presents `key`, and accepts only `public`.
+fn configure(key: CertifiedKey, public: Vec<u8>) -> Result<(TlsConnector, TlsAcceptor), Error> {
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![backend::cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![backend::kx_group::X25519],
         ..backend::default_provider()
     });
-    let private = [&PKCS8_PREFIX[..], &secret.derive("weir tls key")].concat();
-    let private = backend::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(private))?;
-    let public = private.public_key().ok_or(WRONG_KEY)?.to_vec();
-    let key = Arc::new(CertifiedKey::new(vec![public.clone().into()], private));
+    let key = Arc::new(key);
     let algorithms = provider.signature_verification_algorithms;
     let verifier = Arc::new(SameKey { public, algorithms });
 
@@ -150,4 +159,27 @@ impl ClientCertVerifier for SameKey {
     }
 
     signature_methods!();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The public key is no secret: any caller is shown it.
+    #[tokio::test]
+    async fn a_caller_that_trusts_the_server_must_still_hold_the_secret() {
+        let secret = Secret::generate().unwrap();
+        let (ours, _) = key_pair(&secret).unwrap();
+        let (theirs, private) = key_pair(&Secret::generate().unwrap()).unwrap();
+        for presented in [theirs, ours.clone()] {
+            let key = CertifiedKey::new(vec![presented.into()], private.clone());
+            let (caller, server) =
+                (configure(key, ours.clone()).unwrap().0, endpoints(&secret).unwrap().1);
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let name = ServerName::try_from("weir").unwrap();
+            let (_, accepted) = tokio::join!(caller.connect(name, near), server.accept(far));
+            let refusal = explain(accepted.unwrap_err()).to_string();
+            assert_eq!(refusal, "it does not hold this cluster's secret");
+        }
+    }
 }

@@ -116,6 +116,25 @@ async fn nonsense_and_idlers_do_not_keep_a_node_out() {
 }
 
 #[tokio::test]
+async fn refusals_are_logged_but_cannot_fill_the_log() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let logger = tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish();
+    let _logging = tracing::subscriber::set_default(logger);
+    let server = Server::start(&cluster(true)).await;
+    for _ in 0..100 {
+        let mut stranger = TcpStream::connect(&server.address).await.unwrap();
+        stranger.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        let _ = stranger.read_to_end(&mut Vec::new()).await;
+    }
+    let log = std::fs::read_to_string(log.path()).unwrap();
+    assert_eq!(log.lines().count(), 20, "{log}");
+    for line in log.lines() {
+        assert!(line.contains("refused a connection from 127.0.0.1:"), "{line}");
+        assert!(line.contains("it does not speak weir's protocol"), "{line}");
+    }
+}
+
+#[tokio::test]
 async fn a_closed_port_is_a_refusal() {
     let cluster = cluster(true);
     let server = Server::start(&cluster).await;
