@@ -118,8 +118,9 @@ async fn nonsense_and_idlers_do_not_keep_a_node_out() {
 #[tokio::test]
 async fn refusals_are_logged_but_cannot_fill_the_log() {
     let log = tempfile::NamedTempFile::new().unwrap();
-    let logger = tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish();
-    let _logging = tracing::subscriber::set_default(logger);
+    let logger = tracing_subscriber::fmt().with_writer(log.reopen().unwrap());
+    // Global, since other tests' threads would turn a log line off for a subscriber of this one's.
+    logger.with_thread_names(true).init();
     let server = Server::start(&cluster(true)).await;
     for _ in 0..100 {
         let mut stranger = TcpStream::connect(&server.address).await.unwrap();
@@ -127,8 +128,9 @@ async fn refusals_are_logged_but_cannot_fill_the_log() {
         let _ = stranger.read_to_end(&mut Vec::new()).await;
     }
     let log = std::fs::read_to_string(log.path()).unwrap();
-    assert_eq!(log.lines().count(), 20, "{log}");
-    for line in log.lines() {
+    let lines: Vec<_> = log.lines().filter(|line| line.contains("refusals_are_logged")).collect();
+    assert_eq!(lines.len(), 20, "{log}");
+    for line in lines {
         assert!(line.contains("refused a connection from 127.0.0.1:"), "{line}");
         assert!(line.contains("it does not speak weir's protocol"), "{line}");
     }
