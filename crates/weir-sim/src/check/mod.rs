@@ -1,0 +1,315 @@
+//! The checker. It sees only what a shell sees (requests, answers, views and effects) and where
+//! copies really are, and it shares no logic with the core.
+//!
+//! This file keeps the ledger of what was asked. Anything that was asked and not refused may have
+//! happened, and nothing else may have.
+
+mod answers;
+mod rules;
+mod settled;
+mod sights;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_core::{DirId, GenId, Incarnation, Name, NodeId, Request, RootOp, ShardOp, Sum};
+
+pub use self::rules::PIPELINE;
+pub use self::sights::Sights;
+use crate::Violation;
+use crate::world::Pid;
+
+/// Numbers requests in the order in which they were asked. A fact is dated by the next number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(usize);
+
+type Slot = (DirId, Name);
+
+#[derive(Default)]
+pub struct Ledger {
+    pub now: Duration,
+    pub violation: Option<Violation>,
+    /// Most of a group's disks may have been wiped, so the catalog may have lost its last entries.
+    pub may_forget: bool,
+    /// Faults overlap, so both copies of a file may have been destroyed.
+    pub may_lose: bool,
+    /// The nodes that have learnt that they were retired.
+    pub retired: BTreeSet<NodeId>,
+    /// The nodes that the operator has asked to remove.
+    pub removed: BTreeSet<NodeId>,
+    timeout: Duration,
+    asks: Vec<Ask>,
+    generations: BTreeMap<GenId, Record>,
+    slots: BTreeMap<Slot, History>,
+    dirs: BTreeMap<DirId, Dir>,
+    incarnations: BTreeMap<Incarnation, Pid>,
+    /// The tickets of tasks that ended with success, and whether the step was finished by hand.
+    successes: Vec<Ticket>,
+    is_finished: bool,
+}
+
+#[derive(Default)]
+struct Ask {
+    answered: Option<Ticket>,
+    is_refused: bool,
+    act: Act,
+}
+
+/// What a request does to the names that it touches.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Act {
+    Creates(GenId),
+    /// A rename whose source can only be this generation.
+    Moves(GenId),
+    Restores,
+    #[default]
+    Replaces,
+}
+
+#[derive(Default)]
+struct History {
+    asks: Vec<Ticket>,
+    /// When each generation was first seen under this name, and first seen to have left.
+    arrived: BTreeMap<GenId, Ticket>,
+    left: BTreeMap<GenId, Ticket>,
+}
+
+#[derive(Default)]
+struct Dir {
+    path: Name,
+    lowest_expected: Option<u64>,
+    fired: Option<Ticket>,
+}
+
+struct Record {
+    created: Ticket,
+    slots: Vec<Slot>,
+    written_bytes: u64,
+    /// The commits asked for while both nodes had a whole copy.
+    commits: Vec<(Ticket, Sum)>,
+    is_given_up: bool,
+    /// Whether it was committed, and when that was first seen.
+    fate: Option<(bool, Ticket)>,
+    read_by: BTreeSet<Arc<str>>,
+    is_saved: bool,
+    copies: BTreeSet<NodeId>,
+    ever_held_by: BTreeSet<NodeId>,
+    destroyed_at: Vec<Duration>,
+    /// A discard that was wrong if this turns out to be committed.
+    suspect_discard: Option<NodeId>,
+}
+
+impl Ledger {
+    pub fn new(timeout: Duration) -> Self {
+        Self { timeout, ..Self::default() }
+    }
+
+    pub fn broken(&mut self, promise: &'static str, detail: String) {
+        self.violation.get_or_insert(Violation { promise, at: self.now, detail });
+    }
+
+    /// Breaks a promise that holds only while the catalog keeps all that it has logged.
+    pub fn forgot(&mut self, promise: &'static str, detail: String) {
+        if !self.may_forget {
+            self.broken(promise, detail);
+        }
+    }
+
+    fn next(&self) -> Ticket {
+        Ticket(self.asks.len())
+    }
+
+    pub fn commits(&self) -> usize {
+        self.generations.values().filter(|record| record.is_committed()).count()
+    }
+
+    pub fn asked(&mut self, request: &Request) -> Ticket {
+        let ticket = self.next();
+        self.asks.push(Ask::default());
+        match request {
+            Request::Shard(_, op) => self.asked_shard(ticket, op),
+            Request::Root(RootOp::EndTask { succeeded: true, .. }) => self.successes.push(ticket),
+            Request::Root(RootOp::Finish { succeeded, .. }) => self.is_finished |= succeeded,
+            Request::Root(RootOp::Remove { node }) => _ = self.removed.insert(*node),
+            Request::Root(_) | Request::Query(_) => {}
+        }
+        ticket
+    }
+
+    fn asked_shard(&mut self, ticket: Ticket, op: &ShardOp) {
+        match op {
+            ShardOp::MakeDir { dir, path } => {
+                self.dirs.entry(*dir).or_default().path = path.clone()
+            }
+            ShardOp::Expect { dir, files } => {
+                let lowest = &mut self.dirs.entry(*dir).or_default().lowest_expected;
+                *lowest = Some(lowest.map_or(*files, |lowest| lowest.min(*files)));
+            }
+            ShardOp::Create(create) => {
+                let (id, slot) = (create.generation, (create.dir, create.name.clone()));
+                if self.generations.insert(id, Record::new(ticket, slot.clone())).is_some() {
+                    self.broken("ids", format!("{id} was given twice"));
+                }
+                let source = create.moved_from.and_then(|source| self.generations.get(&source));
+                for slot in source.map(|source| source.slots.clone()).unwrap_or_default() {
+                    self.touch(slot, ticket, Act::Replaces);
+                }
+                self.touch(slot, ticket, Act::Creates(id));
+            }
+            ShardOp::Rename(rename) => {
+                let (from, to) =
+                    ((rename.from_dir, rename.from.clone()), (rename.to_dir, rename.to.clone()));
+                let act = match self.slots.get(&from).map(|history| &history.asks[..]) {
+                    Some(&[only]) if let Act::Creates(id) = self.asks[only.0].act => Act::Moves(id),
+                    _ => Act::Replaces,
+                };
+                if let Act::Moves(id) = act {
+                    self.edit(id, |record| record.slots.push(to.clone()));
+                }
+                self.touch(from, ticket, act);
+                self.touch(to, ticket, act);
+            }
+            ShardOp::Unlink { dir, name } => {
+                self.touch((*dir, name.clone()), ticket, Act::Replaces)
+            }
+            ShardOp::Restore { dir, name } => {
+                self.touch((*dir, name.clone()), ticket, Act::Restores);
+            }
+            &ShardOp::Commit { generation, sum, second, .. } => self.edit(generation, |record| {
+                let holders = BTreeSet::from([generation.home.node(), second.node()]);
+                if holders.len() == 2 && holders.is_subset(&record.ever_held_by) {
+                    record.commits.push((ticket, sum));
+                }
+            }),
+            ShardOp::Fail { generation, .. } => self.edit(*generation, |it| it.is_given_up = true),
+            ShardOp::MarkRead { generations, step } => {
+                for &id in generations {
+                    self.edit(id, |record| _ = record.read_by.insert(step.clone()));
+                }
+            }
+            ShardOp::MarkSaved { generation, .. } => {
+                self.edit(*generation, |it| it.is_saved = true)
+            }
+            _ => {}
+        }
+    }
+
+    fn touch(&mut self, slot: Slot, ticket: Ticket, act: Act) {
+        self.asks[ticket.0].act = act;
+        self.slots.entry(slot).or_default().asks.push(ticket);
+    }
+
+    fn edit(&mut self, id: GenId, change: impl FnOnce(&mut Record)) {
+        self.generations.get_mut(&id).map(change);
+    }
+
+    /// What may have been done to `slot` since `record` was created.
+    fn acts_since<'a>(&'a self, slot: &Slot, record: &'a Record) -> impl Iterator<Item = Act> + 'a {
+        let asks = self.slots.get(slot).into_iter().flat_map(|history| &history.asks);
+        (asks.filter(|&&ticket| ticket != record.created).map(|ticket| &self.asks[ticket.0]))
+            .filter(|ask| !ask.is_refused && ask.answered.is_none_or(|at| at > record.created))
+            .map(|ask| ask.act)
+    }
+
+    /// Whether some request may have taken `id` from under this name.
+    fn may_have_left(&self, slot: &Slot, id: GenId) -> bool {
+        self.generations.get(&id).is_none_or(|record| {
+            let is_last = record.slots.last() == Some(slot);
+            self.acts_since(slot, record).any(|act| !is_last || act != Act::Moves(id))
+        })
+    }
+
+    /// Whether some request may have ended `id`, supposing that it is not failed: a growing one
+    /// cannot be rewritten, and a committed one outlives a rewrite that has not committed.
+    fn may_be_deleted(&self, id: GenId) -> bool {
+        let Some(record) = self.generations.get(&id) else { return true };
+        let is_fatal = |slot: &Slot, act| match act {
+            Act::Moves(moved) => moved != id,
+            // A create that touches a second name is that name's rename.
+            Act::Creates(other) => {
+                self.may_be_committed(other) || self.generations[&other].slots[0] != *slot
+            }
+            Act::Restores => false,
+            Act::Replaces => true,
+        };
+        record.slots.iter().any(|slot| self.acts_since(slot, record).any(|act| is_fatal(slot, act)))
+    }
+
+    fn may_be_committed(&self, id: GenId) -> bool {
+        self.generations.get(&id).is_some_and(|record| {
+            record
+                .commits
+                .iter()
+                .any(|(ticket, _)| self.may_forget || !self.asks[ticket.0].is_refused)
+        })
+    }
+
+    /// Whether its bytes must be kept, if it is committed.
+    fn is_needed(&self, id: GenId) -> bool {
+        !self.may_be_deleted(id) && !self.may_be_freed(id)
+    }
+
+    pub fn wrote(&mut self, id: GenId, bytes: u64) {
+        self.edit(id, |record| record.written_bytes = bytes);
+    }
+
+    pub fn copied(&mut self, id: GenId, node: NodeId) {
+        self.edit(id, |record| {
+            record.copies.insert(node);
+            record.ever_held_by.insert(node);
+        });
+    }
+
+    pub fn destroyed(&mut self, id: GenId, node: NodeId) {
+        let now = self.now;
+        self.edit(id, |record| {
+            record.copies.remove(&node);
+            record.destroyed_at.push(now);
+        });
+    }
+
+    /// `is_healthy` if this is the home's own copy, and it is still being written.
+    pub fn discarded(&mut self, id: GenId, node: NodeId, is_whole: bool, is_healthy: bool) {
+        self.edit(id, |record| _ = record.copies.remove(&node));
+        let Some(record) = self.generations.get(&id).filter(|_| self.is_needed(id)) else { return };
+        // The catalog cannot know of a copy that has only just been destroyed.
+        let unnoticed = record.destroyed_at.iter().filter(|&&at| self.now < at + self.timeout * 3);
+        let is_too_few = is_whole && record.copies.len() + unnoticed.count() < 2;
+        if is_healthy || (is_too_few && record.is_committed()) {
+            self.forgot("copies", format!("node {} discarded {id}, which is needed", node.0));
+        } else if is_too_few {
+            self.edit(id, |record| record.suspect_discard = Some(node));
+        }
+    }
+
+    /// The committed generations that must be kept, and where their copies are.
+    pub fn needed(&self) -> impl Iterator<Item = (GenId, &BTreeSet<NodeId>)> {
+        (self.generations.iter())
+            .filter(|&(&id, record)| record.is_committed() && self.is_needed(id))
+            .map(|(&id, record)| (id, &record.copies))
+    }
+}
+
+impl Record {
+    fn new(created: Ticket, slot: Slot) -> Self {
+        Self {
+            created,
+            slots: vec![slot],
+            written_bytes: 0,
+            commits: Vec::new(),
+            is_given_up: false,
+            fate: None,
+            read_by: BTreeSet::new(),
+            is_saved: false,
+            copies: BTreeSet::new(),
+            ever_held_by: BTreeSet::new(),
+            destroyed_at: Vec::new(),
+            suspect_discard: None,
+        }
+    }
+
+    fn is_committed(&self) -> bool {
+        matches!(self.fate, Some((true, _)))
+    }
+}

@@ -1,0 +1,148 @@
+//! What must be true in the end, once the faults have stopped and the workload has finished.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_core::{
+    DirId, DirInfo, Entry, GenId, Generation, Incarnation, Kind, Name, NodeId, State, StepState,
+};
+
+use super::rules::{RAW_FILES, RAW_READERS, area, is_member, sibling};
+use crate::world::{Pid, World};
+
+/// A directory as one node shows it.
+#[derive(PartialEq)]
+struct Listing {
+    info: DirInfo,
+    entries: BTreeMap<Name, Entry>,
+}
+
+type Tree = BTreeMap<DirId, Listing>;
+
+/// Why the cluster is not at rest yet.
+type Unsettled = Result<(), String>;
+
+fn require(holds: bool, otherwise: impl FnOnce() -> String) -> Unsettled {
+    if holds { Ok(()) } else { Err(otherwise()) }
+}
+
+impl World {
+    /// `pids` are the servers that are members.
+    pub fn check_settled(&mut self, pids: &[Pid]) -> Unsettled {
+        let tree = self.tree(pids[0])?;
+        for &pid in pids {
+            // The one that is left reports sizes.
+            require(self.programs_on(pid) <= 1, || {
+                let own = self.process(pid).map(|own| (own.answers.keys(), own.fates.keys()));
+                format!("programs on node {} still wait, for {own:?}", pid.node.0)
+            })?;
+        }
+        let mut listed = BTreeSet::new();
+        for listing in tree.values() {
+            self.check_rules(pids[0], listing, &tree)?;
+            for generation in listing.entries.values().flat_map(Entry::generations) {
+                self.check_holders(generation, pids)?;
+                listed.extend(generation.holders.iter().map(|it| (generation.id, it.node())));
+            }
+        }
+        self.check_copies(&listed, pids)?;
+        for &pid in &pids[1..] {
+            let seen = self.process(pid).into_iter().flat_map(|own| own.sights.dirs.keys());
+            for dir in seen.copied().filter(|dir| tree.contains_key(dir)).collect::<Vec<_>>() {
+                let is_same = self.listing(pid, dir)? == tree[&dir];
+                require(is_same, || format!("{pid:?} differs on {}", tree[&dir].info.path))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn listing(&mut self, pid: Pid, dir: DirId) -> Result<Listing, String> {
+        self.inspect(pid, dir);
+        self.poll_soon(pid);
+        let now = self.clock(pid.node);
+        let view = self.process_mut(pid).and_then(|own| own.core.directory(now, dir));
+        let view = view.ok_or_else(|| format!("{pid:?} has no view of {dir:?}"))?;
+        let entries = view.entries().map(|(name, entry)| (name.clone(), entry.clone())).collect();
+        Ok(Listing { info: view.info().clone(), entries })
+    }
+
+    /// Every directory that was ever made, linked or not.
+    fn tree(&mut self, pid: Pid) -> Result<Tree, String> {
+        let dirs: Vec<DirId> = self.ledger.dirs.keys().copied().chain([DirId::ROOT]).collect();
+        let listings: Vec<_> = dirs.iter().map(|&dir| Ok((dir, self.listing(pid, dir)?))).collect();
+        listings.into_iter().collect()
+    }
+
+    fn check_holders(&self, generation: &Generation, pids: &[Pid]) -> Unsettled {
+        let Generation { id, state, holders, .. } = generation;
+        let is_live = |holder: &Incarnation| self.serving_as(holder.node()) == Some(*holder);
+        let is_right = match *state {
+            State::Growing => false,
+            State::Failed(_) | State::Freed(_) => true,
+            State::Committed(sum) if holders.is_empty() => {
+                self.ledger.may_lose && !pids.iter().any(|pid| self.has_copy(pid.node, *id, sum))
+            }
+            State::Committed(sum) => {
+                holders.len() == 2 && holders.iter().all(|it| self.has_copy(it.node(), *id, sum))
+            }
+        };
+        require(is_right && holders.iter().all(is_live), || format!("{id} is left {generation:?}"))
+    }
+
+    fn check_copies(&self, listed: &BTreeSet<(GenId, NodeId)>, pids: &[Pid]) -> Unsettled {
+        for node in pids.iter().map(|pid| pid.node) {
+            for &id in self.machine(node).copies.keys() {
+                require(listed.contains(&(id, node)), || format!("{node:?} keeps garbage: {id}"))?;
+            }
+        }
+        for (id, copies) in self.ledger.needed().filter(|_| !self.ledger.may_forget) {
+            let left = pids.iter().filter(|pid| copies.contains(&pid.node)).count();
+            let is_kept = left == 2 || (left == 0 && self.ledger.may_lose);
+            require(is_kept, || format!("{id} is committed and has {left} copies"))?;
+        }
+        Ok(())
+    }
+
+    /// Whatever a rule calls for has been done.
+    fn check_rules(&self, pid: Pid, listing: &Listing, tree: &Tree) -> Unsettled {
+        let (info, path) = (&listing.info, &listing.info.path);
+        let has_come = |other_area, name: &[u8]| {
+            let entry = resolve(tree, &sibling(path, other_area).join(name));
+            entry.and_then(|entry| entry.file()?.current.state.sum()).is_some()
+        };
+        let members = (listing.entries.iter().filter(|(name, _)| is_member(path, name)))
+            .filter_map(|(name, entry)| Some((name, &entry.file()?.current)));
+        let (mut committed, mut is_quiet) = (0, true);
+        for (name, file) in members {
+            committed += u64::from(file.state.sum().is_some());
+            is_quiet &= file.state.sum().is_some();
+            let is_owed = match area(path).0 {
+                b"raw" => RAW_READERS.iter().all(|&step| file.read_by.contains(&step.into())),
+                b"mid" if !name.ends_with(b".vis") => false,
+                b"mid" if file.saved => has_come("cal", name),
+                b"mid" => !file.is_lost(),
+                _ => false,
+            };
+            let is_kept = matches!(file.state, State::Committed(_));
+            require(!(is_owed && is_kept), || format!("{path}/{name} is not saved or not freed"))?;
+        }
+        let step = self.process(pid).map(|own| own.core.roster().step("ingest"));
+        let is_met = match area(path).0 {
+            b"raw" => committed >= info.expected_files.unwrap_or(RAW_FILES),
+            b"mid" => has_come("raw", b"0.vis"),
+            b"end" => step == Some(StepState::Succeeded),
+            _ => false,
+        };
+        require(info.tally.committed == committed, || format!("{path} is miscounted"))?;
+        require(info.fired || !(is_met && is_quiet), || format!("{path} has not fired"))
+    }
+}
+
+fn resolve<'a>(tree: &'a Tree, path: &Name) -> Option<&'a Entry> {
+    let (parent, name) = path.split();
+    let dir = match parent {
+        b"" => DirId::ROOT,
+        _ if let Kind::Dir(dir) = resolve(tree, &parent.into())?.kind => dir,
+        _ => return None,
+    };
+    tree.get(&dir)?.entries.get(name)
+}

@@ -1,0 +1,237 @@
+//! Judges what nodes see: their views, their rosters, and the fates of what they track.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use weir_core::{DirId, Entry, Fate, GenId, Generation, Incarnation, Name, NodeId, State, Sum};
+
+use super::{Act, Ledger, Ticket, rules};
+use crate::world::{Pid, World};
+
+/// What one process has seen so far.
+#[derive(Default)]
+pub struct Sights {
+    pub(super) dirs: BTreeMap<DirId, Sight>,
+    floors: BTreeMap<NodeId, Incarnation>,
+}
+
+#[derive(Default)]
+pub(super) struct Sight {
+    files: BTreeMap<Name, Generation>,
+    left: BTreeSet<(Name, GenId)>,
+    sizes: FxHashMap<GenId, u64>,
+    has_fired: bool,
+}
+
+/// How far along its life a generation is.
+fn age(state: &State) -> u8 {
+    match state {
+        State::Growing => 0,
+        State::Committed(_) | State::Failed(_) => 1,
+        State::Freed(_) => 2,
+    }
+}
+
+impl World {
+    /// Compares a node's view, if it would answer from it, with the last one and with the ledger.
+    pub fn inspect(&mut self, pid: Pid, dir: DirId) {
+        let now = self.clock(pid.node);
+        let Some(process) = &mut self.machines[usize::from(pid.node.0)].process else { return };
+        let Some(view) = process.core.directory(now, dir) else { return };
+        let (sight, ledger) = (process.sights.dirs.entry(dir).or_default(), &mut self.ledger);
+        let at = |name: &Name| format!("{}/{name} on node {}", view.info().path, pid.node.0);
+        let current = |name: &Name| Some(&view.get(name)?.file()?.current);
+        let mut changed = Vec::new();
+        for (name, entry) in view.entries() {
+            let Some(file) = entry.file().map(|file| &file.current) else { continue };
+            let old = sight.files.get(name);
+            if old.is_none() && sight.has_fired && rules::is_member(&view.info().path, name) {
+                ledger.forgot("firing", format!("{} came after the firing", at(name)));
+            }
+            if old.is_some_and(|old| old.id == file.id && age(&old.state) > age(&file.state)) {
+                ledger.forgot("views", format!("{} went back to {:?}", at(name), file.state));
+            }
+            if old != Some(file) {
+                changed.push((name.clone(), entry.clone()));
+            }
+            if file.state.sum().is_none() {
+                let size = view.progress(file.id).safe_bytes;
+                ledger.check_size(file.id, sight.sizes.insert(file.id, size), size);
+            }
+        }
+        sight.files.retain(|name, old| {
+            let stays = current(name).is_some_and(|file| file.id == old.id);
+            if !stays {
+                ledger.saw_leave(dir, name, old.id);
+                sight.left.insert((name.clone(), old.id));
+            }
+            stays
+        });
+        for (name, file) in changed.iter().filter_map(|(name, _)| Some((name, current(name)?))) {
+            if sight.left.remove(&(name.clone(), file.id)) && !ledger.may_restore(dir, name) {
+                ledger.forgot("views", format!("{} went back to {}", at(name), file.id));
+            }
+            sight.files.insert(name.clone(), file.clone());
+        }
+        let has_fired = view.info().fired;
+        let had_fired = std::mem::replace(&mut sight.has_fired, has_fired);
+        if had_fired && !has_fired {
+            ledger.forgot("views", format!("{} is no longer fired", at(&Name::default())));
+        }
+        for (name, entry) in &changed {
+            self.check_entry(dir, name, entry);
+        }
+        if has_fired && (!had_fired || !changed.is_empty()) {
+            self.ledger.check_firing(dir);
+        }
+    }
+
+    pub(super) fn check_entry(&mut self, dir: DirId, name: &Name, entry: &Entry) {
+        let Some(file) = entry.file() else { return };
+        let next = self.ledger.next();
+        let history = self.ledger.slots.entry((dir, name.clone())).or_default();
+        history.arrived.entry(file.current.id).or_insert(next);
+        entry.generations().for_each(|generation| self.check_generation(generation));
+    }
+
+    pub(super) fn check_generation(&mut self, generation: &Generation) {
+        let (id, ledger) = (generation.id, &mut self.ledger);
+        let created = ledger.generations.get(&id).map(|record| &ledger.asks[record.created.0]);
+        if created.is_none_or(|ask| ask.is_refused) {
+            return ledger.forgot("once", format!("{id} exists, though its create was refused"));
+        }
+        match &generation.state {
+            State::Growing => {}
+            State::Failed(_) => self.saw_failed(id),
+            State::Committed(sum) => ledger.saw_committed(id, *sum, &generation.holders),
+            State::Freed(sum) => {
+                ledger.saw_committed(id, *sum, &generation.holders);
+                if !ledger.may_be_freed(id) {
+                    ledger.broken("keep", format!("{id} was freed before its rule said so"));
+                }
+            }
+        }
+    }
+
+    pub fn check_fate(&mut self, id: GenId, fate: &Fate) {
+        match fate {
+            Fate::Committed { sum, holders } => self.ledger.saw_committed(id, *sum, holders),
+            Fate::Failed(_) => self.saw_failed(id),
+            Fate::Gone => {
+                let slots = self.ledger.generations.get(&id).into_iter().flat_map(|it| &it.slots);
+                if !slots.last().is_some_and(|slot| self.ledger.may_have_left(slot, id)) {
+                    self.ledger.forgot("fate", format!("{id} is gone, and nobody deleted it"));
+                }
+            }
+        }
+    }
+
+    pub(super) fn saw_failed(&mut self, id: GenId) {
+        let home = id.home.node();
+        let is_healthy =
+            self.serving_as(home) == Some(id.home) && !self.ledger.removed.contains(&home);
+        if is_healthy && self.ledger.generations.get(&id).is_some_and(|it| !it.is_given_up) {
+            self.ledger.forgot("fate", format!("{id} failed while its writer was being served"));
+        }
+        self.ledger.decide(id, false);
+    }
+
+    /// No node may serve as an incarnation that any roster shows as retired.
+    pub fn check_roster(&mut self, pid: Pid) {
+        let Some(process) = self.process(pid) else { return };
+        let floors: BTreeMap<NodeId, Incarnation> =
+            (process.core.roster().members.iter()).map(|(&node, it)| (node, it.floor())).collect();
+        let went_back =
+            process.sights.floors.iter().any(|(node, old)| floors.get(node) < Some(old));
+        if let Some(me) = process.core.incarnation()
+            && *self.ledger.incarnations.entry(me).or_insert(pid) != pid
+        {
+            self.ledger.broken("ids", format!("incarnation {me} was given twice"));
+        }
+        if went_back {
+            self.ledger.forgot("views", format!("the roster of node {} went back", pid.node.0));
+        }
+        for (&node, &floor) in &floors {
+            if let Some(serving) = self.serving_as(node).filter(|&serving| serving < floor)
+                && !self.ledger.removed.contains(&node)
+            {
+                self.ledger.broken("fencing", format!("{serving} is retired and still serves"));
+            }
+        }
+        if let Some(process) = self.process_mut(pid) {
+            process.sights.floors = floors;
+        }
+    }
+
+    /// After a sync, a view must show all that anybody had seen or been told before it was asked.
+    pub(super) fn check_synced(&mut self, pid: Pid, dir: DirId, asked: Ticket) {
+        let now = self.clock(pid.node);
+        let Some(process) = &mut self.machines[usize::from(pid.node.0)].process else { return };
+        let (Some(view), ledger) = (process.core.directory(now, dir), &self.ledger) else { return };
+        let slots = ledger.slots.range((dir, Name::default())..);
+        let stale = slots.take_while(|((other, _), _)| *other == dir).find(|(slot, history)| {
+            let shown = view.get(&slot.1).and_then(Entry::file).map(|file| &file.current);
+            let is_missing = history.arrived.iter().any(|(&id, &at)| {
+                at <= asked && shown.is_none_or(|it| it.id != id) && !ledger.may_have_left(slot, id)
+            });
+            let is_old = shown.is_some_and(|shown| {
+                let has_left = history.left.get(&shown.id).is_some_and(|&at| at <= asked);
+                let fate = ledger.generations.get(&shown.id).and_then(|record| record.fate);
+                (has_left && !ledger.may_restore(dir, &slot.1))
+                    || (shown.state == State::Growing && fate.is_some_and(|(_, at)| at <= asked))
+            });
+            is_missing || is_old
+        });
+        let fired = ledger.dirs.get(&dir).and_then(|dir| dir.fired);
+        let missed = (stale.map(|((_, name), _)| name.clone()))
+            .or(fired.filter(|&at| at <= asked && !view.info().fired).map(|_| "its firing".into()));
+        if let Some(name) = missed {
+            let detail = format!("node {} missed {name} in {}", pid.node.0, view.info().path);
+            self.ledger.forgot("sync", detail);
+        }
+    }
+}
+
+impl Ledger {
+    fn may_restore(&self, dir: DirId, name: &Name) -> bool {
+        let asks = self.slots.get(&(dir, name.clone())).into_iter().flat_map(|it| &it.asks);
+        asks.map(|ticket| &self.asks[ticket.0]).any(|it| it.act == Act::Restores && !it.is_refused)
+    }
+
+    fn saw_leave(&mut self, dir: DirId, name: &Name, id: GenId) {
+        let (slot, next) = ((dir, name.clone()), self.next());
+        if !self.may_have_left(&slot, id) {
+            self.forgot("views", format!("{id} left {name}, and nobody asked for that"));
+        }
+        self.slots.entry(slot).or_default().left.entry(id).or_insert(next);
+    }
+
+    fn check_size(&mut self, id: GenId, before: Option<u64>, bytes: u64) {
+        if self.generations.get(&id).is_some_and(|record| bytes > record.written_bytes) {
+            self.broken("sizes", format!("{id} shows {bytes} bytes, ahead of its writer"));
+        } else if before > Some(bytes) {
+            self.forgot("sizes", format!("{id} shrank from {before:?} to {bytes} bytes"));
+        }
+    }
+
+    pub(super) fn saw_committed(&mut self, id: GenId, sum: Sum, holders: &[Incarnation]) {
+        let Some(record) = self.generations.get(&id) else { return };
+        let nodes: BTreeSet<NodeId> = holders.iter().map(|holder| holder.node()).collect();
+        if !self.may_be_committed(id) || record.commits.iter().any(|(_, asked)| *asked != sum) {
+            self.broken("commit", format!("{id} is committed without two whole copies"));
+        } else if nodes.len() < holders.len() || !nodes.is_subset(&record.ever_held_by) {
+            self.broken("commit", format!("{id} lists holders that never had it: {holders:?}"));
+        } else if let Some(node) = record.suspect_discard {
+            self.forgot("copies", format!("node {} discarded {id}, which is needed", node.0));
+        }
+        self.decide(id, true);
+    }
+
+    fn decide(&mut self, id: GenId, is_committed: bool) {
+        let next = self.next();
+        let Some(record) = self.generations.get_mut(&id) else { return };
+        if record.fate.get_or_insert((is_committed, next)).0 != is_committed {
+            self.forgot("fate", format!("{id} was seen both committed and failed"));
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! A seeded simulator for weir's protocol. It runs many [`weir_core::Core`]s on one thread, in
+//! virtual time, through their public interface. The same seed gives the same run.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `world` | Machines, clocks, disks, the network, and the programs that run on them |
+//! | `data` | The data plane: where copies are, and how they get there |
+//! | `night` | One seed's workload and faults, then healing |
+//! | `check` | The promises, judged at every step and at the end |
+
+mod check;
+mod data;
+pub mod night;
+pub mod world;
+
+use std::fmt;
+use std::time::Duration;
+
+/// A promise that was broken.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub promise: &'static str,
+    /// In virtual time.
+    pub at: Duration,
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "[{}] at {:.6?}: {}", self.promise, self.at, self.detail)
+    }
+}
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}

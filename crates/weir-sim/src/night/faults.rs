@@ -1,0 +1,208 @@
+//! The faults of a night.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_core::{Input, NodeId, Request, RootOp, Standing};
+
+use super::Night;
+use crate::ms;
+use crate::world::{Disk, Machine, Stop};
+
+/// What is done to one node, or to all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Crash,
+    PowerCut,
+    Wipe,
+    OldDisk,
+    Pause,
+    Isolate,
+    Deafen,
+    Mute,
+    ResetLinks,
+    SlowDisk,
+    FullMemory,
+    Damage,
+    ClockJump,
+    Destroy,
+    Drain,
+    AddNode,
+    RestartAll,
+    Partition,
+    CutLinks,
+    PowerCutAll,
+}
+
+use Fault::*;
+
+/// Those that must lose nothing when they come one at a time.
+pub const SINGLE: &[Fault] = &[
+    Crash, Crash, PowerCut, Wipe, OldDisk, Pause, Isolate, Deafen, Mute, ResetLinks, SlowDisk,
+    FullMemory, Damage, ClockJump, Destroy, Destroy, Drain, AddNode, RestartAll,
+];
+
+/// Those that may overlap without the catalog forgetting anything.
+pub const OVERLAPPING: &[Fault] = &[
+    Crash,
+    Crash,
+    Crash,
+    PowerCut,
+    Pause,
+    Pause,
+    Isolate,
+    Deafen,
+    Mute,
+    ResetLinks,
+    SlowDisk,
+    FullMemory,
+    Damage,
+    ClockJump,
+    Partition,
+    Partition,
+    CutLinks,
+    PowerCutAll,
+];
+
+impl Night {
+    /// Causes a fault, and after a while ends it.
+    pub async fn inflict(&self, fault: Fault, node: NodeId) {
+        let span = self.sim.with(|world| {
+            let timeout = world.setup.timeout;
+            let limit = [ms(50), ms(1000), timeout, timeout * 2][world.rng.usize(..4)];
+            world.up_to(limit)
+        });
+        tracing::info!(t = ?self.sim.now(), "{fault:?} of node {} for {span:?}", node.0);
+        match fault {
+            Crash => self.outage(&[node], Stop::Crash, span).await,
+            PowerCut => self.outage(&[node], Stop::PowerCut, span).await,
+            RestartAll => self.outage(&self.members(), Stop::Clean, span).await,
+            PowerCutAll => self.outage(&self.members(), Stop::PowerCut, span).await,
+            Wipe | OldDisk => self.swap_disk(node, fault == OldDisk, span).await,
+            Pause => {
+                self.sim.world().pause(node);
+                self.sim.sleep(span).await;
+                self.sim.world().resume(node);
+            }
+            Isolate | Deafen | Mute | Partition | CutLinks => {
+                self.cut(fault, node);
+                self.sim.sleep(span).await;
+                self.sim.world().heal_cuts();
+            }
+            ResetLinks => self.sim.with(|world| {
+                for peer in world.nodes().filter(|&peer| peer != node) {
+                    world.reset_link(node, peer);
+                    world.reset_link(peer, node);
+                }
+            }),
+            SlowDisk => {
+                self.strain(node, span, |it, on| it.sync_limit = ms(if on { 900 } else { 2 })).await
+            }
+            FullMemory => self.strain(node, span, |machine, on| machine.is_full = on).await,
+            Damage => self.damage(node),
+            ClockJump => self.sim.with(|it| it.machine_mut(node).wall_offset_ns = it.rng.i64(..)),
+            Destroy | Drain if self.members().len() <= 3 => {}
+            Destroy => {
+                self.gone.borrow_mut().insert(node);
+                let how = self.some_stop();
+                self.sim.world().stop(node, how);
+                self.sim.world().swap_disk(node, Disk::default(), BTreeMap::new());
+            }
+            Drain => self.drain(node).await,
+            AddNode => self.start(self.sim.with(|world| {
+                world.machines.push(Machine::new(&mut world.rng));
+                NodeId(world.machines.len() as u16 - 1)
+            })),
+        }
+    }
+
+    fn some_stop(&self) -> Stop {
+        if self.sim.world().rng.bool() { Stop::Crash } else { Stop::PowerCut }
+    }
+
+    async fn outage(&self, nodes: &[NodeId], how: Stop, span: Duration) {
+        nodes.iter().for_each(|&node| self.sim.world().stop(node, how));
+        self.sim.sleep(span).await;
+        for &node in nodes {
+            self.start(node);
+            self.sim.sleep_up_to(ms(300)).await;
+        }
+    }
+
+    async fn swap_disk(&self, node: NodeId, is_old: bool, span: Duration) {
+        let (mut disk, mut copies) = Default::default();
+        if is_old {
+            (disk, copies) = self.sim.with(|world| {
+                let (mut disk, copies) =
+                    (world.machine(node).disk.clone(), world.machine(node).copies.clone());
+                disk.crash(&mut world.rng);
+                (disk, copies)
+            });
+            self.sim.sleep_up_to(ms(3000)).await;
+        }
+        let how = self.some_stop();
+        self.sim.world().stop(node, how);
+        self.sim.world().swap_disk(node, disk, copies);
+        self.outage(&[node], how, span).await;
+    }
+
+    async fn strain(&self, node: NodeId, span: Duration, set: fn(&mut Machine, bool)) {
+        set(self.sim.world().machine_mut(node), true);
+        self.sim.sleep(span).await;
+        set(self.sim.world().machine_mut(node), false);
+    }
+
+    fn cut(&self, fault: Fault, node: NodeId) {
+        let world = &mut *self.sim.world();
+        let sides: Vec<bool> = world.nodes().map(|_| world.rng.bool()).collect();
+        let is_one_way = world.rng.u8(..3) == 0;
+        for (from, from_side) in world.nodes().zip(&sides) {
+            for (to, to_side) in world.nodes().zip(&sides) {
+                let is_cut = match fault {
+                    Isolate => from == node || to == node,
+                    Deafen => to == node,
+                    Mute => from == node,
+                    Partition => from_side != to_side && (*from_side || !is_one_way),
+                    _ => world.rng.u8(..4) == 0,
+                };
+                if is_cut && from != to {
+                    world.network.cut(from, to);
+                }
+            }
+        }
+    }
+
+    /// The node finds some of its copies of committed files unreadable.
+    fn damage(&self, node: NodeId) {
+        let world = &mut *self.sim.world();
+        let Some(pid) = world.reach(node, node).map(|process| process.pid) else { return };
+        let held = world.ledger.needed().filter(|(_, copies)| copies.contains(&node));
+        for id in held.map(|(id, _)| id).step_by(2).collect::<Vec<_>>() {
+            world.destroy_copy(node, id);
+            world.input(pid, Input::Dropped(id));
+        }
+    }
+
+    /// As `weir drain` does it.
+    async fn drain(&self, node: NodeId) {
+        if self.ask(Request::Root(RootOp::Drain { node })).await.is_err() {
+            return;
+        }
+        self.demand("the drain", async || {
+            self.check_health().await?;
+            self.operator().core(|core, _| {
+                let roster = core.roster();
+                let is_seated = roster.seats.values().any(|seats| seats.contains(&node));
+                let is_waiting = roster.members[&node].standing == Standing::Draining && is_seated;
+                if is_waiting { Err(format!("{node:?} keeps a seat")) } else { Ok(()) }
+            })
+        })
+        .await;
+        if self.ask(Request::Root(RootOp::Remove { node })).await.is_ok() {
+            self.gone.borrow_mut().insert(node);
+            self.sim.sleep_up_to(ms(1000)).await;
+            self.sim.world().stop(node, Stop::Crash);
+            self.sim.world().swap_disk(node, Disk::default(), BTreeMap::new());
+        }
+    }
+}

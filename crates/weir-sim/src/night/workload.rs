@@ -1,0 +1,257 @@
+//! What programs do during a simulated night.
+
+use std::time::Duration;
+
+use weir_core::{
+    Answer, DirId, Entry, Fate, GenId, Kind, Meta, MetaChange, Name, Over, Query, Refusal, Rename,
+    Request, RootOp, ShardOp, State, Sum, Topic,
+};
+
+use crate::check::PIPELINE;
+use crate::ms;
+use crate::world::Server;
+
+/// A scan's directories are written for this long, and then the next scan's.
+const SCAN_LENGTH: Duration = Duration::from_secs(6);
+
+/// How many names each directory has to fight over.
+const NAMES: u32 = 5;
+
+/// Refusals are part of the workload. The checker judges them.
+type Tried = Result<(), Refusal>;
+
+impl Server {
+    pub async fn work(&self) {
+        while !self.sim.with(|world| world.is_closing) {
+            self.serving().await;
+            let _: Tried = match self.roll(32) {
+                0..10 => self.write_somewhere().await,
+                10..17 => self.read_somewhere().await,
+                17..21 => self.poll_somewhere().await,
+                21..24 => self.write_then_rename().await,
+                24..27 => self.meddle().await,
+                27..29 => self.work_alone().await,
+                29..31 => self.run_task().await,
+                _ => self.operate().await,
+            };
+            self.sim.sleep_up_to(ms(500)).await;
+        }
+    }
+
+    fn roll(&self, sides: u32) -> u32 {
+        self.sim.world().rng.u32(..sides)
+    }
+
+    fn some_name(&self) -> Name {
+        format!("{}.vis", self.roll(NAMES))[..].into()
+    }
+
+    fn own_name(&self) -> Name {
+        format!("{:x}.tmp", self.sim.world().rng.u64(..))[..].into()
+    }
+
+    async fn some_dir(&self) -> Result<DirId, Refusal> {
+        let area = ["raw", "raw", "mid", "cal", "end", "any"][self.roll(6) as usize];
+        let scan = self.sim.now().as_secs() / SCAN_LENGTH.as_secs();
+        let scan = if self.roll(8) == 0 { scan.saturating_sub(1) } else { scan };
+        self.make_dirs(&format!("{area}/{scan}")).await
+    }
+
+    pub async fn make_dirs(&self, path: &str) -> Result<DirId, Refusal> {
+        let (mut dir, mut so_far) = (DirId::ROOT, Name::default());
+        for name in path.split('/').map(Name::from) {
+            so_far = so_far.join(&name);
+            dir = match self.look(dir, |view| view.get(&name).map(|it| it.kind.clone())).await {
+                Some(Kind::Dir(child)) => child,
+                _ => self.make_dir(dir, name, so_far.clone()).await?,
+            };
+        }
+        Ok(dir)
+    }
+
+    async fn make_dir(&self, dir: DirId, name: Name, path: Name) -> Result<DirId, Refusal> {
+        let child = self.core(|core, _| core.new_dir(dir, &path)).ok_or(Refusal::Retired)?;
+        self.alter(child.shard(), ShardOp::MakeDir { dir: child, path }).await?;
+        let link = ShardOp::LinkDir { dir, name, meta: Meta::default(), child };
+        let linked = self.alter(dir.shard(), link).await;
+        if linked.as_ref().is_err_and(|refusal| *refusal != Refusal::Retired) {
+            self.alter(child.shard(), ShardOp::DropDir { dir: child }).await?;
+        }
+        linked.map(|_| child)
+    }
+
+    async fn write_somewhere(&self) -> Tried {
+        let (dir, name) = (self.some_dir().await?, self.some_name());
+        let old = self.look(dir, |view| Some(view.get(&name)?.file()?.current.id)).await;
+        let over = match (self.roll(4), old) {
+            (0, _) => Over::Anything,
+            (1, Some(old)) => Over::Generation(old),
+            _ => Over::Nothing,
+        };
+        let id = self.create(dir, name, over, None).await?;
+        self.write(id).await
+    }
+
+    /// Grows a file for a while, then commits or fails it.
+    async fn write(&self, id: GenId) -> Tried {
+        let mut second = None;
+        for _ in 0..self.roll(5) {
+            self.append(id, self.roll(1 << 20).into());
+            if self.roll(3) == 0 {
+                second = self.start_second(id);
+            }
+            self.sim.sleep_up_to(ms(500)).await;
+        }
+        match self.roll(24) {
+            0..3 => return self.fail(id, second).await,
+            // A shell that names its own node as the second must be refused.
+            3 => {
+                let sum = Sum { bytes: 0, crc: 0 };
+                let op = ShardOp::Commit { generation: id, sum, second: id.home, mtime_ns: None };
+                self.alter(id.shard(), op).await.ok();
+            }
+            _ => {}
+        }
+        self.commit(id, second).await
+    }
+
+    async fn write_then_rename(&self) -> Tried {
+        let (dir, from, to) = (self.some_dir().await?, self.own_name(), self.some_name());
+        let id = self.create(dir, from.clone(), Over::Nothing, None).await?;
+        if self.roll(3) == 0 {
+            self.append(id, 100);
+            self.sim.sleep_up_to(ms(600)).await;
+            self.rename(dir, from, dir, to).await.ok();
+            return self.write(id).await;
+        }
+        self.write(id).await?;
+        if self.roll(3) == 0 {
+            let again = self.create(dir, to, Over::Anything, Some(id)).await?;
+            return self.write(again).await;
+        }
+        self.rename(dir, from, dir, to).await.map(drop)
+    }
+
+    async fn rename(&self, from_dir: DirId, from: Name, to_dir: DirId, to: Name) -> Answer {
+        let (no_replace, replaces_dir, shape) = (false, None, None);
+        let rename = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape };
+        self.alter(to_dir.shard(), ShardOp::Rename(rename)).await
+    }
+
+    async fn read_somewhere(&self) -> Tried {
+        let dir = self.some_dir().await?;
+        if self.roll(2) == 0 {
+            self.call(Request::Query(Query::Sync(Topic::Dir(dir)))).await?;
+        }
+        let files = self.look(dir, |view| {
+            let files = view.entries().filter_map(|(_, entry)| entry.file());
+            files.map(|file| (file.current.id, file.current.state.clone())).collect::<Vec<_>>()
+        });
+        let files = files.await;
+        let Some((id, state)) = self.sim.with(|world| world.rng.choice(files)) else {
+            return Ok(());
+        };
+        if state == State::Growing {
+            self.sim.sleep_up_to(ms(20)).await;
+            if !self.track(dir, id) || !matches!(self.fate(id).await, Fate::Committed { .. }) {
+                return Ok(());
+            }
+        }
+        self.call(Request::Query(Query::Locate(id))).await?;
+        for step in ["calibrate", "flag"].into_iter().filter(|_| self.roll(3) > 0) {
+            let read = ShardOp::MarkRead { generations: vec![id], step: step.into() };
+            self.alter(id.shard(), read).await?;
+        }
+        Ok(())
+    }
+
+    async fn poll_somewhere(&self) -> Tried {
+        let dir = self.some_dir().await?;
+        for _ in 0..self.roll(8) {
+            self.look(dir, |_| ()).await;
+            self.sim.sleep_up_to(ms(200)).await;
+        }
+        self.call(Request::Query(Query::Sync(Topic::Dir(dir)))).await.map(drop)
+    }
+
+    /// Does something to a name that others may be writing or reading.
+    async fn meddle(&self) -> Tried {
+        let (dir, name, other) = (self.some_dir().await?, self.some_name(), self.some_name());
+        let is_unruled = self.look(dir, |view| view.info().path.starts_with(b"any/")).await;
+        let op = match self.roll(4) {
+            // Only upwards, so that no file comes back to a name and hides a view that went back.
+            _ if is_unruled && name < other => {
+                return self.rename(dir, name, dir, other).await.map(drop);
+            }
+            0 | 1 => ShardOp::Unlink { dir, name },
+            2 => ShardOp::Restore { dir, name },
+            _ => ShardOp::SetMeta { dir, name, change: MetaChange::default() },
+        };
+        self.alter(dir.shard(), op).await.map(drop)
+    }
+
+    /// Uses names that nobody else does, so every answer is known beforehand.
+    async fn work_alone(&self) -> Tried {
+        let (top, name) = (self.make_dirs("own").await?, self.own_name());
+        let (me, path) = (self.serving().await, Name::from("own").join(&name));
+        let outcome = self.use_own_dir(top, name, path).await;
+        let is_excused = self.sim.with(|world| world.serving_as(self.pid.node) != Some(me));
+        if let Some(refusal) = outcome.err().filter(|it| *it != Refusal::Retired && !is_excused) {
+            self.sim.world().ledger.forgot("once", format!("a lone program was told: {refusal}"));
+        }
+        Ok(())
+    }
+
+    async fn use_own_dir(&self, top: DirId, name: Name, path: Name) -> Tried {
+        let dir = self.make_dir(top, name.clone(), path).await?;
+        let (first, last, link) = (self.own_name(), self.own_name(), self.own_name());
+        let id = self.create(dir, first.clone(), Over::Nothing, None).await?;
+        self.append(id, 100);
+        self.sim.sleep_up_to(ms(500)).await;
+        let renamed = self.rename(dir, first.clone(), top, last.clone()).await;
+        self.write(id).await?;
+        renamed?;
+        let shows = |entry: Option<&Entry>| entry.is_some_and(|it| it.generation(id).is_some());
+        if self.look(dir, |view| shows(view.get(&first))).await
+            || !self.look(top, |view| shows(view.get(&last))).await
+        {
+            return Err(Refusal::Invalid("its own rename does not show".into()));
+        }
+        // Now and then a long target, so that logs are trimmed and replaced by snapshots.
+        let length = if self.sim.world().setup.seed % 16 == 5 { 600_000 } else { 8 };
+        let (meta, target) = (Meta::default(), vec![b'x'; length][..].into());
+        self.alter(dir.shard(), ShardOp::Symlink { dir, name: link.clone(), meta, target }).await?;
+        self.alter(dir.shard(), ShardOp::Unlink { dir, name: link }).await?;
+        self.alter(top.shard(), ShardOp::Unlink { dir: top, name: last }).await?;
+        self.alter(dir.shard(), ShardOp::DropDir { dir }).await?;
+        self.alter(top.shard(), ShardOp::UnlinkDir { dir: top, name, child: dir }).await.map(drop)
+    }
+
+    async fn run_task(&self) -> Tried {
+        let task = self.core(|core, _| core.new_task()).ok_or(Refusal::Retired)?;
+        self.call(Request::Root(RootOp::StartTask { task, step: "ingest".into() })).await?;
+        self.sim.sleep_up_to(ms(1500)).await;
+        self.call(Request::Root(RootOp::EndTask { task, succeeded: self.roll(4) > 0 })).await?;
+        self.call(Request::Query(Query::Steps)).await.map(drop)
+    }
+
+    /// What an operator does while the night runs.
+    async fn operate(&self) -> Tried {
+        let request = match self.roll(12) {
+            0 => Request::Root(RootOp::Apply { rules: PIPELINE.into() }),
+            1 => Request::Root(RootOp::Finish {
+                step: "ingest".into(),
+                succeeded: self.roll(3) == 0,
+            }),
+            _ => {
+                let scan = self.sim.now().as_secs() / SCAN_LENGTH.as_secs();
+                let dir = self.make_dirs(&format!("raw/{scan}")).await?;
+                Request::Shard(
+                    dir.shard(),
+                    ShardOp::Expect { dir, files: u64::from(2 + self.roll(3)) },
+                )
+            }
+        };
+        self.call(request).await.map(drop)
+    }
+}

@@ -1,0 +1,237 @@
+//! The simulated machines, and the one queue of events that moves them all.
+
+mod disk;
+mod machine;
+mod network;
+mod program;
+
+use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::hash::{Hash, Hasher};
+use std::rc::Weak;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use weir_core::{Effect, Input, NodeId};
+
+pub use self::disk::Disk;
+pub use self::machine::{Machine, Pid, Process, Stop};
+pub use self::network::{Network, Traffic, Weather};
+use self::program::{ProgramId, Programs};
+pub use self::program::{Server, Sim};
+use crate::check::Ledger;
+
+/// What a simulated cluster is started with.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub nodes: u16,
+    pub shards: u16,
+    pub timeout: Duration,
+    pub rules: Arc<str>,
+    pub weather: Weather,
+    /// Whether every request and view is checked. Runs at scale are too large for that.
+    pub is_checked: bool,
+}
+
+/// What can happen to one process. A paused one meets these when it resumes.
+#[derive(Debug)]
+enum Event {
+    Poll,
+    Input(Input),
+    /// Its disk has synced the oldest batch.
+    Synced,
+    Dial(NodeId),
+    Wake(ProgramId),
+}
+
+pub struct World {
+    pub setup: Setup,
+    pub now: Duration,
+    pub rng: Rng,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub ledger: Ledger,
+    /// Tells the workload to finish what it is doing.
+    pub is_closing: bool,
+    /// How many events have happened, and a hash of them all.
+    pub events: u64,
+    digest: rustc_hash::FxHasher,
+    /// Times, tie-breakers and places in `waiting`.
+    queue: BinaryHeap<Reverse<(Duration, u64, usize)>>,
+    waiting: Vec<Option<(Option<Pid>, Event)>>,
+    vacant: Vec<usize>,
+    scheduled: u64,
+    programs: Programs,
+    this: Weak<RefCell<World>>,
+}
+
+impl World {
+    fn new(setup: Setup, this: Weak<RefCell<World>>) -> Self {
+        let mut rng = Rng::with_seed(setup.seed);
+        Self {
+            now: Duration::ZERO,
+            machines: (0..setup.nodes).map(|_| Machine::new(&mut rng)).collect(),
+            network: Network::new(setup.weather),
+            ledger: Ledger::new(setup.timeout),
+            is_closing: false,
+            events: 0,
+            digest: rustc_hash::FxHasher::default(),
+            queue: BinaryHeap::new(),
+            waiting: Vec::new(),
+            vacant: Vec::new(),
+            scheduled: 0,
+            programs: Programs::default(),
+            this,
+            rng,
+            setup,
+        }
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.digest.finish()
+    }
+
+    /// A random span of at most `limit`.
+    pub fn up_to(&mut self, limit: Duration) -> Duration {
+        limit.mul_f64(self.rng.f64())
+    }
+
+    pub fn chance(&mut self, share: f64) -> bool {
+        share > 0.0 && self.rng.f64() < share
+    }
+
+    fn schedule(&mut self, at: Duration, pid: Option<Pid>, event: Event) {
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.waiting.push(None);
+            self.waiting.len() - 1
+        });
+        self.waiting[place] = Some((pid, event));
+        self.scheduled += 1;
+        self.queue.push(Reverse((at.max(self.now), self.scheduled, place)));
+    }
+
+    /// Handles the next event, unless it wakes a program, which is then returned.
+    fn step(&mut self) -> Option<ProgramId> {
+        let Some(Reverse((at, _, place))) = self.queue.pop() else {
+            self.ledger.broken("progress", "nothing is left to happen".into());
+            return None;
+        };
+        let (pid, event) = self.waiting[place].take()?;
+        self.vacant.push(place);
+        (self.now, self.ledger.now) = (at, at);
+        self.events += 1;
+        (at, pid).hash(&mut self.digest);
+        if let Some(pid) = pid
+            && let Some(backlog) = &mut self.process_mut(pid)?.backlog
+        {
+            backlog.push(event);
+            return None;
+        }
+        match (pid, event) {
+            (_, Event::Wake(program)) => return Some(program),
+            (Some(pid), Event::Poll) => {
+                if self.process(pid)?.poll_at <= at {
+                    self.poll(pid);
+                }
+            }
+            (Some(pid), Event::Input(input)) => self.input(pid, input),
+            (Some(pid), Event::Synced) => {
+                let batch = self.machine_mut(pid.node).disk.sync_oldest()?;
+                self.input(pid, Input::Persisted { batch });
+            }
+            (Some(pid), Event::Dial(node)) => self.dial(pid, node),
+            (None, _) => {}
+        }
+        None
+    }
+
+    pub fn input(&mut self, pid: Pid, input: Input) {
+        let _span = self.span(pid);
+        tracing::trace!("{input:?}");
+        let now = self.clock(pid.node);
+        let Some(process) = self.process_mut(pid) else { return };
+        process.core.handle(now, input);
+        // As in the server, inputs that come together may share a poll.
+        if self.rng.u8(..4) == 0 { self.poll_soon(pid) } else { self.poll(pid) }
+    }
+
+    fn span(&self, pid: Pid) -> tracing::span::EnteredSpan {
+        tracing::debug_span!("at", t = ?self.now, node = pid.node.0).entered()
+    }
+
+    pub fn poll_soon(&mut self, pid: Pid) {
+        self.poll_by(pid, self.now + Duration::from_micros(10));
+    }
+
+    fn poll_by(&mut self, pid: Pid, at: Duration) {
+        if let Some(process) = self.process_mut(pid).filter(|process| at < process.poll_at) {
+            process.poll_at = at;
+            self.schedule(at, Some(pid), Event::Poll);
+        }
+    }
+
+    fn poll(&mut self, pid: Pid) {
+        let (_span, now, time) = (self.span(pid), self.clock(pid.node), self.now);
+        let Some(process) = self.process_mut(pid) else { return };
+        if process.poll_at <= time {
+            process.poll_at = Duration::MAX;
+        }
+        let effects = process.core.poll(now);
+        let rest = process.core.deadline().saturating_sub(now.steady);
+        self.poll_by(pid, time + rest + Duration::from_micros(1));
+        for effect in effects {
+            self.perform(pid, effect);
+        }
+    }
+
+    fn perform(&mut self, pid: Pid, effect: Effect) -> Option<()> {
+        if !matches!(effect, Effect::Send { .. } | Effect::Persist { .. }) {
+            tracing::debug!("{effect:?}");
+            self.wake_waiters(pid);
+        }
+        match effect {
+            Effect::Send { to, message } => self.send(pid, to, message),
+            Effect::Persist { batch, writes } => {
+                let latency = self.up_to(self.machine(pid.node).sync_limit);
+                let now = self.now;
+                let at = self.machine_mut(pid.node).disk.write(batch, writes, now + latency);
+                self.schedule(at, Some(pid), Event::Synced);
+            }
+            Effect::Answer { request, answer } => {
+                match self.process_mut(pid)?.answers.get_mut(&request) {
+                    Some(slot @ None) => *slot = Some(answer),
+                    _ => self.ledger.broken("once", format!("{request:?} was answered unasked")),
+                }
+            }
+            Effect::NameChanged { .. } => {}
+            Effect::DirChanged { dir, .. } if self.setup.is_checked => self.inspect(pid, dir),
+            Effect::DirChanged { .. } => {}
+            Effect::RosterChanged if self.setup.is_checked => self.check_roster(pid),
+            Effect::RosterChanged => {}
+            Effect::Retired => {
+                self.process_mut(pid)?.growing.clear();
+                self.ledger.retired.insert(pid.node);
+            }
+            Effect::Settled { generation, fate } => {
+                if self.setup.is_checked {
+                    self.check_fate(generation, &fate);
+                }
+                match self.process_mut(pid)?.fates.get_mut(&generation) {
+                    Some(slot @ None) => *slot = Some(fate),
+                    _ => self.ledger.broken("fate", format!("{generation} was settled untracked")),
+                }
+            }
+            Effect::Discard(generation) => self.discard(pid, generation),
+            Effect::Fetch { generation, sum, from } => {
+                self.spawn(pid, async move |server| server.fetch(generation, sum, from).await);
+            }
+            Effect::Save { generation, sum, path, .. } => {
+                self.spawn(pid, async move |server| server.save(generation, sum, path).await);
+            }
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,184 @@
+//! The network between the cores, and what their shells learn from broken connections.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use weir_core::{Input, Message, NodeId};
+
+use super::{Event, Pid, World};
+use crate::ms;
+
+/// The longest pause between two dials of one node, as in the server.
+const LONGEST_PAUSE: Duration = ms(250);
+
+/// How the network treats messages. Shares are of all messages.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    /// Each message takes from one to two times this.
+    pub latency: Duration,
+    pub lost: f64,
+    pub repeated: f64,
+    /// Held up for as much as `late_by`, while later ones pass.
+    pub late: f64,
+    pub late_by: Duration,
+    /// Whether what is sent across a cut arrives when it heals, as TCP would have it.
+    pub keeps_cut_messages: bool,
+    /// Whether messages travel as bytes, which are then counted.
+    pub encodes: bool,
+}
+
+/// What one node has sent and received.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub messages: u64,
+    pub bytes: u64,
+}
+
+pub struct Network {
+    pub weather: Weather,
+    pub traffic: FxHashMap<NodeId, Traffic>,
+    /// A sample of the messages as bytes, if it is wanted.
+    pub tapped: Option<Vec<(NodeId, NodeId, Vec<u8>)>>,
+    /// Senders and the receivers that they cannot reach.
+    cuts: BTreeSet<(NodeId, NodeId)>,
+    held: Vec<(Pid, Pid, Message)>,
+    links: FxHashMap<(NodeId, NodeId), Link>,
+}
+
+#[derive(Default)]
+struct Link {
+    /// When the last message in order arrives.
+    busy_until: Duration,
+    dials_at: Duration,
+    failed_dials: u32,
+}
+
+impl Weather {
+    /// Nothing but a data centre's latency.
+    pub fn calm() -> Self {
+        Self { latency: Duration::from_micros(100), ..Self::default() }
+    }
+}
+
+impl Network {
+    pub(super) fn new(weather: Weather) -> Self {
+        Self {
+            weather,
+            traffic: FxHashMap::default(),
+            tapped: None,
+            cuts: BTreeSet::new(),
+            held: Vec::new(),
+            links: FxHashMap::default(),
+        }
+    }
+
+    pub fn cut(&mut self, from: NodeId, to: NodeId) {
+        self.cuts.insert((from, to));
+    }
+
+    pub(super) fn is_open(&self, one: NodeId, other: NodeId) -> bool {
+        !self.cuts.contains(&(one, other)) && !self.cuts.contains(&(other, one))
+    }
+}
+
+impl World {
+    pub fn heal_cuts(&mut self) {
+        self.network.cuts.clear();
+        for (from, to, message) in std::mem::take(&mut self.network.held) {
+            if self.process(from).is_some() {
+                self.carry(from.node, to, message);
+            }
+        }
+    }
+
+    pub fn latency(&mut self) -> Duration {
+        self.network.weather.latency + self.up_to(self.network.weather.latency)
+    }
+
+    pub(super) fn send(&mut self, from: Pid, to: NodeId, mut message: Message) {
+        let weather = self.network.weather;
+        if weather.encodes {
+            message = self.through_bytes(from.node, to, &message);
+        }
+        let Some(receiver) = self.pid(to) else { return self.dial_later(from, to) };
+        if self.network.cuts.contains(&(from.node, to)) {
+            if weather.keeps_cut_messages {
+                self.network.held.push((from, receiver, message));
+            }
+        } else if !self.chance(weather.lost) {
+            if self.chance(weather.repeated) {
+                self.carry(from.node, receiver, message.clone());
+            }
+            self.carry(from.node, receiver, message);
+        }
+    }
+
+    fn through_bytes(&mut self, from: NodeId, to: NodeId, message: &Message) -> Message {
+        let bytes = postcard::to_stdvec(message).expect("a message encodes");
+        for node in [from, to] {
+            let traffic = self.network.traffic.entry(node).or_default();
+            traffic.messages += 1;
+            traffic.bytes += bytes.len() as u64;
+        }
+        // At scale, the receivers share one decoded message's memory.
+        let decoded = self.setup.is_checked.then(|| postcard::from_bytes(&bytes));
+        if let Some(tapped) = &mut self.network.tapped {
+            tapped.push((from, to, bytes));
+        }
+        decoded.map_or_else(|| message.clone(), |decoded| decoded.expect("a message decodes"))
+    }
+
+    fn carry(&mut self, from: NodeId, to: Pid, message: Message) {
+        let (weather, mut at) = (self.network.weather, self.now + self.latency());
+        let link = self.network.links.entry((from, to.node)).or_default();
+        let is_new = link.busy_until.is_zero();
+        at = at.max(link.busy_until);
+        (link.busy_until, link.failed_dials) = (at, 0);
+        if self.chance(weather.late) {
+            at += self.up_to(weather.late_by);
+        }
+        for (node, peer) in [(from, to.node), (to.node, from)].into_iter().filter(|_| is_new) {
+            if let Some(process) = &mut self.machine_mut(node).process {
+                process.peers.insert(peer);
+            }
+        }
+        self.schedule(at, Some(to), Event::Input(Input::Message { from, message }));
+    }
+
+    /// Tells `peer` that its connection with `node` has closed. It then dials.
+    pub fn reset_link(&mut self, node: NodeId, peer: NodeId) {
+        self.forget_link(node, peer);
+        if let Some(pid) = self.pid(peer).filter(|_| self.network.is_open(node, peer)) {
+            let at = self.now + self.latency();
+            self.schedule(at, Some(pid), Event::Input(Input::LinkBroke(node)));
+            self.schedule(at, Some(pid), Event::Dial(node));
+        }
+    }
+
+    pub(super) fn forget_link(&mut self, node: NodeId, peer: NodeId) {
+        self.network.links.remove(&(node, peer));
+        self.network.links.remove(&(peer, node));
+    }
+
+    fn dial_later(&mut self, from: Pid, to: NodeId) {
+        let link = self.network.links.entry((from.node, to)).or_default();
+        if link.dials_at < self.now {
+            link.dials_at = self.now + (ms(1) * (1 << link.failed_dials.min(8))).min(LONGEST_PAUSE);
+            link.failed_dials += 1;
+            let at = link.dials_at;
+            self.schedule(at, Some(from), Event::Dial(to));
+        }
+    }
+
+    pub(super) fn dial(&mut self, from: Pid, node: NodeId) {
+        let Some(machine) = self.machines.get(usize::from(node.0)) else { return };
+        if machine.is_on && self.network.is_open(from.node, node) {
+            let (at, dialled) = (self.now + self.latency() * 2, self.clock(from.node).steady);
+            self.schedule(at, Some(from), Event::Input(Input::LinkBroke(node)));
+            if self.pid(node).is_none() {
+                self.schedule(at, Some(from), Event::Input(Input::Refused { node, dialled }));
+            }
+        }
+    }
+}
