@@ -279,7 +279,9 @@ impl Replica {
             for entry in &committed {
                 self.apply(entry, state)?;
             }
-            self.raft.advance_apply();
+            if let Some(last) = committed.last() {
+                self.raft.advance_apply_to(last.index);
+            }
         }
         let applied = self.applied();
         self.raft.mut_store().trim(applied);
@@ -311,6 +313,9 @@ impl Replica {
         let record = ready
             .must_sync()
             .then(|| log.record(snapshot.map(|snapshot| (seat, snapshot)), first_new));
+        // The library's own call would wait for the disk, but the state has the snapshot now.
+        let applied = &mut self.raft.raft.raft_log.applied;
+        *applied = ready.snapshot().get_metadata().index.max(*applied);
         Ok(record.map(|record| self.write(&record, out)))
     }
 
