@@ -1,6 +1,6 @@
 # Connections between nodes
 
-All of this was reasoned and then tested for behaviour. No alternative was timed.
+The choices here were reasoned, and no alternative was timed. The last section measures the result.
 
 ## Proving the secret
 
@@ -42,3 +42,34 @@ own queue to stay in order (a `Discard` must not overtake a later `Fetch`), and 
 could find itself running another reader's callback while it held a lock. With one task doing every
 poll, both problems go, and inputs that arrive together share a poll and a write. It adds no thread
 hop, because tokio runs a task that a worker wakes next on that same worker.
+
+## Measured
+
+Release build, real servers with mounts on one 32-core machine that was busy with other work (load
+average 60 to 180), one run each. CPU is from `/proc/PID/task/*/schedstat` over 10 s.
+
+| | 100 servers | 500 servers |
+|---|---|---|
+| `weir up` until every mount works | 0.6 s | 3.0 s |
+| Idle CPU, median | 0.15% of a core | 0.12% |
+| Idle CPU, the root group's other voters | 0.3–0.4% | 0.3–0.4% |
+| Idle CPU, the root group's leader | 1.2% | 4.2% |
+| Proportional memory, median | 3.7 MiB | 5.8 MiB |
+
+The root's leader misses the target of 1%. It takes a heartbeat from each node every second and
+answers it, and over half of its time is in system calls for that, so a cheaper shell would not get it
+there. Fewer heartbeats would, or relaying them through a tree.
+
+At the start every node calls all five founders, which then hold 1,000 sockets each. A minute later
+only the leader does, and the others are down to about 50, with no fault logged.
+
+With five servers, the leader logged a retirement 14 and 26 ms after a SIGKILL. With every packet
+dropped for a while (nftables, in a network namespace), a task committed a file this long after
+the network came back:
+
+| Cut | 1 s | 2 s | 4 s | 7 s | 15 s | 30 s |
+|---|---|---|---|---|---|---|
+| First commit | 1.7 s | 2.6 s | 0.6 s | 0.1 s | 1.0 s | 0.4 s |
+
+Short cuts are the slowest. The likely reason is that the old connections are still in TCP's
+back-off, and that elections begin only after that. This was not looked into further.
