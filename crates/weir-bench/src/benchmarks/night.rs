@@ -74,7 +74,10 @@ fn compare(name: &str, night: &Night, args: &Args, lab: &Lab) -> Result<(Table, 
     };
     let (seed, pipeline) = (fastrand::u64(..), night.pipeline(args.keep_all));
     say(format_args!("{name} on weir"));
-    let weir = NightRun::of(&Site::weir(lab, spec, &pipeline)?, night, seed, Order::Together)?;
+    let site = Site::weir(lab, spec, &pipeline)?;
+    let weir = NightRun::of(&site, night, seed, Order::Together)?;
+    let sent_bytes = site.sent_bytes()?;
+    drop(site);
     say(format_args!("{name} on disk"));
     let staged = NightRun::of(&Site::disk(lab)?, night, seed, Order::Staged)?;
     weir.check_same_images(&staged)?;
@@ -95,5 +98,7 @@ fn compare(name: &str, night: &Night, args: &Args, lab: &Lab) -> Result<(Table, 
         table.put("close to EOF p50, ms", column, summary.close_to_eof.p50_ms);
         table.put("close to EOF p99, ms", column, summary.close_to_eof.p99_ms);
     }
+    // Each raw byte is written twice: as it came, and calibrated.
+    table.put("bytes sent for each written", "weir", sent_bytes as f64 / (2e9 * gb));
     Ok((table, [weir, staged]))
 }

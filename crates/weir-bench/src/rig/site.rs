@@ -29,6 +29,8 @@ struct Node {
     name: String,
     mount: PathBuf,
     pid: Option<i32>,
+    #[serde(default)]
+    sent_bytes: u64,
 }
 
 #[derive(Deserialize)]
@@ -66,7 +68,7 @@ impl<'a> Site<'a> {
         let folder = tempfile::Builder::new().prefix("weir-").tempdir_in(parent);
         let mount = folder.with_context(|| format!("cannot make a folder in {parent:?}"))?.keep();
         let mut site = Self::empty(lab, Kind::Folder(mount.clone()));
-        site.status.nodes.push(Node { name: String::new(), mount, pid: None });
+        site.status.nodes.push(Node { name: String::new(), mount, pid: None, sent_bytes: 0 });
         Ok(site)
     }
 
@@ -173,6 +175,14 @@ impl<'a> Site<'a> {
     /// What the servers have written to disk so far.
     pub fn disk_written_bytes(&self) -> Result<u64> {
         Ok(self.probe(|server| Ok(server.io()?.write_bytes))?.into_iter().sum())
+    }
+
+    /// What weir's servers have sent each other of files so far.
+    pub fn sent_bytes(&self) -> Result<u64> {
+        let Kind::Weir { cluster, .. } = &self.kind else { return Ok(0) };
+        let mut status = weir(self.lab, "status", cluster);
+        let json = run_weir("status", status.arg("--json"), cluster, self.lab.stage_limit)?;
+        Ok(serde_json::from_str::<Status>(&json)?.nodes.iter().map(|node| node.sent_bytes).sum())
     }
 
     fn stop(&mut self) -> Result<()> {

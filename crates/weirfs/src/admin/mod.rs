@@ -82,6 +82,9 @@ pub struct Usage {
     /// Since the server started, as is the next.
     pub disk_written_bytes: u64,
     pub disk_read_bytes: u64,
+    /// Files' bytes and their framing, to and from other nodes, since the server started.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
     pub tasks: u64,
     /// The files being written on this node.
     pub growing_files: u64,

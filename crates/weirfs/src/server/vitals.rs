@@ -27,6 +27,7 @@ impl Server {
         let count = |is_kind: fn(Wanted) -> bool| {
             waits.iter().filter(|wait| is_kind(wait.wanted)).count() as u64
         };
+        let network = self.node.traffic();
         let usage = Usage {
             memory_bytes: store.memory_bytes,
             kept_memory_bytes: store.kept_memory_bytes,
@@ -35,6 +36,8 @@ impl Server {
             spill_limit_bytes: store.spill_limit_bytes,
             disk_written_bytes: store.disk_written_bytes,
             disk_read_bytes: store.disk_read_bytes,
+            sent_bytes: network.sent_bytes,
+            received_bytes: network.received_bytes,
             tasks: self.running_tasks.load(Ordering::SeqCst),
             growing_files: self.node.growing_files() as u64,
             stalled_writers: count(Wanted::is_stall),
