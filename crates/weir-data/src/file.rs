@@ -46,6 +46,8 @@ pub struct State {
     pub pushes: Vec<Push>,
     pub serves: Vec<Serve>,
     pub askers: Option<Box<Askers>>,
+    /// The series that it was written in here, until somebody has opened it.
+    pub series: Option<u64>,
     pub readers: usize,
     pub parked: Vec<ParkedRead>,
     timers_set: [bool; 2],

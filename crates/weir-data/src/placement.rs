@@ -15,8 +15,15 @@ const FULL_FOR: Duration = Duration::from_millis(300);
 /// Other copies go to this many nodes. More would spread repair wider, and cost more connections.
 const PARTNERS: usize = 16;
 
+/// Past this many, all are forgotten and learnt again.
+const MAX_SERIES: usize = 4096;
+
 #[derive(Default)]
-pub struct Placement(Mutex<HashMap<NodeId, Peer>>);
+pub struct Placement {
+    peers: Mutex<HashMap<NodeId, Peer>>,
+    /// Who was first to read each series' latest file, and whether it was for the one before too.
+    series: Mutex<HashMap<u64, (NodeId, bool)>>,
+}
 
 #[derive(Default)]
 struct Peer {
@@ -27,11 +34,25 @@ struct Peer {
 
 impl Placement {
     pub fn has_read(&self, node: NodeId) {
-        self.0.lock().entry(node).or_default().read_at = Some(Instant::now());
+        self.peers.lock().entry(node).or_default().read_at = Some(Instant::now());
+    }
+
+    pub fn was_first_to_read(&self, node: NodeId, series: u64) {
+        let mut all = self.series.lock();
+        if all.len() >= MAX_SERIES {
+            all.clear();
+        }
+        let is_habit = all.get(&series).is_some_and(|last| last.0 == node);
+        all.insert(series, (node, is_habit));
+    }
+
+    /// The node that keeps reading this series, and so is expected to read its next file.
+    pub fn regular_reader(&self, series: u64) -> Option<NodeId> {
+        self.series.lock().get(&series).and_then(|&(node, is_habit)| is_habit.then_some(node))
     }
 
     pub fn is_full(&self, node: NodeId) {
-        self.0.lock().entry(node).or_default().full_at = Some(Instant::now());
+        self.peers.lock().entry(node).or_default().full_at = Some(Instant::now());
     }
 }
 
@@ -43,20 +64,26 @@ pub fn scatter(pair: impl Hash) -> u64 {
 }
 
 impl Engine {
-    /// The least busy of the recent readers, or else of this node's partners.
-    pub fn pick_second(&self, is_avoided: impl Fn(Incarnation) -> bool) -> Option<Incarnation> {
+    /// The expected reader, or the least busy of the recent readers, or else of this node's partners.
+    pub fn pick_second(
+        &self,
+        expected: Option<NodeId>,
+        is_avoided: impl Fn(Incarnation) -> bool,
+    ) -> Option<Incarnation> {
         let (me, now) = (self.net.me()?, Instant::now());
         let mut nodes = self.catalog.candidates().to_vec();
         nodes.retain(|&node| {
             node.node() != me && !is_avoided(node) && !self.links.is_suspect(node.node())
         });
-        let mut peers = self.placement.0.lock();
+        let mut peers = self.placement.peers.lock();
         let is_recent = |node: &Incarnation, at: fn(&Peer) -> Option<Instant>, span| {
             peers.get(&node.node()).and_then(at).is_some_and(|at| now - at < span)
         };
         nodes.retain(|node| !is_recent(node, |peer| peer.full_at, FULL_FOR));
         let has_read = |node: &Incarnation| is_recent(node, |peer| peer.read_at, AFFINITY);
-        if nodes.iter().any(has_read) {
+        if let Some(&reader) = nodes.iter().find(|node| Some(node.node()) == expected) {
+            return Some(reader);
+        } else if nodes.iter().any(has_read) {
             nodes.retain(has_read);
         } else {
             nodes.sort_by_cached_key(|node| scatter((me, node.node())));

@@ -24,6 +24,7 @@ pub struct Push {
     pub is_repair: bool,
     blob: Arc<Blob>,
     stage: Stage,
+    pub sent_bytes: u64,
     /// The lowest length that the file has been cut to, and that the keeper has yet to hear of.
     cut: Option<u64>,
     /// Below this, no byte has changed since the keeper first got it.
@@ -37,9 +38,7 @@ pub struct Push {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    Offered {
-        advance_bytes: u64,
-    },
+    Offered,
     /// Waiting to hear how much arrived before the last link broke.
     Resuming,
     Accepted,
@@ -61,7 +60,8 @@ impl Push {
             to: keep.to,
             is_repair: keep.rank.is_none(),
             blob,
-            stage: Stage::Offered { advance_bytes: ADVANCE_BYTES },
+            stage: Stage::Offered,
+            sent_bytes: 0,
             cut: None,
             stable_bytes: u64::MAX,
             paused_since: None,
@@ -106,7 +106,10 @@ impl Push {
     }
 
     fn next_owed(&self) -> Option<Range<u64>> {
-        self.flow.owed.first().filter(|_| self.stage != Stage::Offered { advance_bytes: 0 })
+        self.flow
+            .owed
+            .first()
+            .filter(|_| self.stage != Stage::Offered || self.sent_bytes < ADVANCE_BYTES)
     }
 
     /// Later appends do not hold a check back, so a busy writer cannot starve an `fsync`.
@@ -135,9 +138,7 @@ impl Push {
         }
         if !has_sent && let Some(range) = self.next_present() {
             let end = self.flow.send(file, Some(session), (&self.blob, range.clone()), batch);
-            if let Stage::Offered { advance_bytes } = &mut self.stage {
-                *advance_bytes = advance_bytes.saturating_sub(end - range.start);
-            }
+            self.sent_bytes += end - range.start;
         }
         if let Some(check) = self.next_check().filter(|_| self.can_send()) {
             let token = file.engine.token();

@@ -178,6 +178,11 @@ impl Reading {
         let _ = timeout(READY_LIMIT, pinned).await;
     }
 
+    /// Whether this node has the file, or is being sent all of it to keep.
+    pub fn is_kept(&self) -> bool {
+        self.0.file.lock().copy.is_some()
+    }
+
     /// How much of the file this node has seen to be final.
     pub fn safe_bytes(&self) -> u64 {
         let state = self.0.file.lock();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use weir_core::{Incarnation, Progress, Shape};
+use weir_core::{Incarnation, NodeId, Progress, Shape};
 use weir_store::Blob;
 
 use crate::engine::{TICK, Timer};
@@ -177,17 +177,31 @@ impl State {
         }
     }
 
+    /// Learns from a reader's open where the next files of this one's series will be read.
+    pub fn opened_by(&mut self, file: &File, node: NodeId) {
+        if let Some(series) = self.series.take() {
+            file.engine.placement.was_first_to_read(node, series);
+        }
+    }
+
     /// A reader's node offers to be the second. Returns whether the push goes there.
     pub fn offered(&mut self, file: &File, link: &Arc<Link>, reader: Incarnation) -> bool {
         let (index, wants_second) = (self.second_push(), self.wants_second());
+        let sent_bytes = index.map(|index| self.pushes[index].sent_bytes);
         let Some(home) = self.home.as_mut().filter(|_| wants_second) else { return false };
         match &mut home.second {
             Some(second) if second.node == reader => {
                 second.has_reader = true;
                 return index.is_some();
             }
-            // Moving the copy saves sending the rest twice, but must not delay a close.
-            Some(second) if second.has_reader || home.sealed || home.waiters > 0 => return false,
+            Some(second) if second.has_reader => return false,
+            // Moving the copy saves sending the rest twice, but makes a close wait for the start again.
+            Some(_)
+                if (home.sealed || home.waiters > 0)
+                    && sent_bytes.is_none_or(|sent| sent * 2 >= home.blob.len()) =>
+            {
+                return false;
+            }
             _ => {}
         }
         if reader.node() != link.peer
@@ -280,7 +294,7 @@ impl State {
         };
         let to = push.to;
         let is_avoided = |node| node == to || home.avoided.contains(&node);
-        if !why.is_empty() && engine.pick_second(is_avoided).is_some() {
+        if !why.is_empty() && engine.pick_second(None, is_avoided).is_some() {
             return Some(why);
         }
         home.avoided.clear();
@@ -290,8 +304,13 @@ impl State {
 
     fn place_second(&mut self, file: &File) {
         let Some(home) = self.home.as_mut().filter(|home| home.second.is_none()) else { return };
-        if home.is_due() && home.retry_at.is_none_or(|at| at <= Instant::now()) {
-            if let Some(node) = file.engine.pick_second(|node| home.avoided.contains(&node)) {
+        let expected = self.series.and_then(|series| file.engine.placement.regular_reader(series));
+        let is_due =
+            home.is_due() || expected.is_some() && home.first_write.is_some() && !home.sealed;
+        if is_due && home.retry_at.is_none_or(|at| at <= Instant::now()) {
+            if let Some(node) =
+                file.engine.pick_second(expected, |node| home.avoided.contains(&node))
+            {
                 return self.start_second(file, &file.engine.link_to(node.node()), node, false);
             }
             home.avoided.clear();

@@ -44,6 +44,12 @@ impl Writing {
         self.0.file.id
     }
 
+    /// Says which run of files this one belongs to, such as its writer's. When one node keeps
+    /// reading a series, the second copies go there even before it has opened them.
+    pub fn set_series(&self, series: u64) {
+        self.0.file.lock().series = Some(series);
+    }
+
     fn home<R: Default>(&self, look: impl FnOnce(&Home) -> R) -> R {
         self.0.file.lock().home.as_deref().map(look).unwrap_or_default()
     }

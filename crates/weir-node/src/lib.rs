@@ -3,6 +3,7 @@
 //! Any thread may give the core an input or read its views, under one mutex (`shell`). One task
 //! (`driver`) then polls it and carries out its effects in order.
 
+mod attract;
 mod clock;
 mod driver;
 mod files;

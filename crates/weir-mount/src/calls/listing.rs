@@ -89,7 +89,13 @@ impl Call {
             Some(_) if streams && !has_fired && !is_retry => return Err(again()),
             // Also for a streaming reader that opened ".", which the kernel does not look up.
             Some(rule) => {
-                let fired = await_fired(node, dir.id, &path, rule);
+                let fired = async {
+                    tokio::select! {
+                        biased;
+                        end = await_fired(node, dir.id, &path, rule) => end,
+                        never = node.attract(dir.id) => match never {},
+                    }
+                };
                 let end =
                     match self.wait_within(&path, Awaited::Directory, rule.wait_limit, fired).await
                     {

@@ -77,6 +77,7 @@ impl Call {
         let name = place.name.clone();
         let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank).await;
         let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
+        writer.set_series(self.process().task.key);
         let link = self.fs.inodes.link(place.clone(), &entry);
         let hold = Draft::spawn(&self.fs, writer, link, terms, facts);
         if let Some((reading, bytes)) = source {
