@@ -33,6 +33,10 @@ struct Peer {
 }
 
 impl Placement {
+    pub fn has_read(&self, node: NodeId) {
+        self.peers.lock().entry(node).or_default().read_at = Some(Instant::now());
+    }
+
     pub fn was_first_to_read(&self, node: NodeId, series: u64) {
         let mut all = self.series.lock();
         if all.len() >= MAX_SERIES {

@@ -177,13 +177,6 @@ impl State {
         }
     }
 
-    /// Chooses the second before anything is known of the file's readers, and sticks to it.
-    pub fn place_at_create(&mut self, file: &File) {
-        if let Some(node) = file.engine.pick_second(None, |_| false) {
-            self.start_second(file, &file.engine.link_to(node.node()), node, true);
-        }
-    }
-
     /// Learns from a reader's open where the next files of this one's series will be read.
     pub fn opened_by(&mut self, file: &File, node: NodeId) {
         if let Some(series) = self.series.take() {

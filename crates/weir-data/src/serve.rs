@@ -75,6 +75,7 @@ impl State {
         }
         let pushed = offer.is_some_and(|reader| self.offered(file, link, reader));
         if Some(file.id.home.node()) == file.engine.net.me() {
+            file.engine.placement.has_read(link.peer);
             self.opened_by(file, link.peer);
         }
         let sum = self.copy.as_ref().and_then(|copy| copy.sum());

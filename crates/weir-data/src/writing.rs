@@ -37,7 +37,6 @@ impl Writing {
             file.clone()
         });
         engine.growing.lock().insert(id, file.clone());
-        file.update(|state| state.place_at_create(&file));
         Self(Arc::new(Handle { file, blob, turn: Mutex::default() }))
     }
 
