@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use dashmap::DashMap;
 use parking_lot::{Mutex, RwLock};
@@ -72,6 +72,10 @@ pub(crate) struct Reader {
     pub wait_limit: Option<Duration>,
     /// Whether the one `fstat` that does not wait for the size has been used.
     pub size_asked: AtomicBool,
+    /// The kernel may believe the file to be longer than it is.
+    pub is_oversized: bool,
+    /// The thread that was last told a stand-in for the size, and when.
+    pub misstated: Mutex<Option<(u32, Instant)>>,
     /// The end of the furthest read, under `keep = "until-read"`.
     pub reached: Option<Arc<AtomicU64>>,
     /// A read has failed, so `close` must as well: `numpy.fromfile` ignores a failed read.
@@ -116,6 +120,10 @@ impl Content {
 }
 
 impl Reader {
+    pub fn misstate(&self, tid: u32) {
+        *self.misstated.lock() = Some((tid, Instant::now()));
+    }
+
     /// The committed size or the reason that there will be none, once either is known.
     pub fn try_size(&self) -> Option<std::result::Result<u64, Why>> {
         self.reading.try_fate().map(size_of_fate)

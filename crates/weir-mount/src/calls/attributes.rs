@@ -75,6 +75,16 @@ impl Attributes {
     }
 }
 
+/// What a program's first `fstat` is told, or `None` if it cannot do without the real size.
+fn stand_in_size(program: &str) -> Option<u64> {
+    match program {
+        "tail" | "wc" => None,
+        // From 3.14, `read()` allocates what `open` was told, unless that is this very number.
+        _ if program.starts_with("python") => Some(i64::MAX as u64),
+        _ => Some(UNKNOWN_SIZE),
+    }
+}
+
 fn size_shown(generation: &Generation, safe_bytes: u64) -> u64 {
     let safe_bytes = safe_size(generation, safe_bytes);
     match generation.state {
@@ -152,7 +162,10 @@ impl Call {
             match reader.shape.declared_bytes {
                 Some(bytes) => return Ok(bytes),
                 None if !seeks && !reader.size_asked.swap(true, Relaxed) => {
-                    return Ok(UNKNOWN_SIZE);
+                    if let Some(size) = stand_in_size(&crate::os::program(self.tid)) {
+                        reader.misstate(self.tid);
+                        return Ok(size);
+                    }
                 }
                 None => {}
             }
@@ -254,7 +267,7 @@ impl Call {
             }
             (Inode::File(node), None) => {
                 let attributes = self.stat_link(&node.link).await?;
-                Ok(Attributes { size: node.size_without_waiting(&self.fs), ..attributes })
+                Ok(Attributes { size: node.size_without_waiting(self), ..attributes })
             }
             _ => self.getattr(node_id, false).await,
         }
@@ -364,15 +377,18 @@ impl FileNode {
     }
 
     /// A size that the kernel may cut reads off at.
-    fn size_without_waiting(&self, fs: &crate::call::Fs) -> u64 {
+    fn size_without_waiting(&self, call: &Call) -> u64 {
         let entry = self.link.last_entry();
         match (self.role, self.open_file().map(|file| file.content())) {
             (_, Some(Content::Draft(draft))) => draft.len(),
-            (_, Some(Content::Reader(_))) => self.size_of_replaced().unwrap_or(UNKNOWN_SIZE),
+            (_, Some(Content::Reader(reader))) => self.size_of_replaced().unwrap_or_else(|_| {
+                reader.misstate(call.tid);
+                UNKNOWN_SIZE
+            }),
             (Role::Committed(id) | Role::Growing(id), _) => {
                 entry.generation(id).map_or(UNKNOWN_SIZE, |generation| size_shown(generation, 0))
             }
-            _ => fs.draft_of(&entry).map_or(Attributes::of(&entry).size, |draft| draft.len()),
+            _ => call.fs.draft_of(&entry).map_or(Attributes::of(&entry).size, |draft| draft.len()),
         }
     }
 }

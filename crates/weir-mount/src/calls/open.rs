@@ -427,6 +427,8 @@ impl Opening<'_> {
             pace,
             wait_limit: rule.and_then(|rule| rule.wait_limit),
             size_asked: false.into(),
+            is_oversized: self.node.is_some_and(|node| node.role == Role::Private),
+            misstated: None.into(),
             reached: counts.then(|| call.process().task.begin_read(generation.id, size)).flatten(),
             broke: OnceLock::new(),
         })

@@ -3,7 +3,7 @@
 use std::io::IoSlice;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -12,6 +12,9 @@ use crate::call::{Call, Fs};
 use crate::error::{Result, Why};
 use crate::handles::{Content, Handle, Pace, Reader};
 use crate::waits::{Awaited, Waiter};
+
+/// How long another thread may take to pass an answer on to the kernel.
+const ANSWER_LAG: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReadRequest {
@@ -38,7 +41,8 @@ impl Handle {
         let Content::Reader(reader) = self.file.content() else { return None };
         let is_simple = reader.pace != Pace::AfterCommit && reader.wait_limit.is_none()
             || reader.try_size().is_some();
-        (is_simple && !read.is_misled(&reader) && fs.node.is_serving()).then_some(reader)
+        let is_safe = !(read.is_misled(&reader) || read.for_cache && reader.is_oversized);
+        (is_simple && is_safe && fs.node.is_serving()).then_some(reader)
     }
 
     fn note_read(&self, reader: &Reader, read: ReadRequest, got: std::result::Result<usize, &Why>) {
@@ -49,7 +53,7 @@ impl Handle {
                     reached.fetch_max(read.offset + len as u64, Relaxed);
                 }
             }
-            Err(Why::Interrupted) => {}
+            Err(Why::Interrupted | Why::Plain(_)) => {}
             Err(why) => drop(reader.broke.set(why.clone())),
         }
     }
@@ -109,6 +113,9 @@ impl Call {
                 if let Some(pen) = handle.pen.get().filter(|_| read.for_cache) {
                     pen.mapped.store(true, Relaxed);
                 }
+                if read.for_cache && read.offset > draft.len() {
+                    return Err(Why::Plain(libc::EINVAL).at(&path));
+                }
                 let bytes = draft.writer.read(read.offset, read.len).await.map_err(Why::from);
                 return draft.failure().map_or(bytes, Err).map_err(|why| why.at(&path));
             }
@@ -120,11 +127,38 @@ impl Call {
             if reader.pace == Pace::AfterCommit {
                 reader.size().await?;
             }
-            Ok(reader.reading.read_vec(read.offset, read.len, read.may_be_short(&reader)).await?)
+            let since = Instant::now();
+            let bytes =
+                reader.reading.read_vec(read.offset, read.len, read.may_be_short(&reader)).await?;
+            if read.for_cache && reader.is_oversized && bytes.len() < read.len {
+                self.check_last_page(&reader, read, since).await?;
+            }
+            Ok(bytes)
         };
         let bytes = async { bytes.await.map_err(|why: Why| why.at(&path)) };
         let bytes = self.wait_within(&path, Awaited::Bytes, reader.wait_limit, bytes).await;
         handle.note_read(&reader, read, bytes.as_ref().map(Vec::len).map_err(|error| &error.why));
         bytes
+    }
+
+    /// The kernel pads a short page with zeros, and hides them by cutting its size to where the
+    /// answer ended, unless anything has set that size since it asked. So every short answer must
+    /// end at the true size, and no stand-in may have been on its way.
+    async fn check_last_page(
+        &self,
+        reader: &Reader,
+        read: ReadRequest,
+        since: Instant,
+    ) -> std::result::Result<(), Why> {
+        if read.offset > reader.size().await? {
+            // Read-ahead. Its failure goes no further.
+            return Err(Why::Plain(libc::EINVAL));
+        }
+        match *reader.misstated.lock() {
+            Some((tid, at)) if at > since || tid != self.tid && at + ANSWER_LAG > since => {
+                Err(Why::SizeUnknown)
+            }
+            _ => Ok(()),
+        }
     }
 }

@@ -28,6 +28,11 @@ pub fn family(tid: u32) -> Option<(u32, u32)> {
     Some((number("Tgid")?, number("PPid")?))
 }
 
+/// The name of the program that a thread runs.
+pub fn program(tid: u32) -> String {
+    proc_file(tid, "comm").unwrap_or_default().trim_end().into()
+}
+
 /// Whether thread `tid` exists in process `pid`. Both numbers are reused over time.
 pub fn is_thread_of(tid: u32, pid: u32) -> bool {
     // SAFETY: signal 0 is never delivered, and the call takes no pointers.

@@ -1,0 +1,197 @@
+//! Ways in which the kernel, or an ordinary program, could take part of a file for the whole.
+
+use crate::*;
+
+#[test]
+fn deaths_are_told_from_closes() {
+    let cluster = start();
+    let cases = [
+        (
+            "threads",
+            "threading.Thread(target=time.sleep, args=[99], daemon=True).start(); os._exit(0)",
+            "committed",
+        ),
+        ("idle_child_killed", "os.fork() or os.kill(os.getpid(), 9); os.wait()", "committed"),
+        ("child_execs", r#"subprocess.run("true")"#, "committed"),
+        (
+            "closed_copies",
+            r#"os.close(os.dup(fd)); time.sleep(0.2); os.write(fd, b"x"); os._exit(1)"#,
+            "failed",
+        ),
+        (
+            "writing_child_killed",
+            r#"os.fork() or (os.write(fd, b"x"), os.kill(os.getpid(), 9)); os.wait()"#,
+            "failed",
+        ),
+        (
+            "last_holder_killed",
+            "os.fork() or (time.sleep(0.3), os.kill(os.getpid(), 9)); os.close(fd); os.wait()",
+            "failed",
+        ),
+        (
+            "killed_while_mapped",
+            r#"m = mmap.mmap(fd, 5); m[0] = 0; os.closerange(3, 99); os.kill(os.getpid(), 9)"#,
+            "failed",
+        ),
+    ];
+    for (name, ending, state) in cases {
+        let code = format!(
+            r#"fd = os.open("{name}", os.O_RDWR | os.O_CREAT); os.write(fd, b"hello"); {ending}"#
+        );
+        cluster.task(0, "w", &python(&code)).wait();
+        assert_eq!(cluster.state(0, name).unwrap(), state, "{name}");
+    }
+}
+
+/// Each prints the file or its size.
+const WHOLE_READERS: &[(&str, &str)] = &[
+    ("cat $F", "helloworld"),
+    ("cat < $F", "helloworld"),
+    ("cat $F > $$.copy; cat $$.copy", "helloworld"),
+    ("cp $F $$.copy; cat $$.copy", "helloworld"),
+    ("cp $F $SCRATCH/$$; cat $SCRATCH/$$", "helloworld"),
+    ("cat /dev/stdin < $F", "helloworld"),
+    ("dd if=$F status=none", "helloworld"),
+    ("tail -c 3 $F", "rld"),
+    ("sed '' $F", "helloworld"),
+    ("sort $F", "helloworld\n"),
+    ("wc -c < $F", "10\n"),
+];
+
+const WHOLE_PYTHON: &[(&str, &str)] = &[
+    (r#"print(open(F).read())"#, "helloworld\n"),
+    (r#"print(os.lseek(os.open(F, os.O_RDONLY), 0, os.SEEK_END))"#, "10\n"),
+    (r#"print(os.fstat((f := open(F)).fileno()).st_size)"#, "10\n"),
+    (r#"print(os.read(os.open(F, os.O_RDWR | os.O_CREAT), 99).decode())"#, "helloworld\n"),
+    (
+        r#"f = open(F); print(mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)[:].decode())"#,
+        "helloworld\n",
+    ),
+    (r#"import shutil; shutil.copyfile(F, "copy"); print(open("copy").read())"#, "helloworld\n"),
+    ("fd = os.open(F, os.O_RDONLY)\nwhile os.sendfile(1, fd, None, 1 << 20): pass", "helloworld"),
+];
+
+fn ways_of_reading(
+    cluster: &Cluster,
+    node: usize,
+    path: &str,
+) -> Vec<(Running, String, &'static str)> {
+    let lines = WHOLE_READERS.iter().map(|(line, whole)| (line.replace("$F", path), *whole));
+    let code = |code: &str| {
+        python(
+            &format!("F = \"{path}\"\n{code}").replace("copy\"", &format!("{node}{path}.copy\"")),
+        )
+    };
+    let lines = lines.chain(WHOLE_PYTHON.iter().map(|(line, whole)| (code(line), *whole)));
+    lines.map(|(line, whole)| (cluster.task(node, "r", &line), line, whole)).collect()
+}
+
+#[test]
+fn common_readers_get_the_whole_file() {
+    let cluster = start();
+    for path in ["a.stream", "a.ten", "a.whole"] {
+        let writer = half_written(&cluster, 0, path);
+        let mut readers: Vec<_> =
+            [0, 1].iter().flat_map(|&node| ways_of_reading(&cluster, node, path)).collect();
+        readers[0].0.assert_blocked();
+        finish(writer);
+        for (reader, line, whole) in readers {
+            let finished = reader.wait();
+            assert_eq!(finished.stdout, whole, "{line}: {}", finished.stderr);
+        }
+    }
+}
+
+#[test]
+fn common_readers_get_an_error_from_a_killed_writer() {
+    let cluster = start();
+    for path in ["a.stream", "a.whole"] {
+        let writer = half_written(&cluster, 0, path);
+        let mut readers = ways_of_reading(&cluster, 1, path);
+        readers[0].0.assert_blocked();
+        kill(writer);
+        for (reader, line, _) in readers {
+            assert!(!reader.wait().status.success(), "{line}");
+        }
+    }
+}
+
+#[test]
+fn hundreds_of_blocked_readers_hold_up_nobody() {
+    let cluster = start();
+    let code = r#"
+        got = []
+        read = lambda i: got.append(open(f"{i % 50}.stream").read())
+        threads = [threading.Thread(target=read, args=[i]) for i in range(400)]
+        for thread in threads: thread.start()
+        print("up")
+        for thread in threads: thread.join()
+        print(len(got), set(got))"#;
+    let mut readers = cluster.task(0, "r", &python(code));
+    readers.wait_for_output("up");
+    cluster
+        .task(0, "w", "for i in $(seq 0 49); do { printf a; printf b; } > $i.stream; done")
+        .succeeds();
+    assert_eq!(readers.succeeds(), "up\n400 {'ab'}\n");
+}
+
+#[test]
+fn shared_mappings_write_and_rewrite() {
+    let cluster = start();
+    let code = r#"
+        with open("a.exit", "w+b") as f:
+            f.truncate(3 << 20); m = mmap.mmap(f.fileno(), 0)
+        m[:2] = b"ab"; m.close()
+        for name in "a.exit", "old":
+            with open(name, "r+b") as f, mmap.mmap(f.fileno(), 0) as m: m[-2:] = b"yz""#;
+    cluster.shell(1, "printf 0123 > old").succeeds();
+    cluster.task(0, "w", &python(code)).succeeds();
+    let line = "wc -c < a.exit; tr -d '\\0' < a.exit; cat old";
+    assert_eq!(cluster.task(1, "r", line).succeeds(), "3145728\nabyz01yz");
+}
+
+#[test]
+fn locks_hold_across_a_files_node_ids() {
+    let cluster = start();
+    let code = r#"
+        def free(lock, *how):
+            line = f"import fcntl; fcntl.{lock}(open(\"a\", \"r+\"), fcntl.LOCK_EX | fcntl.LOCK_NB, *{how})"
+            return subprocess.run([sys.executable, "-c", line], stderr=subprocess.DEVNULL).returncode == 0
+        f = open("a"); fcntl.flock(f, fcntl.LOCK_SH); fcntl.lockf(f, fcntl.LOCK_SH, 2, 0)
+        print(free("flock"), free("lockf", 1, 1), free("lockf", 1, 2))
+        f.close()
+        print(free("flock"), free("lockf"))"#;
+    cluster.shell(0, "echo hello > a").succeeds();
+    assert_eq!(cluster.task(0, "w", &python(code)).succeeds(), "False False True\nTrue True\n");
+    let line = "for i in $(seq 20); do flock a sh -c 'mkdir held; rmdir held' & done; wait";
+    assert_eq!(cluster.shell(0, line).wait().stderr, "");
+}
+
+/// These go through the page cache, whose read-ahead is past the end when the commit comes.
+#[test]
+fn copies_inside_the_kernel_end_exactly_at_the_commit() {
+    let cluster = start();
+    let copies = [
+        "while os.copy_file_range(source, copy, 1 << 30): pass",
+        "while os.sendfile(copy, source, None, 1 << 30): pass",
+        "r, w = os.pipe()\nwhile n := os.splice(source, w, 1 << 16): os.write(copy, os.read(r, n))",
+    ];
+    let sizes = [0, 1, 4096, 128 << 10, (1 << 20) + 100, 6 << 20, (6 << 20) - 4096];
+    let mut readers = Vec::new();
+    let writers = sizes.map(|size| {
+        for (way, copy) in copies.iter().cycle().take(6).enumerate() {
+            let open = format!(
+                r#"source, copy = os.open("{size}.stream", 0), os.open("{size}.{way}", 65)"#
+            );
+            readers.push(cluster.task(way % 2, "r", &python(&format!("{open}\n{copy}"))));
+        }
+        let line = format!("exec 3> {size}.stream; head -c {size} /dev/urandom >&3; echo up; read");
+        cluster.task(0, "w", &line)
+    });
+    readers.iter_mut().rev().take(2).for_each(Running::assert_blocked);
+    writers.into_iter().for_each(finish);
+    for reader in readers {
+        reader.succeeds();
+    }
+    cluster.shell(2, "for copy in *.?; do cmp $copy ${copy%.?}.stream; done").succeeds();
+}

@@ -1,0 +1,107 @@
+//! How a wait ends without what it waited for.
+
+use weir_testkit::Signal;
+
+use crate::*;
+
+#[test]
+fn a_failed_step_ends_waits_until_a_retry_reopens_it() {
+    let cluster = start();
+    let mut reader = cluster.task(1, "r", "cat a.once");
+    reader.assert_blocked();
+    cluster.task(0, "once", "exit 1").fails();
+    reader.fails_with(EIO);
+    let mut retry = cluster.task(0, "once", "echo up; read; echo a > a.once");
+    retry.wait_for_output("up");
+    let mut reader = cluster.task(1, "r", "cat a.once");
+    reader.assert_blocked();
+    finish(retry);
+    assert_eq!(reader.succeeds(), "a\n");
+}
+
+#[test]
+fn wait_limit_ends_every_kind_of_wait() {
+    let cluster = start();
+    let writer = half_written(&cluster, 0, "a.limited");
+    let waits = [
+        cluster.task(1, "r", "cat missing.limited"),
+        cluster.task(1, "r", "cat a.limited"),
+        cluster.shell(1, "cat a.limited"),
+    ];
+    for wait in waits {
+        wait.fails_with("timed out");
+    }
+    finish(writer);
+    assert_eq!(cluster.task(1, "r", "cat a.limited").succeeds(), "helloworld");
+}
+
+#[test]
+fn every_wait_can_be_killed() {
+    let cluster = start();
+    let writers = ["a.stream", "a.whole"].map(|path| half_written(&cluster, 0, path));
+    cluster.shell(0, "mkdir -p sets/a flows/a").succeeds();
+    let lines =
+        ["cat b.whole", "cat a.stream", "cat a.whole", "stat a.whole", "ls sets/a", "ls flows/a"];
+    for signal in [Signal::TERM, Signal::INT, Signal::KILL] {
+        let mut readers = lines.map(|line| cluster.task(1, "r", &format!("echo $$; exec {line}")));
+        readers[0].assert_blocked();
+        for mut reader in readers {
+            weir_testkit::signal(reader.wait_for_output("\n").trim().parse().unwrap(), signal);
+            reader.fails();
+        }
+    }
+    writers.into_iter().for_each(finish);
+}
+
+/// Python would hide `EINTR`, so this calls the C library.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_signal_restarts_or_interrupts_a_read_as_on_a_pipe() {
+    let cluster = start();
+    let writer = half_written(&cluster, 0, "a.stream");
+    let code = r#"
+        import ctypes
+        libc, buffer = ctypes.CDLL(None, use_errno=True), ctypes.create_string_buffer(10)
+        fd = os.open("a.stream", os.O_RDONLY)
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+        print(libc.read(fd, buffer, 10), errno.errorcode[ctypes.get_errno()])
+        signal.siginterrupt(signal.SIGALRM, False)
+        ticks, handled = os.pipe2(0); os.set_blocking(handled, False); signal.set_wakeup_fd(handled)
+        threading.Thread(target=lambda: ([os.read(ticks, 1) for _ in range(5)], print("ticks"))).start()
+        print(libc.read(fd, buffer, 10), buffer.raw)
+        signal.setitimer(signal.ITIMER_REAL, 0)"#;
+    let mut reader = cluster.task(1, "r", &python(code));
+    reader.wait_for_output("ticks\n");
+    finish(writer);
+    assert_eq!(reader.succeeds(), "-1 EINTR\nticks\n10 b'helloworld'\n");
+}
+
+#[test]
+fn a_stopped_reader_goes_on_where_it_was() {
+    let cluster = start();
+    let writer = half_written(&cluster, 0, "a.stream");
+    let mut reader = cluster.task(1, "r", "echo $$; exec cat a.stream");
+    let pid = reader.wait_for_output("\n").trim().parse().unwrap();
+    reader.assert_blocked();
+    weir_testkit::signal(pid, Signal::STOP);
+    reader.assert_blocked();
+    weir_testkit::signal(pid, Signal::CONT);
+    finish(writer);
+    assert_eq!(reader.succeeds(), format!("{pid}\nhelloworld"));
+}
+
+#[test]
+fn a_lost_writer_node_fails_its_readers_and_spares_committed_files() {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_weir"), PIPELINE).nodes(4).start();
+    cluster.task(0, "w", "seq 1000000 > a.whole").succeeds();
+    let writer = half_written(&cluster, 0, "a.stream");
+    let mut reader = cluster.task(1, "r", "cat a.stream");
+    reader.assert_blocked();
+    cluster.kill(0);
+    reader.fails_with(EIO);
+    drop(writer);
+    for node in 1..4 {
+        cluster.shell(node, "seq 1000000 | cmp - a.whole").succeeds();
+    }
+}
