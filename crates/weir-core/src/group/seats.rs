@@ -114,9 +114,12 @@ impl Seats {
             return Some(SeatChange::Remove(seat));
         }
         // Below three, a dead voter is worth keeping: it may come back with its disk.
-        if let Some(&seat) =
-            with(&voters, Health::Gone).first().filter(|_| staying.len() >= MIN_NODES)
-        {
+        // But its node gets no new seat while it counts, since taking that would destroy it.
+        let is_back = |seat: &Seat| roster.staying().any(|member| member.node() == seat.node());
+        let is_spare = |seat: &&Seat| {
+            staying.len() >= MIN_NODES || (is_back(seat) && voters.len() >= MIN_NODES)
+        };
+        if let Some(&seat) = with(&voters, Health::Gone).iter().find(is_spare) {
             return Some(SeatChange::Remove(seat));
         }
         if let Some(&seat) = learning.iter().find(|&&seat| replica.has_reached(seat, self.applied))
@@ -133,14 +136,9 @@ impl Seats {
             return None;
         }
         let is_free = |member: &Incarnation| {
-            !staying.iter().chain(&learning).any(|seat| seat.node() == member.node())
+            !voters.iter().chain(&learners).any(|seat| seat.node() == member.node())
         };
-        let free: Vec<Seat> = roster
-            .staying()
-            .filter(is_free)
-            .map(Seat::of)
-            .filter(|seat| !voters.contains(seat))
-            .collect();
+        let free: Vec<Seat> = roster.staying().filter(is_free).map(Seat::of).collect();
         out.rng.choice(free).map(SeatChange::AddLearner)
     }
 
