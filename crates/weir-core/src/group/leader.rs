@@ -187,7 +187,13 @@ impl Leader {
 
     fn send(&mut self, output: Output, machine: &Machine, out: &mut Outbox) {
         for (topic, change) in output.changes {
+            // A growing file that is renamed into another directory takes its size along.
+            let size = match (&change, &self.role) {
+                (Change::Entry(_, Some(entry)), Role::Shard(duties)) => duties.size_of(entry),
+                _ => None,
+            };
             self.publisher.add(topic, change);
+            size.into_iter().for_each(|size| self.publisher.add(topic, size));
         }
         self.publisher.push(machine, out);
         for (node, reply) in output.replies {

@@ -12,7 +12,8 @@ use crate::change::Change;
 use crate::outbox::Outbox;
 use crate::view::Views;
 use crate::{
-    DirId, DirInfo, Following, GenId, Progress, Request, ShardOp, State, StepState, TICK, Upkeep,
+    DirId, DirInfo, Entry, Following, GenId, Progress, Request, ShardOp, State, StepState, TICK,
+    Upkeep,
 };
 
 /// The least rest between two looks for work, and the rest for each thing looked at. So the looks
@@ -46,6 +47,11 @@ impl Duties {
             .get(&id)
             .map(|(dir, _)| *dir)
             .filter(|_| self.sizes.insert(id, progress) != Some(progress))
+    }
+
+    pub fn size_of(&self, entry: &Entry) -> Option<Change> {
+        let current = &entry.file().filter(|file| file.current.state.sum().is_none())?.current;
+        Some(Change::Progress(current.id, *self.sizes.get(&current.id)?))
     }
 
     /// The changes that build a view of `dir` from nothing.
