@@ -217,9 +217,12 @@ pub enum RootOp {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Membership {
     /// Grants a new incarnation and retires the node's last. `nonce` makes a repeat harmless.
+    /// Refused with [`Refusal::Busy`], which names the last, unless that is `after`: a late join
+    /// from a dead process must not retire its successor.
     Join {
         node: NodeId,
         nonce: u64,
+        after: Option<Incarnation>,
         host: crate::Host,
         at_ns: i64,
     },

@@ -19,6 +19,8 @@ pub(crate) struct Membership {
     /// The operator has taken this node out, so this process does not join again.
     pub is_removed: bool,
     join_after: Duration,
+    /// This node's last incarnation, as far as it knows.
+    last: Option<Incarnation>,
     beat_at: Option<Duration>,
     heard_at: Duration,
 }
@@ -35,7 +37,8 @@ impl Membership {
                     ..Self::default()
                 };
             }
-            Err(refusal) if refusal != Refusal::Retired => {
+            Err(Refusal::Busy { home }) => self.last = Some(home),
+            Err(refusal) => {
                 tracing::error!("cannot join the cluster: {refusal}");
                 self.join_after = out.now + TICK * 50;
             }
@@ -68,7 +71,7 @@ impl Membership {
     }
 
     pub fn retire(&mut self) {
-        *self = Self { is_removed: self.is_removed, ..Self::default() };
+        *self = Self { is_removed: self.is_removed, last: self.incarnation, ..Self::default() };
     }
 
     pub fn beat_now(&mut self) {
@@ -79,8 +82,13 @@ impl Membership {
         let Some(incarnation) = self.incarnation else {
             if !self.is_removed && out.now >= self.join_after && !client.is_asking(Asker::Join) {
                 let (nonce, host) = (out.rng.u64(..), config.host.clone());
-                let join =
-                    crate::Membership::Join { node: config.node, nonce, host, at_ns: out.wall_ns };
+                let join = crate::Membership::Join {
+                    node: config.node,
+                    nonce,
+                    after: self.last,
+                    host,
+                    at_ns: out.wall_ns,
+                };
                 client.ask_unless_asking(Asker::Join, Request::Root(RootOp::Membership(join)));
             }
             return;

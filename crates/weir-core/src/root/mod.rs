@@ -17,16 +17,13 @@ use crate::{
     RootOp, Roster, Rules, ShardId, Standing, StepReport, Topic,
 };
 
-/// How many of a node's joins are remembered, so that a late repeat does not unseat a later one.
-const JOINS_KEPT: usize = 4;
-
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Root {
     pub roster: Roster,
     /// The version of the roster's last change.
     pub version: u64,
-    /// The nonces of each node's latest joins, newest first.
-    joins: BTreeMap<NodeId, Vec<u64>>,
+    /// The nonce of each node's latest join.
+    joins: BTreeMap<NodeId, u64>,
     steps: Steps,
 }
 
@@ -52,8 +49,8 @@ impl Root {
                 }
                 self.set_member(Member { standing: Standing::Removed, ..member }, output);
             }
-            RootOp::Membership(Membership::Join { node, nonce, host, at_ns }) => {
-                outcome = Outcome::Joined(self.join(node, nonce, host, at_ns, output)?);
+            RootOp::Membership(Membership::Join { node, nonce, after, host, at_ns }) => {
+                outcome = Outcome::Joined(self.join(node, nonce, after, host, at_ns, output)?);
             }
             RootOp::Membership(Membership::Retire { incarnation, at_ns }) => {
                 if let Some(member) = self.live_member(incarnation) {
@@ -111,26 +108,25 @@ impl Root {
         &mut self,
         node: NodeId,
         nonce: u64,
+        after: Option<Incarnation>,
         host: Host,
         at_ns: i64,
         output: &mut Output,
     ) -> Result<Incarnation, Refusal> {
-        let (joins, last) = (self.joins.entry(node).or_default(), self.roster.members.get(&node));
-        match (joins.iter().position(|&earlier| earlier == nonce), last) {
-            (Some(0), Some(last)) if last.is_live() => return Ok(last.incarnation),
-            (Some(_), _) => return Err(Refusal::Retired),
-            (None, Some(last))
-                if last.host.name != host.name && last.standing != Standing::Removed =>
-            {
+        let is_repeat = self.joins.get(&node) == Some(&nonce);
+        match self.roster.members.get(&node) {
+            Some(last) if is_repeat && last.is_live() => return Ok(last.incarnation),
+            Some(last) if last.host.name != host.name && last.standing != Standing::Removed => {
                 return Err(Refusal::Invalid(format!(
                     "{} has the same number as {}",
                     host.name, last.host.name
                 )));
             }
-            (None, _) => {}
-        }
-        joins.insert(0, nonce);
-        joins.truncate(JOINS_KEPT);
+            Some(last) if after != Some(last.incarnation) => {
+                return Err(Refusal::Busy { home: last.incarnation });
+            }
+            Some(_) | None => self.joins.insert(node, nonce),
+        };
         let incarnation = Incarnation::new(node, output.version);
         self.set_member(
             Member { incarnation, host, standing: Standing::Up, since_ns: at_ns },
