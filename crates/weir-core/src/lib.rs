@@ -8,6 +8,7 @@
 //! | `group` | What a voter does: apply the log, and as leader serve requests and replace voters |
 //! | `root` | The root group's state (members, rules, steps) and its leader's duties |
 //! | `shard` | A shard's state (names, commits, holders) and its leader's duties |
+//! | `roll` | The proof that a group has lost its majority for good |
 //! | `consensus` | The Raft library, and nothing else knows of it |
 
 mod change;
@@ -21,6 +22,7 @@ mod message;
 mod node;
 mod outbox;
 mod request;
+mod roll;
 mod root;
 mod roster;
 mod shard;

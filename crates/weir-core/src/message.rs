@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::change::Change;
 use crate::consensus::{RaftMessage, Seat};
+use crate::roll::Report;
 use crate::{
     Answer, DirId, Entry, GenId, GroupId, Incarnation, Name, NodeId, Progress, Request, RequestId,
     ShardId, Sum, Topic,
@@ -40,6 +41,7 @@ pub(crate) enum Body {
     },
     View(Topic, ToView),
     Holder(ToHolder),
+    Roll(GroupId, Roll),
 }
 
 /// Founding the root group.
@@ -160,6 +162,19 @@ pub(crate) enum ToHolder {
         path: Name,
         save_to: String,
     },
+}
+
+/// Finding out whether a group has lost its majority for good.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Roll {
+    /// Rules are wanted only if they are newer than this version.
+    Call { nonce: u64, rules_version: u64 },
+    /// Without a report, the sender's part in the group has changed too lately.
+    Answer { nonce: u64, report: Option<Box<Report>> },
+    /// The receiver seems to be the one to re-form the group, and should ask every node.
+    Urge,
+    /// The group lists no holders any more, so copies must be claimed again.
+    Reformed,
 }
 
 impl Body {

@@ -301,6 +301,8 @@ pub struct ShardStats {
     pub rules_version: u64,
     /// Whether it has retired all that its leader's roster has, and has all its live voters.
     pub settled: bool,
+    /// When it last lost most of its seats for good, and with them perhaps its latest changes.
+    pub reformed_ns: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

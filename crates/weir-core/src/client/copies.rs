@@ -65,6 +65,16 @@ impl Copies {
         self.audit(self.held.keys().copied().collect::<Vec<_>>());
     }
 
+    pub fn audit_group(&mut self, group: GroupId) {
+        let held = self.held.keys().filter(|id| GroupId::Shard(id.shard()) == group);
+        self.audit(held.copied().collect::<Vec<_>>());
+    }
+
+    /// The latest incarnation that any copy here was written by.
+    pub fn highest_ordinal(&self) -> u64 {
+        self.held.last_key_value().map_or(0, |(id, _)| id.home.ordinal())
+    }
+
     fn audit(&mut self, ids: impl IntoIterator<Item = GenId>) {
         for id in ids {
             self.urgent.entry(id.shard()).or_default().insert(id);

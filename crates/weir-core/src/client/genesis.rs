@@ -1,7 +1,8 @@
 //! Founding the root group, once.
 //!
 //! An empty disk may be a first start or a wiped node. So the first node founds the cluster only
-//! when all the founders, and most of all nodes, say that they have never seen it.
+//! when every node says that it has never seen it. After a timeout, all the founders and most of
+//! all nodes will do.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +22,7 @@ pub(crate) struct Founding {
     has_seat: bool,
     /// On the first node: the nonces of those that have said that they are blank.
     blank: BTreeMap<NodeId, u64>,
+    started_at: Duration,
     founded_at: Option<Duration>,
 }
 
@@ -31,6 +33,7 @@ impl Founding {
             nonce: out.rng.u64(..),
             has_seat: false,
             blank: BTreeMap::new(),
+            started_at: out.now,
             founded_at: None,
         }
     }
@@ -55,8 +58,7 @@ impl Founding {
             Genesis::Founded => self.is_founded = true,
             Genesis::Blank(nonce) if !self.is_founded => {
                 self.blank.insert(from, nonce);
-                if self.founders(config).is_some() && self.blank.len() > config.nodes.len() / 2 {
-                    (self.is_founded, self.founded_at) = (true, Some(out.now));
+                if self.blank.len() == config.nodes.len() {
                     self.tick(config, out);
                 }
             }
@@ -71,6 +73,11 @@ impl Founding {
             }
         }
         None
+    }
+
+    /// A roll call has counted this node, so it must neither found the cluster nor take a first seat.
+    pub fn close(&mut self) {
+        (self.is_founded, self.has_seat) = (true, true);
     }
 
     pub fn seat(node: NodeId) -> Seat {
@@ -89,11 +96,13 @@ impl Founding {
 
     pub fn tick(&mut self, config: &Config, out: &mut Outbox) {
         let founders = self.founders(config);
+        let has_waited = out.since(self.started_at) >= config.timeout;
+        let needed = if has_waited { config.nodes.len() / 2 + 1 } else { config.nodes.len() };
+        if !self.is_founded && founders.is_some() && self.blank.len() >= needed {
+            (self.is_founded, self.founded_at) = (true, Some(out.now));
+        }
         if !self.is_founded && config.nodes.first() == Some(&out.me) {
-            let asked = if founders.is_some() { config.nodes.len() } else { MAX_VOTERS };
-            for &node in
-                config.nodes.iter().take(asked).filter(|node| !self.blank.contains_key(node))
-            {
+            for &node in config.nodes.iter().filter(|node| !self.blank.contains_key(node)) {
                 out.send(node, Body::Genesis(Genesis::Probe));
             }
         } else if let Some(founders) =

@@ -25,6 +25,7 @@ struct Route {
 }
 
 struct Search {
+    since: Duration,
     rounds: u32,
     next_at: Duration,
     /// The nodes asked in this round, so that hints cannot go round in a circle.
@@ -45,6 +46,18 @@ impl Routes {
         self.routes.get(&group)?.leader
     }
 
+    pub fn term(&self, group: GroupId) -> u64 {
+        self.routes.get(&group).map_or(0, |route| route.term)
+    }
+
+    /// The groups whose leader has been looked for in vain for this long.
+    pub fn sought_for(&self, span: Duration, out: &Outbox) -> impl Iterator<Item = GroupId> {
+        let is_long = move |search: &Search| out.since(search.since) >= span;
+        let sought =
+            self.routes.iter().filter(move |(_, it)| it.search.as_ref().is_some_and(is_long));
+        sought.map(|(&group, _)| group)
+    }
+
     /// Starts a search if the leader is not known.
     pub fn leader(&mut self, group: GroupId, out: &Outbox) -> Option<NodeId> {
         let leader = self.known(group);
@@ -57,6 +70,7 @@ impl Routes {
     /// Looks for a newer leader, and goes on using the known one meanwhile.
     pub fn doubt(&mut self, group: GroupId, out: &Outbox) {
         self.routes.entry(group).or_default().search.get_or_insert(Search {
+            since: out.now,
             rounds: 0,
             next_at: out.now,
             asked: Vec::new(),

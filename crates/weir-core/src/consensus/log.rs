@@ -66,6 +66,11 @@ impl Log {
         self.entries.push_back(entry);
     }
 
+    pub fn commands_after(&self, index: u64) -> impl Iterator<Item = &[u8]> {
+        let later = self.entries.iter().filter(move |entry| entry.index > index);
+        later.map(|entry| &entry.data[..]).filter(|data| !data.is_empty())
+    }
+
     pub fn trim(&mut self, applied: u64) {
         while self.bytes > KEPT_BYTES
             && let Some(entry) = self.entries.pop_front_if(|entry| entry.index < applied)

@@ -84,18 +84,29 @@ impl Replica {
         state: &impl Replicated,
         out: &mut Outbox,
     ) -> Self {
-        let mut log = Log::default();
-        if !voters.is_empty() {
-            log.reset(&Snapshot {
-                index: 1,
-                term: 1,
-                voters: voters.iter().map(|seat| seat.0).collect(),
-                ..Snapshot::default()
-            });
-        }
+        let first = if voters.is_empty() { (0, 0) } else { (1, 1) };
+        Self::at(group, seat, voters, first, state, out)
+    }
+
+    /// A seat whose log starts with `state`, at this term and index.
+    pub fn at(
+        group: GroupId,
+        seat: Seat,
+        voters: &[Seat],
+        (term, index): (u64, u64),
+        state: &impl Replicated,
+        out: &mut Outbox,
+    ) -> Self {
+        let (mut log, voters) = (Log::default(), voters.iter().map(|seat| seat.0).collect());
+        log.reset(&Snapshot { index, term, voters, ..Snapshot::default() });
         let mut replica = Self::start(group, seat, log).expect("a new log is valid");
         replica.checkpoint(state, out);
         replica
+    }
+
+    /// Applies the rest of the log, since any of it may have been committed by seats that are gone.
+    pub fn dissolve(self, state: &mut impl Replicated) {
+        self.raft.store().commands_after(self.applied()).for_each(|entry| state.apply(entry));
     }
 
     /// The seat that these records were written by. `state` becomes their base's.
@@ -161,6 +172,11 @@ impl Replica {
 
     pub fn applied(&self) -> u64 {
         self.raft.raft.raft_log.applied
+    }
+
+    /// The term and index of its last entry.
+    pub fn last(&self) -> (u64, u64) {
+        (self.raft.raft.raft_log.last_term(), self.raft.raft.raft_log.last_index())
     }
 
     pub fn leader(&self) -> Option<Seat> {

@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use crate::change::Change;
 use crate::consensus::Replicated;
 use crate::message::{Ask, Reply};
+use crate::roll::Remains;
 use crate::root::Root;
 use crate::shard::Shard;
 use crate::{
-    Answer, GenId, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, ShardOp, Topic,
-    encode,
+    Answer, Config, GenId, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, ShardOp,
+    Topic, encode,
 };
 
 /// One log entry is a list of these.
@@ -25,7 +26,7 @@ pub(crate) enum Command {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Machine {
     /// Counts commands. A topic's version is the count at its last change.
-    clock: u64,
+    pub clock: u64,
     sessions: BTreeMap<Incarnation, Session>,
     pub state: State,
     #[serde(skip)]
@@ -71,6 +72,26 @@ impl Machine {
             (State::Shard(shard), Topic::Dir(dir)) => shard.version(dir),
             (State::Shard(_), Topic::Roster) => 0,
         }
+    }
+
+    pub fn root_version(&self) -> u64 {
+        let newest = self.sessions.last_key_value().map_or(0, |(sender, _)| sender.ordinal());
+        match &self.state {
+            State::Root(_) => self.clock,
+            State::Shard(shard) => shard.followed().max(newest),
+        }
+    }
+
+    /// Gives up on whatever depends on entries that may have been lost.
+    pub fn reform(&mut self, remains: &Remains, config: &Config, at_ns: i64) {
+        self.clock = remains.version;
+        let mut output = Output { version: self.clock, ..Output::default() };
+        match &mut self.state {
+            State::Root(root) => root.reform(remains.rules.as_ref(), config, &mut output),
+            State::Shard(shard) => shard.reform(at_ns, &mut output),
+        }
+        self.sessions.retain(|&sender, _| !self.state.is_retired(sender));
+        self.output = Output::default();
     }
 
     fn run(&mut self, sender: Option<Incarnation>, request: Request) -> Answer {

@@ -8,14 +8,15 @@ mod seats;
 use std::time::Duration;
 
 use self::leader::Leader;
-use self::machine::Machine;
 pub(crate) use self::machine::Output;
+use self::machine::{Machine, State};
 use crate::client::Client;
 use crate::consensus::{RaftMessage, Replica, Seat};
 use crate::message::{Body, ToLeader, ToVoter};
 use crate::outbox::Outbox;
+use crate::roll::{QUIET_FOR, Remains, Survivor};
 use crate::view::Views;
-use crate::{Config, GroupId, Incarnation, NodeId};
+use crate::{Config, GroupId, Incarnation, NodeId, Roster, Rules};
 
 /// How long a seat found on disk listens for a leader before it trusts that disk.
 const DORMANT_FOR: Duration = Duration::from_millis(1500);
@@ -46,6 +47,8 @@ pub(crate) struct Group {
     /// When to campaign, unless the term has moved on from this one.
     campaign: Option<(Duration, u64)>,
     led_at: Duration,
+    /// When it last led or heard a leader.
+    stirred_at: Duration,
     /// Set when this seat must be given up, to the reason.
     pub ended: Option<String>,
 }
@@ -68,6 +71,26 @@ impl Group {
         })
     }
 
+    /// Starts the group again with this one seat, from what `old` has, if there is one.
+    pub fn reform(
+        id: GroupId,
+        old: Option<Self>,
+        seat: Seat,
+        remains: &Remains,
+        around: &mut Around<'_>,
+    ) -> Self {
+        let mut machine = Machine::new(id);
+        if let Some(old) = old {
+            machine = old.machine;
+            old.replica.dissolve(&mut machine);
+        }
+        machine.reform(remains, around.config, around.out.wall_ns);
+        let start = (remains.term, remains.index);
+        let replica = Replica::at(id, seat, &[seat], start, &machine, around.out);
+        let campaign = Some((around.out.now, replica.term()));
+        Self { campaign, ..Self::of(id, replica, machine, around.out) }
+    }
+
     fn of(id: GroupId, replica: Replica, machine: Machine, out: &Outbox) -> Self {
         Self {
             id,
@@ -77,6 +100,7 @@ impl Group {
             dormant_until: None,
             campaign: None,
             led_at: out.now,
+            stirred_at: out.now,
             ended: None,
         }
     }
@@ -88,6 +112,41 @@ impl Group {
     /// The nodes that this seat believes to hold the others.
     pub fn peers(&self) -> Vec<NodeId> {
         self.replica.voters().into_iter().map(Seat::node).collect()
+    }
+
+    pub fn term(&self) -> u64 {
+        self.replica.term()
+    }
+
+    pub fn clock(&self) -> u64 {
+        self.machine.clock
+    }
+
+    /// The latest of the root group's versions that has left a trace here.
+    pub fn root_version(&self) -> u64 {
+        self.machine.root_version()
+    }
+
+    pub fn roster(&self) -> Option<&Roster> {
+        match &self.machine.state {
+            State::Root(root) => Some(&root.roster),
+            State::Shard(_) => None,
+        }
+    }
+
+    pub fn rules(&self) -> &Rules {
+        match &self.machine.state {
+            State::Root(root) => &root.roster.rules,
+            State::Shard(shard) => shard.rules(),
+        }
+    }
+
+    pub fn is_quiet(&self, out: &Outbox) -> bool {
+        self.replica.leader() != Some(self.seat()) && out.since(self.stirred_at) >= QUIET_FOR
+    }
+
+    pub fn survivor(&self) -> Survivor {
+        Survivor { seat: self.seat(), last: self.replica.last(), voters: self.replica.voters() }
     }
 
     pub fn leader_hint(&self) -> Option<NodeId> {
@@ -115,6 +174,9 @@ impl Group {
     fn on_raft(&mut self, speaker: Option<Incarnation>, message: RaftMessage, out: &mut Outbox) {
         if message.to != self.seat() {
             return;
+        }
+        if message.is_from_leader() {
+            self.stirred_at = out.now;
         }
         if let Some(until) = &mut self.dormant_until {
             if message.is_from_leader() {
@@ -184,6 +246,9 @@ impl Group {
         let out = &mut *around.out;
         if self.dormant_until.take_if(|until| *until <= out.now).is_some() {
             self.campaign = Some((out.now + CAMPAIGN_GAP * out.rng.u32(0..8), self.replica.term()));
+        }
+        if self.replica.leader() == Some(self.seat()) {
+            self.stirred_at = out.now;
         }
         if self.dormant_until.is_none() {
             self.replica.tick(out);

@@ -13,8 +13,8 @@ use self::steps::Steps;
 use crate::change::Change;
 use crate::group::Output;
 use crate::{
-    Answer, GroupId, Host, Incarnation, MIN_NODES, Member, Membership, NodeId, Outcome, Refusal,
-    RootOp, Roster, Rules, ShardId, Standing, StepReport, Topic,
+    Answer, Config, GroupId, Host, Incarnation, MIN_NODES, Member, Membership, NodeId, Outcome,
+    Refusal, RootOp, Roster, Rules, ShardId, Standing, StepReport, Topic,
 };
 
 #[derive(Default, Serialize, Deserialize)]
@@ -67,12 +67,36 @@ impl Root {
                 self.change(Change::Seats(group, nodes), output)
             }
         }
+        self.publish_steps(output);
+        Ok(outcome)
+    }
+
+    fn publish_steps(&mut self, output: &mut Output) {
         for (name, report) in self.step_reports() {
             if self.roster.step(&name) != report.state {
                 self.change(Change::Step(name, report.state), output);
             }
         }
-        Ok(outcome)
+    }
+
+    /// Retires every incarnation that may have been granted, and takes up the latest rules that any
+    /// node had.
+    pub fn reform(&mut self, rules: Option<&Rules>, config: &Config, output: &mut Output) {
+        for (node, member) in self.roster.members.clone() {
+            let standing = if member.is_live() { Standing::Retired } else { member.standing };
+            let incarnation = Incarnation::new(node, output.version);
+            self.set_member(Member { incarnation, standing, ..member }, output);
+        }
+        // Shards may exist all the same. Any that do not are formed by their own roll calls.
+        let unseated = vec![Vec::new(); config.shards.max(1).into()];
+        if let Err(refusal) = self.found(unseated, config.rules.clone(), output) {
+            tracing::error!("cannot found the cluster: {refusal}");
+        }
+        if let Some(rules) = rules.filter(|rules| rules.version >= self.roster.rules.version) {
+            self.change(Change::Rules(rules.clone()), output);
+        }
+        self.publish_steps(output);
+        self.version = output.version;
     }
 
     pub fn step_reports(&self) -> BTreeMap<Arc<str>, StepReport> {

@@ -172,6 +172,24 @@ impl Shard {
         }
     }
 
+    /// Any fate, claim or release may have been lost. So growing files fail, copies must be claimed
+    /// again, and every view is replaced.
+    pub fn reform(&mut self, at_ns: i64, output: &mut Output) {
+        let cause = "its part of the catalog lost most of its disks".into();
+        let failure = Arc::new(Failure { cause, at_ns, safe_bytes: 0 });
+        for id in self.index.places.keys().copied().collect::<Vec<_>>() {
+            self.edit(id, output, |generation| {
+                generation.holders.clear();
+                if generation.state == State::Growing {
+                    generation.state = State::Failed(failure.clone());
+                }
+            });
+        }
+        self.touched.clear();
+        self.dirs.values_mut().for_each(|dir| dir.version = output.version);
+        (self.dropped_at, self.reformed_ns) = (output.version, Some(at_ns));
+    }
+
     fn verdict(&self, holder: Incarnation, id: GenId, held: Option<Sum>) -> Verdict {
         let Some(generation) = self.generation(id) else { return Verdict::Discard };
         let is_replaced = generation.holders.iter().any(|other| other.node() == holder.node());

@@ -31,6 +31,8 @@ pub(crate) struct Shard {
     rules: Rules,
     /// The version at which a directory was last removed, which stands for all that are missing.
     dropped_at: u64,
+    /// When it last started again after losing most of its seats.
+    reformed_ns: Option<i64>,
     #[serde(skip)]
     index: Index,
     /// The directories that the command being applied has changed.
@@ -62,6 +64,7 @@ impl Shard {
             following: Following::default(),
             rules: Rules::default(),
             dropped_at: 0,
+            reformed_ns: None,
             index: Index::default(),
             touched: Vec::new(),
         }
@@ -69,6 +72,11 @@ impl Shard {
 
     pub fn rules(&self) -> &Rules {
         &self.rules
+    }
+
+    /// The version of the roster that it has acted on.
+    pub fn followed(&self) -> u64 {
+        self.following.version
     }
 
     pub fn version(&self, dir: DirId) -> u64 {
@@ -323,6 +331,7 @@ impl Shard {
                 .collect(),
             rules_version: self.rules.version,
             settled,
+            reformed_ns: self.reformed_ns,
         }
     }
 }

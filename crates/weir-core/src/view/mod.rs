@@ -70,6 +70,11 @@ impl Views {
         self.views.get(&Topic::Roster).and_then(|view| view.feed.version).unwrap_or(0)
     }
 
+    pub fn highest_version(&self, group: GroupId) -> u64 {
+        let views = self.views.iter().filter(|(topic, _)| topic.group() == group);
+        views.filter_map(|(_, view)| view.feed.version).max().unwrap_or(0)
+    }
+
     pub fn changes(&self) -> u64 {
         self.changes
     }
@@ -227,6 +232,9 @@ impl Views {
         self.changes += u64::from(changed);
         match topic {
             Topic::Roster => {
+                if update.from.is_none() {
+                    self.roster = Roster::default();
+                }
                 update.changes.iter().for_each(|change| self.roster.apply(change));
                 if changed {
                     out.emit(Effect::RosterChanged);

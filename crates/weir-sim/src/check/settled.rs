@@ -28,7 +28,11 @@ fn require(holds: bool, otherwise: impl FnOnce() -> String) -> Unsettled {
 impl World {
     /// `pids` are the servers that are members.
     pub fn check_settled(&mut self, pids: &[Pid]) -> Unsettled {
-        let tree = self.tree(pids[0])?;
+        let dirs: Vec<DirId> = self.ledger.dirs.keys().copied().chain([DirId::ROOT]).collect();
+        // Every view is asked for before any is missed, so that they all load at once.
+        let trees: Vec<_> = pids.iter().map(|&pid| self.tree(pid, pid == pids[0], &dirs)).collect();
+        let trees = trees.into_iter().collect::<Result<Vec<Tree>, String>>()?;
+        let tree = &trees[0];
         for &pid in pids {
             // The one that is left reports sizes.
             require(self.programs_on(pid) <= 1, || {
@@ -38,19 +42,15 @@ impl World {
         }
         let mut listed = BTreeSet::new();
         for listing in tree.values() {
-            self.check_rules(pids[0], listing, &tree)?;
+            self.check_rules(pids[0], listing, tree)?;
             for generation in listing.entries.values().flat_map(Entry::generations) {
                 self.check_holders(generation, pids)?;
                 listed.extend(generation.holders.iter().map(|it| (generation.id, it.node())));
             }
         }
         self.check_copies(&listed, pids)?;
-        for &pid in &pids[1..] {
-            let seen = self.process(pid).into_iter().flat_map(|own| own.sights.dirs.keys());
-            for dir in seen.copied().filter(|dir| tree.contains_key(dir)).collect::<Vec<_>>() {
-                let is_same = self.listing(pid, dir)? == tree[&dir];
-                require(is_same, || format!("{pid:?} differs on {}", tree[&dir].info.path))?;
-            }
+        for (dir, listing) in trees.iter().flatten() {
+            require(*listing == tree[dir], || format!("views of {} differ", listing.info.path))?;
         }
         Ok(())
     }
@@ -65,10 +65,12 @@ impl World {
         Ok(Listing { info: view.info().clone(), entries })
     }
 
-    /// Every directory that was ever made, linked or not.
-    fn tree(&mut self, pid: Pid) -> Result<Tree, String> {
-        let dirs: Vec<DirId> = self.ledger.dirs.keys().copied().chain([DirId::ROOT]).collect();
-        let listings: Vec<_> = dirs.iter().map(|&dir| Ok((dir, self.listing(pid, dir)?))).collect();
+    /// Those of `dirs` that a node has looked at before, or all.
+    fn tree(&mut self, pid: Pid, is_whole: bool, dirs: &[DirId]) -> Result<Tree, String> {
+        let has_seen = |dir| self.process(pid).is_some_and(|own| own.sights.dirs.contains_key(dir));
+        let dirs: Vec<&DirId> = dirs.iter().filter(|&dir| is_whole || has_seen(dir)).collect();
+        let listings: Vec<_> =
+            dirs.iter().map(|&&dir| Ok((dir, self.listing(pid, dir)?))).collect();
         listings.into_iter().collect()
     }
 

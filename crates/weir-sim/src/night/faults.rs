@@ -78,6 +78,7 @@ impl Night {
             PowerCut => self.outage(&[node], Stop::PowerCut, span).await,
             RestartAll => self.outage(&self.members(), Stop::Clean, span).await,
             PowerCutAll => self.outage(&self.members(), Stop::PowerCut, span).await,
+            Wipe if self.is_last_trace(node) => {}
             Wipe | OldDisk => self.swap_disk(node, fault == OldDisk, span).await,
             Pause => {
                 self.sim.world().pause(node);
@@ -114,6 +115,13 @@ impl Night {
                 NodeId(world.machines.len() as u16 - 1)
             })),
         }
+    }
+
+    /// With every founder blank, the cluster may rightly be founded anew.
+    fn is_last_trace(&self, node: NodeId) -> bool {
+        let world = self.sim.world();
+        let mut others = world.nodes().take(5).filter(|&other| other != node);
+        others.all(|other| world.machine(other).disk.logs.is_empty())
     }
 
     fn some_stop(&self) -> Stop {

@@ -149,11 +149,12 @@ impl World {
     }
 
     pub fn input(&mut self, pid: Pid, input: Input) {
-        let _span = self.span(pid);
+        let span = self.span(pid);
         tracing::trace!("{input:?}");
         let now = self.clock(pid.node);
         let Some(process) = self.process_mut(pid) else { return };
         process.core.handle(now, input);
+        drop(span);
         // As in the server, inputs that come together may share a poll.
         if self.rng.u8(..4) == 0 { self.poll_soon(pid) } else { self.poll(pid) }
     }

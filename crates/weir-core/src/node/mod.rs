@@ -1,5 +1,7 @@
 //! One node's core: routes inputs to its parts, and keeps them moving.
 
+mod recovery;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hasher};
 use std::time::Duration;
@@ -9,6 +11,7 @@ use crate::consensus::Seat;
 use crate::group::{Around, Group};
 use crate::message::{Body, Reply, ToVoter};
 use crate::outbox::Outbox;
+use crate::roll::Rolls;
 use crate::view::Views;
 use crate::{
     Config, DirId, DirView, Effect, GenId, GroupId, Incarnation, Input, LogWrite, NodeId, Now,
@@ -18,6 +21,10 @@ use crate::{
 
 /// How long after joining a node puts off serving, to claim the copies that it has.
 const CLAIM_LIMIT: Duration = Duration::from_secs(5);
+
+/// Stored in place of the root group's log on a member that has no seat in it. Without this, a
+/// cluster whose nodes mostly hold nothing could be founded a second time.
+const MEMBER_MARK: &[u8] = b"member";
 
 /// The protocol as one node runs it. Call [`poll`](Self::poll) after anything else that takes the
 /// time, and at the [`deadline`](Self::deadline).
@@ -33,6 +40,9 @@ pub struct Core {
     groups: BTreeMap<GroupId, Group>,
     /// The seats that this process has taken. One that it has given up must never start afresh.
     taken: BTreeSet<(GroupId, Seat)>,
+    rolls: Rolls,
+    started_at: Duration,
+    unseated_at: BTreeMap<GroupId, Duration>,
     serial: u64,
     next_tick: Duration,
     roster_seen: u64,
@@ -46,13 +56,14 @@ impl Core {
     pub fn new(config: Config, disk: Recovered, now: Now) -> Result<Self, String> {
         let mut out = Outbox::new(config.node, config.seed, now);
         let mut groups = BTreeMap::new();
-        for (id, records) in disk.logs.iter().filter(|(_, records)| !records.is_empty()) {
+        let logs = || disk.logs.iter().filter(|(_, records)| !records.is_empty());
+        for (id, records) in logs().filter(|(_, records)| records[..] != [MEMBER_MARK]) {
             let group = Group::recover(*id, records, &out)
                 .map_err(|cause| format!("the log of {id:?} is unreadable: {cause}"))?;
             groups.insert(*id, group);
         }
         Ok(Self {
-            founding: Founding::new(!groups.is_empty() || !disk.copies.is_empty(), &mut out),
+            founding: Founding::new(logs().next().is_some() || !disk.copies.is_empty(), &mut out),
             membership: Membership::default(),
             client: Client::new(&mut out),
             views: Views::new(&out),
@@ -60,6 +71,9 @@ impl Core {
             sizes: Sizes::default(),
             groups,
             taken: BTreeSet::new(),
+            rolls: Rolls::default(),
+            started_at: now.steady,
+            unseated_at: BTreeMap::new(),
             serial: 0,
             next_tick: now.steady,
             roster_seen: 0,
@@ -209,6 +223,7 @@ impl Core {
             self.client.tick(&self.out);
             self.views.tick(&mut self.client, &mut self.out);
             self.copies.tick(&mut self.client, &self.out);
+            self.tick_rolls();
             let (groups, mut around) = self.split();
             groups.values_mut().for_each(|group| group.tick(&mut around));
         }
@@ -227,15 +242,15 @@ impl Core {
         self.membership.advance(&self.config, &mut self.client, &mut self.out);
         self.copies.advance(&mut self.client);
         let (groups, mut around) = self.split();
-        groups.retain(|&id, group| {
-            if group.ended.is_none() {
-                group.advance(&mut around);
-            }
-            if let Some(cause) = &group.ended {
-                tracing::info!(group = ?id, "giving up a seat: {cause}");
-                around.out.write(LogWrite::Erase(id));
-            }
-            group.ended.is_none()
+        for group in groups.values_mut().filter(|group| group.ended.is_none()) {
+            group.advance(&mut around);
+        }
+        self.groups.retain(|&id, group| {
+            let Some(cause) = &group.ended else { return true };
+            tracing::info!(group = ?id, "giving up a seat: {cause}");
+            self.unseated_at.insert(id, self.out.now);
+            self.out.write(no_seat(id));
+            false
         });
         self.views.advance(&mut self.client, &mut self.out);
         self.client.advance(self.membership.incarnation, &mut self.out);
@@ -302,7 +317,9 @@ impl Core {
         let out = &mut self.out;
         match body {
             Body::Genesis(message) => {
-                if let Some(voters) = self.founding.handle(from, message, &self.config, out) {
+                if let Some(voters) = self.founding.handle(from, message, &self.config, out)
+                    && !self.groups.contains_key(&GroupId::Root)
+                {
                     self.take_seat(GroupId::Root, Founding::seat(self.config.node), &voters);
                 }
             }
@@ -337,6 +354,7 @@ impl Core {
             }
             Body::View(topic, message) => self.views.handle(from, topic, message, out),
             Body::Holder(message) => self.copies.handle(message, out),
+            Body::Roll(id, message) => self.on_roll(from, id, message),
         }
     }
 
@@ -383,6 +401,9 @@ impl Core {
                 out.emit(Effect::Answer { request: id, answer });
             }
             (Asker::Join, _) => {
+                if answer.is_ok() && !self.groups.contains_key(&GroupId::Root) {
+                    out.write(no_seat(GroupId::Root));
+                }
                 self.membership.joined(answer, out);
                 self.follow_roster();
             }
@@ -402,5 +423,12 @@ impl Core {
             ),
             (Asker::Disown(generation), _) => self.copies.disowned(generation, &answer),
         }
+    }
+}
+
+fn no_seat(group: GroupId) -> LogWrite {
+    match group {
+        GroupId::Root => LogWrite::Replace(group, MEMBER_MARK.to_vec()),
+        GroupId::Shard(_) => LogWrite::Erase(group),
     }
 }

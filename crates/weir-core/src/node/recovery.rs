@@ -1,0 +1,131 @@
+//! A node's part in roll calls: when it starts one, what it reports, and re-forming a group.
+
+use std::collections::BTreeSet;
+
+use super::Core;
+use crate::consensus::Seat;
+use crate::group::Group;
+use crate::message::{Body, Roll};
+use crate::roll::{QUIET_FOR, Remains, Report};
+use crate::{GroupId, Incarnation, MAX_VOTERS, NodeId, Rules, Standing};
+
+/// A re-formed group's counters start at least this far above any that were reported, to clear
+/// those that only the lost seats knew.
+const LEAP: u64 = 1 << 30;
+
+impl Core {
+    /// Calls the roll of each group whose leader this node has long been without.
+    pub(super) fn tick_rolls(&mut self) {
+        self.rolls.tick(&mut self.out);
+        let lonely = self.groups.iter().filter(|(_, group)| group.is_quiet(&self.out));
+        let sought = self.client.routes.sought_for(QUIET_FOR, &self.out);
+        for id in lonely.map(|(&id, _)| id).chain(sought).collect::<Vec<_>>() {
+            let mut nodes = self.groups.get(&id).map(Group::peers).unwrap_or_default();
+            match self.roster().seats.get(&id) {
+                Some(seats) => nodes.extend(seats),
+                None => nodes.extend(self.config.nodes.iter().take(MAX_VOTERS)),
+            }
+            self.call_roll(id, false, nodes);
+        }
+    }
+
+    fn call_roll(&mut self, id: GroupId, is_wide: bool, nodes: Vec<NodeId>) {
+        if self.founding.is_founded && self.is_settled_in(id) {
+            let own = self.groups.get(&GroupId::Root).and_then(Group::roster);
+            let is_removed = |node: &NodeId| {
+                let members = [self.roster()].into_iter().chain(own).map(|it| it.members.get(node));
+                members.flatten().any(|member| member.standing == Standing::Removed)
+            };
+            let mut nodes: BTreeSet<NodeId> =
+                nodes.into_iter().filter(|it| !is_removed(it)).collect();
+            nodes.insert(self.out.me);
+            let rules_version = self.latest_rules().version.saturating_sub(1);
+            self.rolls.call(id, is_wide, nodes, rules_version, &mut self.out);
+        }
+    }
+
+    /// Whether this node's part in a group can change only by a leader's word. A shard's first
+    /// seats come with the roster. Re-forming the root retires everyone, so leases must be over.
+    fn is_settled_in(&self, id: GroupId) -> bool {
+        let changed_at = self.unseated_at.get(&id).unwrap_or(&self.started_at);
+        let is_quiet = self.out.since(*changed_at) >= QUIET_FOR
+            && self.groups.get(&id).is_none_or(|group| group.is_quiet(&self.out));
+        is_quiet
+            && match id {
+                GroupId::Root => self.membership.lease_until <= self.out.now,
+                GroupId::Shard(shard) => {
+                    self.is_ready && self.roster().shards().any(|it| it == shard)
+                }
+            }
+    }
+
+    pub(super) fn on_roll(&mut self, from: NodeId, id: GroupId, message: Roll) {
+        match message {
+            Roll::Call { nonce, rules_version } => {
+                self.founding.close();
+                let report =
+                    self.is_settled_in(id).then(|| Box::new(self.report(id, rules_version)));
+                self.out.send(from, Body::Roll(id, Roll::Answer { nonce, report }));
+            }
+            Roll::Answer { nonce, report } => {
+                let report = report.map(|report| *report);
+                if let Some(remains) = self.rolls.answered(id, from, nonce, report, &mut self.out)
+                    && self.is_settled_in(id)
+                {
+                    self.reform(id, remains);
+                }
+            }
+            Roll::Urge => {
+                let own = self.groups.get(&GroupId::Root).and_then(Group::roster);
+                let members =
+                    [self.roster()].into_iter().chain(own).flat_map(|it| it.members.keys());
+                self.call_roll(id, true, members.chain(&self.config.nodes).copied().collect());
+            }
+            Roll::Reformed => self.copies.audit_group(id),
+        }
+    }
+
+    fn latest_rules(&self) -> &Rules {
+        let logged = self.groups.values().map(Group::rules);
+        logged.fold(&self.roster().rules, |a, b| if b.version > a.version { b } else { a })
+    }
+
+    fn report(&self, id: GroupId, rules_version: u64) -> Report {
+        let group = self.groups.get(&id);
+        let mut versions = vec![self.views.highest_version(id), group.map_or(0, Group::clock)];
+        if id == GroupId::Root {
+            // Incarnations are numbered by the root's versions, and none may be given again.
+            versions.extend(self.incarnation().map(Incarnation::ordinal));
+            versions.extend(self.groups.values().map(Group::root_version));
+            versions.push(self.copies.highest_ordinal());
+        }
+        let rules = self.latest_rules();
+        Report {
+            survivor: group.map(Group::survivor),
+            term: self.client.routes.term(id).max(group.map_or(0, Group::term)),
+            version: versions.into_iter().max().unwrap_or(0),
+            rules: (id == GroupId::Root && rules.version > rules_version).then(|| rules.clone()),
+        }
+    }
+
+    fn reform(&mut self, id: GroupId, mut remains: Remains) {
+        tracing::error!(
+            "most seats of {id:?} are gone for good, so it starts again from this node's log. What \
+             it had logged last may be lost, and its growing files have failed"
+        );
+        for counter in [&mut remains.term, &mut remains.index, &mut remains.version] {
+            *counter = counter.saturating_add(self.out.rng.u64(LEAP..LEAP * 2));
+        }
+        let named_for = match (id, self.incarnation()) {
+            (GroupId::Shard(_), Some(me)) => me,
+            _ => Incarnation::new(self.out.me, remains.version),
+        };
+        self.taken.insert((id, Seat::of(named_for)));
+        let old = self.groups.remove(&id);
+        let (groups, mut around) = self.split();
+        groups.insert(id, Group::reform(id, old, Seat::of(named_for), &remains, &mut around));
+        for node in remains.nodes {
+            self.out.send(node, Body::Roll(id, Roll::Reformed));
+        }
+    }
+}
