@@ -84,6 +84,7 @@ impl Sandbox {
         self.files_under(&self.root)
             .into_iter()
             .filter(|path| path.extension() == Some("log".as_ref()))
+            .filter(|path| !path.ends_with("catalog.log"))
             .map(|path| (path.clone(), read(path)))
             .collect()
     }

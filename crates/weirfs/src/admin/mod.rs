@@ -89,6 +89,8 @@ pub struct Usage {
     /// The files being written on this node.
     pub growing_files: u64,
     pub stalled_writers: u64,
+    /// Whether writers wait only for spilling to catch up, and not for files to go.
+    pub disk_bound: bool,
     pub waiting_readers: u64,
 }
 

@@ -14,7 +14,9 @@ use crate::launch::local::Process;
 use crate::{data_dir, folder, mountpoint, text};
 
 /// How long `save_to` copies are waited for while none of them finishes.
-const SAVE_PATIENCE: Duration = Duration::from_secs(20);
+const SAVE_PATIENCE: Duration = Duration::from_secs(600);
+/// The same, when copies are known to be failing or to have no source.
+const FAILING_SAVE_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -91,15 +93,21 @@ pub async fn clear_here(nodes: &[&NodeSpec], discard: bool) -> Result<()> {
 }
 
 async fn finish_save_to(client: &Client) -> Survey {
-    let (mut fewest, mut since) = (u64::MAX, Instant::now());
+    let (mut fewest, mut since, mut has_said) = (u64::MAX, Instant::now(), false);
     loop {
         let survey = Survey::take(client).await;
         let files = survey.files();
         if files.unsaved < fewest {
             (fewest, since) = (files.unsaved, Instant::now());
         }
-        if files.unsaved == 0 || since.elapsed() > SAVE_PATIENCE {
+        let is_failing =
+            files.lost > 0 || survey.answering().any(|(_, vitals)| !vitals.problems.is_empty());
+        let patience = if is_failing { FAILING_SAVE_PATIENCE } else { SAVE_PATIENCE };
+        if files.unsaved == 0 || since.elapsed() > patience {
             return survey;
+        }
+        if since.elapsed() > Duration::from_secs(2) && !std::mem::replace(&mut has_said, true) {
+            eprintln!("Waiting for {} to be copied to save_to", text::count(files.unsaved, "file"));
         }
         sleep(Duration::from_millis(100)).await;
     }

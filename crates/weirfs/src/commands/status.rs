@@ -106,27 +106,30 @@ pub fn problems(survey: &Survey) -> Vec<String> {
     problems.extend(
         of_disks.take(10).map(|(name, problem)| format!("{name}: {}", text::printable(problem))),
     );
-    let stalled: Vec<_> =
-        survey.answering().filter(|(_, vitals)| vitals.usage.stalled_writers > 0).collect();
-    if !stalled.is_empty() {
-        let names = text::some_of(stalled.iter().map(|(node, _)| &node.name));
-        let relief = survey.overview.as_ref().map_or("", relief);
-        problems.push(format!(
-            "{names}: writers are stalled until there is room in memory or spill. {relief}"
-        ));
-    }
+    problems.extend(stalls(survey));
     problems
 }
 
-/// What will end a stall.
-pub fn relief(overview: &Overview) -> &'static str {
-    if overview.rules.pipeline.files.iter().any(|rule| rule.keep != weir_rules::Keep::UntilDeleted)
-    {
-        "They go on once `keep` rules free files, files are deleted, or `weir add` adds a node"
+/// Where writers are stalled, and what will let them go on.
+pub fn stalls(survey: &Survey) -> Vec<String> {
+    let mut rules = survey.overview.iter().flat_map(|overview| &overview.rules.pipeline.files);
+    let full = if rules.any(|rule| rule.keep != weir_rules::Keep::UntilDeleted) {
+        "for room for two copies. They go on once `keep` rules free files, files are deleted, or `weir add` adds a node"
     } else {
-        "No rule frees any file, so once the spill is full nothing will make room until files are deleted, \
-         `weir apply` adds a `keep` rule, or `weir add` adds a node"
-    }
+        "for room for two copies. No rule frees any file, so once memory and spill are full nothing will make room \
+         until files are deleted, `weir apply` adds a `keep` rule, or `weir add` adds a node"
+    };
+    let sentence = |(disk_bound, cause): (bool, &str)| {
+        let stalled = survey.answering().filter(|(_, vitals)| {
+            vitals.usage.stalled_writers > 0 && vitals.usage.disk_bound == disk_bound
+        });
+        let names = text::some_of(stalled.map(|(node, _)| &node.name));
+        (!names.is_empty()).then(|| format!("{names}: writers are stalled {cause}"))
+    };
+    [(false, full), (true, "while memory is spilled, and go at the disk's speed")]
+        .into_iter()
+        .filter_map(sentence)
+        .collect()
 }
 
 fn catalog_problems(overview: &Overview) -> Vec<String> {

@@ -105,10 +105,9 @@ fn revise(
         );
         cluster.nodes.truncate(count);
     }
-    if is_stopped
-        && is_local(&cluster)
-        && !cluster.nodes.iter().all(|node| ports::is_free(&node.address))
-    {
+    // With --node, the others may be running from copies of the folder.
+    let is_all_down = is_stopped && is_local(&cluster) && args.only.is_empty();
+    if is_all_down && !cluster.nodes.iter().all(|node| ports::is_free(&node.address)) {
         move_to_free_ports(&mut cluster, ports)?;
     }
     while cluster.nodes.len() < count {

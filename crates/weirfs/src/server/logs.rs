@@ -30,7 +30,8 @@ pub fn install(format: Format, file: Option<PathBuf>, limit_bytes: u64) -> Resul
         Some(file) => BoxMakeWriter::new(Mutex::new(rotating(file, limit_bytes)?)),
         None => BoxMakeWriter::new(std::io::stderr),
     };
-    let filter = EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let filter =
+        EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| EnvFilter::new("info,fuser=warn"));
     let log =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer).with_ansi(false);
     let log = log.log_internal_errors(false);

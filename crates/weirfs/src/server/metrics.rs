@@ -240,9 +240,8 @@ impl Families {
     }
 }
 
-/// The encoder writes values as they are.
 fn label(name: &'static str, value: &str) -> (&'static str, String) {
-    (name, text::printable(value).replace('\\', "\\\\").replace('"', "\\\""))
+    (name, text::printable(value))
 }
 
 impl Collector for Families {

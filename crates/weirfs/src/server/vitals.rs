@@ -9,6 +9,7 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, timeout_at};
 use weir_core::{Name, Outcome, Query, Request, Topic};
 use weir_mount::Awaited;
+use weir_store::Shortage;
 
 use super::Server;
 use crate::admin::{Notes, Overview, Traffic, Usage, Vitals, Wait, Wanted};
@@ -41,6 +42,8 @@ impl Server {
             tasks: self.running_tasks.load(Ordering::SeqCst),
             growing_files: self.node.growing_files() as u64,
             stalled_writers: count(Wanted::is_stall),
+            disk_bound: !store.stalls.is_empty()
+                && store.stalls.iter().all(|stall| stall.lacks == Shortage::Memory),
             waiting_readers: count(|wanted| !wanted.is_stall()),
         };
         waits.truncate(WAITS_IN_VITALS);

@@ -95,7 +95,7 @@ async fn examine<'a>(
         Facts::Leaf(listed) => case.file(&listed),
         Facts::Dir(info) => case.directory(&info, &client.list(node, &path).await?),
     }
-    case.programs();
+    case.programs(survey);
     Ok(case)
 }
 
@@ -218,7 +218,7 @@ impl Case<'_> {
     }
 
     /// Who is blocked on this path, and which errors programs were given for it.
-    fn programs(&mut self) {
+    fn programs(&mut self, survey: &Survey) {
         let mut waits: Vec<_> = self.waits().filter(|(_, wait)| wait.path == self.path).collect();
         waits.sort_by_key(|(_, wait)| (wait.wanted, std::cmp::Reverse(wait.lasted)));
         let is_stalled = waits.iter().any(|(_, wait)| wait.wanted.is_stall());
@@ -240,10 +240,7 @@ impl Case<'_> {
         );
         self.lines.extend(lines);
         if is_stalled {
-            self.remedy(format!(
-                "Writers stall while memory and spill are full. {}",
-                status::relief(self.overview)
-            ));
+            self.remedies.extend(status::stalls(survey));
         }
     }
 }

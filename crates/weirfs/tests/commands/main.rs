@@ -1,0 +1,84 @@
+//! The `weir` commands, run as an operator would on real clusters.
+
+mod hosts;
+mod looking;
+mod members;
+mod run;
+mod servers;
+mod steering;
+mod up_and_down;
+mod why;
+
+use weir_testkit::{Cluster, Finished, Running, Sandbox};
+
+const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+
+const NIGHT: &str = r#"
+[[files]]
+path    = "raw/*/*.vis"
+writer  = "ingest"
+readers = ["calibrate"]
+stream  = true
+
+[[files]]
+path    = "cal/*/*.vis"
+writer  = "calibrate"
+readers = ["image"]
+commit  = "exit"
+
+[[directories]]
+path    = "cal/*"
+writer  = "calibrate"
+readers = ["image"]
+commit  = { files = 3 }
+
+[[files]]
+path    = "images/*"
+writer  = "image"
+save_to = "results"
+"#;
+
+fn night() -> Cluster {
+    Cluster::start(WEIR, NIGHT)
+}
+
+fn sandbox() -> Sandbox {
+    Sandbox::new(Sandbox::TEST_LIFETIME)
+}
+
+/// Starts `weir` with the words of `line`, for tests that make their own cluster or need none.
+fn spawn(sandbox: &Sandbox, line: &str) -> Running {
+    let mut command = sandbox.command(WEIR);
+    command.env_remove("WEIR_CLUSTER").args(line.split(' '));
+    Running::spawn(sandbox, command)
+}
+
+fn weir(sandbox: &Sandbox, line: &str) -> Finished {
+    spawn(sandbox, line).wait()
+}
+
+#[track_caller]
+fn assert_says(text: &str, phrases: &[&str]) {
+    for phrase in phrases {
+        assert!(text.contains(phrase), "{phrase:?} is not in:\n{text}");
+    }
+}
+
+/// Writes `count` random files through `node`, and their checksums to `$SCRATCH/sums`.
+fn write_files(cluster: &Cluster, node: usize, prefix: &str, count: usize) {
+    let each = format!(
+        "head -c $((i * 70001)) /dev/urandom | tee {prefix}$i | md5sum | sed s/-$/{prefix}$i/"
+    );
+    cluster
+        .task(node, "any", &format!("for i in $(seq {count}); do {each}; done >> $SCRATCH/sums"))
+        .succeeds();
+}
+
+fn check_files(cluster: &Cluster, node: usize) {
+    cluster.task(node, "any", "md5sum --quiet -c $SCRATCH/sums").succeeds();
+}
+
+fn is_alive(pid: u32) -> bool {
+    std::fs::read_to_string(format!("/proc/{pid}/status"))
+        .is_ok_and(|status| !status.contains("State:\tZ"))
+}

@@ -1,0 +1,75 @@
+use weir_testkit::Cluster;
+
+use crate::*;
+
+fn names(cluster: &Cluster) -> Vec<String> {
+    cluster.wait_healthy().nodes.into_iter().map(|node| node.name).collect()
+}
+
+#[test]
+fn every_first_node_is_replaced_while_files_are_written() {
+    let cluster = night();
+    (0..3).for_each(|node| write_files(&cluster, node, &format!("from{node}-"), 8));
+    assert_says(&cluster.weir(&["drain", "n1"]).fails(), &["only 2 nodes would stay"]);
+    assert_says(&cluster.weir(&["add"]).succeeds(), &["n4 is up"]);
+    let on_n4 = |line: &str| {
+        cluster.spawn_weir(&[
+            "run",
+            "--step",
+            "s",
+            "--node",
+            "n4",
+            "bash",
+            "-ec",
+            &format!("cd $WEIR_MOUNT; {line}"),
+        ])
+    };
+    let each = "head -c 99999 /dev/urandom | tee w$i | md5sum | sed s/-$/w$i/ >> $SCRATCH/sums";
+    let writer =
+        on_n4(&format!("until [ -e $SCRATCH/stop ]; do i=$((i + 1)); {each}; sleep 0.05; done"));
+    cluster.weir(&["up", "--nodes", "6"]).succeeds();
+    for node in 0..3 {
+        cluster.weir(&["drain", cluster.name(node)]).succeeds();
+        assert!(
+            !is_alive(cluster.pid(node))
+                && !cluster.data_dir(node).exists()
+                && !cluster.mount(node).exists()
+        );
+    }
+    std::fs::write(cluster.scratch().join("stop"), "").unwrap();
+    writer.succeeds();
+    assert_eq!(names(&cluster), ["n4", "n5", "n6"]);
+    on_n4("md5sum --quiet -c $SCRATCH/sums").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    cluster.weir(&["up"]).succeeds();
+    on_n4("md5sum --quiet -c $SCRATCH/sums").succeeds();
+}
+
+#[test]
+fn a_drain_waits_for_the_nodes_tasks_and_takes_no_new_ones() {
+    let cluster = Cluster::builder(WEIR, "").nodes(4).start();
+    let mut task = cluster.task(3, "s", "exec 3> late; echo ready; read -r; echo all >&3");
+    task.wait_for_output("ready");
+    let mut drain = cluster.spawn_weir(&["drain", "n4"]);
+    cluster.wait_status("the drain to begin", |status| status.nodes[3].state == "draining");
+    weir_testkit::wait_until("a refusal", || {
+        cluster.task(3, "s", "true").wait().stderr.contains("being drained")
+    });
+    drain.assert_blocked();
+    task.send_line("");
+    task.succeeds();
+    drain.succeeds();
+    assert_eq!(cluster.task(0, "s", "cat late").succeeds(), "all\n");
+    assert_eq!(names(&cluster), ["n1", "n2", "n3"]);
+}
+
+#[test]
+fn a_dead_node_can_be_taken_out() {
+    let cluster = Cluster::builder(WEIR, "").nodes(4).start();
+    write_files(&cluster, 1, "f", 10);
+    cluster.kill(1);
+    cluster.weir(&["drain", "n2"]).succeeds();
+    assert_eq!(names(&cluster), ["n1", "n3", "n4"]);
+    assert_eq!(cluster.sandbox().mounts().len(), 3);
+    check_files(&cluster, 0);
+}
