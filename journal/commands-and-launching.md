@@ -30,6 +30,7 @@ data goes nowhere. So the dead mount stays. Restarting has the same hole between
 
 Without those, the gap remains. The server then holds the folder open across the mount, and refuses to
 go on if anything was written into it, so that nothing is hidden. After `weir down` the folder is removed.
+A test calls `stat` in a tight loop through five kills and restarts, and never sees `ENOENT`.
 
 ## Ports
 
@@ -42,12 +43,18 @@ its restart fails, and its peers see another cluster's server where they expect 
   neighbours' ports. An abstract socket claims the block until the servers listen, and leaves no file behind.
   If a port is taken while the whole cluster is down, `weir up` moves it to a new block.
 
+That last rule first judged "down" by the locks in this folder's `data_dir`s. A test with one copy of the
+folder for each node showed it taking its own peers for squatters, and splitting the cluster. It no longer applies with `--node`.
+
 ## Stopping
 
 `weir down` is two rounds, persist and then stop, because the failure to plan for is a full disk: it must
 be found while every node still holds its memory. A commit can be logged between the rounds, so each server
 saves again after its port has closed. The first version saved before closing it, which left a window in
 which both holders of a new file missed it; that was found by reading, not by a test.
+
+Pending `save_to` copies first got 20 s without progress. One large file on a slow disk takes longer, and with
+`--discard` that loses a result. Now copies that are failing get 5 s, and ones that are only slow get 10 minutes.
 
 `--discard` deletes weir's own names in a `data_dir` and never the folder whole, since `cluster.toml` can be edited to point anywhere.
 
@@ -59,3 +66,17 @@ socket has no limit either, but any user can squat on its name.
 
 The command gets SIGKILL if `weir run` dies. Left alive, it would be adopted by init, belong to no task,
 and go on creating files as a stranger to the rules.
+
+## Figures
+
+Measured in an optimised dev build, on 32 cores shared with other work (load average 35), so they are rough.
+
+| | |
+|---|---|
+| `weir run -- /bin/true`, median of 100 | 9.9 ms; the program starts in 1.8 ms, and the rest is presumably its two root-group entries |
+| `weir status`, 4 nodes, median of 100 | 36 ms |
+| `weir up`, `status` and `down --discard` of 100 nodes without mounts, once | 0.42 s, 54 ms and 0.16 s |
+| `weir status` without a quorum, once | 1.5 s |
+
+The guess was that handshakes dominate `status`. A profile shows that most of its CPU time is aws-lc gathering
+jitter entropy, once in each process. That is one more reason for `weir run` to use no TLS.

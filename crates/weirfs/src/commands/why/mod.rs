@@ -206,15 +206,11 @@ impl Case<'_> {
         };
         waits.sort_by_key(|(_, wait)| std::cmp::Reverse((likeness(wait), wait.lasted)));
         waits.dedup_by_key(|(_, wait)| &wait.path);
-        let found: Vec<_> = waits
-            .iter()
-            .take(FEW)
-            .map(|(node, wait)| (wait.describe(&node.name), wait.path.clone()))
-            .collect();
-        for (line, lead) in found {
-            self.say(line);
-            self.leads.push(lead);
+        let leads: Vec<Name> = waits.iter().take(FEW).map(|(_, wait)| wait.path.clone()).collect();
+        if !leads.is_empty() {
+            self.say(format!("{} is itself waiting for:", text::safe(step)));
         }
+        self.leads.extend(leads);
     }
 
     /// Who is blocked on this path, and which errors programs were given for it.
