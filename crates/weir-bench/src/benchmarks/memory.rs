@@ -16,6 +16,8 @@ use crate::report::Table;
 use crate::rig::{ClusterSpec, Lab, NightRun, Order, Site, say};
 
 const NODES: u32 = 3;
+/// Memory that holds the small night of the spill benchmark whole.
+const ROOMY_BYTES: u64 = 2 << 30;
 const MB: f64 = 1e6;
 /// One full cycle of the telescope's scan sizes, with as little work as the programs can do.
 const CYCLE: Night = Night {
@@ -37,9 +39,12 @@ fn night_of(cycle: Night, bytes: u64) -> Result<Night> {
     Ok(Night { scans: scans.try_into().context("that night has too many scans")?, ..cycle })
 }
 
-fn cluster<'a>(lab: &'a Lab, memory_bytes: u64, night: &Night) -> Result<Site<'a>> {
-    // Room for a raw and a calibrated copy of everything, so that writers never wait for readers.
-    let spill_bytes = 2 * night.raw_bytes();
+fn cluster<'a>(
+    lab: &'a Lab,
+    memory_bytes: u64,
+    spill_bytes: u64,
+    night: &Night,
+) -> Result<Site<'a>> {
     let spec =
         ClusterSpec { nodes: NODES, memory_bytes, spill_bytes, encrypted: true, preload: true };
     Site::weir(lab, spec, &night.pipeline(false))
@@ -72,15 +77,18 @@ pub fn spill(args: &SpillArgs, lab: &Lab) -> Result<Table> {
     say(format_args!("Spill: the disk alone, and a night that fits in memory"));
     let disk = disk_gb_per_s(lab)? / 2.0;
     let small = night_of(cycle(), 1_000_000_000)?;
-    let in_memory =
-        NightRun::of(&cluster(lab, 3 << 30, &small)?, &small, fastrand::u64(..), Order::Together)?;
+    let roomy = cluster(lab, ROOMY_BYTES, ROOMY_BYTES, &small)?;
+    roomy.warm_up(ROOMY_BYTES)?;
+    let in_memory = NightRun::of(&roomy, &small, fastrand::u64(..), Order::Together)?;
+    drop(roomy);
     let limit = disk.min(ingest_gb_per_s(&in_memory));
 
     say(format_args!("Spill: a night that does not fit"));
     let calibrate_pace = (limit * 1e9 / 2.0) as u64 / u64::from(CYCLE.calibrators);
     let bytes = args.memory.saturating_mul(u64::from(NODES) * u64::from(args.times));
     let night = night_of(Night { calibrate_pace, ..cycle() }, bytes)?;
-    let site = cluster(lab, args.memory, &night)?;
+    // Room for a raw and a calibrated copy of everything, so that writers never wait for readers.
+    let site = cluster(lab, args.memory, 2 * night.raw_bytes(), &night)?;
     let (spilling, resident) = sampled_night(&site, &night)?;
 
     let mut table = Table::new("Spill", caption(&spilling, args.memory));
@@ -92,7 +100,7 @@ pub fn spill(args: &SpillArgs, lab: &Lab) -> Result<Table> {
     let row = "writers, spilling";
     table.put(row, "x the lower", ingest_gb_per_s(&spilling) / limit);
     table.put(row, "last image, s", spilling.summary.night_s);
-    table.put(row, "to disk, MB", site.disk_written_bytes()? as f64 / MB);
+    table.put(row, "spilled, MB", site.spilled_bytes()? as f64 / MB);
     table.put(row, "resident, MiB", peak_mib(&resident));
     Ok(table)
 }
@@ -141,20 +149,17 @@ pub fn retention(args: &RetentionArgs, lab: &Lab) -> Result<Table> {
     let bytes = args.memory.saturating_mul(u64::from(NODES) * u64::from(args.times));
     let night = night_of(Night { pace: args.pace, chunk: 1_500_000, ..CYCLE }, bytes)?;
     say(format_args!("Retention: a night of {} scans", night.scans));
-    let site = cluster(lab, args.memory, &night)?;
+    // Enough to show spilling if it happens, and too little to fill the disk if readers fall behind.
+    let site = cluster(lab, args.memory, 1 << 30, &night)?;
     let (run, resident) = sampled_night(&site, &night)?;
-    let (written_bytes, summary) = (site.disk_written_bytes()? as f64, &run.summary);
+    let (spilled_bytes, summary) = (site.spilled_bytes()? as f64, &run.summary);
 
     let mut table = Table::new("Retention", caption(&run, args.memory));
     table.put("GB/s", "weir", summary.gb_per_s);
     table.put("last close to last image, s", "weir", summary.last_close_to_last_image_s);
     table.put("longest writer stall, ms", "weir", summary.longest_writer_stall_ms);
-    table.put("written to disk, MB", "weir", written_bytes / MB);
-    table.put(
-        "written to disk, % of the night",
-        "weir",
-        100.0 * written_bytes / summary.raw_bytes as f64,
-    );
+    table.put("spilled, MB", "weir", spilled_bytes / MB);
+    table.put("spilled, % of the night", "weir", 100.0 * spilled_bytes / summary.raw_bytes as f64);
     let thirds = resident.chunks(resident.len().div_ceil(3).max(1));
     for (third, samples) in ["first", "middle", "last"].into_iter().zip(thirds) {
         table.put(&format!("resident, {third} third, MiB"), "weir", peak_mib(samples));

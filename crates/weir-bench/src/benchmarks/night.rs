@@ -27,6 +27,9 @@ pub struct Args {
     /// Keep every file, instead of freeing it once its product is committed
     #[arg(long)]
     keep_all: bool,
+    /// Use the servers' memory once before the night, as if they had been running for a while
+    #[arg(long)]
+    warm: bool,
     /// Run only one of the two nights
     #[arg(long, value_name = "NIGHT")]
     only: Option<Kind>,
@@ -75,8 +78,12 @@ fn compare(name: &str, night: &Night, args: &Args, lab: &Lab) -> Result<(Table, 
     let (seed, pipeline) = (fastrand::u64(..), night.pipeline(args.keep_all));
     say(format_args!("{name} on weir"));
     let site = Site::weir(lab, spec, &pipeline)?;
+    if args.warm {
+        site.warm_up(args.memory)?;
+    }
+    let sent_before_bytes = site.sent_bytes()?;
     let weir = NightRun::of(&site, night, seed, Order::Together)?;
-    let sent_bytes = site.sent_bytes()?;
+    let sent_bytes = site.sent_bytes()? - sent_before_bytes;
     drop(site);
     say(format_args!("{name} on disk"));
     let staged = NightRun::of(&Site::disk(lab)?, night, seed, Order::Staged)?;
@@ -84,9 +91,11 @@ fn compare(name: &str, night: &Night, args: &Args, lab: &Lab) -> Result<(Table, 
 
     let (gb, files) = (weir.summary.raw_bytes as f64 / 1e9, weir.summary.raw_files);
     let privacy = if spec.encrypted { "encrypted" } else { "not encrypted" };
+    let start = if args.warm { "warm" } else { "cold" };
     let (nodes, cores) = (spec.nodes, lab.cores);
-    let caption =
-        format!("{gb:.2} GB in {files} raw files, {nodes} nodes, {cores} cores, {privacy}");
+    let caption = format!(
+        "{gb:.2} GB in {files} raw files, {nodes} nodes, {cores} cores, {privacy}, {start}"
+    );
     let mut table = Table::new(name, caption);
     for (column, run) in [("weir", &weir), ("staged", &staged)] {
         let summary = &run.summary;

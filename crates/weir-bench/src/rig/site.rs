@@ -1,6 +1,7 @@
 //! A file system under test: a weir cluster, a plain folder, or a peer's servers.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -23,7 +24,7 @@ pub struct ClusterSpec {
 }
 
 /// A mount and its server, as `weir status --json` and a peer's `ready.json` give them.
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct Node {
     #[serde(default)]
     name: String,
@@ -31,6 +32,8 @@ struct Node {
     pid: Option<i32>,
     #[serde(default)]
     sent_bytes: u64,
+    #[serde(default)]
+    disk_written_bytes: u64,
 }
 
 #[derive(Deserialize)]
@@ -68,7 +71,7 @@ impl<'a> Site<'a> {
         let folder = tempfile::Builder::new().prefix("weir-").tempdir_in(parent);
         let mount = folder.with_context(|| format!("cannot make a folder in {parent:?}"))?.keep();
         let mut site = Self::empty(lab, Kind::Folder(mount.clone()));
-        site.status.nodes.push(Node { name: String::new(), mount, pid: None, sent_bytes: 0 });
+        site.status.nodes.push(Node { mount, ..Node::default() });
         Ok(site)
     }
 
@@ -144,6 +147,24 @@ impl<'a> Site<'a> {
         run
     }
 
+    /// Fills most of each node's memory and frees it again. The first touch of a page costs many
+    /// times a later one, and a real night pays that only in its first seconds.
+    pub fn warm_up(&self, memory_bytes: u64) -> Result<()> {
+        let block = vec![1; 1 << 20];
+        let paths =
+            self.status.nodes.iter().map(|node| node.mount.join(format!("warm-{}", node.name)));
+        for path in paths.clone() {
+            let mut file = fs::File::create(&path)?;
+            // Two fifths, since each node takes about as much again in second copies.
+            for _ in 0..memory_bytes * 2 / 5 / block.len() as u64 {
+                self.lab.check_interrupt()?;
+                file.write_all(&block)?;
+            }
+            weir_telescope::files::close(file)?;
+        }
+        Ok(paths.into_iter().try_for_each(fs::remove_file)?)
+    }
+
     /// One figure from each server.
     fn probe<T>(
         &self,
@@ -172,17 +193,21 @@ impl<'a> Site<'a> {
         Ok(pages.into_iter().max().unwrap_or(0) * procfs::page_size())
     }
 
-    /// What the servers have written to disk so far.
-    pub fn disk_written_bytes(&self) -> Result<u64> {
-        Ok(self.probe(|server| Ok(server.io()?.write_bytes))?.into_iter().sum())
-    }
-
     /// What weir's servers have sent each other of files so far.
     pub fn sent_bytes(&self) -> Result<u64> {
+        self.total(|node| node.sent_bytes)
+    }
+
+    /// What weir's servers have spilled to disk so far.
+    pub fn spilled_bytes(&self) -> Result<u64> {
+        self.total(|node| node.disk_written_bytes)
+    }
+
+    fn total(&self, counter: fn(&Node) -> u64) -> Result<u64> {
         let Kind::Weir { cluster, .. } = &self.kind else { return Ok(0) };
         let mut status = weir(self.lab, "status", cluster);
         let json = run_weir("status", status.arg("--json"), cluster, self.lab.stage_limit)?;
-        Ok(serde_json::from_str::<Status>(&json)?.nodes.iter().map(|node| node.sent_bytes).sum())
+        Ok(serde_json::from_str::<Status>(&json)?.nodes.iter().map(counter).sum())
     }
 
     fn stop(&mut self) -> Result<()> {
