@@ -93,7 +93,7 @@ impl Net {
         let plain = greeting::is_plain(lane, settings.encryption);
         let hello = Hello { from: *me, to: node, lane, plain };
         let greet = async {
-            let tls = connector.connect(tcp.peer_addr()?.ip().into(), tcp).await?;
+            let tls = connector.connect(tcp.peer_addr()?.ip().into(), conn::buffered(tcp)).await?;
             let conn = greeting::offer(tls.into(), version, hello).await?;
             conn.tune(lane, settings.timeout())?;
             Ok(conn)

@@ -6,7 +6,7 @@
 use std::io::{self, ErrorKind};
 
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use weir_core::{NodeId, PROTOCOL_VERSION};
@@ -29,7 +29,7 @@ type Verdict = Result<(), String>;
 
 /// The dialler's side.
 pub(crate) async fn offer(
-    mut tls: TlsStream<TcpStream>,
+    mut tls: TlsStream<BufReader<TcpStream>>,
     version: u32,
     hello: Hello,
 ) -> io::Result<Conn> {
@@ -49,7 +49,7 @@ pub(crate) async fn offer(
 
 /// The listener's side.
 pub(crate) async fn answer(
-    mut tls: TlsStream<TcpStream>,
+    mut tls: TlsStream<BufReader<TcpStream>>,
     me: NodeId,
     encryption: bool,
 ) -> io::Result<(Hello, Conn)> {
@@ -90,10 +90,10 @@ fn refusal(cause: String) -> io::Error {
     io::Error::new(ErrorKind::PermissionDenied, cause)
 }
 
-fn unwrap_if(plain: bool, tls: TlsStream<TcpStream>) -> Conn {
+fn unwrap_if(plain: bool, tls: TlsStream<BufReader<TcpStream>>) -> Conn {
     match tls {
-        TlsStream::Client(tls) if plain => Conn::Plain(tls.into_inner().0),
-        TlsStream::Server(tls) if plain => Conn::Plain(tls.into_inner().0),
-        tls => Conn::Tls(Box::new(tls)),
+        TlsStream::Client(tls) if plain => Conn::Plain(tls.into_inner().0.into_inner()),
+        TlsStream::Server(tls) if plain => Conn::Plain(tls.into_inner().0.into_inner()),
+        tls => Conn::encrypted(tls),
     }
 }
