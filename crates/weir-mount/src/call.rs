@@ -135,7 +135,8 @@ impl Call {
             tid: self.tid,
             awaited,
             since: Instant::now(),
-            patient: self.patient,
+            // Cutting a copy short would fail its file.
+            patient: self.patient || awaited == Awaited::Copy,
             interrupt: Box::new(move || drop(interrupt)),
         };
         self.fs.waiters.waiting.insert(self.request, waiter);

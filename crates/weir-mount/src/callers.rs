@@ -31,7 +31,10 @@ pub(crate) struct Process {
 impl Process {
     /// How thread `tid` is ending, if badly.
     pub fn mishap(&self, tid: u32) -> Option<String> {
-        let status = os::exit::exiting(tid)?;
+        let Ok(status) = os::exit::exiting(tid) else {
+            return Some("is hidden from weir's server, so it may have died".into());
+        };
+        let status = status?;
         os::exit::mishap(*self.status.get_or_init(|| status))
     }
 
@@ -40,12 +43,12 @@ impl Process {
         let reaped = || os::exit::reaped(self.pidfd.as_ref()?.as_fd());
         (self.status.get().copied())
             .or_else(reaped)
-            .or_else(|| os::exit::exiting(self.pid))
+            .or_else(|| os::exit::exiting(self.pid).ok()?)
             .or_else(reaped)
     }
 
     pub fn is_running(&self) -> bool {
-        os::is_thread_of(self.pid, self.pid) && os::exit::exiting(self.pid).is_none()
+        matches!(os::exit::exiting(self.pid), Ok(None))
     }
 }
 
@@ -53,6 +56,8 @@ impl Process {
 pub(crate) struct Callers {
     /// By thread id. A process's own id is among its threads'.
     threads: DashMap<u32, Arc<Process>>,
+    /// Stands for all callers in process namespaces that the server cannot see into.
+    stranger: OnceLock<Arc<Process>>,
     /// By the process id of their `weir run`.
     pub tasks: DashMap<u32, Arc<Work>>,
     /// By step. Processes outside `weir run` count under the empty name.
@@ -64,7 +69,9 @@ impl Callers {
         if let Some(process) = self.known(tid) {
             return process;
         }
-        let Some((pid, parent)) = os::family(tid) else { return self.new_process(0, None) };
+        let Some((pid, parent)) = os::family(tid) else {
+            return self.stranger.get_or_init(|| self.new_process(0, None)).clone();
+        };
         let process = self.known(pid).unwrap_or_else(|| self.admit(pid, parent));
         if tid != pid {
             let mut threads = process.threads.lock();

@@ -96,6 +96,8 @@ pub(crate) struct Dir {
 pub(crate) struct FileNode {
     pub link: Arc<Link>,
     pub role: Role,
+    /// Of a shared id, if it was committed or declared when the id was made.
+    pub final_size: Option<u64>,
     /// What was last opened through it, while that is open.
     pub open: Mutex<Weak<OpenFile>>,
 }
@@ -111,8 +113,17 @@ pub(crate) enum Role {
 pub(crate) struct Placeholder {
     pub path: Name,
     pub is_dir: bool,
-    /// `stat` says that it exists, because its caller may be `mkdir -p`.
-    pub passes_for_real: bool,
+    pub stat: Pretence,
+}
+
+/// What `stat` does with a placeholder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Pretence {
+    Missing,
+    /// Its caller may be `mkdir -p`.
+    Exists,
+    /// Its caller will `open` it next.
+    Waits,
 }
 
 /// What makes two LOOKUPs share a node id.
@@ -134,13 +145,13 @@ pub(crate) enum Key {
 pub(crate) struct Detour {
     pub path: Name,
     pub want: Want,
-    /// Keeps the bytes that arrived while the thread waited.
+    /// Keeps the bytes that arrived while the thread waited, and the generation that it chose.
     pub fetched: Option<Reader>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Want {
-    /// The shared id if it is committed, and otherwise as `Follow`.
+    /// The shared id of the committed generation that was fetched, and otherwise as `Follow`.
     Read,
     Follow,
     Write,
@@ -235,8 +246,8 @@ impl Inodes {
 }
 
 impl Inode {
-    pub fn file(link: Arc<Link>, role: Role) -> Self {
-        Self::File(FileNode { link, role, open: Mutex::default() })
+    pub fn file(link: Arc<Link>, role: Role, final_size: Option<u64>) -> Self {
+        Self::File(FileNode { link, role, final_size, open: Mutex::default() })
     }
 
     pub fn link(&self) -> Option<&Arc<Link>> {
@@ -259,6 +270,14 @@ impl Dir {
 }
 
 impl FileNode {
+    /// Which generation it stands for while nothing is open through it.
+    pub fn generation(&self) -> Option<GenId> {
+        match self.role {
+            Role::Committed(id) | Role::Growing(id) => Some(id),
+            Role::Private => self.link.last_entry().file().map(|file| file.current.id),
+        }
+    }
+
     pub fn open_file(&self) -> Option<Arc<OpenFile>> {
         self.open.lock().upgrade()
     }

@@ -23,6 +23,8 @@ pub enum Awaited {
     Directory,
     Room,
     SecondCopy,
+    /// The old bytes that a new generation starts from.
+    Copy,
     Lock,
     Cluster,
 }
@@ -113,6 +115,7 @@ impl fmt::Display for Awaited {
             Self::Directory => "its directory rule",
             Self::Room => "room to write",
             Self::SecondCopy => "its second copy",
+            Self::Copy => "a copy of its old bytes",
             Self::Lock => "a lock",
             Self::Cluster => "the cluster",
         })

@@ -1,14 +1,14 @@
-//! `stat`, `chmod`, `utimes`, `truncate`, `access`, `statfs` and extended attributes.
+//! `stat`: the size that each caller is shown, and who waits for the real one.
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Entry, GenId, Generation, Kind, Meta, MetaChange, Outcome, ShardOp, State};
+use weir_core::{Entry, GenId, Generation, Kind, Meta, State};
 
 use crate::awaiting::await_settled;
-use crate::call::{Call, now_ns};
+use crate::call::Call;
 use crate::error::{Error, Result, Why};
 use crate::handles::{Content, OpenFile, Pace, Reader};
-use crate::inodes::{Dir, FileNode, Inode, Link, Placeholder, ROOT, Role};
+use crate::inodes::{Dir, FileNode, Inode, Link, Placeholder, Pretence, ROOT, Role};
 use crate::waits::Awaited;
 use crate::write::{Draft, committed_bytes};
 
@@ -32,14 +32,6 @@ pub(crate) struct Attributes {
     pub size: u64,
     pub meta: Meta,
     pub links: u32,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Changes {
-    pub size: Option<u64>,
-    pub uid: Option<u32>,
-    pub gid: Option<u32>,
-    pub meta: MetaChange,
 }
 
 impl FileKind {
@@ -69,6 +61,10 @@ impl Attributes {
         Self { inode: u64::MAX, kind, size: 0, meta, links: 1 }
     }
 
+    fn of_link(link: &Link, entry: &Entry) -> Self {
+        Self { links: (!link.unlinked.load(Relaxed)).into(), ..Self::of(entry) }
+    }
+
     fn of_draft(self, draft: &Draft) -> Self {
         let meta = Meta { mtime_ns: draft.mtime_ns.load(Relaxed), ..self.meta };
         Self { size: draft.len(), meta, ..self }
@@ -85,7 +81,7 @@ fn stand_in_size(program: &str) -> Option<u64> {
     }
 }
 
-fn size_shown(generation: &Generation, safe_bytes: u64) -> u64 {
+pub(super) fn size_shown(generation: &Generation, safe_bytes: u64) -> u64 {
     let safe_bytes = safe_size(generation, safe_bytes);
     match generation.state {
         State::Committed(_) | State::Freed(_) => safe_bytes,
@@ -93,7 +89,7 @@ fn size_shown(generation: &Generation, safe_bytes: u64) -> u64 {
     }
 }
 
-fn safe_size(generation: &Generation, safe_bytes: u64) -> u64 {
+pub(super) fn safe_size(generation: &Generation, safe_bytes: u64) -> u64 {
     match &generation.state {
         State::Committed(sum) | State::Freed(sum) => sum.bytes,
         State::Failed(failure) => failure.safe_bytes.max(safe_bytes),
@@ -107,23 +103,24 @@ impl Call {
         match &*self.fs.inodes.get(node_id)? {
             Inode::Dir(dir) => self.stat_dir(dir).await,
             Inode::Symlink(link) => self.stat_link(link).await,
-            Inode::Placeholder(placeholder) if placeholder.passes_for_real => {
-                Ok(Attributes::of_placeholder(placeholder))
-            }
-            Inode::Placeholder(_) => Err(Error::plain(libc::ENOENT)),
-            Inode::File(node) => match (node.role, node.open_file()) {
-                (Role::Private, Some(file)) => self.stat_open(&file, seeks).await,
-                (Role::Private, None) => self.stat_name(node, None).await,
-                (Role::Growing(id) | Role::Committed(id), _) => {
-                    self.stat_name(node, Some(id)).await
+            Inode::Placeholder(placeholder) => match placeholder.stat {
+                Pretence::Missing => Err(Error::plain(libc::ENOENT)),
+                Pretence::Exists => Ok(Attributes::of_placeholder(placeholder)),
+                Pretence::Waits => {
+                    self.await_entry(&placeholder.path).await?;
+                    Err(Error::plain(libc::ESTALE))
                 }
+            },
+            Inode::File(node) => match node.open_file().filter(|_| node.role == Role::Private) {
+                Some(file) => self.stat_open(&file, seeks).await,
+                None => self.stat_name(node).await,
             },
         }
     }
 
-    async fn stat_link(&self, link: &Link) -> Result<Attributes> {
+    pub(super) async fn stat_link(&self, link: &Link) -> Result<Attributes> {
         let entry = self.entry_of(link).await?.unwrap_or_else(|| link.last_entry());
-        Ok(Attributes { links: (!link.unlinked.load(Relaxed)).into(), ..Attributes::of(&entry) })
+        Ok(Attributes::of_link(link, &entry))
     }
 
     async fn stat_dir(&self, dir: &Dir) -> Result<Attributes> {
@@ -174,228 +171,60 @@ impl Call {
         self.wait_within(&path, Awaited::Commit, reader.wait_limit, size).await
     }
 
-    /// `stat` on a path, or `fstat` where the size is final. `id` is the node id's generation.
-    async fn stat_name(&self, node: &FileNode, id: Option<GenId>) -> Result<Attributes> {
-        let link = &node.link;
-        let mut attributes = self.stat_link(link).await?;
-        let (place, mut entry) = (link.place(), link.last_entry());
-        let id = id.or(entry.file().map(|file| file.current.id));
-        let id = id.ok_or_else(|| Error::plain(libc::ESTALE))?;
+    /// `stat` on a path, or `fstat` where the size is final.
+    async fn stat_name(&self, node: &FileNode) -> Result<Attributes> {
+        let (link, place) = (&node.link, node.link.place());
+        let stale = || Error::plain(libc::ESTALE);
+        let id = node.generation().ok_or_else(stale)?;
         let draft = self.fs.drafts.get(&id).map(|draft| draft.clone());
         if let Some(draft) = draft.as_ref().filter(|draft| draft.is_written_by(self.process())) {
             return match node.role {
-                Role::Private => Ok(attributes.of_draft(draft)),
+                Role::Private => Ok(self.stat_link(link).await?.of_draft(draft)),
                 // Readers go by this node id's size.
-                _ => Err(Error::plain(libc::ESTALE)),
+                _ => Err(stale()),
             };
         }
+        let (mut entry, mut safe_bytes) = self.measure(link, id).await?;
         let pipeline = self.fs.node.pipeline();
-        let rule = pipeline.file_rule(&place.path).filter(|_| node.role != Role::Committed(id));
-        let is_streamed = entry.generation(id).is_some_and(|found| found.shape.streamed);
-        let waits = rule.filter(|rule| {
-            self.is_step(|step| rule.is_reader(step) && !(is_streamed && rule.streams_to(step)))
+        let unsettled = entry.generation(id).filter(|found| found.state.sum().is_none());
+        let waits = unsettled.and_then(|found| {
+            pipeline.file_rule(&place.path).filter(|rule| {
+                let streams = |step: &str| found.shape.streamed && rule.streams_to(step);
+                self.is_step(|step| rule.is_reader(step) && !streams(step))
+            })
         });
-        if entry.generation(id).is_some_and(|found| found.state == State::Growing) {
-            if let Some(rule) = waits {
-                let settled = async { Ok(await_settled(&self.fs.node, &place, id).await) };
-                self.wait_within(&place.path, Awaited::Commit, rule.wait_limit, settled).await?;
-            } else if let Some(draft) = &draft {
-                drop(tokio::time::timeout(COMMIT_LAG, draft.catch_up()).await);
-            }
-            if waits.is_some() || id.home.node() == self.fs.node.spec().id {
-                attributes = self.stat_link(link).await?;
-                entry = link.last_entry();
-            }
+        if let Some(rule) = waits {
+            let settled = async { Ok(await_settled(&self.fs.node, &place, id).await) };
+            self.wait_within(&place.path, Awaited::Commit, rule.wait_limit, settled).await?;
+        } else if let Some(draft) = &draft {
+            drop(tokio::time::timeout(COMMIT_LAG, draft.catch_up()).await);
         }
-        match entry.generation(id) {
-            Some(generation) if waits.is_some() && generation.state.sum().is_none() => {
-                attributes.size = match committed_bytes(generation) {
-                    Err(Why::Busy) => return Err(Error::plain(libc::ESTALE)),
-                    size => size.map_err(|why| why.at(&place.path))?,
-                }
-            }
-            Some(generation) => {
-                attributes.size = size_shown(generation, self.safe_bytes(link, generation).await?);
-            }
-            None => attributes.size = node.size_of_replaced().map_err(|why| why.at(&place.path))?,
+        if waits.is_some() || draft.is_some() {
+            (entry, safe_bytes) = self.measure(link, id).await?;
         }
-        Ok(attributes)
-    }
-
-    async fn safe_bytes(&self, link: &Link, generation: &Generation) -> Result<u64> {
-        if generation.state.sum().is_some() {
-            return Ok(0);
-        }
-        if let Some(draft) = self.fs.drafts.get(&generation.id) {
-            return Ok(draft.writer.progress().safe_bytes);
-        }
-        let place = link.place();
-        self.look(place.dir, &place.path, |view| view.progress(generation.id).safe_bytes).await
-    }
-
-    pub async fn setattr(
-        &self,
-        node_id: u64,
-        handle: Option<u64>,
-        changes: Changes,
-    ) -> Result<Attributes> {
-        let inode = self.fs.inodes.get(node_id)?;
-        let (uid, gid) = self.fs.owner;
-        let is_given_away = changes.uid.unwrap_or(uid) != uid || changes.gid.unwrap_or(gid) != gid;
-        // root's `tar x` and `cp -p` would otherwise fail on every file.
-        if is_given_away && self.uid != 0 {
-            let path = inode.link().map(|link| link.path()).unwrap_or_default();
-            return Err(Why::Unsupported("owners other than the mount's").at(&path));
-        }
-        let mut meta = changes.meta;
-        let mut resized = None;
-        if let Some(size) = changes.size {
-            resized = Some(self.truncate(node_id, handle, size).await?);
-            meta.mtime_ns = None;
-        }
-        if meta.mode.is_some() || meta.atime_ns.is_some() || meta.mtime_ns.is_some() {
-            match (&*inode, inode.link()) {
-                (_, Some(link)) => self.set_meta(link, meta).await?,
-                (Inode::Dir(_), None) => apply(&mut self.fs.root_meta.lock(), meta),
-                _ => return Err(Error::plain(libc::ENOENT)),
-            }
-        }
-        // The kernel takes the size in this answer as it does any other, but nobody is to wait.
-        match (&*inode, resized) {
-            (Inode::File(node), Some(size)) => {
-                Ok(Attributes { size, ..self.stat_link(&node.link).await? })
-            }
-            (Inode::File(node), None) => {
-                let attributes = self.stat_link(&node.link).await?;
-                Ok(Attributes { size: node.size_without_waiting(self), ..attributes })
-            }
-            _ => self.getattr(node_id, false).await,
-        }
-    }
-
-    async fn set_meta(&self, link: &Link, change: MetaChange) -> Result<()> {
-        let place = link.place();
-        let mut entry = link.last_entry();
-        // A commit sets the time of the last write, so it must not overtake this.
-        let mut hold = None;
-        if let (Some(draft), Some(mtime_ns)) = (self.fs.draft_of(&entry), change.mtime_ns) {
-            hold = draft.hold();
-            match hold {
-                Some(_) => draft.mtime_ns.store(mtime_ns, Relaxed),
-                None => drop(self.wait(&place.path, Awaited::Cluster, draft.catch_up()).await?),
-            }
-        }
-        if link.unlinked.load(Relaxed) {
-            apply(&mut entry.meta, change);
-        } else if self.entry_of(link).await?.is_none() {
-            return Err(Error::plain(libc::ESTALE));
-        } else {
-            let set = ShardOp::SetMeta { dir: place.dir, name: place.name.clone(), change };
-            if let Outcome::Entry(changed) = self.change(&place, set).await? {
-                entry = changed;
-            }
-        }
-        link.saw(&entry);
-        drop(hold);
-        Ok(())
-    }
-
-    pub async fn access(&self, node_id: u64, wanted: u16) -> Result<()> {
-        match self.fs.inodes.get(node_id)?.as_ref() {
-            Inode::Placeholder(_) => self.getattr(node_id, false).await.map(drop),
-            Inode::File(node) => self.permit(node.link.last_entry().meta.mode, wanted),
-            Inode::Dir(_) | Inode::Symlink(_) => Ok(()),
-        }
-    }
-
-    /// weir's own two attributes. Asking never waits for a commit.
-    pub async fn getxattr(&self, node_id: u64, name: &[u8]) -> Result<Vec<u8>> {
-        let inode = self.fs.inodes.get(node_id)?;
-        let (state, safe_bytes) = match &*inode {
-            Inode::Placeholder(_) => return Err(Error::plain(libc::ENOENT)),
-            Inode::File(node) if name.starts_with(b"user.weir.") => self.condition(node).await?,
-            _ => return Err(Error::plain(libc::ENODATA)),
+        let size = match entry.generation(id) {
+            Some(found) if waits.is_some() && found.state.sum().is_none() => committed_bytes(found)
+                .map_err(|why| match why {
+                    Why::Busy => stale(),
+                    why => why.at(&place.path),
+                })?,
+            Some(found) => size_shown(found, safe_bytes),
+            // The name has left it behind, but a handle may still have it open.
+            None => node.final_size.filter(|_| waits.is_none()).ok_or_else(stale)?,
         };
-        match name {
-            b"user.weir.state" => Ok(state.into()),
-            b"user.weir.safe_bytes" => Ok(safe_bytes.to_string().into()),
-            _ => Err(Error::plain(libc::ENODATA)),
-        }
+        Ok(Attributes { size, ..Attributes::of_link(link, &entry) })
     }
 
-    async fn condition(&self, node: &FileNode) -> Result<(&'static str, u64)> {
-        let entry = self.entry_of(&node.link).await?.unwrap_or_else(|| node.link.last_entry());
-        let content = node.open_file().map(|file| file.content());
-        let id = match (node.role, &content) {
-            (Role::Committed(id) | Role::Growing(id), _) => Some(id),
-            (_, Some(Content::Reader(reader))) => Some(reader.reading.id()),
-            _ => entry.file().map(|file| file.current.id),
-        };
-        let reader = content.and_then(|content| match content {
-            Content::Reader(reader) => Some(reader),
-            _ => None,
+    /// A link's entry, and how much of generation `id` is safe to read. They are taken together,
+    /// because a commit ends the progress, and the size must not seem to shrink.
+    pub(super) async fn measure(&self, link: &Link, id: GenId) -> Result<(Entry, u64)> {
+        let here = self.fs.drafts.get(&id).map_or(0, |draft| draft.writer.progress().safe_bytes);
+        let place = link.place();
+        let seen = self.look(place.dir, &place.path, |view| {
+            let entry = view.get(&place.name).filter(|entry| entry.inode == link.inode);
+            (entry.cloned(), view.progress(id).safe_bytes.max(here))
         });
-        let arrived = reader.as_ref().map_or(0, |reader| reader.reading.safe_bytes());
-        match (reader.and_then(|reader| reader.try_size()), id.and_then(|id| entry.generation(id)))
-        {
-            (Some(Ok(size)), _) => Ok(("committed", size)),
-            (None, Some(generation)) => {
-                let safe_bytes = self.safe_bytes(&node.link, generation).await?.max(arrived);
-                let state = match generation.state {
-                    State::Growing => "growing",
-                    State::Committed(_) if !generation.is_lost() => "committed",
-                    State::Freed(_) => "committed",
-                    _ => "failed",
-                };
-                Ok((state, safe_size(generation, safe_bytes)))
-            }
-            (Some(Err(_)), _) => Ok(("failed", arrived)),
-            (None, None) => Err(Error::plain(libc::ESTALE)),
-        }
+        let (entry, safe_bytes) = seen.await?;
+        Ok((entry.unwrap_or_else(|| link.last_entry()), safe_bytes))
     }
-
-    /// The cluster's capacity and free room in bytes, taking this node as typical.
-    pub fn statfs(&self) -> (u64, u64) {
-        let usage = self.fs.node.usage();
-        let nodes = self.fs.node.roster(|roster| roster.staying().count()) as u64;
-        let capacity = usage.memory_cap_bytes.saturating_add(usage.spill_limit_bytes);
-        let free = capacity.saturating_sub(usage.kept_memory_bytes + usage.spill_bytes);
-        let of_cluster = |bytes: u64| (bytes / 2).saturating_mul(nodes);
-        (of_cluster(capacity), of_cluster(free))
-    }
-}
-
-impl FileNode {
-    /// The size of a generation that the name has left behind, and a handle may still have open.
-    fn size_of_replaced(&self) -> std::result::Result<u64, Why> {
-        match self.open_file().map(|file| file.content()) {
-            Some(Content::Reader(reader)) => (reader.try_size())
-                .or(reader.shape.declared_bytes.map(Ok))
-                .unwrap_or(Err(Why::Plain(libc::ESTALE))),
-            _ => Err(Why::Plain(libc::ESTALE)),
-        }
-    }
-
-    /// A size that the kernel may cut reads off at.
-    fn size_without_waiting(&self, call: &Call) -> u64 {
-        let entry = self.link.last_entry();
-        match (self.role, self.open_file().map(|file| file.content())) {
-            (_, Some(Content::Draft(draft))) => draft.len(),
-            (_, Some(Content::Reader(reader))) => self.size_of_replaced().unwrap_or_else(|_| {
-                reader.misstate(call.tid);
-                UNKNOWN_SIZE
-            }),
-            (Role::Committed(id) | Role::Growing(id), _) => {
-                entry.generation(id).map_or(UNKNOWN_SIZE, |generation| size_shown(generation, 0))
-            }
-            _ => call.fs.draft_of(&entry).map_or(Attributes::of(&entry).size, |draft| draft.len()),
-        }
-    }
-}
-
-fn apply(meta: &mut Meta, change: MetaChange) {
-    meta.mode = change.mode.unwrap_or(meta.mode);
-    meta.atime_ns = change.atime_ns.unwrap_or(meta.atime_ns);
-    meta.mtime_ns = change.mtime_ns.unwrap_or(meta.mtime_ns);
-    meta.ctime_ns = now_ns();
 }

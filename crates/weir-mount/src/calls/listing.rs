@@ -9,7 +9,7 @@ use weir_node::{Changes, Node};
 use weir_rules::DirRule;
 
 use super::FileKind;
-use crate::awaiting::{await_entry, await_fired};
+use crate::awaiting::await_fired;
 use crate::call::Call;
 use crate::error::{Error, Result, Why};
 use crate::inodes::{Detour, Dir, Inode, Want};
@@ -71,9 +71,8 @@ impl Call {
             self.detour(Detour { path: path.clone(), want, fetched: None })
         };
         let Some(dir) = dir else {
-            let rule = rule.ok_or_else(|| Error::plain(libc::ENOENT))?;
-            self.wait_within(&path, Awaited::Missing, rule.wait_limit, await_entry(node, &path))
-                .await?;
+            rule.ok_or_else(|| Error::plain(libc::ENOENT))?;
+            self.await_entry(&path).await?;
             return Err(again());
         };
         let has_fired = self.look(dir.id, &path, |view| view.info().fired).await?;

@@ -8,8 +8,7 @@ use super::attributes::{Attributes, UNKNOWN_SIZE};
 use crate::awaiting::{Walk, walk};
 use crate::call::Call;
 use crate::error::{Error, Result};
-use crate::inodes::{Dir, Inode, Key, Link, Place, Placeholder, Role, Want};
-use crate::os::syscall::{self, Syscall};
+use crate::inodes::{Dir, Inode, Key, Link, Place, Role, Want};
 use crate::waits::Awaited;
 
 const MAX_NAME_BYTES: usize = 255;
@@ -71,7 +70,15 @@ impl Call {
             let detours = self.process().detours.lock();
             let mine =
                 detours.iter().find(|(tid, detour)| *tid == self.tid && detour.path == place.path);
-            mine.map(|(_, detour)| detour.want)
+            let current = entry.file().map(|file| file.current.id);
+            mine.map(|(_, detour)| match (detour.want, &detour.fetched) {
+                (Want::Read, fetched)
+                    if fetched.as_ref().map(|reading| reading.id()) != current =>
+                {
+                    Want::Follow
+                }
+                (want, _) => want,
+            })
         };
         let link = self.fs.inodes.link(place, entry);
         let mut attributes = Attributes::of(entry);
@@ -118,48 +125,8 @@ impl Call {
             }
             _ => (Role::Growing(id), Some(Key::Growing(id))),
         };
-        self.fs.inodes.look_up(key, || Inode::file(link, role))
-    }
-
-    /// What a missing name is shown as, if the caller is a listed reader on its way to `open` it
-    /// or something below it.
-    async fn placeholder(&self, path: Name) -> Option<Placeholder> {
-        let step = self.process().task.step.as_deref()?;
-        let pipeline = self.fs.node.pipeline();
-        let rule = pipeline.file_rule(&path);
-        let may_be_file = rule.is_some_and(|rule| rule.is_reader(step));
-        let may_be_dir = !pipeline.awaited_below(step, &path).is_empty();
-        if !may_be_file && !may_be_dir {
-            return None;
-        }
-        let writes = |writer: &Option<String>| writer.as_deref() == Some(step);
-        let (is_dir, passes_for_real) = match syscall::current(self.tid).await {
-            Syscall::Other => return None,
-            Syscall::Open { flags, path_address } => {
-                // gfortran asks for O_RDWR | O_CREAT even to read.
-                let creates = flags & libc::O_CREAT != 0;
-                if flags & (libc::O_WRONLY | libc::O_TRUNC | libc::O_EXCL | libc::O_PATH) != 0
-                    || creates && rule.is_some_and(|rule| writes(&rule.writer))
-                {
-                    return None;
-                }
-                let is_last = match may_be_dir && (may_be_file || creates) {
-                    true => syscall::last_name(self.tid, path_address).await? == path.split().1,
-                    false => !may_be_dir,
-                };
-                let is_dir = !is_last || flags & libc::O_DIRECTORY != 0;
-                (if is_dir { may_be_dir } else { may_be_file }).then_some((is_dir, false))?
-            }
-            // The caller may be about to make this name, so go by what its step writes.
-            Syscall::Unknown if may_be_file => {
-                (!writes(&rule?.writer)).then_some((false, false))?
-            }
-            Syscall::Unknown => {
-                let is_writer = pipeline.files.iter().any(|rule| writes(&rule.writer));
-                let is_file = rule.is_some() || is_writer && path.split().1.contains(&b'.');
-                (!is_file).then_some((true, is_writer))?
-            }
-        };
-        Some(Placeholder { path, is_dir, passes_for_real })
+        let final_size = current.state.sum().map(|sum| sum.bytes).or(current.shape.declared_bytes);
+        let final_size = final_size.filter(|_| role != Role::Private);
+        self.fs.inodes.look_up(key, || Inode::file(link, role, final_size))
     }
 }

@@ -6,12 +6,16 @@ mod listing;
 mod lookup;
 mod names;
 mod open;
+mod placeholder;
+mod queries;
 mod read;
+mod setattr;
 mod write;
 
-pub(crate) use attributes::{Attributes, Changes, FileKind};
+pub(crate) use attributes::{Attributes, FileKind};
 pub(crate) use listing::Listing;
 pub(crate) use lookup::Found;
 pub(crate) use open::{Access, Opened};
 pub(crate) use read::ReadRequest;
+pub(crate) use setattr::Changes;
 pub(crate) use write::WriteRequest;

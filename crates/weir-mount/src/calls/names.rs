@@ -2,14 +2,16 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{DirId, Entry, Generation, Kind, Name, Outcome, Refusal, Rename, ShardOp, Topic};
+use weir_core::{
+    DirId, Entry, Generation, Kind, Name, Outcome, Refusal, Rename, Shape, ShardOp, Topic,
+};
 use weir_rules::FileCommit;
 
 use super::{Access, Found};
 use crate::awaiting::{Walk, are_committed, walk};
 use crate::call::{Call, new_meta};
 use crate::error::{Error, Result, Why};
-use crate::inodes::{Inode, Place, ROOT};
+use crate::inodes::{Inode, Place, Pretence, ROOT};
 use crate::waits::Awaited;
 use crate::write::{Hold, Origin, Terms, committed_bytes};
 
@@ -18,7 +20,7 @@ impl Call {
     pub async fn new_place(&self, parent: u64, name: Name) -> Result<Place> {
         let dir = match &*self.fs.inodes.get(parent)? {
             Inode::Dir(dir) => dir.id,
-            Inode::Placeholder(placeholder) if placeholder.passes_for_real => {
+            Inode::Placeholder(placeholder) if placeholder.stat == Pretence::Exists => {
                 self.wait(&name, Awaited::Cluster, self.make_real(&placeholder.path)).await??
             }
             _ => return Err(Error::plain(libc::ENOENT)),
@@ -179,6 +181,12 @@ impl Call {
     ) -> Result<()> {
         let draft = hold.map(Hold::draft);
         let old_shape = draft.map(|draft| draft.writer.shape());
+        if let Some(Shape { streamed: true, declared_bytes: told @ Some(_) }) = old_shape
+            && told != terms.shape.declared_bytes
+        {
+            return Err(Why::Unsupported("way to take back a size that readers have been told")
+                .at(&to.path));
+        }
         if let Some(draft) = draft {
             draft.writer.reshape(terms.shape).map_err(|error| Why::from(error).at(&to.path))?;
             terms.shape = draft.writer.shape();
@@ -217,7 +225,7 @@ impl Call {
     }
 
     /// Files that grow below a renamed directory are judged by their new paths' rules. Their shapes
-    /// are in the log, and stay.
+    /// are in the log and stay, so one whose declared size would change keeps its rule.
     fn follow_directory(&self, from: &Name, to: &Name) {
         let drafts: Vec<_> = self.fs.drafts.iter().map(|draft| draft.clone()).collect();
         for draft in drafts {
@@ -225,12 +233,11 @@ impl Call {
             let Some(below) = place.path.strip_prefix(&*from.join(b"")) else { continue };
             let path = to.join(below);
             let terms = self.terms(&path);
-            if !draft.link.unlinked.load(Relaxed) {
-                let shape = draft.writer.shape();
-                draft.set_terms(Terms {
-                    shape: weir_core::Shape { streamed: shape.streamed, ..terms.shape },
-                    ..terms
-                });
+            let shape = draft.writer.shape();
+            if !draft.link.unlinked.load(Relaxed)
+                && shape.declared_bytes == terms.shape.declared_bytes
+            {
+                draft.set_terms(Terms { shape, ..terms });
             }
             draft.link.moved(Place { path, ..place });
         }

@@ -3,11 +3,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use weir_core::{Entry, Generation, Name, State};
+use weir_core::{Entry, Generation, Name, Shape, State};
+use weir_node::ReadError;
 use weir_rules::{FileRule, Keep};
 
 use super::{Attributes, Found};
-use crate::awaiting::{Source, await_entry, await_settled};
+use crate::awaiting::await_settled;
 use crate::call::Call;
 use crate::error::{Error, Result, Why};
 use crate::handles::{Content, Handle, OpenFile, Pace, Reader};
@@ -107,7 +108,7 @@ impl Call {
         };
         let (draft, link) = (hold.draft().clone(), hold.draft().link.clone());
         let attributes = Attributes { size: 0, ..Attributes::of(&link.last_entry()) };
-        let make = || Inode::file(link.clone(), Role::Private);
+        let make = || Inode::file(link.clone(), Role::Private, None);
         let node_id = self.fs.inodes.look_up(Some(Key::Draft(draft.id)), make);
         let Inode::File(node) = &*self.fs.inodes.get(node_id)? else {
             return Err(Error::plain(libc::ESTALE));
@@ -147,7 +148,7 @@ impl FileNode {
 impl Opening<'_> {
     async fn run(mut self, path: Name) -> Result<Opened> {
         let call = self.call;
-        if let Some(opened) = self.reopen_unlinked() {
+        if let Some(opened) = self.reopen_unlinked().or_else(|| self.open_fetched(&path)) {
             return Ok(opened);
         }
         let pipeline = call.fs.node.pipeline();
@@ -192,6 +193,28 @@ impl Opening<'_> {
         })
     }
 
+    /// The kernel has come back for the generation that the first attempt chose.
+    fn open_fetched(&self, path: &Name) -> Option<Opened> {
+        let (node, reading) = (self.node?, self.fetched.clone()?);
+        let size = node.final_size.filter(|_| node.role == Role::Committed(reading.id()))?;
+        let pipeline = self.call.fs.node.pipeline();
+        let reader = self.reader(
+            reading,
+            (Shape::default(), Some(size)),
+            Pace::FullCount,
+            pipeline.file_rule(path),
+        );
+        (!self.access.may_write()).then(|| self.open_reader(node, reader))
+    }
+
+    fn open_reader(&self, node: &FileNode, reader: Reader) -> Opened {
+        // Reads from the page cache would not count towards `until-read`.
+        let keep_cache = node.role != Role::Private && reader.reached.is_none();
+        let direct = !keep_cache || matches!(node.role, Role::Growing(_));
+        let file = node.attach(self.node_id, Content::Reader(Arc::new(reader)));
+        Opened { handle: self.call.new_handle(file, None), direct, keep_cache }
+    }
+
     fn is_listed(&self, rule: Option<&FileRule>) -> bool {
         rule.is_some_and(|rule| self.call.is_step(|step| rule.is_reader(step)))
     }
@@ -221,8 +244,7 @@ impl Opening<'_> {
         if self.access.will_write() || !self.is_listed(rule) {
             return Ok(None);
         }
-        let (node, limit) = (&call.fs.node, Source::of(&call.fs.node, path).limit);
-        call.wait_within(path, Awaited::Missing, limit, await_entry(node, path)).await.map(Some)
+        call.await_entry(path).await.map(Some)
     }
 
     /// `None` means "wait for the commit".
@@ -346,9 +368,14 @@ impl Opening<'_> {
             {
                 node
             }
-            (want, _) => return Err(self.again(&place.path, want.unwrap_or(Want::Read))),
+            (want, _) => {
+                if let (Some(Want::Read), Plan::Read(generation, _)) = (want, &plan) {
+                    self.fetched = self.fetch(&place, generation).await?;
+                }
+                return Err(self.again(&place.path, want.unwrap_or(Want::Read)));
+            }
         };
-        let mut opened = Opened { handle: 0, direct: true, keep_cache: node.open_file().is_some() };
+        let keep_cache = node.open_file().is_some();
         let (content, hold) = match plan {
             Plan::Join(draft) => match self.join(&draft).await? {
                 Some(hold) => {
@@ -367,17 +394,14 @@ impl Opening<'_> {
             }
             Plan::Unreadable(why) => (Content::Unreadable(why), None),
             Plan::Read(generation, pace) => {
-                let reader = self.reader(&place, &generation, pace, rule).await?;
-                if node.role != Role::Private {
-                    // Reads from the page cache would not count towards `until-read`.
-                    opened.direct = generation.state == State::Growing || reader.reached.is_some();
-                    opened.keep_cache = true;
-                }
-                (Content::Reader(Arc::new(reader)), None)
+                let Some(reading) = self.fetch(&place, &generation).await? else { return Ok(None) };
+                let size = generation.state.sum().map(|sum| sum.bytes);
+                let reader = self.reader(reading, (generation.shape, size), pace, rule);
+                return Ok(Some(self.open_reader(node, reader)));
             }
         };
-        opened.handle = call.new_handle(node.attach(self.node_id, content), hold.as_ref());
-        Ok(Some(opened))
+        let handle = call.new_handle(node.attach(self.node_id, content), hold.as_ref());
+        Ok(Some(Opened { handle, direct: true, keep_cache }))
     }
 
     async fn resync(&self, place: &Place) -> Result<Option<Opened>> {
@@ -388,16 +412,15 @@ impl Opening<'_> {
     /// `None` once the draft's end is logged, if it is too late to join.
     async fn join(&self, draft: &Arc<Draft>) -> Result<Option<Hold>> {
         let (call, path) = (self.call, draft.link.path());
-        let mut hold = draft.hold();
+        let is_own = draft.is_written_by(call.process());
+        if self.access.truncates() && !is_own && draft.is_left_over() {
+            draft.fail("another task has started to write it again");
+        }
+        let hold = draft.hold();
         if hold.is_some() && self.access.truncates() && draft.len() > 0 {
             match draft.writer.truncate(0).await.map_err(Why::from) {
                 Ok(()) => draft.wrote(),
-                // Another task's attempt, which was left unfinished.
-                Err(Why::Rewrite) if !draft.is_open() && !draft.is_written_by(call.process()) => {
-                    draft.fail("another task has started to write it again");
-                    hold = None;
-                }
-                Err(why) if draft.is_written_by(call.process()) => return Err(draft.refuse(why)),
+                Err(why) if is_own => return Err(draft.refuse(why)),
                 Err(why) => return Err(why.at(&path)),
             }
         }
@@ -407,30 +430,52 @@ impl Opening<'_> {
         Ok(hold)
     }
 
-    async fn reader(
+    /// Opens a generation so that it stays readable. `None` if it was replaced before that.
+    async fn fetch(
         &mut self,
         place: &Place,
         generation: &Generation,
-        pace: Pace,
-        rule: Option<&FileRule>,
-    ) -> Result<Reader> {
-        let (call, size) = (self.call, generation.state.sum().map(|sum| sum.bytes));
+    ) -> Result<Option<weir_node::Reader>> {
+        let call = self.call;
         let reading = call.fs.node.open(place.dir, generation);
         let reading = reading.map_err(|error| Why::from(error).at(&place.path))?;
-        if size.is_some() && self.access.reads() {
-            call.wait(&place.path, Awaited::Cluster, reading.ready()).await?;
+        if generation.state == State::Growing || !self.access.reads() {
+            return Ok(Some(reading));
         }
+        let first_byte = async {
+            reading.ready().await;
+            reading.read_vec(0, 1, false).await
+        };
+        if let Err(ReadError::Gone) = call.wait(&place.path, Awaited::Cluster, first_byte).await? {
+            self.resync(place).await?;
+            let entry = call.entry_at(place).await?;
+            if entry.as_ref().and_then(|entry| entry.generation(generation.id)) != Some(generation)
+            {
+                return Ok(None);
+            }
+        }
+        Ok(Some(reading))
+    }
+
+    fn reader(
+        &self,
+        reading: weir_node::Reader,
+        (shape, size): (Shape, Option<u64>),
+        pace: Pace,
+        rule: Option<&FileRule>,
+    ) -> Reader {
+        let (call, id) = (self.call, reading.id());
         let counts = rule.is_some_and(|rule| rule.keep == Keep::UntilRead) && self.is_listed(rule);
-        Ok(Reader {
+        Reader {
             reading,
-            shape: generation.shape,
+            shape,
             pace,
             wait_limit: rule.and_then(|rule| rule.wait_limit),
             size_asked: false.into(),
             is_oversized: self.node.is_some_and(|node| node.role == Role::Private),
             misstated: None.into(),
-            reached: counts.then(|| call.process().task.begin_read(generation.id, size)).flatten(),
+            reached: counts.then(|| call.process().task.begin_read(id, size)).flatten(),
             broke: OnceLock::new(),
-        })
+        }
     }
 }

@@ -8,10 +8,10 @@ use std::path::Path;
 use fuser::{
     AccessFlags, CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem,
     FopenFlags, Generation, INodeNo, IoctlFlags, KernelConfig, LockOwner, LockType, Mode,
-    OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCopyFileRange, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock, ReplyLseek, ReplyOpen,
-    ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence,
-    WriteFlags, XattrFlags,
+    OpenFlags, Owner, PollEvents, PollNotifier, RenameFlags, ReplyAttr, ReplyCopyFileRange,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock,
+    ReplyLseek, ReplyOpen, ReplyPoll, ReplyStatfs, ReplyStatx, ReplyWrite, ReplyXattr, Request,
+    RequestId, SecurityContext, SetAttr, StatxMask, Whence, WriteFlags, XattrFlags,
 };
 use weir_core::{MetaChange, Name};
 
@@ -99,6 +99,13 @@ impl Filesystem for Edge {
                 reply.attr(NO_CACHING, &call.file_attr(found, None));
             });
         });
+    }
+
+    /// The kernel then uses GETATTR.
+    fn statx(
+        &self, _: &Request, _: INodeNo, _: Option<FileHandle>, _: StatxMask, reply: ReplyStatx,
+    ) {
+        reply.error(Errno::ENOSYS);
     }
 
     fn setattr(
@@ -363,6 +370,25 @@ impl Filesystem for Edge {
 
     /// The kernel then shows no holes, and asks for the size as for `SEEK_END`.
     fn lseek(&self, _: &Request, _: INodeNo, _: FileHandle, _: u64, _: Whence, reply: ReplyLseek) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    fn removexattr(&self, _: &Request, _: INodeNo, _: &OsStr, reply: ReplyEmpty) {
+        reply.error(Errno::ENODATA);
+    }
+
+    /// The kernel then reports every file as ready, as for a disk.
+    fn poll(
+        &self, _: &Request, _: INodeNo, _: FileHandle, _: PollEvents, _: Option<PollNotifier>,
+        reply: ReplyPoll,
+    ) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    fn tmpfile(
+        &self, _: &Request, _: INodeNo, _: Mode, _: Mode, _: OpenFlags, _: bool, _: Owner,
+        _: &[SecurityContext<'_>], reply: ReplyCreate,
+    ) {
         reply.error(Errno::ENOSYS);
     }
 

@@ -12,19 +12,25 @@ use super::proc_file;
 
 const PF_EXITING: u64 = 4;
 
-/// The status that this thread is exiting with, or `None` if it is running or gone.
-pub fn exiting(tid: u32) -> Option<ExitStatus> {
+/// A thread that is gone, or that `/proc` does not show.
+pub struct Unseen;
+
+/// The status that this thread is exiting with, or `None` if it is running.
+pub fn exiting(tid: u32) -> Result<Option<ExitStatus>, Unseen> {
     // A thread gives up its memory before its files. One without memory cannot be in `exec`,
     // which makes `stat` safe to read.
-    if !proc_file(tid, "statm")?.starts_with("0 ") {
-        return None;
+    if !proc_file(tid, "statm").ok_or(Unseen)?.starts_with("0 ") {
+        return Ok(None);
     }
-    let stat = proc_file(tid, "stat")?;
+    let (flags, status) = proc_file(tid, "stat").as_deref().and_then(parse_stat).ok_or(Unseen)?;
+    Ok((flags & PF_EXITING != 0).then(|| ExitStatus::from_raw(status)))
+}
+
+/// The flags and the exit code.
+fn parse_stat(stat: &str) -> Option<(u64, i32)> {
     // The fields after the program's name are numbered from 3 in proc(5).
     let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split_whitespace().collect();
-    let flags: u64 = fields.get(9 - 3)?.parse().ok()?;
-    let status = fields.get(52 - 3)?.parse().ok()?;
-    (flags & PF_EXITING != 0).then(|| ExitStatus::from_raw(status))
+    Some((fields.get(9 - 3)?.parse().ok()?, fields.get(52 - 3)?.parse().ok()?))
 }
 
 /// A pidfd, which becomes readable when the process has exited.

@@ -18,6 +18,9 @@ pub enum Syscall {
         flags: i32,
         path_address: u64,
     },
+    Stat {
+        path_address: u64,
+    },
     Other,
     /// The server may not look, or the arguments are out of sight.
     Unknown,
@@ -48,6 +51,9 @@ fn parse(line: &str) -> Option<Syscall> {
         #[cfg(target_arch = "x86_64")]
         libc::SYS_open => 0,
         libc::SYS_openat => 1,
+        libc::SYS_statx | libc::SYS_newfstatat => {
+            return Some(Syscall::Stat { path_address: arguments.nth(1)?? });
+        }
         ..0 | libc::SYS_openat2 | libc::SYS_io_uring_enter | libc::SYS_io_uring_setup => {
             return None;
         }
@@ -57,7 +63,7 @@ fn parse(line: &str) -> Option<Syscall> {
     Some(Syscall::Open { path_address, flags: arguments.next()?? as i32 })
 }
 
-/// The last name of the path that the thread passed to `open`.
+/// The last name of the path that the thread passed. It is empty after a trailing slash.
 pub async fn last_name(tid: u32, path_address: u64) -> Option<Vec<u8>> {
     // Another of its threads may hold its memory's lock while waiting for this mount.
     let read = tokio::task::spawn_blocking(move || {

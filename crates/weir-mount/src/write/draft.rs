@@ -162,8 +162,11 @@ impl Draft {
         self.state.borrow().has_author(process)
     }
 
-    pub fn is_open(&self) -> bool {
-        self.state.borrow().facts.pens > 0
+    /// Whether it is closed, and of no use to a task that starts from nothing: its bytes are final,
+    /// or a task that failed has added to its count of closes.
+    pub fn is_left_over(&self) -> bool {
+        let State { facts, terms, .. } = &*self.state.borrow();
+        facts.pens == 0 && (terms.shape.streamed && self.len() > 0 || facts.task_mishap.is_some())
     }
 
     /// Whether its rule expects other tasks to open it again.

@@ -81,7 +81,7 @@ impl Call {
         let link = self.fs.inodes.link(place.clone(), &entry);
         let hold = Draft::spawn(&self.fs, writer, link, terms, facts);
         if let Some((reading, bytes)) = source {
-            let copied = self.wait(path, Awaited::Room, copy(&reading, hold.draft(), bytes));
+            let copied = self.wait(path, Awaited::Copy, copy(&reading, hold.draft(), bytes));
             if let Err(why) = copied.await.unwrap_or_else(|error| Err(error.why)) {
                 hold.draft().fail(&format!("its old bytes could not be copied: {why}"));
                 return Err(why.at(path));

@@ -88,12 +88,12 @@ impl Server {
     fn waits(&self) -> Vec<Wait> {
         let convert = |wait: weir_mount::Wait| {
             let wanted = match wait.awaited {
-                Awaited::Room | Awaited::SecondCopy | Awaited::Cluster
+                Awaited::Room | Awaited::Copy | Awaited::SecondCopy | Awaited::Cluster
                     if wait.waited < NOTICEABLE =>
                 {
                     return None;
                 }
-                Awaited::Room => Wanted::Room,
+                Awaited::Room | Awaited::Copy => Wanted::Room,
                 Awaited::SecondCopy => Wanted::SecondCopy,
                 Awaited::Cluster => Wanted::Cluster,
                 Awaited::Missing => Wanted::Creation,

@@ -178,3 +178,41 @@ fn until_read_frees_a_file_after_a_whole_read_by_a_task_that_succeeds() {
     cluster.task(2, "r", "cat a.kept").fails_with("No data available");
     cluster.shell(0, "rm a.kept").succeeds();
 }
+
+#[test]
+fn cp_and_ls_may_start_before_their_input_exists() {
+    let cluster = start();
+    let mut copy =
+        cluster.task(1, "r", "cp deep/x/in a.stream $SCRATCH; cat $SCRATCH/{in,a.stream}");
+    let list = cluster.task(1, "r", "ls sets/a");
+    copy.assert_blocked();
+    cluster.task(1, "r", "ls a.stream").fails_with("No such file");
+    let line = "mkdir -p deep/x sets/a; echo 1 > deep/x/in; touch sets/a/{1,2}.dat";
+    cluster.task(0, "w", line).succeeds();
+    copy.assert_blocked();
+    finish(half_written(&cluster, 0, "a.stream"));
+    assert_eq!(
+        (copy.succeeds(), list.succeeds()),
+        ("1\nhelloworld".into(), "1.dat\n2.dat\n".into())
+    );
+}
+
+#[test]
+fn a_polled_size_never_shrinks() {
+    let cluster = start();
+    let code = r#"
+        for i in range(100):
+            last = 0
+            while last < 3000:
+                size = os.stat(f"{i}.stream").st_size if last or os.path.exists(f"{i}.stream") else 0
+                assert size >= last, (i, last, size); last = size"#;
+    let pollers = [0, 1].map(|node| cluster.task(node, "r", &python(code)));
+    let code = r#"
+        for i in range(100):
+            with open(f"{i}.stream", "wb", 0) as f:
+                for _ in range(3): f.write(bytes(1000)); time.sleep(0.01)"#;
+    cluster.task(0, "w", &python(code)).succeeds();
+    for poller in pollers {
+        poller.succeeds();
+    }
+}

@@ -166,3 +166,15 @@ fn nodes_take_turns_at_a_file_straight_after_each_close() {
     cluster.shell(0, &line).succeeds();
     assert_eq!(cluster.shell(2, "cat log").succeeds(), "a\nb\n".repeat(40));
 }
+
+#[test]
+fn a_retry_does_not_inherit_a_failed_tasks_closes() {
+    let cluster = start();
+    cluster.task(0, "w", "echo old > a.twice; exit 1").fails();
+    let mut retry = cluster.task(0, "w", "echo 1 > a.twice; echo up; read; echo 2 >> a.twice");
+    retry.wait_for_output("up");
+    let mut reader = cluster.task(1, "r", "cat a.twice");
+    reader.assert_blocked();
+    finish(retry);
+    assert_eq!(reader.succeeds(), "1\n2\n");
+}
