@@ -274,6 +274,8 @@ pub enum Outcome {
         surplus: Vec<GenId>,
         discard: Vec<GenId>,
         growing: Vec<GenId>,
+        /// Tells which incarnations the shard knows to be retired: see [`Roster::floors`](crate::Roster::floors).
+        floors: u64,
     },
 }
 

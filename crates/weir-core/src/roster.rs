@@ -117,6 +117,11 @@ impl Roster {
         self.members.get(&incarnation.node()).is_some_and(|member| incarnation < member.floor())
     }
 
+    /// The sum of all nodes' floors, which grows whenever one is retired.
+    pub fn floors(&self) -> u64 {
+        self.members.values().fold(0, |sum, member| sum.wrapping_add(member.floor().0))
+    }
+
     /// The members that may be given new copies and seats.
     pub fn staying(&self) -> impl Iterator<Item = Incarnation> + '_ {
         self.members

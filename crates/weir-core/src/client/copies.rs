@@ -32,12 +32,12 @@ pub(crate) struct Copies {
     /// To be audited again shortly.
     undecided: BTreeSet<GenId>,
     /// Since when each has not been needed. The listed holders may be dead and not yet retired, so
-    /// it is kept until they would have been.
+    /// it is kept until they would have been, and the shard would have heard of it.
     surplus: BTreeMap<GenId, Duration>,
     fetching: BTreeSet<GenId>,
     /// Whole copies that are gone, while the catalog may still list them.
     disowning: BTreeSet<GenId>,
-    /// The sum of all nodes' floors, which grows whenever one is retired.
+    /// The roster's, when it was last looked at.
     floors: u64,
     cursor: Option<GenId>,
     swept_at: Duration,
@@ -136,7 +136,7 @@ impl Copies {
 
     /// When a node is retired, spare copies may be needed, and so may parts of its growing files.
     pub fn roster_changed(&mut self, roster: &Roster) {
-        let floors = roster.members.values().map(|member| member.floor().ordinal()).sum();
+        let floors = roster.floors();
         if std::mem::replace(&mut self.floors, floors) != floors {
             let parts = self
                 .held
@@ -158,7 +158,7 @@ impl Copies {
     ) {
         let (
             Request::Query(Query::Audit(shard, copies)),
-            Ok(Outcome::Verdicts { claim, surplus, discard, growing }),
+            Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors }),
         ) = (request, answer)
         else {
             return;
@@ -173,7 +173,7 @@ impl Copies {
             copies.iter().filter_map(|(id, _)| self.surplus.remove_entry(id)).collect();
         for id in surplus.into_iter().filter(|id| unchanged.contains(id)) {
             let since = earlier.get(&id).copied().unwrap_or(out.now);
-            if out.since(since) >= config.timeout * 2 {
+            if out.since(since) >= config.timeout * 2 && floors == self.floors {
                 self.discard(id, out);
             } else {
                 self.surplus.insert(id, since);
@@ -194,7 +194,11 @@ impl Copies {
         }
     }
 
-    pub fn tick(&mut self, client: &mut Client, out: &Outbox) {
+    pub fn tick(&mut self, has_lease: bool, client: &mut Client, out: &Outbox) {
+        if !has_lease {
+            // The root group may be down, and then nobody is being retired.
+            self.surplus.values_mut().for_each(|since| *since = out.now);
+        }
         if out.every(RETRY_EVERY, &mut self.retried_at) {
             let undecided = std::mem::take(&mut self.undecided);
             self.audit(undecided);

@@ -222,7 +222,8 @@ impl Core {
             self.founding.tick(&self.config, &mut self.out);
             self.client.tick(&self.out);
             self.views.tick(&mut self.client, &mut self.out);
-            self.copies.tick(&mut self.client, &self.out);
+            let has_lease = self.out.now < self.membership.lease_until;
+            self.copies.tick(has_lease, &mut self.client, &self.out);
             self.tick_rolls();
             let (groups, mut around) = self.split();
             groups.values_mut().for_each(|group| group.tick(&mut around));

@@ -225,7 +225,9 @@ impl Shard {
                 Verdict::Discard => discard.push(id),
             }
         }
-        Ok(Outcome::Verdicts { claim, surplus, discard, growing })
+        let floors =
+            self.following.floors.values().fold(0, |sum, (_, floor)| floor.0.wrapping_add(sum));
+        Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors })
     }
 
     pub(super) fn claim(
