@@ -15,6 +15,10 @@ use crate::{
 /// A seat that answered within this long is kept, whatever the roster says of its node.
 const QUIET_FOR: Duration = Duration::from_millis(500);
 
+/// A seat that has been silent for this long no longer counts as living on under a later
+/// incarnation. Its node may have given it up.
+const FORGET_AFTER: Duration = Duration::from_secs(5);
+
 /// How often the roster's hint is corrected.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
 
@@ -64,7 +68,7 @@ impl Seats {
         }
         self.heard(replica.seat(), around.incarnation, out);
         let (voters, learners) = (replica.voters(), replica.learners());
-        self.heard.retain(|seat, _| voters.contains(seat) || learners.contains(seat));
+        self.heard.retain(|_, (at, _)| out.since(*at) < FORGET_AFTER);
         match self.next_change(replica, roster, out) {
             Some(SeatChange::Remove(seat)) if seat == replica.seat() => {
                 let heirs = voters

@@ -367,6 +367,12 @@ impl Core {
         {
             self.take_seat(id, message.to, &[]);
         }
+        // This incarnation may be given the seat again, and it could not then start afresh.
+        if let ToVoter::Unseated(seat) = message
+            && self.roster().staying().any(|member| Seat::of(member) == seat)
+        {
+            return;
+        }
         if let Some(group) = self.groups.get_mut(&id) {
             group.on_voter_message(from, message, &mut self.out);
         }
