@@ -22,6 +22,10 @@ const CALL_LIMIT: Duration = Duration::from_secs(2);
 /// A silent node is asked again this often during a call.
 const REPEAT_EVERY: Duration = Duration::from_millis(500);
 
+/// A re-formed group's counters start at least this far above any that were reported, to clear
+/// those that only the lost seats knew.
+const LEAP: u64 = 1 << 30;
+
 /// What one node knows of a group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -41,11 +45,13 @@ pub(crate) struct Survivor {
     pub voters: Vec<Seat>,
 }
 
-/// What a re-formed group must start above.
+/// Where a re-formed group starts.
 pub(crate) struct Remains {
     pub term: u64,
     pub index: u64,
     pub version: u64,
+    /// The highest that any node reported.
+    pub highest_version: u64,
     pub rules: Option<Rules>,
     /// The nodes that answered.
     pub nodes: Vec<NodeId>,
@@ -115,7 +121,7 @@ impl Rolls {
         call.is_over = true;
         let heir = call.heir()?;
         if call.is_wide && heir == out.me {
-            return Some(call.remains());
+            return Some(call.remains(out));
         }
         out.send(heir, Body::Roll(group, Roll::Urge));
         None
@@ -172,13 +178,17 @@ impl Call {
         best.map(|best| best.seat.node()).or(self.reports.keys().next().copied())
     }
 
-    fn remains(&self) -> Remains {
+    fn remains(&self, out: &mut Outbox) -> Remains {
         let reports = || self.reports.values();
         let rules = reports().filter_map(|report| report.rules.as_ref());
+        let highest_version = reports().map(|report| report.version).max();
+        let mut above =
+            |it: Option<u64>| it.unwrap_or(0).saturating_add(out.rng.u64(LEAP..LEAP * 2));
         Remains {
-            term: reports().map(|report| report.term).max().unwrap_or(0),
-            index: self.survivors().map(|survivor| survivor.last.1).max().unwrap_or(0),
-            version: reports().map(|report| report.version).max().unwrap_or(0),
+            term: above(reports().map(|report| report.term).max()),
+            index: above(self.survivors().map(|survivor| survivor.last.1).max()),
+            version: above(highest_version),
+            highest_version: highest_version.unwrap_or(0),
             rules: rules.max_by_key(|rules| rules.version).cloned(),
             nodes: self.reports.keys().copied().collect(),
         }

@@ -66,9 +66,8 @@ impl Log {
         self.entries.push_back(entry);
     }
 
-    pub fn commands_after(&self, index: u64) -> impl Iterator<Item = &[u8]> {
-        let later = self.entries.iter().filter(move |entry| entry.index > index);
-        later.map(|entry| &entry.data[..]).filter(|data| !data.is_empty())
+    pub fn after(&self, index: u64) -> impl Iterator<Item = &pb::Entry> {
+        self.entries.iter().filter(move |entry| entry.index > index)
     }
 
     pub fn trim(&mut self, applied: u64) {

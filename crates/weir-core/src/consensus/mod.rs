@@ -105,8 +105,18 @@ impl Replica {
     }
 
     /// Applies the rest of the log, since any of it may have been committed by seats that are gone.
-    pub fn dissolve(self, state: &mut impl Replicated) {
-        self.raft.store().commands_after(self.applied()).for_each(|entry| state.apply(entry));
+    /// True if nothing can have been committed without this seat, as one of two voters.
+    pub fn dissolve(self, state: &mut impl Replicated) -> bool {
+        let mut is_whole = self.voters().len() <= 2 && self.voters().contains(&self.seat());
+        for entry in self.raft.store().after(self.applied()) {
+            if entry.entry_type != pb::EntryType::EntryNormal {
+                let change = postcard::from_bytes(&entry.context);
+                is_whole &= matches!(change, Ok(SeatChange::AddLearner(_)));
+            } else if !entry.data.is_empty() {
+                state.apply(&entry.data);
+            }
+        }
+        is_whole
     }
 
     /// The seat that these records were written by. `state` becomes their base's.

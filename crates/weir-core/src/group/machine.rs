@@ -91,7 +91,6 @@ impl Machine {
             State::Shard(shard) => shard.reform(at_ns, &mut output),
         }
         self.sessions.retain(|&sender, _| !self.state.is_retired(sender));
-        self.output = Output::default();
     }
 
     fn run(&mut self, sender: Option<Incarnation>, request: Request) -> Answer {

@@ -79,12 +79,22 @@ impl Group {
         remains: &Remains,
         around: &mut Around<'_>,
     ) -> Self {
-        let mut machine = Machine::new(id);
+        let (mut machine, mut is_whole) = (Machine::new(id), false);
         if let Some(old) = old {
             machine = old.machine;
-            old.replica.dissolve(&mut machine);
+            is_whole = old.replica.dissolve(&mut machine);
         }
-        machine.reform(remains, around.config, around.out.wall_ns);
+        // A version that this log has not reached shows that its disk is an old copy.
+        if is_whole && machine.clock >= remains.highest_version {
+            tracing::warn!("{id:?} has lost one of its two seats, and goes on from the other");
+        } else {
+            tracing::error!(
+                "most seats of {id:?} are gone for good, so it starts again from this node's log. \
+                 What it had logged last may be lost, and its growing files have failed"
+            );
+            machine.reform(remains, around.config, around.out.wall_ns);
+        }
+        machine.output = Output::default();
         let start = (remains.term, remains.index);
         let replica = Replica::at(id, seat, &[seat], start, &machine, around.out);
         let campaign = Some((around.out.now, replica.term()));

@@ -120,8 +120,11 @@ impl Seats {
         // Below three, a dead voter is worth keeping: it may come back with its disk.
         // But its node gets no new seat while it counts, since taking that would destroy it.
         let is_back = |seat: &Seat| roster.staying().any(|member| member.node() == seat.node());
+        let answering = voters.iter().filter(|seat| self.is_answering(**seat, out)).count();
         let is_spare = |seat: &&Seat| {
-            staying.len() >= MIN_NODES || (is_back(seat) && voters.len() >= MIN_NODES)
+            // The rest must be able to go on alone: one of them may be dead and not retired yet.
+            answering > (voters.len() - 1) / 2
+                && (staying.len() >= MIN_NODES || (is_back(seat) && voters.len() >= MIN_NODES))
         };
         if let Some(&seat) = with(&voters, Health::Gone).iter().find(is_spare) {
             return Some(SeatChange::Remove(seat));
@@ -144,6 +147,10 @@ impl Seats {
         };
         let free: Vec<Seat> = roster.staying().filter(is_free).map(Seat::of).collect();
         out.rng.choice(free).map(SeatChange::AddLearner)
+    }
+
+    fn is_answering(&self, seat: Seat, out: &Outbox) -> bool {
+        self.heard.get(&seat).is_some_and(|&(at, _)| out.since(at) < QUIET_FOR)
     }
 
     fn speaker(&self, seat: Seat) -> Incarnation {

@@ -3,15 +3,12 @@
 use std::collections::BTreeSet;
 
 use super::Core;
+use crate::client::Founding;
 use crate::consensus::Seat;
 use crate::group::Group;
 use crate::message::{Body, Roll};
 use crate::roll::{QUIET_FOR, Remains, Report};
 use crate::{GroupId, Incarnation, MAX_VOTERS, NodeId, Rules, Standing};
-
-/// A re-formed group's counters start at least this far above any that were reported, to clear
-/// those that only the lost seats knew.
-const LEAP: u64 = 1 << 30;
 
 impl Core {
     /// Calls the roll of each group whose leader this node has long been without.
@@ -108,22 +105,13 @@ impl Core {
         }
     }
 
-    fn reform(&mut self, id: GroupId, mut remains: Remains) {
-        tracing::error!(
-            "most seats of {id:?} are gone for good, so it starts again from this node's log. What \
-             it had logged last may be lost, and its growing files have failed"
-        );
-        for counter in [&mut remains.term, &mut remains.index, &mut remains.version] {
-            *counter = counter.saturating_add(self.out.rng.u64(LEAP..LEAP * 2));
-        }
-        let named_for = match (id, self.incarnation()) {
-            (GroupId::Shard(_), Some(me)) => me,
-            _ => Incarnation::new(self.out.me, remains.version),
-        };
-        self.taken.insert((id, Seat::of(named_for)));
+    fn reform(&mut self, id: GroupId, remains: Remains) {
+        // A node with no incarnation names its seat like the root group's first ones.
+        let seat = self.incarnation().map_or(Founding::seat(self.out.me), Seat::of);
+        self.taken.insert((id, seat));
         let old = self.groups.remove(&id);
         let (groups, mut around) = self.split();
-        groups.insert(id, Group::reform(id, old, Seat::of(named_for), &remains, &mut around));
+        groups.insert(id, Group::reform(id, old, seat, &remains, &mut around));
         for node in remains.nodes {
             self.out.send(node, Body::Roll(id, Roll::Reformed));
         }
