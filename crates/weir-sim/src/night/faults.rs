@@ -103,12 +103,7 @@ impl Night {
             Damage => self.damage(node),
             ClockJump => self.sim.with(|it| it.machine_mut(node).wall_offset_ns = it.rng.i64(..)),
             Destroy | Drain if self.members().len() <= 3 => {}
-            Destroy => {
-                self.gone.borrow_mut().insert(node);
-                let how = self.some_stop();
-                self.sim.world().stop(node, how);
-                self.sim.world().swap_disk(node, Disk::default(), BTreeMap::new());
-            }
+            Destroy => self.destroy(node, self.some_stop()),
             Drain => self.drain(node).await,
             AddNode => self.start(self.sim.with(|world| {
                 world.machines.push(Machine::new(&mut world.rng));
@@ -122,6 +117,12 @@ impl Night {
         let world = self.sim.world();
         let mut others = world.nodes().take(5).filter(|&other| other != node);
         others.all(|other| world.machine(other).disk.logs.is_empty())
+    }
+
+    pub fn destroy(&self, node: NodeId, how: Stop) {
+        self.gone.borrow_mut().insert(node);
+        self.sim.world().stop(node, how);
+        self.sim.world().swap_disk(node, Disk::default(), BTreeMap::new());
     }
 
     fn some_stop(&self) -> Stop {
@@ -209,8 +210,7 @@ impl Night {
         if self.ask(Request::Root(RootOp::Remove { node })).await.is_ok() {
             self.gone.borrow_mut().insert(node);
             self.sim.sleep_up_to(ms(1000)).await;
-            self.sim.world().stop(node, Stop::Crash);
-            self.sim.world().swap_disk(node, Disk::default(), BTreeMap::new());
+            self.destroy(node, Stop::Crash);
         }
     }
 }

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use weir_core::{Answer, NodeId, Outcome, Query, Request, Roster};
+use weir_core::{Answer, GroupId, NodeId, Outcome, Query, Request, Roster};
 
 pub use self::faults::Fault;
 use crate::check::PIPELINE;
@@ -82,7 +82,7 @@ pub fn plan(seed: u64) -> (Setup, Climate) {
 pub fn run(seed: u64) -> Result<Report, Violation> {
     let (setup, climate) = plan(seed);
     Sim::run(setup, async move |sim| {
-        let night = Night::new(sim, 2);
+        let night = Night::new(sim, if seed % 7 == 3 { 6 } else { 2 });
         night.start_all().await;
         match climate {
             Climate::Single => night.single_faults().await,
@@ -266,6 +266,7 @@ impl Night {
         }
         // A seat on a node that is gone is one fault less that the group can bear.
         let wanted = roster.staying().count().min(5);
+        roster.seats.get(&GroupId::Root).ok_or("the root group's seats are not known")?;
         for (group, seats) in &roster.seats {
             let live =
                 seats.iter().filter(|seat| roster.members.get(seat).is_some_and(|it| it.is_live()));

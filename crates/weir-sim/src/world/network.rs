@@ -54,13 +54,6 @@ struct Link {
     failed_dials: u32,
 }
 
-impl Weather {
-    /// Nothing but a data centre's latency.
-    pub fn calm() -> Self {
-        Self { latency: Duration::from_micros(100), ..Self::default() }
-    }
-}
-
 impl Network {
     pub(super) fn new(weather: Weather) -> Self {
         Self {
@@ -121,8 +114,8 @@ impl World {
             traffic.messages += 1;
             traffic.bytes += bytes.len() as u64;
         }
-        // At scale, the receivers share one decoded message's memory.
-        let decoded = self.setup.is_checked.then(|| postcard::from_bytes(&bytes));
+        // In a large cluster, the receivers share one message's memory.
+        let decoded = (self.machines.len() < 20).then(|| postcard::from_bytes(&bytes));
         if let Some(tapped) = &mut self.network.tapped {
             tapped.push((from, to, bytes));
         }

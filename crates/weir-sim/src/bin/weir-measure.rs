@@ -1,0 +1,90 @@
+//! Prints the simulator's measurements. It is a program of its own because it counts allocations.
+
+use std::alloc::System;
+use std::fmt::Debug;
+use std::time::Duration;
+
+use clap::Parser;
+use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
+use weir_core::Config;
+use weir_sim::Violation;
+use weir_sim::measure::death::{self, Aftermath, Mishap};
+use weir_sim::measure::{ROUND_TRIP, directory, size};
+
+#[global_allocator]
+static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
+
+/// Measures weir's protocol in virtual time
+#[derive(Parser)]
+enum Command {
+    /// Readers' time to an error, and writers' stalls, when a node crashes, falls silent or pauses
+    Death {
+        #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..))]
+        seeds: u64,
+        /// Open on the node that dies
+        #[arg(long, default_value_t = 10_000)]
+        files: usize,
+    },
+    /// One directory of growing files, polled from many nodes
+    Directory {
+        #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u16).range(1..10_000))]
+        watchers: u16,
+        #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(160..))]
+        files: u32,
+    },
+    /// A night's files on a large cluster, then the crash of the root group's leader
+    Night {
+        #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u16).range(4..))]
+        nodes: u16,
+        /// The default is the server's
+        #[arg(long)]
+        shards: Option<u16>,
+        #[arg(long, default_value_t = 400_000)]
+        files: usize,
+    },
+    /// Heap bytes for each file in the catalog
+    Footprint {
+        #[arg(long, default_value_t = 400_000, value_parser = clap::value_parser!(u32).range(10_000..))]
+        files: u32,
+    },
+}
+
+fn main() -> Result<(), Violation> {
+    println!("round trip: {ROUND_TRIP:?}");
+    match Command::parse() {
+        Command::Death { seeds, files } => deaths(seeds, files),
+        Command::Directory { watchers, files } => {
+            directory::measure(0, watchers, files as usize).map(print)
+        }
+        Command::Night { nodes, shards, files } => {
+            let shards = shards.unwrap_or(Config::default_shards(nodes.into()));
+            size::night(0, nodes, shards, files).map(print)
+        }
+        Command::Footprint { files } => size::footprint(files as usize, heap_bytes).map(print),
+    }
+}
+
+fn print(report: impl Debug) {
+    println!("{report:.2?}");
+}
+
+fn heap_bytes() -> usize {
+    let stats = HEAP.stats();
+    stats.bytes_allocated - stats.bytes_deallocated
+}
+
+fn deaths(seeds: u64, files: usize) -> Result<(), Violation> {
+    for mishap in [Mishap::Crash, Mishap::Silence, Mishap::Pause] {
+        let runs = (0..seeds).map(|seed| death::measure(seed, mishap, files));
+        let runs = runs.collect::<Result<Vec<_>, _>>()?;
+        let spread = |figure: fn(&Aftermath) -> Duration| {
+            let mut spans: Vec<_> = runs.iter().map(figure).zip(0..).collect();
+            spans.sort();
+            let (median, (worst, seed)) = (spans[spans.len() / 2].0, spans[spans.len() - 1]);
+            format!("median {median:.2?}, worst {worst:.2?} (seed {seed})")
+        };
+        let (error, stall) = (spread(|run| run.last_error), spread(|run| run.stall));
+        println!("{mishap:?}: last reader's error: {error}; writers' stall: {stall}");
+    }
+    Ok(())
+}

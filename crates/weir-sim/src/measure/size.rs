@@ -1,0 +1,148 @@
+//! A whole night's files on a large cluster, and what the catalog costs in memory.
+
+use std::time::Duration;
+
+use weir_core::{DirId, GroupId, NodeId, Outcome, Query, Request, ShardId};
+
+use super::{Crew, Load, Longest, loads, peak, setup};
+use crate::night::Night;
+use crate::world::{Setup, Sim, Stop};
+use crate::{Violation, ms};
+
+const FILES_PER_SCAN: usize = 1600;
+const PEAK_CREATES_PER_SECOND: u32 = 4000;
+const RULES: &str = "[[directories]]\npath = \"raw/*\"\ncommit = { files = 1600 }";
+
+#[derive(Debug, Default)]
+pub struct LargeNight {
+    /// From the first server's start until all serve, and the most bytes that any node moved by then.
+    pub start: Duration,
+    pub start_bytes: u64,
+    pub idle_median: Load,
+    pub idle_peak: Load,
+    pub night_median: Load,
+    pub night_peak: Load,
+    /// The longest create and commit.
+    pub stall: Duration,
+    /// From the crash of the root group's leader until every file has two copies again.
+    pub repair: Duration,
+    pub repair_peak: Load,
+}
+
+/// Two nodes in five write the scans one after another, at the peak rate.
+pub fn night(seed: u64, nodes: u16, shards: u16, files: usize) -> Result<LargeNight, Violation> {
+    Sim::run(Setup { shards, ..setup(seed, nodes, RULES) }, async move |sim| {
+        let (night, mut report) = (Night::new(sim.clone(), 0), LargeNight::default());
+        night.start_all().await;
+        while !sim.with(|world| world.nodes().all(|node| world.serving_as(node).is_some())) {
+            sim.sleep(ms(10)).await;
+        }
+        report.start = sim.now();
+        report.start_bytes =
+            sim.world().network.traffic.values().map(|it| it.bytes).max().unwrap_or(0);
+        night.recover().await;
+        sim.sleep(ms(5000)).await;
+        let idle = loads(&sim, sim.sleep(ms(5000))).await;
+        (report.idle_median, report.idle_peak) = (idle[idle.len() / 2].1, peak(&idle));
+
+        let (dirs, stall) = (scans(&night, files).await, Longest::default());
+        let writers: Vec<NodeId> = night.members().into_iter().filter(|it| it.0 % 5 < 2).collect();
+        let period = Duration::from_secs(writers.len() as u64) / PEAK_CREATES_PER_SECOND;
+        let busy = loads(&sim, write(&night, &writers, &dirs, files, period, &stall)).await;
+        (report.night_median, report.night_peak) = (busy[busy.len() / 2].1, peak(&busy));
+        report.stall = stall.take();
+
+        let (leader, crashed_at) = (night.seats(GroupId::Root)[0], sim.now());
+        night.destroy(leader, Stop::Crash);
+        report.repair_peak = peak(&loads(&sim, night.recover()).await);
+        report.repair = sim.now() - crashed_at;
+        count(&night, files).await;
+        report
+    })
+}
+
+async fn scans(night: &Night, files: usize) -> Vec<DirId> {
+    let mut dirs = Vec::new();
+    for scan in 0..files.div_ceil(FILES_PER_SCAN) {
+        dirs.push(night.dir(&format!("raw/scan-{scan:04}")).await);
+    }
+    dirs
+}
+
+/// Starts one program for each of `writers`, which writes a file in each period.
+async fn write(
+    night: &Night,
+    writers: &[NodeId],
+    dirs: &[DirId],
+    files: usize,
+    period: Duration,
+    stall: &Longest,
+) {
+    let crew = Crew::default();
+    for (nth, &node) in writers.iter().enumerate() {
+        let (dirs, stall, own) =
+            (dirs.to_vec(), stall.clone(), (nth..files).step_by(writers.len()));
+        crew.spawn(&night.on(node), async move |server| {
+            server.sim.sleep_up_to(period).await;
+            for file in own {
+                let (started, name) = (server.sim.now(), format!("chunk-{file:07}.vis"));
+                server.write_new(dirs[file / FILES_PER_SCAN], name).await;
+                let took = server.sim.now() - started;
+                stall.note(took);
+                server.sim.sleep(period.saturating_sub(took)).await;
+            }
+        });
+    }
+    crew.join(night).await;
+}
+
+async fn count(night: &Night, files: usize) {
+    let mut safe = 0;
+    for shard in night.operator().core(|core, _| core.roster().shards()) {
+        if let Ok(Outcome::Stats(stats)) = night.ask(Request::Query(Query::Stats(shard))).await {
+            safe += stats.files.committed - stats.files.under_replicated;
+        }
+    }
+    if safe != files as u64 {
+        night.sim.world().ledger.broken("copies", format!("{safe} of {files} files are safe"));
+    }
+}
+
+/// Heap bytes for each file.
+#[derive(Debug)]
+pub struct Footprint {
+    /// On each of a shard's voters.
+    pub seat: usize,
+    /// On a node that has the file's directory in view.
+    pub view: usize,
+    /// On a node that holds a copy.
+    pub copy: usize,
+}
+
+/// Fills one shard, then sees what dropping a core of each kind gives back. `heap_bytes` tells how
+/// much is allocated.
+pub fn footprint(files: usize, heap_bytes: fn() -> usize) -> Result<Footprint, Violation> {
+    Sim::run(Setup { shards: 1, ..setup(0, 8, RULES) }, async move |sim| {
+        let night = Night::idle(sim.clone()).await;
+        let (seats, dirs) = (night.seats(GroupId::Shard(ShardId(0))), scans(&night, files).await);
+        let mut others = night.members();
+        others.retain(|node| !seats.contains(node));
+        write(&night, &[others[2]; 64], &dirs, files, ms(0), &Longest::default()).await;
+        count(&night, files).await;
+        sim.sleep(Duration::from_secs(70)).await;
+        for dir in dirs {
+            night.on(others[1]).core(|core, now| core.pin(now, dir));
+        }
+        sim.sleep(ms(3000)).await;
+        let freed = |node| {
+            let mut world = sim.world();
+            let (before, machine) = (heap_bytes(), world.machine_mut(node));
+            machine.process = None;
+            (before - heap_bytes(), machine.copies.len())
+        };
+        let (bytes, copies) = freed(others[0]);
+        let copy = bytes / copies;
+        let rest = |(bytes, copies): (usize, usize)| (bytes - copies * copy) / files;
+        Footprint { seat: rest(freed(seats[4])), view: rest(freed(others[1])), copy }
+    })
+}
