@@ -6,14 +6,14 @@
 mod client;
 mod survey;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::{
-    DirInfo, Entry, FileCounts, Incarnation, Member, Name, NodeId, Progress, RootOp, Rules,
-    ShardStats, StepReport,
+    DirInfo, Entry, FileCounts, GroupId, Incarnation, Member, Name, NodeId, Progress, RootOp,
+    Rules, ShardStats, StepReport,
 };
 
 pub use client::{Client, NoQuorum, Refused, next_frame};
@@ -129,8 +129,8 @@ pub struct Traffic {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Overview {
     pub members: BTreeMap<NodeId, Member>,
-    /// The nodes that hold a seat in any group.
-    pub seated: BTreeSet<NodeId>,
+    /// The nodes that hold each group's seats, with its last known leader first.
+    pub seats: BTreeMap<GroupId, Vec<NodeId>>,
     pub rules: Rules,
     /// `None` if the root group did not answer, in which case all the above may be old.
     pub steps: Option<BTreeMap<Arc<str>, StepReport>>,
@@ -251,8 +251,9 @@ impl Overview {
         self.answered().flat_map(|shard| &shard.failed_paths)
     }
 
-    pub fn name_of(&self, incarnation: Incarnation) -> String {
-        let member = self.members.get(&incarnation.node());
-        member.map_or(format!("node {}", incarnation.node().0), |member| member.host.name.clone())
+    pub fn name_of(&self, node: NodeId) -> String {
+        self.members
+            .get(&node)
+            .map_or(format!("node {}", node.0), |member| member.host.name.clone())
     }
 }

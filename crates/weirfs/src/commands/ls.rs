@@ -31,6 +31,9 @@ struct Row {
     nodes: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     cause: Option<String>,
+    /// The part of the catalog that holds a directory's entries.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    shard: Option<u16>,
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
@@ -64,10 +67,16 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
 }
 
 fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
-    let plain =
-        |state| Row { path: path.clone(), state, bytes: None, nodes: Vec::new(), cause: None };
+    let plain = |state| Row {
+        path: path.clone(),
+        state,
+        bytes: None,
+        nodes: Vec::new(),
+        cause: None,
+        shard: None,
+    };
     let generation = match &listed.entry.kind {
-        Kind::Dir(_) => return plain("directory"),
+        Kind::Dir(dir) => return Row { shard: Some(dir.shard().0), ..plain("directory") },
         Kind::Symlink(_) => return plain("symlink"),
         Kind::File(file) => &file.current,
     };
@@ -83,7 +92,7 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
         State::Failed(failure) => ("failed", failure.safe_bytes, Some(failure.cause.clone())),
         State::Freed(sum) => ("freed", sum.bytes, None),
     };
-    let nodes = holders.into_iter().map(|holder| overview.name_of(holder)).collect();
+    let nodes = holders.into_iter().map(|holder| overview.name_of(holder.node())).collect();
     Row { bytes: Some(bytes), nodes, cause, ..plain(state) }
 }
 

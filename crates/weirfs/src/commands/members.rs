@@ -157,7 +157,12 @@ fn copies_left(survey: &Survey, node: &Seen, force: bool) -> Result<Option<Strin
             text::count(files.under_replicated - files.lost, "file")
         ))
     } else {
-        overview.seated.contains(&node.spec.id).then(|| "its seats in the catalog to move".into())
+        overview
+            .seats
+            .values()
+            .flatten()
+            .any(|id| *id == node.spec.id)
+            .then(|| "its seats in the catalog to move".into())
     })
 }
 

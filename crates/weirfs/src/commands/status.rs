@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use weir_core::{Standing, StepReport};
+use weir_core::{GroupId, NodeId, Standing, StepReport};
 
 use crate::admin::{Client, NodeState, Overview, Seen, Survey, Wait};
 use crate::text;
@@ -269,11 +269,23 @@ fn to_json(survey: &Survey) -> Value {
             "complete": overview.is_some_and(Overview::is_complete),
             "settled": overview.is_some_and(Overview::is_settled),
             "shards": overview.map(|overview| overview.shards.len()),
+            "groups": overview.map(groups_json).unwrap_or_default(),
             "rules_version": overview.map(|overview| overview.rules.version),
         },
         "steps": Value::from_iter(overview.into_iter().flat_map(|overview| steps(overview).into_iter().map(move |report| step(overview, report)))),
         "waits": Value::from_iter(waits(survey).into_iter().map(wait)),
     })
+}
+
+fn groups_json(overview: &Overview) -> Vec<Value> {
+    let group = |(group, nodes): (&GroupId, &Vec<NodeId>)| {
+        let name = match group {
+            GroupId::Root => "root".into(),
+            GroupId::Shard(shard) => format!("shard {}", shard.0),
+        };
+        json!({ "name": name, "nodes": Value::from_iter(nodes.iter().map(|node| overview.name_of(*node))) })
+    };
+    overview.seats.iter().map(group).collect()
 }
 
 fn node_json(node: &Seen) -> Value {

@@ -1,7 +1,6 @@
 //! What a server says of itself, and of the catalog as a whole.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -130,7 +129,7 @@ impl Server {
             tokio::join!(steps, join_all(self.node.roster(|roster| roster.shards()).map(stats)));
         self.node.roster(|roster| Overview {
             members: roster.members.clone(),
-            seated: roster.seats.values().flatten().copied().collect::<BTreeSet<_>>(),
+            seats: roster.seats.clone(),
             rules: roster.rules.clone(),
             steps,
             shards,

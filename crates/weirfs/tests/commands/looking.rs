@@ -75,6 +75,22 @@ fn status_and_ls_show_each_state() {
 }
 
 #[test]
+fn a_directory_can_be_traced_to_the_nodes_of_its_shard() {
+    let cluster = night();
+    cluster.shell(0, "mkdir -p cal/1").succeeds();
+    let listed: Value =
+        serde_json::from_str(&cluster.weir(&["ls", "--json", "cal"]).succeeds()).unwrap();
+    for name in ["root".into(), format!("shard {}", listed[0]["shard"])] {
+        cluster.wait_status("three seats", |status| {
+            let groups = status.more["catalog"]["groups"].as_array().unwrap();
+            groups
+                .iter()
+                .any(|group| group["name"] == name && group["nodes"].as_array().unwrap().len() == 3)
+        });
+    }
+}
+
+#[test]
 fn names_cannot_drive_the_terminal() {
     let cluster = night();
     let name = "cal/1/\x1b[2J\nx.vis";

@@ -38,7 +38,7 @@ impl Case<'_> {
 
     fn growing(&mut self, generation: &Generation, progress: Progress, rule: Option<&FileRule>) {
         let (home, written) = (generation.id.home, text::count(progress.written_bytes, "byte"));
-        let name = self.overview.name_of(home);
+        let name = self.overview.name_of(home.node());
         self.say(format!(
             "{} is growing on {name}: {written} written, {} safe to read",
             self.path, progress.safe_bytes
@@ -76,8 +76,9 @@ impl Case<'_> {
                 "start the lost nodes, whose disks may hold it (weir up), or write it again",
             );
         }
-        let holders =
-            text::some_of(generation.holders.iter().map(|holder| self.overview.name_of(*holder)));
+        let holders = text::some_of(
+            generation.holders.iter().map(|holder| self.overview.name_of(holder.node())),
+        );
         self.say(format!("{} is committed: {bytes}, on {holders}", self.path));
         if generation.holders.len() < 2 {
             self.say("a second copy has yet to be made");
