@@ -191,6 +191,7 @@ impl Trial {
         self.audit();
         let verdict = check::judge(self.lines(), limits).expect("a complete record");
         assert!(verdict.passed(), "\n{verdict}");
+        self.cluster.assert_no_panic();
         let crashed = self.cluster.crashed_nodes();
         assert!(crashed.is_empty(), "the servers of nodes {crashed:?} ended by themselves");
         verdict

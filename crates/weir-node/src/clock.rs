@@ -1,6 +1,6 @@
 //! The two clocks that the core is told about.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
 use weir_core::Now;
@@ -12,8 +12,8 @@ pub(crate) fn steady() -> Duration {
 
 /// Nanoseconds since the Unix epoch, for files' times and for people.
 pub fn wall_ns() -> i64 {
-    let time = clock_gettime(ClockId::Realtime);
-    time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec)
+    // Through libc, where the fault tests can make it jump.
+    UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos().try_into().unwrap_or(i64::MAX))
 }
 
 pub(crate) fn now() -> Now {

@@ -217,10 +217,22 @@ impl Cluster {
 
     #[track_caller]
     pub fn wait_status(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
-        match poll(PATIENCE, || self.try_status().ok().filter(&holds)) {
+        let probe = || {
+            if !self.crashed_nodes().is_empty() {
+                self.assert_no_panic();
+            }
+            self.try_status().ok().filter(&holds)
+        };
+        match poll(PATIENCE, probe) {
             Some(status) => status,
-            None => panic!("waited {PATIENCE:?} in vain for: {what}\n{:?}", self.try_status()),
+            None => panic!("waited {PATIENCE:?} in vain for: {what}\n{}", self.weir(&["status"])),
         }
+    }
+
+    #[track_caller]
+    pub fn assert_no_panic(&self) {
+        let logs = self.logs();
+        assert_eq!(logs.lines().find(|line| line.contains("panicked at")), None, "a server's log");
     }
 
     #[track_caller]

@@ -23,7 +23,7 @@ impl Namespaces {
         let hosts = (0..nodes).map(|_| hold_namespace(sandbox)).collect();
         let namespaces = Namespaces { hub: hold_namespace(sandbox), hosts };
         let network = Network { sandbox, namespaces: &namespaces };
-        network.run(None, "ip link add hub up type bridge; ip address add 10.77.0.254/24 dev hub");
+        network.run(None, "ip link add hub up type bridge; ip address add 198.18.0.254/24 dev hub");
         for (node, host) in namespaces.hosts.iter().enumerate() {
             let (pid, address) = (host.pid(), address(node));
             network.run(
@@ -54,7 +54,7 @@ impl Namespaces {
 }
 
 pub(crate) fn address(node: usize) -> String {
-    format!("10.77.0.{}", node + 1)
+    format!("198.18.0.{}", node + 1)
 }
 
 fn hold_namespace(sandbox: &Sandbox) -> Running {

@@ -78,13 +78,13 @@ impl Sandbox {
         files
     }
 
-    /// The path and text of every `*.log` file.
+    /// The path and text of every `*.log` file in this folder, or in one named `logs`.
     pub fn logs(&self) -> Vec<(PathBuf, String)> {
         let read = |path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
         self.files_under(&self.root)
             .into_iter()
             .filter(|path| path.extension() == Some("log".as_ref()))
-            .filter(|path| !path.ends_with("catalog.log"))
+            .filter(|path| path.parent().is_some_and(|p| p == self.root || p.ends_with("logs")))
             .map(|path| (path.clone(), read(path)))
             .collect()
     }

@@ -9,6 +9,9 @@ use crate::pattern::{self, Content};
 use crate::record::{Op, Outcome};
 use crate::rules::{DECLARED_BYTES, Rule, Step};
 
+/// A read of this size may not fit in one of the kernel's requests.
+const SPLIT_BYTES: u64 = 1 << 20;
+
 /// One open file, and the attempts that fit everything that it returned.
 pub struct Reading<'a> {
     handle: &'a Handle,
@@ -26,7 +29,8 @@ pub fn check_data<'a>(
     for handle in history.handles.values().filter(is_reader) {
         let fitting = attempts.at(&handle.path).map(|attempt| attempt.handle.id).collect();
         let mut reading = Reading { handle, fitting };
-        if handle.calls.iter().all(|call| reading.check_read(history, attempts, call, verdict)) {
+        let check = |index| reading.check_read(history, attempts, index, verdict);
+        if (0..handle.calls.len()).all(check) {
             readings.push(reading);
         }
     }
@@ -39,9 +43,10 @@ impl Reading<'_> {
         &mut self,
         history: &History,
         attempts: &mut Attempts,
-        call: &Call,
+        index: usize,
         verdict: &mut Verdict,
     ) -> bool {
+        let (call, later) = (&self.handle.calls[index], &self.handle.calls[index + 1..]);
         let (Op::Read { offset, length: wanted }, Some(Outcome::Data { length, content })) =
             (call.op, &call.outcome)
         else {
@@ -59,8 +64,12 @@ impl Reading<'_> {
             matches && end <= attempt.size_by(history, now_ns)
         };
         let is_whole = |attempt: &Attempt| attempt.may_be_committed(history, now_ns);
+        // The kernel splits a large read, or one through its cache, and returns the pieces that came
+        // before an error. That is no end only if the next read and the close both report the error.
+        let is_cut_short = (wanted >= SPLIT_BYTES || attempts.at(&handle.path).any(is_whole))
+            && matches!(later, [read, close] if read.errno().and(close.errno()).is_some());
         let ends = *length == 0
-            || (*length < wanted && !(streams && rule == Rule::Short))
+            || (*length < wanted && !(streams && rule == Rule::Short) && !is_cut_short)
             || (rule == Rule::Bytes && end == DECLARED_BYTES);
 
         if *length > 0 {
@@ -93,7 +102,7 @@ pub fn check_errors_and_age(
     verdict: &mut Verdict,
 ) {
     for Reading { handle, fitting } in readings {
-        let (open, last) = (&handle.calls[0], &handle.calls[handle.calls.len() - 1]);
+        let open = &handle.calls[0];
         let mut met = attempts.current(history, &handle.path, handle, open);
         met.retain(|attempt| fitting.contains(&attempt.handle.id));
         if handle.calls.iter().any(|call| matches!(call.outcome, Some(Outcome::Data { .. }))) {
@@ -101,8 +110,8 @@ pub fn check_errors_and_age(
                 format!("{}, and got attempt {fitting:?}", history.describe(handle, open))
             });
         }
-        match last.errno() {
-            Some(_) => check_error(history, &met, handle, last, verdict),
+        match handle.calls.iter().find(|call| call.errno().is_some()) {
+            Some(call) => check_error(history, &met, handle, call, verdict),
             None if met.iter().any(|attempt| attempt.proved_ns < open.began_ns) => {
                 verdict.require(Promise::CommitsSurvive, true, String::new);
             }

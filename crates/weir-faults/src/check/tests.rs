@@ -137,6 +137,20 @@ fn false_ends_are_caught() {
 }
 
 #[test]
+fn a_short_read_before_an_error_is_an_end_unless_the_close_fails_too() {
+    let cut_short = |story: &mut Story, close| {
+        story.fault(Fault::Disaster, "n1").read(2, 1, 100, 50);
+        story
+            .call(2, Op::Read { offset: 150, length: 100 }, FAILED)
+            .call(2, Op::Close, close)
+            .broken()
+    };
+    assert_eq!(cut_short(following(FILE).close(1), FAILED), []);
+    assert_eq!(cut_short(following(FILE).close(1), Outcome::Done), [TrueEnd]);
+    assert_eq!(cut_short(&mut following(FILE), FAILED), [TrueEnd], "small reads of a growing file");
+}
+
+#[test]
 fn early_bytes_are_for_streaming_readers_only() {
     assert_eq!(following("a/b/c.plain").broken(), [NoEarlyBytes]);
     assert_eq!(

@@ -90,9 +90,14 @@ impl Handle<'_> {
 
     fn read_to_end(&self, call_bytes: usize) -> Option<()> {
         let mut file = self.plain_call(Op::Open, || File::open(&self.path))?;
+        let read = self.read_on(&mut file, call_bytes);
+        self.plain_call(Op::Close, || Ok(nix::unistd::close(file)?)).and(read)
+    }
+
+    fn read_on(&self, file: &mut File, call_bytes: usize) -> Option<()> {
         let (mut buffer, mut offset) = (vec![0; call_bytes], 0);
         loop {
-            let (file, buffer) = (&mut file, buffer.as_mut_slice());
+            let (file, buffer) = (&mut *file, buffer.as_mut_slice());
             let data = self.call(
                 Op::Read { offset, length: call_bytes as u64 },
                 move || file.read(buffer).map(|length| &buffer[..length]),

@@ -1,0 +1,269 @@
+//! The promises that the recorded workload does not reach: recovery by hand, and rarer rules.
+
+use std::fs;
+
+use weir_testkit::{Cluster, Signal, wait_until};
+
+use crate::{EIO, WEIR};
+
+const PIPELINE: &str = r#"
+[steps.counted]
+tasks = 2
+
+[[files]]
+path = "*.vis"
+writer = "ingest"
+readers = ["calibrate"]
+stream = true
+
+[[files]]
+path = "*.counted"
+writer = "counted"
+readers = ["calibrate"]
+
+[[files]]
+path = "*.twice"
+writer = "ingest"
+readers = ["calibrate"]
+commit = { closes = 2 }
+
+[[files]]
+path = "*.ten"
+writer = "ingest"
+readers = ["calibrate"]
+commit = { bytes = 10 }
+stream = true
+
+[[files]]
+path = "*.exit"
+writer = "ingest"
+readers = ["calibrate"]
+commit = "exit"
+save_to = "results"
+
+[[files]]
+path = "*.after"
+writer = "ingest"
+readers = ["calibrate"]
+commit = { after = ["{1}.vis"] }
+
+[[files]]
+path = "*.once"
+writer = "ingest"
+readers = ["calibrate"]
+keep = "until-read"
+
+[[files]]
+path = "*.soon"
+writer = "ingest"
+readers = ["calibrate"]
+wait_limit = "1s"
+
+[[directories]]
+path = "scan"
+writer = "ingest"
+readers = ["calibrate"]
+commit = { files = 3 }
+"#;
+
+fn start() -> Cluster {
+    Cluster::start(WEIR, PIPELINE)
+}
+
+#[test]
+fn fsync_and_close_do_not_return_with_one_copy() {
+    let cluster = start();
+    let script = |name, call| {
+        format!(
+            "python3 -c \"import os; f = os.open('{name}.vis', os.O_WRONLY | os.O_CREAT); os.fsync(f); \
+             print('open', flush=True); input(); os.write(f, b'x'); os.{call}(f); print('back', flush=True)\""
+        )
+    };
+    let mut writers = ["fsync", "close"].map(|call| cluster.task(0, "ingest", &script(call, call)));
+    writers.iter_mut().for_each(|writer| _ = writer.wait_for_output("open"));
+    [1, 2].into_iter().for_each(|node| cluster.pause(node));
+    for writer in &mut writers {
+        writer.send_line("");
+        writer.assert_blocked();
+        assert_eq!(writer.stdout(), "open\n");
+    }
+    [1, 2].into_iter().for_each(|node| cluster.resume(node));
+    writers.into_iter().for_each(|writer| _ = writer.succeeds());
+}
+
+#[test]
+fn a_failed_rewrite_keeps_the_old_generation_for_open_handles_and_salvage() {
+    let cluster = start();
+    cluster.task(0, "ingest", "echo old > a.vis").succeeds();
+    let mut holder = cluster.task(2, "calibrate", "exec 3<a.vis; echo open; read -r; cat <&3");
+    holder.wait_for_output("open");
+    cluster.task(1, "ingest", "exec 3>a.vis; kill -KILL $$").fails();
+    cluster.task(0, "calibrate", "cat a.vis").fails_with(EIO);
+    cluster.weir(&["salvage", "a.vis", "salvaged"]).succeeds();
+    assert_eq!(fs::read_to_string(cluster.root().join("salvaged")).unwrap(), "old\n");
+
+    cluster.task(1, "ingest", "echo new > a.vis; echo more >> a.vis").succeeds();
+    assert_eq!(cluster.task(0, "calibrate", "cat a.vis").succeeds(), "new\nmore\n");
+    holder.assert_blocked();
+    holder.send_line("");
+    assert_eq!(holder.succeeds(), "open\nold\n");
+}
+
+#[test]
+fn a_night_goes_on_without_a_lost_nodes_chunk() {
+    let cluster = start();
+    cluster.task(1, "ingest", "mkdir scan; echo > scan/a; echo > scan/b").succeeds();
+    let mut lost = cluster.task(0, "ingest", "exec 3>scan/c; echo open; read -r");
+    lost.wait_for_output("open");
+    let mut lister = cluster.task(2, "calibrate", "ls scan");
+    lister.assert_blocked();
+    cluster.wipe(0);
+    assert_eq!(lister.fails_with(EIO).stdout, "a\nb\nc\n");
+
+    cluster.task(1, "ingest", "rm scan/c").succeeds();
+    let mut lister = cluster.task(2, "calibrate", "ls scan");
+    lister.assert_blocked();
+    cluster.weir(&["expect", "scan", "--files", "2"]).succeeds();
+    assert_eq!(lister.succeeds(), "a\nb\n");
+    cluster.task(1, "ingest", "echo > scan/late").fails();
+}
+
+#[test]
+fn no_wait_outlasts_its_writer_step_or_its_limit() {
+    let cluster = start();
+    cluster.task(1, "calibrate", "cat a.soon").fails();
+    let mut interrupted = cluster.task(1, "calibrate", "cat a.vis");
+    interrupted.assert_blocked();
+    interrupted.signal_group(Signal::TERM);
+    interrupted.fails();
+
+    cluster.task(1, "ingest", "mkdir scan").succeeds();
+    let mut waits =
+        ["cat a.vis", "ls scan", "cat a.twice"].map(|line| cluster.task(2, "calibrate", line));
+    cluster.task(1, "ingest", "echo once > a.twice").succeeds();
+    waits.iter_mut().for_each(|wait| wait.assert_blocked());
+    cluster.weir(&["finish", "ingest"]).succeeds();
+    waits.into_iter().for_each(|wait| _ = wait.fails());
+}
+
+#[test]
+fn a_step_fails_with_a_lost_node_and_a_retry_reopens_it() {
+    let cluster = start();
+    let mut reader = cluster.task(2, "calibrate", "cat b.counted");
+    cluster.task(1, "counted", "echo a > a.counted").succeeds();
+    let mut lost = cluster.task(0, "counted", "echo running; read -r");
+    lost.wait_for_output("running");
+    reader.assert_blocked();
+    cluster.kill(0);
+    reader.fails();
+
+    let mut retry = cluster.task(1, "counted", "echo running; read -r; echo b > b.counted");
+    retry.wait_for_output("running");
+    let mut reader = cluster.task(2, "calibrate", "cat b.counted");
+    reader.assert_blocked();
+    retry.send_line("");
+    retry.succeeds();
+    assert_eq!(reader.succeeds(), "b\n");
+}
+
+#[test]
+fn a_refused_write_or_a_gap_fails_a_file() {
+    let cluster = start();
+    let python = |line| {
+        format!(
+            "python3 -c \"import os; f = os.open('a.vis', os.O_WRONLY | os.O_CREAT | os.O_TRUNC); {line}\" || true"
+        )
+    };
+    for (path, line) in [
+        ("a.ten", "printf 12345 > a.ten".to_owned()),
+        ("b.ten", "{ printf 12345; printf 678901 || true; } > b.ten".to_owned()),
+        ("a.vis", python("os.write(f, b'abc'); os.pwrite(f, b'x', 1)")),
+        ("a.vis", python("os.write(f, b'abc'); os.pwrite(f, b'x', 9); os.close(f)")),
+    ] {
+        cluster.task(0, "ingest", &line).wait();
+        cluster.task(1, "calibrate", &format!("cat {path}")).fails_with(EIO);
+    }
+}
+
+#[test]
+fn a_signalled_task_has_failed_whatever_its_status() {
+    let cluster = start();
+    let line =
+        "trap 'exit 0' TERM; echo > a.vis; echo > a.exit; echo ready; while :; do sleep 0.05; done";
+    let mut writer = cluster.task(0, "ingest", line);
+    writer.wait_for_output("ready");
+    writer.signal(Signal::TERM);
+    assert!(writer.fails().contains("a.vis"), "weir run names what it had committed");
+    cluster.task(1, "calibrate", "cat a.exit").fails_with(EIO);
+    cluster.task(1, "calibrate", "cat a.vis").succeeds();
+}
+
+#[test]
+fn a_file_follows_the_fate_of_the_one_it_comes_after() {
+    let cluster = start();
+    let mut good = cluster.task(0, "ingest", "{ echo open >&2; read -r; } 2>&1 > a.vis");
+    let mut lost = cluster.task(2, "ingest", "{ echo open >&2; read -r; } 2>&1 > b.vis");
+    good.wait_for_output("open");
+    lost.wait_for_output("open");
+    let _writer = cluster.task(1, "ingest", "echo a > a.after; echo b > b.after");
+    let [mut a, mut b] =
+        ["cat a.after", "cat b.after"].map(|line| cluster.task(0, "calibrate", line));
+    a.assert_blocked();
+    b.assert_blocked();
+    cluster.kill(2);
+    b.fails_with(EIO);
+    good.send_line("");
+    assert_eq!(a.succeeds(), "a\n");
+}
+
+#[test]
+fn a_second_node_cannot_write_a_growing_file() {
+    let cluster = start();
+    let mut writer = cluster.task(0, "ingest", "{ echo mine; read -r; } > a.vis");
+    cluster.wait_safe_bytes(1, "a.vis", 5);
+    cluster.task(1, "ingest", "echo theirs > a.vis").fails_with("busy");
+    cluster.task(1, "ingest", "echo theirs >> a.vis").fails_with("busy");
+    writer.send_line("");
+    writer.succeeds();
+    assert_eq!(cluster.task(2, "calibrate", "cat a.vis").succeeds(), "mine\n");
+}
+
+#[test]
+fn only_a_reader_that_succeeds_frees_a_file() {
+    let cluster = start();
+    cluster.task(0, "ingest", "echo data > a.once").succeeds();
+    cluster.task(1, "calibrate", "cat a.once; exit 1").fails();
+    let mut lost = cluster.task(2, "calibrate", "cat a.once; read -r");
+    lost.wait_for_output("data");
+    cluster.kill(2);
+    assert_eq!(cluster.task(1, "calibrate", "cat a.once").succeeds(), "data\n");
+    wait_until("the file to be freed", || {
+        !cluster.task(0, "calibrate", "cat a.once").wait().status.success()
+    });
+}
+
+#[test]
+fn a_file_is_saved_even_if_its_writers_node_dies_right_after_the_commit() {
+    let cluster = start();
+    cluster.task(0, "ingest", "head -c 30M /dev/urandom | tee \"$SCRATCH/a\" > a.exit").succeeds();
+    cluster.wipe(0);
+    let saved = cluster.root().join("results/a.exit");
+    wait_until("the saved copy", || saved.exists());
+    assert!(fs::read(saved).unwrap() == fs::read(cluster.scratch().join("a")).unwrap());
+}
+
+#[test]
+fn open_handles_keep_a_generation_that_is_replaced() {
+    let cluster = Cluster::builder(WEIR, PIPELINE).nodes(4).start();
+    let sum = cluster.task(0, "ingest", "head -c 20M /dev/urandom | tee a.vis | cksum").succeeds();
+    let hold =
+        |node| cluster.task(node, "calibrate", "exec 3<a.vis; echo open; read -r; cksum <&3");
+    let mut holders = [0, 1, 2, 3].map(hold);
+    holders.iter_mut().for_each(|holder| _ = holder.wait_for_output("open"));
+    cluster.task(0, "ingest", "echo new > a.vis").succeeds();
+    for mut holder in holders {
+        holder.assert_blocked();
+        holder.send_line("");
+        assert_eq!(holder.succeeds(), format!("open\n{sum}"));
+    }
+}

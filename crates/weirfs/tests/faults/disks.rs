@@ -1,0 +1,122 @@
+//! Disks that are old, empty, damaged or full.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use weir_faults::pattern;
+use weir_faults::record::{Fault, Op};
+use weir_faults::rules::Step;
+use weir_faults::workload::{Job, Plan, Writing};
+use weir_testkit::Cluster;
+
+use crate::{busy_trial, commit_files, conclude, idle_trial, nodes, read_files};
+
+/// Flips a bit in each 64 KiB of a node's files where `is_target` likes the bytes, and counts them.
+fn damage(cluster: &Cluster, node: usize, is_target: fn(&[u8]) -> bool) -> usize {
+    let mut flipped = 0;
+    for path in cluster.sandbox().files_under(cluster.data_dir(node)) {
+        let Ok(file) = File::options().read(true).write(true).open(path) else { continue };
+        for offset in (100..file.metadata().unwrap().len()).step_by(64 << 10) {
+            let mut bytes = [0; 64];
+            if file.read_exact_at(&mut bytes, offset).is_ok() && is_target(&bytes) {
+                file.write_all_at(&[bytes[0] ^ 4], offset).unwrap();
+                flipped += 1;
+            }
+        }
+    }
+    flipped
+}
+
+#[test]
+fn a_node_returns_with_an_empty_disk_and_its_vote_is_needed_at_once() {
+    let trial = busy_trial(nodes(3), 31);
+    for node in 0..3 {
+        trial.inflict(Fault::Crash, &[node], |cluster| cluster.wipe(node));
+        trial.progress();
+        trial.revive(node);
+    }
+    conclude(trial);
+}
+
+#[test]
+fn a_node_returns_with_an_old_disk() {
+    let trial = busy_trial(nodes(3).memory("32MiB"), 32);
+    let disk = trial.cluster.data_dir(0).display().to_string();
+    let rewritten = commit_files(&trial, 0, "old/rewritten", 4, 12 << 20);
+    commit_files(&trial, 0, "old/deleted", 1, 1000);
+    trial.crash(0);
+    trial.cluster.shell(1, &format!("cp -a '{disk}' \"$SCRATCH/old\"")).succeeds();
+    trial.revive(0);
+
+    // The other two forget nothing, but only this node and one of them learn what follows.
+    trial.crash(1);
+    commit_files(&trial, 0, "old/rewritten", 4, 1000);
+    trial.cluster.task(0, "ingest", "rm -r old/deleted").succeeds();
+    trial.progress();
+    trial.revive(1);
+
+    trial.crash(0);
+    trial.cluster.shell(1, &format!("rm -r '{disk}'; mv \"$SCRATCH/old\" '{disk}'")).succeeds();
+    trial.heal(&[0], |cluster| cluster.spawn_node(0, &[]));
+    assert!(read_files(&trial, 0, &rewritten));
+    assert_eq!(trial.cluster.task(0, "watch", "ls old").succeeds(), "rewritten\n");
+    trial.wait_calm();
+
+    trial.crash(2);
+    trial.progress();
+    assert!(read_files(&trial, 0, &rewritten));
+    conclude(trial);
+}
+
+#[test]
+fn the_other_holder_serves_what_is_damaged_on_one_disk() {
+    let trial = busy_trial(nodes(3).memory("32MiB"), 33);
+    let paths = commit_files(&trial, 0, "spilled/files", 12, 8 << 20);
+    assert!(damage(&trial.cluster, 0, pattern::is_data) > 100, "too little was on the disk");
+    assert!((0..3).all(|node| read_files(&trial, node, &paths)));
+    trial.progress();
+    conclude(trial);
+}
+
+#[test]
+fn a_cluster_comes_up_whole_with_one_disk_damaged_throughout() {
+    let mut trial = busy_trial(nodes(3), 35);
+    trial.end_night();
+    trial.cluster.weir(&["down"]).succeeds();
+    assert!(damage(&trial.cluster, 0, |_| true) > 0);
+    trial.cluster.restart();
+    trial.audit();
+    trial.wait_calm();
+    trial.start_night(Plan::endless("morning", 36));
+    conclude(trial);
+}
+
+#[test]
+fn a_full_cluster_stalls_its_writers_survives_a_crash_and_drains() {
+    let mut trial = idle_trial(nodes(4).memory("32MiB").spill("32MiB"));
+    trial.start_night(Plan { scans: 12, ..Plan::endless("night", 37) });
+    trial.end_night();
+    let ballast = commit_files(&trial, 0, "full/ballast", 4, 6 << 20);
+
+    // With the ballast, this is more than its node can hold.
+    let files = vec![("full/late/file.close".to_owned(), 40 << 20)];
+    let writer = trial.launcher.start(0, Step::Ingest, Job::Write(Writing::new(files)));
+    let follow = Job::Read { paths: vec!["full/late/file.close".to_owned()], call_bytes: 65_536 };
+    let follower = trial.launcher.start(1, Step::Calibrate, follow);
+    trial.wait_calls(&writer, "a stalled write", |calls| {
+        calls.iter().any(|call| {
+            let waited_ns = weir_faults::record::now_ns() - call.began_ns;
+            matches!(call.op, Op::Write { .. })
+                && call.outcome.is_none()
+                && waited_ns > 2_000_000_000
+        })
+    });
+    trial.crash(3);
+    assert!((0..3).all(|node| read_files(&trial, node, &ballast)), "reads go on while it is full");
+    trial.audit();
+
+    trial.cluster.task(2, "ingest", "rm -r full/ballast").succeeds();
+    assert!(writer.succeeded() && follower.succeeded());
+    trial.revive(3);
+    conclude(trial);
+}

@@ -1,0 +1,79 @@
+//! Links that are cut or damaged. Each node has its own network namespace, which needs root.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use weir_faults::record::Fault;
+use weir_testkit::{Builder, Network, wait_until};
+
+use crate::silence::cut_off;
+use crate::{busy_trial, conclude, nodes};
+
+fn partition(count: usize, victims: &[usize], seed: u64, cut: fn(&Network, &[usize], &[usize])) {
+    let trial = busy_trial(nodes(count).separate_networks(), seed);
+    let others = trial.others(victims);
+    cut_off(&trial, victims, |c| cut(&c.network(), victims, &others), |c| c.network().heal());
+    conclude(trial);
+}
+
+#[test]
+fn a_node_is_cut_off() {
+    partition(3, &[0], 21, |network, victims, others| network.partition(victims, others));
+}
+
+#[test]
+fn a_node_hears_but_is_not_heard() {
+    partition(5, &[1], 22, |network, victims, others| network.drop_packets(victims, others));
+}
+
+#[test]
+fn a_node_is_heard_but_does_not_hear() {
+    partition(5, &[0], 23, |network, victims, others| network.drop_packets(others, victims));
+}
+
+/// The pair can still make two copies between them, but must not commit with them.
+#[test]
+fn two_nodes_are_cut_off_together() {
+    let trial = busy_trial(nodes(5).separate_networks(), 24);
+    let cut = |cluster: &weir_testkit::Cluster| cluster.network().partition(&[0, 4], &[1, 2, 3]);
+    // Files that only the pair holds are out of reach until it is back.
+    trial.inflict(Fault::Turmoil, &[0], |_| ());
+    cut_off(&trial, &[0, 4], cut, |cluster| cluster.network().heal());
+    conclude(trial);
+}
+
+#[test]
+fn one_link_is_cut_and_both_its_ends_reach_everyone_else() {
+    let trial = busy_trial(nodes(5).separate_networks(), 25);
+    trial.inflict(Fault::Turmoil, &[0, 1], |cluster| cluster.network().partition(&[0], &[1]));
+    sleep(Duration::from_secs(14));
+    trial.heal(&[0, 1], |cluster| cluster.network().heal());
+    trial.progress();
+    trial.wait_calm();
+    trial.progress();
+    conclude(trial);
+}
+
+fn damage_the_wire(settings: Builder, seed: u64) {
+    let trial = busy_trial(settings.separate_networks(), seed);
+    trial.inflict(Fault::Turmoil, &[0], |cluster| {
+        cluster.network().damage_packets(0, 900, 20);
+        cluster.network().damage_packets(0, 5, 400);
+    });
+    wait_until("damaged packets", || trial.cluster.network().damaged_packets(0) >= 100);
+    trial.heal(&[0], |cluster| cluster.network().heal());
+    trial.progress();
+    trial.wait_calm();
+    trial.progress();
+    conclude(trial);
+}
+
+#[test]
+fn damage_on_an_encrypted_wire_is_never_served() {
+    damage_the_wire(nodes(3), 26);
+}
+
+#[test]
+fn damage_on_a_plain_wire_is_never_served() {
+    damage_the_wire(nodes(3).arg("--no-encryption"), 27);
+}
