@@ -63,7 +63,7 @@ A wrong guess: that a node is in one tree only. A relay whose reader had closed 
 whichever holder hashed first, got a second set of children, and sent the file up to six times. The test with
 40 nodes caught this in 3 of 16 runs. A node now goes back to the holder that it asked before.
 
-## Sending without a copy (measured, and rejected)
+## Sending without a copy (rejected, then measured again and kept)
 
 A C program moved 512 KiB calls over four loopback connections on 8 cores, copying each into a 256 MiB arena
 first and out of another afterwards, as weir does. Two runs, on a machine that was busy with other work:
@@ -75,5 +75,31 @@ first and out of another afterwards, as weir does. Two runs, on a machine that w
 | `vmsplice` and `splice` | 19.5, 14.3 | 0.11, 0.16 | 0.19, 0.25 |
 | `sendfile` from a memfd arena | 16.4, 14.5 | 0.23, 0.25 | 0.20, 0.22 |
 
-Splicing moves the cost to the receiver and saves nothing in all. It would also need every slice pinned
-until the peer had read it. weir uses vectored writes. On a real network card the answer may differ.
+Splicing seemed only to move the cost to the receiver, so it was rejected. That was a wrong model: there
+the thread that filled the arena also sent it, from its own core's cache. In weir another thread sends.
+With no fill just before, the same program made 16.7 GB/s with `write` and 23.4 with `vmsplice`.
+
+So it was tried in the real data plane: two nodes in one process, four pairs on 8 cores, every byte copied
+in and out, no mount. The two builds ran alternately on a busy machine, so only the CPU time means much.
+
+| CPU-s/GB | Vectored writes | Lent pages |
+|---|---|---|
+| 1 MiB calls | 0.51, 0.55, 0.77, 0.56 | 0.41, 0.52, 0.41, 0.39 |
+| 64 KiB calls | 0.53, 0.58 | 0.45, 0.48 |
+
+It is kept for connections without encryption. Its price: a lent slice must stay pinned until the peer has
+*read* it, which on loopback is later than TCP's acknowledgement, so links exchange marks. A sixteenth of
+memory and 8 pipes bound the loans, and past either a link copies as before.
+
+## What encryption cost
+
+The same pairs with TLS spent a fifth of their time in `recv`, of which only a third was copying: rustls
+asks for as little as 4 KiB a call. Medians of three, CPU-s/GB:
+
+| Read buffer under TLS, write limit | none, 64 KiB | 64, 64 | 64, 256 (kept) | 256, 256 |
+|---|---|---|---|---|
+| | 0.84 | 0.80 | 0.72 | 0.70 |
+
+The last is not worth four times the memory for each connection. What remains is three copies inside rustls.
+Records of weir's own, sealed straight from the arena, would avoid them, but home-made cryptographic framing
+is a poor trade for a tenth of the CPU. The kernel here has no TLS offload.

@@ -14,7 +14,7 @@ use weir_net::Net;
 use weir_store::Store;
 
 use crate::file::{File, State};
-use crate::link::Links;
+use crate::link::{Links, Loans};
 use crate::placement::Placement;
 use crate::{Catalog, ReadError, repair};
 
@@ -28,6 +28,7 @@ pub struct Engine {
     pub net: Net,
     pub catalog: Arc<dyn Catalog>,
     pub links: Links,
+    pub loans: Loans,
     pub placement: Placement,
     pub counts: Counts,
     pub repairs: Semaphore,
@@ -73,6 +74,7 @@ impl Engine {
             net,
             catalog: catalog.clone(),
             links: Links::default(),
+            loans: Loans::default(),
             placement: Placement::default(),
             counts: Counts::default(),
             repairs: Semaphore::new(repair::PERMITS as usize),

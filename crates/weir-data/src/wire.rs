@@ -21,6 +21,9 @@ const MAX_MESSAGE_BYTES: u32 = FRAME_BYTES as u32 + 64;
 pub enum Message {
     Ping,
     Pong,
+    /// Asks for the same number back, once everything before it has been read.
+    Mark(u64),
+    Marked(u64),
     Bytes(Bytes),
     ToServer(GenId, ToServer),
     ToFetcher(GenId, ToFetcher),

@@ -2,6 +2,7 @@
 //!
 //! A link never resends. When it breaks, each file bound to it is told, and starts over on another.
 
+mod lend;
 mod pool;
 mod receive;
 mod send;
@@ -20,9 +21,11 @@ use tokio::time::{sleep, timeout};
 use weir_core::{GenId, NodeId};
 use weir_net::{Conn, Lane};
 
+use self::lend::Lent;
+pub use self::lend::Loans;
 pub use self::pool::Links;
 pub use self::send::Batch;
-use self::send::Outgoing;
+use self::send::{Outgoing, Socket};
 use crate::engine::{Engine, TICK, Timer};
 use crate::file::File;
 use crate::wire::{Message, Remains};
@@ -46,6 +49,7 @@ pub struct Link {
     dialled: bool,
     queue: Mutex<Queue>,
     outgoing: Mutex<Option<Outgoing>>,
+    lent: Mutex<Lent>,
     dead: AtomicBool,
     /// Whether any byte has come in, or gone out, since the last tick.
     heard: AtomicBool,
@@ -86,6 +90,7 @@ impl Link {
             dialled,
             queue: Mutex::default(),
             outgoing: Mutex::default(),
+            lent: Mutex::default(),
             dead: false.into(),
             heard: false.into(),
             spoke: false.into(),
@@ -134,12 +139,12 @@ impl Link {
         match conn {
             Conn::Plain(tcp) => {
                 let (from, to) = tcp.into_split();
-                self.start_sending(Box::pin(to));
+                self.start_sending(Socket::Plain(to, None));
                 self.receive(from).await
             }
             encrypted => {
                 let (from, to) = tokio::io::split(encrypted);
-                self.start_sending(Box::pin(to));
+                self.start_sending(Socket::Encrypted(to));
                 self.receive(from).await
             }
         }
@@ -150,6 +155,7 @@ impl Link {
         let (mut unused_ticks, mut mute_ticks) = (0, 0);
         loop {
             sleep(TICK).await;
+            self.mark_after(1);
             let heard = self.heard.swap(false, Relaxed);
             let quiet_ticks = if heard { 0 } else { self.quiet_ticks() + 1 };
             mute_ticks = if self.spoke.swap(false, Relaxed) { 0 } else { mute_ticks + 1 };
@@ -181,6 +187,7 @@ impl Link {
         !(queue.bound.is_empty() && queue.calls.is_empty())
             || self.sending.load(Relaxed)
             || self.receiving.load(Relaxed)
+            || self.has_lent()
     }
 
     /// Waits for the link to be used again, and says whether it is to stay open.

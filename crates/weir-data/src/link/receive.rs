@@ -107,6 +107,8 @@ impl Link {
         let engine = &self.engine;
         match message {
             Message::Ping => self.send(&Message::Pong),
+            Message::Mark(mark) => self.send(&Message::Marked(mark)),
+            Message::Marked(mark) => self.take_back(mark),
             Message::Pong | Message::Bytes(_) => {}
             Message::ToServer(id, message) => {
                 engine.update(id, |state, file| state.hear_fetcher(file, self, message));

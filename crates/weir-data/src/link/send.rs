@@ -11,10 +11,13 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
-use tokio::io::AsyncWrite;
+use tokio::io::{AsyncWrite, WriteHalf};
+use tokio::net::tcp::OwnedWriteHalf;
+use weir_net::Conn;
 use weir_store::Slice;
 
 use super::Link;
+use super::lend::{Piped, poll_head};
 use crate::file::File;
 use crate::wire::{Bytes, Message};
 
@@ -25,8 +28,13 @@ const BATCH_PARTS: usize = 64;
 /// ones are left to the link's task, and so gather into batches.
 const LONE_GAP: Duration = Duration::from_micros(100);
 
+pub(super) enum Socket {
+    Plain(OwnedWriteHalf, Option<Piped>),
+    Encrypted(WriteHalf<Conn>),
+}
+
 pub(super) struct Outgoing {
-    socket: Pin<Box<dyn AsyncWrite + Send>>,
+    socket: Socket,
     batch: Batch,
     /// The sending task's, so that it finishes what another thread could not.
     waker: Waker,
@@ -105,7 +113,7 @@ impl Batch {
 
 impl Link {
     /// Sending is a task of its own, so that a link can be busy both ways on two cores.
-    pub(super) fn start_sending(self: &Arc<Self>, socket: Pin<Box<dyn AsyncWrite + Send>>) {
+    pub(super) fn start_sending(self: &Arc<Self>, socket: Socket) {
         let link = self.clone();
         self.engine.spawn(async move {
             let _closer = Closer(&link);
@@ -168,13 +176,13 @@ impl Link {
 
     fn poll_write(
         &self,
-        socket: &mut Pin<Box<dyn AsyncWrite + Send>>,
+        socket: &mut Socket,
         batch: &mut Batch,
         cx: &mut Context<'_>,
     ) -> Poll<io::Result<()>> {
         self.sending.store(true, Relaxed);
         while !batch.parts.is_empty() {
-            let written = ready!(socket.as_mut().poll_write_vectored(cx, &batch.unwritten()))?;
+            let written = ready!(self.poll_some(socket, batch, cx))?;
             if written == 0 {
                 return Poll::Ready(Err(closed()));
             }
@@ -182,9 +190,42 @@ impl Link {
             self.spoke.store(true, Relaxed);
             self.engine.counts.sent_bytes.fetch_add(written as u64, Relaxed);
         }
-        ready!(socket.as_mut().poll_flush(cx))?;
+        if let Socket::Encrypted(tls) = socket {
+            ready!(Pin::new(tls).poll_flush(cx))?;
+        }
         self.sending.store(false, Relaxed);
         Poll::Ready(Ok(()))
+    }
+
+    /// Writes from the front of the batch, and says how much.
+    fn poll_some(
+        &self,
+        socket: &mut Socket,
+        batch: &Batch,
+        cx: &mut Context<'_>,
+    ) -> Poll<io::Result<usize>> {
+        let (tcp, piped) = match socket {
+            Socket::Plain(tcp, piped) => (tcp, piped),
+            Socket::Encrypted(tls) => {
+                return Pin::new(tls).poll_write_vectored(cx, &batch.unwritten());
+            }
+        };
+        match (batch.parts.front(), batch.parts.get(1)) {
+            _ if piped.is_some() => {}
+            (Some(Part::Slice(slice)), _) if self.may_lend(slice.len() - batch.written) => {
+                *piped = self.lend(slice.clone().part(batch.written..slice.len()));
+            }
+            (Some(head @ Part::Messages(_)), Some(Part::Slice(next)))
+                if self.may_lend(next.len()) =>
+            {
+                return poll_head(tcp.as_ref(), &batch.part(head)[batch.written..], cx);
+            }
+            _ => {}
+        }
+        match piped {
+            Some(_) => self.poll_drain(tcp.as_ref(), piped, cx),
+            None => Pin::new(tcp).poll_write_vectored(cx, &batch.unwritten()),
+        }
     }
 
     /// Gives `file` a turn to send: on this thread if the link is idle, to save waking another.
@@ -217,5 +258,6 @@ impl Drop for Closer<'_> {
     fn drop(&mut self) {
         self.0.close();
         *self.0.outgoing.lock() = None;
+        self.0.take_back(u64::MAX);
     }
 }
