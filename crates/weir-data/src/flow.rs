@@ -54,7 +54,7 @@ pub struct Flow {
 enum Load {
     Idle,
     Running,
-    Done(u64, Slices),
+    Done(u64, Box<Slices>),
 }
 
 /// The part of `range` that one turn may send: up to the next frame boundary.
@@ -85,7 +85,7 @@ impl Flow {
     /// Sends what has been loaded from disk since the last turn, and says if there was any.
     pub fn send_loaded(&mut self, file: &File, session: Option<u64>, batch: &mut Batch) -> bool {
         match std::mem::replace(&mut self.load, Load::Idle) {
-            Load::Done(offset, slices) => frame(file, session, offset, slices, batch) > offset,
+            Load::Done(offset, slices) => frame(file, session, offset, *slices, batch) > offset,
             other => {
                 self.load = other;
                 false
@@ -147,7 +147,7 @@ impl State {
         if let Some(flow) = flows.find(|flow| flow.token == token) {
             let loaded_bytes: usize = slices.iter().map(|slice| slice.len()).sum();
             flow.owed.add(offset + loaded_bytes as u64..offset + len as u64);
-            flow.load = Load::Done(offset, slices);
+            flow.load = Load::Done(offset, Box::new(slices));
         }
     }
 }

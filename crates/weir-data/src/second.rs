@@ -221,6 +221,8 @@ impl State {
     fn start_second(&mut self, file: &File, link: &Arc<Link>, node: Incarnation, has_reader: bool) {
         let Some(home) = &mut self.home else { return };
         home.second = Some(Second { node, confirmed: None, has_reader, resumes: 0 });
+        // A `Vec` would make room for four, in each of thousands of open files.
+        self.pushes.reserve_exact(1);
         self.pushes.push(Push::start(file, link, home.blob.clone(), home.keep(node)));
     }
 

@@ -89,6 +89,7 @@ impl State {
         if !pushed {
             flow.owed.add(first);
         }
+        self.serves.reserve_exact(1);
         self.serves.push(Serve { flow, route });
         ToFetcher::Opened { pushed }
     }

@@ -74,6 +74,7 @@ impl Node {
         let (store, copies) =
             Store::open(&spec.data_dir.join(SPILL_DIR), memory_bytes, spill_bytes)
                 .map_err(in_data_dir)?;
+        store.cap_process();
         let disk = Recovered { logs: records.to_logs(), copies: copies.clone() };
         let core = Core::new(config(&cluster, &spec), disk, clock::now());
         let shell = Arc::new(Shell::new(core.map_err(io::Error::other)?));

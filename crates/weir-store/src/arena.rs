@@ -76,7 +76,7 @@ impl Arena {
             sizes().map_while(|size| free.take(size, claim.floor_pieces())).collect();
         if starts.len() < lens.len() {
             starts.into_iter().zip(sizes()).for_each(|(start, size)| free.give(start, size));
-            if claim != Claim::Records {
+            if claim != Claim::Overhead {
                 self.budget.keeper.ring();
             }
             return Err(Shortage::Memory);

@@ -62,8 +62,8 @@ pub enum Claim {
     Write(Class),
     Load,
     ReadAhead,
-    /// Memory that is left unused, to make up for the records of spilled extents.
-    Records,
+    /// Memory that is left unused, to make up for what the heap takes.
+    Overhead,
 }
 
 impl Claim {
@@ -76,13 +76,13 @@ impl Claim {
             Self::Load => 0,
             Self::Write(Class::Cache) => RESERVED_PIECES - 5,
             Self::ReadAhead => 6,
-            Self::Write(_) | Self::Records => RESERVED_PIECES,
+            Self::Write(_) | Self::Overhead => RESERVED_PIECES,
         }
     }
 
     fn queue(self) -> usize {
         match self {
-            Self::Load | Self::ReadAhead | Self::Records => 0,
+            Self::Load | Self::ReadAhead | Self::Overhead => 0,
             Self::Write(Class::Cache) => 1,
             Self::Write(Class::Repair) => 2,
             Self::Write(Class::Home { rank }) => 3 + 2 * rank.min(MAX_RANK) as usize,
@@ -148,6 +148,7 @@ impl Budget {
     pub fn admit(&self, claim: Claim, bytes: usize) -> Result<(), Shortage> {
         match claim {
             Claim::Write(class) if self.room_bytes(class) < bytes as u64 => Err(Shortage::Room),
+            Claim::Overhead => self.admit(Claim::Write(Class::Home { rank: 0 }), bytes),
             _ => Ok(()),
         }
     }

@@ -4,11 +4,10 @@ use std::path::Path;
 
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
+use crate::OVERHEAD_BYTES;
 use crate::disk::available_bytes;
 
 const MIB: u64 = 1 << 20;
-/// What a server may use beside its cap.
-const OVERHEAD_BYTES: u64 = 96 * MIB;
 
 /// One node's caps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

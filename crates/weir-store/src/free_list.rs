@@ -37,6 +37,10 @@ impl FreeList {
         self.whole_pieces() * PIECE_BYTES + self.scrap_bytes
     }
 
+    pub fn touched_bytes(&self) -> usize {
+        self.untouched * PIECE_BYTES
+    }
+
     /// Whether more pages should be backed ahead of use. The lead grows with what is in use, so that
     /// an idle server stays small.
     pub fn wants_faulting(&self) -> bool {

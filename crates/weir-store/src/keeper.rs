@@ -9,9 +9,9 @@ use std::{io, thread};
 use parking_lot::Mutex;
 
 use crate::PIECE_BYTES;
-use crate::arena::Blank;
-use crate::budget::{Claim, RESERVED_PIECES};
+use crate::budget::RESERVED_PIECES;
 use crate::disk::MAX_BATCH_BYTES;
+use crate::overhead::{self, Overhead};
 use crate::spill::Batch;
 use crate::store::Shared;
 use crate::victims::Victims;
@@ -22,11 +22,6 @@ pub const SPILLERS: usize = 4;
 const TRUST: Duration = Duration::from_millis(100);
 /// How long a failing disk is left alone.
 const RETRY: Duration = Duration::from_secs(1);
-
-/// What the record of one spilled extent takes on the heap, with its list's spare room.
-const RECORD_BYTES: usize = 160;
-/// How much of such records is not charged to the cap.
-const FREE_RECORD_BYTES: usize = 16 << 20;
 
 /// The disk work that is under way.
 #[derive(Default)]
@@ -48,8 +43,7 @@ struct Keeper {
     measured_at: Instant,
     /// What the allowance and the file system let the folder hold.
     disk_limit_bytes: u64,
-    /// Pieces that are kept empty, so that the heap can grow by as much.
-    withheld: Vec<Blank>,
+    overhead: Overhead,
 }
 
 pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
@@ -61,7 +55,7 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
         rest_until: now,
         measured_at: now,
         disk_limit_bytes: 0,
-        withheld: Vec::new(),
+        overhead: Overhead::default(),
     };
     keeper.measure_disk();
     let thread = thread::Builder::new().name("weir-keeper".into()).spawn(move || keeper.run())?;
@@ -73,10 +67,11 @@ impl Keeper {
     fn run(mut self) {
         while !self.shared.disk.is_closed() {
             self.reclaim();
-            self.pay_for_records();
             if self.measured_at.elapsed() > TRUST {
                 self.measure_disk();
+                self.overhead.measure(&self.shared);
             }
+            self.overhead.withhold(&self.shared);
             if self.free_memory() || self.shared.arena.fault_ahead() {
                 continue;
             }
@@ -92,31 +87,10 @@ impl Keeper {
         }
     }
 
-    fn record_pieces(&self) -> usize {
-        let bytes = self.shared.budget.slots.load(Relaxed) * RECORD_BYTES;
-        bytes.saturating_sub(FREE_RECORD_BYTES) / PIECE_BYTES
-    }
-
-    fn max_record_pieces(&self) -> usize {
-        self.shared.budget.memory_bytes / PIECE_BYTES / 2
-    }
-
-    /// Takes out of the arena what the records of spilled extents take on the heap.
-    fn pay_for_records(&mut self) {
-        let pieces = self.record_pieces().min(self.max_record_pieces());
-        self.withheld.truncate(pieces);
-        while self.withheld.len() < pieces
-            && let Ok(mut blanks) = self.shared.arena.take(&[PIECE_BYTES], Claim::Records)
-        {
-            blanks.iter_mut().for_each(Blank::release_pages);
-            self.withheld.extend(blanks);
-        }
-    }
-
     fn measure_disk(&mut self) {
         let Shared { budget, disk, errands, .. } = &*self.shared;
         let spilled = budget.spilled_bytes.load(Relaxed);
-        let can_record = self.record_pieces() < self.max_record_pieces();
+        let can_record = overhead::can_record_more(budget);
         let free = if can_record { disk.free_bytes().unwrap_or(0) } else { 0 };
         self.disk_limit_bytes = disk.allowance_bytes.min(spilled + free);
         self.measured_at = Instant::now();

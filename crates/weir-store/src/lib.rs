@@ -14,6 +14,7 @@ mod disk;
 mod extents;
 mod free_list;
 mod keeper;
+mod overhead;
 mod saved;
 mod spill;
 mod store;
@@ -33,6 +34,8 @@ pub const PIECE_BYTES: usize = 512 << 10;
 pub const MAX_CALL_BYTES: usize = 4 * PIECE_BYTES;
 /// The smallest memory cap that leaves room for writers beside the reserves.
 pub const MIN_MEMORY_BYTES: u64 = 16 << 20;
+/// What a server may have resident beside its cap.
+pub const OVERHEAD_BYTES: u64 = 96 << 20;
 /// The version of the files in the spill folder.
 pub const SPILL_FORMAT: u32 = 1;
 

@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -47,6 +47,8 @@ pub(crate) struct Shared {
     pub unsealed: AtomicUsize,
     /// How far ahead of each reader bytes are loaded and kept.
     pub window_bytes: AtomicU64,
+    /// Whether the whole process is to stay near the cap.
+    pub caps_process: AtomicBool,
     /// Held while the index changes.
     pub index: Mutex<()>,
     serial: AtomicU64,
@@ -101,6 +103,7 @@ impl Store {
             resident: Mutex::default(),
             unsealed: AtomicUsize::new(0),
             window_bytes: AtomicU64::new(window_for(budget.memory_bytes, 1)),
+            caps_process: AtomicBool::new(false),
             index: Mutex::new(()),
             serial: AtomicU64::new(1),
             opened_at: Instant::now(),
@@ -123,7 +126,12 @@ impl Store {
 
     /// An empty blob that cannot be looked up, and goes with its last reference.
     pub fn detached(&self, id: GenId, class: Class) -> Arc<Blob> {
-        Blob::new(&self.0.shared, id, class)
+        let blob = Blob::new(&self.0.shared, id, class);
+        if blob.serial.is_multiple_of(256) {
+            // Files cost heap even while they are empty.
+            self.0.shared.budget.keeper.ring();
+        }
+        blob
     }
 
     /// Makes `blob` the one that is held under its id.
@@ -156,6 +164,12 @@ impl Store {
     pub fn set_last_rank(&self, rank: u8) {
         self.0.shared.budget.last_rank.store(rank, Relaxed);
         self.0.shared.budget.freed();
+    }
+
+    /// Shrinks the arena, by up to half, whenever the rest of this process would take it more than
+    /// [`OVERHEAD_BYTES`](crate::OVERHEAD_BYTES) over the cap. For a process with one store.
+    pub fn cap_process(&self) {
+        self.0.shared.caps_process.store(true, Relaxed);
     }
 
     pub fn usage(&self) -> Usage {

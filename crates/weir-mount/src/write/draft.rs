@@ -305,6 +305,11 @@ impl Draft {
                 never = self.watch_others(&fs.node, &terms) => match never {},
             }
         };
+        // Boxed, like the rarer waits, so that thousands of open files do not each carry their state.
+        Box::pin(self.log(&fs, decided)).await;
+    }
+
+    async fn log(self: &Arc<Self>, fs: &Fs, decided: Ending) {
         let logged = match decided {
             Ok(()) => match self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await {
                 Ok(_) | Err(Refusal::NotFound) => Ok(()),
@@ -321,15 +326,16 @@ impl Draft {
         }
         fs.drafts.remove(&self.id);
         let tasks = self.state.borrow().tasks.clone();
-        tasks.iter().for_each(|task| task.settled(&self, logged.as_ref().err()));
+        tasks.iter().for_each(|task| task.settled(self, logged.as_ref().err()));
         self.update(|state| state.phase = Phase::Logged(logged));
     }
 
     /// Returns if another node deletes it, after which it need not outlive its handles.
     async fn deleted(&self, node: &Node) {
-        let (place, entry) = (self.link.place(), self.link.last_entry());
-        match entry.generation(self.id).map(|generation| node.open(place.dir, generation)) {
-            Some(Ok(reader)) if reader.fate().await == Fate::Gone => {}
+        let dir = self.link.place().dir;
+        let opened = self.link.last_entry().generation(self.id).map(|found| node.open(dir, found));
+        match opened {
+            Some(Ok(reader)) if Box::pin(reader.fate()).await == Fate::Gone => {}
             _ => pending().await,
         }
     }
@@ -337,12 +343,14 @@ impl Draft {
     /// Follows what the rule needs from the rest of the cluster.
     async fn watch_others(&self, node: &Node, terms: &Terms) -> std::convert::Infallible {
         match (&terms.commit, &terms.step) {
-            (FileCommit::After(_), _) => match await_all(node, &terms.prerequisites).await {
-                Ok(()) => {
-                    self.update(|state| state.facts.prerequisites_met |= state.terms == *terms)
+            (FileCommit::After(_), _) => {
+                match Box::pin(await_all(node, &terms.prerequisites)).await {
+                    Ok(()) => {
+                        self.update(|state| state.facts.prerequisites_met |= state.terms == *terms)
+                    }
+                    Err(error) => self.fail(&error.to_string()),
                 }
-                Err(error) => self.fail(&error.to_string()),
-            },
+            }
             (FileCommit::Closes(_), Some(step)) => {
                 let mut changes = node.roster_changes();
                 loop {

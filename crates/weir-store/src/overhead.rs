@@ -1,0 +1,71 @@
+//! Making the cap hold for what is outside the arena, by leaving as much of the arena empty.
+//!
+//! Open files, the catalog and the records of spilled extents all live on the heap, and grow with
+//! the load. Up to a point they fit in the allowance beside the cap.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::arena::Blank;
+use crate::budget::{Budget, Claim};
+use crate::store::Shared;
+use crate::{OVERHEAD_BYTES, PIECE_BYTES};
+
+/// What the record of one spilled extent takes on the heap, with its list's spare room.
+const RECORD_BYTES: usize = 160;
+/// The part of the allowance that is for such records.
+const FREE_RECORD_BYTES: usize = 16 << 20;
+/// For what the heap may grow by before it is measured again.
+const MARGIN_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+pub struct Overhead {
+    /// Whole pieces, whose pages the kernel has back.
+    withheld: Vec<Blank>,
+    /// How far the rest of the process was over its allowance when last measured.
+    excess_bytes: usize,
+}
+
+impl Overhead {
+    pub fn measure(&mut self, shared: &Shared) {
+        if shared.caps_process.load(Relaxed)
+            && let Some(resident_bytes) = resident_bytes()
+        {
+            let arena_bytes =
+                shared.arena.free.lock().touched_bytes() - self.withheld.len() * PIECE_BYTES;
+            let allowed_bytes = arena_bytes + OVERHEAD_BYTES as usize - MARGIN_BYTES;
+            self.excess_bytes = resident_bytes.saturating_sub(allowed_bytes);
+        }
+    }
+
+    pub fn withhold(&mut self, Shared { arena, budget, .. }: &Shared) {
+        // With little or no spill, writers need most of the arena to get anywhere.
+        let capacity =
+            budget.spill_limit_bytes.load(Relaxed).saturating_add(budget.memory_bytes as u64);
+        let most_bytes = (budget.memory_bytes / 2).min((capacity / 4) as usize);
+        let pieces = self.excess_bytes.max(record_bytes(budget)).min(most_bytes) / PIECE_BYTES;
+        for mut piece in self.withheld.drain(pieces.min(self.withheld.len())..) {
+            // Measuring takes every piece that is not withheld to be resident.
+            piece.fill(0);
+        }
+        while self.withheld.len() < pieces
+            && let Ok(mut blanks) = arena.take(&[PIECE_BYTES], Claim::Overhead)
+        {
+            blanks.iter_mut().for_each(Blank::release_pages);
+            self.withheld.extend(blanks);
+        }
+    }
+}
+
+/// Whether the arena could make up for the records of more spilled extents.
+pub fn can_record_more(budget: &Budget) -> bool {
+    record_bytes(budget) < budget.memory_bytes / 2
+}
+
+fn record_bytes(budget: &Budget) -> usize {
+    (budget.slots.load(Relaxed) * RECORD_BYTES).saturating_sub(FREE_RECORD_BYTES)
+}
+
+fn resident_bytes() -> Option<usize> {
+    let figures = std::fs::read_to_string("/proc/self/statm").ok()?;
+    Some(figures.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
+}
