@@ -52,4 +52,15 @@ of congestion control to cubic, so it has the host's default (BBR here) and may 
 
 The systems differ a hundredfold in speed, so one amount of work is either too short to time or too long to wait for. An
 end marker would let writers stop by the clock, but a polling reader cannot tell an empty last file from one not yet written. Each
-measurement instead grows its count of files until a run lasts about a second. Those trial runs are also its warm-up.
+measurement instead grows its count of files until a run lasts most of a second. Those trial runs are also its warm-up.
+
+## Mistakes that the first runs showed
+
+- The spill benchmark divides by the writers' speed in memory, which I first took from fresh servers: 0.87 GB/s, because the first
+  touch of their memory dominates so short a night. That made spilling look nearly free. With the memory touched beforehand it is
+  1.6 GB/s.
+- I first took "written to disk" from `write_bytes` in `/proc/PID/io`. It showed 1.3 GB for a night in which nothing spilled and each
+  catalog was 1.1 MB. My guess is that each small append to the log is charged a whole large folio. The benchmark now uses the
+  servers' own count of spilled bytes.
+- The long night had a spill allowance as large as the night. When its readers fell behind on a busy host, it could have filled the
+  disk. The allowance is now 1 GiB a node.

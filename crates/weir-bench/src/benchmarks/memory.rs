@@ -135,19 +135,19 @@ fn disk_gb_per_s(lab: &Lab) -> Result<f64> {
 #[derive(clap::Args)]
 pub struct RetentionArgs {
     /// Memory for each of the three nodes
-    #[arg(long, default_value = "128MiB", value_parser = parse_bytes, value_name = "SIZE")]
+    #[arg(long, default_value = "64MiB", value_parser = parse_bytes, value_name = "SIZE")]
     memory: u64,
     /// The size of the night, in multiples of the cluster's memory
     #[arg(long, default_value_t = 100, value_parser = value_parser!(u16).range(1..))]
     times: u16,
     /// What each of the four writers writes in a second
-    #[arg(long, default_value = "250MB", value_parser = parse_bytes, value_name = "SIZE")]
+    #[arg(long, default_value = "125MB", value_parser = parse_bytes, value_name = "SIZE")]
     pace: u64,
 }
 
 pub fn retention(args: &RetentionArgs, lab: &Lab) -> Result<Table> {
     let bytes = args.memory.saturating_mul(u64::from(NODES) * u64::from(args.times));
-    let night = night_of(Night { pace: args.pace, chunk: 1_500_000, ..CYCLE }, bytes)?;
+    let night = night_of(Night { pace: args.pace, chunk: 800_000, ..CYCLE }, bytes)?;
     say(format_args!("Retention: a night of {} scans", night.scans));
     // Enough to show spilling if it happens, and too little to fill the disk if readers fall behind.
     let site = cluster(lab, args.memory, 1 << 30, &night)?;

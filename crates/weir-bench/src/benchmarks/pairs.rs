@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long, default_value = "150MB", value_parser = parse_bytes)]
     size: u64,
     /// About how long each run lasts
-    #[arg(long, default_value_t = 1000, value_name = "MS")]
+    #[arg(long, default_value_t = 600, value_name = "MS")]
     run_ms: u32,
     /// How many runs to take the median of
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u32).range(1..))]
