@@ -31,7 +31,8 @@ pub struct Engine {
     pub loans: Loans,
     pub placement: Placement,
     pub counts: Counts,
-    pub repairs: Semaphore,
+    pub repairs_in: Semaphore,
+    pub repairs_out: Arc<Semaphore>,
     files: Mutex<HashMap<GenId, Arc<File>>>,
     /// The files that have a writer here.
     pub growing: Mutex<HashMap<GenId, Arc<File>>>,
@@ -50,9 +51,11 @@ pub struct Counts {
     pub seconds_replaced: AtomicU64,
     pub damaged: AtomicU64,
     pub open_readings: AtomicU64,
+    /// Files whose linger timer is set.
+    pub lingering: AtomicU64,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Timer {
     Tick,
     Linger,
@@ -77,7 +80,8 @@ impl Engine {
             loans: Loans::default(),
             placement: Placement::default(),
             counts: Counts::default(),
-            repairs: Semaphore::new(repair::PERMITS as usize),
+            repairs_in: Semaphore::new(repair::PERMITS as usize),
+            repairs_out: Arc::new(Semaphore::new(repair::PERMITS as usize)),
             files: Mutex::default(),
             growing: Mutex::default(),
             timers: [ticks, lingers],
@@ -167,6 +171,7 @@ impl Engine {
 
     pub fn set_timer(&self, timer: Timer, id: GenId) {
         let delay = [TICK, LINGER][timer as usize];
+        self.counts.lingering.fetch_add(u64::from(timer == Timer::Linger), Relaxed);
         let _ = self.timers[timer as usize].send((Instant::now() + delay, id));
     }
 
@@ -179,6 +184,7 @@ impl Engine {
             if due > Instant::now() {
                 sleep_until(due).await;
             }
+            self.counts.lingering.fetch_sub(u64::from(timer == Timer::Linger), Relaxed);
             if let Some(file) = self.file(id) {
                 file.update(|state| state.timer_rang(timer));
             }

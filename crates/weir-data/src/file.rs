@@ -24,6 +24,9 @@ use crate::second::Home;
 use crate::serve::{Askers, Serve};
 use crate::wire::Bytes;
 
+/// The store caps cached bytes, but not the records of many tiny files.
+const MAX_LINGERING: u64 = 32_000;
+
 pub struct File {
     pub id: GenId,
     pub engine: Arc<Engine>,
@@ -179,7 +182,9 @@ impl State {
         }
         self.copy.take_if(|copy| copy.discarded);
         if self.fetch.is_some() || self.askers.is_some() {
-            if self.unused_since.get_or_insert_with(Instant::now).elapsed() < LINGER {
+            let has_place = self.timers_set[Timer::Linger as usize]
+                || file.engine.counts.lingering.load(Relaxed) < MAX_LINGERING;
+            if has_place && self.unused_since.get_or_insert_with(Instant::now).elapsed() < LINGER {
                 return self.set_timer(file, Timer::Linger);
             }
             (self.fetch, self.askers) = (None, None);

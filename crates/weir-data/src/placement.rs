@@ -72,14 +72,16 @@ impl Engine {
     ) -> Option<Incarnation> {
         let (me, now) = (self.net.me()?, Instant::now());
         let mut nodes = self.catalog.candidates().to_vec();
-        nodes.retain(|&node| {
-            node.node() != me && !is_avoided(node) && !self.links.is_suspect(node.node())
-        });
+        nodes.retain(|&node| node.node() != me && !is_avoided(node));
         let mut peers = self.placement.peers.lock();
         let is_recent = |node: &Incarnation, at: fn(&Peer) -> Option<Instant>, span| {
             peers.get(&node.node()).and_then(at).is_some_and(|at| now - at < span)
         };
         nodes.retain(|node| !is_recent(node, |peer| peer.full_at, FULL_FOR));
+        let is_trusted = |node: &Incarnation| !self.links.is_suspect(node.node());
+        if nodes.iter().any(is_trusted) {
+            nodes.retain(is_trusted);
+        }
         let has_read = |node: &Incarnation| is_recent(node, |peer| peer.read_at, AFFINITY);
         if let Some(&reader) = nodes.iter().find(|node| Some(node.node()) == expected) {
             return Some(reader);

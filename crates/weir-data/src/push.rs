@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
+use tokio::sync::OwnedSemaphorePermit;
 use weir_core::{Incarnation, Sum};
 use weir_store::Blob;
 
@@ -22,6 +23,8 @@ pub struct Push {
     pub flow: Flow,
     pub to: Incarnation,
     pub is_repair: bool,
+    /// A repair's share of what this node sends at a time.
+    pub permits: Option<OwnedSemaphorePermit>,
     blob: Arc<Blob>,
     stage: Stage,
     pub sent_bytes: u64,
@@ -59,6 +62,7 @@ impl Push {
             flow: Flow::new(file, link),
             to: keep.to,
             is_repair: keep.rank.is_none(),
+            permits: None,
             blob,
             stage: Stage::Offered,
             sent_bytes: 0,

@@ -10,10 +10,11 @@ use crate::ReadError;
 use crate::engine::{Engine, Report};
 use crate::file::{File, State};
 use crate::link::{Binding, Link};
-use crate::wire::{Message, ToServer};
+use crate::push::{Check, Push};
+use crate::wire::{Keep, Message, ToFetcher, ToServer};
 
-/// A repair takes a permit for each MiB, up to half of them. So two large files are fetched at a
-/// time, which leaves writers most of the network, or enough small ones to hide the round trips.
+/// A repair takes a permit for each MiB, up to half of them. So two large files move at a
+/// time each way, which leaves writers most of the network, or enough small ones to hide the round trips.
 pub const PERMITS: u32 = 16;
 /// A repair that gets nowhere for this long, such as for want of room, is given up.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
@@ -35,14 +36,36 @@ impl State {
     }
 }
 
+fn weight(sum: Sum) -> u32 {
+    (sum.bytes >> 20).clamp(1, u64::from(PERMITS / 2)) as u32
+}
+
+/// The holder's end. It has its own limit, since many nodes may want copies from one writer's node.
+pub fn send_copy(file: &Arc<File>, link: &Arc<Link>, to: Incarnation, sum: Sum) {
+    let (engine, id, link) = (file.engine.clone(), file.id, link.clone());
+    file.engine.spawn(async move {
+        let permits = engine.repairs_out.clone().acquire_many_owned(weight(sum)).await.ok();
+        engine.update(id, |state, file| {
+            let Some(copy) = state.copy.as_ref().filter(|copy| copy.sum() == Some(sum)) else {
+                return link.send(&Message::ToFetcher(id, ToFetcher::Absent { damaged: false }));
+            };
+            let expected_bytes = copy.blob.prefix();
+            let keep = Keep { to, rank: None, streamed: true, expected_bytes, resumes: None };
+            let mut push = Push::start(file, &link, copy.blob.clone(), keep);
+            push.want(Check { version: 0, len: sum.bytes, sum: Some(sum) });
+            push.permits = permits;
+            state.pushes.push(push);
+        });
+    });
+}
+
 pub async fn fetch_copy(
     engine: &Arc<Engine>,
     id: GenId,
     sum: Sum,
     mut from: Vec<Incarnation>,
 ) -> Result<(), ReadError> {
-    let weight = (sum.bytes >> 20).clamp(1, u64::from(PERMITS / 2)) as u32;
-    let _permits = engine.repairs.acquire_many(weight).await;
+    let _permits = engine.repairs_in.acquire_many(weight(sum)).await;
     if engine.file(id).is_some_and(|file| file.lock().kept_sum() == Some(sum)) {
         engine.report(id, Report::Holding(Some(sum)));
         return Ok(());
@@ -83,13 +106,15 @@ async fn fetch_from(
         Some(Repair { link, error: None }) if !link.is_dead() => None,
         repair => Some(Err(repair.and_then(|r| r.error.clone()).unwrap_or(ReadError::Lost))),
     };
-    let mut had_bytes = 0;
+    let mut had_bytes = None;
     loop {
         if let Ok(result) = timeout(STALL_LIMIT, attempt.0.wait(outcome)).await {
             return result;
         }
-        let has_bytes = attempt.0.lock().keeping().map_or(0, |(_, blob)| blob.len());
-        if std::mem::replace(&mut had_bytes, has_bytes) == has_bytes {
+        // Until it starts it is in the holder's queue, which moves while the link lives.
+        let has_bytes =
+            attempt.0.lock().keeping().filter(|kept| kept.0.is_repair).map(|kept| kept.1.len());
+        if has_bytes.is_some() && std::mem::replace(&mut had_bytes, has_bytes) == has_bytes {
             return Err(ReadError::Lost);
         }
     }

@@ -295,7 +295,9 @@ impl State {
             None => return None,
         };
         let to = push.to;
-        let is_avoided = |node| node == to || home.avoided.contains(&node);
+        let is_avoided = |node: Incarnation| {
+            node == to || home.avoided.contains(&node) || engine.links.is_suspect(node.node())
+        };
         if !why.is_empty() && engine.pick_second(None, is_avoided).is_some() {
             return Some(why);
         }

@@ -7,14 +7,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use smallvec::SmallVec;
-use weir_core::{Incarnation, NodeId, Sum};
+use weir_core::NodeId;
 
 use crate::engine::LINGER;
 use crate::file::{File, State};
 use crate::flow::{Flow, one_frame};
 use crate::link::{Batch, Link};
-use crate::push::{Check, Push};
-use crate::wire::{Keep, Message, Open, Route, ToFetcher, ToServer};
+use crate::repair;
+use crate::wire::{Message, Open, Route, ToFetcher, ToServer};
 
 /// How many nodes a holder serves itself, and how many each relay does.
 const FAN_OUT: usize = 3;
@@ -60,10 +60,7 @@ impl State {
             }
             (ToServer::Close, Some(index)) => return drop(self.serves.swap_remove(index)),
             (ToServer::Want(_) | ToServer::Close, None) => return,
-            (ToServer::Repair { to, sum }, _) => match self.push_repair(file, link, to, sum) {
-                Some(()) => return,
-                None => ToFetcher::Absent { damaged: false },
-            },
+            (ToServer::Repair { to, sum }, _) => return repair::send_copy(file, link, to, sum),
         };
         link.send(&Message::ToFetcher(file.id, answer));
     }
@@ -97,23 +94,6 @@ impl State {
     fn can_serve(&self, route: Route) -> bool {
         let is_above = |ticket| self.fetch.as_ref().is_some_and(|fetch| fetch.ticket() < ticket);
         self.is_holder() || matches!(route, Route::Ticket(ticket) if is_above(ticket))
-    }
-
-    fn push_repair(
-        &mut self,
-        file: &File,
-        link: &Arc<Link>,
-        to: Incarnation,
-        sum: Sum,
-    ) -> Option<()> {
-        let blob = self.copy.as_ref().filter(|copy| copy.sum() == Some(sum))?.blob.clone();
-        let keep =
-            Keep { to, rank: None, streamed: true, expected_bytes: blob.prefix(), resumes: None };
-        let mut push = Push::start(file, link, blob, keep);
-        push.want(Check { version: 0, len: sum.bytes, sum: Some(sum) });
-        self.pushes.retain(|other| !(other.is_repair && other.to.node() == to.node()));
-        self.pushes.push(push);
-        Some(())
     }
 
     pub fn refuse_serves(&mut self, file: &File, damaged: bool, which: impl Fn(&Serve) -> bool) {

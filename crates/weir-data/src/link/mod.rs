@@ -136,6 +136,7 @@ impl Link {
             })?,
         };
         self.heard.store(true, Relaxed);
+        self.engine.links.acquit(self.peer);
         match conn {
             Conn::Plain(tcp) => {
                 let (from, to) = tcp.into_split();
@@ -157,9 +158,13 @@ impl Link {
             sleep(TICK).await;
             self.mark_after(1);
             let heard = self.heard.swap(false, Relaxed);
+            if heard && self.quiet_ticks() >= SILENT_TICKS {
+                self.engine.links.acquit(self.peer);
+            }
             let quiet_ticks = if heard { 0 } else { self.quiet_ticks() + 1 };
             mute_ticks = if self.spoke.swap(false, Relaxed) { 0 } else { mute_ticks + 1 };
-            if !self.is_used(&self.queue.lock()) {
+            // A silent peer is watched until it answers, even when everyone has left it.
+            if quiet_ticks < SILENT_TICKS && !self.is_used(&self.queue.lock()) {
                 self.quiet_ticks.store(0, Relaxed);
                 unused_ticks += 1;
                 if unused_ticks >= DOZE_TICKS && !self.doze().await {

@@ -12,12 +12,13 @@ use crate::engine::Engine;
 
 /// Each end of a connection is worked by one core at a time, which limits its speed.
 const MAX_DIALLED: usize = 4;
-const SUSPICION: Duration = Duration::from_secs(1);
+/// Long enough that a silent node is not tried again and again before it is retired.
+const SUSPICION: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Links {
     open: Mutex<HashMap<NodeId, Vec<Arc<Link>>>>,
-    /// When each peer last refused a call or was found silent.
+    /// When each peer last refused a call or was found silent, unless it has been heard since.
     suspects: Mutex<HashMap<NodeId, Instant>>,
 }
 
@@ -27,7 +28,6 @@ impl Links {
     }
 
     pub(super) fn add(&self, link: Arc<Link>) {
-        self.suspects.lock().remove(&link.peer);
         self.open.lock().entry(link.peer).or_default().push(link);
     }
 
@@ -44,6 +44,10 @@ impl Links {
 
     pub(super) fn suspect(&self, peer: NodeId) {
         self.suspects.lock().insert(peer, Instant::now());
+    }
+
+    pub(super) fn acquit(&self, peer: NodeId) {
+        self.suspects.lock().remove(&peer);
     }
 
     pub fn is_suspect(&self, peer: NodeId) -> bool {

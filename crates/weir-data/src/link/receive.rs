@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -19,6 +19,8 @@ const BUFFER_BYTES: usize = 16 << 10;
 /// How long one frame may hold up the link while the store spills or evicts to make room for it.
 /// That is usually enough, and cheaper than having it sent again.
 const ROOM_PATIENCE: Duration = Duration::from_millis(20);
+/// After such a wait has been in vain, no frame waits for this long.
+const IMPATIENCE: Duration = Duration::from_millis(200);
 /// Other tasks get this thread after so many bytes.
 const TURN_BYTES: usize = 1 << 20;
 
@@ -27,6 +29,7 @@ struct Incoming<'a, R> {
     socket: R,
     buffer: Box<[u8]>,
     unread: Range<usize>,
+    waited_in_vain_at: Option<Instant>,
 }
 
 impl<R: AsyncRead + Unpin> Incoming<'_, R> {
@@ -84,7 +87,8 @@ impl Link {
         socket: impl AsyncRead + Unpin,
     ) -> io::Result<()> {
         let buffer = vec![0; BUFFER_BYTES].into();
-        let mut incoming = Incoming { link: self, socket, buffer, unread: 0..0 };
+        let mut incoming =
+            Incoming { link: self, socket, buffer, unread: 0..0, waited_in_vain_at: None };
         let mut turn_bytes = 0;
         loop {
             match incoming.message().await? {
@@ -148,9 +152,14 @@ impl Link {
             return incoming.skip(head.len as usize).await;
         };
         let mut buffers = reserve(&blob, head.range());
-        if buffers.is_none() && may_wait && self.engine.store.room_bytes(blob.class()) > 0 {
+        if buffers.is_none()
+            && may_wait
+            && incoming.waited_in_vain_at.is_none_or(|at| at.elapsed() > IMPATIENCE)
+            && self.engine.store.room_bytes(blob.class()) > 0
+        {
             let _ = timeout(ROOM_PATIENCE, blob.room(head.offset, head.len as usize)).await;
             buffers = reserve(&blob, head.range());
+            incoming.waited_in_vain_at = buffers.is_none().then(Instant::now);
         }
         let Some(mut buffers) = buffers else {
             file.update(|state| state.missed(&file, &blob, &head));
