@@ -29,8 +29,14 @@ data goes nowhere. So the dead mount stays. Restarting has the same hole between
 | **Mount at a staging path, `move_mount` it beneath the dead one, detach the top** | Chosen. It needs root and Linux 6.5 |
 
 Without those, the gap remains. The server then holds the folder open across the mount, and refuses to
-go on if anything was written into it, so that nothing is hidden. After `weir down` the folder is removed.
+go on if anything was written into it, so that nothing is hidden. 
 A test calls `stat` in a tight loop through five kills and restarts, and never sees `ENOENT`.
+
+`weir down` first just removed the folder, on the guess that `ENOENT` would stop programs that outlive it. The
+fault tests showed otherwise: `mkdir -p $WEIR_MOUNT/scan` made it again, and the task wrote to the local disk.
+Killing the node's tasks would miss programs outside `weir run`. So a stopped node leaves a link to a name
+under `/proc`, where nobody can create anything. As root, link and mount change places by one `RENAME_EXCHANGE`,
+from a thread in a mount namespace of its own, since the kernel will not rename a mount point that the caller can see.
 
 ## Ports
 

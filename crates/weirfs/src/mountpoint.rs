@@ -1,51 +1,93 @@
 //! The folder that a node is mounted on.
 //!
-//! A dead server's mount stays, and gives errors. Were it ever a bare folder, a program could
-//! write into it and take that for success.
+//! Were it ever a bare folder, a program could write into it and take that for success. So a dead
+//! server's mount stays and gives errors, and a stopped server leaves a link that leads nowhere.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use procfs::process::Process;
-use rustix::fs::CWD;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
-use rustix::mount::{MoveMountFlags, OpenTreeFlags, UnmountFlags, move_mount, open_tree};
+use rustix::mount::{
+    MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_change, move_mount,
+    open_tree,
+};
+use rustix::thread::UnshareFlags;
 
 use crate::text;
 
-/// Calls `mount` so that what it mounts ends up at `path`, in place of a dead server's mount.
+/// Nobody can make this, not even root with `mkdir -p`.
+const NOWHERE: &str = "/proc/weir-is-not-mounted";
+
+/// Calls `mount` so that what it mounts ends up at `path`, in place of what the last server left.
 pub fn take_over<T>(path: &Path, mut mount: impl FnMut(&Path) -> io::Result<T>) -> Result<T> {
     let staging = staging_path(path);
     clear(&staging)?;
-    if is_mounted(path)? && rustix::process::geteuid().is_root() {
+    let is_dead = is_mounted(path)?;
+    if (is_dead || leads_nowhere(path)) && rustix::process::geteuid().is_root() {
         let mounted = mount_on_empty(&staging, &mut mount)?;
-        let slid = slide_beneath(&staging, path);
+        let moved = if is_dead { slide_beneath(&staging, path) } else { exchange(&staging, path) };
         clear(&staging)?;
-        match slid {
-            Ok(()) => return unmount(path).map(|()| mounted),
-            Err(error) => tracing::warn!("this kernel cannot replace a mount in one step: {error}"),
+        match moved {
+            Ok(()) if is_dead => return unmount(path).map(|()| mounted),
+            Ok(()) => return Ok(mounted),
+            Err(error) => tracing::warn!("cannot put the mount in place in one step: {error}"),
         }
     }
-    while is_mounted(path)? {
-        unmount(path)?;
-    }
+    uncover(path)?;
     mount_on_empty(path, &mut mount)
 }
 
-/// Unmounts `path`, whether its server is alive, paused or dead, and removes the empty folder.
+/// Unmounts `path`, whether its server is alive, paused or dead, and leaves the link in its place.
 pub fn remove(path: &Path) -> Result<()> {
-    clear(&staging_path(path))?;
-    clear(path)
+    let staging = staging_path(path);
+    clear(&staging)?;
+    let is_swapped = is_mounted(path)?
+        && symlink(NOWHERE, &staging).and_then(|()| exchange(path, &staging)).is_ok();
+    if !is_swapped && !leads_nowhere(path) {
+        clear(path)?;
+        // This fails where the folder has had to stay.
+        let _ = symlink(NOWHERE, path);
+    }
+    clear(&staging)
 }
 
-fn clear(path: &Path) -> Result<()> {
+fn leads_nowhere(path: &Path) -> bool {
+    !is_mounted(path).unwrap_or(true)
+        && fs::read_link(path).is_ok_and(|target| target == Path::new(NOWHERE))
+}
+
+/// Takes away mounts and the link, and leaves any folder.
+fn uncover(path: &Path) -> Result<()> {
     while is_mounted(path)? {
         unmount(path)?;
     }
+    if leads_nowhere(path) {
+        fs::remove_file(path).with_context(|| format!("cannot remove {}", text::path(path)))?;
+    }
+    Ok(())
+}
+
+/// Swaps the names of a mount and a link in one step, which needs root. The kernel renames a mount
+/// point only for a caller that does not see the mount, so a thread first steps out of its sight.
+fn exchange(mounted: &Path, link: &Path) -> io::Result<()> {
+    let out_of_sight = || {
+        // SAFETY: the table of descriptors stays shared, and the thread ends straight afterwards.
+        unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }?;
+        mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+        rustix::mount::unmount(mounted, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW)?;
+        renameat_with(CWD, mounted, CWD, link, RenameFlags::EXCHANGE)
+    };
+    Ok(std::thread::scope(|scope| scope.spawn(out_of_sight).join()).unwrap_or(Err(Errno::IO))?)
+}
+
+fn clear(path: &Path) -> Result<()> {
+    uncover(path)?;
     // A folder that holds files, or that an administrator provided, may stay.
     let _ = fs::remove_dir(path);
     Ok(())

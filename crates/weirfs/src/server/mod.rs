@@ -9,7 +9,7 @@ mod vitals;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use anyhow::{Context, Result, bail};
 use tokio::signal::unix::{SignalKind, signal};
@@ -39,6 +39,8 @@ struct Server {
     node: Node,
     mount: Mount,
     running_tasks: AtomicU64,
+    /// Set once the mount is going, so that no task starts without one.
+    is_leaving: AtomicBool,
     /// How stopping went.
     stopped: OnceCell<Result<(), String>>,
     /// A command has stopped the server, and has been told how that went.
@@ -105,6 +107,7 @@ async fn serve(cluster: Cluster, spec: NodeSpec, options: Options) -> Result<()>
         node,
         mount,
         running_tasks: 0.into(),
+        is_leaving: false.into(),
         stopped: OnceCell::new(),
         dismissed: Notify::new(),
     });
@@ -154,6 +157,7 @@ impl Server {
     }
 
     async fn unmount(&self) -> Result<()> {
+        self.is_leaving.store(true, Ordering::SeqCst);
         let path = self.node.spec().mount.clone();
         tokio::task::spawn_blocking(move || mountpoint::remove(&path)).await?
     }

@@ -93,6 +93,9 @@ async fn begin(server: &Server, step: &str, socket: &UnixStream) -> Result<Task,
     }) {
         return Err(format!("node {} is being drained; run the task on another", spec.name));
     }
+    if server.is_leaving.load(Ordering::SeqCst) {
+        return Err(format!("node {} is stopping", spec.name));
+    }
     server
         .mount
         .begin_task(step, pid as u32)

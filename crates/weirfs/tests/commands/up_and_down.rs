@@ -1,6 +1,7 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
 use std::sync::mpsc;
 
 use weir_testkit::{Cluster, Running, Signal, signal, wait_until};
@@ -164,6 +165,35 @@ fn a_restarting_node_is_never_a_bare_folder() {
     drop(keep_looking);
     let bare = bare.join().unwrap();
     assert!(bare == 0 || !is_atomic, "{bare} looks found an empty folder");
+}
+
+#[test]
+fn programs_that_outlive_down_cannot_write_to_the_local_disk() {
+    let cluster = night();
+    let is_root = rustix::process::geteuid().is_root();
+    let (folder, (keep_trying, done)) = (cluster.path(0, "scan"), mpsc::channel::<()>());
+    let scratch_device = cluster.scratch().metadata().unwrap().dev();
+    let local = std::thread::spawn(move || {
+        let tries =
+            std::iter::repeat_with(|| fs::create_dir_all(&folder).and_then(|()| folder.metadata()));
+        // Without root there is a moment between unmounting and leaving the link.
+        let tries =
+            tries.take_while(|_| is_root && done.try_recv() == Err(mpsc::TryRecvError::Empty));
+        tries.flatten().filter(|made| made.dev() == scratch_device).count()
+    });
+    for kill_first in [false, true, false] {
+        if kill_first {
+            cluster.kill(0);
+        }
+        cluster.weir(&["down"]).succeeds();
+        assert!(
+            fs::create_dir_all(cluster.path(0, "scan")).is_err()
+                && cluster.sandbox().mounts().is_empty()
+        );
+        cluster.restart();
+    }
+    drop(keep_trying);
+    assert_eq!(local.join().unwrap(), 0);
 }
 
 #[test]
