@@ -101,6 +101,8 @@ fn repair(trial: &Trial, mib: u64) -> String {
     trial.cluster.wait_healthy();
     let start = Instant::now();
     trial.crash(0);
+    let short = trial.cluster.status().files.under_replicated;
+    assert!(short > 0, "status shows nothing to repair; try a larger --repair-mib");
     trial.wait_repaired();
     let seconds = start.elapsed().as_secs_f64();
     // Reading them proves that nothing was lost.
@@ -112,7 +114,7 @@ fn repair(trial: &Trial, mib: u64) -> String {
 /// Every node but the first runs writers. The first runs readers, so it holds second copies.
 fn stall(trial: &Trial, pace_mib: u64) -> String {
     const WRITERS_A_NODE: u64 = 4;
-    const HALF: Duration = Duration::from_secs(2);
+    const HALF: Duration = Duration::from_secs(3);
     let nodes = trial.cluster.node_count();
     let file_mib = (pace_mib / WRITERS_A_NODE).max(1);
     let mut death_ns = 0;
@@ -156,12 +158,15 @@ fn stall(trial: &Trial, pace_mib: u64) -> String {
 /// When each wait began and ended: in a writer's calls, and from those to a reader's result.
 fn latencies(history: &History, dead: &str) -> [(&'static str, Vec<(i64, i64)>); 4] {
     let is_alive = |handle: &&Handle| history.task_of(handle).node != dead;
-    let handles = history.handles.values().filter(is_alive);
-    let calls: Vec<_> = handles.flat_map(|h| h.calls.iter().map(|call| (&h.path, call))).collect();
+    let calls_of = |step| {
+        let handles = history.handles.values().filter(is_alive);
+        let handles = handles.filter(move |handle| history.task_of(handle).step == step);
+        handles.flat_map(|handle| handle.calls.iter().map(|call| (&handle.path, call)))
+    };
     let (mut writes, mut others, mut bytes, mut ends) =
         <(Vec<_>, Vec<_>, Vec<_>, Vec<_>)>::default();
     let mut sent = HashMap::new();
-    for &(path, call) in &calls {
+    for (path, call) in calls_of(Step::Ingest) {
         match call.op {
             Op::Write { .. } => writes.push((call.began_ns, call.ended_ns)),
             Op::Create | Op::Close => others.push((call.began_ns, call.ended_ns)),
@@ -173,7 +178,7 @@ fn latencies(history: &History, dead: &str) -> [(&'static str, Vec<(i64, i64)>);
             _ => None,
         };
     }
-    for &(path, call) in &calls {
+    for (path, call) in calls_of(Step::Calibrate) {
         let Op::Read { offset, .. } = call.op else { continue };
         let since =
             |key| sent.get(&(path, key)).map(|&at: &i64| (at.max(call.began_ns), call.ended_ns));

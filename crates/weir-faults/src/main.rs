@@ -1,5 +1,6 @@
 //! The `weir-faults` program. `docs/testing.md` shows how to use it on separate machines.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
@@ -32,6 +33,12 @@ enum Action {
         night: String,
         #[arg(long, default_value_t = 200)]
         scans: u32,
+        /// Take only one scan in so many
+        #[arg(long, default_value = "1")]
+        shares: NonZeroUsize,
+        /// The first scan to take
+        #[arg(long, default_value_t = 0)]
+        share: u32,
     },
     /// Put a fault in a record, so that the checker knows what it excuses
     Note {
@@ -111,8 +118,9 @@ fn main() -> Result<ExitCode> {
             let scans = Night::start(launcher.clone(), plan).wait().len();
             println!("{scans} scans; {} tasks succeeded here", launcher.successes());
         }
-        Action::Audit { site, night, scans } => {
-            let folders: Vec<_> = (0..scans).map(|scan| rules::scan_folder(&night, scan)).collect();
+        Action::Audit { site, night, scans, shares, share } => {
+            let scans = (share..scans).step_by(shares.get());
+            let folders: Vec<_> = scans.map(|scan| rules::scan_folder(&night, scan)).collect();
             workload::audit(&site.launcher()?, &folders);
         }
         Action::Note { to, note } => Recorder::open(&to)?.note(match note {

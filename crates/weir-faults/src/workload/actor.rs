@@ -39,6 +39,9 @@ pub fn act() -> ! {
             read().and(first).is_some()
         }
         Job::Gather { folders } => folders.iter().filter(|f| !actor.gather(f)).count() == 0,
+        Job::AreCommitted { paths } => {
+            paths.iter().all(|path| actor.handle(path).state().as_deref() == Some("committed"))
+        }
         Job::Watch { paths, for_ms } => actor.watch(&paths, Duration::from_millis(for_ms)),
     };
     actor.quit(i32::from(!succeeded), false)

@@ -21,6 +21,10 @@ pub enum Job {
     Gather {
         folders: Vec<String>,
     },
+    /// Asks for the files' states, and succeeds if all are committed.
+    AreCommitted {
+        paths: Vec<String>,
+    },
     /// Polls sizes and states, and reads what is committed, for this long or until its input ends.
     Watch {
         paths: Vec<String>,

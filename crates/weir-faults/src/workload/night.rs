@@ -47,6 +47,9 @@ pub struct Plan {
     /// Which of those machines this is, from 0
     #[arg(long, default_value_t = 0)]
     pub share: u64,
+    /// Stand in for a machine that was lost: write only what its share has not committed
+    #[arg(long)]
+    pub take_over: bool,
 }
 
 impl Plan {
@@ -61,6 +64,7 @@ impl Plan {
             deaths: 15,
             shares: 1,
             share: 0,
+            take_over: false,
         }
     }
 }
@@ -163,6 +167,7 @@ impl Scan<'_> {
                         thread::sleep(Duration::from_millis(rng.u64(..100)));
                         match part {
                             Part::Write(paths) => self.write(paths, rng),
+                            Part::Read(..) if self.plan.take_over => {}
                             Part::Read(step, job) => self.read(step, &job, rng),
                         }
                     });
@@ -187,6 +192,10 @@ impl Scan<'_> {
     }
 
     fn write(self, paths: Vec<String>, mut rng: Rng) {
+        let are_committed = || Job::AreCommitted { paths: paths.clone() };
+        if self.plan.take_over && self.attempt(Step::Watch, are_committed(), 0, &mut rng) {
+            return;
+        }
         let start = Instant::now();
         let done = (0..).take_while(|_| start.elapsed() < TASK_LIMIT).any(|tries| {
             let job = Job::Write(self.draw_writing(&paths, &mut rng));
