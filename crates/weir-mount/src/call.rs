@@ -1,7 +1,7 @@
 //! The mount's state, and one request's view of it.
 
 use std::pin::pin;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -33,6 +33,8 @@ pub(crate) struct Fs {
     pub errors: ErrorLog,
     /// The top of the mount has no entry in the catalog.
     pub root_meta: Mutex<Meta>,
+    /// Whether this kernel can `mmap` a file whose reads pass its page cache by.
+    pub maps_direct_files: AtomicBool,
     /// Every file belongs to the server's user and group.
     pub owner: (u32, u32),
 }
@@ -50,6 +52,7 @@ impl Fs {
             waiters: Arc::default(),
             errors: ErrorLog::default(),
             root_meta: Mutex::new(new_meta(0o755)),
+            maps_direct_files: false.into(),
             owner: (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()),
         })
     }

@@ -98,6 +98,7 @@ pub(crate) struct FileNode {
     pub role: Role,
     /// Of a shared id, if it was committed or declared when the id was made.
     pub final_size: Option<u64>,
+    pub opens: AtomicU64,
     /// What was last opened through it, while that is open.
     pub open: Mutex<Weak<OpenFile>>,
 }
@@ -247,7 +248,7 @@ impl Inodes {
 
 impl Inode {
     pub fn file(link: Arc<Link>, role: Role, final_size: Option<u64>) -> Self {
-        Self::File(FileNode { link, role, final_size, open: Mutex::default() })
+        Self::File(FileNode { link, role, final_size, opens: 0.into(), open: Mutex::default() })
     }
 
     pub fn link(&self) -> Option<&Arc<Link>> {

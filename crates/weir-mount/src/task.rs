@@ -20,6 +20,8 @@ const DIRECTORIES_REMEMBERED: usize = 1 << 16;
 /// Files read past this many stay until another task reads them.
 const READS_REMEMBERED: usize = 1 << 20;
 const FAILURES_REMEMBERED: usize = 1 << 16;
+/// Reads of about this size cost the same with and without the page cache, the first time.
+const BULK_BYTES: u64 = 96 << 10;
 const MARKED_AT_ONCE: usize = 4096;
 
 /// How a task's command ended.
@@ -50,6 +52,24 @@ pub struct TaskReport {
 pub(crate) struct Totals {
     pub bytes_written: AtomicU64,
     pub bytes_read: AtomicU64,
+    /// A moving average of what its programs' own reads ask for. 0 before the first.
+    read_call_bytes: AtomicU64,
+}
+
+impl Totals {
+    /// Two threads may overwrite each other's sample, which does an average no harm.
+    pub fn note_read_call(&self, bytes: u64) {
+        let average = match self.read_call_bytes.load(Relaxed) {
+            0 => BULK_BYTES,
+            average => average,
+        };
+        self.read_call_bytes.store(average - average / 64 + bytes.div_ceil(64), Relaxed);
+    }
+
+    /// True until the step has shown otherwise.
+    pub fn reads_in_bulk(&self) -> bool {
+        !(1..BULK_BYTES / 2).contains(&self.read_call_bytes.load(Relaxed))
+    }
 }
 
 /// What the mount keeps about a task.

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Entry, GenId, Generation, Kind, Meta, State};
+use weir_rules::FileRule;
 
 use crate::awaiting::await_settled;
 use crate::call::Call;
@@ -186,7 +187,7 @@ impl Call {
         }
         let (mut entry, mut safe_bytes) = self.measure(link, id).await?;
         let pipeline = self.fs.node.pipeline();
-        let unsettled = entry.generation(id).filter(|found| found.state.sum().is_none());
+        let unsettled = entry.generation(id).filter(|found| found.state == State::Growing);
         let waits = unsettled.and_then(|found| {
             pipeline.file_rule(&place.path).filter(|rule| {
                 let streams = |step: &str| found.shape.streamed && rule.streams_to(step);
@@ -208,11 +209,34 @@ impl Call {
                     Why::Busy => stale(),
                     why => why.at(&place.path),
                 })?,
+            Some(found @ Generation { state: State::Failed(failure), .. }) => {
+                let failed = || Why::Failed(failure.cause.as_str().into()).at(&place.path);
+                self.size_of_failed(found, safe_bytes, pipeline.file_rule(&place.path))
+                    .ok_or_else(failed)?
+            }
             Some(found) => size_shown(found, safe_bytes),
             // The name has left it behind, but a handle may still have it open.
             None => node.final_size.filter(|_| waits.is_none()).ok_or_else(stale)?,
         };
         Ok(Attributes { size, ..Attributes::of_link(link, &entry) })
+    }
+
+    /// `None` where `stat` is to fail. It must work for whoever may list, delete or rewrite the
+    /// file, but never with 0: `tar` takes a file for empty without opening it.
+    fn size_of_failed(
+        &self,
+        failed: &Generation,
+        safe_bytes: u64,
+        rule: Option<&FileRule>,
+    ) -> Option<u64> {
+        let size = size_shown(failed, safe_bytes);
+        let is_forgotten = size == 0
+            && failed.shape.streamed
+            && self.fs.node.roster(|roster| roster.is_retired(failed.id.home));
+        let is_writer =
+            self.is_step(|step| rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)));
+        let is_reader = self.is_step(|step| rule.is_some_and(|rule| rule.is_reader(step)));
+        (is_writer || !is_reader && !is_forgotten).then_some(size.max(1))
     }
 
     /// A link's entry, and how much of generation `id` is safe to read. They are taken together,

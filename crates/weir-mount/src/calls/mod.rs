@@ -6,6 +6,7 @@ mod listing;
 mod lookup;
 mod names;
 mod open;
+mod opening;
 mod placeholder;
 mod queries;
 mod read;

@@ -48,7 +48,11 @@ impl Handle {
     fn note_read(&self, reader: &Reader, read: ReadRequest, got: std::result::Result<usize, &Why>) {
         match got {
             Ok(len) => {
-                self.opener.task.totals.bytes_read.fetch_add(len as u64, Relaxed);
+                let totals = &self.opener.task.totals;
+                totals.bytes_read.fetch_add(len as u64, Relaxed);
+                if !read.for_cache {
+                    totals.note_read_call(read.len as u64);
+                }
                 if let Some(reached) = reader.reached.as_ref().filter(|_| len > 0) {
                     reached.fetch_max(read.offset + len as u64, Relaxed);
                 }

@@ -73,6 +73,8 @@ fn new_lock(
 #[rustfmt::skip]
 impl Filesystem for Edge {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let maps = config.capabilities().contains(fuser::InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        self.0.maps_direct_files.store(maps, std::sync::atomic::Ordering::Relaxed);
         negotiate(config)
     }
 

@@ -195,3 +195,66 @@ fn copies_inside_the_kernel_end_exactly_at_the_commit() {
     }
     cluster.shell(2, "for copy in *.?; do cmp $copy ${copy%.?}.stream; done").succeeds();
 }
+
+#[test]
+fn a_first_fstat_is_never_the_size_so_far() {
+    let cluster = start();
+    let writer = half_written(&cluster, 0, "a.stream");
+    let code = r#"
+        fd = os.open("a.stream", os.O_RDONLY); first = os.fstat(fd)
+        print(first.st_size >= 1 << 62, first.st_blocks * 512 >= first.st_size)
+        print(errno_of(lambda: os.pread(fd, 3, first.st_size - 3)), os.read(fd, 5))
+        print(os.fstat(fd).st_size)"#;
+    let mut reader = cluster.task(1, "r", &python(code));
+    reader.wait_for_output("hello");
+    reader.assert_blocked();
+    finish(writer);
+    assert_eq!(reader.succeeds(), "True True\nESPIPE b'hello'\n10\n");
+}
+
+#[test]
+fn c_stdio_streams_and_can_seek_to_the_end() {
+    let cluster = start();
+    let line = "exec 3> a.stream; head -c 100000 /dev/zero >&3; read; printf x >&3";
+    let writer = cluster.task(0, "w", line);
+    let code = r#"
+        import ctypes
+        libc = ctypes.CDLL(None); libc.fopen.restype = ctypes.c_void_p
+        file = ctypes.c_void_p(libc.fopen(b"a.stream", b"r"))
+        print(libc.fgetc(file)); libc.fseek(file, 0, os.SEEK_END); print(libc.ftell(file))"#;
+    let mut reader = cluster.task(0, "r", &python(code));
+    reader.wait_for_output("0\n");
+    reader.assert_blocked();
+    finish(writer);
+    assert_eq!(reader.succeeds(), "0\n100001\n");
+}
+
+/// `openat2` keeps its flags in memory, so the server must do without, as where it may not look.
+#[test]
+fn an_open_that_cannot_be_inspected_still_waits() {
+    let cluster = start();
+    let code = r#"
+        import ctypes
+        fd = ctypes.CDLL(None).syscall(437, -100, b"deep/x/in", bytes(24), ctypes.c_size_t(24))
+        print(os.read(fd, 9))"#;
+    let mut reader = cluster.task(1, "r", &python(code));
+    reader.assert_blocked();
+    cluster.task(1, "w", "mkdir -p deep/x; printf a > deep/x/in").succeeds();
+    assert_eq!(reader.succeeds(), "b'a'\n");
+}
+
+#[test]
+fn a_stalled_write_that_a_signal_interrupts_fails_nothing() {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_weir"), PIPELINE);
+    let cluster = builder.memory("32MiB").spill("0").start();
+    let code = r#"
+        def stop(*_): raise TimeoutError
+        signal.signal(signal.SIGALRM, stop)
+        written, fd = 0, os.open("a.whole", os.O_WRONLY | os.O_CREAT)
+        try:
+            while True: signal.alarm(2); written += os.write(fd, bytes(1 << 16))
+        except TimeoutError: print(os.fstat(fd).st_size == written)
+        os.ftruncate(fd, 3); os.close(fd)"#;
+    assert_eq!(cluster.task(0, "w", &python(code)).succeeds(), "True\n");
+    assert_eq!(cluster.task(1, "r", "cat a.whole").succeeds(), "\0\0\0");
+}

@@ -216,3 +216,15 @@ fn a_polled_size_never_shrinks() {
         poller.succeeds();
     }
 }
+
+#[test]
+fn a_failed_file_never_passes_for_an_empty_one() {
+    let cluster = start();
+    cluster.task(0, "w", "exec 3> a.stream 4> a.whole; kill -KILL $$").fails();
+    for path in ["a.stream", "a.whole"] {
+        let archive = format!("tar cf $SCRATCH/tar {path}");
+        cluster.task(1, "r", &archive).fails_with(EIO);
+        cluster.shell(1, &archive).fails_with(EIO);
+        cluster.shell(1, &format!("ls -l; cp /bin/true {path}; cmp /bin/true {path}")).succeeds();
+    }
+}
