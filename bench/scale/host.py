@@ -69,7 +69,7 @@ class Host:
         start = [0.0]
 
         def choose() -> None:
-            start[0] = time.time() + LEAD_S
+            start[0] = round(time.time() + LEAD_S)
 
         everyone = threading.Barrier(self.count, action=choose, timeout=240)
 

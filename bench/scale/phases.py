@@ -27,7 +27,7 @@ def idle(host: Host) -> Figures:
 def telescope(host: Host, step: str, start: float, task: int, *words: object) -> "subprocess.Popen[str]":
     logs = host.out / host.run
     logs.mkdir(exist_ok=True)
-    common = ["--root", host.root, "--seed", host.seed, "--logs", logs, "--start-at", start]
+    common = ["--root", host.root, "--seed", host.seed, "--logs", logs, "--start-at", round(start)]
     return host.task(step, "weir-telescope", *words, "--task", task, *common)
 
 
