@@ -11,8 +11,8 @@ use super::{Asker, Client};
 use crate::message::{Body, ToHolder, ToLeader};
 use crate::outbox::Outbox;
 use crate::{
-    Answer, Config, Effect, GenId, GroupId, Outcome, Query, Refusal, Request, Roster, ShardId,
-    ShardOp, Sum, TICK, Upkeep,
+    Answer, Config, Effect, GenId, GroupId, Incarnation, Outcome, Query, Refusal, Request, Roster,
+    ShardId, ShardOp, Sum, TICK, Upkeep,
 };
 
 /// The most copies in one audit.
@@ -39,6 +39,8 @@ pub(crate) struct Copies {
     disowning: BTreeSet<GenId>,
     /// The roster's, when it was last looked at.
     floors: u64,
+    /// The retired homes whose files have been audited since.
+    retired_homes: BTreeSet<Incarnation>,
     cursor: Option<GenId>,
     swept_at: Duration,
     retried_at: Duration,
@@ -134,17 +136,21 @@ impl Copies {
         out.emit(Effect::Discard(id));
     }
 
-    /// When a node is retired, spare copies may be needed, and so may parts of its growing files.
+    /// When a node is retired, spare copies may be needed, and so may what is here of its files that
+    /// were not committed.
     pub fn roster_changed(&mut self, roster: &Roster) {
         let floors = roster.floors();
-        if std::mem::replace(&mut self.floors, floors) != floors {
-            let parts = self
-                .held
-                .iter()
-                .filter(|(id, sum)| sum.is_none() && roster.is_retired(id.home))
-                .map(|(id, _)| id);
-            self.undecided.extend(parts.chain(self.surplus.keys()));
+        if std::mem::replace(&mut self.floors, floors) == floors {
+            return;
         }
+        let homes: BTreeSet<Incarnation> =
+            self.held.keys().map(|id| id.home).filter(|&home| roster.is_retired(home)).collect();
+        let is_news =
+            |id: &&GenId| homes.contains(&id.home) && !self.retired_homes.contains(&id.home);
+        let orphans: Vec<GenId> = self.held.keys().filter(is_news).copied().collect();
+        self.retired_homes = homes;
+        self.audit(orphans);
+        self.undecided.extend(self.surplus.keys());
     }
 
     pub fn audited(

@@ -18,6 +18,9 @@ use crate::{mountpoint, paths, text};
 const PAGE_ENTRIES: usize = 1024;
 const PIECE_BYTES: usize = 1 << 20;
 
+/// How long a salvage waits for a failed file to get a holder.
+const CLAIM_WAIT: std::time::Duration = std::time::Duration::from_secs(3);
+
 struct Reply(WriteHalf<Conn>);
 
 impl Reply {
@@ -159,8 +162,21 @@ impl Server {
         reply.send::<[Listed]>(&[]).await
     }
 
+    /// The file at `path`. When a home is lost, its second claims what it has a moment after the
+    /// file fails, so that is waited for.
+    async fn wreck(&self, path: &Name) -> Result<File> {
+        let (dir, file) = self.file(path).await?;
+        let claimed = self.node.wait_for(dir, Some(path.split().1), |view, _| {
+            let file = view.get(path.split().1)?.file()?;
+            let is_unclaimed =
+                matches!(file.current.state, State::Failed(_)) && file.current.holders.is_empty();
+            (!is_unclaimed).then(|| file.clone())
+        });
+        Ok(tokio::time::timeout(CLAIM_WAIT, claimed).await.unwrap_or(file))
+    }
+
     async fn salvage(&self, path: &Name, partial: bool, reply: &mut Reply) -> Result<()> {
-        let (_, File { current, previous }) = self.file(path).await?;
+        let File { current, previous } = self.wreck(path).await?;
         let (generation, salvaged) = match (&current.state, previous.filter(|_| !partial)) {
             (State::Committed(_), _) => (current, Salvaged::Whole),
             (State::Freed(_), _) => bail!("its keep rule has freed it"),
