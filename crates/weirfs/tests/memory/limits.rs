@@ -1,0 +1,84 @@
+//! The caps hold, whatever the load.
+
+use weir_testkit::wait_until;
+
+use super::*;
+
+const STREAMED: &str = r#"
+    [[files]]
+    path = "*.vis"
+    writer = "ingest"
+    readers = ["calibrate"]
+    stream = true
+"#;
+
+/// Holds 10,000 files open, and writes or checks 8 KiB of each in turn.
+const MANY_FILES: &str = r#"
+import os, resource, sys
+resource.setrlimit(resource.RLIMIT_NOFILE, (10_100, 10_100))
+noise = open(os.environ["SCRATCH"] + "/noise", "rb").read(1 << 24)
+writes = sys.argv[1] == "write"
+flags = os.O_WRONLY | os.O_CREAT if writes else os.O_RDONLY
+files = [os.open(f"{n}.vis", flags) for n in range(10_000)]
+for turn in range(3):
+    for n, file in enumerate(files):
+        part = noise[n * 1001 + turn * 8192 :][:8192]
+        assert os.write(file, part) == 8192 if writes else os.read(file, 8192) == part
+print("all open", flush=True)
+input()
+for file in files:
+    assert writes or os.read(file, 1) == b""
+    os.close(file)
+"#;
+
+#[test]
+fn ten_thousand_open_files_fit_under_the_smallest_cap() {
+    let cluster = start(small(STREAMED, "1GiB"));
+    std::fs::write(cluster.scratch().join("many.py"), MANY_FILES).unwrap();
+    let mut writer = cluster.task(0, "ingest", "python3 $SCRATCH/many.py write");
+    writer.wait_for_output("all open");
+    let mut reader = cluster.task(1, "calibrate", "python3 $SCRATCH/many.py read");
+    reader.wait_for_output("all open");
+    writer.send_line("");
+    writer.succeeds();
+    reader.send_line("");
+    reader.succeeds();
+    assert_within_cap(&cluster, 0..3);
+}
+
+#[test]
+fn a_night_of_twenty_times_memory_spills_and_gives_the_disk_back() {
+    let cluster = start(small(STREAMED, "4GiB"));
+    let each = |step: &str, shift: usize, action: &str| -> Vec<_> {
+        let line = |node| format!("for n in $(seq {node} 3 47); do {action}; done");
+        (0..3).map(|node| task(&cluster, (node + shift) % 3, step, &line(node))).collect()
+    };
+    let writers = each("ingest", 0, "bytes $n 40M > $n.vis");
+    let followers = each("calibrate", 1, "check $n.vis $n 40M; sleep 0.05");
+    writers.into_iter().chain(followers).for_each(|task| drop(task.succeeds()));
+    let latecomers = each("calibrate", 2, "check $n.vis $n 40M");
+    latecomers.into_iter().for_each(|task| drop(task.succeeds()));
+    assert_within_cap(&cluster, 0..3);
+
+    let on_disk = || (0..3).map(|node| bytes_on_disk(&cluster, node)).sum::<u64>();
+    assert!(on_disk() > 2 * 48 * 40 * MIB - 3 * 32 * MIB);
+    cluster.shell(1, "rm *.vis").succeeds();
+    wait_until("the disk to be empty", || on_disk() == 0);
+}
+
+#[test]
+fn a_reader_that_has_stopped_holds_up_nobody() {
+    let cluster = start(small(STREAMED, "1GiB"));
+    let line = "exec 3< 1.vis; head -c 1 <&3 > /dev/null; echo started; read -r; \
+                cat <&3 | cmp - <(bytes 1 120M | tail -c +2)";
+    let mut slow = task(&cluster, 1, "calibrate", line);
+    let line = "{ bytes 1 1M; read -r; bytes 1 120M | tail -c +1048577; } > 1.vis";
+    let mut writer = task(&cluster, 0, "ingest", line);
+    slow.wait_for_output("started");
+    let others = [1, 2].map(|node| task(&cluster, node, "calibrate", "check 1.vis 1 120M"));
+    writer.send_line("");
+    writer.succeeds();
+    others.into_iter().for_each(|reader| drop(reader.succeeds()));
+    slow.send_line("");
+    slow.succeeds();
+}

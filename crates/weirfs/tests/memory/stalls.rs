@@ -1,0 +1,122 @@
+//! Memory and spill are both full.
+
+use std::time::Duration;
+
+use weir_testkit::{Signal, poll};
+
+use super::*;
+
+/// Waits until `count` or more writers have been stalled for a second with nothing moving.
+fn wait_until_full(cluster: &Cluster, count: u64) {
+    weir_testkit::wait_until("writers to stall for good", || {
+        let look = || {
+            let status = cluster.status();
+            (
+                total(&status, "stalled_writers"),
+                total(&status, "spill_bytes"),
+                status.files.committed,
+            )
+        };
+        let first = look();
+        first.0 >= count
+            && poll(Duration::from_secs(1), || (look() != first).then_some(())).is_none()
+    });
+}
+
+#[test]
+fn a_stalled_writer_is_explained_and_can_be_interrupted_and_resumes() {
+    let cluster = start(small("", "16MiB"));
+    shell(&cluster, 0, "bytes 1 30M > old").succeeds();
+    let script = r#"
+import os, signal
+noise = open(os.environ["SCRATCH"] + "/noise", "rb").read(24 << 20)
+signal.signal(signal.SIGUSR1, lambda *_: print("interrupted", flush=True))
+print(os.getpid(), "started", flush=True)
+with open("new", "wb") as file:
+    for at in range(0, len(noise), 1 << 20):
+        file.write(noise[at : at + (1 << 20)])
+"#;
+    std::fs::write(cluster.scratch().join("write.py"), script).unwrap();
+    let mut writer = cluster.task(0, "ingest", "exec python3 $SCRATCH/write.py");
+    let pid = writer.wait_for_output("started").split(' ').next().unwrap().parse().unwrap();
+    wait_until_full(&cluster, 1);
+    let victim = shell(&cluster, 0, "exec dd if=/dev/zero of=doomed bs=1M count=9");
+    wait_until_full(&cluster, 2);
+
+    let status = cluster.weir(&["status"]).stdout;
+    assert!(status.contains("stalled") && status.contains("No rule frees any file"), "{status}");
+    let why = cluster.weir(&["why", "new"]).stdout;
+    assert!(why.contains("ingest") && why.contains("memory and spill are full"), "{why}");
+
+    victim.signal(Signal::TERM);
+    victim.fails();
+    cluster.wait_state(1, "doomed", "failed");
+    weir_testkit::signal(pid, Signal::USR1);
+    writer.wait_for_output("interrupted");
+    (0..3).for_each(|node| drop(shell(&cluster, node, "check old 1 30M").succeeds()));
+
+    cluster.shell(2, "rm old").succeeds();
+    writer.succeeds();
+    shell(&cluster, 1, "check new 0 24M").succeeds();
+}
+
+const NIGHT: &str = r#"
+    [[files]]
+    path = "*.raw"
+    writer = "ingest"
+    readers = ["calibrate"]
+    stream = true
+    keep = { until = "{1}.cal" }
+
+    [[files]]
+    path = "*.cal"
+    writer = "calibrate"
+    readers = ["image"]
+    stream = true
+    keep = { until = "{1}.sum" }
+
+    [[files]]
+    path = "*.sum"
+    writer = "image"
+"#;
+
+/// One task on each of nodes 0 to 2, which between them do `action` for 90 files.
+fn step(cluster: &Cluster, name: &str, shift: usize, action: &str) -> Vec<Running> {
+    let line = |node| format!("for n in $(seq {node} 3 89); do {action}; done");
+    (0..3).map(|node| task(cluster, (node + shift) % 3, name, &line(node))).collect()
+}
+
+/// Ingest fills every node before any reader starts. The later steps must write to free anything.
+fn fill_then_drain(cluster: &Cluster, when_full: impl FnOnce()) {
+    let ingest = step(cluster, "ingest", 0, "bytes $n 6M > $n.raw");
+    wait_until_full(cluster, 3);
+    when_full();
+    let calibrate = step(cluster, "calibrate", 1, "cat $n.raw > $n.cal");
+    wait_until_full(cluster, 3);
+    let image = step(cluster, "image", 2, "check $n.cal $n 6M; echo $n > $n.sum");
+    [ingest, calibrate, image].into_iter().flatten().for_each(|task| drop(task.succeeds()));
+    assert_eq!(cluster.shell(0, "cat *.sum | sort -u | wc -l").succeeds(), "90\n");
+    cluster.wait_status("the cluster to empty", |status| {
+        status.files.under_replicated == 0 && total(status, "spill_bytes") < MIB
+    });
+    assert_within_cap(cluster, 0..3);
+}
+
+#[test]
+fn a_full_cluster_drains() {
+    fill_then_drain(&start(small(NIGHT, "48MiB")), || ());
+}
+
+#[test]
+fn a_full_cluster_drains_after_losing_a_node() {
+    let cluster = start(small(NIGHT, "48MiB").nodes(4));
+    fill_then_drain(&cluster, || {
+        assert!(bytes_on_disk(&cluster, 3) > 0, "the node to be killed holds nothing");
+        cluster.kill(3);
+    });
+}
+
+#[test]
+fn a_full_cluster_with_no_spill_drains() {
+    fill_then_drain(&start(small(NIGHT, "0").memory("64MiB")), || ());
+}
