@@ -29,6 +29,8 @@ pub struct Placement {
 struct Peer {
     read_at: Option<Instant>,
     full_at: Option<Instant>,
+    /// The latest step that it had no room for. It keeps more room for later ones.
+    full_rank: u8,
     picked_at: Option<Instant>,
 }
 
@@ -51,8 +53,18 @@ impl Placement {
         self.series.lock().get(&series).and_then(|&(node, is_habit)| is_habit.then_some(node))
     }
 
-    pub fn is_full(&self, node: NodeId) {
-        self.peers.lock().entry(node).or_default().full_at = Some(Instant::now());
+    pub fn is_full(&self, node: NodeId, rank: u8) {
+        let mut peers = self.peers.lock();
+        let peer = peers.entry(node).or_default();
+        if !peer.is_full(rank.saturating_add(1)) {
+            (peer.full_at, peer.full_rank) = (Some(Instant::now()), rank);
+        }
+    }
+}
+
+impl Peer {
+    fn is_full(&self, rank: u8) -> bool {
+        rank <= self.full_rank && self.full_at.is_some_and(|at| at.elapsed() < FULL_FOR)
     }
 }
 
@@ -67,6 +79,7 @@ impl Engine {
     /// The expected reader, or the least busy of the recent readers, or else of this node's partners.
     pub fn pick_second(
         &self,
+        rank: u8,
         expected: Option<NodeId>,
         is_avoided: impl Fn(Incarnation) -> bool,
     ) -> Option<Incarnation> {
@@ -74,15 +87,15 @@ impl Engine {
         let mut nodes = self.catalog.candidates().to_vec();
         nodes.retain(|&node| node.node() != me && !is_avoided(node));
         let mut peers = self.placement.peers.lock();
-        let is_recent = |node: &Incarnation, at: fn(&Peer) -> Option<Instant>, span| {
-            peers.get(&node.node()).and_then(at).is_some_and(|at| now - at < span)
+        nodes.retain(|node| !peers.get(&node.node()).is_some_and(|peer| peer.is_full(rank)));
+        let has_read = |node: &Incarnation| {
+            let read_at = peers.get(&node.node()).and_then(|peer| peer.read_at);
+            read_at.is_some_and(|at| now - at < AFFINITY)
         };
-        nodes.retain(|node| !is_recent(node, |peer| peer.full_at, FULL_FOR));
         let is_trusted = |node: &Incarnation| !self.links.is_suspect(node.node());
         if nodes.iter().any(is_trusted) {
             nodes.retain(is_trusted);
         }
-        let has_read = |node: &Incarnation| is_recent(node, |peer| peer.read_at, AFFINITY);
         if let Some(&reader) = nodes.iter().find(|node| Some(node.node()) == expected) {
             return Some(reader);
         } else if nodes.iter().any(has_read) {

@@ -191,8 +191,8 @@ impl State {
             }
             ToPusher::Room => push.paused_since = None,
             ToPusher::Declined { full } => {
-                if full {
-                    file.engine.placement.is_full(link.peer);
+                if full && let Some(home) = &self.home {
+                    file.engine.placement.is_full(link.peer, home.rank);
                 }
                 self.end_push(file, index, "declined it");
             }

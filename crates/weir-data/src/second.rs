@@ -26,7 +26,7 @@ const MAX_RESUMES: u32 = 8;
 pub struct Home {
     pub blob: Arc<Blob>,
     pub shape: Shape,
-    rank: u8,
+    pub rank: u8,
     /// Counts writes and truncations, from 1.
     pub version: u64,
     first_write: Option<Instant>,
@@ -241,7 +241,6 @@ impl State {
         tracing::debug!("generation {} needs another second: node {node} {why}", file.id);
         file.engine.counts.seconds_replaced.fetch_add(1, Relaxed);
         home.avoided.push(node);
-        home.replacements += 1;
         home.second.take().is_some_and(|second| second.confirmed.is_some())
     }
 
@@ -249,6 +248,8 @@ impl State {
         if let Some(index) = self.second_push()
             && let Some(why) = self.judge_second(file, index)
         {
+            // A refusal wastes nothing, so only a second that is given up adds to the patience.
+            self.home.iter_mut().for_each(|home| home.replacements += 1);
             self.end_push(file, index, why);
         }
         if !self.wants_second() {
@@ -288,7 +289,7 @@ impl State {
                 "is silent"
             }
             Some(since) if since.elapsed() >= FULL_PATIENCE * patience => {
-                engine.placement.is_full(push.to.node());
+                engine.placement.is_full(push.to.node(), home.rank);
                 "has no room"
             }
             Some(_) => "",
@@ -298,7 +299,7 @@ impl State {
         let is_avoided = |node: Incarnation| {
             node == to || home.avoided.contains(&node) || engine.links.is_suspect(node.node())
         };
-        if !why.is_empty() && engine.pick_second(None, is_avoided).is_some() {
+        if !why.is_empty() && engine.pick_second(home.rank, None, is_avoided).is_some() {
             return Some(why);
         }
         home.avoided.clear();
@@ -313,7 +314,7 @@ impl State {
             home.is_due() || expected.is_some() && home.first_write.is_some() && !home.sealed;
         if is_due && home.retry_at.is_none_or(|at| at <= Instant::now()) {
             if let Some(node) =
-                file.engine.pick_second(expected, |node| home.avoided.contains(&node))
+                file.engine.pick_second(home.rank, expected, |node| home.avoided.contains(&node))
             {
                 return self.start_second(file, &file.engine.link_to(node.node()), node, false);
             }
