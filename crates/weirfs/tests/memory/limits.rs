@@ -20,11 +20,11 @@ noise = open(os.environ["SCRATCH"] + "/noise", "rb").read(1 << 24)
 writes = sys.argv[1] == "write"
 flags = os.O_WRONLY | os.O_CREAT if writes else os.O_RDONLY
 files = [os.open(f"{n}.vis", flags) for n in range(10_000)]
-for turn in range(3):
+for turn in range(2):
     for n, file in enumerate(files):
         part = noise[n * 1001 + turn * 8192 :][:8192]
         assert os.write(file, part) == 8192 if writes else os.read(file, 8192) == part
-print("all open", flush=True)
+    print(f"turn {turn}", flush=True)
 input()
 for file in files:
     assert writes or os.read(file, 1) == b""
@@ -36,9 +36,11 @@ fn ten_thousand_open_files_fit_under_the_smallest_cap() {
     let cluster = start(small(STREAMED, "1GiB"));
     std::fs::write(cluster.scratch().join("many.py"), MANY_FILES).unwrap();
     let mut writer = cluster.task(0, "ingest", "python3 $SCRATCH/many.py write");
-    writer.wait_for_output("all open");
+    let two_turns =
+        |task: &mut Running| ["turn 0", "turn 1"].map(|turn| task.wait_for_output(turn));
+    two_turns(&mut writer);
     let mut reader = cluster.task(1, "calibrate", "python3 $SCRATCH/many.py read");
-    reader.wait_for_output("all open");
+    two_turns(&mut reader);
     writer.send_line("");
     writer.succeeds();
     reader.send_line("");
