@@ -11,7 +11,7 @@ use crate::{
 /// A new value for one key of a directory or of the roster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Change {
-    Entry(Name, Option<Entry>),
+    Entry(Name, Option<Arc<Entry>>),
     Info(DirInfo),
     Progress(GenId, Progress),
     Member(Member),

@@ -101,7 +101,7 @@ pub(crate) struct Reply {
     /// A view at this version shows what the answer speaks of.
     pub version: u64,
     /// The names that the request changed.
-    pub names: Vec<(DirId, Name, Option<Entry>)>,
+    pub names: Vec<(DirId, Name, Option<Arc<Entry>>)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

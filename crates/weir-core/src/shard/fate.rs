@@ -6,8 +6,8 @@ use super::Shard;
 use super::index::{Judged, staying};
 use crate::group::Output;
 use crate::{
-    Answer, Entry, Failure, Following, GenId, Generation, Incarnation, Kind, Outcome, Refusal,
-    Roster, Rules, Standing, State, Sum,
+    Answer, Failure, Following, GenId, Generation, Incarnation, Kind, Outcome, Refusal, Roster,
+    Rules, Standing, State, Sum,
 };
 
 /// What is to become of a copy.
@@ -155,7 +155,7 @@ impl Shard {
         };
         let entries = self.dirs.values().flat_map(|dir| dir.entries.values());
         let hit: Vec<Generation> =
-            entries.flat_map(Entry::generations).filter(is_hit).cloned().collect();
+            entries.flat_map(|entry| entry.generations()).filter(is_hit).cloned().collect();
         for mut changed in hit {
             changed.holders.retain(|&holder| !self.is_retired(holder));
             if let (State::Growing, Some((name, _))) =

@@ -7,6 +7,7 @@ mod names;
 mod repairs;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_rules::{DirCommit, Keep};
@@ -44,7 +45,7 @@ pub(crate) struct Shard {
 struct Dir {
     info: DirInfo,
     version: u64,
-    entries: BTreeMap<Name, Entry>,
+    entries: BTreeMap<Name, Arc<Entry>>,
 }
 
 impl Dir {
@@ -167,7 +168,7 @@ impl Shard {
     }
 
     fn entry(&self, dir: DirId, name: &[u8]) -> Result<&Entry, Refusal> {
-        self.dir(dir)?.entries.get(name).ok_or(Refusal::NotFound)
+        self.dir(dir)?.entries.get(name).map(Arc::as_ref).ok_or(Refusal::NotFound)
     }
 
     fn generation(&self, id: GenId) -> Option<&Generation> {
@@ -187,7 +188,7 @@ impl Shard {
         name: &Name,
         mut entry: Option<Entry>,
         output: &mut Output,
-    ) -> Option<Entry> {
+    ) -> Option<Arc<Entry>> {
         let dir = self.dirs.get_mut(&id)?;
         let judged =
             index::Judged::new(&self.rules.pipeline, &self.following.draining, id, &dir.info, name);
@@ -202,12 +203,13 @@ impl Shard {
         {
             fate::free(&mut file.current, output);
         }
+        let entry = entry.map(Arc::new);
         let old = match &entry {
             Some(entry) => dir.entries.insert(name.clone(), entry.clone()),
             None => dir.entries.remove(name),
         };
-        self.index.account(&judged, old.as_ref(), false, &mut dir.info.tally);
-        self.index.account(&judged, entry.as_ref(), true, &mut dir.info.tally);
+        self.index.account(&judged, old.as_deref(), false, &mut dir.info.tally);
+        self.index.account(&judged, entry.as_deref(), true, &mut dir.info.tally);
         self.touched.push(id);
         output.changes.push((Topic::Dir(id), Change::Entry(name.clone(), entry)));
         old
@@ -218,7 +220,7 @@ impl Shard {
         let old = self.put(dir, name, entry, output);
         for gone in old
             .iter()
-            .flat_map(Entry::generations)
+            .flat_map(|old| old.generations())
             .filter(|old| !self.index.places.contains_key(&old.id))
         {
             let home = (gone.state == State::Growing).then_some(&gone.id.home);

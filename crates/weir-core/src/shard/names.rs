@@ -1,5 +1,7 @@
 //! The commands that make, move and remove names.
 
+use std::sync::Arc;
+
 use super::index::Judged;
 use super::{Dir, Shard};
 use crate::change::Change;
@@ -54,7 +56,7 @@ impl Shard {
             dir.info = Dir::at(path).info;
         }
         for (name, entry) in names.iter().zip(entries) {
-            self.put(id, name, entry.map(moved), output);
+            self.put(id, name, entry.map(Arc::unwrap_or_clone).map(moved), output);
         }
         self.touched.push(id);
         Ok(())
@@ -228,7 +230,7 @@ impl Shard {
             return Err(Refusal::Invalid(format!("{name:?} cannot be a file name")));
         }
         let dir = self.dir(id)?;
-        let old = dir.entries.get(name);
+        let old = dir.entries.get(name).map(Arc::as_ref);
         let adds_file = for_file && old.and_then(Entry::file).is_none();
         if adds_file
             && dir.info.fired

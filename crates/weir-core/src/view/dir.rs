@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
@@ -11,10 +12,10 @@ use crate::{DirInfo, Entry, GenId, Name, Progress, State};
 #[derive(Default)]
 pub struct DirView {
     info: DirInfo,
-    entries: BTreeMap<Name, Entry>,
+    entries: BTreeMap<Name, Arc<Entry>>,
     /// What this node's own requests did to names, each with its version, until the pushed changes
     /// catch up. Kept apart, because children must be sent only what has a single version.
-    ahead: BTreeMap<Name, (u64, Option<Entry>)>,
+    ahead: BTreeMap<Name, (u64, Option<Arc<Entry>>)>,
     /// The sizes of the growing and failed generations in `entries`.
     sizes: FxHashMap<GenId, Size>,
     changed_ns: i64,
@@ -32,8 +33,8 @@ impl DirView {
 
     pub fn get(&self, name: &[u8]) -> Option<&Entry> {
         match self.ahead.get(name) {
-            Some((_, entry)) => entry.as_ref(),
-            None => self.entries.get(name),
+            Some((_, entry)) => entry.as_deref(),
+            None => self.entries.get(name).map(Arc::as_ref),
         }
     }
 
@@ -41,7 +42,7 @@ impl DirView {
     pub fn entries(&self) -> impl Iterator<Item = (&Name, &Entry)> {
         let pushed = self.entries.iter().filter(|(name, _)| !self.ahead.contains_key(*name));
         let own = self.ahead.iter().filter_map(|(name, (_, entry))| Some((name, entry.as_ref()?)));
-        merge(pushed.peekable(), own.peekable())
+        merge(pushed.peekable(), own.peekable()).map(|(name, entry)| (name, &**entry))
     }
 
     /// How far a generation that is not committed has come. Its safe bytes never shrink.
@@ -89,7 +90,7 @@ impl DirView {
     fn set(
         &mut self,
         name: &Name,
-        entry: Option<&Entry>,
+        entry: Option<&Arc<Entry>>,
         taken: &mut BTreeMap<GenId, Progress>,
         wall_ns: i64,
     ) {
@@ -104,10 +105,10 @@ impl DirView {
         }
         let old_size = old
             .as_ref()
-            .and_then(Entry::file)
+            .and_then(|entry| entry.file())
             .and_then(|file| self.sizes.remove_entry(&file.current.id));
         taken.extend(old_size.map(|(id, size)| (id, size.progress)));
-        if let Some(current) = entry.and_then(Entry::file).map(|file| &file.current) {
+        if let Some(current) = entry.and_then(|entry| entry.file()).map(|file| &file.current) {
             let mut progress =
                 taken.remove(&current.id).unwrap_or_else(|| self.progress(current.id));
             if let State::Failed(failure) = &current.state {
@@ -126,7 +127,7 @@ impl DirView {
     pub(super) fn run_ahead(
         &mut self,
         name: &Name,
-        entry: Option<Entry>,
+        entry: Option<Arc<Entry>>,
         version: u64,
         wall_ns: i64,
     ) -> bool {
@@ -147,7 +148,7 @@ impl DirView {
     /// The changes that lead from this view to one with these whole contents. Names are cleared
     /// before any is filled, so that a generation is never in two places.
     pub(super) fn difference(&self, whole: &[Change]) -> Vec<Change> {
-        let mut stale: BTreeMap<&Name, &Entry> = self.entries.iter().collect();
+        let mut stale: BTreeMap<&Name, &Arc<Entry>> = self.entries.iter().collect();
         let news: Vec<&Change> = (whole.iter())
             .filter(|change| match change {
                 Change::Entry(name, entry) => {
@@ -168,7 +169,7 @@ impl DirView {
 /// The changes that build a view of a directory from nothing.
 pub(crate) fn contents(
     info: &DirInfo,
-    entries: &BTreeMap<Name, Entry>,
+    entries: &BTreeMap<Name, Arc<Entry>>,
     size: impl Fn(GenId) -> Option<Progress>,
 ) -> Vec<Change> {
     let mut changes = vec![Change::Info(info.clone())];
@@ -184,9 +185,9 @@ pub(crate) fn contents(
 }
 
 fn merge<'a>(
-    mut left: Peekable<impl Iterator<Item = (&'a Name, &'a Entry)>>,
-    mut right: Peekable<impl Iterator<Item = (&'a Name, &'a Entry)>>,
-) -> impl Iterator<Item = (&'a Name, &'a Entry)> {
+    mut left: Peekable<impl Iterator<Item = (&'a Name, &'a Arc<Entry>)>>,
+    mut right: Peekable<impl Iterator<Item = (&'a Name, &'a Arc<Entry>)>>,
+) -> impl Iterator<Item = (&'a Name, &'a Arc<Entry>)> {
     std::iter::from_fn(move || match (left.peek(), right.peek()) {
         (Some((first, _)), Some((second, _))) if second < first => right.next(),
         (Some(_), _) => left.next(),

@@ -153,11 +153,11 @@ impl Views {
         &mut self,
         dir: DirId,
         name: Name,
-        entry: Option<Entry>,
+        entry: Option<Arc<Entry>>,
         version: u64,
         out: &mut Outbox,
     ) {
-        self.tracker.saw(entry.as_ref(), out);
+        self.tracker.saw(entry.as_deref(), out);
         let view = self.view(Topic::Dir(dir), out);
         if view.feed.version < Some(version)
             && view.dir.run_ahead(&name, entry, version, out.wall_ns)
@@ -245,7 +245,7 @@ impl Views {
                 let wholly = !was_fresh && view.feed.is_fresh(out);
                 for change in &update.changes {
                     if let Change::Entry(name, entry) = change {
-                        self.tracker.saw(entry.as_ref(), out);
+                        self.tracker.saw(entry.as_deref(), out);
                         if was_fresh {
                             out.emit(Effect::NameChanged { dir, name: name.clone() });
                         }
