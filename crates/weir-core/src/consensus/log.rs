@@ -8,7 +8,7 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
 use super::Seat;
-use super::wire::{LogEntry, Snapshot};
+use super::wire::{LogEntry, MAX_NUMBER, Snapshot};
 
 /// Applied entries are kept up to this much, for followers that lag a little.
 const KEPT_BYTES: usize = 1 << 20;
@@ -95,14 +95,15 @@ impl Log {
     /// Adds a record from disk, whose base has been taken. False if it does not follow on.
     pub fn replay(&mut self, record: Record) -> bool {
         for entry in record.entries {
-            if entry.index <= self.hard.commit || entry.index > self.last() + 1 {
+            let is_next = (self.hard.commit + 1..=self.last() + 1).contains(&entry.index);
+            if !is_next || !(1..=record.term).contains(&entry.term) {
                 return false;
             }
             self.append(entry.into());
         }
         (self.hard.term, self.hard.vote) = (record.term, record.vote);
         self.hard.commit = self.hard.commit.max(record.commit);
-        self.hard.commit <= self.last()
+        self.hard.commit <= self.last() && self.hard.term < MAX_NUMBER
     }
 }
 

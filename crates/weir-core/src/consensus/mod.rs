@@ -130,6 +130,9 @@ impl Replica {
             let mut record: Record =
                 postcard::from_bytes(bytes).map_err(|error| error.to_string())?;
             if let Some((owner, snapshot)) = record.base.take() {
+                if !snapshot.is_sane() {
+                    return Err("its base makes no sense".into());
+                }
                 state.restore(&snapshot.state)?;
                 log.reset(&snapshot);
                 seat = Some(owner);
@@ -233,8 +236,16 @@ impl Replica {
         if is_current_heartbeat && message.commit > self.raft.raft.raft_log.last_index() {
             return false;
         }
-        // It refuses only answers from seats that have been removed.
-        self.raft.step(message).ok();
+        let is_past_end = message.index > self.raft.raft.raft_log.last_index();
+        let is_nonsense = match message.msg_type {
+            MessageType::MsgAppend => is_past_end && message.log_term == 0,
+            MessageType::MsgAppendResponse => is_past_end && message.term == self.term(),
+            _ => false,
+        };
+        if !is_nonsense && message.from != INVALID_ID {
+            // It refuses only answers from seats that have been removed.
+            self.raft.step(message).ok();
+        }
         true
     }
 

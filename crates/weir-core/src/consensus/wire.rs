@@ -1,6 +1,8 @@
 //! Raft's messages and entries in weir's own encoding, so that the library's protobuf parser never
 //! sees bytes from a peer or a disk.
 
+use std::collections::BTreeSet;
+
 use raft::eraftpb::{self as pb, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +27,7 @@ pub(crate) struct RaftMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct LogEntry {
-    term: u64,
+    pub term: u64,
     pub index: u64,
     changes_seats: bool,
     #[serde(with = "serde_bytes")]
@@ -42,6 +44,9 @@ pub(super) struct Snapshot {
     #[serde(with = "serde_bytes")]
     pub state: Vec<u8>,
 }
+
+/// Terms and indexes stay below this, so that no sum of them overflows.
+pub(super) const MAX_NUMBER: u64 = 1 << 60;
 
 /// The kinds that travel between nodes. The first three come only from a leader.
 const KINDS: [MessageType; 10] = [
@@ -80,14 +85,24 @@ impl RaftMessage {
         })
     }
 
+    /// Whether a correct peer could have sent it. The library panics on much that none would.
+    fn is_sane(&self) -> bool {
+        let numbers = [self.term, self.index, self.commit, self.reject_hint];
+        let follows_on = |(entry, step): (&LogEntry, u64)| {
+            entry.index == self.index + step && (1..=self.term).contains(&entry.term)
+        };
+        let fits =
+            |snapshot: &Snapshot| snapshot.is_sane() && (1..=self.term).contains(&snapshot.term);
+        numbers.iter().all(|&number| number < MAX_NUMBER)
+            && self.term >= self.log_term.max(self.commit_term).max(1)
+            && self.from != self.to
+            && self.entries.iter().zip(1..).all(follows_on)
+            && self.snapshot.as_ref().is_none_or(fits)
+    }
+
     /// `None` for a message that no correct peer sends.
     pub(super) fn unpack(self) -> Option<pb::Message> {
-        let in_order = self
-            .entries
-            .iter()
-            .zip(1..)
-            .all(|(entry, step)| self.index.checked_add(step) == Some(entry.index));
-        let msg_type = *KINDS.get(usize::from(self.kind)).filter(|_| in_order && self.term > 0)?;
+        let msg_type = *KINDS.get(usize::from(self.kind)).filter(|_| self.is_sane())?;
         let mut message = pb::Message { msg_type, ..pb::Message::default() };
         (message.to, message.from) = (self.to.0, self.from.0);
         (message.term, message.log_term, message.index) = (self.term, self.log_term, self.index);
@@ -123,6 +138,15 @@ impl From<LogEntry> for pb::Entry {
 }
 
 impl Snapshot {
+    pub fn is_sane(&self) -> bool {
+        let seats: BTreeSet<u64> = self.voters.iter().chain(&self.learners).copied().collect();
+        self.index.max(self.term) < MAX_NUMBER
+            && (self.index == 0) == (self.term == 0)
+            && (self.index == 0) == self.voters.is_empty()
+            && seats.len() == self.voters.len() + self.learners.len()
+            && !seats.contains(&raft::INVALID_ID)
+    }
+
     pub fn seats(&self) -> pb::ConfState {
         (self.voters.clone(), self.learners.clone()).into()
     }
