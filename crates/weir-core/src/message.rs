@@ -136,6 +136,8 @@ pub(crate) enum ToView {
     Update {
         update: Arc<Update>,
         age: Duration,
+        /// How many nodes it has passed through.
+        hops: u8,
     },
 }
 

@@ -134,7 +134,10 @@ impl Published {
         });
         let update = Arc::new(Update { from: self.version.replace(to), to, changes });
         self.pushed_at = out.now;
-        out.send(out.me, Body::View(topic, ToView::Update { update, age: Duration::ZERO }));
+        out.send(
+            out.me,
+            Body::View(topic, ToView::Update { update, age: Duration::ZERO, hops: 0 }),
+        );
     }
 }
 

@@ -25,6 +25,10 @@ const STALE_AFTER: Duration = Duration::from_secs(3);
 const WATCH_LIMIT: Duration = Duration::from_secs(1);
 const LOAD_LIMIT: Duration = Duration::from_secs(3);
 
+/// No tree is this deep. But places given by two leaders can form a ring, in which an update would
+/// go round for ever and keep stale views looking fresh.
+const MAX_HOPS: u8 = 16;
+
 #[derive(Clone, Copy)]
 enum Source {
     /// A watch is to be sent, or was at this time.
@@ -147,15 +151,15 @@ impl Feed {
         false
     }
 
-    pub fn send(&self, child: NodeId, update: Arc<Update>, out: &mut Outbox) {
+    pub fn send(&self, child: NodeId, update: Arc<Update>, hops: u8, out: &mut Outbox) {
         let age = self.vouched_at.map_or(STALE_AFTER, |at| out.since(at));
-        out.send(child, Body::View(self.topic, ToView::Update { update, age }));
+        out.send(child, Body::View(self.topic, ToView::Update { update, age, hops }));
     }
 
-    pub fn forward(&mut self, update: &Arc<Update>, out: &mut Outbox) {
+    pub fn forward(&mut self, update: &Arc<Update>, hops: u8, out: &mut Outbox) {
         self.sent_at = out.now;
-        for &child in &self.children {
-            self.send(child, update.clone(), out);
+        for &child in self.children.iter().filter(|_| hops < MAX_HOPS) {
+            self.send(child, update.clone(), hops + 1, out);
         }
     }
 
@@ -164,6 +168,7 @@ impl Feed {
         if let Some(version) = self.version.filter(|_| out.since(self.sent_at) >= KEEPALIVE_AFTER) {
             self.forward(
                 &Arc::new(Update { from: Some(version), to: version, changes: Vec::new() }),
+                0,
                 out,
             );
         }

@@ -188,9 +188,9 @@ impl Views {
             (ToView::Attach { have }, _) => self.attach(topic, from, have, out),
             (ToView::Parent(parent), Some(view)) => view.feed.adopt(from, parent, out),
             (ToView::Detach, Some(view)) => drop(view.feed.children.remove(&from)),
-            (ToView::Update { update, age }, Some(view)) => {
+            (ToView::Update { update, age, hops }, Some(view)) => {
                 if view.feed.admits(from, &update, out) {
-                    self.update(topic, update, age, out);
+                    self.update(topic, update, age, hops, out);
                 } else if view.feed.needs_watch() {
                     self.seeking.insert(topic);
                 }
@@ -211,11 +211,18 @@ impl Views {
                 Topic::Dir(_) => view.dir.contents(),
             };
             let from = (have >= Some(to)).then_some(to);
-            view.feed.send(child, Arc::new(Update { from, to, changes }), out);
+            view.feed.send(child, Arc::new(Update { from, to, changes }), 0, out);
         }
     }
 
-    fn update(&mut self, topic: Topic, mut update: Arc<Update>, age: Duration, out: &mut Outbox) {
+    fn update(
+        &mut self,
+        topic: Topic,
+        mut update: Arc<Update>,
+        age: Duration,
+        hops: u8,
+        out: &mut Outbox,
+    ) {
         let Some(view) = self.views.get_mut(&topic) else { return };
         let (was_fresh, from) = (view.feed.is_fresh(out), view.feed.version);
         if update.from.is_none() && from.is_some() && topic != Topic::Roster {
@@ -227,7 +234,7 @@ impl Views {
         }
         view.feed.version = Some(update.to);
         view.feed.vouched_at = view.feed.vouched_at.max(out.now.checked_sub(age));
-        view.feed.forward(&update, out);
+        view.feed.forward(&update, hops, out);
         let changed = from != Some(update.to);
         self.changes += u64::from(changed);
         match topic {
