@@ -7,10 +7,12 @@
 //! | `data` | The data plane: where copies are, and how they get there |
 //! | `night` | One seed's workload and faults, then healing |
 //! | `check` | The promises, judged at every step and at the end |
+//! | `fuzz` | Nights in which messages and log records are garbled |
 //! | `measure` | Scenarios that give figures: deaths, a polled directory, a large cluster |
 
 mod check;
 mod data;
+pub mod fuzz;
 pub mod measure;
 pub mod night;
 pub mod world;

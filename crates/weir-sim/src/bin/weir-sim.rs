@@ -8,7 +8,7 @@ use clap::Parser;
 use rayon::prelude::*;
 use weir_sim::night::{self, Report};
 
-/// Runs weir's protocol in a seeded simulation
+/// Runs weir's protocol in a seeded simulation. RAYON_NUM_THREADS limits the threads
 #[derive(Parser)]
 enum Command {
     /// Run many nights in parallel, and print each seed that breaks a promise
@@ -17,9 +17,13 @@ enum Command {
         first: u64,
         #[arg(long, default_value_t = 1000)]
         count: u64,
-        /// Threads; 0 means one for each core
+    },
+    /// Garble messages and log records at random, and print each seed that makes a core panic
+    Garble {
         #[arg(long, default_value_t = 0)]
-        jobs: usize,
+        first: u64,
+        #[arg(long, default_value_t = 1000)]
+        count: u64,
     },
     /// Run one night and print what happens in it
     Replay {
@@ -32,7 +36,12 @@ enum Command {
 
 fn main() -> ExitCode {
     let is_sound = match Command::parse() {
-        Command::Nights { first, count, jobs } => nights(first..first.saturating_add(count), jobs),
+        Command::Nights { first, count } => nights(first..first.saturating_add(count)),
+        Command::Garble { first, count } => {
+            let panics = |&seed: &u64| catch_unwind(|| weir_sim::fuzz::at_random(seed)).is_err();
+            let seeds = (first..first.saturating_add(count)).into_par_iter();
+            seeds.filter(panics).inspect(|seed| println!("seed {seed}: [panic]")).count() == 0
+        }
         Command::Replay { seed, log } => {
             tracing_subscriber::fmt().without_time().with_target(false).with_max_level(log).init();
             println!("{:?}", night::plan(seed));
@@ -52,10 +61,9 @@ fn run(seed: u64) -> Option<Report> {
     None
 }
 
-fn nights(seeds: std::ops::Range<u64>, jobs: usize) -> bool {
+fn nights(seeds: std::ops::Range<u64>) -> bool {
     let started = Instant::now();
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(jobs).build().expect("threads start");
-    let reports: Vec<Option<Report>> = pool.install(|| seeds.into_par_iter().map(run).collect());
+    let reports: Vec<Option<Report>> = seeds.into_par_iter().map(run).collect();
     let passed = || reports.iter().flatten();
     println!(
         "{} of {} nights kept every promise: {} events, {} commits and {:.1} virtual hours in {:.0?}",

@@ -118,8 +118,11 @@ impl World {
             Fate::Committed { sum, holders } => self.ledger.saw_committed(id, *sum, holders),
             Fate::Failed(_) => self.saw_failed(id),
             Fate::Gone => {
-                let slots = self.ledger.generations.get(&id).into_iter().flat_map(|it| &it.slots);
-                if !slots.last().is_some_and(|slot| self.ledger.may_have_left(slot, id)) {
+                let Some(record) = self.ledger.generations.get(&id) else { return };
+                let mut acts =
+                    record.slots.iter().flat_map(|it| self.ledger.acts_since(it, record));
+                if acts.all(|act| act == Act::Moves(id)) {
+                    drop(acts);
                     self.ledger.forgot("fate", format!("{id} is gone, and nobody deleted it"));
                 }
             }

@@ -18,9 +18,9 @@ const POLL_EVERY: Duration = ms(50);
 
 #[derive(Debug, Default)]
 pub struct Polled {
-    /// While every file grows: the load on the directory's leader, and the most on any watcher.
+    /// While every file grows: the load on the directory's leader, and the most on any other.
     pub owner: Load,
-    pub busiest_watcher: Load,
+    pub busiest_other: Load,
     /// The oldest size that any poll was given, or waited for, while all was well and after each
     /// death. Silence counts from the power cut, so it includes the time to notice.
     pub lag: Duration,
@@ -43,6 +43,9 @@ pub fn measure(seed: u64, watchers: u16, files: usize) -> Result<Polled, Violati
         let mut others = night.members();
         others.retain(|node| !seats.contains(node));
         let (writers, watchers) = others.split_at(WRITERS.into());
+        // Writers have views too. Watchers come first, so that they are the ones that relay.
+        watchers.iter().for_each(|&node| night.on(node).core(|core, now| core.pin(now, dir)));
+        sim.sleep(ms(100)).await;
         let growing = start_writing(&night, writers, dir, files).await;
         let lag = Longest::default();
         let sample: Vec<GenId> = growing.iter().map(|files| files.borrow()[0]).collect();
@@ -54,11 +57,14 @@ pub fn measure(seed: u64, watchers: u16, files: usize) -> Result<Polled, Violati
         sim.sleep(ms(1500)).await;
         lag.take();
         let loads = loads(&sim, sim.sleep(ms(2000))).await;
-        let mut relays: Vec<_> = loads.iter().filter(|(node, _)| watchers.contains(node)).collect();
-        relays.sort_by_key(|(_, load)| std::cmp::Reverse(load.bytes));
+        let busiest_relay = async || {
+            let loads = super::loads(&sim, sim.sleep(ms(600))).await;
+            let relays = loads.into_iter().filter(|(node, _)| watchers.contains(node));
+            relays.max_by_key(|(_, load)| load.bytes).expect("watchers are left").0
+        };
         let mut polled = Polled {
             owner: peak(loads.iter().filter(|(node, _)| *node == seats[0])),
-            busiest_watcher: peak(relays.iter().copied()),
+            busiest_other: peak(loads.iter().filter(|(node, _)| *node != seats[0])),
             lag: lag.take(),
             ..Polled::default()
         };
@@ -67,12 +73,9 @@ pub fn measure(seed: u64, watchers: u16, files: usize) -> Result<Polled, Violati
             sim.sleep(ms(4000)).await;
             lag.take()
         };
-        polled.lag_after_relay_crash = after(relays[0].0, Stop::Crash).await;
+        polled.lag_after_relay_crash = after(busiest_relay().await, Stop::Crash).await;
+        polled.lag_after_relay_silence = after(busiest_relay().await, Stop::PowerCut).await;
         polled.lag_after_owner_crash = after(seats[0], Stop::Crash).await;
-        let loads = super::loads(&sim, sim.sleep(ms(600))).await;
-        let relays = loads.iter().filter(|(node, _)| watchers.contains(node));
-        let relay = relays.max_by_key(|(_, load)| load.bytes).expect("watchers are left").0;
-        polled.lag_after_relay_silence = after(relay, Stop::PowerCut).await;
         sim.world().is_closing = true;
         polled.firing = commit_all(&night, writers, watchers, dir, &growing).await;
         polled

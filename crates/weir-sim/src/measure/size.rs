@@ -27,6 +27,9 @@ pub struct LargeNight {
     /// From the crash of the root group's leader until every file has two copies again.
     pub repair: Duration,
     pub repair_peak: Load,
+    /// From a stop of all servers until all is healthy again.
+    pub restart: Duration,
+    pub restart_peak: Load,
 }
 
 /// Two nodes in five write the scans one after another, at the peak rate.
@@ -56,6 +59,13 @@ pub fn night(seed: u64, nodes: u16, shards: u16, files: usize) -> Result<LargeNi
         night.destroy(leader, Stop::Crash);
         report.repair_peak = peak(&loads(&sim, night.recover()).await);
         report.repair = sim.now() - crashed_at;
+        count(&night, files).await;
+
+        let stopped_at = sim.now();
+        night.members().into_iter().for_each(|node| sim.world().stop(node, Stop::Clean));
+        night.start_all().await;
+        report.restart_peak = peak(&loads(&sim, night.recover()).await);
+        report.restart = sim.now() - stopped_at;
         count(&night, files).await;
         report
     })

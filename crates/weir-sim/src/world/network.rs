@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use weir_core::{Input, Message, NodeId};
 
 use super::{Event, Pid, World};
+use crate::fuzz::Garbler;
 use crate::ms;
 
 /// The longest pause between two dials of one node, as in the server.
@@ -38,8 +39,7 @@ pub struct Traffic {
 pub struct Network {
     pub weather: Weather,
     pub traffic: FxHashMap<NodeId, Traffic>,
-    /// A sample of the messages as bytes, if it is wanted.
-    pub tapped: Option<Vec<(NodeId, NodeId, Vec<u8>)>>,
+    pub garbler: Garbler,
     /// Senders and the receivers that they cannot reach.
     cuts: BTreeSet<(NodeId, NodeId)>,
     held: Vec<(Pid, Pid, Message)>,
@@ -59,7 +59,7 @@ impl Network {
         Self {
             weather,
             traffic: FxHashMap::default(),
-            tapped: None,
+            garbler: Garbler::default(),
             cuts: BTreeSet::new(),
             held: Vec::new(),
             links: FxHashMap::default(),
@@ -91,8 +91,14 @@ impl World {
 
     pub(super) fn send(&mut self, from: Pid, to: NodeId, mut message: Message) {
         let weather = self.network.weather;
+        if usize::from(to.0) >= self.machines.len() {
+            return;
+        }
         if weather.encodes {
-            message = self.through_bytes(from.node, to, &message);
+            let Some(decoded) = self.through_bytes(from.node, to, message) else {
+                return self.reset_link(to, from.node);
+            };
+            message = decoded;
         }
         let Some(receiver) = self.pid(to) else { return self.dial_later(from, to) };
         if self.network.cuts.contains(&(from.node, to)) {
@@ -107,19 +113,16 @@ impl World {
         }
     }
 
-    fn through_bytes(&mut self, from: NodeId, to: NodeId, message: &Message) -> Message {
-        let bytes = postcard::to_stdvec(message).expect("a message encodes");
+    fn through_bytes(&mut self, from: NodeId, to: NodeId, message: Message) -> Option<Message> {
+        let mut bytes = postcard::to_stdvec(&message).expect("a message encodes");
         for node in [from, to] {
             let traffic = self.network.traffic.entry(node).or_default();
             traffic.messages += 1;
             traffic.bytes += bytes.len() as u64;
         }
+        self.network.garbler.pass(&mut bytes);
         // In a large cluster, the receivers share one message's memory.
-        let decoded = (self.machines.len() < 20).then(|| postcard::from_bytes(&bytes));
-        if let Some(tapped) = &mut self.network.tapped {
-            tapped.push((from, to, bytes));
-        }
-        decoded.map_or_else(|| message.clone(), |decoded| decoded.expect("a message decodes"))
+        if self.machines.len() < 20 { postcard::from_bytes(&bytes).ok() } else { Some(message) }
     }
 
     fn carry(&mut self, from: NodeId, to: Pid, message: Message) {
@@ -165,8 +168,7 @@ impl World {
     }
 
     pub(super) fn dial(&mut self, from: Pid, node: NodeId) {
-        let Some(machine) = self.machines.get(usize::from(node.0)) else { return };
-        if machine.is_on && self.network.is_open(from.node, node) {
+        if self.machine(node).is_on && self.network.is_open(from.node, node) {
             let (at, dialled) = (self.now + self.latency() * 2, self.clock(from.node).steady);
             self.schedule(at, Some(from), Event::Input(Input::LinkBroke(node)));
             if self.pid(node).is_none() {

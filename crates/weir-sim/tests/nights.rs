@@ -1,0 +1,46 @@
+//! Random nights, and the simulator's own honesty.
+
+use rayon::prelude::*;
+use weir_sim::night::{self, Fault, Night};
+use weir_sim::world::Sim;
+
+#[test]
+fn five_hundred_nights_keep_every_promise() {
+    let run = |seed| night::run(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    let commits: usize = (0..500).into_par_iter().map(|seed| run(seed).commits).sum();
+    assert!(commits > 10_000, "only {commits} files were committed");
+}
+
+#[test]
+fn a_seed_replays_its_night() {
+    for seed in 0..10 {
+        assert_eq!(night::run(seed), night::run(seed));
+        assert_ne!(night::run(seed), night::run(seed + 1));
+    }
+}
+
+/// Here the checker is not told that two disks are wiped at once, so it must object.
+#[test]
+fn a_seed_replays_its_failure() {
+    let run = |seed| {
+        Sim::run(night::plan(seed).0, async |sim| {
+            let night = Night::new(sim.clone(), 2);
+            night.start_all().await;
+            sim.sleep(weir_sim::ms(8000)).await;
+            for node in night.members().into_iter().skip(1) {
+                let night = night.clone();
+                sim.spawn(async move { night.inflict(Fault::Wipe, node).await });
+            }
+            sim.sleep(weir_sim::ms(100)).await;
+            night.finish().await
+        })
+    };
+    for seed in 0..5 {
+        assert_eq!(run(seed).unwrap_err(), run(seed).unwrap_err());
+    }
+}
+
+#[test]
+fn garbled_messages_and_logs_cause_no_panic() {
+    (0..200).into_par_iter().for_each(weir_sim::fuzz::at_random);
+}

@@ -1,0 +1,136 @@
+//! Faults that once broke the core, and that random nights meet only rarely.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+use weir_core::{GroupId, NodeId, Outcome, Query, Request, ShardId};
+use weir_sim::ms;
+use weir_sim::night::{self, Night};
+use weir_sim::world::{Disk, Setup, Sim, Stop, Weather};
+
+/// Runs `script` on a healthy, working cluster under many seeds, then demands that it comes to rest.
+fn scenario(nodes: u16, workers: usize, script: impl AsyncFn(&Night) + Copy + Sync + 'static) {
+    (0..24).into_par_iter().for_each(|seed| {
+        let weather = Weather { latency: ms(1), ..Weather::default() };
+        let setup = Setup { nodes, shards: 1, weather, ..night::plan(seed).0 };
+        let ended = Sim::run(setup, async move |sim| {
+            let night = Night::new(sim, workers);
+            night.start_all().await;
+            night.recover().await;
+            night.sim.sleep(ms(3000)).await;
+            script(&night).await;
+            night.finish().await
+        });
+        ended.unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    });
+}
+
+fn seats(night: &Night, group: GroupId) -> Vec<NodeId> {
+    night.operator().core(|core, _| core.roster().seats[&group].clone())
+}
+
+fn stop(night: &Night, nodes: &[NodeId], how: Stop) {
+    nodes.iter().for_each(|&node| night.sim.world().stop(node, how));
+}
+
+fn wipe(night: &Night, nodes: &[NodeId]) {
+    stop(night, nodes, Stop::Crash);
+    let mut world = night.sim.world();
+    world.ledger.may_lose = true;
+    nodes.iter().for_each(|&node| world.swap_disk(node, Disk::default(), BTreeMap::new()));
+}
+
+#[test]
+fn two_wiped_nodes_of_three_recover_what_the_third_has() {
+    scenario(3, 2, async |night| {
+        night.sim.world().ledger.may_forget = true;
+        wipe(night, &[NodeId(0), NodeId(1)]);
+        night.start_all().await;
+        night.recover().await;
+        let stats = night.ask(Request::Query(Query::Stats(ShardId(0)))).await;
+        let Ok(Outcome::Stats(stats)) = stats else { panic!("{stats:?}") };
+        assert!(
+            stats.reformed_ns.is_some() && stats.files.committed > stats.files.lost,
+            "{stats:?}"
+        );
+    });
+}
+
+#[test]
+fn a_root_group_with_no_seat_left_is_formed_again_and_repeats_no_id() {
+    scenario(8, 1, async |night| {
+        night.sim.world().ledger.may_forget = true;
+        wipe(night, &seats(night, GroupId::Root));
+        night.start_all().await;
+    });
+}
+
+/// The checker still demands that the catalog forgets nothing.
+#[test]
+fn a_group_is_not_formed_again_while_a_node_is_only_away() {
+    scenario(3, 2, async |night| {
+        night.sim.world().pause(NodeId(2));
+        night.sim.sleep(ms(1000)).await;
+        stop(night, &[NodeId(0)], Stop::PowerCut);
+        wipe(night, &[NodeId(1)]);
+        night.sim.world().resume(NodeId(2));
+        night.start(NodeId(1));
+        night.sim.sleep(ms(30_000)).await;
+        night.start(NodeId(0));
+    });
+}
+
+#[test]
+fn a_cluster_of_mostly_empty_nodes_is_not_founded_twice() {
+    scenario(24, 0, async |night| {
+        let founders: Vec<NodeId> = (0..5).map(NodeId).collect();
+        for &node in &founders {
+            wipe(night, &[node]);
+            night.sim.sleep(ms(2000)).await;
+        }
+        night.start_all().await;
+        night.recover().await;
+        let seated =
+            [seats(night, GroupId::Root), seats(night, GroupId::Shard(ShardId(0)))].concat();
+        stop(night, &night.members(), Stop::Clean);
+        night
+            .members()
+            .into_iter()
+            .filter(|it| !seated.contains(it))
+            .for_each(|it| night.start(it));
+        night.sim.sleep(ms(12_000)).await;
+        night.start_all().await;
+    });
+}
+
+#[test]
+fn a_late_join_does_not_retire_the_next_process() {
+    scenario(4, 0, async |night| {
+        night.sim.world().network.weather.late_by = ms(1500);
+        for _ in 0..20 {
+            for (late, life) in [(0.5, 30), (0.0, 1500)] {
+                night.sim.world().network.weather.late = late;
+                stop(night, &[NodeId(3)], Stop::Crash);
+                night.start(NodeId(3));
+                night.sim.sleep(ms(life)).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_spare_copy_outlasts_an_outage_that_takes_both_holders() {
+    scenario(5, 2, async |night| {
+        night.sim.world().is_closing = true;
+        stop(night, &[NodeId(0)], Stop::Clean);
+        night.sim.sleep(ms(3000)).await;
+        night.start(NodeId(0));
+        night.recover().await;
+        stop(night, &[NodeId(1), NodeId(2), NodeId(3)], Stop::PowerCut);
+        night.sim.world().ledger.may_lose = true;
+        night.sim.sleep(ms(40_000)).await;
+        night.start(NodeId(1));
+        night.sim.sleep(ms(15_000)).await;
+        night.start_all().await;
+    });
+}

@@ -1,0 +1,45 @@
+//! Targets that hold in virtual time, where they do not depend on this machine's speed.
+
+use rayon::prelude::*;
+use weir_sim::measure::death::{self, Aftermath, Mishap};
+use weir_sim::measure::{ROUND_TRIP, directory, size};
+use weir_sim::ms;
+
+fn after(mishap: Mishap, holds: fn(Aftermath) -> bool) {
+    (0..24).into_par_iter().for_each(|seed| {
+        let aftermath = death::measure(seed, mishap, 40).unwrap();
+        assert!(holds(aftermath), "seed {seed}: {aftermath:?}");
+    });
+}
+
+#[test]
+fn a_crash_reaches_readers_and_frees_writers_within_a_second() {
+    after(Mishap::Crash, |it| (ms(1)..ms(1000)).contains(&it.last_error) && it.stall < ms(1000));
+}
+
+#[test]
+fn silence_reaches_readers_within_the_timeout_and_a_second() {
+    after(Mishap::Silence, |it| (ms(6000)..ms(11_000)).contains(&it.last_error));
+}
+
+#[test]
+fn a_pause_of_two_seconds_fails_nothing() {
+    after(Mishap::Pause, |it| it.last_error.is_zero());
+}
+
+#[test]
+fn watchers_cost_the_owner_nothing() {
+    let [few, many] = [3, 100].map(|watchers| directory::measure(0, watchers, 320).unwrap());
+    assert!(many.owner.messages < few.owner.messages * 2, "{few:?} {many:?}");
+    assert!(many.owner.bytes.max(many.busiest_other.bytes) < few.owner.bytes * 2, "{many:?}");
+    assert!(many.lag < ms(1000) && many.firing < ROUND_TRIP * 10 + ms(50), "{many:?}");
+    let deaths =
+        [many.lag_after_relay_crash, many.lag_after_relay_silence, many.lag_after_owner_crash];
+    assert!(deaths.iter().all(|&lag| lag < ms(2000)), "{many:?}");
+}
+
+#[test]
+fn a_hundred_nodes_lose_their_leader_and_restart() {
+    let night = size::night(0, 100, 6, 3200).unwrap();
+    assert!(night.idle_median.messages < 20 && night.repair < ms(5000), "{night:?}");
+}
