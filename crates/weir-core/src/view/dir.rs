@@ -60,8 +60,17 @@ impl DirView {
         self.sizes.get(&generation).is_some_and(|size| !size.has_failed)
     }
 
-    pub(super) fn sizes(&self) -> Vec<Change> {
-        self.sizes.iter().map(|(&id, size)| Change::Progress(id, size.progress)).collect()
+    pub(super) fn sizes(&self) -> impl Iterator<Item = (GenId, Progress)> {
+        self.sizes.iter().map(|(&id, size)| (id, size.progress))
+    }
+
+    /// Takes up a size that was shown earlier, unless a larger one is known.
+    pub(super) fn recall(&mut self, generation: GenId, shown: Progress) {
+        if let Some(size) = self.sizes.get_mut(&generation)
+            && size.progress.safe_bytes < shown.safe_bytes
+        {
+            size.progress = shown;
+        }
     }
 
     /// Applies one update. Returns the unfinished generations that it took out of the directory.

@@ -7,7 +7,7 @@ mod dir;
 mod feed;
 mod tracker;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,12 +21,15 @@ use crate::client::Client;
 use crate::message::{Body, ToLeader, ToView, Update};
 use crate::outbox::Outbox;
 use crate::{
-    Answer, DirId, Effect, Entry, GenId, GroupId, Kind, Located, Name, NodeId, RequestId, Roster,
-    Topic,
+    Answer, DirId, Effect, Entry, GenId, GroupId, Kind, Located, Name, NodeId, Progress, RequestId,
+    Roster, Topic,
 };
 
 /// A view that nobody uses is dropped after this long.
 const UNUSED_FOR: Duration = Duration::from_secs(30);
+
+/// The most sizes that are remembered from dropped views.
+const MAX_OLD_SIZES: usize = 1 << 16;
 
 pub(crate) struct Views {
     views: BTreeMap<Topic, View>,
@@ -34,6 +37,9 @@ pub(crate) struct Views {
     /// The views whose watch is still to be sent.
     seeking: BTreeSet<Topic>,
     tracker: Tracker,
+    /// The sizes that dropped views showed, oldest first. They are not logged, so a later leader may
+    /// not know them, and they must not shrink.
+    old_sizes: VecDeque<(DirId, GenId, Progress)>,
     /// Counts the updates that changed more than sizes.
     changes: u64,
 }
@@ -56,6 +62,7 @@ impl Views {
             roster: Roster::default(),
             seeking,
             tracker: Tracker::default(),
+            old_sizes: VecDeque::new(),
             changes: 0,
         };
         all.view(Topic::Roster, out).pins = 1;
@@ -206,7 +213,9 @@ impl Views {
         if let Some(to) = view.feed.version {
             let changes = match topic {
                 // Sizes have no version, so a child that is otherwise current may lack some.
-                _ if have >= Some(to) => view.dir.sizes(),
+                _ if have >= Some(to) => {
+                    view.dir.sizes().map(|(id, size)| Change::Progress(id, size)).collect()
+                }
                 Topic::Roster => self.roster.snapshot(),
                 Topic::Dir(_) => view.dir.contents(),
             };
@@ -249,6 +258,10 @@ impl Views {
             }
             Topic::Dir(dir) => {
                 let taken = view.dir.apply(&update.changes, update.to, out.wall_ns);
+                if from.is_none() {
+                    let old = self.old_sizes.iter().filter(|(of, ..)| *of == dir);
+                    old.for_each(|&(_, id, progress)| view.dir.recall(id, progress));
+                }
                 let wholly = !was_fresh && view.feed.is_fresh(out);
                 for change in &update.changes {
                     if let Change::Entry(name, entry) = change {
@@ -310,7 +323,10 @@ impl Views {
                 || !view.held.is_empty()
                 || !view.feed.children.is_empty()
                 || out.since(view.used_at) < UNUSED_FOR;
-            if !is_used {
+            if let (false, Topic::Dir(dir)) = (is_used, topic) {
+                self.old_sizes.retain(|(of, ..)| *of != dir || view.feed.version.is_none());
+                self.old_sizes.extend(view.dir.sizes().map(|(id, progress)| (dir, id, progress)));
+                self.old_sizes.drain(..self.old_sizes.len().saturating_sub(MAX_OLD_SIZES));
                 view.feed.detach(out);
                 if let Some(leader) = client.routes.known(topic.group()) {
                     out.send(leader, Body::Leader(topic.group(), ToLeader::Unwatch(topic)));
