@@ -41,6 +41,10 @@ between. `copies_inside_the_kernel_end_exactly_at_the_commit` runs 42 such copie
 Python is told 2^63 - 1, which I recall 3.14's `read()` takes as unknown; only 3.11 was run. `tail -c` got a visible
 `ESPIPE` by seeking near the stand-in's end, so it and `wc` are recognised by name and wait instead.
 
+**A failed file passed for an empty one.** `tar` never opens a file of size 0. Showing 1 instead was caught by the fault
+tests' checker as a size ahead of the writer. Now a listed reader's `stat` gets `EIO`, and `tar` is shown a mode without
+the last read bit, which makes it open the file. `EIO` for everybody would stop `cp` from writing the file again.
+
 ## Page cache or direct reads, for committed files
 
 Both were built; direct is one flag. GB/s for a 256 MiB file from Python, over three nodes and two runs, on a shared

@@ -218,11 +218,17 @@ impl Call {
             // The name has left it behind, but a handle may still have it open.
             None => node.final_size.filter(|_| waits.is_none()).ok_or_else(stale)?,
         };
-        Ok(Attributes { size, ..Attributes::of_link(link, &entry) })
+        let mut attributes = Attributes { size, ..Attributes::of_link(link, &entry) };
+        // `tar` takes a size of 0 on trust, unless the mode suggests that it might be refused.
+        let is_unfinished = entry.generation(id).is_some_and(|found| found.state.sum().is_none());
+        if size == 0 && is_unfinished && crate::os::program(self.tid) == "tar" {
+            attributes.meta.mode &= !0o004;
+        }
+        Ok(attributes)
     }
 
     /// `None` where `stat` is to fail. It must work for whoever may list, delete or rewrite the
-    /// file, but never with 0: `tar` takes a file for empty without opening it.
+    /// file.
     fn size_of_failed(
         &self,
         failed: &Generation,
@@ -236,7 +242,7 @@ impl Call {
         let is_writer =
             self.is_step(|step| rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)));
         let is_reader = self.is_step(|step| rule.is_some_and(|rule| rule.is_reader(step)));
-        (is_writer || !is_reader && !is_forgotten).then_some(size.max(1))
+        (is_writer || !is_reader && !is_forgotten).then_some(size)
     }
 
     /// A link's entry, and how much of generation `id` is safe to read. They are taken together,

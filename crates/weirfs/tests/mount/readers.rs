@@ -76,6 +76,7 @@ fn others_wait_for_the_commit_but_can_list() {
         (cluster.task(1, "r", "wc -c < a.whole"), "10\n"),
         (cluster.task(0, "r", "cat a.whole"), "helloworld"),
         (cluster.shell(0, "head -c 2 a.stream"), "he"),
+        (cluster.shell(2, "tar c a.whole | tar xO"), "helloworld"),
         (cluster.shell(2, "tail -c 2 a.stream"), "ld"),
     ];
     waiting.iter_mut().for_each(|(reader, _)| reader.assert_blocked());
