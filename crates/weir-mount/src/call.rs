@@ -31,6 +31,7 @@ pub(crate) struct Fs {
     pub drafts: DashMap<GenId, Arc<Draft>>,
     pub waiters: Arc<Waiters>,
     pub errors: ErrorLog,
+    pub rings: crate::shared::Rings,
     /// The top of the mount has no entry in the catalog.
     pub root_meta: Mutex<Meta>,
     /// Whether this kernel can `mmap` a file whose reads pass its page cache by.
@@ -51,6 +52,7 @@ impl Fs {
             drafts: DashMap::new(),
             waiters: Arc::default(),
             errors: ErrorLog::default(),
+            rings: Default::default(),
             root_meta: Mutex::new(new_meta(0o755)),
             maps_direct_files: false.into(),
             owner: (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()),

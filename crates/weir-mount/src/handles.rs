@@ -80,6 +80,9 @@ pub(crate) struct Reader {
     pub reached: Option<Arc<AtomicU64>>,
     /// A read has failed, so `close` must as well: `numpy.fromfile` ignores a failed read.
     pub broke: OnceLock<Why>,
+    /// Its reads bypass the page cache.
+    pub is_direct: bool,
+    pub tap: crate::shared::Tap,
 }
 
 /// When a read of a growing file returns.

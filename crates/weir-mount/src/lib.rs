@@ -4,6 +4,7 @@
 //! - `calls` says what each file call does, for whom, and when it waits.
 //! - `write` follows a file that grows here, until its rule is met or it fails.
 //! - `awaiting` is the one logic for waiting on a path.
+//! - `shared` serves the preloaded library, through shared memory.
 
 mod awaiting;
 mod call;
@@ -15,6 +16,7 @@ mod handles;
 mod inodes;
 mod locks;
 mod os;
+mod shared;
 mod task;
 mod waits;
 mod write;

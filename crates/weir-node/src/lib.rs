@@ -24,4 +24,4 @@ pub use node::{Node, discard};
 pub use rank::rank;
 pub use views::{Changes, Missing};
 pub use weir_data::{Parked, ReadError, Reading, WriteError, Writing};
-pub use weir_store::Usage;
+pub use weir_store::{Loan, Usage};

@@ -178,6 +178,11 @@ impl Node {
         self.0.store.usage()
     }
 
+    /// Counts `bytes` of other memory against the node's cap, if they can be spared now.
+    pub fn lend(&self, bytes: usize) -> Option<crate::Loan> {
+        self.0.store.lend(bytes)
+    }
+
     /// How many files are growing with their home here.
     pub fn growing_files(&self) -> usize {
         self.0.data.growing().len()

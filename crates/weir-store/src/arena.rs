@@ -225,6 +225,12 @@ impl Blank {
         }
     }
 
+    /// Undoes what [`release_pages`](Self::release_pages) did to the piece's later pages.
+    pub fn allow_huge_pages(&self) {
+        let Block { arena, start, .. } = &*self.0.block;
+        let _ = arena.map.advise_range(Advice::HugePage, arena.base + start, self.len());
+    }
+
     /// Frees it now if it ends its block, where dropping it would wait for the rest of the block.
     pub fn give_back(self) {
         let Span { block, skip, len } = self.0;

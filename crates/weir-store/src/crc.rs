@@ -45,7 +45,8 @@ pub(crate) fn copy_with_crc(to: &mut [u8], from: &[u8]) -> u32 {
     const STRIDE_BYTES: usize = 64 << 10;
     to.chunks_mut(STRIDE_BYTES).zip(from.chunks(STRIDE_BYTES)).fold(0, |sum, (to, from)| {
         to.copy_from_slice(from);
-        crc_join(sum, crc(from), from.len() as u64)
+        // `from` may be memory that a program can change.
+        crc_join(sum, crc(to), from.len() as u64)
     })
 }
 

@@ -14,6 +14,7 @@ mod disk;
 mod extents;
 mod free_list;
 mod keeper;
+mod loan;
 mod overhead;
 mod saved;
 mod spill;
@@ -26,6 +27,7 @@ pub use blob::{Blob, Buffer, Slices};
 pub use budget::{Class, Shortage, Stall};
 pub use crc::{crc, crc_join};
 pub use defaults::{Limits, default_limits, host_memory_bytes};
+pub use loan::Loan;
 pub use store::{Store, Usage};
 
 /// The grid on which blobs are cut. No [`Slice`] or [`Buffer`] crosses it.

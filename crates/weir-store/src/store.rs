@@ -160,6 +160,11 @@ impl Store {
         self.0.shared.budget.room_bytes(class)
     }
 
+    /// Counts `bytes` of other memory against the cap, if they can be spared now.
+    pub fn lend(&self, bytes: usize) -> Option<crate::Loan> {
+        crate::Loan::take(&self.0.shared, bytes)
+    }
+
     /// Says how deep the pipeline is. Each rank leaves room for those after it, up to this one.
     pub fn set_last_rank(&self, rank: u8) {
         self.0.shared.budget.last_rank.store(rank, Relaxed);

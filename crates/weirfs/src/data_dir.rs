@@ -47,6 +47,7 @@ pub fn wipe(data_dir: &Path) -> Result<()> {
     for name in [crate::task::SOCKET_NAME, FILE_NAME] {
         let _ = std::fs::remove_file(data_dir.join(name));
     }
+    crate::task::preload::uninstall(data_dir);
     let _ = std::fs::remove_dir(data_dir);
     Ok(())
 }

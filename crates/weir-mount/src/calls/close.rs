@@ -14,6 +14,7 @@ impl Call {
     pub async fn flush(&self, handle: &Handle, lock_owner: u64) -> Result<()> {
         let link = &handle.file.link;
         link.locks.release(|lock| !lock.is_flock && lock.owner == lock_owner);
+        handle.close_ring();
         let Some(pen) = handle.pen.get() else {
             let failure = match handle.file.content() {
                 Content::Reader(reader) => match reader.try_size() {
@@ -55,6 +56,7 @@ impl Call {
     async fn sync(&self, draft: &Draft) -> Result<()> {
         let path = draft.link.path();
         let mut synced = Ok(());
+        self.drain(draft).await?;
         if draft.len() > 0 && draft.failure().is_none() && !draft.link.unlinked.load(Relaxed) {
             self.serving(&path).await?;
             synced = self.wait(&path, Awaited::SecondCopy, draft.writer.sync()).await?;

@@ -188,6 +188,7 @@ impl Call {
                 .at(&to.path));
         }
         if let Some(draft) = draft {
+            self.drain(draft).await?;
             draft.writer.reshape(terms.shape).map_err(|error| Why::from(error).at(&to.path))?;
             terms.shape = draft.writer.shape();
         }

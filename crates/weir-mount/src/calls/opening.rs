@@ -116,6 +116,7 @@ impl Opening<'_> {
         let direct = !keep_cache
             || matches!(node.role, Role::Growing(_))
             || is_cold && self.reads_in_bulk(rule);
+        let reader = Reader { is_direct: direct, ..reader };
         let file = node.attach(self.node_id, Content::Reader(Arc::new(reader)));
         Opened { handle: self.call.new_handle(file, None), direct, keep_cache }
     }
@@ -323,6 +324,7 @@ impl Opening<'_> {
         }
         let hold = draft.hold();
         if hold.is_some() && self.access.truncates() && draft.len() > 0 {
+            call.drain(draft).await?;
             match draft.writer.truncate(0).await.map_err(Why::from) {
                 Ok(()) => draft.wrote(),
                 Err(why) if is_own => return Err(draft.refuse(why)),
@@ -381,6 +383,8 @@ impl Opening<'_> {
             misstated: None.into(),
             reached: counts.then(|| call.process().task.begin_read(id, size)).flatten(),
             broke: OnceLock::new(),
+            is_direct: true,
+            tap: Default::default(),
         }
     }
 }

@@ -45,7 +45,12 @@ impl Handle {
         (is_simple && is_safe && fs.node.is_serving()).then_some(reader)
     }
 
-    fn note_read(&self, reader: &Reader, read: ReadRequest, got: std::result::Result<usize, &Why>) {
+    pub fn note_read(
+        &self,
+        reader: &Reader,
+        read: ReadRequest,
+        got: std::result::Result<usize, &Why>,
+    ) {
         match got {
             Ok(len) => {
                 let totals = &self.opener.task.totals;
@@ -114,6 +119,7 @@ impl Call {
             Content::Reader(reader) => reader,
             Content::Unreadable(why) => return Err(why.at(&path)),
             Content::Draft(draft) => {
+                self.drain(&draft).await?;
                 if let Some(pen) = handle.pen.get().filter(|_| read.for_cache) {
                     pen.mapped.store(true, Relaxed);
                 }

@@ -67,6 +67,7 @@ impl Call {
         let mut hold = None;
         if let (Some(draft), Some(mtime_ns)) = (self.fs.draft_of(&entry), change.mtime_ns) {
             hold = draft.hold();
+            self.drain(&draft).await?;
             match hold {
                 Some(_) => draft.mtime_ns.store(mtime_ns, Relaxed),
                 None => drop(self.wait(&place.path, Awaited::Cluster, draft.catch_up()).await?),

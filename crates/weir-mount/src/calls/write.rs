@@ -33,7 +33,8 @@ impl Fs {
     /// [`Call::write`] must.
     pub fn try_write(&self, tid: u32, handle: &Handle, write: WriteRequest, bytes: &[u8]) -> bool {
         let Some(pen @ Pen { draft, .. }) = handle.pen.get() else { return false };
-        let is_routine = !write.from_cache && pen.last_tid.load(Relaxed) == tid;
+        let is_routine =
+            !write.from_cache && pen.last_tid.load(Relaxed) == tid && !draft.tap.is_attached();
         if !is_routine || draft.is_decided() || !self.node.is_serving() {
             return false;
         }
@@ -50,7 +51,7 @@ impl Fs {
 }
 
 impl Handle {
-    fn wrote(&self, draft: &Draft, bytes: &[u8]) {
+    pub fn wrote(&self, draft: &Draft, bytes: &[u8]) {
         self.opener.task.totals.bytes_written.fetch_add(bytes.len() as u64, Relaxed);
         draft.wrote();
     }
@@ -79,6 +80,7 @@ impl Call {
         let len = bytes.len() as u64;
         let pen = self.pen(handle, Edit::Write { offset: write.offset, len }).await?;
         let (draft, path) = (&pen.draft, handle.file.link.path());
+        self.drain(draft).await?;
         if write.from_cache {
             pen.mapped.store(true, Relaxed);
         } else {
@@ -132,6 +134,7 @@ impl Call {
     async fn resize(&self, handle: &Handle, size: u64) -> Result<()> {
         let pen = self.pen(handle, Edit::Resize(size)).await?;
         let draft = &pen.draft;
+        self.drain(draft).await?;
         // Many programs finish by cutting a file to the size that it has.
         if size == draft.len() && draft.failure().is_none() {
             return Ok(());
@@ -155,7 +158,7 @@ impl Call {
         if end > size { self.resize(handle, end).await } else { Ok(()) }
     }
 
-    fn sign(&self, pen: &Pen) {
+    pub fn sign(&self, pen: &Pen) {
         pen.draft.add_author(self.process());
         pen.last_tid.store(self.tid, Relaxed);
         if pen.flushed.load(Relaxed) {

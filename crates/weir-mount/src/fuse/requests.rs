@@ -14,6 +14,7 @@ use fuser::{
     RequestId, SecurityContext, SetAttr, StatxMask, Whence, WriteFlags, XattrFlags,
 };
 use weir_core::{MetaChange, Name};
+use weir_preload::ring;
 
 use super::{Edge, NO_CACHING, Refusable, file_type, nanoseconds, negotiate, open_flags};
 use crate::call::{Call, now_ns};
@@ -395,10 +396,18 @@ impl Filesystem for Edge {
     }
 
     fn ioctl(
-        &self, _: &Request, _: INodeNo, _: FileHandle, _: IoctlFlags, _: u32, _: &[u8], _: u32,
-        reply: ReplyIoctl,
+        &self, request: &Request, _: INodeNo, fh: FileHandle, how: IoctlFlags, command: u32,
+        input: &[u8], _: u32, reply: ReplyIoctl,
     ) {
-        reply.error(Errno::ENOTTY);
+        let is_order = command == ring::LEND && !how.contains(IoctlFlags::FUSE_IOCTL_DIR);
+        let order = ring::Order::from_bytes(input).filter(|_| is_order);
+        let Some((order, handle)) = order.zip(self.0.handles.get(fh.0).ok()) else {
+            return reply.error(Errno::ENOTTY);
+        };
+        serve!(self, request, |call| match call.lend_ring(&handle, order).await {
+            Some(order) => reply.ioctl(0, &order.to_bytes()),
+            None => reply.error(Errno::EAGAIN),
+        });
     }
 
     fn getlk(

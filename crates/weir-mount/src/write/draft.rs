@@ -34,6 +34,8 @@ pub(crate) struct Draft {
     pub mtime_ns: AtomicI64,
     /// Held from finding the end of the file until an append has been made there.
     pub appending: tokio::sync::Mutex<()>,
+    /// Writes that have returned may still be in here.
+    pub tap: crate::shared::Tap,
     /// Copies of parts of `state`, for the write path.
     is_decided: AtomicBool,
     declared_bytes: AtomicU64,
@@ -91,6 +93,7 @@ impl Draft {
             link,
             mtime_ns: now_ns().into(),
             appending: tokio::sync::Mutex::default(),
+            tap: Default::default(),
             is_decided: false.into(),
             declared_bytes,
             state: watch::Sender::new(state),
@@ -102,6 +105,7 @@ impl Draft {
 
     /// Changes the state, and judges the file by it.
     fn update<R: Default>(&self, change: impl FnOnce(&mut State) -> R) -> R {
+        self.tap.close();
         let mut result = R::default();
         self.state.send_modify(|state| {
             result = change(state);
@@ -125,7 +129,7 @@ impl Draft {
     }
 
     pub fn len(&self) -> u64 {
-        self.writer.progress().written_bytes
+        self.tap.offset().max(self.writer.progress().written_bytes)
     }
 
     pub fn is_decided(&self) -> bool {

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use weir_net::{Cluster, NodeSpec};
 
 use crate::task::supervise::{Supervised, supervise};
-use crate::task::{Begin, Begun, Ending, Report, SocketPath, to_line};
+use crate::task::{Begin, Begun, Ending, Report, SocketPath, preload, to_line};
 use crate::{folder, text};
 
 /// The exit status when the fault is not the command's.
@@ -27,8 +27,8 @@ pub struct Args {
     /// The node to run on, where this host has several [default: the first that runs]
     #[arg(long, value_name = "NAME", env = "WEIR_NODE")]
     node: Option<String>,
-    /// Send every file call through the mount
-    #[arg(long, hide = true)]
+    /// Send every file call through the mount, with no library preloaded
+    #[arg(long, env = "WEIR_NO_PRELOAD", value_parser = clap::builder::FalseyValueParser::new())]
     no_preload: bool,
     /// The command and its arguments. It finds the mount in WEIR_MOUNT
     #[arg(value_name = "CMD", required = true, trailing_var_arg = true)]
@@ -53,6 +53,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         .args(&args.command[1..])
         .env("WEIR_MOUNT", &node.mount)
         .env("WEIR_CLUSTER", &cluster.dir);
+    preload::arrange(&mut command, Some(node).filter(|_| !args.no_preload));
     let ending = match supervise(command) {
         Ok(Supervised { command: Ending::Exited(0), interrupted_by: Some(signal) }) => {
             Ending::Signalled(signal)

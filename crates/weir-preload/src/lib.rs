@@ -1,0 +1,49 @@
+//! The library that `weir run` preloads into programs, and the memory that it shares with a server.
+//!
+//! It only ever takes short cuts. Files are opened and closed through the mount, the kernel keeps
+//! their offsets, and every wait, error and end-of-file comes from the mount. A server lends a
+//! [`ring`] for a run of reads or appends that it already knows the answers to, and takes it back
+//! as soon as anything else happens to the file.
+//!
+//! `build.rs` compiles this crate again with `--cfg preloaded`, without the standard library, and
+//! the result is [`LIBRARY`].
+
+#![cfg_attr(preloaded, no_std)]
+
+#[cfg(not(preloaded))]
+mod memory;
+// The ordinary build includes it only to have it checked.
+#[cfg_attr(not(preloaded), allow(dead_code))]
+mod program;
+pub mod ring;
+mod sys;
+
+use core::ffi::CStr;
+
+#[cfg(not(preloaded))]
+pub use memory::Memory;
+pub use sys::steady_ns;
+
+/// The shared object. It is empty on a platform that it has not been written for.
+#[cfg(not(preloaded))]
+pub static LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libweir.so"));
+
+/// Holds the mount's device number, as `MAJOR:MINOR`. Without it the library does nothing.
+pub const DEVICE_VARIABLE: &CStr = c"WEIR_DEVICE";
+
+/// Where a program finds some of a server's memory: `/proc/PID/fd/FD`, which only its user can open.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Address {
+    pub pid: u64,
+    pub fd: u64,
+    /// Tells the memory from whatever that path means in another process namespace.
+    pub inode: u64,
+    pub bytes: u64,
+}
+
+#[cfg(preloaded)]
+#[panic_handler]
+fn panic(_: &core::panic::PanicInfo<'_>) -> ! {
+    sys::abort()
+}

@@ -1,0 +1,139 @@
+//! The C library's functions that this one stands in for. Each has that function's contract.
+
+#![allow(clippy::missing_safety_doc)]
+
+use core::ffi::{CStr, c_char, c_int, c_void};
+use core::ptr::null_mut;
+use core::sync::atomic::AtomicPtr;
+use core::sync::atomic::Ordering::Relaxed;
+
+use super::slots::Stream;
+use super::transfer::Transfer;
+use crate::sys;
+
+/// The next definition of a function: the C library's, or another preloaded library's.
+pub struct Original(&'static CStr, AtomicPtr<c_void>);
+
+impl Original {
+    /// Libraries that start before this one may already call it, hence the late look-up.
+    pub fn address(&self) -> *mut c_void {
+        const NEXT: *mut c_void = usize::MAX as *mut c_void;
+        if self.1.load(Relaxed).is_null() {
+            // SAFETY: the name is a C string.
+            self.1.store(unsafe { sys::dlsym(NEXT, self.0.as_ptr()) }, Relaxed);
+        }
+        self.1.load(Relaxed)
+    }
+}
+
+macro_rules! originals {
+    ($($function:ident = $name:literal ($($argument:ident: $type:ty),*) -> $result:ty;)*) => {
+        pub mod original {
+            use super::*;
+
+            $(
+                pub mod $function {
+                    pub static AT: super::Original = super::Original($name, super::AtomicPtr::new(super::null_mut()));
+                }
+
+                pub unsafe fn $function($($argument: $type),*) -> $result {
+                    type Function = unsafe extern "C" fn($($type),*) -> $result;
+                    // SAFETY: that is the type which the C library declares for this name.
+                    unsafe {
+                        core::mem::transmute::<*mut c_void, Function>($function::AT.address())($($argument),*)
+                    }
+                }
+            )*
+        }
+
+        /// `dlsym` must not be left to a signal handler.
+        pub fn find_originals() {
+            $(original::$function::AT.address();)*
+        }
+    };
+}
+
+originals! {
+    read = c"read"(fd: c_int, buffer: *mut u8, len: usize) -> isize;
+    write = c"write"(fd: c_int, buffer: *mut u8, len: usize) -> isize;
+    pread = c"pread64"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
+    pwrite = c"pwrite64"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
+    lseek = c"lseek64"(fd: c_int, offset: i64, whence: c_int) -> i64;
+    prctl = c"prctl"(option: c_int, a: usize, b: usize, c: usize, d: usize) -> c_int;
+}
+
+pub unsafe fn real_next(Transfer { stream, buffer, len, .. }: Transfer) -> isize {
+    let function = if stream.writes { original::write } else { original::read };
+    // SAFETY: passed on to the caller.
+    unsafe { function(stream.fd, buffer, len) }
+}
+
+pub unsafe fn real_at(Transfer { stream, buffer, len, .. }: Transfer, offset: i64) -> isize {
+    let function = if stream.writes { original::pwrite } else { original::pread };
+    // SAFETY: passed on to the caller.
+    unsafe { function(stream.fd, buffer, len, offset) }
+}
+
+macro_rules! transfers {
+    ($($name:ident $writes:literal $($offset:ident)?;)*) => {$(
+        #[cfg_attr(preloaded, unsafe(no_mangle))]
+        pub unsafe extern "C" fn $name(
+            fd: c_int, buffer: *mut u8, len: usize, $($offset: i64)?
+        ) -> isize {
+            let (stream, offset) = (Stream { fd, writes: $writes }, None $(.or(Some($offset)))?);
+            // SAFETY: passed on to the caller.
+            unsafe { Transfer { stream, buffer, len, offset }.run() }
+        }
+    )*};
+}
+
+transfers! {
+    read false; pread false offset; pread64 false offset;
+    write true; pwrite true offset; pwrite64 true offset;
+}
+
+/// What `_FORTIFY_SOURCE` turns a `read` into.
+#[cfg_attr(preloaded, unsafe(no_mangle))]
+pub unsafe extern "C" fn __read_chk(fd: c_int, buffer: *mut u8, len: usize, room: usize) -> isize {
+    unsafe extern "C" {
+        safe fn __chk_fail() -> !;
+    }
+    // SAFETY: passed on to the caller.
+    if len > room { __chk_fail() } else { unsafe { read(fd, buffer, len) } }
+}
+
+/// The next call would find out by itself, but only after it had claimed its range.
+#[cfg_attr(preloaded, unsafe(no_mangle))]
+pub unsafe extern "C" fn lseek(fd: c_int, offset: i64, whence: c_int) -> i64 {
+    // SAFETY: the call takes no pointer.
+    let moved = unsafe { original::lseek(fd, offset, whence) };
+    for writes in [false, true] {
+        let is_in_step = |position| (moved as u64 == position).then_some(());
+        Stream { fd, writes }.with_ring(|ring| is_in_step(ring.header.position().0));
+    }
+    moved
+}
+
+#[cfg_attr(preloaded, unsafe(no_mangle))]
+pub unsafe extern "C" fn lseek64(fd: c_int, offset: i64, whence: c_int) -> i64 {
+    // SAFETY: the call takes no pointer.
+    unsafe { lseek(fd, offset, whence) }
+}
+
+/// A program that is about to filter its own system calls does not expect the library's.
+#[cfg_attr(preloaded, unsafe(no_mangle))]
+pub unsafe extern "C" fn prctl(option: c_int, a: usize, b: usize, c: usize, d: usize) -> c_int {
+    const SET_SECCOMP: c_int = 22;
+    const SET_NO_NEW_PRIVS: c_int = 38;
+    if matches!(option, SET_SECCOMP | SET_NO_NEW_PRIVS) {
+        super::turn_off();
+    }
+    // SAFETY: passed on to the caller.
+    unsafe { original::prctl(option, a, b, c, d) }
+}
+
+/// AddressSanitizer would refuse to start behind any preloaded library.
+#[cfg_attr(preloaded, unsafe(no_mangle))]
+pub extern "C" fn __asan_default_options() -> *const c_char {
+    c"verify_asan_link_order=0".as_ptr()
+}

@@ -1,0 +1,169 @@
+//! What the library asks the kernel. None of it reaches a server, except [`order_ring`].
+
+use core::ffi::{CStr, c_int};
+
+use crate::Address;
+use crate::ring::{LEND, Order};
+use crate::sys::{self, call};
+
+pub const AT_FDCWD: c_int = -100;
+const AT_EMPTY_PATH: usize = 0x1000;
+const AT_STATX_DONT_SYNC: usize = 0x4000;
+const F_GETFL: usize = 3;
+const F_SETSIG: usize = 10;
+const F_GETSIG: usize = 11;
+/// The signal that an open file would raise anyway, so naming it changes nothing for a program.
+const MARK: usize = 29;
+
+/// The kernel's `struct statx`.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct Statx {
+    pub mask: u32,
+    pub block_bytes: u32,
+    pub attributes: u64,
+    pub links: u32,
+    pub uid: u32,
+    pub gid: u32,
+    pub mode: u16,
+    pub inode: u64,
+    pub size: u64,
+    pub blocks: u64,
+    pub attributes_mask: u64,
+    /// Of access, birth, change and modification, in seconds and nanoseconds.
+    pub times: [[i64; 2]; 4],
+    pub special_device: [u32; 2],
+    pub device: [u32; 2],
+    pub later_fields: [u64; 14],
+}
+
+impl Statx {
+    pub fn device(&self) -> u64 {
+        device(self.device[0], self.device[1])
+    }
+
+    pub fn is_file(&self) -> bool {
+        self.mode & 0o170_000 == 0o100_000
+    }
+}
+
+/// A device's number as `stat` gives it.
+pub fn device(major: u32, minor: u32) -> u64 {
+    let (major, minor) = (u64::from(major), u64::from(minor));
+    (major & !0xfff) << 32 | (major & 0xfff) << 8 | (minor & !0xff) << 12 | minor & 0xff
+}
+
+/// What the kernel already knows about a file. An empty `path` means `fd` itself.
+pub fn identify(fd: c_int, path: &CStr) -> Option<Statx> {
+    const TYPE_AND_INODE: usize = 0x101;
+    let mut found = Statx::default();
+    let (path, flags) = (path.as_ptr() as usize, AT_EMPTY_PATH | AT_STATX_DONT_SYNC);
+    // SAFETY: the call reads `path` and fills in `found`.
+    unsafe {
+        call(sys::STATX, [fd as usize, path, flags, TYPE_AND_INODE, &raw mut found as usize])
+    }
+    .ok()?;
+    Some(found)
+}
+
+/// Moves a file's offset in one step, as against all who share it, and returns the new one.
+pub fn move_offset(fd: c_int, by: isize) -> Option<u64> {
+    const SEEK_CUR: usize = 1;
+    // SAFETY: the call takes no pointer.
+    Some(unsafe { call(sys::LSEEK, [fd as usize, by as usize, SEEK_CUR]) }.ok()? as u64)
+}
+
+fn fcntl(fd: c_int, command: usize, value: usize) -> Option<usize> {
+    // SAFETY: none of this module's commands takes a pointer.
+    unsafe { call(sys::FCNTL, [fd as usize, command, value]) }.ok()
+}
+
+/// Whether the file was opened for this direction alone, with nothing that a ring would ignore.
+/// The kernel does not see a ring's bytes, so it must not be asked to map, send or append to them.
+pub fn is_plain(fd: c_int, writes: bool) -> bool {
+    const ACCESS_MODE: usize = 0o3;
+    const APPEND_SYNC_ASYNC: usize = 0o2000 | 0o10000 | 0o20000;
+    const RLIMIT_FSIZE: usize = 1;
+    let mut limit = [0u64; 2];
+    // SAFETY: the call only fills in `limit`.
+    let _ = unsafe { call(sys::GETRLIMIT, [RLIMIT_FSIZE, &raw mut limit as usize]) };
+    let flags = fcntl(fd, F_GETFL, 0).map(|flags| flags & (ACCESS_MODE | APPEND_SYNC_ASYNC));
+    flags == Some(writes.into()) && (!writes || limit[0] == u64::MAX)
+}
+
+/// Marks an open file. A descriptor's number is free for another thread to take before the server
+/// hears of the `close`, and the mark is what tells the two files apart meanwhile.
+pub fn mark(fd: c_int) -> bool {
+    match fcntl(fd, F_GETSIG, 0) {
+        Some(0) => fcntl(fd, F_SETSIG, MARK).is_some(),
+        signal => signal == Some(MARK),
+    }
+}
+
+pub fn is_marked(fd: c_int) -> bool {
+    fcntl(fd, F_GETSIG, 0) == Some(MARK)
+}
+
+pub fn order_ring(fd: c_int, mut order: Order) -> Option<Address> {
+    // SAFETY: the call reads and fills in `order`, whose size is part of the command.
+    unsafe { call(sys::IOCTL, [fd as usize, LEND as usize, &raw mut order as usize]) }.ok()?;
+    Some(order.ring)
+}
+
+const READ: usize = 1;
+const READ_WRITE: usize = 3;
+
+/// Zeroed memory of the process's own, which is zero again in a forked child.
+pub fn map_private(bytes: usize) -> Option<*mut u8> {
+    const PRIVATE_ANONYMOUS: usize = 0x22;
+    const WIPE_ON_FORK: usize = 18;
+    map([0, bytes, READ_WRITE, PRIVATE_ANONYMOUS, usize::MAX, 0], WIPE_ON_FORK)
+}
+
+/// A server's memory, which a forked child does not inherit.
+pub fn map_shared(address: Address, writable: bool) -> Option<*mut u8> {
+    const SHARED: usize = 1;
+    const DONT_FORK: usize = 10;
+    const CLOEXEC_NONBLOCK_NOCTTY: usize = 0o2_000_000 | 0o4000 | 0o400;
+    let mut path = [0; 64];
+    let parts = b"/proc/".iter().copied().chain(digits(address.pid));
+    let parts = parts.chain(*b"/fd/").chain(digits(address.fd));
+    path.iter_mut().zip(parts).for_each(|(to, byte)| *to = byte);
+    let path = CStr::from_bytes_until_nul(&path).ok()?;
+    let is_it = |found: Statx| (found.inode, found.size) == (address.inode, address.bytes);
+    identify(AT_FDCWD, path).filter(|found| is_it(*found))?;
+    let flags = CLOEXEC_NONBLOCK_NOCTTY | if writable { 2 } else { 0 };
+    // SAFETY: the call only reads `path`.
+    let fd =
+        unsafe { call(sys::OPENAT, [AT_FDCWD as usize, path.as_ptr() as usize, flags]) }.ok()?;
+    let access = if writable { READ_WRITE } else { READ };
+    let base = (identify(fd as c_int, c"").filter(|found| is_it(*found)))
+        .and_then(|_| map([0, address.bytes as usize, access, SHARED, fd, 0], DONT_FORK));
+    // SAFETY: the descriptor is this function's own.
+    let _ = unsafe { call(sys::CLOSE, [fd]) };
+    base
+}
+
+fn map(arguments: [usize; 6], advice: usize) -> Option<*mut u8> {
+    // SAFETY: the kernel chooses an address, so the mapping is new and nothing else uses it.
+    unsafe {
+        let base = call(sys::MMAP, arguments).ok()?;
+        if call(sys::MADVISE, [base, arguments[1], advice]).is_err() {
+            unmap(base as *mut u8, arguments[1]);
+            return None;
+        }
+        Some(base as *mut u8)
+    }
+}
+
+/// # Safety
+/// Nothing may use the mapping again.
+pub unsafe fn unmap(base: *mut u8, bytes: usize) {
+    // SAFETY: passed on to the caller.
+    let _ = unsafe { call(sys::MUNMAP, [base as usize, bytes]) };
+}
+
+fn digits(number: u64) -> impl Iterator<Item = u8> {
+    let powers = (0..=number.checked_ilog10().unwrap_or(0)).rev().map(|power| 10u64.pow(power));
+    powers.map(move |power| b'0' + (number.checked_div(power).unwrap_or(0) % 10) as u8)
+}

@@ -1,0 +1,49 @@
+//! What runs inside programs.
+//!
+//! It may be entered from any thread, from a signal handler, or between `fork` and `exec`. So it
+//! never allocates, never waits for a lock, and keeps no descriptor. Whenever it is in doubt, it
+//! passes the call on.
+
+mod calls;
+mod kernel;
+mod slots;
+mod transfer;
+
+use core::ffi::CStr;
+use core::sync::atomic::AtomicU64;
+use core::sync::atomic::Ordering::Relaxed;
+
+use crate::{DEVICE_VARIABLE, sys};
+
+/// The mount's device, or 0 while the library is off.
+static DEVICE: AtomicU64 = AtomicU64::new(0);
+
+#[cfg(preloaded)]
+#[used]
+#[unsafe(link_section = ".init_array")]
+static START: extern "C" fn() = start;
+
+/// Runs when the library is loaded, and makes no system call.
+extern "C" fn start() {
+    calls::find_originals();
+    let parse = |text: &[u8]| {
+        let mut numbers = text.split(|&byte| byte == b':').map(|digits| {
+            digits.iter().fold(0u32, |sum, digit| sum.wrapping_mul(10) + u32::from(digit & 0xf))
+        });
+        Some(kernel::device(numbers.next()?, numbers.next()?))
+    };
+    DEVICE.store(variable(DEVICE_VARIABLE).and_then(parse).unwrap_or(0), Relaxed);
+}
+
+fn variable(name: &CStr) -> Option<&'static [u8]> {
+    // SAFETY: only `start` calls this, before the program can change its environment.
+    unsafe { sys::getenv(name.as_ptr()).as_ref().map(|value| CStr::from_ptr(value).to_bytes()) }
+}
+
+fn device() -> Option<u64> {
+    Some(DEVICE.load(Relaxed)).filter(|&device| device != 0)
+}
+
+fn turn_off() {
+    DEVICE.store(0, Relaxed);
+}

@@ -1,0 +1,180 @@
+//! Which descriptors have rings, and when one is worth asking for.
+
+use core::cell::UnsafeCell;
+use core::ffi::c_int;
+use core::ptr::null_mut;
+use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use core::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU8, AtomicU32};
+
+use super::kernel;
+use crate::Address;
+use crate::ring::{Order, Ring};
+
+const SLOTS: usize = 16;
+/// Descriptors that are this far apart share their counts, which costs only speed.
+const HABITS: usize = 1024;
+/// A descriptor is looked at after this many small calls, or two large ones.
+const LOOK_AFTER: i32 = 16;
+/// How many small calls are let by after a look that led nowhere.
+const PAUSE: i32 = 256;
+/// How many looks must find the same file before a process asks for its first ring.
+const LOOKS_AT_FIRST: u8 = 4;
+/// A ring that served fewer calls than this did not repay the asking.
+const WORTHWHILE_CALLS: u32 = 4;
+
+/// A descriptor, in one direction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Stream {
+    pub fd: c_int,
+    pub writes: bool,
+}
+
+/// Hints only: threads race on them, and they outlive both `close` and `fork`.
+struct Habit {
+    /// One more than the index of its slot.
+    slot: AtomicU8,
+    looks: AtomicU8,
+    calls: AtomicI32,
+    inode: AtomicU32,
+}
+
+/// All zeros is an empty slot, which is how a forked child finds them.
+struct Slot {
+    is_taken: AtomicBool,
+    lease: UnsafeCell<Lease>,
+}
+
+/// A mapped ring, which is kept from one file to the next.
+struct Lease {
+    stream: Stream,
+    base: *mut u8,
+    address: Address,
+    calls: u32,
+}
+
+// SAFETY: zeros are valid for atomics.
+static HABIT: [[Habit; 2]; HABITS] = unsafe { core::mem::zeroed() };
+static TABLE: AtomicPtr<[Slot; SLOTS]> = AtomicPtr::new(null_mut());
+
+fn table() -> Option<&'static [Slot; SLOTS]> {
+    // SAFETY: once it is set, it is never unmapped.
+    unsafe { TABLE.load(Acquire).as_ref() }
+}
+
+fn make_table() -> Option<&'static [Slot; SLOTS]> {
+    const BYTES: usize = size_of::<[Slot; SLOTS]>();
+    table().or_else(|| {
+        let new = kernel::map_private(BYTES)?;
+        if TABLE.compare_exchange(null_mut(), new.cast(), AcqRel, Acquire).is_err() {
+            // SAFETY: nobody else has seen it.
+            unsafe { kernel::unmap(new, BYTES) };
+        }
+        table()
+    })
+}
+
+impl Slot {
+    /// Gives up if another thread, or the code that this signal handler interrupted, has it.
+    fn with<R>(&'static self, work: impl FnOnce(&mut Lease) -> Option<R>) -> Option<R> {
+        if self.is_taken.swap(true, Acquire) {
+            return None;
+        }
+        // SAFETY: the flag keeps everyone else out.
+        let result = work(unsafe { &mut *self.lease.get() });
+        self.is_taken.store(false, Release);
+        result
+    }
+}
+
+impl Lease {
+    fn ring<'a>(&self) -> Option<Ring<'a>> {
+        // SAFETY: it is unmapped only by `replace`, which cannot run while the slot is in use.
+        (!self.base.is_null()).then(|| unsafe { Ring::at(self.base, self.address.bytes as usize) })
+    }
+
+    fn is_in_use(&self) -> bool {
+        self.ring().is_some_and(|ring| !ring.header.position().1)
+    }
+
+    fn replace(&mut self, address: Address) -> Option<()> {
+        if !self.base.is_null() {
+            // SAFETY: only this lease knows of the mapping, and forgets it below.
+            unsafe { kernel::unmap(self.base, self.address.bytes as usize) };
+        }
+        self.base = kernel::map_shared(address, true).unwrap_or_default();
+        self.address = address;
+        self.ring().map(drop)
+    }
+}
+
+impl Stream {
+    fn habit(self) -> &'static Habit {
+        &HABIT[self.fd as usize % HABITS][usize::from(self.writes)]
+    }
+
+    /// Runs `work` on the stream's ring, if it has one. Unless that answers the call, the ring is
+    /// closed, since the call is about to move the offset past it.
+    pub fn with_ring<R>(self, work: impl FnOnce(Ring<'_>) -> Option<R>) -> Option<R> {
+        let habit = self.habit();
+        let index = usize::from(habit.slot.load(Relaxed)).checked_sub(1)?;
+        table()?.get(index)?.with(|lease| {
+            let ring = lease.ring().filter(|_| lease.stream == self)?;
+            let answer = super::device().and_then(|_| work(ring));
+            if answer.is_some() {
+                lease.calls = lease.calls.saturating_add(1);
+            } else {
+                ring.header.close();
+                habit.slot.store(0, Relaxed);
+                habit.calls.store(if lease.calls < WORTHWHILE_CALLS { -PAUSE } else { 0 }, Relaxed);
+            }
+            answer
+        })
+    }
+
+    /// Counts a call that the kernel has answered with `bytes`, which ended at `end` if it named
+    /// an offset.
+    pub fn count(self, bytes: usize, end: Option<u64>) {
+        let habit = self.habit();
+        let calls = habit.calls.load(Relaxed) + (bytes / 8192).clamp(1, 8) as i32;
+        let is_due = calls >= LOOK_AFTER;
+        habit.calls.store(if is_due { 0 } else { calls }, Relaxed);
+        if is_due && self.look(bytes as u64, end).is_none() {
+            habit.calls.store(-PAUSE, Relaxed);
+        }
+    }
+
+    /// Asks for a ring once the stream has shown that its file is not small.
+    fn look(self, call_bytes: u64, end: Option<u64>) -> Option<()> {
+        let (device, habit) = (super::device()?, self.habit());
+        let file = kernel::identify(self.fd, c"").filter(|file| file.device() == device)?;
+        let is_same = habit.inode.swap(file.inode as u32, Relaxed) == file.inode as u32;
+        let looks = if is_same { habit.looks.load(Relaxed).saturating_add(1) } else { 1 };
+        habit.looks.store(looks, Relaxed);
+        let offset = end.or_else(|| kernel::move_offset(self.fd, 0))?;
+        let is_likely_large = table().is_some() && offset > call_bytes.max(32 << 10);
+        if looks < LOOKS_AT_FIRST && !is_likely_large {
+            return Some(());
+        }
+        (kernel::is_plain(self.fd, self.writes) && kernel::mark(self.fd)).then_some(())?;
+        let order = Order { writes: self.writes.into(), offset, call_bytes, ..Order::default() };
+        let mut slots = (1..).zip(make_table()?);
+        slots.find_map(|(number, slot)| {
+            slot.with(|lease| {
+                (!lease.is_in_use()).then(|| {
+                    self.borrow(lease, order)?;
+                    habit.slot.store(number, Relaxed);
+                    Some(())
+                })
+            })
+        })?
+    }
+
+    fn borrow(self, lease: &mut Lease, order: Order) -> Option<()> {
+        let address = kernel::order_ring(self.fd, Order { ring: lease.address, ..order })?;
+        (lease.stream, lease.calls) = (self, 0);
+        if address != lease.address && lease.replace(address).is_none() {
+            super::turn_off();
+        }
+        lease.ring().map(drop)
+    }
+}

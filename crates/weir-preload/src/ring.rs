@@ -1,0 +1,194 @@
+//! A ring: a window on one file, which one process reads or appends to without the kernel.
+//!
+//! Both sides count in file offsets. The program may move its *position* up to the server's *bound*.
+//! It copies first and moves afterwards, by one compare-and-swap, so a call has happened wholly or
+//! not at all. Either side closes the ring by setting a bit in the same word, and that fixes for
+//! good which calls went through it.
+
+use core::ffi::c_int;
+use core::ptr;
+use core::sync::atomic::Ordering::{Relaxed, SeqCst};
+use core::sync::atomic::{AtomicU32, AtomicU64};
+
+use crate::{Address, sys};
+
+pub const HEADER_BYTES: usize = 4096;
+/// The `ioctl` that takes an [`Order`] and fills in its ring. A new layout takes a new number.
+pub const LEND: u32 = 3 << 30 | (size_of::<Order>() as u32) << 16 | (b'w' as u32) << 8 | 0xe1;
+const CLOSED: u64 = 1 << 63;
+
+/// Asks for a ring on an open file.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Order {
+    /// 1 to write and 0 to read.
+    pub writes: u64,
+    pub offset: u64,
+    /// The size of the program's last call.
+    pub call_bytes: u64,
+    /// One that the process has finished with, if any. In the answer, the one to use.
+    pub ring: Address,
+}
+
+impl Order {
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        // SAFETY: the length is right, and any bytes make an order.
+        (bytes.len() == size_of::<Self>())
+            .then(|| unsafe { bytes.as_ptr().cast::<Self>().read_unaligned() })
+    }
+
+    pub fn to_bytes(self) -> [u8; size_of::<Self>()] {
+        // SAFETY: it is made of whole words, with no padding.
+        unsafe { core::mem::transmute(self) }
+    }
+}
+
+/// Lets one side sleep until the other has reached some offset. It has a cache line to itself.
+#[repr(C, align(128))]
+pub struct Bell {
+    wanted: AtomicU64,
+    rung: AtomicU32,
+}
+
+impl Bell {
+    /// Wakes the sleeper if this is far enough for it.
+    pub fn reach(&self, offset: u64) {
+        if offset >= self.wanted.load(SeqCst) {
+            self.ring();
+        }
+    }
+
+    pub fn ring(&self) {
+        self.rung.fetch_add(1, SeqCst);
+        if self.wanted.swap(u64::MAX, SeqCst) != u64::MAX {
+            sys::futex_wake(&self.rung);
+        }
+    }
+
+    /// Sleeps until `offset` is reached, the bell is rung or the time is up, unless `is_needless`.
+    pub fn wait(
+        &self,
+        offset: u64,
+        until_ns: u64,
+        is_needless: impl FnOnce() -> bool,
+    ) -> Result<(), c_int> {
+        let seen = self.rung.load(SeqCst);
+        self.wanted.store(offset.min(CLOSED), SeqCst);
+        let waited =
+            if is_needless() { Ok(()) } else { sys::futex_wait(&self.rung, seen, until_ns) };
+        self.wanted.store(u64::MAX, SeqCst);
+        waited
+    }
+}
+
+#[repr(C, align(128))]
+struct Position(AtomicU64);
+
+/// A program can write anything here, so its server believes none of it without checking.
+#[repr(C)]
+pub struct Header {
+    position: Position,
+    pub server_bell: Bell,
+    pub program_bell: Bell,
+    pub bound: AtomicU64,
+    /// Where the bound will stop. A call that goes further is for the mount.
+    pub end: AtomicU64,
+    /// Renewed all the time, so that a server which is dead, paused or cut off lends nothing.
+    pub valid_until_ns: AtomicU64,
+    /// Not 0 if a read may return fewer bytes than it asked for.
+    pub short_reads: AtomicU32,
+}
+
+impl Header {
+    pub fn open(&self, offset: u64, end: u64, short_reads: bool) {
+        self.bound.store(offset, Relaxed);
+        self.end.store(end, Relaxed);
+        self.short_reads.store(short_reads.into(), Relaxed);
+        self.position.0.store(offset, SeqCst);
+    }
+
+    /// The program's position, and whether that is final.
+    pub fn position(&self) -> (u64, bool) {
+        let word = self.position.0.load(SeqCst);
+        (word & !CLOSED, word & CLOSED != 0)
+    }
+
+    /// Makes a call count. False if the ring has been closed.
+    pub fn advance(&self, from: u64, to: u64) -> bool {
+        let moved = self.position.0.compare_exchange(from, to, SeqCst, Relaxed).is_ok();
+        if moved {
+            self.server_bell.reach(to);
+        }
+        moved
+    }
+
+    pub fn raise_bound(&self, bound: u64) {
+        self.bound.store(bound, SeqCst);
+        self.program_bell.reach(bound);
+    }
+
+    /// Returns the program's final position.
+    pub fn close(&self) -> u64 {
+        let word = self.position.0.fetch_or(CLOSED, SeqCst);
+        self.server_bell.ring();
+        self.program_bell.ring();
+        word & !CLOSED
+    }
+}
+
+/// A mapped ring.
+#[derive(Clone, Copy)]
+pub struct Ring<'a> {
+    pub header: &'a Header,
+    data: *mut u8,
+    capacity: usize,
+}
+
+impl<'a> Ring<'a> {
+    /// # Safety
+    /// `bytes`, which is more than a header, must stay mapped at `base` for `'a`.
+    pub(crate) unsafe fn at(base: *mut u8, bytes: usize) -> Self {
+        // SAFETY: a header is all atomics, for which any bytes will do.
+        let header = unsafe { &*base.cast() };
+        Self { header, data: base.wrapping_add(HEADER_BYTES), capacity: bytes - HEADER_BYTES }
+    }
+
+    pub fn capacity(&self) -> u64 {
+        self.capacity as u64
+    }
+
+    /// Where the bytes at `offset` lie, and how many of `len` come before the ring wraps.
+    fn run(&self, offset: u64, len: usize) -> (*mut u8, usize) {
+        let at = offset.checked_rem(self.capacity()).unwrap_or(0) as usize;
+        (self.data.wrapping_add(at), len.min(self.capacity - at))
+    }
+
+    /// The first part of `len` bytes at `offset`. A program that breaks the rules can change them
+    /// meanwhile, so they must only be copied, and judged in the copy.
+    pub fn peek(&self, offset: u64, len: usize) -> &'a [u8] {
+        let (start, len) = self.run(offset, len);
+        // SAFETY: the run is inside the mapping.
+        unsafe { core::slice::from_raw_parts(start, len) }
+    }
+
+    pub fn put(&self, mut offset: u64, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let (start, len) = self.run(offset, bytes.len());
+            // SAFETY: the run is inside the mapping, and no longer than `bytes`.
+            unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), start, len) };
+            (offset, bytes) = (offset + len as u64, bytes.get(len..).unwrap_or_default());
+        }
+    }
+
+    /// # Safety
+    /// `to` must have room for `len` bytes.
+    pub unsafe fn get(&self, offset: u64, to: *mut u8, len: usize) {
+        let mut done = 0;
+        while done < len {
+            let part = self.peek(offset + done as u64, len - done);
+            // SAFETY: `done + part.len()` is at most `len`.
+            unsafe { ptr::copy_nonoverlapping(part.as_ptr(), to.add(done), part.len()) };
+            done += part.len();
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The system calls that both sides make. They bypass the C library's wrappers, which other
+//! preloaded libraries may replace and at which a thread may be cancelled.
+
+use core::ffi::{c_char, c_int, c_long, c_void};
+use core::sync::atomic::AtomicU32;
+
+#[link(name = "c")]
+unsafe extern "C" {
+    pub fn syscall(number: c_long, ...) -> c_long;
+    pub fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
+    pub fn getenv(name: *const c_char) -> *const c_char;
+    pub safe fn pthread_testcancel();
+    #[cfg(preloaded)]
+    pub safe fn abort() -> !;
+    safe fn __errno_location() -> *mut c_int;
+    fn clock_gettime(clock: c_int, time: *mut Timespec) -> c_int;
+}
+
+macro_rules! numbers {
+    ($($name:ident $x86_64:literal $generic:literal)*) => {$(
+        pub const $name: c_long = if cfg!(target_arch = "x86_64") { $x86_64 } else { $generic };
+    )*};
+}
+
+numbers! {
+    CLOSE 3 57  LSEEK 8 62  MMAP 9 222  MUNMAP 11 215  IOCTL 16 29  MADVISE 28 233  FCNTL 72 25
+    GETRLIMIT 97 163  FUTEX 202 98  CLOCK_GETTIME 228 113  OPENAT 257 56
+    STATX 332 291  FUTEX_WAITV 449 449
+}
+
+pub const EINTR: c_int = 4;
+pub const EAGAIN: c_int = 11;
+const CLOCK_MONOTONIC: usize = 1;
+const CLOCK_MONOTONIC_COARSE: c_int = 6;
+const NS_PER_S: u64 = 1_000_000_000;
+
+#[repr(C)]
+#[derive(Default)]
+struct Timespec {
+    seconds: u64,
+    ns: u64,
+}
+
+pub fn errno() -> c_int {
+    // SAFETY: the C library gives each thread a valid place for it.
+    unsafe { *__errno_location() }
+}
+
+pub fn set_errno(errno: c_int) {
+    // SAFETY: as above.
+    unsafe { *__errno_location() = errno }
+}
+
+/// Makes a system call, and leaves `errno` as it was.
+///
+/// # Safety
+/// The arguments must be valid for that call.
+pub unsafe fn call<const N: usize>(number: c_long, arguments: [usize; N]) -> Result<usize, c_int> {
+    let [a, b, c, d, e, f] = core::array::from_fn(|at| arguments.get(at).copied().unwrap_or(0));
+    let before = errno();
+    // SAFETY: passed on to the caller.
+    let result = unsafe { syscall(number, a, b, c, d, e, f) };
+    let result = if result == -1 { Err(errno()) } else { Ok(result as usize) };
+    set_errno(before);
+    result
+}
+
+/// The monotonic clock, which all processes on a host share.
+pub fn steady_ns() -> u64 {
+    let mut time = Timespec::default();
+    // SAFETY: the call only fills in `time`.
+    let _ = unsafe { call(CLOCK_GETTIME, [CLOCK_MONOTONIC, &raw mut time as usize]) };
+    time.seconds * NS_PER_S + time.ns
+}
+
+/// The same clock as of its last tick, which takes no system call to read.
+pub fn coarse_ns() -> u64 {
+    let mut time = Timespec::default();
+    // SAFETY: the call only fills in `time`.
+    unsafe { clock_gettime(CLOCK_MONOTONIC_COARSE, &raw mut time) };
+    time.seconds * NS_PER_S + time.ns
+}
+
+/// Sleeps while `word` is `seen`. Unlike the older call with a time limit, this one is restarted
+/// after a handler that has `SA_RESTART`, just as a `read` from a pipe is.
+pub fn futex_wait(word: &AtomicU32, seen: u32, until_ns: u64) -> Result<(), c_int> {
+    #[repr(C)]
+    struct Waiter(u64, u64, u32, u32);
+    const SIZE_U32: u32 = 2;
+    let waiter = Waiter(seen.into(), word.as_ptr() as u64, SIZE_U32, 0);
+    let until = Timespec { seconds: until_ns / NS_PER_S, ns: until_ns % NS_PER_S };
+    let arguments = [&raw const waiter as usize, 1, 0, &raw const until as usize, CLOCK_MONOTONIC];
+    // SAFETY: the call only reads `waiter`, `word` and `until`.
+    match unsafe { call(FUTEX_WAITV, arguments) } {
+        Ok(_) | Err(EAGAIN) => Ok(()),
+        Err(errno) => Err(errno),
+    }
+}
+
+pub fn futex_wake(word: &AtomicU32) {
+    const WAKE: usize = 1;
+    // SAFETY: the call touches no memory.
+    let _ = unsafe { call(FUTEX, [word.as_ptr() as usize, WAKE, i32::MAX as usize]) };
+}

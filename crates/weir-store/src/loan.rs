@@ -1,0 +1,35 @@
+//! Memory that is used outside the arena, and counts against the same cap.
+
+use smallvec::SmallVec;
+
+use crate::arena::Blank;
+use crate::budget::Claim;
+use crate::store::Shared;
+use crate::{Class, PIECE_BYTES};
+
+/// Nothing is lent unless writers have room for this many times as much.
+const SPARE_FACTOR: u64 = 4;
+
+/// Pieces that the arena leaves unused and unbacked for as long as this lives.
+pub struct Loan {
+    pieces: SmallVec<[Blank; 4]>,
+}
+
+impl Loan {
+    pub(crate) fn take(shared: &Shared, bytes: usize) -> Option<Self> {
+        let room_bytes = shared.budget.room_bytes(Class::Home { rank: 0 });
+        if room_bytes / SPARE_FACTOR < bytes as u64 {
+            return None;
+        }
+        let lens = vec![PIECE_BYTES; bytes.div_ceil(PIECE_BYTES)];
+        let mut pieces = shared.arena.take(&lens, Claim::Overhead).ok()?;
+        pieces.iter_mut().for_each(Blank::release_pages);
+        Some(Self { pieces })
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.pieces.iter().for_each(Blank::allow_huge_pages);
+    }
+}

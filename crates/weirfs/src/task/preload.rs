@@ -1,0 +1,78 @@
+//! Gets the preloaded library into a task's programs.
+
+use std::ffi::{OsStr, OsString};
+use std::hash::{DefaultHasher, Hasher};
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::fs::{Access, AtFlags, CWD, StatxFlags};
+use weir_net::NodeSpec;
+use weir_preload::{DEVICE_VARIABLE, LIBRARY};
+
+const PREFIX: &str = "libweir-";
+/// The dynamic linker splits `LD_PRELOAD` at these, and has no way to escape them.
+const SEPARATORS: &[u8] = b": ";
+
+/// Preloads the library for `node`'s mount, in place of any that an outer `weir run` did. Where
+/// that cannot be done, programs get the same answers from the mount.
+pub fn arrange(command: &mut Command, node: Option<&NodeSpec>) {
+    let inherited = std::env::var_os("LD_PRELOAD").unwrap_or_default();
+    let mut libraries: Vec<OsString> =
+        (inherited.as_bytes().split(|byte| SEPARATORS.contains(byte)))
+            .map(OsStr::from_bytes)
+            .filter(|path| !path.is_empty() && !is_ours(Path::new(path)))
+            .map(Into::into)
+            .collect();
+    let device_variable = OsStr::from_bytes(DEVICE_VARIABLE.to_bytes());
+    match node.and_then(|node| install(&node.data_dir).ok().zip(device(&node.mount).ok())) {
+        // It goes last, so that the user's own libraries still see every call.
+        Some((library, device)) => {
+            libraries.push(library.into());
+            command.env(device_variable, device)
+        }
+        None => command.env_remove(device_variable),
+    };
+    match libraries.is_empty() {
+        true => command.env_remove("LD_PRELOAD"),
+        false => command.env("LD_PRELOAD", libraries.join(OsStr::new(":"))),
+    };
+}
+
+/// A file outlives `weir run`, as its descendants may. Its name tells releases apart.
+fn install(data_dir: &Path) -> io::Result<PathBuf> {
+    let mut hash = DefaultHasher::new();
+    hash.write(LIBRARY);
+    let path = data_dir.join(format!("{PREFIX}{:016x}.so", hash.finish()));
+    let is_misread = |byte| SEPARATORS.contains(byte) || *byte == b'$';
+    if LIBRARY.is_empty() || path.as_os_str().as_bytes().iter().any(is_misread) {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    // A power cut can leave the name without its bytes.
+    if std::fs::read(&path).ok().as_deref() != Some(LIBRARY) {
+        let mode = std::os::unix::fs::PermissionsExt::from_mode(0o555);
+        let mut file = tempfile::Builder::new().permissions(mode).tempfile_in(data_dir)?;
+        file.write_all(LIBRARY)?;
+        file.persist(&path)?;
+    }
+    // This fails on a file system that is mounted `noexec`.
+    rustix::fs::access(&path, Access::EXEC_OK)?;
+    Ok(path)
+}
+
+/// Removes every release's library.
+pub fn uninstall(data_dir: &Path) {
+    let paths = std::fs::read_dir(data_dir).into_iter().flatten().flatten().map(|file| file.path());
+    paths.filter(|path| is_ours(path)).for_each(|path| drop(std::fs::remove_file(path)));
+}
+
+fn is_ours(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().as_bytes();
+    name.starts_with(PREFIX.as_bytes()) && name.ends_with(b".so")
+}
+
+fn device(mount: &Path) -> io::Result<String> {
+    let found = rustix::fs::statx(CWD, mount, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    Ok(format!("{}:{}", found.stx_dev_major, found.stx_dev_minor))
+}

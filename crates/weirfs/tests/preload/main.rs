@@ -1,0 +1,61 @@
+//! The preloaded library, through programs that check that they really have a ring.
+//!
+//! The programs are the functions of `programs.py`.
+
+mod faults;
+mod launching;
+mod sameness;
+
+use weir_testkit::{Builder, Cluster, Running};
+
+/// Step `w` writes, and step `r` reads. Each file's extension chooses its rule.
+const PIPELINE: &str = r#"
+[[files]]
+path = "**/*.stream"
+writer = "w"
+readers = ["r"]
+stream = true
+
+[[files]]
+path = "*.short"
+writer = "w"
+readers = ["r"]
+stream = true
+short_reads = true
+
+[[files]]
+path = "*.sized"
+writer = "w"
+readers = ["r"]
+stream = true
+commit = { bytes = "4MiB" }
+
+[[files]]
+path = "*.once"
+writer = "w"
+readers = ["r"]
+stream = true
+keep = "until-read"
+
+[[files]]
+path = "*.whole"
+writer = "w"
+readers = ["r"]
+"#;
+
+/// These tests are about the library, even in a run of the suite that has it off.
+fn builder() -> Builder {
+    Cluster::builder(env!("CARGO_BIN_EXE_weir"), PIPELINE).env("WEIR_NO_PRELOAD", "0")
+}
+
+fn cluster() -> Cluster {
+    builder().start()
+}
+
+/// Starts a call, such as `write_all('a.stream')`, as a task.
+fn python(cluster: &Cluster, node: usize, step: &str, call: &str) -> Running {
+    let mut command = cluster.task_command(node, step);
+    let program = format!("{}\n{call}", include_str!("programs.py"));
+    command.args(["python3", "-uc", &program]).current_dir(cluster.mount(node));
+    cluster.spawn(command)
+}

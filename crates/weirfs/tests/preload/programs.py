@@ -1,0 +1,332 @@
+"""Programs for the tests of the preloaded library. `os.read` and `os.write` go through it."""
+
+import ctypes
+import errno
+import os
+import platform
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable
+
+MIB = 1 << 20
+PAGE = 4096
+NOISE = random.Random(0).randbytes(MIB + 7) * 3
+LIBC = ctypes.CDLL(None, use_errno=True)
+RAW_READ, RAW_WRITE, RAW_CLOSE = (0, 1, 3) if platform.machine() == "x86_64" else (63, 64, 57)
+CREATE = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+
+
+def pattern(offset: int, count: int) -> bytes:
+    start = offset % (MIB + 7)
+    return NOISE[start : start + count]
+
+
+def kernel_calls(kind: str) -> int:
+    """How many reads (`syscr`) or writes (`syscw`) this thread has asked of the kernel."""
+    with open("/proc/thread-self/io") as counts:
+        return next(int(line.split()[1]) for line in counts if line.startswith(kind))
+
+
+def rings() -> list[range]:
+    with open("/proc/self/maps") as maps:
+        found = [line.split()[0].split("-") for line in maps if "memfd:weir-ring" in line]
+    return [range(int(start, 16), int(end, 16)) for start, end in found]
+
+
+def append(fd: int, count: int = PAGE) -> None:
+    assert os.write(fd, pattern(os.lseek(fd, 0, os.SEEK_CUR), count)) == count
+
+
+def take(fd: int, count: int = PAGE) -> int:
+    offset, got = os.lseek(fd, 0, os.SEEK_CUR), os.read(fd, count)
+    assert got == pattern(offset, len(got)), f"wrong bytes at {offset}"
+    return len(got)
+
+
+def until_in_ring(kind: str, call: Callable[[], object]) -> None:
+    """Repeats a call until one has gone past the kernel."""
+    for _ in range(5000):
+        idle = -kernel_calls(kind) + (before := kernel_calls(kind))
+        call()
+        if kernel_calls(kind) - before == idle:
+            return
+    raise AssertionError("no call went through a ring")
+
+
+def writing(path: str) -> int:
+    fd = os.open(path, CREATE)
+    until_in_ring("syscw", lambda: append(fd))
+    return fd
+
+
+def reading(path: str) -> int:
+    fd = os.open(path, os.O_RDONLY)
+    until_in_ring("syscr", lambda: take(fd))
+    return fd
+
+
+def fill(fd: int, size: int, count: int = PAGE) -> None:
+    while left := size - os.lseek(fd, 0, os.SEEK_CUR):
+        append(fd, min(count, left))
+
+
+def pause(word: str = "paused") -> None:
+    print(word)
+    sys.stdin.readline()
+
+
+def refusal(call: Callable[[], object]) -> str:
+    try:
+        call()
+    except OSError as error:
+        return errno.errorcode[error.errno or 0]
+    return "none"
+
+
+def write_all(path: str, size: int, count: int = PAGE, pauses: bool = False) -> None:
+    fd = os.open(path, CREATE)
+    fill(fd, size, count)
+    assert rings()
+    if pauses:
+        pause()
+    os.close(fd)
+
+
+def read_all(path: str, count: int = PAGE) -> None:
+    """Prints the size, or the error that came in place of the end."""
+    fd = os.open(path, os.O_RDONLY)
+    try:
+        while take(fd, count):
+            pass
+        print(os.lseek(fd, 0, os.SEEK_CUR))
+    except OSError as error:
+        print(errno.errorcode[error.errno or 0])
+
+
+def in_child(work: Callable[[], object]) -> int:
+    if pid := os.fork():
+        return pid
+    try:
+        work()
+        os._exit(0)
+    finally:
+        os._exit(1)
+
+
+def join(pid: int) -> None:
+    assert os.waitpid(pid, 0)[1] == 0
+
+
+def raw(number: int, fd: int, buffer: bytes | ctypes.Array[ctypes.c_char]) -> int:
+    return int(LIBC.syscall(number, fd, buffer, ctypes.c_size_t(len(buffer))))
+
+
+def by_stdio(fd: int, data: bytes) -> None:
+    LIBC.fdopen.restype = ctypes.c_void_p
+    stream = ctypes.c_void_p(LIBC.fdopen(os.dup(fd), b"w"))
+    assert LIBC.fwrite(data, 1, len(data), stream) == len(data) and LIBC.fclose(stream) == 0
+
+
+def contents(path: str) -> bytes:
+    with open(path, "rb") as file:
+        return file.read()
+
+
+def write_as_on_disk(path: str) -> None:
+    """Breaks into a ring with every other kind of call, and does the same to a local file."""
+    local, chance = os.environ["SCRATCH"] + "/model", random.Random(1)
+    fds = [os.open(path, CREATE), os.open(local, CREATE)]
+    names = dict(zip(fds, [path, local]))
+    data = b"other bytes" * 50
+
+    def here(fd: int) -> int:
+        return os.lseek(fd, 0, os.SEEK_CUR)
+
+    def reopened(fd: int, flags: int, use: Callable[[int], object]) -> object:
+        other = os.open(names[fd], flags)
+        result = use(other)
+        os.close(other)
+        return result
+
+    def renamed(fd: int) -> None:
+        os.rename(names[fd], names[fd] + "x")
+        names[fd] += "x"
+
+    others: list[Callable[[int], object]] = [
+        lambda fd: raw(RAW_WRITE, fd, data),
+        lambda fd: by_stdio(fd, data),
+        lambda fd: os.writev(fd, [data, data]),
+        lambda fd: (os.write(copy := os.dup(fd), data), os.close(copy)),
+        lambda fd: join(in_child(lambda: fill(fd, here(fd) + MIB))),
+        lambda fd: subprocess.run(["printf", "spawned"], stdout=fd).returncode,
+        lambda fd: os.pwrite(fd, data, here(fd) - 100),
+        lambda fd: os.pwrite(fd, data, here(fd) + 100),
+        lambda fd: (os.lseek(fd, -5000, os.SEEK_CUR), os.write(fd, data)),
+        lambda fd: (os.lseek(fd, 5000, os.SEEK_END), os.write(fd, data)),
+        lambda fd: os.ftruncate(fd, here(fd) - 1000),
+        lambda fd: os.ftruncate(fd, here(fd)),
+        lambda fd: os.write(fd, NOISE),
+        lambda fd: os.write(fd, b""),
+        lambda fd: os.fsync(fd),
+        lambda fd: os.fstat(fd).st_size,
+        lambda fd: os.stat(names[fd]).st_size,
+        lambda fd: (os.utime(fd, (5, 5)), time.sleep(0.01), os.fstat(fd).st_mtime),
+        lambda fd: reopened(fd, os.O_RDONLY, lambda other: os.pread(other, PAGE, here(fd) - 999)),
+        lambda fd: reopened(fd, os.O_WRONLY | os.O_APPEND, lambda other: os.write(other, data)),
+        lambda fd: reopened(fd, os.O_WRONLY | os.O_TRUNC, here),
+        renamed,
+    ]
+    for index, other in [*enumerate(others)] * 2:
+        for fd in fds:
+            os.lseek(fd, 0, os.SEEK_END)
+        until_in_ring("syscw", lambda: append(fds[0], 1000))
+        fill(fds[1], here(fds[0]))
+        counts = [chance.randrange(1, 20000) for _ in range(20)]
+        seen = []
+        for fd in fds:
+            for count in counts:
+                append(fd, count)
+            seen.append((other(fd), append(fd), here(fd), os.fstat(fd).st_size))
+        assert seen[0] == seen[1], (index, seen)
+        assert contents(names[fds[0]]) == contents(names[fds[1]]), index
+    os.close(fds[0])
+    assert contents(names[fds[0]]) == contents(names[fds[1]])
+
+
+def read_with_other_calls(path: str) -> None:
+    fd = os.open(path, os.O_RDONLY)
+    buffer = ctypes.create_string_buffer(777)
+    others: list[Callable[[int], tuple[bytes, int]]] = [
+        lambda at: (buffer[: raw(RAW_READ, fd, buffer)], at + 777),
+        lambda at: (os.read(os.dup(fd), 500), at + 500),
+        lambda at: (join(in_child(lambda: take(fd))) or b"", at + PAGE),
+        lambda at: (subprocess.check_output(["head", "-c99"], stdin=fd), at + 99),
+        lambda at: (os.pread(fd, 999, at), at),
+        lambda at: (b"", os.lseek(fd, -9999, os.SEEK_CUR)),
+        lambda at: (b"", os.lseek(fd, 9999, os.SEEK_CUR)),
+        lambda at: (os.read(fd, 2 * MIB), at + 2 * MIB),
+    ]
+    for other in others * 2:
+        until_in_ring("syscr", lambda: take(fd, 1000))
+        at = os.lseek(fd, 0, os.SEEK_CUR)
+        got, end = other(at)
+        assert got == pattern(at, len(got)) and os.read(fd, PAGE) == pattern(end, PAGE)
+        assert os.lseek(fd, 0, os.SEEK_CUR) == end + PAGE
+
+
+def reuse_descriptor(path: str) -> None:
+    """Puts a local file, at the same offset, under the number of one that had a ring."""
+    local = os.environ["SCRATCH"] + "/other"
+    closers: list[Callable[[int], object]] = [
+        lambda fd: LIBC.syscall(RAW_CLOSE, fd),
+        lambda fd: os.closerange(fd, fd + 1),
+    ]
+    for index, close in enumerate(closers):
+        fd = writing(name := f"{index}{path}")
+        size = os.lseek(fd, 0, os.SEEK_CUR)
+        close(fd)
+        assert os.open(local, CREATE) == fd
+        raw(RAW_WRITE, fd, bytes(size))
+        os.write(fd, b"local")
+        os.close(fd)
+        assert contents(local) == bytes(size) + b"local"
+        assert contents(name) == b"".join(pattern(at, PAGE) for at in range(0, size, PAGE))
+
+
+def share_an_offset(path: str) -> None:
+    """Processes and threads write records through one open file. None may be lost or torn."""
+    fd, count = os.open(path, CREATE), 4000
+
+    def record(writer: int, index: int) -> bytes:
+        return b"%d %05d " % (writer, index) * 40 + b"\n"
+
+    def work(writer: int) -> None:
+        for index in range(count):
+            assert os.write(fd, record(writer, index)) == len(record(writer, index))
+            if writer and index % 500 == 0:
+                time.sleep(0.02 * writer)
+
+    children = [in_child(lambda: work(1)), in_child(lambda: work(2))]
+    thread = threading.Thread(target=work, args=[3])
+    thread.start()
+    work(0)
+    thread.join()
+    for child in children:
+        join(child)
+    os.close(fd)
+    lines = contents(path).splitlines(keepends=True)
+    assert len(lines) == 4 * count
+    for writer in range(4):
+        own = [line for line in lines if line.startswith(b"%d " % writer)]
+        assert own == [record(writer, index) for index in range(count)]
+
+
+def interrupt_reads(path: str, size: int) -> None:
+    """Signals end a read that waits at the end of what has come, and lose no byte."""
+
+    class Alarm(Exception):
+        pass
+
+    def on_alarm(*_: object) -> None:
+        raise Alarm
+
+    signal.signal(signal.SIGALRM, on_alarm)
+    for delay in [0.002, 0.005, 0.01, 0.3]:
+        fd = reading(path)
+        while os.lseek(fd, 0, os.SEEK_CUR) < size:
+            take(fd)
+        try:
+            signal.setitimer(signal.ITIMER_REAL, delay)
+            os.read(fd, PAGE)
+            raise AssertionError("the read returned")
+        except Alarm:
+            assert os.lseek(fd, 0, os.SEEK_CUR) == size
+    print("interrupted")
+    while take(fd):
+        pass
+    print(os.lseek(fd, 0, os.SEEK_CUR))
+
+
+def write_for_ever(path: str, count: int) -> None:
+    fd = writing(path)
+    print("writing")
+    while True:
+        append(fd, count)
+        if random.random() < count / MIB:
+            time.sleep(0.01)
+
+
+def scribble(path: str) -> None:
+    """Overwrites its rings again and again while it writes and reads."""
+    chance = random.Random(2)
+    for turn in range(12):
+        fds = [writing(f"{turn}{path}"), reading("kept.once")]
+        for _ in range(20):
+            for ring in rings():
+                words = chance.choices([0, 1, chance.getrandbits(20), 2**63 - 1, 2**64 - 1], k=64)
+                junk = b"".join(word.to_bytes(8, "little") for word in words) + b"x" * 9000
+                skip = turn % 4 * 128
+                ctypes.memmove(ring.start + skip, junk, len(junk))
+            time.sleep(0.002)
+        for fd in fds:
+            refusal(lambda: os.close(fd))
+
+
+def many_files(count: int) -> None:
+    """Prints how many rings it has after many small files, and after many large ones."""
+    for index in range(count):
+        fd = os.open(f"{index}.small", CREATE)
+        fill(fd, 16 * PAGE)
+        os.close(fd)
+    print(len(rings()))
+    fds = [os.open(f"{index}.large", CREATE) for index in range(40)]
+    for _ in range(128):
+        for fd in fds:
+            append(fd)
+    print(sum(len(ring) - PAGE for ring in rings()))
+    for fd in fds:
+        os.close(fd)
