@@ -37,6 +37,9 @@ been so twice running, that task's files go there from their first byte. The ben
 since each of its calibrators follows one writer. With readers that pick files at random, the habit never
 forms, and the copy goes to any node that has read from this home lately.
 
+The night's figures hid a fault in this, which a test with three lagging readers found: half of the opens of a
+committed file go to its second holder, and the home never heard of them. The second now tells it.
+
 ## Moving a copy that has started
 
 If a reader turns up after another node was chosen, the copy moves to it. That costs what was already

@@ -12,7 +12,7 @@ use crate::engine::{TICK, Timer};
 use crate::file::{Copy, File, Role, State};
 use crate::link::{Link, SILENT_TICKS};
 use crate::push::{Check, Push};
-use crate::wire::{Keep, ToKeeper};
+use crate::wire::{Keep, Message, ToKeeper, ToServer};
 
 /// A file waits for a reader's node to offer itself for one tick, or until it has this much.
 const UNPLACED_BYTES: u64 = 16 << 20;
@@ -177,10 +177,16 @@ impl State {
         }
     }
 
-    /// Learns from a reader's open where the next files of this one's series will be read.
+    /// The home learns from a file's first readers where its next files will be read.
     pub fn opened_by(&mut self, file: &File, node: NodeId) {
-        if let Some(series) = self.series.take() {
-            file.engine.placement.was_first_to_read(node, series);
+        let (engine, home) = (&file.engine, file.id.home.node());
+        if engine.net.me() == Some(home) {
+            engine.placement.has_read(node);
+            if let Some(series) = self.series.take() {
+                engine.placement.was_first_to_read(node, series);
+            }
+        } else if let Some(link) = engine.links.any_with(home) {
+            link.send(&Message::ToServer(file.id, ToServer::ReadBy(node)));
         }
     }
 

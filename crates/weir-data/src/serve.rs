@@ -60,6 +60,7 @@ impl State {
             }
             (ToServer::Close, Some(index)) => return drop(self.serves.swap_remove(index)),
             (ToServer::Want(_) | ToServer::Close, None) => return,
+            (ToServer::ReadBy(node), _) => return self.opened_by(file, node),
             (ToServer::Repair { to, sum }, _) => return repair::send_copy(file, link, to, sum),
         };
         link.send(&Message::ToFetcher(file.id, answer));
@@ -71,8 +72,7 @@ impl State {
             return ToFetcher::Absent { damaged: false };
         }
         let pushed = offer.is_some_and(|reader| self.offered(file, link, reader));
-        if Some(file.id.home.node()) == file.engine.net.me() {
-            file.engine.placement.has_read(link.peer);
+        if self.is_holder() && self.askers.is_none() {
             self.opened_by(file, link.peer);
         }
         let sum = self.copy.as_ref().and_then(|copy| copy.sum());

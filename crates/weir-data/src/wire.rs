@@ -60,6 +60,8 @@ pub enum ToServer {
     /// Send each of these bytes once, as soon as it is final.
     Want(Range<u64>),
     Close,
+    /// To the home: this node has opened the file at the other holder.
+    ReadBy(NodeId),
     /// Push a whole copy to the sender, who is `to`.
     Repair {
         to: Incarnation,

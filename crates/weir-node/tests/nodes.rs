@@ -148,3 +148,28 @@ async fn a_save_that_fails_is_reported_and_tried_again() {
     assert_eq!(std::fs::read(results.join("a.fits")).unwrap(), b"image");
     assert_eq!(std::fs::read_dir(&results).unwrap().count(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_waits_for_a_directory_gets_its_second_copies() {
+    let top = tempfile::tempdir().unwrap();
+    let nodes = start(&cluster(top.path(), 4, "")).await;
+    let dir = mkdir(&nodes[0], DirId::ROOT, "scan").await;
+    let write = async {
+        for (node, name) in nodes.iter().zip(["a", "b", "c"]) {
+            let shape = Shape::default();
+            let created = node.create(dir, name.into(), shape, META, Over::Nothing, None, 0);
+            let writer = created.await.unwrap().0;
+            // With nothing written, only an offer can give it a second.
+            while writer.second().is_none() {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            writer.write(0, b"chunk").await.unwrap();
+            writer.commit(None).await.unwrap();
+            assert_eq!(writer.second(), nodes[3].incarnation());
+        }
+    };
+    tokio::select! {
+        () = write => {}
+        never = nodes[3].attract(dir) => match never {},
+    }
+}

@@ -37,6 +37,11 @@ impl Links {
         }
     }
 
+    /// A link for a message that is not worth a new connection.
+    pub fn any_with(&self, peer: NodeId) -> Option<Arc<Link>> {
+        self.open.lock().get(&peer)?.first().cloned()
+    }
+
     /// How many files are using links with `peer`.
     pub fn load(&self, peer: NodeId) -> usize {
         self.open.lock().get(&peer).into_iter().flatten().map(|link| link.load()).sum()

@@ -3,8 +3,10 @@
 use std::os::unix::fs::FileExt;
 
 use futures_util::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::join;
 use weir_data::ReadError;
+use weir_net::Lane;
 
 use crate::rig::*;
 
@@ -106,6 +108,23 @@ async fn readers_below_a_lost_relay_go_on() {
     rig.commit(&writing).await;
     let results = join_all(readings.iter().map(|it| verify(it, 0, &bytes))).await;
     assert!(results.iter().all(Result::is_ok));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_peer_that_sends_nonsense_is_cut_off_and_the_node_goes_on() {
+    let (rig, bytes) = (Rig::new(3).await, noise(MIB));
+    let (id, second) = rig.put(0, &bytes).await;
+    let framed = |len: u32, message: &[u8]| {
+        [[len, !len, weir_store::crc(message)].map(u32::to_le_bytes).as_flattened(), message]
+            .concat()
+    };
+    for nonsense in [noise(4096), framed(u32::MAX, b""), framed(64, &[0xff; 64])] {
+        let mut conn = rig[1].net.dial(rig[0].me.node(), Lane::Data).await.unwrap();
+        conn.write_all(&nonsense).await.unwrap();
+        assert_eq!(soon(conn.read(&mut [0; 64])).await.unwrap_or(0), 0);
+    }
+    rig.crash(second);
+    verify(&rig.open(rig.bystander(second), id), 0, &bytes).await.unwrap();
 }
 
 fn damage_spill(node: &Node) {

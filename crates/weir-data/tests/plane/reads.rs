@@ -188,3 +188,20 @@ async fn files_larger_than_memory_are_read_through_spill_and_eviction() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_reader_that_lags_behind_one_writer_gets_its_second_copies() {
+    let (rig, bytes) = (Rig::new(6).await, noise(MIB));
+    // A home hears of a read only when the reader lacks the file, and needs to hear of two.
+    let mut misses = [0; 6];
+    for _ in 0..12 {
+        for reader in [2, 3, 4] {
+            let writing = rig.create(0, STREAMED);
+            writing.set_series(reader as u64);
+            pour(&writing, 0, &bytes).await;
+            misses[reader] += usize::from(rig.commit(&writing).await != reader);
+            assert!(misses[reader] <= 2, "{misses:?}");
+            verify(&rig.open(reader, writing.id()), 0, &bytes).await.unwrap();
+        }
+    }
+}

@@ -32,6 +32,7 @@ pub struct Node {
     pub me: Incarnation,
     pub data: Data,
     pub store: Store,
+    pub net: Net,
     pub tap: Wiretap,
     dir: TempDir,
 }
@@ -122,7 +123,7 @@ impl Rig {
                 Data::start(store.clone(), &[], net.clone(), Arc::new(View(me, book.clone())));
             let acceptor = data.clone();
             tokio::spawn(listener.serve(move |_, peer, conn| acceptor.accept(peer.unwrap(), conn)));
-            nodes.push(Node { me, data, store, tap, dir });
+            nodes.push(Node { me, data, store, net: net.clone(), tap, dir });
             nets.push(net);
         }
         for net in nets {
