@@ -221,6 +221,11 @@ impl Drop for Trial {
             && let Ok(folder) = self.keep_evidence()
         {
             eprintln!("The record and the servers' logs are in {}", folder.display());
+            if let Ok(verdict) = record::load(&folder.join("record.jsonl"))
+                .and_then(|lines| check::judge(lines, Limits::default()))
+            {
+                eprintln!("So far, with the tasks that still run under P15:\n{verdict}");
+            }
         }
         self.launcher.cancel();
         self.end_night();

@@ -70,6 +70,29 @@ fn start() -> Cluster {
     Cluster::start(WEIR, PIPELINE)
 }
 
+#[track_caller]
+fn salvage(cluster: &Cluster, path: &str) -> String {
+    cluster.weir(&["salvage", path, "salvaged"]).succeeds();
+    let salvaged = cluster.root().join("salvaged");
+    let text = fs::read_to_string(&salvaged).unwrap();
+    fs::remove_file(salvaged).unwrap();
+    text
+}
+
+#[test]
+fn what_was_synced_can_be_salvaged_after_its_node_is_destroyed() {
+    let cluster = start();
+    let script = "import os; f = os.open('a.vis', os.O_WRONLY | os.O_CREAT); os.write(f, b'synced'); \
+                  os.fsync(f); print('done', flush=True); input()";
+    let mut writer = cluster.task(0, "ingest", &format!("python3 -c \"{script}\""));
+    writer.wait_for_output("done");
+    cluster.wipe(0);
+    cluster.task(1, "calibrate", "cat a.vis").fails_with(EIO);
+    assert_eq!(salvage(&cluster, "a.vis"), "synced");
+    assert!(cluster.weir(&["why", "a.vis"]).stdout.contains("n1"));
+    wait_until("a log line for the errno", || cluster.logs().contains("a.vis"));
+}
+
 #[test]
 fn fsync_and_close_do_not_return_with_one_copy() {
     let cluster = start();
@@ -266,4 +289,18 @@ fn open_handles_keep_a_generation_that_is_replaced() {
         holder.send_line("");
         assert_eq!(holder.succeeds(), format!("open\n{sum}"));
     }
+}
+
+#[test]
+fn a_task_that_outlives_weir_down_gets_errors_and_no_local_folder() {
+    let cluster = start();
+    let line =
+        "cd /; echo ready; read -r; mkdir -p \"$WEIR_MOUNT/scan\"; echo > \"$WEIR_MOUNT/scan/a\"";
+    let mut late = cluster.task(0, "ingest", &format!("{line}; echo written"));
+    late.wait_for_output("ready");
+    cluster.weir(&["down"]).succeeds();
+    if late.is_running() {
+        late.send_line("");
+    }
+    assert_eq!(late.wait().stdout, "ready\n");
 }

@@ -1,12 +1,14 @@
 //! Writers and servers that die.
 
 use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
 
 use weir_faults::record::{Fault, Op, Outcome};
 use weir_faults::rules::{DECLARED_BYTES, Step, scan_files, scan_folder};
-use weir_faults::workload::{Ending, Job, Task, Writing};
+use weir_faults::workload::{Ending, Job, Plan, Task, Writing};
 
-use crate::{busy_trial, commit_files, conclude, nodes, read_files};
+use crate::{busy_trial, commit_files, conclude, idle_trial, nodes, read_files};
 
 #[test]
 fn a_night_without_faults_keeps_every_promise() {
@@ -89,6 +91,33 @@ fn a_commit_survives_the_loss_of_its_writers_node_at_once() {
         let paths = commit_files(&trial, node, &format!("sudden/{node}"), 8, 3 << 20);
         trial.inflict(Fault::Crash, &[node], |cluster| cluster.wipe(node));
         assert!(trial.others(&[node]).into_iter().all(|other| read_files(&trial, other, &paths)));
+        trial.revive(node);
+    }
+    conclude(trial);
+}
+
+#[test]
+fn a_server_crashes_again_and_again_while_it_starts() {
+    let trial = busy_trial(nodes(4), 14);
+    trial.crash(0);
+    for lives_ms in [5, 20, 50, 80, 120, 160, 220, 300, 500, 900] {
+        trial.cluster.spawn_node(0, &[]);
+        sleep(Duration::from_millis(lives_ms));
+        trial.cluster.kill(0);
+    }
+    trial.revive(0);
+    trial.progress();
+    conclude(trial);
+}
+
+#[test]
+fn files_larger_than_memory_outlast_crashes_in_mid_stream() {
+    let mut trial = idle_trial(nodes(4).memory("32MiB"));
+    let every = Duration::from_millis(500);
+    trial.start_night(Plan { largest: 48 << 20, every, ..Plan::endless("night", 15) });
+    for node in [1, 2] {
+        trial.crash(node);
+        trial.progress();
         trial.revive(node);
     }
     conclude(trial);

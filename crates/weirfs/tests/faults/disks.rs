@@ -2,11 +2,13 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::thread::sleep;
+use std::time::Duration;
 
 use weir_faults::pattern;
 use weir_faults::record::{Fault, Op};
 use weir_faults::rules::Step;
-use weir_faults::workload::{Job, Plan, Writing};
+use weir_faults::workload::{Job, Plan, Task, Writing};
 use weir_testkit::Cluster;
 
 use crate::{busy_trial, commit_files, conclude, idle_trial, nodes, read_files};
@@ -48,12 +50,9 @@ fn a_node_returns_with_an_old_disk() {
     trial.cluster.shell(1, &format!("cp -a '{disk}' \"$SCRATCH/old\"")).succeeds();
     trial.revive(0);
 
-    // The other two forget nothing, but only this node and one of them learn what follows.
-    trial.crash(1);
     commit_files(&trial, 0, "old/rewritten", 4, 1000);
     trial.cluster.task(0, "ingest", "rm -r old/deleted").succeeds();
     trial.progress();
-    trial.revive(1);
 
     trial.crash(0);
     trial.cluster.shell(1, &format!("rm -r '{disk}'; mv \"$SCRATCH/old\" '{disk}'")).succeeds();
@@ -68,12 +67,72 @@ fn a_node_returns_with_an_old_disk() {
     conclude(trial);
 }
 
+/// Node 1 misses a rewrite, and node 0 forgets it. They are a majority, and must wait for node 2.
+fn two_ignorant_nodes_return(seed: u64, forget: &str) {
+    let trial = busy_trial(nodes(3), seed);
+    let on_disk = |line: &str| {
+        let mut bash = trial.cluster.command("bash");
+        bash.args(["-ec", line]).env("DISK", trial.cluster.data_dir(0));
+        trial.cluster.spawn(bash).succeeds();
+    };
+    let rewritten = commit_files(&trial, 0, "old/rewritten", 4, 1000);
+    trial.crash(0);
+    on_disk("cp -a \"$DISK\" old");
+    trial.revive(0);
+    trial.crash(1);
+    commit_files(&trial, 0, "old/rewritten", 4, 2000);
+    trial.progress();
+    trial.wait_repaired();
+
+    trial.inflict(Fault::Silence, &[2], |cluster| cluster.pause(2));
+    trial.crash(0);
+    on_disk(forget);
+    let mut readers = Vec::new();
+    trial.heal(&[0, 1, 2], |cluster| {
+        [0, 1].into_iter().for_each(|node| cluster.spawn_node(node, &[]));
+        // Long enough for the two to give up on the third, if they dared.
+        for second in 0..14 {
+            sleep(Duration::from_secs(1));
+            let read = Job::Read { paths: rewritten.clone(), call_bytes: 4096 };
+            readers.push(trial.launcher.start(second % 2, Step::Image, read));
+        }
+        cluster.resume(2);
+    });
+    Task::successes(readers);
+    trial.wait_calm();
+    assert!((0..3).all(|node| read_files(&trial, node, &rewritten)));
+    conclude(trial);
+}
+
+#[test]
+fn a_node_with_an_empty_disk_does_not_vote_before_it_has_caught_up() {
+    two_ignorant_nodes_return(38, "rm -r \"$DISK\"");
+}
+
+#[test]
+fn a_node_with_an_old_disk_does_not_vote_before_it_has_caught_up() {
+    two_ignorant_nodes_return(39, "rm -r \"$DISK\"; mv old \"$DISK\"");
+}
+
 #[test]
 fn the_other_holder_serves_what_is_damaged_on_one_disk() {
     let trial = busy_trial(nodes(3).memory("32MiB"), 33);
     let paths = commit_files(&trial, 0, "spilled/files", 12, 8 << 20);
     assert!(damage(&trial.cluster, 0, pattern::is_data) > 100, "too little was on the disk");
     assert!((0..3).all(|node| read_files(&trial, node, &paths)));
+    trial.progress();
+    conclude(trial);
+}
+
+#[test]
+fn what_is_damaged_on_every_disk_gives_an_error() {
+    let trial = busy_trial(nodes(3).memory("32MiB"), 34);
+    let paths = commit_files(&trial, 0, "spilled/files", 24, 8 << 20);
+    trial.inflict(Fault::Disaster, &[0], |cluster| {
+        (0..3).for_each(|node| _ = damage(cluster, node, pattern::is_data));
+    });
+    trial.heal(&[0], |_| ());
+    assert!((0..3).all(|node| !read_files(&trial, node, &paths)));
     trial.progress();
     conclude(trial);
 }
