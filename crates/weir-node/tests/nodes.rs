@@ -152,7 +152,8 @@ async fn a_save_that_fails_is_reported_and_tried_again() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_waits_for_a_directory_gets_its_second_copies() {
     let top = tempfile::tempdir().unwrap();
-    let nodes = start(&cluster(top.path(), 4, "")).await;
+    let rules = "[[directories]]\npath = 'scan'\nwriter = 'w'\ncommit = { files = 3 }";
+    let nodes = start(&cluster(top.path(), 4, rules)).await;
     let dir = mkdir(&nodes[0], DirId::ROOT, "scan").await;
     let write = async {
         for (node, name) in nodes.iter().zip(["a", "b", "c"]) {
@@ -170,6 +171,7 @@ async fn a_node_that_waits_for_a_directory_gets_its_second_copies() {
     };
     tokio::select! {
         () = write => {}
+        () = tokio::time::sleep(Duration::from_secs(60)) => panic!("no offer came"),
         never = nodes[3].attract(dir) => match never {},
     }
 }
