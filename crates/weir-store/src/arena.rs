@@ -97,6 +97,15 @@ impl Arena {
     }
 }
 
+/// Returns the heap's free pages to the kernel. glibc keeps them, and for each thread apart.
+pub fn trim_heap() {
+    // SAFETY: it has no preconditions.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 struct Block {
     arena: Arc<Arena>,
     start: usize,

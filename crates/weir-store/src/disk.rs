@@ -3,7 +3,6 @@
 //! No address is used twice, so whatever a stale reference finds there is its own bytes or a hole,
 //! and a hole fails its checksum. Space returns by punching holes, or by deleting a whole segment.
 
-use std::cell::RefCell;
 use std::fs::{File, OpenOptions};
 use std::io::{self, IoSlice};
 use std::ops::Range;
@@ -237,18 +236,16 @@ pub struct Place {
 impl Place {
     /// Fills `bytes`, which is as long as the extent, and checks them.
     pub fn read(&self, bytes: &mut [u8], expected_crc: u32) -> Result<(), Damaged> {
-        thread_local!(static SCRATCH: Scratch = const { Scratch::new(PIECE_BYTES) });
+        static SCRATCH: Scratch = Scratch::new(PIECE_BYTES);
         let Slot { segment, pages } = &*self.slot;
         let read = if self.skip == 0 && is_aligned(bytes) {
             segment.file.read_exact_at(bytes, pages.start)
         } else {
             SCRATCH.with(|scratch| {
-                scratch.with(|scratch| {
-                    let scratch = &mut scratch[..(pages.end - pages.start) as usize];
-                    segment.file.read_exact_at(scratch, pages.start)?;
-                    bytes.copy_from_slice(&scratch[self.skip as usize..][..bytes.len()]);
-                    Ok(())
-                })
+                let scratch = &mut scratch[..(pages.end - pages.start) as usize];
+                segment.file.read_exact_at(scratch, pages.start)?;
+                bytes.copy_from_slice(&scratch[self.skip as usize..][..bytes.len()]);
+                Ok(())
             })
         };
         segment.disk.read_bytes.fetch_add(pages.end - pages.start, Relaxed);
@@ -263,21 +260,23 @@ impl Place {
     }
 }
 
-/// A worker thread's page-aligned buffer, for bytes that are not aligned in the arena.
+/// Page-aligned buffers for bytes that are not aligned in the arena: one for each use at once.
 pub struct Scratch {
     len: usize,
-    map: RefCell<Option<MmapMut>>,
+    idle: Mutex<Vec<MmapMut>>,
 }
 
 impl Scratch {
     pub const fn new(len: usize) -> Self {
-        Self { len, map: RefCell::new(None) }
+        Self { len, idle: Mutex::new(Vec::new()) }
     }
 
     pub fn with<T>(&self, work: impl FnOnce(&mut [u8]) -> io::Result<T>) -> io::Result<T> {
-        let mut slot = self.map.borrow_mut();
-        let map = slot.take().map_or_else(|| MmapMut::map_anon(self.len), Ok)?;
-        work(slot.insert(map))
+        let idle = self.idle.lock().pop();
+        let mut map = idle.map_or_else(|| MmapMut::map_anon(self.len), Ok)?;
+        let result = work(&mut map);
+        self.idle.lock().push(map);
+        result
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::arena::Blank;
+use crate::arena::{Blank, trim_heap};
 use crate::budget::{Budget, Claim};
 use crate::store::Shared;
 use crate::{OVERHEAD_BYTES, PIECE_BYTES};
@@ -14,8 +14,10 @@ use crate::{OVERHEAD_BYTES, PIECE_BYTES};
 const RECORD_BYTES: usize = 160;
 /// The part of the allowance that is for such records.
 const FREE_RECORD_BYTES: usize = 16 << 20;
-/// For what the heap may grow by before it is measured again.
-const MARGIN_BYTES: usize = 16 << 20;
+/// The allowance, less what the heap may grow by before it is measured again.
+const ALLOWED_BYTES: usize = OVERHEAD_BYTES as usize - (24 << 20);
+/// The heap's free pages go back to the kernel each time that the excess has grown by this.
+const TRIM_STEP_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Overhead {
@@ -23,18 +25,25 @@ pub struct Overhead {
     withheld: Vec<Blank>,
     /// How far the rest of the process was over its allowance when last measured.
     excess_bytes: usize,
+    /// What was left of that after the heap was last trimmed.
+    trimmed_bytes: usize,
 }
 
 impl Overhead {
     pub fn measure(&mut self, shared: &Shared) {
-        if shared.caps_process.load(Relaxed)
-            && let Some(resident_bytes) = resident_bytes()
-        {
-            let arena_bytes =
-                shared.arena.free.lock().touched_bytes() - self.withheld.len() * PIECE_BYTES;
-            let allowed_bytes = arena_bytes + OVERHEAD_BYTES as usize - MARGIN_BYTES;
-            self.excess_bytes = resident_bytes.saturating_sub(allowed_bytes);
+        if !shared.caps_process.load(Relaxed) {
+            return;
         }
+        let touched_bytes = shared.arena.free.lock().touched_bytes();
+        let allowed_bytes = touched_bytes - self.withheld.len() * PIECE_BYTES + ALLOWED_BYTES;
+        let excess_bytes = || resident_bytes().unwrap_or(0).saturating_sub(allowed_bytes);
+        self.excess_bytes = excess_bytes();
+        if self.excess_bytes > self.trimmed_bytes + TRIM_STEP_BYTES {
+            trim_heap();
+            self.excess_bytes = excess_bytes();
+            self.trimmed_bytes = self.excess_bytes;
+        }
+        self.trimmed_bytes = self.trimmed_bytes.min(self.excess_bytes);
     }
 
     pub fn withhold(&mut self, Shared { arena, budget, .. }: &Shared) {

@@ -104,12 +104,11 @@ impl Batch {
 
     /// Writes it and frees its memory. After an error, everything is still in memory.
     pub fn write(self, disk: &Arc<Disk>) -> io::Result<()> {
-        thread_local!(static SCRATCH: Scratch = const { Scratch::new(SCRATCH_BYTES) });
+        static SCRATCH: Scratch = Scratch::new(SCRATCH_BYTES);
         if self.is_empty() {
             return Ok(());
         }
-        let written =
-            SCRATCH.with(|scratch| scratch.with(|scratch| disk.append(&mut self.gather(scratch)?)));
+        let written = SCRATCH.with(|scratch| disk.append(&mut self.gather(scratch)?));
         let mut slot = None;
         for run in self.runs {
             let skip = run.at % PAGE_BYTES;

@@ -40,7 +40,7 @@ pub(crate) fn mount(fs: Arc<Fs>, path: &Path, options: &Options) -> io::Result<B
     Session::new(Edge(fs), path, &config)?.spawn()
 }
 
-fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
+fn negotiate(config: &mut KernelConfig, memory_bytes: u64) -> io::Result<()> {
     let required = InitFlags::FUSE_ATOMIC_O_TRUNC
         | InitFlags::FUSE_POSIX_LOCKS
         | InitFlags::FUSE_FLOCK_LOCKS
@@ -54,7 +54,8 @@ fn negotiate(config: &mut KernelConfig) -> io::Result<()> {
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
     // Blocked read-ahead counts against this, and RELEASEs would queue up behind it.
     let _ = config.set_max_background(u16::MAX);
-    let _ = config.set_max_write(MAX_WRITE_BYTES);
+    // Each thread, and each write that waits, holds this much outside the arena.
+    let _ = config.set_max_write(MAX_WRITE_BYTES / if memory_bytes < 64 << 20 { 4 } else { 1 });
     Ok(())
 }
 

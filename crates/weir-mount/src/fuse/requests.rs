@@ -76,7 +76,7 @@ impl Filesystem for Edge {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let maps = config.capabilities().contains(fuser::InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
         self.0.maps_direct_files.store(maps, std::sync::atomic::Ordering::Relaxed);
-        negotiate(config)
+        negotiate(config, self.0.node.usage().memory_cap_bytes)
     }
 
     fn interrupt(&self, _: &Request, request: RequestId) -> std::result::Result<(), Errno> {

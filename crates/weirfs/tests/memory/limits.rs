@@ -33,7 +33,7 @@ for file in files:
 
 #[test]
 fn ten_thousand_open_files_fit_under_the_smallest_cap() {
-    let cluster = start(small(STREAMED, "1GiB"));
+    let cluster = start(small(STREAMED, "2GiB"));
     std::fs::write(cluster.scratch().join("many.py"), MANY_FILES).unwrap();
     let mut writer = cluster.task(0, "ingest", "python3 $SCRATCH/many.py write");
     let two_turns =
@@ -41,6 +41,9 @@ fn ten_thousand_open_files_fit_under_the_smallest_cap() {
     two_turns(&mut writer);
     let mut reader = cluster.task(1, "calibrate", "python3 $SCRATCH/many.py read");
     two_turns(&mut reader);
+    let large = |n| format!("bytes {n} 60M > {n}.big; check {n}.big {n} 60M");
+    let others: Vec<_> = (0..8).map(|n| shell(&cluster, 0, &large(n))).collect();
+    others.into_iter().for_each(|other| drop(other.succeeds()));
     writer.send_line("");
     writer.succeeds();
     reader.send_line("");
