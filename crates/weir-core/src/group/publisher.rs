@@ -64,7 +64,11 @@ impl Publisher {
         if published.version.is_none() {
             views.watch_again(topic, out);
         }
-        let parent = published.tree.parent_for(node, avoid).unwrap_or(out.me);
+        // Directories are pulled straight from the leader. Only the roster has a tree.
+        let parent = match topic {
+            Topic::Roster => published.tree.parent_for(node, avoid).unwrap_or(out.me),
+            Topic::Dir(_) => out.me,
+        };
         out.send(node, Body::View(topic, ToView::Parent(parent)));
         if parent == out.me {
             views.attach(topic, node, have, out);
