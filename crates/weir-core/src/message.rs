@@ -132,8 +132,6 @@ pub(crate) enum ToView {
         have: Option<u64>,
     },
     Detach,
-    /// Asks for all that has changed since the sender's last pull.
-    Pull,
     /// `age` is how long ago the sender last knew its own view to be current.
     Update {
         update: Arc<Update>,

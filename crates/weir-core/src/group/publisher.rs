@@ -64,11 +64,7 @@ impl Publisher {
         if published.version.is_none() {
             views.watch_again(topic, out);
         }
-        // Directories are pulled straight from the leader. Only the roster has a tree.
-        let parent = match topic {
-            Topic::Roster => published.tree.parent_for(node, avoid).unwrap_or(out.me),
-            Topic::Dir(_) => out.me,
-        };
+        let parent = published.tree.parent_for(node, avoid).unwrap_or(out.me);
         out.send(node, Body::View(topic, ToView::Parent(parent)));
         if parent == out.me {
             views.attach(topic, node, have, out);

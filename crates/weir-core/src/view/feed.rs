@@ -1,10 +1,9 @@
 //! One view's place in its push tree: where its updates come from, and who gets them next.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::change::Change;
 use crate::client::Client;
 use crate::message::{Body, ToLeader, ToView, Update};
 use crate::outbox::Outbox;
@@ -12,9 +11,6 @@ use crate::{NodeId, Topic};
 
 /// A leader pushes this often even when nothing has changed.
 pub(crate) const PULSE_EVERY: Duration = Duration::from_millis(500);
-
-/// How long a pulled view is used before it is pulled again.
-const CACHED_FOR: Duration = Duration::from_millis(400);
 
 /// A relay that has had nothing to pass on for this long says that it is still there.
 const KEEPALIVE_AFTER: Duration = Duration::from_millis(800);
@@ -54,9 +50,6 @@ pub(super) struct Feed {
     pub vouched_at: Option<Duration>,
     pub children: BTreeSet<NodeId>,
     sent_at: Duration,
-    /// On a leader: the updates that each child has not pulled yet.
-    unpulled: BTreeMap<NodeId, Vec<Arc<Update>>>,
-    pulled_at: Duration,
 }
 
 impl Feed {
@@ -69,8 +62,6 @@ impl Feed {
             vouched_at: None,
             children: BTreeSet::new(),
             sent_at: Duration::ZERO,
-            unpulled: BTreeMap::new(),
-            pulled_at: Duration::ZERO,
         }
     }
 
@@ -167,45 +158,9 @@ impl Feed {
 
     pub fn forward(&mut self, update: &Arc<Update>, hops: u8, out: &mut Outbox) {
         self.sent_at = out.now;
-        if self.topic != Topic::Roster {
-            self.unpulled.retain(|child, _| self.children.contains(child));
-            for &child in &self.children {
-                self.unpulled.entry(child).or_default().push(update.clone());
-            }
-            return;
-        }
         for &child in self.children.iter().filter(|_| hops < MAX_HOPS) {
             self.send(child, update.clone(), hops + 1, out);
         }
-    }
-
-    pub fn pull(&mut self, out: &mut Outbox) {
-        if let Some(leader) =
-            self.parent().filter(|&it| it != out.me && self.topic != Topic::Roster)
-        {
-            self.pulled_at = out.now;
-            out.send(leader, Body::View(self.topic, ToView::Pull));
-        }
-    }
-
-    /// A child that is sent the whole topic needs nothing older.
-    pub fn attach(&mut self, child: NodeId) {
-        self.children.insert(child);
-        self.unpulled.remove(&child);
-    }
-
-    /// Answers with one update, which has only the last size of each file.
-    pub fn pulled(&mut self, child: NodeId, out: &mut Outbox) {
-        let Some(to) = self.version.filter(|_| self.children.contains(&child)) else { return };
-        let updates = self.unpulled.remove(&child).unwrap_or_default();
-        let mut sized = rustc_hash::FxHashSet::default();
-        let mut changes: Vec<Change> = (updates.iter().flat_map(|update| &update.changes).rev())
-            .filter(|change| !matches!(change, Change::Progress(id, _) if !sized.insert(*id)))
-            .cloned()
-            .collect();
-        changes.reverse();
-        let from = updates.first().map_or(Some(to), |first| first.from);
-        self.send(child, Arc::new(Update { from, to, changes }), 0, out);
     }
 
     /// True if a watch is now due.
@@ -216,9 +171,6 @@ impl Feed {
                 0,
                 out,
             );
-        }
-        if out.since(self.pulled_at) >= CACHED_FOR {
-            self.pull(out);
         }
         match &mut self.source {
             Source::Seeking { asked_at, .. } => {

@@ -153,9 +153,6 @@ impl Views {
         let view = self.view(topic, out);
         view.held.push((version, request, answer));
         view.release(out);
-        if !view.held.is_empty() {
-            view.feed.pull(out);
-        }
     }
 
     /// Shows at once what one of this node's own requests did.
@@ -197,7 +194,6 @@ impl Views {
         match (message, self.views.get_mut(&topic)) {
             (ToView::Attach { have }, _) => self.attach(topic, from, have, out),
             (ToView::Parent(parent), Some(view)) => view.feed.adopt(from, parent, out),
-            (ToView::Pull, Some(view)) => view.feed.pulled(from, out),
             (ToView::Detach, Some(view)) => drop(view.feed.children.remove(&from)),
             (ToView::Update { update, age, hops }, Some(view)) => {
                 if view.feed.admits(from, &update, out) {
@@ -207,12 +203,12 @@ impl Views {
                 }
             }
             (ToView::Update { .. }, None) => out.send(from, Body::View(topic, ToView::Detach)),
-            (ToView::Parent(_) | ToView::Detach | ToView::Pull, None) => {}
+            (ToView::Parent(_) | ToView::Detach, None) => {}
         }
     }
 
     pub fn attach(&mut self, topic: Topic, child: NodeId, have: Option<u64>, out: &mut Outbox) {
-        self.view(topic, out).feed.attach(child);
+        self.view(topic, out).feed.children.insert(child);
         let view = &self.views[&topic];
         if let Some(to) = view.feed.version {
             let changes = match topic {
