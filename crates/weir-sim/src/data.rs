@@ -13,6 +13,9 @@ use crate::world::{Pid, Server, World};
 /// How long a home waits for a second that does not answer, before it tries another.
 const SECOND_LIMIT: Duration = ms(100);
 
+/// The share of commits that are held up after the second has confirmed, so that it can die first.
+const HELD_UP: f64 = 0.12;
+
 impl World {
     pub fn store_copy(&mut self, node: NodeId, id: GenId, sum: Option<Sum>) {
         self.machine_mut(node).copies.insert(id, sum);
@@ -131,6 +134,9 @@ impl Server {
             (world.latency() * 2, pushed)
         });
         self.sim.sleep(if second.is_some() { latency } else { SECOND_LIMIT }).await;
+        if self.sim.with(|world| world.setup.is_checked && world.chance(HELD_UP)) {
+            self.sim.sleep_up_to(ms(4000)).await;
+        }
         second
     }
 

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use weir_core::{DirId, GroupId, NodeId, Outcome, Query, Request, ShardId};
+use weir_core::{DirId, GroupId, Input, NodeId, Outcome, Query, Request, ShardId};
 
 use super::{Crew, Load, Longest, loads, peak, setup};
 use crate::night::Night;
-use crate::world::{Setup, Sim, Stop};
+use crate::world::{Machine, Setup, Sim, Stop};
 use crate::{Violation, ms};
 
 const FILES_PER_SCAN: usize = 1600;
@@ -129,30 +129,35 @@ pub struct Footprint {
     pub copy: usize,
 }
 
-/// Fills one shard, then sees what dropping a core of each kind gives back. `heap_bytes` tells how
-/// much is allocated.
+/// Fills one shard on three nodes, then sees what dropping their cores gives back. `heap_bytes` tells
+/// how much is allocated.
 pub fn footprint(files: usize, heap_bytes: fn() -> usize) -> Result<Footprint, Violation> {
-    Sim::run(Setup { shards: 1, ..setup(0, 8, RULES) }, async move |sim| {
+    Sim::run(Setup { shards: 1, ..setup(0, 3, RULES) }, async move |sim| {
         let night = Night::idle(sim.clone()).await;
         let (seats, dirs) = (night.seats(GroupId::Shard(ShardId(0))), scans(&night, files).await);
-        let mut others = night.members();
-        others.retain(|node| !seats.contains(node));
-        write(&night, &[others[2]; 64], &dirs, files, ms(0), &Longest::default()).await;
+        write(&night, &[seats[0]; 256], &dirs, files, ms(0), &Longest::default()).await;
         count(&night, files).await;
-        sim.sleep(Duration::from_secs(70)).await;
         for dir in dirs {
-            night.on(others[1]).core(|core, now| core.pin(now, dir));
+            night.on(seats[1]).core(|core, now| core.pin(now, dir));
         }
         sim.sleep(ms(3000)).await;
-        let freed = |node| {
-            let mut world = sim.world();
+        let world = &mut *sim.world();
+        let mut freed = |node| {
             let (before, machine) = (heap_bytes(), world.machine_mut(node));
             machine.process = None;
             (before - heap_bytes(), machine.copies.len())
         };
-        let (bytes, copies) = freed(others[0]);
-        let copy = bytes / copies;
-        let rest = |(bytes, copies): (usize, usize)| (bytes - copies * copy) / files;
-        Footprint { seat: rest(freed(seats[4])), view: rest(freed(others[1])), copy }
+        let (viewer, follower) = (freed(seats[1]), freed(seats[2]));
+
+        let (held, mut rng) = (world.machine(seats[2]).copies.clone(), world.rng.fork());
+        *world.machine_mut(seats[2]) = Machine::new(&mut rng);
+        let (pid, now) = (world.start(seats[2]).expect("it was stopped"), world.clock(seats[2]));
+        let (core, before) = (&mut world.process_mut(pid).expect("it runs").core, heap_bytes());
+        held.iter()
+            .for_each(|(&generation, &sum)| core.handle(now, Input::Holding { generation, sum }));
+        let copy = (heap_bytes() - before) / held.len();
+
+        let per_file = |(bytes, copies): (usize, usize)| (bytes - copies * copy) / files;
+        Footprint { seat: per_file(follower), view: per_file(viewer) - per_file(follower), copy }
     })
 }

@@ -1,9 +1,9 @@
 //! The faults of a night.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use weir_core::{Input, NodeId, Request, RootOp, Standing};
+use weir_core::{GenId, Input, NodeId, Request, RootOp, Standing};
 
 use super::Night;
 use crate::ms;
@@ -32,14 +32,33 @@ pub enum Fault {
     Partition,
     CutLinks,
     PowerCutAll,
+    FullCluster,
 }
 
 use Fault::*;
 
 /// Those that must lose nothing when they come one at a time.
 pub const SINGLE: &[Fault] = &[
-    Crash, Crash, PowerCut, Wipe, OldDisk, Pause, Isolate, Deafen, Mute, ResetLinks, SlowDisk,
-    FullMemory, Damage, ClockJump, Destroy, Destroy, Drain, AddNode, RestartAll,
+    Crash,
+    Crash,
+    PowerCut,
+    Wipe,
+    OldDisk,
+    Pause,
+    Isolate,
+    Deafen,
+    Mute,
+    ResetLinks,
+    SlowDisk,
+    FullMemory,
+    Damage,
+    ClockJump,
+    Destroy,
+    Destroy,
+    Drain,
+    AddNode,
+    RestartAll,
+    FullCluster,
 ];
 
 /// Those that may overlap without the catalog forgetting anything.
@@ -62,6 +81,8 @@ pub const OVERLAPPING: &[Fault] = &[
     Partition,
     CutLinks,
     PowerCutAll,
+    FullCluster,
+    AddNode,
 ];
 
 impl Night {
@@ -100,6 +121,16 @@ impl Night {
                 self.strain(node, span, |it, on| it.sync_limit = ms(if on { 900 } else { 2 })).await
             }
             FullMemory => self.strain(node, span, |machine, on| machine.is_full = on).await,
+            // No node has room for a second copy or a repair, and then one dies.
+            FullCluster => {
+                let fill = |is_full| {
+                    self.sim.world().machines.iter_mut().for_each(|it| it.is_full = is_full)
+                };
+                fill(true);
+                self.sim.sleep_up_to(ms(1000)).await;
+                self.outage(&[node], Stop::Crash, span).await;
+                fill(false);
+            }
             Damage => self.damage(node),
             ClockJump => self.sim.with(|it| it.machine_mut(node).wall_offset_ns = it.rng.i64(..)),
             Destroy | Drain if self.members().len() <= 3 => {}
@@ -181,12 +212,16 @@ impl Night {
         }
     }
 
-    /// The node finds some of its copies of committed files unreadable.
+    /// The node finds some of its copies unreadable. Where nothing may be lost, they are committed
+    /// ones, so that the next fault can wait for their repair.
     fn damage(&self, node: NodeId) {
         let world = &mut *self.sim.world();
         let Some(pid) = world.reach(node, node).map(|process| process.pid) else { return };
-        let held = world.ledger.needed().filter(|(_, copies)| copies.contains(&node));
-        for id in held.map(|(id, _)| id).step_by(2).collect::<Vec<_>>() {
+        let needed: BTreeSet<GenId> = world.ledger.needed().map(|(id, _)| id).collect();
+        let is_second = |id: &GenId| world.ledger.may_lose && id.home.node() != node;
+        let held =
+            world.machine(node).copies.keys().filter(|id| needed.contains(id) || is_second(id));
+        for id in held.copied().step_by(2).collect::<Vec<_>>() {
             world.destroy_copy(node, id);
             world.input(pid, Input::Dropped(id));
         }
@@ -207,8 +242,11 @@ impl Night {
             })
         })
         .await;
-        if self.ask(Request::Root(RootOp::Remove { node })).await.is_ok() {
-            self.gone.borrow_mut().insert(node);
+        // From here on another node is asked, since this one may leave before it has the answer.
+        self.gone.borrow_mut().insert(node);
+        if self.ask(Request::Root(RootOp::Remove { node })).await.is_err() {
+            self.gone.borrow_mut().remove(&node);
+        } else {
             self.sim.sleep_up_to(ms(1000)).await;
             self.destroy(node, Stop::Crash);
         }

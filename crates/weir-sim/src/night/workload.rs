@@ -110,6 +110,14 @@ impl Server {
                 let op = ShardOp::Commit { generation: id, sum, second: id.home, mtime_ns: None };
                 self.alter(id.shard(), op).await.ok();
             }
+            // A task is killed just as it closes the file, so a failure and a commit race.
+            4 => {
+                let delay = ms(self.roll(3).into());
+                self.sim.world().spawn(self.pid, async move |server| {
+                    server.sim.sleep_up_to(delay).await;
+                    server.fail(id, second).await.ok();
+                });
+            }
             _ => {}
         }
         self.commit(id, second).await
@@ -208,6 +216,10 @@ impl Server {
         let id = self.create(dir, first.clone(), Over::Nothing, None).await?;
         self.append(id, 100);
         self.sim.sleep_up_to(ms(500)).await;
+        let (old_name, name) = (name, self.own_name());
+        self.rename(top, old_name, top, name.clone()).await.ok();
+        let path = Name::from("own").join(&name);
+        self.alter(dir.shard(), ShardOp::SetPath { dir, path }).await.ok();
         let renamed = self.rename(dir, first.clone(), top, last.clone()).await;
         self.write(id).await?;
         renamed?;
