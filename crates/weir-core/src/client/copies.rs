@@ -162,6 +162,7 @@ impl Copies {
         client: &mut Client,
         out: &mut Outbox,
     ) {
+        self.disowning.iter().for_each(|&id| disown(id, client));
         let (
             Request::Query(Query::Audit(shard, copies)),
             Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors }),
@@ -240,7 +241,11 @@ impl Copies {
     }
 }
 
+/// Waits for any claim that is under way, which could otherwise be logged after it.
 fn disown(id: GenId, client: &mut Client) {
+    if client.is_asking(Asker::Audit(id.shard())) {
+        return;
+    }
     client.ask_unless_asking(
         Asker::Disown(id),
         Request::Shard(id.shard(), ShardOp::Upkeep(Upkeep::Disown(id))),
