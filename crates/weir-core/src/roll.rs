@@ -53,6 +53,7 @@ pub(crate) struct Remains {
     /// The highest that any node reported.
     pub highest_version: u64,
     pub rules: Option<Rules>,
+    pub survivors: Vec<Seat>,
     /// The nodes that answered.
     pub nodes: Vec<NodeId>,
 }
@@ -190,6 +191,7 @@ impl Call {
             version: above(highest_version),
             highest_version: highest_version.unwrap_or(0),
             rules: rules.max_by_key(|rules| rules.version).cloned(),
+            survivors: self.survivors().map(|survivor| survivor.seat).collect(),
             nodes: self.reports.keys().copied().collect(),
         }
     }

@@ -105,13 +105,22 @@ impl Replica {
     }
 
     /// Applies the rest of the log, since any of it may have been committed by seats that are gone.
-    /// True if nothing can have been committed without this seat, as one of two voters.
-    pub fn dissolve(self, state: &mut impl Replicated) -> bool {
-        let mut is_whole = self.voters().len() <= 2 && self.voters().contains(&self.seat());
+    /// True if those were never a majority, so that the best of the `survivors` has every commit.
+    pub fn dissolve(self, survivors: &[Seat], state: &mut impl Replicated) -> bool {
+        let half_survive = |voters: &[Seat]| {
+            let surviving = voters.iter().filter(|voter| survivors.contains(voter)).count();
+            surviving > 0 && surviving * 2 >= voters.len()
+        };
+        let mut voters = self.voters();
+        let mut is_whole = half_survive(&voters);
         for entry in self.raft.store().after(self.applied()) {
             if entry.entry_type != pb::EntryType::EntryNormal {
-                let change = postcard::from_bytes(&entry.context);
-                is_whole &= matches!(change, Ok(SeatChange::AddLearner(_)));
+                match postcard::from_bytes(&entry.context) {
+                    Ok(SeatChange::Promote(seat)) if !voters.contains(&seat) => voters.push(seat),
+                    Ok(SeatChange::Remove(seat)) => voters.retain(|&voter| voter != seat),
+                    Ok(_) | Err(_) => {}
+                }
+                is_whole &= half_survive(&voters);
             } else if !entry.data.is_empty() {
                 state.apply(&entry.data);
             }

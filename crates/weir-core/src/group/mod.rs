@@ -82,11 +82,13 @@ impl Group {
         let (mut machine, mut is_whole) = (Machine::new(id), false);
         if let Some(old) = old {
             machine = old.machine;
-            is_whole = old.replica.dissolve(&mut machine);
+            is_whole = old.replica.dissolve(&remains.survivors, &mut machine);
         }
         // A version that this log has not reached shows that its disk is an old copy.
         if is_whole && machine.clock >= remains.highest_version {
-            tracing::warn!("{id:?} has lost one of its two seats, and goes on from the other");
+            tracing::warn!(
+                "{id:?} has lost half of its seats, and goes on from the rest with no loss"
+            );
         } else {
             tracing::error!(
                 "most seats of {id:?} are gone for good, so it starts again from this node's log. \
