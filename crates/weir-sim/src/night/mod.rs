@@ -151,8 +151,10 @@ impl Night {
     }
 
     async fn storm(&self, climate: Climate) {
-        // Some storms strike while the cluster is being founded.
-        if self.sim.with(|world| world.rng.u8(..4) > 0) {
+        // Some storms strike while the cluster is being founded. A first seat that is then never
+        // taken cannot be told from a wiped one, so one wipe may take a majority.
+        let is_founded = self.sim.with(|world| world.rng.u8(..4) > 0);
+        if is_founded {
             self.recover().await;
         }
         self.sim.world().ledger.may_lose = true;
@@ -164,7 +166,8 @@ impl Night {
             if self.sim.with(|world| world.rng.u8(..odds) == 0)
                 && (climate == Climate::Disaster || !has_wiped)
             {
-                self.sim.world().ledger.may_forget |= std::mem::replace(&mut has_wiped, true);
+                self.sim.world().ledger.may_forget |=
+                    std::mem::replace(&mut has_wiped, true) || !is_founded;
                 fault = Fault::Wipe;
             }
             let (night, victim, running) = (self.clone(), self.some_member(), running.clone());

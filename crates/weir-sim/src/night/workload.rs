@@ -89,6 +89,14 @@ impl Server {
             _ => Over::Nothing,
         };
         let id = self.create(dir, name, over, None).await?;
+        // A task is killed just as it closes the file, so a failure and a commit race.
+        if self.roll(16) == 0 {
+            self.sim.world().spawn(self.pid, async move |server| {
+                server.sim.sleep_up_to(ms(1)).await;
+                server.fail(id, None).await.ok();
+            });
+            return self.commit(id, None).await;
+        }
         self.write(id).await
     }
 
@@ -109,14 +117,6 @@ impl Server {
                 let sum = Sum { bytes: 0, crc: 0 };
                 let op = ShardOp::Commit { generation: id, sum, second: id.home, mtime_ns: None };
                 self.alter(id.shard(), op).await.ok();
-            }
-            // A task is killed just as it closes the file, so a failure and a commit race.
-            4 => {
-                let delay = ms(self.roll(3).into());
-                self.sim.world().spawn(self.pid, async move |server| {
-                    server.sim.sleep_up_to(delay).await;
-                    server.fail(id, second).await.ok();
-                });
             }
             _ => {}
         }
