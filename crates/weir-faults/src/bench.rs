@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use crate::Trial;
 use crate::check::{Handle, History, Limits};
-use crate::record::{Fault, Op};
+use crate::record::{Fault, Op, Outcome};
 use crate::rules::Step;
 use crate::workload::{Job, Task, Writing};
 
@@ -20,7 +20,7 @@ pub struct Options {
     #[arg(long, default_value = "target/release/weir")]
     weir: PathBuf,
     /// Which figures to measure
-    #[arg(default_values = ["crash", "silence", "repair", "stall"])]
+    #[arg(default_values = ["crash", "silence", "repair", "stall", "trail"])]
     parts: Vec<Part>,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..250))]
     nodes: u8,
@@ -48,6 +48,8 @@ enum Part {
     Repair,
     /// What the other nodes' writers and readers feel of a crash
     Stall,
+    /// How far a polled size trails its writer, with no fault
+    Trail,
 }
 
 pub fn run(options: &Options, actor: &[OsString]) {
@@ -60,6 +62,7 @@ pub fn run(options: &Options, actor: &[OsString]) {
             Part::Crash => last_error(&trial, options.files, Fault::Crash),
             Part::Silence => last_error(&trial, options.files, Fault::Silence),
             Part::Repair => repair(&trial, options.repair_mib),
+            Part::Trail => trail(&trial),
             Part::Stall => stall(&trial, options.pace_mib),
         };
         trial.run(1, Step::Image, read(vec!["bench/first/file.close".to_owned()]));
@@ -193,6 +196,29 @@ fn latencies(history: &History, dead: &str) -> [(&'static str, Vec<(i64, i64)>);
         ("from a write to its remote read", bytes),
         ("from a close to its remote end-of-file", ends),
     ]
+}
+
+fn trail(trial: &Trial) -> String {
+    const CALL_BYTES: u64 = 4096;
+    let paths = vec!["bench/trail/file.close".to_owned()];
+    let watch = Job::Watch { paths: paths.clone(), for_ms: 4000 };
+    let start = |node| trial.launcher.start(node, Step::Watch, watch.clone());
+    let watchers = trial.others(&[0]).into_iter().map(start).collect();
+    let files = vec![(paths[0].clone(), 300 * CALL_BYTES)];
+    let writing = Writing { call_bytes: CALL_BYTES, pause_us: 10_000, ..Writing::new(files) };
+    assert!(trial.run(0, Step::Ingest, Job::Write(writing)));
+    Task::successes(watchers);
+
+    let history = trial.history();
+    let handles = history.handles.values().filter(|handle| handle.path == paths[0]);
+    let calls: Vec<_> = handles.flat_map(|handle| &handle.calls).collect();
+    // A size trails from when the write that it leaves out returned.
+    let lags = calls.iter().filter_map(|stat| {
+        let Some(Outcome::Size(offset)) = stat.outcome else { return None };
+        let next = calls.iter().find(|call| call.op == Op::Write { offset, length: CALL_BYTES })?;
+        Some((stat.began_ns - next.ended_ns).max(0))
+    });
+    format!("How far a size on another node trails: {}", Spread::of(lags))
 }
 
 /// Durations in nanoseconds, sorted.

@@ -34,6 +34,9 @@ pub struct Options {
     /// The time between scans
     #[arg(long, default_value = "200ms", value_parser = humantime::parse_duration)]
     every: Duration,
+    /// The largest file, in bytes
+    #[arg(long, default_value_t = 4 << 20)]
+    largest: u64,
     /// Give each node its own network, and cut those too; needs root
     #[arg(long)]
     partitions: bool,
@@ -58,7 +61,8 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
 
     while start.elapsed() < options.duration {
         let night = format!("round-{}", usages.len());
-        trial.start_night(Plan { every: options.every, ..Plan::endless(&night, rng.u64(..)) });
+        let Options { every, largest, .. } = *options;
+        trial.start_night(Plan { every, largest, ..Plan::endless(&night, rng.u64(..)) });
         let mut faults = Vec::new();
         for _ in 0..FAULTS_A_ROUND {
             faults.push(inflict_one(&trial, &mut rng, options.partitions));

@@ -291,6 +291,16 @@ fn open_handles_keep_a_generation_that_is_replaced() {
     }
 }
 
+/// `tar` never opens a file whose size is 0.
+#[test]
+fn a_failed_file_is_never_taken_for_an_empty_one() {
+    let cluster = start();
+    cluster.task(0, "ingest", "exec 3>a.vis; kill -KILL $$").fails();
+    for step in ["calibrate", "counted"] {
+        cluster.task(1, step, "tar cf \"$SCRATCH/a.tar\" a.vis").fails_with(EIO);
+    }
+}
+
 #[test]
 fn a_task_that_outlives_weir_down_gets_errors_and_no_local_folder() {
     let cluster = start();

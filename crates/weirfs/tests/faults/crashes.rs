@@ -4,7 +4,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use weir_faults::record::{Fault, Op, Outcome};
+use weir_faults::record::{Event, Fault, Op, Outcome};
 use weir_faults::rules::{DECLARED_BYTES, Step, scan_files, scan_folder};
 use weir_faults::workload::{Ending, Job, Plan, Task, Writing};
 
@@ -168,6 +168,24 @@ fn two_holders_lost_at_once_give_errors_and_status_names_the_loss() {
     for path in lost {
         assert!(status.contains(path.as_str()), "{path} is lost, and not named in {status}");
     }
+    conclude(trial);
+}
+
+#[test]
+fn every_node_dies_at_once_and_the_cluster_comes_back() {
+    let mut trial = busy_trial(nodes(5), 8);
+    let all = trial.others(&[]);
+    let open = trial.open_files("dark", 0, 250);
+    trial.inflict(Fault::Disaster, &all, |cluster| cluster.kill_together(&all));
+    assert_eq!(Task::successes(open.readers) + Task::successes(open.writers), 0);
+    trial.heal(&all, |cluster| cluster.restart());
+    trial.progress();
+    trial.end_night();
+
+    // What is written from here on has no excuse.
+    trial.launcher.note(Event::Calm);
+    assert!(!read_files(&trial, 1, &["dark/open-0/0.close".to_owned()]));
+    trial.start_night(Plan::endless("morning", 9));
     conclude(trial);
 }
 
