@@ -30,7 +30,8 @@ because the second compares the whole file's length and checksum before it confi
 files, either the windows are tiny or the reservations exceed the node. A receiver instead takes each
 frame if it can. If the store is only busy spilling, it waits up to 20 ms, which usually turns a refusal
 into ordinary back-pressure. Otherwise it skips the frame, and that file alone pauses until there is room.
-The price is that what was already in the socket is sent twice.
+The price is that what was already in the socket is sent twice: a flat-out night on nodes of 64 MiB, which spill
+all the time, sent 1.17 bytes for each one written, against 1.07 with 1 GiB (measured, one run each).
 
 **A copy and a cache are different blobs.** The first sketch promoted a reader's cache to be the second
 copy. That needs a dialogue about which pieces were evicted, and a reader on a full second could not
@@ -38,7 +39,9 @@ have used the room reserved for reads. Kept apart, a reader looks in the copy, t
 fetches only while no push is feeding it.
 
 **Repair is a push too**, asked for by the node that wants the copy. So it skips holes, pauses when
-full and is checked against the sum, with no code of its own for any of that.
+full and is checked against the sum, with no code of its own for any of that. Each node receives two large
+repairs at a time, and sends two. The second limit matters because a dead second's files have their other copy on
+the writers' nodes. Whether this leaves ingest its pace on a real network has not been measured.
 
 **One `tend` after every event.** A file's parts (copy, pushes, fetch, serves, parked reads) depend on
 each other and on links and the roster. No handler works out whom it affects: it records its fact, and
@@ -47,7 +50,8 @@ each other and on links and the roster. No handler works out whom it affects: it
 **Silence is a property of a link**, counted in ticks of 100 ms so that a node's own pause is not blamed
 on its peer. A link in use pings after 2 quiet ticks. After 8, whoever is waiting turns to another node
 if there is one. A home doubles its patience with each second that it gives up, or a cluster in which
-everything is slow would never commit anything.
+everything is slow would never commit anything. A node found silent gets no new copies until it is heard
+again, for up to 10 s. At first that was 1 s, which would have stalled a fresh close on it every second or two.
 
 ## Popular files
 
