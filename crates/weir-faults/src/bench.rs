@@ -201,7 +201,7 @@ fn latencies(history: &History, dead: &str) -> [(&'static str, Vec<(i64, i64)>);
 fn trail(trial: &Trial) -> String {
     const CALL_BYTES: u64 = 4096;
     let paths = vec!["bench/trail/file.close".to_owned()];
-    let watch = Job::Watch { paths: paths.clone(), for_ms: 4000 };
+    let watch = Job::Watch { paths: paths.clone(), for_ms: 4000, eager: false };
     let start = |node| trial.launcher.start(node, Step::Watch, watch.clone());
     let watchers = trial.others(&[0]).into_iter().map(start).collect();
     let files = vec![(paths[0].clone(), 300 * CALL_BYTES)];

@@ -42,7 +42,9 @@ pub fn act() -> ! {
         Job::AreCommitted { paths } => {
             paths.iter().all(|path| actor.handle(path).state().as_deref() == Some("committed"))
         }
-        Job::Watch { paths, for_ms } => actor.watch(&paths, Duration::from_millis(for_ms)),
+        Job::Watch { paths, for_ms, eager } => {
+            actor.watch(&paths, Duration::from_millis(for_ms), eager)
+        }
     };
     actor.quit(i32::from(!succeeded), false)
 }
@@ -231,16 +233,16 @@ impl Actor {
     }
 
     /// Errors are part of what a watcher is there to see, so it always succeeds.
-    fn watch(&self, paths: &[String], duration: Duration) -> bool {
-        let (start, input) = (Instant::now(), thread::spawn(wait_for_end_of_input));
+    fn watch(&self, paths: &[String], duration: Duration, eager: bool) -> bool {
+        let start = Instant::now();
         let handles: Vec<_> = paths.iter().map(|path| self.handle(path)).collect();
-        while start.elapsed() < duration && !input.is_finished() {
+        while start.elapsed() < duration {
             for handle in &handles {
                 handle.stat();
                 handle.state();
             }
             let chosen = fastrand::usize(..paths.len());
-            if handles[chosen].state().is_some_and(|state| state != "growing" || fastrand::bool()) {
+            if handles[chosen].state().is_some_and(|state| state != "growing" || eager) {
                 self.handle(&paths[chosen]).read_to_end(WHOLE_FILE_CALL_BYTES);
             }
             thread::sleep(WATCH_EVERY);

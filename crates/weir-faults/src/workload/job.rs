@@ -25,10 +25,12 @@ pub enum Job {
     AreCommitted {
         paths: Vec<String>,
     },
-    /// Polls sizes and states, and reads what is committed, for this long or until its input ends.
+    /// Polls sizes and states for this long, and reads the files that have stopped growing. An
+    /// eager watcher opens the growing ones too, and so waits for their commits.
     Watch {
         paths: Vec<String>,
         for_ms: u64,
+        eager: bool,
     },
 }
 

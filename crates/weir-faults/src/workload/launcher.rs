@@ -116,7 +116,7 @@ impl Task {
         self.id
     }
 
-    /// Lets a held writer go on, or tells a watcher to stop.
+    /// Ends its input, which lets a task that waits for that go on.
     pub fn release(&mut self) {
         self.child.stdin = None;
     }

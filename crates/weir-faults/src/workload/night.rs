@@ -152,7 +152,10 @@ impl Scan<'_> {
             }
         }
         match rng.u32(0..4) {
-            0 => parts.push(Part::Read(Step::Watch, Job::Watch { paths: files, for_ms: 400 })),
+            0 => parts.push(Part::Read(
+                Step::Watch,
+                Job::Watch { paths: files, for_ms: 400, eager: rng.bool() },
+            )),
             1 => {
                 parts.push(Part::Read(Step::Image, Job::Read { paths: files, call_bytes: 65_536 }))
             }
