@@ -32,6 +32,7 @@ pub(crate) struct Fs {
     pub waiters: Arc<Waiters>,
     pub errors: ErrorLog,
     pub rings: crate::shared::Rings,
+    pub polled: Arc<crate::shared::Polled>,
     /// The top of the mount has no entry in the catalog.
     pub root_meta: Mutex<Meta>,
     /// Whether this kernel can `mmap` a file whose reads pass its page cache by.
@@ -53,6 +54,7 @@ impl Fs {
             waiters: Arc::default(),
             errors: ErrorLog::default(),
             rings: Default::default(),
+            polled: Arc::default(),
             root_meta: Mutex::new(new_meta(0o755)),
             maps_direct_files: false.into(),
             owner: (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()),

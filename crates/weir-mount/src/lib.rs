@@ -70,6 +70,7 @@ impl Mount {
     /// Must be called inside the node's runtime. Calls wait until the node is serving.
     pub fn start(node: Node, mountpoint: &Path, options: Options) -> io::Result<Mount> {
         let fs = Fs::new(node);
+        fs.node.observe(fs.polled.clone());
         Ok(Mount { _session: fuse::mount(fs.clone(), mountpoint, &options)?, fs })
     }
 

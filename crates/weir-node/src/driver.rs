@@ -56,10 +56,12 @@ impl Node {
                     chores.answers.extend(self.asker(state, now, request).map(|to| (to, answer)));
                 }
                 Effect::NameChanged { dir, name } => {
+                    state.observer.iter().for_each(|observer| observer.changed(dir, Some(&name)));
                     state.watchers.name_changed(dir, name, &mut chores.woken);
                 }
                 Effect::DirChanged { dir, wholly } => {
-                    let State { core, watchers, .. } = state;
+                    let State { core, watchers, observer, .. } = state;
+                    observer.iter().filter(|_| wholly).for_each(|it| it.changed(dir, None));
                     watchers.dir_changed(core, now, dir, wholly, &mut chores.woken);
                 }
                 Effect::RosterChanged => chores.roster_changed = true,
@@ -72,6 +74,7 @@ impl Node {
                 }
             }
         }
+        state.observer.iter().for_each(|observer| observer.behind(false));
         let shell = &self.0.shell;
         let is_serving = state.core.is_serving(now);
         chores.roster_changed |= is_serving && !shell.is_serving();

@@ -22,6 +22,6 @@ pub use clock::wall_ns;
 pub use files::{Reader, Writer};
 pub use node::{Node, discard};
 pub use rank::rank;
-pub use views::{Changes, Missing};
+pub use views::{Changes, Missing, Observer};
 pub use weir_data::{Parked, ReadError, Reading, WriteError, Writing};
 pub use weir_store::{Loan, Usage};

@@ -34,6 +34,7 @@ pub(crate) struct State {
     /// The topics with a sync under way, each with those who wait for the one after it.
     pub syncing: FxHashMap<Topic, Option<Round>>,
     pub watchers: Watchers,
+    pub observer: Option<Arc<dyn crate::Observer>>,
     pub tracked: FxHashMap<GenId, Weak<Tracking>>,
 }
 
@@ -76,6 +77,7 @@ impl Shell {
                 askers: FxHashMap::default(),
                 syncing: FxHashMap::default(),
                 watchers: Watchers::default(),
+                observer: None,
                 tracked: FxHashMap::default(),
             }),
             poll_due: Notify::new(),
@@ -93,7 +95,10 @@ impl Shell {
 
     /// Like [`Self::with`], for work that may give the core something to do.
     pub fn change<R>(&self, work: impl FnOnce(&mut State, Now) -> R) -> R {
-        let result = self.with(work);
+        let result = self.with(|state, now| {
+            state.observer.iter().for_each(|observer| observer.behind(true));
+            work(state, now)
+        });
         self.poll_due.notify_one();
         result
     }

@@ -45,7 +45,19 @@ impl Drop for Changes {
     }
 }
 
+/// Keeps something outside the server in step with its views. It is called under the core's mutex.
+pub trait Observer: Send + Sync {
+    /// True before the views may change, and false once it has been told of every change.
+    fn behind(&self, is_behind: bool);
+    /// A name's entry has changed, or with None, any may have.
+    fn changed(&self, dir: DirId, name: Option<&Name>);
+}
+
 impl Node {
+    pub fn observe(&self, observer: Arc<dyn Observer>) {
+        self.0.shell.state.lock().observer = Some(observer);
+    }
+
     /// None while the view is being fetched or this node is not serving.
     pub fn try_look<R>(&self, dir: DirId, read: impl FnOnce(&DirView) -> R) -> Option<R> {
         let shell = &self.0.shell;

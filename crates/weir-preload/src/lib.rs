@@ -3,13 +3,14 @@
 //! It only ever takes short cuts. Files are opened and closed through the mount, the kernel keeps
 //! their offsets, and every wait, error and end-of-file comes from the mount. A server lends a
 //! [`ring`] for a run of reads or appends that it already knows the answers to, and takes it back
-//! as soon as anything else happens to the file.
+//! as soon as anything else happens to the file. Repeated calls of `stat` go to its [`board`].
 //!
 //! `build.rs` compiles this crate again with `--cfg preloaded`, without the standard library, and
 //! the result is [`LIBRARY`].
 
 #![cfg_attr(preloaded, no_std)]
 
+pub mod board;
 #[cfg(not(preloaded))]
 mod memory;
 // The ordinary build includes it only to have it checked.

@@ -82,7 +82,7 @@ fn stand_in_size(program: &str) -> Option<u64> {
     }
 }
 
-pub(super) fn size_shown(generation: &Generation, safe_bytes: u64) -> u64 {
+pub(crate) fn size_shown(generation: &Generation, safe_bytes: u64) -> u64 {
     let safe_bytes = safe_size(generation, safe_bytes);
     match generation.state {
         State::Committed(_) | State::Freed(_) => safe_bytes,
@@ -255,6 +255,7 @@ impl Call {
             (entry.cloned(), view.progress(id).safe_bytes.max(here))
         });
         let (entry, safe_bytes) = seen.await?;
+        self.fs.polled.showing(&place, id, safe_bytes);
         Ok((entry.unwrap_or_else(|| link.last_entry()), safe_bytes))
     }
 }

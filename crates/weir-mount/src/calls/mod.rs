@@ -13,7 +13,7 @@ mod read;
 mod setattr;
 mod write;
 
-pub(crate) use attributes::{Attributes, FileKind};
+pub(crate) use attributes::{Attributes, FileKind, size_shown};
 pub(crate) use listing::Listing;
 pub(crate) use lookup::Found;
 pub(crate) use open::{Access, Opened};

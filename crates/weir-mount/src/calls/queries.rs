@@ -22,6 +22,10 @@ impl Call {
         let inode = self.fs.inodes.get(node_id)?;
         let (state, safe_bytes) = match &*inode {
             Inode::Placeholder(_) => return Err(Error::plain(libc::ENOENT)),
+            Inode::File(node) if name == weir_preload::board::WATCH.to_bytes() => {
+                let watch = self.watch(node).await.ok_or(Error::plain(libc::ENODATA))?;
+                return Ok(watch.to_bytes().into());
+            }
             Inode::File(node) if name.starts_with(b"user.weir.") => self.condition(node).await?,
             _ => return Err(Error::plain(libc::ENODATA)),
         };

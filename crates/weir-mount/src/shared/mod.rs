@@ -4,10 +4,12 @@
 //! hand over now, and appends that it could not refuse. Everything else that touches the file first
 //! closes the ring through its [`Tap`], so no rule is written here a second time.
 
+mod board;
 mod flow;
 mod inlet;
 mod outlet;
 mod rings;
 
+pub(crate) use board::Polled;
 pub(crate) use flow::Tap;
 pub(crate) use rings::Rings;

@@ -7,6 +7,8 @@ use core::ptr::null_mut;
 use core::sync::atomic::AtomicPtr;
 use core::sync::atomic::Ordering::Relaxed;
 
+use super::kernel::AT_FDCWD;
+use super::polls::{Question, STAT, STATX};
 use super::slots::Stream;
 use super::transfer::Transfer;
 use crate::sys;
@@ -59,6 +61,10 @@ originals! {
     pread = c"pread64"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
     pwrite = c"pwrite64"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
     lseek = c"lseek64"(fd: c_int, offset: i64, whence: c_int) -> i64;
+    stat = c"stat64"(path: *const c_char, answer: *mut u64) -> c_int;
+    lstat = c"lstat64"(path: *const c_char, answer: *mut u64) -> c_int;
+    fstatat = c"fstatat64"(fd: c_int, path: *const c_char, answer: *mut u64, flags: u32) -> c_int;
+    statx = c"statx"(fd: c_int, path: *const c_char, flags: u32, mask: u32, answer: *mut u64) -> c_int;
     prctl = c"prctl"(option: c_int, a: usize, b: usize, c: usize, d: usize) -> c_int;
 }
 
@@ -118,6 +124,48 @@ pub unsafe extern "C" fn lseek(fd: c_int, offset: i64, whence: c_int) -> i64 {
 pub unsafe extern "C" fn lseek64(fd: c_int, offset: i64, whence: c_int) -> i64 {
     // SAFETY: the call takes no pointer.
     unsafe { lseek(fd, offset, whence) }
+}
+
+/// Flags with which `stat` and `lstat` of a file's own path give the same answer.
+const NO_FOLLOW_OR_AUTOMOUNT: u32 = 0x900;
+
+macro_rules! stats {
+    ($($name:ident $original:ident $(at $fd:ident $flags:ident)?;)*) => {$(
+        #[cfg_attr(preloaded, unsafe(no_mangle))]
+        pub unsafe extern "C" fn $name(
+            $($fd: c_int,)? path: *const c_char, answer: *mut u64, $($flags: u32)?
+        ) -> c_int {
+            let (dir_fd, flags) = None $(.or(Some(($fd, $flags))))? .unwrap_or((AT_FDCWD, 0));
+            let options = [flags & !NO_FOLLOW_OR_AUTOMOUNT, 0];
+            let question = Question { dir_fd, path, options, layout: &STAT, answer };
+            // SAFETY: passed on to the caller.
+            unsafe { question.run(|| original::$original($($fd,)? path, answer $(, $flags)?)) }
+        }
+    )*};
+}
+
+stats! {
+    stat stat; stat64 stat; lstat lstat; lstat64 lstat;
+    fstatat fstatat at fd flags; fstatat64 fstatat at fd flags;
+}
+
+#[cfg_attr(preloaded, unsafe(no_mangle))]
+pub unsafe extern "C" fn statx(
+    dir_fd: c_int,
+    path: *const c_char,
+    flags: u32,
+    mask: u32,
+    answer: *mut u64,
+) -> c_int {
+    const SIZE_AND_BLOCKS: u32 = 0x600;
+    // SAFETY: passed on to the caller.
+    let ask_kernel = || unsafe { original::statx(dir_fd, path, flags, mask, answer) };
+    if flags & !NO_FOLLOW_OR_AUTOMOUNT != 0 || mask & SIZE_AND_BLOCKS == 0 {
+        // The kernel may answer these from its own cache, which proves nothing.
+        return ask_kernel();
+    }
+    // SAFETY: passed on to the caller.
+    unsafe { Question { dir_fd, path, options: [0, mask], layout: &STATX, answer }.run(ask_kernel) }
 }
 
 /// A program that is about to filter its own system calls does not expect the library's.

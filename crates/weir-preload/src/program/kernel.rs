@@ -1,8 +1,11 @@
-//! What the library asks the kernel. None of it reaches a server, except [`order_ring`].
+//! What the library asks the kernel. None of it reaches a server, except [`order_ring`] and
+//! [`watch`].
 
 use core::ffi::{CStr, c_int};
+use core::mem::MaybeUninit;
 
 use crate::Address;
+use crate::board::{WATCH, Watch};
 use crate::ring::{LEND, Order};
 use crate::sys::{self, call};
 
@@ -19,31 +22,17 @@ const MARK: usize = 29;
 #[repr(C)]
 #[derive(Clone, Copy, Default)]
 pub struct Statx {
-    pub mask: u32,
-    pub block_bytes: u32,
-    pub attributes: u64,
-    pub links: u32,
-    pub uid: u32,
-    pub gid: u32,
-    pub mode: u16,
+    _before: [u64; 4],
     pub inode: u64,
-    pub size: u64,
-    pub blocks: u64,
-    pub attributes_mask: u64,
-    /// Of access, birth, change and modification, in seconds and nanoseconds.
-    pub times: [[i64; 2]; 4],
-    pub special_device: [u32; 2],
-    pub device: [u32; 2],
-    pub later_fields: [u64; 14],
+    size: u64,
+    _between: [u64; 11],
+    device: [u32; 2],
+    _after: [u64; 14],
 }
 
 impl Statx {
     pub fn device(&self) -> u64 {
         device(self.device[0], self.device[1])
-    }
-
-    pub fn is_file(&self) -> bool {
-        self.mode & 0o170_000 == 0o100_000
     }
 }
 
@@ -108,6 +97,21 @@ pub fn order_ring(fd: c_int, mut order: Order) -> Option<Address> {
     // SAFETY: the call reads and fills in `order`, whose size is part of the command.
     unsafe { call(sys::IOCTL, [fd as usize, LEND as usize, &raw mut order as usize]) }.ok()?;
     Some(order.ring)
+}
+
+pub fn watch(path: &CStr) -> Option<Watch> {
+    let (mut watch, len) = (Watch::default(), size_of::<Watch>());
+    let arguments = [path.as_ptr() as usize, WATCH.as_ptr() as usize, &raw mut watch as usize, len];
+    // SAFETY: the call reads two C strings, and fills in at most `watch`.
+    (unsafe { call(sys::LGETXATTR, arguments) } == Ok(len)).then_some(watch)
+}
+
+pub fn cwd(buffer: &mut [MaybeUninit<u8>]) -> Option<&[u8]> {
+    // SAFETY: the call fills in as much of `buffer` as it says, which ends with a zero.
+    unsafe {
+        let len = call(sys::GETCWD, [buffer.as_mut_ptr() as usize, buffer.len()]).ok()?;
+        Some(core::slice::from_raw_parts(buffer.as_ptr().cast(), len.checked_sub(1)?))
+    }
 }
 
 const READ: usize = 1;

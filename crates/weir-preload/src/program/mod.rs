@@ -5,7 +5,9 @@
 //! passes the call on.
 
 mod calls;
+mod guarded;
 mod kernel;
+mod polls;
 mod slots;
 mod transfer;
 
@@ -32,6 +34,7 @@ extern "C" fn start() {
         });
         Some(kernel::device(numbers.next()?, numbers.next()?))
     };
+    polls::set_mount(variable(c"WEIR_MOUNT").unwrap_or_default());
     DEVICE.store(variable(DEVICE_VARIABLE).and_then(parse).unwrap_or(0), Relaxed);
 }
 

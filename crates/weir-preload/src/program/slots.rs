@@ -1,11 +1,10 @@
 //! Which descriptors have rings, and when one is worth asking for.
 
-use core::cell::UnsafeCell;
 use core::ffi::c_int;
-use core::ptr::null_mut;
-use core::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
-use core::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU8, AtomicU32};
+use core::sync::atomic::Ordering::Relaxed;
+use core::sync::atomic::{AtomicI32, AtomicU8, AtomicU32};
 
+use super::guarded::{Guarded, Lazy};
 use super::kernel;
 use crate::Address;
 use crate::ring::{Order, Ring};
@@ -38,12 +37,6 @@ struct Habit {
     inode: AtomicU32,
 }
 
-/// All zeros is an empty slot, which is how a forked child finds them.
-struct Slot {
-    is_taken: AtomicBool,
-    lease: UnsafeCell<Lease>,
-}
-
 /// A mapped ring, which is kept from one file to the next.
 struct Lease {
     stream: Stream,
@@ -54,37 +47,7 @@ struct Lease {
 
 // SAFETY: zeros are valid for atomics.
 static HABIT: [[Habit; 2]; HABITS] = unsafe { core::mem::zeroed() };
-static TABLE: AtomicPtr<[Slot; SLOTS]> = AtomicPtr::new(null_mut());
-
-fn table() -> Option<&'static [Slot; SLOTS]> {
-    // SAFETY: once it is set, it is never unmapped.
-    unsafe { TABLE.load(Acquire).as_ref() }
-}
-
-fn make_table() -> Option<&'static [Slot; SLOTS]> {
-    const BYTES: usize = size_of::<[Slot; SLOTS]>();
-    table().or_else(|| {
-        let new = kernel::map_private(BYTES)?;
-        if TABLE.compare_exchange(null_mut(), new.cast(), AcqRel, Acquire).is_err() {
-            // SAFETY: nobody else has seen it.
-            unsafe { kernel::unmap(new, BYTES) };
-        }
-        table()
-    })
-}
-
-impl Slot {
-    /// Gives up if another thread, or the code that this signal handler interrupted, has it.
-    fn with<R>(&'static self, work: impl FnOnce(&mut Lease) -> Option<R>) -> Option<R> {
-        if self.is_taken.swap(true, Acquire) {
-            return None;
-        }
-        // SAFETY: the flag keeps everyone else out.
-        let result = work(unsafe { &mut *self.lease.get() });
-        self.is_taken.store(false, Release);
-        result
-    }
-}
+static TABLE: Lazy<[Guarded<Lease>; SLOTS]> = Lazy::new();
 
 impl Lease {
     fn ring<'a>(&self) -> Option<Ring<'a>> {
@@ -117,7 +80,7 @@ impl Stream {
     pub fn with_ring<R>(self, work: impl FnOnce(Ring<'_>) -> Option<R>) -> Option<R> {
         let habit = self.habit();
         let index = usize::from(habit.slot.load(Relaxed)).checked_sub(1)?;
-        table()?.get(index)?.with(|lease| {
+        TABLE.get()?.get(index)?.with(|lease| {
             let ring = lease.ring().filter(|_| lease.stream == self)?;
             let answer = super::device().and_then(|_| work(ring));
             if answer.is_some() {
@@ -151,13 +114,13 @@ impl Stream {
         let looks = if is_same { habit.looks.load(Relaxed).saturating_add(1) } else { 1 };
         habit.looks.store(looks, Relaxed);
         let offset = end.or_else(|| kernel::move_offset(self.fd, 0))?;
-        let is_likely_large = table().is_some() && offset > call_bytes.max(32 << 10);
+        let is_likely_large = TABLE.get().is_some() && offset > call_bytes.max(32 << 10);
         if looks < LOOKS_AT_FIRST && !is_likely_large {
             return Some(());
         }
         (kernel::is_plain(self.fd, self.writes) && kernel::mark(self.fd)).then_some(())?;
         let order = Order { writes: self.writes.into(), offset, call_bytes, ..Order::default() };
-        let mut slots = (1..).zip(make_table()?);
+        let mut slots = (1..).zip(TABLE.get_or_make()?);
         slots.find_map(|(number, slot)| {
             slot.with(|lease| {
                 (!lease.is_in_use()).then(|| {

@@ -9,11 +9,13 @@ fn a_writer_killed_in_full_flight_fails_its_file_and_tears_nothing() {
     let cluster = cluster();
     for count in [100, 4096, 70_001, 250_000] {
         let path = format!("{count}.short");
-        let reader = python(&cluster, 1, "r", &format!("read_all('{path}')"));
+        let follow = format!("fd = reading('{path}'); print('reading'); read_rest(fd)");
+        let mut reader = python(&cluster, 1, "r", &follow);
         let mut writer = python(&cluster, 0, "w", &format!("write_for_ever('{path}', {count})"));
         writer.wait_for_output("writing");
+        reader.wait_for_output("reading");
         writer.signal_group(Signal::KILL);
-        assert_eq!(reader.succeeds(), "EIO\n");
+        assert_eq!(reader.succeeds(), "reading\nEIO\n");
     }
 }
 

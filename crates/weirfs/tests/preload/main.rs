@@ -4,6 +4,7 @@
 
 mod faults;
 mod launching;
+mod polling;
 mod sameness;
 
 use weir_testkit::{Builder, Cluster, Running};

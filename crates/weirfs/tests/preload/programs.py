@@ -5,6 +5,7 @@ import errno
 import os
 import platform
 import random
+import resource
 import signal
 import subprocess
 import sys
@@ -97,8 +98,11 @@ def write_all(path: str, size: int, count: int = PAGE, pauses: bool = False) -> 
 
 
 def read_all(path: str, count: int = PAGE) -> None:
+    read_rest(os.open(path, os.O_RDONLY), count)
+
+
+def read_rest(fd: int, count: int = PAGE) -> None:
     """Prints the size, or the error that came in place of the end."""
-    fd = os.open(path, os.O_RDONLY)
     try:
         while take(fd, count):
             pass
@@ -330,3 +334,64 @@ def many_files(count: int) -> None:
     print(sum(len(ring) - PAGE for ring in rings()))
     for fd in fds:
         os.close(fd)
+
+
+def watched(*paths: str) -> None:
+    """Polls until `stat` on these paths no longer reaches the server."""
+    for _ in range(200):
+        before = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+        for path in paths * 50:
+            os.stat(path)
+        if resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw == before:
+            return
+    raise AssertionError("stat still goes through the mount")
+
+
+def by_mount(path: str) -> os.stat_result:
+    return os.stat(os.path.dirname(path) + "/./" + os.path.basename(path))
+
+
+def poll_growing(path: str) -> None:
+    """Mixes answers from the board and from the mount until the file has reached 1 MiB."""
+    watched(path)
+    print("watching")
+    size = 0
+    while size < MIB:
+        for found in [os.stat(path), by_mount(path), os.stat(path)]:
+            assert found.st_size >= size and found.st_blocks == (found.st_size + 511) // 512
+            size = found.st_size
+    watched(path)
+    assert os.stat(path) == by_mount(path)
+
+
+def poll_own_changes() -> None:
+    os.makedirs("top/dir")
+    path = "top/dir/a"
+
+    def write(name: str, size: int) -> None:
+        with open(name, "wb") as file:
+            file.write(bytes(size))
+
+    changes: list[Callable[[], object]] = [
+        lambda: write(path, 7),
+        lambda: os.chmod(path, 0o600),
+        lambda: os.utime(path, (5, 5)),
+        lambda: (write("top/dir/b", 9), os.rename("top/dir/b", path)),
+        lambda: os.unlink(path),
+        lambda: (os.rename("top", "moved"), os.makedirs("top/dir")),
+    ]
+    for index, change in enumerate(changes):
+        write(path, 3)
+        watched(path, os.path.abspath(path))
+        old = os.stat(path)
+        change()
+        assert refusal(lambda: os.stat(path)) == refusal(lambda: by_mount(path)), index
+        assert not os.path.exists(path) or old != os.stat(path) == by_mount(path), index
+    write(path, 3)
+    os.symlink("top", "link")
+    for _ in range(200):
+        assert os.stat("link/dir/a").st_size == 3
+    watched(path)
+    os.unlink("link")
+    os.chdir("top")
+    assert refusal(lambda: os.stat("../link/dir/a")) == refusal(lambda: os.stat(path)) == "ENOENT"
