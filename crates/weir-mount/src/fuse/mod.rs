@@ -1,7 +1,6 @@
 //! The kernel's side: starting a session, and turning answers into replies.
 
 mod requests;
-pub(crate) mod spin;
 
 use std::io;
 use std::path::Path;
@@ -36,11 +35,9 @@ pub(crate) fn mount(fs: Arc<Fs>, path: &Path, options: &Options) -> io::Result<B
         MountOption::NoAtime,
     ];
     config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
-    config.n_threads = Some(spin::setting("WEIR_THREADS", options.threads.max(1) as u64) as usize);
+    config.n_threads = Some(options.threads.max(1));
     config.clone_fd = true;
-    let session = Session::new(Edge(fs), path, &config)?;
-    drop(spin::DEVICE.set(std::os::fd::AsFd::as_fd(&session).try_clone_to_owned()?));
-    session.spawn()
+    Session::new(Edge(fs), path, &config)?.spawn()
 }
 
 fn negotiate(config: &mut KernelConfig, memory_bytes: u64) -> io::Result<()> {

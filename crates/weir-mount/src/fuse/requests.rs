@@ -216,7 +216,6 @@ impl Filesystem for Edge {
         &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64, len: u32, _: OpenFlags,
         owner: Option<LockOwner>, reply: ReplyData,
     ) {
-        let _spin = super::spin::Spin;
         let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let read = ReadRequest { offset, len: len as usize, for_cache: owner.is_none() };
         if let Some(reader) = handle.direct_reader(&self.0, read) {
@@ -237,7 +236,6 @@ impl Filesystem for Edge {
         &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64, bytes: &[u8],
         how: WriteFlags, flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
-        let _spin = super::spin::Spin;
         let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let from_cache = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         // The kernel's idea of where the file ends may be out of date.

@@ -68,8 +68,7 @@ impl Inlet {
     /// case, the rest is returned for [`Inlet::write_rest`].
     pub fn run(&mut self, fs: &Fs) -> Vec<u8> {
         let (draft, ring) = (self.hold.draft(), self.flow.ring());
-        let batch_bytes =
-            crate::fuse::spin::setting("WEIR_BATCH", BATCH_BYTES).min(ring.capacity() / 4);
+        let batch_bytes = BATCH_BYTES.min(ring.capacity() / 4);
         let mut woke_at = self.drained;
         loop {
             self.flow.renew(fs);

@@ -94,13 +94,7 @@ impl Call {
 /// The size of a ring on this node, and how many there may be.
 fn limits(fs: &Fs) -> (usize, usize) {
     let share_bytes = (fs.node.net().settings().memory_bytes / MEMORY_SHARE) as usize;
-    let ring_bytes = 1
-        << (share_bytes / 4)
-            .clamp(
-                MIN_RING_BYTES,
-                crate::fuse::spin::setting("WEIR_RING", MAX_RING_BYTES as u64) as usize,
-            )
-            .ilog2();
+    let ring_bytes = 1 << (share_bytes / 4).clamp(MIN_RING_BYTES, MAX_RING_BYTES).ilog2();
     (ring_bytes, MAX_RINGS.min(share_bytes / ring_bytes))
 }
 
