@@ -384,6 +384,10 @@ impl Replica {
                 .apply_conf_change(&conf_change(change))
                 .map_err(|error| error.to_string())?;
             self.raft.mut_store().seats = seats;
+            // A seat can be elected before it learns of its removal. The library then panics.
+            if !self.raft.raft.promotable() && self.raft.raft.state != StateRole::Follower {
+                self.forget_leader();
+            }
         } else if !entry.data.is_empty() {
             state.apply(&entry.data);
         }
