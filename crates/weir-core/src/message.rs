@@ -67,6 +67,8 @@ pub(crate) enum ToVoter {
         applied: u64,
     },
     Unseated(Seat),
+    /// The sender's seat has just been found on disk, so it no longer leads if it did.
+    Restarted,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

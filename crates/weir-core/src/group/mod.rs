@@ -16,7 +16,7 @@ use crate::message::{Body, ToLeader, ToVoter};
 use crate::outbox::Outbox;
 use crate::roll::{QUIET_FOR, Remains, Survivor};
 use crate::view::Views;
-use crate::{Config, GroupId, Incarnation, NodeId, Roster, Rules};
+use crate::{Config, GroupId, Incarnation, NodeId, Roster, Rules, TICK};
 
 /// How long a seat found on disk listens for a leader before it trusts that disk.
 const DORMANT_FOR: Duration = Duration::from_millis(1500);
@@ -180,6 +180,7 @@ impl Group {
                 self.ended = Some("it was removed".into())
             }
             ToVoter::Unseated(_) => {}
+            ToVoter::Restarted => self.replace_leader(from, out),
         }
     }
 
@@ -235,7 +236,12 @@ impl Group {
     pub fn refused(&mut self, node: NodeId, dialled: Duration, out: &mut Outbox) {
         if let Some(leader) = &mut self.leader {
             leader.refused(node, dialled, out);
-        } else if self.leader_hint() == Some(node) {
+        }
+        self.replace_leader(node, out);
+    }
+
+    fn replace_leader(&mut self, node: NodeId, out: &Outbox) {
+        if node != out.me && self.leader_hint() == Some(node) {
             let ahead = self
                 .replica
                 .voters()
@@ -264,6 +270,11 @@ impl Group {
         }
         if self.dormant_until.is_none() {
             self.replica.tick(out);
+        } else if out.since(self.stirred_at) > TICK * 3 {
+            // The others must elect a leader before this seat wakes, and not wait for a timeout.
+            for node in self.peers() {
+                out.send(node, Body::Voter(self.id, ToVoter::Restarted));
+            }
         }
         if self.replica.leader().is_some() && self.replica.voters().contains(&self.seat()) {
             self.led_at = out.now;
