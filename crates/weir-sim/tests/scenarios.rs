@@ -134,3 +134,35 @@ fn a_spare_copy_outlasts_an_outage_that_takes_both_holders() {
         night.start_all().await;
     });
 }
+
+#[test]
+fn a_leader_with_an_old_disk_does_not_elect_a_voter_that_lags() {
+    scenario(3, 4, async |night| {
+        let [leader, lagging, _] = seats(night, GroupId::Shard(ShardId(0)))[..] else { panic!() };
+        let mut image = night.sim.world().machine(leader).disk.clone();
+        image.crash(&mut night.sim.world().rng);
+        night.sim.world().network.cut(leader, lagging);
+        night.sim.sleep(ms(900)).await;
+        stop(night, &[leader], Stop::PowerCut);
+        night.sim.world().ledger.may_lose = true;
+        night.sim.world().swap_disk(leader, image, BTreeMap::new());
+        night.sim.world().heal_cuts();
+        night.start(leader);
+    });
+}
+
+#[test]
+fn slow_disks_keep_what_they_acknowledged_through_a_power_cut() {
+    scenario(3, 6, async |night| {
+        night.sim.world().ledger.may_lose = true;
+        let voters = seats(night, GroupId::Shard(ShardId(0)));
+        voters[1..]
+            .iter()
+            .for_each(|&node| night.sim.world().machine_mut(node).sync_limit = ms(400));
+        night.sim.sleep(ms(3000)).await;
+        stop(night, &night.members(), Stop::PowerCut);
+        voters[1..].iter().for_each(|&node| night.start(node));
+        night.sim.sleep(ms(8000)).await;
+        night.start(voters[0]);
+    });
+}

@@ -80,6 +80,7 @@ struct Dir {
     path: Name,
     lowest_expected: Option<u64>,
     fired: Option<Ticket>,
+    may_be_dropped: bool,
 }
 
 struct Record {
@@ -142,6 +143,7 @@ impl Ledger {
             ShardOp::MakeDir { dir, path } => {
                 self.dirs.entry(*dir).or_default().path = path.clone()
             }
+            ShardOp::DropDir { dir } => self.dirs.entry(*dir).or_default().may_be_dropped = true,
             ShardOp::Expect { dir, files } => {
                 let lowest = &mut self.dirs.entry(*dir).or_default().lowest_expected;
                 *lowest = Some(lowest.map_or(*files, |lowest| lowest.min(*files)));

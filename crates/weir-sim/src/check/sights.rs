@@ -75,7 +75,8 @@ impl World {
         }
         let has_fired = view.info().fired;
         let had_fired = std::mem::replace(&mut sight.has_fired, has_fired);
-        if had_fired && !has_fired {
+        let may_be_dropped = ledger.dirs.get(&dir).is_some_and(|dir| dir.may_be_dropped);
+        if had_fired && !has_fired && (view.info().exists || !may_be_dropped) {
             ledger.forgot("views", format!("{} is no longer fired", at(&Name::default())));
         }
         for (name, entry) in &changed {
