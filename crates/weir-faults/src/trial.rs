@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use weir_testkit::{Builder, Cluster, wait_until};
@@ -11,6 +11,8 @@ use crate::check::{self, Call, History, Limits, Verdict};
 use crate::record::{self, Destination, Event, Fault, Line, Op, now_ns};
 use crate::rules::{self, Step};
 use crate::workload::{Job, Launcher, Night, Plan, Task, Writing, audit};
+
+const RECORD: &str = "record.jsonl";
 
 pub struct Trial {
     pub cluster: Cluster,
@@ -35,8 +37,16 @@ impl Trial {
     pub fn new(cluster: Cluster, actor: Vec<OsString>) -> Trial {
         let host = |node| (cluster.name(node).to_owned(), cluster.weir_command(Some(node)));
         let nodes = (0..cluster.node_count()).map(host).collect();
-        let to = Destination { record: cluster.root().join("record.jsonl"), durable: false };
+        let to = Destination { record: cluster.root().join(RECORD), durable: false };
         let launcher = Launcher::new(nodes, actor, to).expect("create the record");
+        // A release build runs no `Drop` after a panic.
+        if cfg!(panic = "abort") {
+            let root = cluster.root().to_owned();
+            std::panic::set_hook(Box::new(move |panic| {
+                eprintln!("{panic}");
+                let _ = keep_evidence(&root);
+            }));
+        }
         Trial { cluster, launcher, night: None, folders: Vec::new() }
     }
 
@@ -202,30 +212,31 @@ impl Trial {
         self.folders.clear();
         fs::write(&self.launcher.destination().record, "").expect("empty the record");
     }
+}
 
-    /// Copies the record and the logs to a folder that outlives the cluster.
-    fn keep_evidence(&self) -> std::io::Result<PathBuf> {
-        let folder = tempfile::Builder::new().prefix("weir-evidence-").tempdir()?.keep();
-        fs::copy(&self.launcher.destination().record, folder.join("record.jsonl"))?;
-        for (path, text) in self.cluster.sandbox().logs() {
-            let name = path.strip_prefix(self.cluster.root()).unwrap_or(&path);
-            fs::write(folder.join(name.to_string_lossy().replace('/', "-")), text)?;
+/// Copies the record and the logs to a folder that outlives the cluster, and judges the record.
+fn keep_evidence(root: &Path) -> anyhow::Result<()> {
+    let folder = tempfile::Builder::new().prefix("weir-evidence-").tempdir()?.keep();
+    for (place, prefix) in [("", ""), ("cluster/logs", "up-")] {
+        for file in fs::read_dir(root.join(place)).into_iter().flatten().flatten() {
+            if file.file_type()?.is_file() {
+                fs::copy(
+                    file.path(),
+                    folder.join(format!("{prefix}{}", file.file_name().display())),
+                )?;
+            }
         }
-        Ok(folder)
     }
+    eprintln!("The record and the servers' logs are in {}", folder.display());
+    let verdict = check::judge(record::load(&folder.join(RECORD))?, Limits::default())?;
+    eprintln!("So far, with the tasks that still run under P15:\n{verdict}");
+    Ok(())
 }
 
 impl Drop for Trial {
     fn drop(&mut self) {
-        if std::thread::panicking()
-            && let Ok(folder) = self.keep_evidence()
-        {
-            eprintln!("The record and the servers' logs are in {}", folder.display());
-            if let Ok(verdict) = record::load(&folder.join("record.jsonl"))
-                .and_then(|lines| check::judge(lines, Limits::default()))
-            {
-                eprintln!("So far, with the tasks that still run under P15:\n{verdict}");
-            }
+        if std::thread::panicking() {
+            let _ = keep_evidence(self.cluster.root());
         }
         self.launcher.cancel();
         self.end_night();

@@ -1,0 +1,58 @@
+# Checking the promises from outside
+
+## The problem
+
+weir's failures are silent by nature: a false end-of-file looks like success to every program. A test
+that asserts "the reader exited 0" cannot tell. And under random faults a test cannot know which files
+should have failed, so the easy assertion, "errors are allowed", lets a server that fails everything pass.
+
+## What was chosen
+
+Programs record every call, and a separate checker judges the record. It links nothing of weir's and
+reads no server state. These choices were reasoned, not measured:
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How to know the right bytes | Each 16 bytes name their attempt and offset | A checksum of the whole file says nothing about a prefix, and cannot tell a splice from a gap |
+| How to judge | For each attempt, the earliest it could have committed, the earliest it could have failed, and when a commit was first seen. Each answer needs one attempt that explains it | A general linearizability search. One writer at a time makes the order of attempts known, so there is nothing to search |
+| What a fault excuses | Errors of tasks on that node, until the cluster is healthy | Excusing the whole cluster would hide "the loss of any other node fails nothing" |
+| How to cut links | A network namespace for each node, and nftables | A proxy closes sockets where a real partition is silent, and weir treats those very differently. It would not need root |
+| How to clean up | A janitor process that waits on a pipe, and kills whatever carries the test's mark in its environment | `Drop` does not run when a test is killed, and servers leave their process group |
+| When to go on after a fault | After 40 more tasks have succeeded | A fixed sleep is too short on two cores, and proves no progress |
+
+## What it found
+
+In the first half hour after the first night ran:
+
+| Finding | Seen by | Kind |
+|---|---|---|
+| A node that got its seat by snapshot panicked in Raft | 18 of 28 tests | Crash |
+| `tar` archived a failed file of size 0 as an empty file and exited 0, since it never opens one | A test written after the next row | Wrong answer |
+| A failed file's size fell from 489,856 to 0 after every node restarted | P11, in one run of three | Wrong answer |
+| A task that outlived `weir down` wrote into the bare folder, and readers there got ends-of-file | P3 and P4, by accident: a "nonsense" frame was a valid order to unmount | Silent loss |
+| `open` returned a generation that had just been replaced, and the first read gave `EIO` | P5, once in about 50 runs | Needless error |
+| `weir salvage` found nothing just after the writer's node died, though `fsync` had returned | Its own test, every run | Race |
+
+All are fixed. No run has shown a wrong byte or a splice without a planted bug.
+
+## Wrong guesses
+
+- **That a short read is always the server's doing.** With both copies damaged, reads came back with
+  28,672 of 262,144 bytes, and `EIO` only next time. The kernel splits page-cache reads and those of 1 MiB,
+  and returns what came before an error. No server can prevent it. The checker now passes such a read only if the
+  next read and the close both fail, and never for a small read of a growing file.
+- **That libfaketime reaches every clock.** The server read the wall clock through `rustix`, which calls
+  the vDSO itself, so the first clock test moved nothing. It failed only because it also demands a
+  file whose time is 20 years off. Each fault test now proves that its fault happened where that is in doubt: bits flipped, packets damaged, a file lost.
+- **That one planted line makes a retired node answer.** With a lease that never lapsed, the partition
+  test still passed: the node's views went stale by themselves and its programs waited. The patch has to
+  remove both defences. So these tests do not show the lease alone to be needed.
+- **That a planted bug fails at the checker.** Two failed earlier, at a test's own assertion or wait,
+  which says much less. A test that panics now prints the verdict on its record so far.
+
+## Not covered
+
+- A real power cut. Killed servers leave the kernel's cache, so a missing `fsync` would pass here.
+- Renames and deletes are not part of the random load; they have only fixed tests.
+- Faults come one at a time in the soak. Overlapping ones are left to the simulator and a few fixed tests.
+- The steady clock is never skewed on real processes.
