@@ -22,7 +22,8 @@ LEAD_S = 4.0
 class Host:
     index: int
     count: int
-    first: str
+    # Gives a host's name from its index, as "gpu%d" does.
+    names: str
     port: int
     mount: Path
     out: Path
@@ -53,12 +54,12 @@ class Host:
             threading.Thread(target=self._keep_time).start()
         for _ in range(600):
             try:
-                link = socket.create_connection((self.first, self.port), timeout=300)
+                link = socket.create_connection((self.names % 0, self.port), timeout=300)
                 break
             except OSError:
                 time.sleep(0.2)
         else:
-            raise TimeoutError(f"{self.first} never answered")
+            raise TimeoutError(f"{self.names % 0} never answered")
         with link:
             self.round_trip_s, self.offset_s = min(ping(link) for _ in range(PINGS))
             start = receive(link)

@@ -1,7 +1,10 @@
 """The measurements. Every host runs the same phase at once, and returns lists of figures."""
 
 import json
+import os
+import socket
 import subprocess
+import threading
 import time
 from collections.abc import Callable
 
@@ -10,6 +13,8 @@ from host import Figures, Host, gather, server_rates
 TASKS = 8
 FILES_PER_INGESTER = 250
 PERIOD_S = 2.0
+RING_FILES = 24
+RING_FILE_BYTES = 32_000_000
 
 
 def up(host: Host) -> Figures:
@@ -55,7 +60,27 @@ def stream(host: Host, start: float, *shape: object) -> Figures:
 
 
 def ring(host: Host) -> Figures:
-    return stream(host, host.meet(), "--files", 24, "--size", "32MB", "--uneven")
+    return stream(host, host.meet(), "--files", RING_FILES, "--size", RING_FILE_BYTES, "--uneven")
+
+
+def tcp(host: Host) -> Figures:
+    """The ring's bytes over plain TCP, which is the network's limit for it."""
+    left, port = RING_FILES * RING_FILE_BYTES, host.port + 1
+
+    def send() -> None:
+        time.sleep(max(0.0, start - time.time()))
+        with server.accept()[0] as link:
+            for _ in range(RING_FILES * RING_FILE_BYTES // len(block)):
+                link.sendall(block)
+
+    block, buffer = os.urandom(1_000_000), bytearray(1 << 20)
+    with socket.create_server(("", port)) as server:
+        start = host.meet()
+        threading.Thread(target=send).start()
+        with socket.create_connection((host.names % ((host.index + 1) % host.count), port), timeout=100) as link:
+            while left:
+                left -= link.recv_into(buffer)
+    return {"MB/s a node": [RING_FILES * RING_FILE_BYTES / 1e6 / (time.time() - start)]}
 
 
 def polled(host: Host) -> Figures:
@@ -115,4 +140,4 @@ def doomed(host: Host) -> Figures:
     return gather(tasks)
 
 
-PHASES: list[Callable[[Host], Figures]] = [up, idle, night, ring, polled, fire, popular, doomed]
+PHASES: list[Callable[[Host], Figures]] = [up, idle, night, ring, tcp, polled, fire, popular, doomed]

@@ -17,7 +17,7 @@ def print_pipeline(arguments: argparse.Namespace) -> None:
 
 def run_phase(arguments: argparse.Namespace) -> None:
     run = f"{arguments.phase}{arguments.attempt}"
-    host = Host(arguments.index, arguments.count, arguments.first, arguments.port, arguments.mount, arguments.out, run)
+    host = Host(arguments.index, arguments.count, arguments.names, arguments.port, arguments.mount, arguments.out, run)
     figures = {phase.__name__: phase for phase in PHASES}[arguments.phase](host)
     (host.out / f"{run}.{host.index}.figures").write_text(json.dumps(figures))
 
@@ -46,8 +46,8 @@ def main() -> None:
     run.add_argument("phase", choices=[phase.__name__ for phase in PHASES])
     run.add_argument("--index", type=int, required=True, help="this host's place, from 0")
     run.add_argument("--count", type=int, required=True, help="how many hosts there are")
-    run.add_argument("--first", required=True, help="the address of host 0, which keeps the time")
-    run.add_argument("--port", type=int, default=7745, help="a free port on host 0")
+    run.add_argument("--names", required=True, help="the hosts' names, with %%d for the index")
+    run.add_argument("--port", type=int, default=7745, help="this port and the next must be free")
     run.add_argument("--mount", type=Path, required=True)
     run.add_argument("--out", type=Path, required=True, help="a local folder for the figures")
     run.add_argument("--attempt", type=int, default=1, help="use a new one to repeat a phase")
