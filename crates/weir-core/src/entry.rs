@@ -11,6 +11,8 @@ use crate::{DirId, GenId, Incarnation, Name};
 pub struct Entry {
     /// Unique in the cluster, above 1, and kept through renames and rewrites.
     pub inode: u64,
+    /// The directory's version when this last changed.
+    pub version: u64,
     pub meta: Meta,
     pub kind: Kind,
 }
@@ -111,6 +113,8 @@ pub struct DirInfo {
     pub fired: bool,
     /// The count from `weir expect`, which replaces its rule's.
     pub expected_files: Option<u64>,
+    /// The version at which a name last went. Entries' versions cannot tell an older view of that.
+    pub removed_at: u64,
     /// The files that its directory rule counts.
     pub tally: Tally,
 }

@@ -134,6 +134,8 @@ pub(crate) enum ToView {
         have: Option<u64>,
     },
     Detach,
+    /// The parent is there, and its next update may take this much longer than usual.
+    Patience(Duration),
     /// `age` is how long ago the sender last knew its own view to be current.
     Update {
         update: Arc<Update>,

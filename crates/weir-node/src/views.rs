@@ -107,7 +107,8 @@ impl Node {
     /// links. With `sync`, it sees everything that was logged before the call.
     pub async fn resolve(&self, path: &[u8], sync: bool) -> Result<(DirId, Entry), Missing> {
         let meta = Meta { mode: 0o755, ..Meta::default() };
-        let mut found = (DirId::ROOT, Entry { inode: 1, meta, kind: Kind::Dir(DirId::ROOT) });
+        let mut found =
+            (DirId::ROOT, Entry { inode: 1, version: 0, meta, kind: Kind::Dir(DirId::ROOT) });
         let mut last: &[u8] = b"";
         for name in path.split(|&byte| byte == b'/') {
             if matches!(name, b"" | b".") {

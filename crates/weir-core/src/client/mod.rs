@@ -19,7 +19,10 @@ use crate::message::{Ask, Body, ToLeader};
 use crate::outbox::Outbox;
 use crate::{GenId, GroupId, Incarnation, Query, Request, RequestId, ShardId};
 
-/// A request is sent again after this long without an answer.
+/// A request that has waited this long is mentioned in the log.
+const LONG_WAIT: Duration = Duration::from_secs(10);
+
+/// A request is sent again after this long without an answer, or half its age if that is more.
 const RESEND_AFTER: Duration = Duration::from_millis(700);
 
 /// Who is waiting for an answer.
@@ -38,6 +41,7 @@ pub(crate) struct Pending {
     pub asker: Asker,
     pub request: Request,
     sent_at: Option<Duration>,
+    first_sent_at: Option<Duration>,
 }
 
 pub(crate) struct Client {
@@ -47,6 +51,7 @@ pub(crate) struct Client {
     asking: BTreeSet<Asker>,
     unsent: BTreeMap<GroupId, Vec<RequestId>>,
     next_id: u64,
+    warned_at: Duration,
 }
 
 impl Client {
@@ -56,6 +61,7 @@ impl Client {
             pending: BTreeMap::new(),
             asking: BTreeSet::new(),
             unsent: BTreeMap::new(),
+            warned_at: Duration::ZERO,
             // So that an answer meant for this node's last process matches nothing.
             next_id: out.rng.u64(..1 << 62),
         }
@@ -67,7 +73,7 @@ impl Client {
         self.pending
             .entry(group)
             .or_default()
-            .insert(id, Pending { asker, request, sent_at: None });
+            .insert(id, Pending { asker, request, sent_at: None, first_sent_at: None });
         self.unsent.entry(group).or_default().push(id);
         id
     }
@@ -124,7 +130,13 @@ impl Client {
     pub fn tick(&mut self, out: &Outbox) {
         for (&group, requests) in &mut self.pending {
             for (&id, pending) in requests {
-                if pending.sent_at.take_if(|at| out.since(*at) >= RESEND_AFTER).is_some() {
+                let age = pending.first_sent_at.map_or(Duration::ZERO, |at| out.since(at));
+                if age >= LONG_WAIT && out.every(LONG_WAIT, &mut self.warned_at) {
+                    let leader = self.routes.known(group).map(|leader| leader.0);
+                    tracing::warn!(?group, ?leader, "the catalog has not answered for {age:.0?}");
+                }
+                let limit = (age / 2).clamp(RESEND_AFTER, RESEND_AFTER * 4);
+                if pending.sent_at.take_if(|at| out.since(*at) >= limit).is_some() {
                     self.routes.doubt(group, out);
                     self.unsent.entry(group).or_default().push(id);
                 }
@@ -141,6 +153,7 @@ impl Client {
                 Some(pending) if sender.is_none() && pending.needs_incarnation() => true,
                 Some(pending) => {
                     pending.sent_at = Some(out.now);
+                    pending.first_sent_at.get_or_insert(out.now);
                     let ask = Ask { id, sender, oldest, request: pending.request.clone() };
                     out.send(leader, Body::Leader(group, ToLeader::Ask(Box::new(ask))));
                     false

@@ -11,6 +11,10 @@ use crate::{Config, GroupId, MAX_VOTERS, NodeId, Roster};
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
+/// In a larger cluster, each round asks one seat instead of all. A leader that is only slow would
+/// otherwise be buried, with its followers, under the questions of every node.
+const SMALL_CLUSTER: usize = 32;
+
 #[derive(Default)]
 pub(crate) struct Routes {
     routes: BTreeMap<GroupId, Route>,
@@ -137,16 +141,24 @@ impl Routes {
             } else {
                 nodes.extend(peers(group));
             }
-            nodes.extend(route.leader);
-            if search.rounds >= 4 {
+            let is_large = config.nodes.len().max(roster.members.len()) > SMALL_CLUSTER;
+            if is_large {
+                nodes = Vec::from_iter(out.rng.choice(nodes));
+            }
+            if !is_large || search.rounds.is_multiple_of(4) {
+                nodes.extend(route.leader);
+            }
+            if search.rounds >= 4 && (!is_large || search.rounds.is_multiple_of(16)) {
                 // The hint may be wholly out of date. Any node can give a better one.
                 nodes.extend(out.rng.choice(&config.nodes));
                 nodes.extend(out.rng.choice(roster.members.keys()));
             }
             search.asked.clear();
             nodes.into_iter().for_each(|node| search.ask(group, node, out));
-            search.next_at =
-                out.now + (FIRST_PAUSE * (1 << search.rounds.min(8))).min(LONGEST_PAUSE);
+            // Doubt about a leader that is still connected is less pressing than having none.
+            let patience = if is_large && route.leader.is_some() { 3 } else { 0 };
+            let pause = FIRST_PAUSE * (1 << search.rounds.saturating_add(patience).min(8));
+            search.next_at = out.now + pause.min(LONGEST_PAUSE * (1 + patience / 2));
             search.rounds = search.rounds.saturating_add(1);
             out.is_due(search.next_at);
         }

@@ -201,6 +201,11 @@ impl Replica {
         (self.raft.raft.raft_log.last_term(), self.raft.raft.raft_log.last_index())
     }
 
+    /// How many entries are in the log and not applied yet.
+    pub fn unapplied(&self) -> u64 {
+        self.raft.raft.raft_log.last_index().saturating_sub(self.applied())
+    }
+
     pub fn leader(&self) -> Option<Seat> {
         Some(Seat(self.raft.raft.leader_id)).filter(|seat| seat.0 != INVALID_ID)
     }

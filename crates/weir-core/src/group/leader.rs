@@ -22,6 +22,9 @@ use crate::{
 /// The most requests that may be in progress. Senders repeat those that are dropped.
 const MAX_IN_PROGRESS: usize = 1 << 16;
 
+/// How many entries may be on their way at once.
+const MAX_UNAPPLIED: u64 = 2;
+
 /// What may be answered only once a quorum has confirmed that this node still leads.
 enum Read {
     Query(NodeId, Box<Ask>),
@@ -52,7 +55,7 @@ pub(super) struct Leader {
 
 impl Leader {
     pub fn new(group: GroupId, term: u64, machine: &Machine, around: &mut Around<'_>) -> Self {
-        tracing::debug!(?group, term, "leading");
+        tracing::info!(?group, term, "leading");
         let role = match &machine.state {
             State::Root(root) => Role::Root(Leases::new(root, term, around.config, around.out)),
             State::Shard(_) => Role::Shard(Duties::default()),
@@ -214,6 +217,10 @@ impl Leader {
     }
 
     fn propose(&mut self, replica: &mut Replica) -> bool {
+        // What comes meanwhile shares the next entry, and so its messages and its disk write.
+        if replica.unapplied() >= MAX_UNAPPLIED {
+            return false;
+        }
         let commands = std::mem::take(&mut self.commands);
         if !commands.is_empty() && !replica.propose(encode(&commands)) {
             self.in_progress.clear();

@@ -186,7 +186,9 @@ impl Shard {
             });
         }
         self.touched.clear();
-        self.dirs.values_mut().for_each(|dir| dir.version = output.version);
+        for dir in self.dirs.values_mut() {
+            (dir.version, dir.info.removed_at) = (output.version, output.version);
+        }
         (self.dropped_at, self.reformed_ns) = (output.version, Some(at_ns));
     }
 

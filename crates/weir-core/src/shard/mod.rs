@@ -203,7 +203,10 @@ impl Shard {
         {
             fate::free(&mut file.current, output);
         }
-        let entry = entry.map(Arc::new);
+        let entry = entry.map(|entry| Arc::new(Entry { version: output.version, ..entry }));
+        if entry.is_none() {
+            dir.info.removed_at = output.version;
+        }
         let old = match &entry {
             Some(entry) => dir.entries.insert(name.clone(), entry.clone()),
             None => dir.entries.remove(name),

@@ -53,7 +53,7 @@ impl Shard {
         let entries: Vec<_> = names.iter().map(|name| self.put(id, name, None, output)).collect();
         output.changes.truncate(first_change);
         if let Some(dir) = self.dirs.get_mut(&id) {
-            dir.info = Dir::at(path).info;
+            dir.info = DirInfo { removed_at: dir.info.removed_at, ..Dir::at(path).info };
         }
         for (name, entry) in names.iter().zip(entries) {
             self.put(id, name, entry.map(Arc::unwrap_or_clone).map(moved), output);
@@ -73,7 +73,12 @@ impl Shard {
         if self.vacancy(dir, &name, false)?.is_some() {
             return Err(Refusal::Exists);
         }
-        self.enter(dir, &name, Entry { inode: self.new_inode(output), meta, kind }, output)
+        self.enter(
+            dir,
+            &name,
+            Entry { inode: self.new_inode(output), version: 0, meta, kind },
+            output,
+        )
     }
 
     /// Removes a file or link, or with `child` that directory's name.
@@ -146,7 +151,7 @@ impl Shard {
         self.enter(
             dir,
             &name,
-            Entry { inode, meta, kind: Kind::File(File { current, previous }) },
+            Entry { inode, version: 0, meta, kind: Kind::File(File { current, previous }) },
             output,
         )
     }

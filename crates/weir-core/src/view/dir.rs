@@ -154,6 +154,16 @@ impl DirView {
         contents(&self.info, &self.entries, |id| self.sizes.get(&id).map(|size| size.progress))
     }
 
+    /// The changes since `version`, and every size, since sizes have no version. `None` if a name
+    /// has gone meanwhile.
+    pub(super) fn since(&self, version: u64) -> Option<Vec<Change>> {
+        let newer = self.entries.iter().filter(|(_, entry)| entry.version > version);
+        let names = newer.map(|(name, entry)| Change::Entry(name.clone(), Some(entry.clone())));
+        let sizes = self.sizes().map(|(id, size)| Change::Progress(id, size));
+        let is_enough = self.info.exists && self.info.removed_at <= version;
+        is_enough.then(|| names.chain(sizes).chain([Change::Info(self.info.clone())]).collect())
+    }
+
     /// The changes that lead from this view to one with these whole contents. Names are cleared
     /// before any is filled, so that a generation is never in two places.
     pub(super) fn difference(&self, whole: &[Change]) -> Vec<Change> {

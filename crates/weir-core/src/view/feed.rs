@@ -21,9 +21,16 @@ const SILENT_AFTER: Duration = Duration::from_millis(1400);
 /// A view that the leader has not vouched for in this long answers nobody.
 const STALE_AFTER: Duration = Duration::from_secs(3);
 
-/// How long the answer to a watch, or a first load, may take.
+/// How long the answer to a watch may take.
 const WATCH_LIMIT: Duration = Duration::from_secs(1);
-const LOAD_LIMIT: Duration = Duration::from_secs(3);
+
+/// A parent that speaks, but has had nothing current for this long, may be part of a ring.
+const ADRIFT_AFTER: Duration = Duration::from_secs(6);
+
+/// An update with more changes than this is announced, with this much time for each. Otherwise a
+/// child would give up on a busy parent, and make another send it all again.
+const LARGE_CHANGES: usize = 10_000;
+const TIME_PER_CHANGE: Duration = Duration::from_micros(50);
 
 /// No tree is this deep. But places given by two leaders can form a ring, in which an update would
 /// go round for ever and keep stale views looking fresh.
@@ -36,7 +43,8 @@ enum Source {
     Parent {
         node: NodeId,
         since: Duration,
-        heard_at: Option<Duration>,
+        /// When it counts as silent, unless it speaks first.
+        silent_at: Duration,
         asked_whole_at: Option<Duration>,
     },
 }
@@ -109,7 +117,7 @@ impl Feed {
             self.source = Source::Parent {
                 node: parent,
                 since: out.now,
-                heard_at: None,
+                silent_at: out.now + SILENT_AFTER * 2,
                 asked_whole_at: None,
             };
             self.children.remove(&parent);
@@ -123,14 +131,14 @@ impl Feed {
     /// Whether an update from `from` leads on from this version, or replaces it. Asks for the
     /// whole topic if one was missed.
     pub fn admits(&mut self, from: NodeId, update: &Update, out: &mut Outbox) -> bool {
-        let Source::Parent { node, heard_at, asked_whole_at, .. } = &mut self.source else {
+        let Source::Parent { node, silent_at, asked_whole_at, .. } = &mut self.source else {
             return false;
         };
         if *node != from {
             out.send(from, Body::View(self.topic, ToView::Detach));
             return false;
         }
-        *heard_at = Some(out.now);
+        *silent_at = out.now + SILENT_AFTER;
         if self.version > Some(update.to) {
             return false;
         }
@@ -151,7 +159,23 @@ impl Feed {
         false
     }
 
+    pub fn be_patient(&mut self, from: NodeId, extra: Duration, out: &Outbox) {
+        if let Source::Parent { node, silent_at, since, .. } = &mut self.source
+            && *node == from
+        {
+            let extra = extra.min(ADRIFT_AFTER * 10);
+            *silent_at = out.now + SILENT_AFTER + extra;
+            if !extra.is_zero() {
+                *since = out.now + extra;
+            }
+        }
+    }
+
     pub fn send(&self, child: NodeId, update: Arc<Update>, hops: u8, out: &mut Outbox) {
+        if update.changes.len() > LARGE_CHANGES {
+            let extra = TIME_PER_CHANGE * update.changes.len() as u32;
+            out.send(child, Body::View(self.topic, ToView::Patience(extra)));
+        }
         let age = self.vouched_at.map_or(STALE_AFTER, |at| out.since(at));
         out.send(child, Body::View(self.topic, ToView::Update { update, age, hops }));
     }
@@ -165,12 +189,19 @@ impl Feed {
 
     /// True if a watch is now due.
     pub fn tick(&mut self, client: &mut Client, out: &mut Outbox) -> bool {
-        if let Some(version) = self.version.filter(|_| out.since(self.sent_at) >= KEEPALIVE_AFTER) {
-            self.forward(
-                &Arc::new(Update { from: Some(version), to: version, changes: Vec::new() }),
-                0,
-                out,
-            );
+        if out.every(KEEPALIVE_AFTER, &mut self.sent_at) {
+            match self.version {
+                Some(to) => self.forward(
+                    &Arc::new(Update { from: Some(to), to, changes: Vec::new() }),
+                    0,
+                    out,
+                ),
+                None => {
+                    for &child in &self.children {
+                        out.send(child, Body::View(self.topic, ToView::Patience(Duration::ZERO)));
+                    }
+                }
+            }
         }
         match &mut self.source {
             Source::Seeking { asked_at, .. } => {
@@ -178,15 +209,15 @@ impl Feed {
                     client.routes.doubt(self.topic.group(), out);
                 }
             }
-            &mut Source::Parent { since, heard_at, .. } => {
-                let limit = if self.version.is_some() { SILENT_AFTER } else { LOAD_LIMIT };
-                let is_silent = out.since(heard_at.unwrap_or(since)) >= limit;
-                // A parent that speaks but is never current is cut off itself, and will move.
-                let is_adrift =
-                    out.since(self.vouched_at.unwrap_or(since).max(since)) >= STALE_AFTER;
-                if is_silent || is_adrift {
-                    client.routes.doubt(self.topic.group(), out);
-                    self.seek(true, out);
+            &mut Source::Parent { node, since, silent_at, .. } => {
+                let is_silent = out.now >= silent_at;
+                let current_at = self.vouched_at.unwrap_or(since).max(since);
+                if is_silent || out.since(current_at) >= ADRIFT_AFTER {
+                    if client.routes.known(self.topic.group()) == Some(node) {
+                        client.routes.doubt(self.topic.group(), out);
+                    }
+                    // A parent that still speaks is not passed over: it will find its own way.
+                    self.seek(is_silent, out);
                 }
             }
         }

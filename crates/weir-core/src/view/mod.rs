@@ -195,6 +195,7 @@ impl Views {
             (ToView::Attach { have }, _) => self.attach(topic, from, have, out),
             (ToView::Parent(parent), Some(view)) => view.feed.adopt(from, parent, out),
             (ToView::Detach, Some(view)) => drop(view.feed.children.remove(&from)),
+            (ToView::Patience(extra), Some(view)) => view.feed.be_patient(from, extra, out),
             (ToView::Update { update, age, hops }, Some(view)) => {
                 if view.feed.admits(from, &update, out) {
                     self.update(topic, update, age, hops, out);
@@ -202,7 +203,9 @@ impl Views {
                     self.seeking.insert(topic);
                 }
             }
-            (ToView::Update { .. }, None) => out.send(from, Body::View(topic, ToView::Detach)),
+            (ToView::Update { .. } | ToView::Patience(_), None) => {
+                out.send(from, Body::View(topic, ToView::Detach))
+            }
             (ToView::Parent(_) | ToView::Detach, None) => {}
         }
     }
@@ -211,15 +214,13 @@ impl Views {
         self.view(topic, out).feed.children.insert(child);
         let view = &self.views[&topic];
         if let Some(to) = view.feed.version {
-            let changes = match topic {
-                // Sizes have no version, so a child that is otherwise current may lack some.
-                _ if have >= Some(to) => {
-                    view.dir.sizes().map(|(id, size)| Change::Progress(id, size)).collect()
-                }
-                Topic::Roster => self.roster.snapshot(),
-                Topic::Dir(_) => view.dir.contents(),
+            let from = have.map(|have| have.min(to));
+            let (from, changes) = match (topic, from.and_then(|from| view.dir.since(from))) {
+                (Topic::Dir(_), Some(changes)) => (from, changes),
+                _ if from == Some(to) => (from, Vec::new()),
+                (Topic::Dir(_), None) => (None, view.dir.contents()),
+                (Topic::Roster, _) => (None, self.roster.snapshot()),
             };
-            let from = (have >= Some(to)).then_some(to);
             view.feed.send(child, Arc::new(Update { from, to, changes }), 0, out);
         }
     }
