@@ -20,7 +20,7 @@ use crate::free_list::FreeList;
 use crate::workers::Bell;
 
 /// Later steps than this share its rank.
-const MAX_RANK: u8 = 7;
+pub const MAX_RANK: u8 = 7;
 const QUEUES: usize = 3 + 2 * (MAX_RANK as usize + 1);
 /// The whole pieces that writers leave free. The largest call needs five.
 pub const RESERVED_PIECES: usize = 8;

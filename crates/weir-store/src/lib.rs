@@ -14,6 +14,7 @@ mod disk;
 mod extents;
 mod free_list;
 mod keeper;
+mod lifetimes;
 mod loan;
 mod overhead;
 mod saved;

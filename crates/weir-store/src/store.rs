@@ -18,6 +18,7 @@ use crate::arena::Arena;
 use crate::budget::Budget;
 use crate::disk::{Disk, about};
 use crate::keeper::{self, Errands, SPILLERS};
+use crate::lifetimes::Lifetimes;
 use crate::victims::window_for;
 use crate::workers::Workers;
 use crate::{Blob, Class, MIN_MEMORY_BYTES, Stall, saved};
@@ -42,6 +43,7 @@ pub(crate) struct Shared {
     pub loaders: Arc<Workers>,
     pub spillers: Arc<Workers>,
     pub errands: Errands,
+    pub lifetimes: Lifetimes,
     /// The blobs that may have bytes in memory, by serial. Locked after a blob, never before.
     pub resident: Mutex<HashMap<u64, Weak<Blob>>>,
     pub unsealed: AtomicUsize,
@@ -100,6 +102,7 @@ impl Store {
             // One more, so that giving space back never waits behind writes.
             spillers: Workers::new(SPILLERS + 1),
             errands: Errands::default(),
+            lifetimes: Lifetimes::default(),
             resident: Mutex::default(),
             unsealed: AtomicUsize::new(0),
             window_bytes: AtomicU64::new(window_for(budget.memory_bytes, 1)),
@@ -151,6 +154,10 @@ impl Store {
     pub fn discard(&self, id: GenId) {
         let old = self.0.blobs.write().remove(&id);
         if let Some(old) = old {
+            if old.sum().is_some() {
+                let shared = &self.0.shared;
+                shared.lifetimes.note(old.class(), shared.now_ms().wrapping_sub(old.born_ms));
+            }
             old.discarded();
         }
     }

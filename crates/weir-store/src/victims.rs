@@ -52,6 +52,8 @@ enum Outlook {
     Passed,
     /// Nobody is reading it. Readers take files in order, so the newest blob goes first.
     Unopened,
+    /// Nobody is reading it, but files like it get freed. The longest to live goes first.
+    Transient,
     /// It is far ahead of a reader. The furthest goes first.
     Ahead,
     /// It is still being filled, and would make a small write.
@@ -91,7 +93,7 @@ impl Victims {
             for piece in state.extents.pieces() {
                 if piece.iter().any(|extent| extent.memory.is_some()) {
                     is_resident = true;
-                    let order = order(&state, blob.serial, piece, now_ms, window_bytes);
+                    let order = order(&blob, &state, piece, now_ms, window_bytes);
                     victims.add(&blob, state.class, piece, order);
                 }
             }
@@ -145,19 +147,26 @@ pub fn window_for(memory_bytes: usize, readers: usize) -> u64 {
 }
 
 fn order(
+    blob: &Blob,
     state: &State,
-    serial: u64,
     piece: &Piece,
     now_ms: u32,
     window: u64,
 ) -> (Outlook, u64, u64) {
     let (start, end) = (piece[0].start, piece[piece.len() - 1].end());
+    let (serial, is_passed) = (blob.serial, end <= state.cursors.read_to);
+    let age_ms = (now_ms.wrapping_sub(blob.born_ms) as i32).max(0) as u32;
+    let life_ms = blob.shared.lifetimes.remaining_ms(state.class, age_ms);
     let behind = state.cursors.active(now_ms).filter(|&at| at < end);
     match behind.map(|at| start.saturating_sub(at)).min() {
         Some(gap) if gap <= window => (Outlook::Wanted, !gap, 0),
         Some(gap) => (Outlook::Ahead, !gap, 0),
         None if state.is_growing_in(start) => (Outlook::Growing, start, serial),
-        None if end <= state.cursors.read_to => (Outlook::Passed, serial, start),
+        // What is still to be read would cost a read as well as a write.
+        None if let Some(ms) = life_ms => {
+            (Outlook::Transient, !(ms << u8::from(is_passed)), !start)
+        }
+        None if is_passed => (Outlook::Passed, serial, start),
         None => (Outlook::Unopened, !serial, !start),
     }
 }

@@ -23,6 +23,7 @@ pub struct Blob {
     id: GenId,
     /// Counts up as blobs are made.
     pub(crate) serial: u64,
+    pub(crate) born_ms: u32,
     this: Weak<Self>,
     pub(crate) shared: Arc<Shared>,
     pub(crate) state: Mutex<State>,
@@ -70,6 +71,7 @@ impl Blob {
         Arc::new_cyclic(|this| Self {
             id,
             serial: shared.next_serial(),
+            born_ms: shared.now_ms(),
             this: this.clone(),
             shared: shared.clone(),
             state: Mutex::new(state),

@@ -213,3 +213,19 @@ async fn the_records_of_spilled_bytes_count_against_the_cap() {
     drop(blob);
     eventually("memory returned", || store.usage().memory_bytes < MIB).await;
 }
+
+#[tokio::test]
+async fn files_that_stay_are_spilled_before_those_of_a_step_whose_files_get_freed() {
+    let (store, _dir) = open(64, 1024);
+    let result = store.create(id(0), Class::Second { rank: 1 });
+    append(&result, 40 * MIB).await;
+    let first = store.create(id(1), HOME);
+    first.seal();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    store.discard(id(1));
+
+    let chunk = store.create(id(2), HOME);
+    append(&chunk, 30 * MIB).await;
+    assert!((0..30).all(|at| chunk.try_read(at * MIB, MIB as usize).is_ok()));
+    assert!(store.usage().disk_written_bytes > 0);
+}
