@@ -238,15 +238,6 @@ impl Budget {
         stalls.values().map(describe).collect()
     }
 
-    /// How long the write that has waited longest has waited.
-    pub fn longest_stall(&self) -> Duration {
-        let stalls = self.stalls.lock();
-        stalls
-            .values()
-            .find(|stall| stall.1.is_kept())
-            .map_or(Duration::ZERO, |stall| stall.2.elapsed())
-    }
-
     /// The time that writes have spent in waits that are over.
     pub fn stalled(&self) -> Duration {
         Duration::from_nanos(self.stalled_ns.load(Relaxed))

@@ -23,9 +23,6 @@ const TRUST: Duration = Duration::from_millis(100);
 /// How long a failing disk is left alone.
 const RETRY: Duration = Duration::from_secs(1);
 
-/// Writers are held this long, for readers to free memory, before anything is spilled.
-const READERS_GRACE: Duration = Duration::from_millis(20);
-
 /// The disk work that is under way.
 #[derive(Default)]
 pub struct Errands {
@@ -128,7 +125,6 @@ impl Keeper {
         }
         let max_batches = if failed_at.is_some() { usize::from(is_probe) } else { SPILLERS };
         let may_spill = errands.batches.load(SeqCst) < max_batches
-            && budget.longest_stall() >= READERS_GRACE
             && (is_probe || errands.memory_bytes.load(SeqCst) < deficit_bytes + self.batch_bytes());
         if self.chosen_at.elapsed() < TRUST && self.use_victims(may_spill) {
             return true;
@@ -157,7 +153,7 @@ impl Keeper {
     /// The last resort, when calls wait and no spill will help them in time.
     fn drop_wanted(&mut self) -> bool {
         let Shared { arena, budget, errands, .. } = &*self.shared;
-        let is_stuck = budget.longest_stall() >= READERS_GRACE && errands.batches.load(SeqCst) == 0;
+        let is_stuck = budget.writers_wait_for_memory() && errands.batches.load(SeqCst) == 0;
         let goal_pieces = match (is_stuck, budget.readers_wait()) {
             (true, _) => RESERVED_PIECES + 5,
             (false, true) => RESERVED_PIECES + 2,
