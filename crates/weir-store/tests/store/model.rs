@@ -155,10 +155,10 @@ async fn a_huge_hole_costs_nothing_and_equals_its_zeros() {
     dense.write_all(0, &contents(&sparse).await).await.unwrap();
     assert_eq!(sparse.seal(), dense.seal());
 
-    let before = store.usage().memory_bytes;
+    let before = store.usage().kept_memory_bytes;
     sparse.write(1 << 60, b"far").unwrap();
     assert_eq!(sparse.seal().bytes, (1 << 60) + 3);
-    assert!(store.usage().memory_bytes - before < 1024);
+    assert!(store.usage().kept_memory_bytes - before < 1024);
 }
 
 #[tokio::test]

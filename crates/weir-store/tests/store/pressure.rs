@@ -31,7 +31,7 @@ async fn small_files_do_not_cost_a_block_each() {
         append(&blob, 100).await;
         blob.seal();
     }
-    assert!(store.usage().memory_bytes <= 50_000 * 256);
+    assert!(store.usage().kept_memory_bytes <= 50_000 * 256);
     assert_eq!(bytes_on_disk(dir.path()), 0);
 
     // The same memory then serves a large file.
