@@ -4,6 +4,7 @@ use rayon::prelude::*;
 use weir_sim::measure::death::{self, Aftermath, Mishap};
 use weir_sim::measure::{ROUND_TRIP, directory, size};
 use weir_sim::ms;
+use weir_sim::world::Cost;
 
 fn after(mishap: Mishap, holds: fn(Aftermath) -> bool) {
     (0..24).into_par_iter().for_each(|seed| {
@@ -29,7 +30,8 @@ fn a_pause_of_two_seconds_fails_nothing() {
 
 #[test]
 fn watchers_cost_the_owner_nothing() {
-    let [few, many] = [3, 100].map(|watchers| directory::measure(0, watchers, 320).unwrap());
+    let [few, many] =
+        [3, 100].map(|watchers| directory::measure(0, watchers, 320, Cost::default()).unwrap());
     assert!(many.owner.messages < few.owner.messages * 2, "{few:?} {many:?}");
     assert!(many.owner.bytes.max(many.busiest_other.bytes) < few.owner.bytes * 2, "{many:?}");
     assert!(many.lag < ms(1000) && many.firing < ROUND_TRIP * 10 + ms(50), "{many:?}");

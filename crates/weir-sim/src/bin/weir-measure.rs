@@ -10,6 +10,7 @@ use weir_core::Config;
 use weir_sim::Violation;
 use weir_sim::measure::death::{self, Aftermath, Mishap};
 use weir_sim::measure::{ROUND_TRIP, directory, size};
+use weir_sim::world::Cost;
 
 #[global_allocator]
 static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
@@ -31,6 +32,12 @@ enum Command {
         watchers: u16,
         #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(160..))]
         files: u32,
+        /// Processor time to send or receive a message, in microseconds
+        #[arg(long, default_value_t = 0)]
+        message_us: u16,
+        /// And for each of its bytes, in nanoseconds
+        #[arg(long, default_value_t = 0)]
+        byte_ns: u16,
     },
     /// A night's files on a large cluster, then the crash of the root group's leader
     Night {
@@ -53,8 +60,10 @@ fn main() -> Result<(), Violation> {
     println!("round trip: {ROUND_TRIP:?}");
     match Command::parse() {
         Command::Death { seeds, files } => deaths(seeds, files),
-        Command::Directory { watchers, files } => {
-            directory::measure(0, watchers, files as usize).map(print)
+        Command::Directory { watchers, files, message_us, byte_ns } => {
+            let per_message = Duration::from_micros(message_us.into());
+            let cost = Cost { per_message, per_byte: Duration::from_nanos(byte_ns.into()) };
+            directory::measure(0, watchers, files as usize, cost).map(print)
         }
         Command::Night { nodes, shards, files } => {
             let shards = shards.unwrap_or(Config::default_shards(nodes.into()));

@@ -8,7 +8,7 @@ use weir_core::{DirId, GenId, GroupId, NodeId};
 
 use super::{Crew, Load, Longest, loads, peak, setup};
 use crate::night::Night;
-use crate::world::{Server, Sim, Stop};
+use crate::world::{Cost, Server, Setup, Sim, Stop};
 use crate::{Violation, ms};
 
 const WRITERS: u16 = 20;
@@ -18,6 +18,8 @@ const POLL_EVERY: Duration = ms(50);
 
 #[derive(Debug, Default)]
 pub struct Polled {
+    /// How long the creates took, while all were watching.
+    pub creating: Duration,
     /// While every file grows: the load on the directory's leader, and the most on any other.
     pub owner: Load,
     pub busiest_other: Load,
@@ -33,10 +35,10 @@ pub struct Polled {
 
 type Files = Rc<RefCell<Vec<GenId>>>;
 
-pub fn measure(seed: u64, watchers: u16, files: usize) -> Result<Polled, Violation> {
+pub fn measure(seed: u64, watchers: u16, files: usize, cost: Cost) -> Result<Polled, Violation> {
     let rules = format!("[[directories]]\npath = \"scan\"\ncommit = {{ files = {files} }}");
     // Five more for the directory's seats, and two to be killed.
-    Sim::run(setup(seed, WRITERS + watchers + 7, &rules), async move |sim| {
+    Sim::run(Setup { cost, ..setup(seed, WRITERS + watchers + 7, &rules) }, async move |sim| {
         let night = Night::idle(sim.clone()).await;
         let dir = night.dir("scan").await;
         let seats = night.seats(GroupId::Shard(dir.shard()));
@@ -46,7 +48,9 @@ pub fn measure(seed: u64, watchers: u16, files: usize) -> Result<Polled, Violati
         // Writers have views too. Watchers come first, so that they are the ones that relay.
         watchers.iter().for_each(|&node| night.on(node).core(|core, now| core.pin(now, dir)));
         sim.sleep(ms(100)).await;
+        let started = sim.now();
         let growing = start_writing(&night, writers, dir, files).await;
+        let creating = sim.now() - started;
         let lag = Longest::default();
         let sample: Vec<GenId> = growing.iter().map(|files| files.borrow()[0]).collect();
         for &node in watchers {
@@ -63,6 +67,7 @@ pub fn measure(seed: u64, watchers: u16, files: usize) -> Result<Polled, Violati
             relays.max_by_key(|(_, load)| load.bytes).expect("watchers are left").0
         };
         let mut polled = Polled {
+            creating,
             owner: peak(loads.iter().filter(|(node, _)| *node == seats[0])),
             busiest_other: peak(loads.iter().filter(|(node, _)| *node != seats[0])),
             lag: lag.take(),

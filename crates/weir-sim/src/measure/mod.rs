@@ -1,5 +1,5 @@
-//! Scenarios that measure the protocol, in virtual time. Processors are infinitely fast and links
-//! infinitely wide here, so the figures are counts of messages, bytes and waits, not speeds.
+//! Scenarios that measure the protocol, in virtual time. Unless a [`Cost`] is given, processors
+//! are infinitely fast and links infinitely wide, so the figures are counts and waits, not speeds.
 
 pub mod death;
 pub mod directory;
@@ -13,7 +13,7 @@ use weir_core::{Config, DirId, GenId, GroupId, NodeId, Over};
 
 use crate::ms;
 use crate::night::Night;
-use crate::world::{Server, Setup, Sim, Traffic, Weather};
+use crate::world::{Cost, Server, Setup, Sim, Traffic, Weather};
 
 /// The mean round trip in these scenarios.
 pub const ROUND_TRIP: Duration = ms(1);
@@ -27,6 +27,7 @@ pub fn setup(seed: u64, nodes: u16, rules: &str) -> Setup {
         timeout: Duration::from_secs(10),
         rules: rules.into(),
         weather: Weather { latency: ROUND_TRIP / 3, encodes: true, ..Weather::default() },
+        cost: Cost::default(),
         is_checked: false,
     }
 }

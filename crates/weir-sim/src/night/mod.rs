@@ -13,7 +13,7 @@ use weir_core::{Answer, GroupId, NodeId, Outcome, Query, Request, Roster};
 
 pub use self::faults::Fault;
 use crate::check::PIPELINE;
-use crate::world::{Pid, Server, Setup, Sim, Weather};
+use crate::world::{Cost, Pid, Server, Setup, Sim, Weather};
 use crate::{Violation, ms};
 
 /// How long the cluster gets to recover.
@@ -74,6 +74,7 @@ pub fn plan(seed: u64) -> (Setup, Climate) {
         timeout: Duration::from_secs([3, 3, 4, 10][rng.usize(..4)]),
         rules: PIPELINE.into(),
         weather,
+        cost: Cost::default(),
         is_checked: true,
     };
     (setup, climate)

@@ -1,6 +1,6 @@
 //! One host and its server process: clocks, starting, stopping and pausing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -54,6 +54,9 @@ pub struct Process {
     pub(super) peers: BTreeSet<NodeId>,
     /// While it is paused, what has happened to it meanwhile.
     pub(super) backlog: Option<Vec<Event>>,
+    /// What has happened to it while its processor was busy.
+    pub(super) queued: VecDeque<Event>,
+    pub(super) busy_until: Duration,
     pub(super) waiters: Vec<ProgramId>,
     pub(super) poll_at: Duration,
 }
@@ -170,6 +173,8 @@ impl World {
             sights: Sights::default(),
             peers: BTreeSet::new(),
             backlog: None,
+            queued: VecDeque::new(),
+            busy_until: Duration::ZERO,
             waiters: Vec::new(),
             poll_at: Duration::MAX,
         });

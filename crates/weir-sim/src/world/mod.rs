@@ -32,8 +32,17 @@ pub struct Setup {
     pub timeout: Duration,
     pub rules: Arc<str>,
     pub weather: Weather,
+    pub cost: Cost,
     /// Whether every request and view is checked. Runs at scale are too large for that.
     pub is_checked: bool,
+}
+
+/// How long sending or receiving keeps a server's one processor busy. It counts only where messages
+/// travel as bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    pub per_message: Duration,
+    pub per_byte: Duration,
 }
 
 /// What can happen to one process. A paused one meets these when it resumes.
@@ -41,6 +50,10 @@ pub struct Setup {
 enum Event {
     Poll,
     Input(Input),
+    /// A message, and how long it takes to receive.
+    Arrival(Input, Duration),
+    /// Its processor has become free.
+    Idle,
     /// Its disk has synced the oldest batch.
     Synced,
     Dial(NodeId),
@@ -119,7 +132,7 @@ impl World {
             self.ledger.broken("progress", "nothing is left to happen".into());
             return None;
         };
-        let (pid, event) = self.waiting[place].take()?;
+        let (pid, mut event) = self.waiting[place].take()?;
         self.vacant.push(place);
         (self.now, self.ledger.now) = (at, at);
         self.events += 1;
@@ -130,6 +143,9 @@ impl World {
             backlog.push(event);
             return None;
         }
+        if let Some(pid) = pid {
+            event = self.take_turn(pid, event)?;
+        }
         match (pid, event) {
             (_, Event::Wake(program)) => return Some(program),
             (Some(pid), Event::Poll) => {
@@ -138,14 +154,50 @@ impl World {
                 }
             }
             (Some(pid), Event::Input(input)) => self.input(pid, input),
+            (Some(pid), Event::Arrival(input, cost)) => {
+                self.occupy(pid, cost);
+                self.input(pid, input);
+            }
             (Some(pid), Event::Synced) => {
                 let batch = self.machine_mut(pid.node).disk.sync_oldest()?;
                 self.input(pid, Input::Persisted { batch });
             }
             (Some(pid), Event::Dial(node)) => self.dial(pid, node),
-            (None, _) => {}
+            (None, _) | (_, Event::Idle) => {}
         }
         None
+    }
+
+    /// Queues an event behind those that a busy process has not got to, and returns one that is due.
+    fn take_turn(&mut self, pid: Pid, event: Event) -> Option<Event> {
+        let now = self.now;
+        let process = self.process_mut(pid)?;
+        let is_free = process.busy_until <= now;
+        let due = match event {
+            Event::Idle => process.queued.pop_front_if(|_| is_free),
+            event if is_free && process.queued.is_empty() => return Some(event),
+            event => {
+                process.queued.push_back(event);
+                if process.queued.len() > 1 {
+                    return None;
+                }
+                None
+            }
+        };
+        if !process.queued.is_empty() {
+            let at = process.busy_until;
+            self.schedule(at, Some(pid), Event::Idle);
+        }
+        due
+    }
+
+    /// Keeps a process busy for `span` more, and returns when that ends.
+    fn occupy(&mut self, pid: Pid, span: Duration) -> Duration {
+        let now = self.now;
+        self.process_mut(pid).map_or(now, |process| {
+            process.busy_until = process.busy_until.max(now) + span;
+            process.busy_until
+        })
     }
 
     pub fn input(&mut self, pid: Pid, input: Input) {
@@ -156,7 +208,8 @@ impl World {
         process.core.handle(now, input);
         drop(span);
         // As in the server, inputs that come together may share a poll.
-        if self.rng.u8(..4) == 0 { self.poll_soon(pid) } else { self.poll(pid) }
+        let has_more = self.process(pid).is_some_and(|process| !process.queued.is_empty());
+        if self.rng.u8(..4) == 0 || has_more { self.poll_soon(pid) } else { self.poll(pid) }
     }
 
     fn span(&self, pid: Pid) -> tracing::span::EnteredSpan {

@@ -80,7 +80,7 @@ impl World {
         self.network.cuts.clear();
         for (from, to, message) in std::mem::take(&mut self.network.held) {
             if self.process(from).is_some() {
-                self.carry(from.node, to, message);
+                self.carry(from, to, message, Duration::ZERO);
             }
         }
     }
@@ -90,15 +90,16 @@ impl World {
     }
 
     pub(super) fn send(&mut self, from: Pid, to: NodeId, mut message: Message) {
-        let weather = self.network.weather;
+        let (weather, mut cost) = (self.network.weather, Duration::ZERO);
         if usize::from(to.0) >= self.machines.len() {
             return;
         }
         if weather.encodes {
-            let Some(decoded) = self.through_bytes(from.node, to, message) else {
+            let Some((decoded, bytes)) = self.through_bytes(from.node, to, message) else {
                 return self.reset_link(to, from.node);
             };
             message = decoded;
+            cost = self.setup.cost.per_message + self.setup.cost.per_byte * bytes;
         }
         let Some(receiver) = self.pid(to) else { return self.dial_later(from, to) };
         if self.network.cuts.contains(&(from.node, to)) {
@@ -107,13 +108,18 @@ impl World {
             }
         } else if !self.chance(weather.lost) {
             if self.chance(weather.repeated) {
-                self.carry(from.node, receiver, message.clone());
+                self.carry(from, receiver, message.clone(), cost);
             }
-            self.carry(from.node, receiver, message);
+            self.carry(from, receiver, message, cost);
         }
     }
 
-    fn through_bytes(&mut self, from: NodeId, to: NodeId, message: Message) -> Option<Message> {
+    fn through_bytes(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        message: Message,
+    ) -> Option<(Message, u32)> {
         let mut bytes = postcard::to_stdvec(&message).expect("a message encodes");
         for node in [from, to] {
             let traffic = self.network.traffic.entry(node).or_default();
@@ -122,11 +128,14 @@ impl World {
         }
         self.network.garbler.pass(&mut bytes);
         // In a large cluster, the receivers share one message's memory.
-        if self.machines.len() < 20 { postcard::from_bytes(&bytes).ok() } else { Some(message) }
+        let decoded =
+            if self.machines.len() < 20 { postcard::from_bytes(&bytes).ok()? } else { message };
+        Some((decoded, bytes.len() as u32))
     }
 
-    fn carry(&mut self, from: NodeId, to: Pid, message: Message) {
-        let (weather, mut at) = (self.network.weather, self.now + self.latency());
+    fn carry(&mut self, sender: Pid, to: Pid, message: Message, cost: Duration) {
+        let (weather, from) = (self.network.weather, sender.node);
+        let mut at = self.occupy(sender, cost) + self.latency();
         let link = self.network.links.entry((from, to.node)).or_default();
         let is_new = link.busy_until.is_zero();
         at = at.max(link.busy_until);
@@ -139,7 +148,7 @@ impl World {
                 process.peers.insert(peer);
             }
         }
-        self.schedule(at, Some(to), Event::Input(Input::Message { from, message }));
+        self.schedule(at, Some(to), Event::Arrival(Input::Message { from, message }, cost));
     }
 
     /// Tells `peer` that its connection with `node` has closed. It then dials.

@@ -1,0 +1,52 @@
+# The simulator, and what it found
+
+## How to know the truth
+
+| Option | For | Against |
+|---|---|---|
+| Read the replicated state through a test hook | Exact, simple checks | Checks the core against itself, and not what a program would see |
+| A reference model and a linearizability search | Independent | Exponential where requests have unknown outcomes, which is the interesting case |
+| **A ledger of what was asked (chosen)** | Independent, linear, and points at the step | Bounds, not equality: whatever was asked and not refused may have happened |
+
+Bounds are weak on names that many programs fight over. So one kind of program works on names of its own and must get exactly
+the answers of a local disk, and at the end everything must be exactly what the rules call for.
+
+Programs are `async` functions on a one-thread executor of about 100 lines, so that "create, grow, commit, and on refusal choose
+another second" reads as it does in the server. A crash drops them.
+
+Nights are short (about 20 virtual seconds) and small (3 to 8 nodes). Every bug below needed at most five nodes, and most
+needed a fault inside the few hundred milliseconds after another.
+
+## Bugs in the core
+
+| Bug | How it showed |
+|---|---|
+| Any seat filled by a snapshot panicked in the Raft library | 164 of the first 200 nights |
+| A lost majority was for ever ([its own page](lost-majorities.md)) | About 1 night in 10 |
+| Taking a new seat destroyed an old one that still counted, so one wipe stopped a group | Seen in a few of 3,000 |
+| A dead process's join arrived late, and retired its successor under a valid lease | 1 in 3,000 |
+| A spare copy's grace ran on through an outage, and **the last copy was discarded** | 1 in 3,000 |
+| A seat that was given up and given again was never taken | 1 in 3,000 |
+| A view that was loaded again showed smaller sizes | 3 in 3,000 |
+| A leader removed a seat that was there and kept one that was wiped | 5 in 10,000 |
+| A claim was logged after the disowning of the same copy, so a damaged copy counted | 1 in 12,000 |
+| A seat was elected before it learnt of its removal, and the library panicked | 1 in the first run of 100,000, which was stopped there |
+| An update went round a ring of views for ever, and kept them looking fresh | Garbled messages |
+| Absurd indexes and terms made the library panic | Garbled messages |
+| A size was lost in a rename between directories; a cluster could be founded twice | Reading |
+| A leader with an old disk could wake before the others had elected | Asking why a planted bug was missed |
+
+## Where the simulator was wrong
+
+Four of the first 19 planted bugs were missed, all for want of a workload and none for want of a check. No commit was slow enough
+for its second to be retired meanwhile, no commit raced a failure, and no voter lagged while a disk was old or slow. Holding up one
+commit in eight then found the claim that overtook its disowning.
+
+Three checks were wrong, and were narrowed to what is promised:
+
+- A file counted as wrongly gone if a rename of it had been refused.
+- A directory counted as unfired again after it had been removed.
+- One wipe during founding was held to lose nothing. But a first seat that was never taken cannot be told from a wiped one.
+
+Its worst miss was about speed. With infinitely fast processors, 300 watchers of 50,000 files looked easy, while on real one-core
+machines that load collapsed in reloads and retries. Counts of messages say nothing of what timeouts do once queues form.
