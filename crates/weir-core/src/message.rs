@@ -69,6 +69,10 @@ pub(crate) enum ToVoter {
     Unseated(Seat),
     /// The sender's seat has just been found on disk, so it no longer leads if it did.
     Restarted,
+    /// The answer to that, from one of this many voters that can vote.
+    Awake {
+        voters: usize,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

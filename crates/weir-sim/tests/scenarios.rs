@@ -138,7 +138,9 @@ fn a_spare_copy_outlasts_an_outage_that_takes_both_holders() {
 #[test]
 fn a_leader_with_an_old_disk_does_not_elect_a_voter_that_lags() {
     scenario(3, 4, async |night| {
-        let [leader, lagging, _] = seats(night, GroupId::Shard(ShardId(0)))[..] else { panic!() };
+        let [leader, lagging, current] = seats(night, GroupId::Shard(ShardId(0)))[..] else {
+            panic!()
+        };
         let mut image = night.sim.world().machine(leader).disk.clone();
         image.crash(&mut night.sim.world().rng);
         night.sim.world().network.cut(leader, lagging);
@@ -148,6 +150,12 @@ fn a_leader_with_an_old_disk_does_not_elect_a_voter_that_lags() {
         night.sim.world().swap_disk(leader, image, BTreeMap::new());
         night.sim.world().heal_cuts();
         night.start(leader);
+        // With an odd seed, the other two cannot hold their election for a while.
+        if night.sim.with(|world| world.setup.seed % 2 == 1) {
+            night.sim.world().network.cut(current, lagging);
+            night.sim.sleep(ms(5000)).await;
+            night.sim.world().heal_cuts();
+        }
     });
 }
 

@@ -1,5 +1,6 @@
 //! What a node does for a group in which it holds a seat.
 
+mod dormancy;
 mod leader;
 mod machine;
 mod publisher;
@@ -7,6 +8,7 @@ mod seats;
 
 use std::time::Duration;
 
+use self::dormancy::Dormancy;
 use self::leader::Leader;
 pub(crate) use self::machine::Output;
 use self::machine::{Machine, State};
@@ -17,9 +19,6 @@ use crate::outbox::Outbox;
 use crate::roll::{QUIET_FOR, Remains, Survivor};
 use crate::view::Views;
 use crate::{Config, GroupId, Incarnation, NodeId, Roster, Rules, TICK};
-
-/// How long a seat found on disk listens for a leader before it trusts that disk.
-const DORMANT_FOR: Duration = Duration::from_millis(1500);
 
 /// The gap between the campaigns of voters whose leader has crashed.
 const CAMPAIGN_GAP: Duration = Duration::from_millis(40);
@@ -41,9 +40,7 @@ pub(crate) struct Group {
     replica: Replica,
     machine: Machine,
     leader: Option<Leader>,
-    /// A disk may be an old copy, so a seat found on one stays silent while the group has a leader
-    /// without it. That leader replaces it with a new seat.
-    dormant_until: Option<Duration>,
+    dormancy: Option<Dormancy>,
     /// When to campaign, unless the term has moved on from this one.
     campaign: Option<(Duration, u64)>,
     led_at: Duration,
@@ -65,10 +62,7 @@ impl Group {
     pub fn recover(id: GroupId, records: &[Vec<u8>], out: &Outbox) -> Result<Self, String> {
         let mut machine = Machine::new(id);
         let replica = Replica::recover(id, records, &mut machine)?;
-        Ok(Self {
-            dormant_until: Some(out.now + DORMANT_FOR),
-            ..Self::of(id, replica, machine, out)
-        })
+        Ok(Self { dormancy: Some(Dormancy::new(out)), ..Self::of(id, replica, machine, out) })
     }
 
     /// Starts the group again with this one seat, from what `old` has, if there is one.
@@ -109,7 +103,7 @@ impl Group {
             replica,
             machine,
             leader: None,
-            dormant_until: None,
+            dormancy: None,
             campaign: None,
             led_at: out.now,
             stirred_at: out.now,
@@ -180,7 +174,16 @@ impl Group {
                 self.ended = Some("it was removed".into())
             }
             ToVoter::Unseated(_) => {}
-            ToVoter::Restarted => self.replace_leader(from, out),
+            ToVoter::Restarted => {
+                self.replace_leader(from, out);
+                let voters = self.replica.voters();
+                if self.dormancy.is_none() && voters.contains(&self.seat()) {
+                    out.send(from, Body::Voter(self.id, ToVoter::Awake { voters: voters.len() }));
+                }
+            }
+            ToVoter::Awake { voters } => {
+                self.dormancy.iter_mut().for_each(|it| it.heard_voter(from, voters, out))
+            }
         }
     }
 
@@ -191,9 +194,9 @@ impl Group {
         if message.is_from_leader() {
             self.stirred_at = out.now;
         }
-        if let Some(until) = &mut self.dormant_until {
+        if let Some(dormancy) = &mut self.dormancy {
             if message.is_from_leader() {
-                *until = out.now + DORMANT_FOR;
+                dormancy.heard_leader(out);
             }
             return;
         }
@@ -262,16 +265,15 @@ impl Group {
 
     pub fn tick(&mut self, around: &mut Around<'_>) {
         let out = &mut *around.out;
-        if self.dormant_until.take_if(|until| *until <= out.now).is_some() {
+        if self.dormancy.take_if(|dormancy| dormancy.is_over(out)).is_some() {
             self.campaign = Some((out.now + CAMPAIGN_GAP * out.rng.u32(0..8), self.replica.term()));
         }
         if self.replica.leader() == Some(self.seat()) {
             self.stirred_at = out.now;
         }
-        if self.dormant_until.is_none() {
+        if self.dormancy.is_none() {
             self.replica.tick(out);
         } else if out.since(self.stirred_at) > TICK * 3 {
-            // The others must elect a leader before this seat wakes, and not wait for a timeout.
             for node in self.peers() {
                 out.send(node, Body::Voter(self.id, ToVoter::Restarted));
             }
