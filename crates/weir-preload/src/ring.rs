@@ -6,6 +6,7 @@
 //! good which calls went through it.
 
 use core::ffi::c_int;
+use core::ops::Range;
 use core::ptr;
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
 use core::sync::atomic::{AtomicU32, AtomicU64};
@@ -95,18 +96,13 @@ pub struct Header {
     pub end: AtomicU64,
     /// Renewed all the time, so that a server which is dead, paused or cut off lends nothing.
     pub valid_until_ns: AtomicU64,
+    /// How much of the memory is in use. A small ring stays in the processor's cache.
+    pub capacity: AtomicU64,
     /// Not 0 if a read may return fewer bytes than it asked for.
     pub short_reads: AtomicU32,
 }
 
 impl Header {
-    pub fn open(&self, offset: u64, end: u64, short_reads: bool) {
-        self.bound.store(offset, Relaxed);
-        self.end.store(end, Relaxed);
-        self.short_reads.store(short_reads.into(), Relaxed);
-        self.position.0.store(offset, SeqCst);
-    }
-
     /// The program's position, and whether that is final.
     pub fn position(&self) -> (u64, bool) {
         let word = self.position.0.load(SeqCst);
@@ -151,6 +147,20 @@ impl<'a> Ring<'a> {
         // SAFETY: a header is all atomics, for which any bytes will do.
         let header = unsafe { &*base.cast() };
         Self { header, data: base.wrapping_add(HEADER_BYTES), capacity: bytes - HEADER_BYTES }
+    }
+
+    /// The same ring, in no more than its first `capacity` bytes.
+    pub fn narrowed(self, capacity: u64) -> Self {
+        Self { capacity: self.capacity.min(capacity.max(1) as usize), ..self }
+    }
+
+    /// Starts it at the beginning of `range`, with nothing that the program may do yet.
+    pub fn open(&self, range: Range<u64>, short_reads: bool) {
+        self.header.capacity.store(self.capacity(), Relaxed);
+        self.header.bound.store(range.start, Relaxed);
+        self.header.end.store(range.end, Relaxed);
+        self.header.short_reads.store(short_reads.into(), Relaxed);
+        self.header.position.0.store(range.start, SeqCst);
     }
 
     pub fn capacity(&self) -> u64 {

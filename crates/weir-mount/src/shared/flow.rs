@@ -22,11 +22,25 @@ const RENEW_EVERY: Duration = Duration::from_millis(40);
 /// A ring that has not moved for this long is taken back.
 pub(super) const IDLE_LIMIT: Duration = Duration::from_millis(500);
 
+const MAX_BATCH_BYTES: u64 = 256 << 10;
+
 /// Far below where arithmetic on offsets could overflow.
 pub(super) const MAX_OFFSET: u64 = 1 << 60;
 
+/// The part of a ring's memory that one flow uses.
+pub(super) struct Space {
+    pub memory: Arc<Memory>,
+    pub capacity: u64,
+}
+
+impl Space {
+    fn ring(&self) -> Ring<'_> {
+        self.memory.ring().narrowed(self.capacity)
+    }
+}
+
 pub(super) struct Flow {
-    memory: Arc<Memory>,
+    space: Space,
     state: Mutex<State>,
     /// Told the program's final position, before whatever closed the ring goes on.
     on_close: Box<dyn Fn(u64) + Send + Sync>,
@@ -54,21 +68,26 @@ pub(super) struct Position {
 impl Flow {
     /// The ring will serve `range` at most.
     pub fn open(
-        memory: Arc<Memory>,
+        space: Space,
         range: Range<u64>,
         short_reads: bool,
         on_close: impl Fn(u64) + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let (header, now_ns) = (memory.ring().header, steady_ns());
+        let (header, now_ns) = (space.ring().header, steady_ns());
         header.valid_until_ns.store(now_ns + VALID_FOR.as_nanos() as u64, Relaxed);
-        header.open(range.start, range.end, short_reads);
+        space.ring().open(range.clone(), short_reads);
         let window = range.start..range.start;
         let state = State { window, is_closed: false, is_garbled: false, moved_ns: now_ns }.into();
-        Arc::new(Self { memory, state, on_close: Box::new(on_close), finished: SetOnce::new() })
+        Arc::new(Self { space, state, on_close: Box::new(on_close), finished: SetOnce::new() })
     }
 
     pub fn ring(&self) -> Ring<'_> {
-        self.memory.ring()
+        self.space.ring()
+    }
+
+    /// What the server moves at once, and what a fast program moves before it wakes the server.
+    pub fn batch_bytes(&self) -> u64 {
+        MAX_BATCH_BYTES.min(self.ring().capacity() / 2)
     }
 
     pub fn position(&self) -> Position {

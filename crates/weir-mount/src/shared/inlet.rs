@@ -4,15 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_node::WriteError;
-use weir_preload::Memory;
 
-use super::flow::{Flow, MAX_OFFSET};
+use super::flow::{Flow, MAX_OFFSET, Space};
 use crate::call::{Call, Fs};
 use crate::handles::{Handle, Pen};
 use crate::write::{Draft, Hold};
 
-/// The most that is taken out at once, and what a fast writer collects before it wakes the server.
-const BATCH_BYTES: u64 = 512 << 10;
 /// A writer that leaves this much between two looks is fast. A slower one wakes it on every call.
 const FAST_BYTES: u64 = 16 << 10;
 /// How long a fast writer's last bytes may wait for a batch to fill.
@@ -39,18 +36,13 @@ impl Inlet {
             && handle.pen.get().is_some_and(|pen| is_at_end(&pen.draft))
     }
 
-    pub fn open(
-        call: &Call,
-        handle: &Arc<Handle>,
-        offset: u64,
-        memory: Arc<Memory>,
-    ) -> Option<Self> {
+    pub fn open(call: &Call, handle: &Arc<Handle>, offset: u64, space: Space) -> Option<Self> {
         let pen @ Pen { draft, .. } = handle.pen.get()?;
         call.sign(pen);
         let hold = draft.hold()?;
         // The write that meets a `bytes` rule is left to the mount.
         let end = draft.declared_bytes().min(MAX_OFFSET).saturating_sub(1);
-        let flow = Flow::open(memory, offset..end, false, |_| ());
+        let flow = Flow::open(space, offset..end, false, |_| ());
         if offset >= end || !draft.tap.attach(&flow) {
             flow.close();
             return None;
@@ -68,7 +60,7 @@ impl Inlet {
     /// case, the rest is returned for [`Inlet::write_rest`].
     pub fn run(&mut self, fs: &Fs) -> Vec<u8> {
         let (draft, ring) = (self.hold.draft(), self.flow.ring());
-        let batch_bytes = BATCH_BYTES.min(ring.capacity() / 4);
+        let batch_bytes = self.flow.batch_bytes();
         let mut woke_at = self.drained;
         loop {
             self.flow.renew(fs);

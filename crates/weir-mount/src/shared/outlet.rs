@@ -7,14 +7,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use parking_lot::Mutex;
 use weir_core::Fate;
 use weir_node::{Parked, ReadError};
-use weir_preload::Memory;
 
-use super::flow::Flow;
+use super::flow::{Flow, Space};
 use crate::call::Fs;
 use crate::calls::ReadRequest;
 use crate::handles::{Handle, Pace, Reader};
 
-const BATCH_BYTES: u64 = 512 << 10;
 /// How much is read ahead at first. It grows by as much as the program takes.
 const FIRST_AHEAD_BYTES: u64 = 256 << 10;
 /// How many reads a thread that has other work makes before it leaves them to the ring's own.
@@ -52,12 +50,12 @@ impl Outlet {
         handle: &Arc<Handle>,
         reader: Arc<Reader>,
         read: ReadRequest,
-        memory: Arc<Memory>,
+        space: Space,
     ) -> Option<Arc<Self>> {
         let (start, on, by) = (read.offset, handle.clone(), reader.clone());
         let is_short = reader.pace == Pace::Short && reader.try_size().is_none();
         let count = move |end| on.note_read(&by, read, Ok((end - start) as usize));
-        let flow = Flow::open(memory, start..u64::MAX, is_short, count);
+        let flow = Flow::open(space, start..u64::MAX, is_short, count);
         if !reader.tap.attach(&flow) {
             flow.close();
             return None;
@@ -90,13 +88,10 @@ impl Outlet {
         self.reader.tap.detach();
     }
 
-    fn batch_bytes(&self) -> u64 {
-        BATCH_BYTES.min(self.flow.ring().capacity() / 4)
-    }
-
     /// The position that the program must reach before the batch after `filled` is read.
     fn room_at(&self, filled: u64) -> u64 {
-        let by_capacity = (filled + self.batch_bytes()).saturating_sub(self.flow.ring().capacity());
+        let by_capacity =
+            (filled + self.flow.batch_bytes()).saturating_sub(self.flow.ring().capacity());
         let by_use = self.start + (filled - self.start).saturating_sub(self.first_ahead_bytes) / 2;
         by_capacity.max(by_use)
     }
@@ -114,7 +109,7 @@ impl Outlet {
             }
             (supply.is_asking, reads) = (true, reads - 1);
             drop(supply);
-            let (outlet, len) = (self.clone(), self.batch_bytes() as usize);
+            let (outlet, len) = (self.clone(), self.flow.batch_bytes() as usize);
             let done = move |bytes: Result<&[IoSlice<'_>], _>| outlet.arrived(offset, bytes);
             let parked = self.reader.reading.read(offset, len, true, done);
             supply = self.supply.lock();

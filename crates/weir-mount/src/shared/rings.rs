@@ -13,7 +13,7 @@ use weir_node::Loan;
 use weir_preload::Memory;
 use weir_preload::ring::Order;
 
-use super::flow::{Flow, IDLE_LIMIT, MAX_OFFSET};
+use super::flow::{Flow, IDLE_LIMIT, MAX_OFFSET, Space};
 use super::inlet::Inlet;
 use super::outlet::Outlet;
 use crate::call::{Call, Fs};
@@ -25,6 +25,7 @@ use crate::handles::Handle;
 const MEMORY_SHARE: u64 = 16;
 const MAX_RINGS: usize = 64;
 const MIN_RING_BYTES: usize = 512 << 10;
+const LEAST_USED_BYTES: usize = 1 << 20;
 /// Room for two calls of 1 MiB. Larger ones are cheap through the mount.
 const MAX_RING_BYTES: usize = 2 << 20;
 
@@ -77,9 +78,11 @@ impl Call {
             _ => return None,
         };
         let lent = rings.get_mut(&inode)?;
+        let capacity = (4 * len).next_power_of_two().max(LEAST_USED_BYTES) as u64;
+        let space = Space { memory: lent.memory.clone(), capacity };
         let job = match reader {
-            Some(reader) => Job::Out(Outlet::open(handle, reader, read, lent.memory.clone())?),
-            None => Job::In(Inlet::open(self, handle, offset, lent.memory.clone())?),
+            Some(reader) => Job::Out(Outlet::open(handle, reader, read, space)?),
+            None => Job::In(Inlet::open(self, handle, offset, space)?),
         };
         lent.flow = Some(match &job {
             Job::In(inlet) => inlet.flow.clone(),

@@ -82,7 +82,8 @@ impl Stream {
         let index = usize::from(habit.slot.load(Relaxed)).checked_sub(1)?;
         TABLE.get()?.get(index)?.with(|lease| {
             let ring = lease.ring().filter(|_| lease.stream == self)?;
-            let answer = super::device().and_then(|_| work(ring));
+            let answer = super::device()
+                .and_then(|_| work(ring.narrowed(ring.header.capacity.load(Relaxed))));
             if answer.is_some() {
                 lease.calls = lease.calls.saturating_add(1);
             } else {
