@@ -3,6 +3,7 @@
 use std::os::fd::{AsFd, OwnedFd};
 use std::process::ExitStatus;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use dashmap::DashMap;
 use parking_lot::Mutex;
@@ -14,6 +15,8 @@ use crate::os;
 use crate::task::{Totals, Work};
 
 const THREADS_REMEMBERED: usize = 1024;
+/// Less than an `exec` takes to start another program.
+const PROGRAM_KEPT: Duration = Duration::from_micros(300);
 const ANCESTORS_SEARCHED: usize = 256;
 
 pub(crate) struct Process {
@@ -24,6 +27,7 @@ pub(crate) struct Process {
     /// Seen while it closed files on its way out. Kernels before 6.15 keep no record of it.
     status: OnceLock<ExitStatus>,
     threads: Mutex<Vec<u32>>,
+    program: Mutex<Option<(Instant, Arc<str>)>>,
     /// The threads that have been sent to look a path up again.
     pub detours: Mutex<Vec<(u32, Detour)>>,
 }
@@ -45,6 +49,14 @@ impl Process {
             .or_else(reaped)
             .or_else(|| os::exit::exiting(self.pid).ok()?)
             .or_else(reaped)
+    }
+
+    /// The name of the program that it runs.
+    pub fn program(&self) -> Arc<str> {
+        match &mut *self.program.lock() {
+            Some((at, name)) if at.elapsed() < PROGRAM_KEPT => name.clone(),
+            known => known.insert((Instant::now(), os::program(self.pid).into())).1.clone(),
+        }
     }
 
     pub fn is_running(&self) -> bool {
@@ -101,8 +113,8 @@ impl Callers {
         let pidfd = os::exit::watch(pid);
         let is_watched = pidfd.is_some();
         let task = task.unwrap_or_else(|| Work::lone(self.totals(""), is_watched));
-        let (status, threads, detours) = Default::default();
-        Arc::new(Process { pid, task, pidfd, status, threads, detours })
+        let (status, threads, program, detours) = Default::default();
+        Arc::new(Process { pid, task, pidfd, status, threads, program, detours })
     }
 
     fn admit(self: &Arc<Self>, pid: u32, parent: u32) -> Arc<Process> {
@@ -147,7 +159,9 @@ impl Callers {
         self.forget(process.pid, &process);
         process.detours.lock().clear();
         if process.task.step.is_none() {
+            let misled = process.task.prefixes.judge().await;
             process.task.conclude(|| match process.exit_status() {
+                _ if misled.is_some() => misled.as_deref().map(Into::into),
                 Some(status) => os::exit::mishap(status),
                 None => Some("ended, and only `weir run` can tell how on this kernel".into()),
             });

@@ -54,6 +54,8 @@ pub(crate) struct OpenFile {
     pub link: Arc<Link>,
     pub node_id: u64,
     pub content: RwLock<Content>,
+    /// Its program may take a failed read for the end of the file.
+    pub hides_errors: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -107,6 +109,10 @@ pub(crate) struct Pen {
 }
 
 impl OpenFile {
+    pub fn new(link: Arc<Link>, node_id: u64, content: Content) -> Arc<Self> {
+        Arc::new(Self { link, node_id, content: content.into(), hides_errors: false.into() })
+    }
+
     pub fn content(&self) -> Content {
         self.content.read().clone()
     }

@@ -16,6 +16,7 @@ mod handles;
 mod inodes;
 mod locks;
 mod os;
+mod prefixes;
 mod shared;
 mod task;
 mod waits;

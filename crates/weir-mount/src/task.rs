@@ -13,6 +13,7 @@ use weir_core::{
 use crate::call::Fs;
 use crate::handles::Reader;
 use crate::inodes::Link;
+use crate::prefixes::Prefixes;
 use crate::write::Draft;
 
 const PATHS_REPORTED: usize = 100;
@@ -80,6 +81,7 @@ pub(crate) struct Work {
     /// How many steps come before its own.
     pub rank: u8,
     pub totals: Arc<Totals>,
+    pub prefixes: Arc<Prefixes>,
     /// False where many processes may hide behind it, so that every look is a first one.
     remembers: bool,
     synced: Mutex<HashSet<DirId>>,
@@ -99,8 +101,9 @@ struct Ledger {
 impl Work {
     fn new(step: Option<Arc<str>>, rank: u8, totals: Arc<Totals>, remembers: bool) -> Arc<Self> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
-        let (key, (synced, ledger)) = (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
-        Arc::new(Self { key, step, rank, totals, remembers, synced, ledger })
+        let (key, (prefixes, synced, ledger)) =
+            (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
+        Arc::new(Self { key, step, rank, totals, prefixes, remembers, synced, ledger })
     }
 
     pub fn lone(totals: Arc<Totals>, remembers: bool) -> Arc<Self> {
@@ -198,8 +201,9 @@ impl Task {
 
     /// Settles the task's files, waits until that is logged, and then logs the task's end.
     pub async fn end(self, end: TaskEnd) -> TaskReport {
+        let misled = self.work.prefixes.judge().await;
         let drafts = self.work.conclude(|| match end {
-            TaskEnd::Exited(0) => None,
+            TaskEnd::Exited(0) => misled.as_deref().map(Into::into),
             TaskEnd::Exited(code) => Some(format!("exited with status {code}")),
             TaskEnd::Signalled(signal) => Some(format!("was ended by signal {signal}")),
             TaskEnd::Vanished => Some("lost its `weir run`".into()),
@@ -207,11 +211,12 @@ impl Task {
         self.settle(drafts).await;
         let mut report = self.report().await;
         let exited_well = end == TaskEnd::Exited(0);
-        report.ok = exited_well && report.failed_count == 0;
+        report.ok = exited_well && report.failed_count == 0 && misled.is_none();
         if report.ok {
             self.mark_reads().await;
         } else if exited_well {
-            report.cause = Some("a file that it wrote has failed".into());
+            let cause = misled.map(|cause| format!("it {cause}"));
+            report.cause = Some(cause.unwrap_or_else(|| "a file that it wrote has failed".into()));
         }
         let ended = RootOp::EndTask { task: self.id, succeeded: report.ok };
         if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {

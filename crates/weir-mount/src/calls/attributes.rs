@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use weir_core::{Entry, GenId, Generation, Kind, Meta, State};
 use weir_rules::FileRule;
 
+use super::habits::{Asker, UNKNOWN_SIZE};
 use crate::awaiting::await_settled;
 use crate::call::Call;
 use crate::error::{Error, Result, Why};
@@ -13,9 +14,8 @@ use crate::inodes::{Dir, FileNode, Inode, Link, Placeholder, Pretence, ROOT, Rol
 use crate::waits::Awaited;
 use crate::write::{Draft, committed_bytes};
 
-/// Stands for a size that is not known yet. No program can read or allocate that much, and a whole
-/// number of pages makes `wc -c` read on instead of printing it.
-pub(crate) const UNKNOWN_SIZE: u64 = 1 << 62;
+/// The buffer that C's and Python's libraries will use. A follower's read waits for all of it.
+pub(crate) const BLOCK_BYTES: u32 = 64 << 10;
 /// How long `stat` waits for the commit that follows a `close` on this node.
 const COMMIT_LAG: std::time::Duration = std::time::Duration::from_millis(500);
 
@@ -69,16 +69,6 @@ impl Attributes {
     fn of_draft(self, draft: &Draft) -> Self {
         let meta = Meta { mtime_ns: draft.mtime_ns.load(Relaxed), ..self.meta };
         Self { size: draft.len(), meta, ..self }
-    }
-}
-
-/// What a program's first `fstat` is told, or `None` if it cannot do without the real size.
-fn stand_in_size(program: &str) -> Option<u64> {
-    match program {
-        "tail" | "wc" => None,
-        // From 3.14, `read()` allocates what `open` was told, unless that is this very number.
-        _ if program.starts_with("python") => Some(i64::MAX as u64),
-        _ => Some(UNKNOWN_SIZE),
     }
 }
 
@@ -143,33 +133,45 @@ impl Call {
     async fn stat_open(&self, file: &OpenFile, seeks: bool) -> Result<Attributes> {
         let size = match file.content() {
             Content::Draft(draft) => return Ok(self.stat_link(&file.link).await?.of_draft(&draft)),
-            Content::Reader(reader) => self.size_for_reader(&file.link, &reader, seeks).await?,
-            Content::Unreadable(_) => 0,
+            Content::Reader(reader) => self.size_for_reader(file, &reader, seeks).await?,
+            Content::Unreadable(_) => {
+                file.hides_errors.fetch_or(self.asker().await == Asker::Fortran, Relaxed);
+                0
+            }
         };
         Ok(Attributes { size, ..self.stat_link(&file.link).await? })
     }
 
     /// Never the size so far. Nearly every library calls `fstat` once as it opens a file, to choose
-    /// a buffer, so that one is answered at once. A program that asks again wants the real size.
-    async fn size_for_reader(&self, link: &Link, reader: &Reader, seeks: bool) -> Result<u64> {
-        let path = link.path();
-        if let Some(size) = reader.try_size() {
-            return size.map_err(|why| why.at(&path));
-        }
-        if reader.pace != Pace::AfterCommit {
-            match reader.shape.declared_bytes {
-                Some(bytes) => return Ok(bytes),
-                None if !seeks && !reader.size_asked.swap(true, Relaxed) => {
-                    if let Some(size) = stand_in_size(&crate::os::program(self.tid)) {
-                        reader.misstate(self.tid);
-                        return Ok(size);
-                    }
+    /// a buffer, so that one is answered at once. Any other wants the real size.
+    async fn size_for_reader(&self, file: &OpenFile, reader: &Reader, seeks: bool) -> Result<u64> {
+        let path = file.link.path();
+        let is_first = !seeks && !reader.size_asked.swap(true, Relaxed);
+        let follows = reader.try_size().is_none() && reader.pace != Pace::AfterCommit;
+        let stand_in = match is_first && follows {
+            true => match self.asker().await {
+                Asker::WantsSize => None,
+                Asker::Opens(size) => Some(size),
+                Asker::Fortran => {
+                    file.hides_errors.store(true, Relaxed);
+                    Some(UNKNOWN_SIZE)
                 }
-                None => {}
-            }
+            },
+            false => None,
+        };
+        if let Some(bytes) = reader.shape.declared_bytes.filter(|_| follows) {
+            return Ok(bytes);
+        }
+        if let Some(size) = stand_in {
+            reader.misstate(self.tid);
+            return Ok(size);
         }
         let size = async { reader.size().await.map_err(|why| why.at(&path)) };
-        self.wait_within(&path, Awaited::Commit, reader.wait_limit, size).await
+        let size = self.wait_within(&path, Awaited::Commit, reader.wait_limit, size).await?;
+        if !is_first || follows {
+            self.process().task.prefixes.told_whole(reader.reading.id());
+        }
+        Ok(size)
     }
 
     /// `stat` on a path, or `fstat` where the size is final.
@@ -189,14 +191,16 @@ impl Call {
         let pipeline = self.fs.node.pipeline();
         let unsettled = entry.generation(id).filter(|found| found.state == State::Growing);
         let waits = unsettled.and_then(|found| {
-            pipeline.file_rule(&place.path).filter(|rule| {
+            let rule = pipeline.file_rule(&place.path);
+            let is_awaiting = rule.is_some_and(|rule| {
                 let streams = |step: &str| found.shape.streamed && rule.streams_to(step);
                 self.is_step(|step| rule.is_reader(step) && !streams(step))
-            })
+            });
+            (is_awaiting || self.measures()).then(|| rule.and_then(|rule| rule.wait_limit))
         });
-        if let Some(rule) = waits {
+        if let Some(limit) = waits {
             let settled = async { Ok(await_settled(&self.fs.node, &place, id).await) };
-            self.wait_within(&place.path, Awaited::Commit, rule.wait_limit, settled).await?;
+            self.wait_within(&place.path, Awaited::Commit, limit, settled).await?;
         } else if let Some(draft) = &draft {
             drop(tokio::time::timeout(COMMIT_LAG, draft.catch_up()).await);
         }
@@ -218,13 +222,14 @@ impl Call {
             // The name has left it behind, but a handle may still have it open.
             None => node.final_size.filter(|_| waits.is_none()).ok_or_else(stale)?,
         };
-        let mut attributes = Attributes { size, ..Attributes::of_link(link, &entry) };
-        // `tar` takes a size of 0 on trust, unless the mode suggests that it might be refused.
-        let is_unfinished = entry.generation(id).is_some_and(|found| found.state.sum().is_none());
-        if size == 0 && is_unfinished && crate::os::program(self.tid) == "tar" {
-            attributes.meta.mode &= !0o004;
+        let process = self.process();
+        match entry.generation(id).filter(|found| found.shape.declared_bytes.is_none()) {
+            Some(Generation { state: State::Growing, .. }) => {
+                process.task.prefixes.told(id, size, process.pid, &place.path);
+            }
+            _ => process.task.prefixes.told_whole(id),
         }
-        Ok(attributes)
+        Ok(Attributes { size, ..Attributes::of_link(link, &entry) })
     }
 
     /// `None` where `stat` is to fail. It must work for whoever may list, delete or rewrite the
@@ -242,7 +247,9 @@ impl Call {
         let is_writer =
             self.is_step(|step| rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)));
         let is_reader = self.is_step(|step| rule.is_some_and(|rule| rule.is_reader(step)));
-        (is_writer || !is_reader && !is_forgotten).then_some(size)
+        // `tar` takes a size of 0 on trust, and never comes to the `open` that would fail.
+        let is_trusted = size == 0 && self.measures();
+        (!is_trusted && (is_writer || !is_reader && !is_forgotten)).then_some(size)
     }
 
     /// A link's entry, and how much of generation `id` is safe to read. They are taken together,

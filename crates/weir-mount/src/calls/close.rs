@@ -69,8 +69,10 @@ impl Fs {
     pub fn release(&self, number: u64) {
         let Some(handle) = self.handles.remove(number) else { return };
         handle.file.link.locks.release(|lock| lock.handle == number);
+        let (_runtime, task) = (self.runtime.enter(), &handle.opener.task);
         if let Content::Reader(reader) = handle.file.content() {
-            handle.opener.task.end_read(&reader);
+            task.end_read(&reader);
+            task.prefixes.released(reader);
         }
         let Some(pen) = handle.pen.get() else { return };
         if let Some(cause) = pen.last_mishap.lock().take() {
@@ -79,6 +81,7 @@ impl Fs {
         if pen.mapped.load(Relaxed) {
             self.blame_mapping(&handle, pen);
         }
+        task.prefixes.closing(&pen.draft);
         pen.draft.release(pen);
     }
 

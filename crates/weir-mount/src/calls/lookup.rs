@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use weir_core::{DirId, Entry, Generation, Kind, Name, State};
 
-use super::attributes::{Attributes, UNKNOWN_SIZE};
+use super::attributes::Attributes;
+use super::habits::UNKNOWN_SIZE;
 use crate::awaiting::{Walk, walk};
 use crate::call::Call;
 use crate::error::{Error, Result};

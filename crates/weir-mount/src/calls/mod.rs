@@ -2,6 +2,7 @@
 
 mod attributes;
 mod close;
+mod habits;
 mod listing;
 mod lookup;
 mod names;
@@ -13,7 +14,7 @@ mod read;
 mod setattr;
 mod write;
 
-pub(crate) use attributes::{Attributes, FileKind, size_shown};
+pub(crate) use attributes::{Attributes, BLOCK_BYTES, FileKind, size_shown};
 pub(crate) use listing::Listing;
 pub(crate) use lookup::Found;
 pub(crate) use open::{Access, Opened};

@@ -114,7 +114,7 @@ impl FileNode {
             drop(shared);
             return file;
         }
-        let file = Arc::new(OpenFile { link: self.link.clone(), node_id, content: content.into() });
+        let file = OpenFile::new(self.link.clone(), node_id, content);
         *open = Arc::downgrade(&file);
         file
     }

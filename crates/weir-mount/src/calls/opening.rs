@@ -116,6 +116,13 @@ impl Opening<'_> {
         let direct = !keep_cache
             || matches!(node.role, Role::Growing(_))
             || is_cold && self.reads_in_bulk(rule);
+        let (prefixes, id) = (&self.call.process().task.prefixes, reader.reading.id());
+        if node.role == Role::Private
+            && (reader.try_size().is_none() || prefixes.has_measured(id))
+            && prefixes.opened(id, &node.link.path())
+        {
+            self.call.fs.polled.recall(&node.link.place());
+        }
         let reader = Reader { is_direct: direct, ..reader };
         let file = node.attach(self.node_id, Content::Reader(Arc::new(reader)));
         Opened { handle: self.call.new_handle(file, None), direct, keep_cache }
@@ -227,12 +234,17 @@ impl Opening<'_> {
 
     /// Whether a handle on this plan can live on the node id that the kernel has, or which it needs.
     fn detour_for(&self, plan: &Plan, link: &Arc<Link>) -> Option<Want> {
+        let prefixes = &self.call.process().task.prefixes;
         let (generation, want) = match plan {
             Plan::Join(draft) => (Some(draft.id), Want::Write),
             Plan::Empty => (None, Want::Rewrite),
             Plan::Unreadable(_) => (None, Want::Write),
             Plan::Read(found, _) if found.state == State::Growing => (Some(found.id), Want::Follow),
             Plan::Read(found, _) if self.access.may_write() => (Some(found.id), Want::Write),
+            // The task knows a size that is too small, so every read of its must be seen.
+            Plan::Read(found, _) if !self.is_retry && prefixes.has_measured(found.id) => {
+                (Some(found.id), Want::Follow)
+            }
             Plan::Read(found, _) => (Some(found.id), Want::Read),
         };
         let Some(node) = self.node.filter(|node| Arc::ptr_eq(&node.link, link)) else {

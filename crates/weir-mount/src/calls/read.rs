@@ -7,10 +7,12 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::attributes::UNKNOWN_SIZE;
+use super::attributes::BLOCK_BYTES;
+use super::habits::UNKNOWN_SIZE;
 use crate::call::{Call, Fs};
 use crate::error::{Result, Why};
 use crate::handles::{Content, Handle, Pace, Reader};
+use crate::prefixes::Reach;
 use crate::waits::{Awaited, Waiter};
 
 /// How long another thread may take to pass an answer on to the kernel.
@@ -53,17 +55,45 @@ impl Handle {
     ) {
         match got {
             Ok(len) => {
-                let totals = &self.opener.task.totals;
+                let (totals, end) = (&self.opener.task.totals, read.offset + len as u64);
                 totals.bytes_read.fetch_add(len as u64, Relaxed);
                 if !read.for_cache {
                     totals.note_read_call(read.len as u64);
                 }
                 if let Some(reached) = reader.reached.as_ref().filter(|_| len > 0) {
-                    reached.fetch_max(read.offset + len as u64, Relaxed);
+                    reached.fetch_max(end, Relaxed);
                 }
+                let (id, reach) = (reader.reading.id(), self.reach(reader, read));
+                let prefixes = &self.opener.task.prefixes;
+                prefixes.read(id, read.offset, end, reach, || self.file.link.path());
             }
             Err(Why::Interrupted | Why::Plain(_)) => {}
-            Err(why) => drop(reader.broke.set(why.clone())),
+            Err(why) => {
+                drop(reader.broke.set(why.clone()));
+                self.note_failure(why);
+            }
+        }
+    }
+
+    fn reach(&self, reader: &Reader, read: ReadRequest) -> Reach {
+        // A library that buffers has asked `fstat` for the size of its buffer. C's has a limit.
+        let may_be_buffer = [BLOCK_BYTES, libc::BUFSIZ].contains(&(read.len as u32))
+            && reader.size_asked.load(Relaxed);
+        match read.for_cache {
+            true => Reach::PageCache,
+            false if may_be_buffer => {
+                Reach::Buffer { bytes: read.len as u64, pid: self.opener.pid }
+            }
+            false => Reach::Exact,
+        }
+    }
+
+    fn note_failure(&self, why: &Why) {
+        if self.file.hides_errors.load(Relaxed) {
+            let path = self.file.link.path();
+            self.opener.task.prefixes.misled(|| {
+                format!("could not read {path} ({why}), which gfortran can take for its end")
+            });
         }
     }
 }
@@ -117,7 +147,10 @@ impl Call {
         self.serving(&path).await?;
         let reader = match handle.file.content() {
             Content::Reader(reader) => reader,
-            Content::Unreadable(why) => return Err(why.at(&path)),
+            Content::Unreadable(why) => {
+                handle.note_failure(&why);
+                return Err(why.at(&path));
+            }
             Content::Draft(draft) => {
                 self.drain(&draft).await?;
                 if let Some(pen) = handle.pen.get().filter(|_| read.for_cache) {

@@ -4,7 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Meta, MetaChange, Outcome, ShardOp};
 
-use super::attributes::{Attributes, UNKNOWN_SIZE};
+use super::attributes::Attributes;
+use super::habits::UNKNOWN_SIZE;
 use crate::call::{Call, now_ns};
 use crate::error::{Error, Result, Why};
 use crate::handles::Content;

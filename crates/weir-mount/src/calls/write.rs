@@ -1,14 +1,14 @@
 //! WRITE, `truncate` and `fallocate`. A handle's first write makes it one of the file's writers.
 
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
 use weir_core::Topic;
 use weir_node::WriteError;
 
 use crate::call::{Call, Fs};
 use crate::error::{Error, Result, Why};
-use crate::handles::{Content, Handle, Pen};
+use crate::handles::{Content, Handle, OpenFile, Pen};
 use crate::inodes::{Detour, Inode, Key, Role, Want};
 use crate::waits::Awaited;
 use crate::write::{Draft, Hold, Origin, committed_bytes};
@@ -121,8 +121,7 @@ impl Call {
             return Err(self.detour(Detour { path, want: Want::Rewrite, fetched: None }));
         }
         self.permit(node.link.last_entry().meta.mode, 0o2)?;
-        let content = Content::Unreadable(Why::Gone).into();
-        let file = Arc::new(crate::handles::OpenFile { link: node.link.clone(), node_id, content });
+        let file = OpenFile::new(node.link.clone(), node_id, Content::Unreadable(Why::Gone));
         let handle = Handle { file, opener: self.process().clone(), pen: OnceLock::new() };
         let resized = self.resize(&handle, size).await;
         if let Some(pen) = handle.pen.get() {

@@ -15,13 +15,11 @@ use fuser::{
 
 use crate::Options;
 use crate::call::{Call, Fs};
-use crate::calls::{Attributes, FileKind, Opened};
+use crate::calls::{Attributes, BLOCK_BYTES, FileKind, Opened};
 use crate::error::Result;
 
 /// Answers depend on the caller, so the kernel may keep none of them.
 const NO_CACHING: &Duration = &Duration::ZERO;
-/// The buffer that C's and Python's libraries will use. A follower's read waits for all of it.
-const BLOCK_BYTES: u32 = 64 << 10;
 /// The most that a kernel with default settings puts in one request.
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 

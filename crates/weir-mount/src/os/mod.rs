@@ -2,6 +2,7 @@
 
 pub mod exit;
 pub mod signals;
+pub mod site;
 pub mod syscall;
 
 use std::fs::File;

@@ -28,11 +28,16 @@ pub enum Syscall {
 
 /// What the thread, which is waiting for a LOOKUP, is doing.
 pub async fn current(tid: u32) -> Syscall {
+    line(tid).await.as_deref().and_then(parse).unwrap_or(Syscall::Unknown)
+}
+
+/// A waiting thread's call number, arguments, stack pointer and program counter.
+pub(super) async fn line(tid: u32) -> Option<String> {
     for tried in 0..QUICK_TRIES + SLOW_TRIES {
         match proc_file(tid, "syscall") {
             // It has sent the request, and not yet gone to sleep.
             Some(line) if line.starts_with("running") => {}
-            line => return line.as_deref().and_then(parse).unwrap_or(Syscall::Unknown),
+            line => return line,
         }
         if tried < QUICK_TRIES {
             std::thread::yield_now();
@@ -40,13 +45,28 @@ pub async fn current(tid: u32) -> Syscall {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
     }
-    Syscall::Unknown
+    None
+}
+
+pub(super) fn hexadecimal(word: &str) -> Option<u64> {
+    u64::from_str_radix(word.strip_prefix("0x")?, 16).ok()
+}
+
+/// Looks at a caller's memory. Another of its threads may hold the lock on that while it waits for
+/// this mount.
+pub(super) async fn in_memory<T: Send + 'static>(
+    look: impl FnOnce() -> Option<T> + Send + 'static,
+) -> Option<T> {
+    tokio::time::timeout(Duration::from_secs(1), tokio::task::spawn_blocking(look))
+        .await
+        .ok()?
+        .ok()?
 }
 
 fn parse(line: &str) -> Option<Syscall> {
     let mut words = line.split_whitespace();
     let number: libc::c_long = words.next()?.parse().ok()?;
-    let mut arguments = words.map(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok());
+    let mut arguments = words.map(hexadecimal);
     let path_position = match number {
         #[cfg(target_arch = "x86_64")]
         libc::SYS_open => 0,
@@ -65,14 +85,13 @@ fn parse(line: &str) -> Option<Syscall> {
 
 /// The last name of the path that the thread passed. It is empty after a trailing slash.
 pub async fn last_name(tid: u32, path_address: u64) -> Option<Vec<u8>> {
-    // Another of its threads may hold its memory's lock while waiting for this mount.
-    let read = tokio::task::spawn_blocking(move || {
+    let read = in_memory(move || {
         let mut path = [0; libc::PATH_MAX as usize];
         File::open(format!("/proc/{tid}/mem")).ok()?.read_at(&mut path, path_address).ok()?;
         let path = path.split(|&byte| byte == 0).next()?;
         path.rsplit(|&byte| byte == b'/').next().map(<[u8]>::to_vec)
     });
-    tokio::time::timeout(Duration::from_secs(1), read).await.ok()?.ok()?
+    read.await
 }
 
 #[cfg(test)]

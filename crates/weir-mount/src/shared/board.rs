@@ -17,6 +17,7 @@ use weir_preload::{Memory, steady_ns};
 use crate::call::{Call, Fs};
 use crate::calls::size_shown;
 use crate::inodes::{FileNode, Place};
+use crate::prefixes::Shown;
 
 const MAX_SLOTS: usize = 1 << 17;
 /// A slot with its records here takes about 256 bytes, and they are borrowed this many at a time.
@@ -52,6 +53,7 @@ struct File {
     slot: usize,
     /// Set if its size follows the progress of this generation.
     growing: Option<GenId>,
+    shown: Arc<Shown>,
 }
 
 impl Call {
@@ -84,7 +86,11 @@ impl Call {
                 _ => return None,
             };
             let size = size_shown(current, view.progress(current.id).safe_bytes);
-            fs.polled.with(board, |board| board.add(dir, &place, growing, size))?
+            let (watch, shown) =
+                fs.polled.with(board, |board| board.add(dir, &place, growing, size))??;
+            let process = self.process();
+            let prefixes = &process.task.prefixes;
+            growing.is_none_or(|id| prefixes.polls(id, process.pid, shown)).then_some(watch)
         });
         watch.await.ok()?
     }
@@ -122,8 +128,13 @@ impl Polled {
                 board.dirs.get(&place.dir).and_then(|dir| dir.files.get(&place.name))
             && file.growing == Some(id)
         {
-            board.slot(file).size.fetch_max(safe_bytes, SeqCst);
+            board.show(file, safe_bytes);
         }
+    }
+
+    /// Sends those who poll this file back to the mount.
+    pub fn recall(&self, place: &Place) {
+        self.changed(place.dir, Some(&place.name));
     }
 }
 
@@ -155,13 +166,20 @@ impl Board {
         &self.memory.board().slots[file.slot]
     }
 
+    fn show(&self, file: &File, size: u64) {
+        if self.slot(file).size.load(SeqCst) < size {
+            file.shown.add(size);
+            self.slot(file).size.store(size, SeqCst);
+        }
+    }
+
     fn add(
         &mut self,
         dir: DirId,
         place: &Place,
         growing: Option<GenId>,
         size: u64,
-    ) -> Option<Watch> {
+    ) -> Option<(Watch, Arc<Shown>)> {
         static NEXT_TAG: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(1);
         let (files, slots) =
             (&mut self.dirs.entry(dir).or_default().files, self.memory.board().slots);
@@ -171,17 +189,19 @@ impl Board {
             self.used_slots = self.used_slots.max(slot + 1);
             slots[slot].size.store(size, SeqCst);
             slots[slot].tag.store(NEXT_TAG.fetch_add(1, SeqCst), SeqCst);
-            files.insert(place.name.clone(), File { slot, growing });
+            let shown = Arc::new(Shown::new(size));
+            files.insert(place.name.clone(), File { slot, growing, shown });
         }
-        let slot = files.get(&place.name)?.slot;
+        let &File { slot, ref shown, .. } = files.get(&place.name)?;
         let (tag, path_digest) = (slots[slot].tag.load(SeqCst), digest(&[&place.path]));
-        Some(Watch { board: self.memory.address(), slot: slot as u64, tag, path_digest })
+        let board = self.memory.address();
+        Some((Watch { board, slot: slot as u64, tag, path_digest }, shown.clone()))
     }
 
     fn refresh(&self, dir: DirId, view: &DirView) {
         for file in self.dirs.get(&dir).into_iter().flat_map(|dir| dir.files.values()) {
             if let Some(id) = file.growing {
-                self.slot(file).size.fetch_max(view.progress(id).safe_bytes, SeqCst);
+                self.show(file, view.progress(id).safe_bytes);
             }
         }
     }

@@ -1,0 +1,39 @@
+//! Real programs, unmodified, on a real cluster. A local disk says what is right.
+
+mod prefixes;
+mod readers;
+mod writers;
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use weir_testkit::{Builder, Cluster};
+
+const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/programs/sources");
+
+/// What `weir run` says of a task that took a prefix for the whole.
+const STOPPED: &str = "the size that `stat` gave while it grew";
+
+/// Shell functions for the programs that need an interpreter. Debian's Python has the libraries.
+const PRELUDE: &str = r#"
+PATH=$BIN:$PATH
+py() { /usr/bin/python3 "$SOURCES/$1.py" "${@:2}"; }
+jvm() { java -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData -cp "$BIN" Read "$@"; }
+"#;
+
+/// Builds the programs in `sources`, and returns their folder.
+fn programs() -> PathBuf {
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join("programs");
+    std::fs::create_dir_all(&folder).unwrap();
+    let mut make = Command::new("flock");
+    make.args([".", "make", "-sj4", "-f", &format!("{SOURCES}/Makefile")]).current_dir(&folder);
+    assert!(make.status().unwrap().success(), "`scripts/setup test` installs the compilers");
+    folder
+}
+
+fn cluster(pipeline: &str) -> Builder {
+    Cluster::builder(env!("CARGO_BIN_EXE_weir"), pipeline)
+        .env("BIN", programs().to_str().unwrap())
+        .env("SOURCES", SOURCES)
+        .env("OPENBLAS_NUM_THREADS", "1")
+}

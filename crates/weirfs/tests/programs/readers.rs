@@ -1,0 +1,211 @@
+//! Every way of reading in `readers.txt`, against each kind of file and each end of its writer.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::time::{Duration, Instant};
+
+use weir_testkit::{Cluster, Finished, Running, wait_until};
+
+use crate::{PRELUDE, STOPPED, programs};
+
+/// How long a reader must do nothing to count as having gone as far as it can.
+const AT_REST: Duration = Duration::from_millis(500);
+
+struct Way {
+    name: &'static str,
+    input: &'static str,
+    result: &'static str,
+    line: &'static str,
+}
+
+fn ways() -> Vec<Way> {
+    let lines = include_str!("readers.txt").lines();
+    let rows = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
+    let way = |row: &'static str| {
+        let cells: Vec<_> = row.splitn(4, " | ").map(str::trim).collect();
+        Way { name: cells[0], input: cells[1], result: cells[2], line: cells[3] }
+    };
+    rows.map(way).collect()
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    UnknownSize,
+    DeclaredSize,
+    NotStreamed,
+}
+
+#[derive(Clone, Copy)]
+struct Case {
+    kind: Kind,
+    /// How much is written when the readers start.
+    percent: u64,
+    /// The writer's is 0.
+    node: usize,
+    /// Only `r` is a listed reader.
+    step: &'static str,
+}
+
+const fn remote(kind: Kind) -> Case {
+    Case { kind, percent: 50, node: 1, step: "r" }
+}
+
+fn input_bytes(input: &str) -> u64 {
+    fs::metadata(programs_inputs().join(input)).unwrap().len()
+}
+
+fn programs_inputs() -> std::path::PathBuf {
+    static INPUTS: std::sync::OnceLock<std::path::PathBuf> = std::sync::OnceLock::new();
+    INPUTS.get_or_init(|| programs().join("inputs")).clone()
+}
+
+impl Case {
+    fn rule(&self, input: &str) -> String {
+        let terms = match self.kind {
+            Kind::UnknownSize => "stream = true".into(),
+            Kind::DeclaredSize => {
+                format!("stream = true\ncommit = {{ bytes = {} }}", input_bytes(input))
+            }
+            Kind::NotStreamed => String::new(),
+        };
+        format!("[[files]]\npath = '{input}'\nwriter = 'w'\nreaders = ['r']\n{terms}\n")
+    }
+
+    fn streams(&self) -> bool {
+        self.kind != Kind::NotStreamed && self.step == "r"
+    }
+
+    /// Starts the writer and then the readers, and ends the writer once they can go no further.
+    fn run(&self, ending: &str) -> (Cluster, Vec<Finished>) {
+        let ways = ways();
+        let inputs = BTreeSet::from_iter(ways.iter().map(|way| way.input));
+        let pipeline: String = inputs.iter().map(|input| self.rule(input)).collect();
+        let cluster = crate::cluster(&pipeline).start();
+        let line = format!("{PRELUDE} py feed {} $BIN/inputs/*", self.percent);
+        let mut writer = cluster.task(0, "w", &line);
+        writer.wait_for_output("paused");
+        for input in inputs.iter().filter(|_| self.streams()) {
+            cluster.wait_safe_bytes(self.node, input, input_bytes(input) * self.percent / 100);
+        }
+
+        let start = |(index, way)| cluster.task(self.node, self.step, &script(way, index, "got"));
+        let mut readers: Vec<_> = ways.iter().enumerate().map(start).collect();
+        wait_for_rest(&mut readers);
+        let mut late: Vec<_> = (ways.iter().enumerate())
+            .filter(|(_, way)| way.result == "streams" && self.streams() && self.percent > 0)
+            .collect();
+        weir_testkit::poll(weir_testkit::PATIENCE / 6, || {
+            late.retain(|&(index, _)| output(&cluster, index, "got").is_empty());
+            late.is_empty().then_some(())
+        });
+        let late = Vec::from_iter(late.iter().map(|(_, way)| way.name));
+        assert!(late.is_empty(), "these should have begun their output: {late:?}");
+
+        writer.send_line(ending);
+        assert_eq!(writer.wait().status.success(), ending != "die");
+        (cluster, readers.into_iter().map(Running::wait).collect())
+    }
+
+    fn finishing_writer(&self) {
+        let (cluster, ends) = self.run("finish");
+        let ways = ways();
+        let on_disk = |(index, way)| {
+            cluster.shell(0, &format!("cd $BIN/inputs; {}", script(way, index, "right")))
+        };
+        for reader in Vec::from_iter(ways.iter().enumerate().map(on_disk)) {
+            reader.succeeds();
+        }
+        let mut wrong = Vec::new();
+        for (index, (way, end)) in ways.iter().zip(ends).enumerate() {
+            let is_whole = output(&cluster, index, "got") == output(&cluster, index, "right");
+            let result = match (end.status.success(), is_whole) {
+                (true, true) => "whole",
+                (true, false) => "SILENTLY WRONG",
+                (false, _) if end.stderr.contains(STOPPED) => "stopped",
+                (false, _) => "error",
+            };
+            let may_fail = match way.result {
+                "stopped" => self.step != "r" || self.kind == Kind::UnknownSize,
+                _ => self.step == "r" && self.kind == Kind::UnknownSize,
+            };
+            if result != "whole" && !(may_fail && result == way.result) {
+                wrong.push(format!("{}: {result}: {:.300}", way.name, end.stderr.trim()));
+            }
+        }
+        assert!(wrong.is_empty(), "{} of {}:\n{}", wrong.len(), ways.len(), wrong.join("\n"));
+    }
+
+    fn killed_writer(&self) {
+        let (_cluster, ends) = self.run("die");
+        let fooled = ways().into_iter().zip(ends).filter(|(_, end)| end.status.success());
+        let fooled = Vec::from_iter(fooled.map(|(way, _)| way.name));
+        assert!(fooled.is_empty(), "these exited 0: {fooled:?}");
+    }
+}
+
+/// The limits stop a program that takes a stand-in size for real.
+fn script(way: &Way, index: usize, run: &str) -> String {
+    let Way { input, line, .. } = way;
+    let copy = if run == "got" { format!("copy-{index}") } else { "$OUT.in".into() };
+    format!(
+        "{PRELUDE} ulimit -f 20000 -t 20; F={input} OUT=$SCRATCH/{index}-{run}; IN={copy}
+        exec > $OUT.stdout; {line}"
+    )
+}
+
+fn output(cluster: &Cluster, index: usize, run: &str) -> Vec<u8> {
+    fs::read(cluster.scratch().join(format!("{index}-{run}.stdout"))).unwrap_or_default()
+}
+
+/// The CPU time of a process and its descendants, or `None` if any of them can run.
+fn idle_ticks(pid: i32) -> Option<u64> {
+    let mut ticks = 0;
+    for thread in procfs::process::Process::new(pid).ok()?.tasks().ok()?.flatten() {
+        let stat = thread.stat().ok().filter(|stat| stat.state != 'R')?;
+        ticks += stat.utime + stat.stime;
+        for child in thread.children().ok()? {
+            ticks += u64::from(child) + idle_ticks(child as i32)?;
+        }
+    }
+    Some(ticks)
+}
+
+fn wait_for_rest(readers: &mut [Running]) {
+    let mut busy = Vec::from_iter(readers.iter_mut().map(|reader| (reader, None, Instant::now())));
+    wait_until("every reader to block or end", || {
+        busy.retain_mut(|(reader, last, since)| {
+            let ticks = idle_ticks(reader.pid() as i32);
+            if ticks.is_none() || std::mem::replace(last, ticks) != ticks {
+                *since = Instant::now();
+            }
+            reader.is_running() && since.elapsed() < AT_REST
+        });
+        busy.is_empty()
+    });
+}
+
+macro_rules! cases {
+    ($($name:ident: $case:expr;)*) => {$(
+        mod $name {
+            use super::*;
+
+            #[test]
+            fn finishing_writer() {
+                $case.finishing_writer();
+            }
+
+            #[test]
+            fn killed_writer() {
+                $case.killed_writer();
+            }
+        }
+    )*};
+}
+
+cases! {
+    unknown_size: remote(Kind::UnknownSize);
+    declared_size: remote(Kind::DeclaredSize);
+    not_streamed: remote(Kind::NotStreamed);
+    still_empty_on_the_writers_node: Case { percent: 0, node: 0, ..remote(Kind::UnknownSize) };
+    not_listed: Case { step: "other", ..remote(Kind::UnknownSize) };
+}
