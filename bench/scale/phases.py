@@ -127,7 +127,7 @@ def popular(host: Host) -> Figures:
 def doomed(host: Host) -> Figures:
     """Host 1 holds 10,000 files open, and all readers follow or poll them. Destroy it meanwhile."""
     opens, files, rounds = host.meet(), 10_000, 12
-    folder, start, period = host.root / "doomed", opens + 40, 10.0
+    folder, start, period = host.root / "doomed", opens + 75, 10.0
     timing = {"folder": folder, "start": start, "period": period}
     if host.index == 1:
         own = [[n, files, TASKS] for n in range(TASKS)]
