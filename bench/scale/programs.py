@@ -54,7 +54,11 @@ def poll(folder: str, files: int, begin: float, end: float, rate: float, start: 
     while (moment := begin + calls / rate) < end and time.time() < end:
         sleep_until(moment)
         file, asked = random.randrange(files), time.time()
-        size = os.stat(f"{folder}/{file}.dat").st_size
+        try:
+            size = os.stat(f"{folder}/{file}.dat").st_size
+        except OSError as error:
+            assert error.errno == errno.EIO, error
+            break
         slowest, calls = max(slowest, time.time() - asked), calls + 1
         shrank += size < sizes.get(file, 0)
         sizes[file] = size
