@@ -120,3 +120,12 @@ fn a_full_cluster_drains_after_losing_a_node() {
 fn a_full_cluster_with_no_spill_drains() {
     fill_then_drain(&start(small(NIGHT, "0").memory("64MiB")), || ());
 }
+
+#[test]
+fn a_file_that_can_never_fit_is_said_to_be_stuck() {
+    let cluster = start(small(NIGHT, "0"));
+    let _writer = task(&cluster, 0, "ingest", "bytes 1 100M > 1.raw");
+    wait_until_full(&cluster, 1);
+    let status = cluster.weir(&["status"]).stdout;
+    assert!(status.contains("no rule can free it"), "{status}");
+}
