@@ -69,6 +69,15 @@ With 10,000 files open under 32 MiB a server peaked at 157 MiB, where 128 is all
 A stalled write could be answered short in place of holding its bytes. Programs that ignore the count would lose data silently,
 so it holds them.
 
+## A hundred times memory: a miss
+
+`weir bench retention --memory 128MiB --pace 30MB` kept its pace for 40 GB, but spilled 7.7 GB, and the largest server's peak in
+each third was 207, 211 and 275 MiB, where 224 is allowed. The host's load average was about 100, and one write took 1.4 s, so
+readers did not always keep up. But the growth is real: the night leaves 80,000 names in 17,700 directories, freed names stay in
+the catalog, and on three nodes every server has all of it. As that heap grows the arena gives way, so large scans stop fitting
+(inferred, not profiled). A test of 800 MB through 32 MiB, whose writer waits for its reader, writes nothing to disk. What remains
+is to make a freed name, an idle directory and the mount's record of them smaller.
+
 ## Not done
 
 A night on cold servers spends about a third of its CPU on the first touch of the arena on this VM. Touching the whole cap at
