@@ -37,6 +37,9 @@ pub struct Options {
     /// The largest file, in bytes
     #[arg(long, default_value_t = 4 << 20)]
     largest: u64,
+    /// The cluster's timeout, which the faults' lengths follow; a shorter one fits more in
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
     /// Give each node its own network, and cut those too; needs root
     #[arg(long)]
     partitions: bool,
@@ -53,6 +56,7 @@ struct Usage {
 
 pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
     let settings = Trial::cluster(&options.weir, options.nodes.into())
+        .arg(&format!("--timeout={}ms", options.timeout.as_millis()))
         .lifetime(options.duration + Duration::from_secs(1800));
     let settings = if options.partitions { settings.separate_networks() } else { settings };
     let mut trial = Trial::new(settings.start(), actor);
@@ -65,10 +69,10 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
         trial.start_night(Plan { every, largest, ..Plan::endless(&night, rng.u64(..)) });
         let mut faults = Vec::new();
         for _ in 0..FAULTS_A_ROUND {
-            faults.push(inflict_one(&trial, &mut rng, options.partitions));
+            faults.push(inflict_one(&trial, &mut rng, options));
             trial.progress();
         }
-        total.add(trial.conclude(Limits::default()));
+        total.add(trial.conclude(Limits { timeout: options.timeout, ..Limits::default() }));
         trial.cluster.task(0, "watch", &format!("rm -r {night}")).succeeds();
         trial.forget();
 
@@ -83,26 +87,26 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
 }
 
 /// Breaks one node, heals it, and says what it did.
-fn inflict_one(trial: &Trial, rng: &mut Rng, partitions: bool) -> String {
+fn inflict_one(trial: &Trial, rng: &mut Rng, options: &Options) -> String {
     let node = rng.usize(..trial.cluster.node_count());
     let (victim, others) = ([node], trial.others(&[node]));
     // Short of the timeout, about at it, or well past it.
-    let lasting = Duration::from_millis(rng.u64(3000..16_000));
+    let lasting = options.timeout * rng.u32(3000..16_000) / 10_000;
     // The first server is never killed, so that its leaks have the whole soak to show.
     let first_kind = if node == 0 { 2 } else { 0 };
-    let what = match rng.u32(first_kind..if partitions { 7 } else { 4 }) {
+    let what = match rng.u32(first_kind..if options.partitions { 7 } else { 4 }) {
         kind @ (0 | 1) => {
             trial.inflict(Fault::Crash, &victim, |c| {
                 if kind == 0 { c.kill(node) } else { c.wipe(node) }
             });
-            sleep(Duration::from_millis(rng.u64(..3000)));
+            sleep(options.timeout * rng.u32(..3000) / 10_000);
             trial.heal(&victim, |cluster| cluster.spawn_node(node, &[]));
             if kind == 0 { "kill" } else { "wipe" }
         }
         kind @ (2 | 3) => {
             let fault = if kind == 2 { Fault::Harmless } else { Fault::Silence };
             trial.inflict(fault, &victim, |cluster| cluster.pause(node));
-            sleep(if kind == 2 { Duration::from_secs(2) } else { lasting });
+            sleep(if kind == 2 { options.timeout / 5 } else { lasting });
             trial.heal(&victim, |cluster| cluster.resume(node));
             if kind == 2 { "short pause" } else { "long pause" }
         }
