@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use weir_testkit::Cluster;
+use weir_testkit::{Cluster, NodeStatus};
 
 use crate::Trial;
 use crate::check::{Limits, Verdict};
@@ -76,8 +76,12 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
         trial.cluster.task(0, "watch", &format!("rm -r {night}")).succeeds();
         trial.forget();
 
-        // Copies are dropped in the background.
-        sleep(Duration::from_secs(3));
+        let deleted = Instant::now();
+        trial.cluster.wait_status("every copy to be dropped", |status| {
+            let is_empty = |node: &NodeStatus| node.more["spill_bytes"] == 0;
+            status.nodes.iter().all(is_empty)
+        });
+        faults.push(format!("emptied in {:.1?}", deleted.elapsed()));
         let usage = Usage::largest(&trial.cluster);
         println!("{:>5} s  {night}: {usage}; {}", start.elapsed().as_secs(), faults.join(", "));
         usages.push(usage);
