@@ -29,6 +29,9 @@ pub struct Fetch {
     /// The end of the furthest bytes that have come.
     pub final_bytes: u64,
     upstream: Option<Upstream>,
+    /// Silent nodes that it has turned from. They are told only when another has the file open,
+    /// because if it has been deleted, no other may have it.
+    former: Vec<Binding>,
     /// What the upstream owes.
     asked: Ranges,
     /// Waiting for room in the cache.
@@ -97,20 +100,39 @@ impl Fetch {
         lacking.iter().collect()
     }
 
-    fn close(&mut self, file: &File) -> Option<Upstream> {
-        let upstream = self.upstream.take()?;
-        upstream.link.send(&Message::ToServer(file.id, ToServer::Close));
+    fn close(&mut self, file: &File) {
+        self.former.extend(self.upstream.take().map(|upstream| upstream.link));
         self.asked = Ranges::default();
-        Some(upstream)
+        self.close_former(file);
+    }
+
+    fn close_former(&mut self, file: &File) {
+        self.former.drain(..).for_each(|link| send_close(file, &link));
     }
 
     fn fail(&mut self, file: &File, fault: Fault) {
-        match self.close(file).and_then(|upstream| upstream.holder) {
+        let Some(Upstream { link, holder, .. }) = self.upstream.take() else { return };
+        match fault {
+            Fault::Unreachable => self.former.push(link),
+            Fault::Absent => send_close(file, &link),
+        }
+        match holder {
             Some(holder) => self.search.tried.push((holder, fault)),
             None => self.shuns_relays = true,
         }
+        self.asked = Ranges::default();
         self.search.since.get_or_insert_with(Instant::now);
     }
+
+    /// Whether a holder that could not be reached may yet answer. It keeps even a deleted file.
+    fn has_hope(&self, file: &File) -> bool {
+        let is_live = |holder| !file.engine.catalog.is_retired(holder);
+        self.search.tried.iter().any(|&(who, fault)| fault == Fault::Unreachable && is_live(who))
+    }
+}
+
+fn send_close(file: &File, link: &Link) {
+    link.send(&Message::ToServer(file.id, ToServer::Close));
 }
 
 impl State {
@@ -155,8 +177,12 @@ impl State {
         match message {
             ToFetcher::Opened { pushed } => {
                 upstream.is_open = true;
+                fetch.close_former(file);
                 if pushed {
                     fetch.asked = Ranges::default();
+                }
+                if self.parked.is_empty() {
+                    fetch.search.since = None;
                 }
             }
             ToFetcher::Redirect { relay, ticket } if upstream.route == Route::Any => {
@@ -182,6 +208,7 @@ impl State {
         fetch.asked.add(first.clone());
         fetch.last_holder = holder.or(fetch.last_holder);
         let link = file.engine.link_to(node).bind(file.id);
+        fetch.former.retain(|former| !former.is(&link) && !former.is_dead());
         link.send(&Message::ToServer(file.id, ToServer::Open(Open { first, route, offer })));
         fetch.upstream = Some(Upstream { link, route, holder, is_open: false });
     }
@@ -200,10 +227,12 @@ impl State {
     }
 
     pub fn tend_fetch(&mut self, file: &Arc<File>) {
-        self.serves.retain(|serve| !serve.flow.link.is_dead());
+        if self.serves.extract_if(.., |serve| serve.flow.link.is_dead()).count() > 0 {
+            self.spared_until = Some(Instant::now() + file.engine.net.settings().timeout());
+        }
         let is_empty = self.committed_sum().is_some_and(|sum| sum.bytes == 0);
         if self.is_holder() || is_empty || self.doom().is_some() {
-            self.fetch.take().and_then(|mut fetch| fetch.close(file));
+            self.fetch.take().iter_mut().for_each(|fetch| fetch.close(file));
             return;
         }
         if !self.is_read() {
@@ -218,6 +247,7 @@ impl State {
                 cache: file.engine.store.detached(file.id, Class::Cache),
                 final_bytes: 0,
                 upstream: None,
+                former: Vec::new(),
                 asked: Ranges::default(),
                 stalled: false,
                 shuns_relays: false,
@@ -283,8 +313,12 @@ impl State {
     }
 
     fn ask_catalog(&mut self, file: &Arc<File>) {
-        let Some(Fetch { search, .. }) = self.fetch.as_deref_mut() else { return };
-        if self.fate.is_none() {
+        let Some(fetch) = self.fetch.as_deref_mut() else { return };
+        let has_hope = self.fate.is_some() && fetch.has_hope(file);
+        // A redirect would make the holder let go of a file that only this node has open.
+        fetch.shuns_relays |= has_hope;
+        let search = &mut fetch.search;
+        if self.fate.is_none() || has_hope && self.parked.is_empty() {
             // The catalog will settle a growing file whose home is gone. Until then, keep trying.
             if !std::mem::take(&mut search.tried).is_empty() {
                 search.retry_at = Some(Instant::now() + TICK);
@@ -302,7 +336,8 @@ impl State {
 
     /// `answer` is None if the catalog gave none in time.
     fn located(&mut self, file: &File, answer: Option<Option<Generation>>) {
-        let Some(Fetch { search, .. }) = self.fetch.as_deref_mut() else { return };
+        let Some(fetch) = self.fetch.as_deref_mut() else { return };
+        let (has_hope, search) = (fetch.has_hope(file), &mut fetch.search);
         let tried = std::mem::take(&mut search.tried);
         let fault_of = |holder| tried.iter().find(|tried| tried.0 == holder).map(|tried| tried.1);
         let spent = search.since.get_or_insert_with(Instant::now).elapsed();
@@ -321,7 +356,7 @@ impl State {
                 self.settle(Fate::Committed { sum, holders });
                 is_hopeless.then_some(lost)
             }
-            Some(_) => Some(ReadError::Gone),
+            Some(_) => (!has_hope).then_some(ReadError::Gone),
             None => None,
         };
         let limit = file.engine.net.settings().timeout() * UNREACHABLE_TIMEOUTS;

@@ -53,6 +53,8 @@ pub struct State {
     pub series: Option<u64>,
     pub readers: usize,
     pub parked: Vec<ParkedRead>,
+    /// A reader's link has broken. It has until then to come back, even if the file is deleted.
+    pub spared_until: Option<Instant>,
     timers_set: [bool; 2],
     unused_since: Option<Instant>,
 }
@@ -63,6 +65,8 @@ pub struct Copy {
     pub role: Role,
     /// The catalog no longer counts it. It stays only for those who have it open.
     pub discarded: bool,
+    /// Where each piece that was found damaged starts.
+    pub mended: Vec<u64>,
 }
 
 pub enum Role {
@@ -77,7 +81,7 @@ pub enum Role {
 
 impl Copy {
     pub fn new(blob: Arc<Blob>, role: Role) -> Self {
-        Self { blob, role, discarded: false }
+        Self { blob, role, discarded: false, mended: Vec::new() }
     }
 
     /// How far its bytes are there and will never change.
@@ -180,7 +184,11 @@ impl State {
             self.unused_since = None;
             return;
         }
-        self.copy.take_if(|copy| copy.discarded);
+        let is_discarded = self.copy.as_ref().is_some_and(|copy| copy.discarded);
+        if is_discarded && self.spared_until.is_some_and(|until| Instant::now() < until) {
+            return self.set_timer(file, Timer::Tick);
+        }
+        self.copy.take_if(|_| is_discarded);
         if self.fetch.is_some() || self.askers.is_some() {
             let has_place = self.timers_set[Timer::Linger as usize]
                 || file.engine.counts.lingering.load(Relaxed) < MAX_LINGERING;

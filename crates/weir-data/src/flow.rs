@@ -109,7 +109,7 @@ impl Flow {
                 self.load = Load::Running;
                 let (file, blob, token) = (file.clone(), blob.clone(), self.token);
                 file.engine.clone().spawn(async move {
-                    let result = blob.read(offset, len).await;
+                    let result = crate::mend::read(&file, &blob, offset, len).await;
                     file.update(|state| state.loaded(&file, token, (&blob, offset, len), result));
                 });
                 range.end

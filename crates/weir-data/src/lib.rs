@@ -9,6 +9,7 @@
 //! | `writing`, `second`, `placement` | The home: writes, and who gets the second copy |
 //! | `push` → `keep` | Sending and receiving a copy to keep, for a commit or a `repair` |
 //! | `serve` → `fetch` | Sending and receiving ranges for a `reading` |
+//! | `mend` | Replacing a damaged piece of a copy with the other holder's |
 //! | `link` | The connections that all of these share |
 //!
 //! Everything about one generation sits behind one lock, in `file`. Locks are taken in this order:
@@ -21,6 +22,7 @@ mod file;
 mod flow;
 mod keep;
 mod link;
+mod mend;
 mod parked;
 mod placement;
 mod push;

@@ -151,7 +151,7 @@ impl State {
 async fn load(file: Arc<File>, token: u64, blob: Arc<Blob>, range: Range<u64>) {
     let (mut slices, mut calls) = (Slices::new(), 0);
     while let Some((offset, len)) = next_call(&range, &slices, calls) {
-        let Ok(more) = blob.read(offset, len).await else { break };
+        let Ok(more) = crate::mend::read(&file, &blob, offset, len).await else { break };
         slices.extend(more);
         calls += 1;
     }

@@ -148,3 +148,26 @@ async fn bytes_damaged_on_disk_come_from_the_other_holder_or_not_at_all() {
     let result = verify(&rig.open(rig.bystander(second), id), 0, &bytes).await;
     assert_eq!(result, Err(ReadError::Damaged));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_deleted_file_that_is_open_outlasts_broken_and_silent_links() {
+    for is_silent in [false, true] {
+        let (rig, bytes) = (Rig::new(3).await, noise(20 * MIB));
+        let (id, second) = rig.put(0, &bytes).await;
+        let reading = rig.open(rig.bystander(second), id);
+        soon(reading.read_vec(0, 1, false)).await.unwrap();
+        rig.book.lock().committed.remove(&id);
+        rig.nodes.iter().for_each(|node| node.data.discard(id));
+        let upset = async {
+            rig.nodes.iter().for_each(|node| match is_silent {
+                true => node.tap.freeze(true),
+                false => node.tap.cut(),
+            });
+            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+            rig.nodes.iter().for_each(|node| node.tap.freeze(false));
+        };
+        assert_eq!(join!(upset, verify(&reading, 0, &bytes)).1, Ok(()));
+        drop(reading);
+        until(|| [0, second].iter().all(|&node| rig[node].store.usage().memory_bytes == 0)).await;
+    }
+}
