@@ -163,6 +163,8 @@ pub(crate) async fn walk(node: &Node, path: &Name, sync: bool) -> Result<Walk> {
         so_far = so_far.join(name);
         if sync {
             node.sync(Topic::Dir(dir)).await;
+            // Only a retired node is refused, and its next look waits.
+            let _ = node.mend_dir(dir, &name.into()).await;
         }
         let place = Place { dir, name: name.into(), path: so_far.clone() };
         match node.look(dir, |view| view.get(name).cloned()).await {
@@ -210,8 +212,11 @@ async fn appears(node: &Node, path: &Name) -> Result<(Place, Entry)> {
         });
         match change.await {
             Change::Appeared => {}
-            // A directory is removed or renamed in two steps, and its parent may be behind.
-            Change::Moved => tokio::time::sleep(Duration::from_millis(20)).await,
+            // A directory is removed or renamed in two steps, and the second may never come.
+            Change::Moved => {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                walk(node, path, true).await?;
+            }
             Change::Fired => return Err(Why::LeftOut.at(path)),
         }
     }

@@ -1,6 +1,7 @@
 //! Changes of names that span two shards: a directory's entries are in one, its name in another.
 //!
-//! Each runs in a task of its own, so that a caller who leaves does not leave it half done.
+//! Each runs in a task of its own, so that a caller who leaves does not leave it half done. What a
+//! dying node leaves half done is finished by whoever next uses the directory.
 
 use weir_core::{
     DirId, Entry, Kind, Meta, Name, Outcome, Refusal, Rename, Request, ShardOp, Topic,
@@ -30,9 +31,57 @@ impl Node {
         self.to_the_end(async move {
             let child = node.subdir(parent, &name).await?;
             node.drop_dir(child).await?;
-            node.alter(parent, ShardOp::UnlinkDir { dir: parent, name, child }).await.map(drop)
+            node.unlink_dir(parent, name, child).await
         })
         .await
+    }
+
+    /// Brings the directory under `name` into line with that name, if a rename or `rmdir` has left it
+    /// behind. Says whether it had to.
+    pub async fn mend_dir(&self, parent: DirId, name: &Name) -> Result<bool, Refusal> {
+        if self.misfit(parent, name, false).await.is_none() {
+            return Ok(false);
+        }
+        let (node, name) = (self.clone(), name.clone());
+        self.to_the_end(async move {
+            // Another rename may overtake this one's paths.
+            while let Some((child, path)) = node.misfit(parent, &name, true).await {
+                match path {
+                    Some(path) => node.set_paths(child, path).await?,
+                    None => node.unlink_dir(parent, name.clone(), child).await?,
+                }
+            }
+            Ok(true)
+        })
+        .await
+    }
+
+    /// The directory under `name`, if it disagrees, and the path that it should have unless it is gone.
+    async fn misfit(
+        &self,
+        parent: DirId,
+        name: &Name,
+        sync: bool,
+    ) -> Option<(DirId, Option<Name>)> {
+        if sync {
+            self.sync(Topic::Dir(parent)).await;
+        }
+        let child = self.subdir(parent, name).await.ok()?;
+        let path = self.path_of(parent, name).await;
+        if sync {
+            self.sync(Topic::Dir(child)).await;
+        }
+        let (exists, fits) =
+            self.look(child, |view| (view.info().exists, view.info().path == path)).await;
+        (!exists || !fits).then_some((child, exists.then_some(path)))
+    }
+
+    /// The second half of an `rmdir`, which [`Self::mend_dir`] may have done already.
+    async fn unlink_dir(&self, dir: DirId, name: Name, child: DirId) -> Result<(), Refusal> {
+        match self.alter(dir, ShardOp::UnlinkDir { dir, name, child }).await {
+            Ok(_) | Err(Refusal::NotFound | Refusal::Changed | Refusal::NotDir) => Ok(()),
+            Err(refusal) => Err(refusal),
+        }
     }
 
     /// Renames anything. `replaces_dir` is filled in here.

@@ -119,6 +119,8 @@ impl Node {
             };
             if sync {
                 self.sync(Topic::Dir(dir)).await;
+                // Only a retired node is refused, and its next look waits.
+                let _ = self.mend_dir(dir, &name.into()).await;
             }
             let entry = self.look(dir, |view| view.get(name).cloned()).await;
             let missing = || Missing { dir, name: name.into(), is_not_dir: false };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use common::{META, cluster, create, start};
 use futures_util::FutureExt;
-use weir_core::{DirId, Kind, Over, Refusal, Rename, Shape, State};
+use weir_core::{DirId, Kind, Over, Refusal, Rename, Request, Shape, ShardOp, State};
 use weir_node::{Node, ReadError, Reader};
 
 async fn write(node: &Node, dir: DirId, name: &str, bytes: &[u8]) {
@@ -173,5 +173,45 @@ async fn a_node_that_waits_for_a_directory_gets_its_second_copies() {
         () = write => {}
         () = tokio::time::sleep(Duration::from_secs(60)) => panic!("no offer came"),
         never = nodes[3].attract(dir) => match never {},
+    }
+}
+
+fn renaming(from_dir: DirId, from: &str, to_dir: DirId, to: &str) -> Rename {
+    let (from, to) = (from.into(), to.into());
+    Rename { from_dir, from, to_dir, to, no_replace: false, replaces_dir: None, shape: None }
+}
+
+/// The first half of each is logged by hand, as by a node that then died.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rename_or_rmdir_that_was_cut_short_is_finished_by_the_next_user() {
+    let top = tempfile::tempdir().unwrap();
+    let nodes = start(&cluster(top.path(), 3, "")).await;
+    let log = |dir: DirId, op| nodes[0].call(Request::Shard(dir.shard(), op));
+    let moved = mkdir(&nodes[0], DirId::ROOT, "old").await;
+    let inner = mkdir(&nodes[0], moved, "inner").await;
+    let removed = mkdir(&nodes[0], DirId::ROOT, "removed").await;
+    let rename = renaming(DirId::ROOT, "old", DirId::ROOT, "new");
+    log(DirId::ROOT, ShardOp::Rename(rename)).await.unwrap();
+    log(removed, ShardOp::DropDir { dir: removed }).await.unwrap();
+
+    nodes[1].resolve(b"new", true).await.unwrap();
+    assert_eq!(nodes[1].look(inner, |view| view.info().path.clone()).await, "new/inner".into());
+    assert!(nodes[1].resolve(b"removed", true).await.is_err());
+    mkdir(&nodes[1], DirId::ROOT, "removed").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_directories_are_never_moved_into_each_other() {
+    let top = tempfile::tempdir().unwrap();
+    let nodes = start(&cluster(top.path(), 3, "")).await;
+    let parent = mkdir(&nodes[0], DirId::ROOT, "parent").await;
+    for round in 0..10 {
+        let (a, b) = (format!("a{round}"), format!("b{round}"));
+        let (in_a, in_b) = (mkdir(&nodes[1], parent, &a).await, mkdir(&nodes[2], parent, &b).await);
+        let (one, other) = tokio::join!(
+            nodes[1].rename(renaming(parent, &a, in_b, "x")),
+            nodes[2].rename(renaming(parent, &b, in_a, "x")),
+        );
+        assert!(one.is_ok() != other.is_ok(), "{one:?}, {other:?}");
     }
 }

@@ -74,7 +74,8 @@ impl Core {
             rolls: Rolls::default(),
             started_at: now.steady,
             unseated_at: BTreeMap::new(),
-            serial: 0,
+            // A cluster that is founded again gives the same incarnations, and may meet an old disk.
+            serial: config.seed >> 17,
             next_tick: now.steady,
             roster_seen: 0,
             is_ready: false,

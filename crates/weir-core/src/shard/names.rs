@@ -180,7 +180,7 @@ impl Shard {
             }
         }
         match &mut entry.kind {
-            Kind::Dir(child) if *child == to_dir => {
+            Kind::Dir(child) if from_dir != to_dir && self.leads_to(*child, to_dir) => {
                 return Err(Refusal::Invalid("a directory cannot hold itself".into()));
             }
             Kind::File(File { current, .. }) if current.state == State::Growing => {
@@ -223,6 +223,20 @@ impl Shard {
             _ => return Err(Refusal::Invalid("it has not failed".into())),
         }
         self.enter(dir, &name, entry, output)
+    }
+
+    /// Whether `wanted` is `top`, or below it within this shard. Two nodes that each moved a directory
+    /// into the other's would cut both off from the top.
+    fn leads_to(&self, top: DirId, wanted: DirId) -> bool {
+        let (mut pending, mut seen) = (vec![top], std::collections::BTreeSet::from([top]));
+        while let Some(dir) = pending.pop() {
+            let entries = self.dirs.get(&dir).into_iter().flat_map(|dir| dir.entries.values());
+            pending.extend(entries.filter_map(|entry| match entry.kind {
+                Kind::Dir(child) if seen.insert(child) => Some(child),
+                _ => None,
+            }));
+        }
+        seen.contains(&wanted)
     }
 
     /// What is under a name that is about to be given to a file, or to something else.

@@ -110,6 +110,9 @@ impl Call {
     }
 
     async fn path_of(&self, dir: &Dir) -> Result<Name> {
+        if let Some(link) = &dir.link {
+            self.mend_dir(link).await?;
+        }
         let path = self
             .look(dir.id, &dir.path(), |view| view.info().exists.then(|| view.info().path.clone()))
             .await?;

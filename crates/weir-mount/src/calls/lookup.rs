@@ -33,7 +33,7 @@ impl Call {
             _ => return Err(Error::plain(libc::ENOTDIR)),
         };
         let path = match dir {
-            Ok(dir) => match self.place_in(dir, name).await? {
+            Ok(dir) => match self.place_below(&parent, dir, name).await? {
                 (place, Some(entry)) => return Ok(self.found(place, &entry, parent_inode)),
                 (place, None) => place.path,
             },
@@ -56,6 +56,29 @@ impl Call {
         // A directory that another node has removed may have been made again.
         let (path, entry) = seen.await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
         Ok((Place { dir, name, path }, entry))
+    }
+
+    /// As [`Call::place_in`], for a directory that may disagree with the path that led to it.
+    async fn place_below(
+        &self,
+        parent: &Inode,
+        dir: DirId,
+        name: Name,
+    ) -> Result<(Place, Option<Entry>)> {
+        let seen = self.place_in(dir, name.clone()).await;
+        let Some(link) = parent.link() else { return seen };
+        let is_at_odds = match &seen {
+            Ok((place, _)) => *place.path.split().0 != *link.path(),
+            Err(error) => error.errno() == libc::ENOENT,
+        };
+        if is_at_odds && self.mend_dir(link).await? { self.place_in(dir, name).await } else { seen }
+    }
+
+    /// Finishes a rename or `rmdir` of a directory, if one was cut short.
+    pub async fn mend_dir(&self, link: &Link) -> Result<bool> {
+        let Place { dir, name, path } = link.place();
+        let mended = self.wait(&path, Awaited::Cluster, self.fs.node.mend_dir(dir, &name)).await?;
+        Ok(mended.unwrap_or(false))
     }
 
     async fn existing_dir(&self, path: &Name) -> Result<Option<DirId>> {
