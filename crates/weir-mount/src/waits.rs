@@ -79,15 +79,15 @@ impl Waiters {
             (waiter.tid, waiter.patient || is_brief)
         })?;
         match signals::pending(tid) {
-            Pending::Fatal => self.interrupt(request),
+            Pending::Fatal => _ = self.interrupt(request),
             signal @ (Pending::Handled | Pending::Stop) if !patient => {
                 let waiters = self.clone();
                 let (tell, told) = tokio::sync::oneshot::channel::<()>();
                 let interrupt = move |restarts| {
-                    if restarts || signal == Pending::Handled {
-                        waiters.interrupt(request);
-                    }
+                    let was_waiting =
+                        (restarts || signal == Pending::Handled) && waiters.interrupt(request);
                     drop(tell);
+                    was_waiting
                 };
                 // A thread of its own, because a tracer's exit is what surely lets go.
                 let tracer = std::thread::Builder::new().name("weir-restart".into());
@@ -99,10 +99,9 @@ impl Waiters {
         self.waiting.contains_key(&request).then_some(())
     }
 
-    fn interrupt(&self, request: u64) {
-        if let Some((_, waiter)) = self.waiting.remove(&request) {
-            (waiter.interrupt)();
-        }
+    /// False if it was no longer waiting.
+    fn interrupt(&self, request: u64) -> bool {
+        self.waiting.remove(&request).map(|(_, waiter)| (waiter.interrupt)()).is_some()
     }
 }
 

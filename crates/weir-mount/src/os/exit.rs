@@ -23,7 +23,18 @@ pub fn exiting(tid: u32) -> Result<Option<ExitStatus>, Unseen> {
         return Ok(None);
     }
     let (flags, status) = proc_file(tid, "stat").as_deref().and_then(parse_stat).ok_or(Unseen)?;
-    Ok((flags & PF_EXITING != 0).then(|| ExitStatus::from_raw(status)))
+    let is_exiting = flags & PF_EXITING != 0;
+    if is_exiting && status == 0 && is_private(tid) {
+        return Err(Unseen);
+    }
+    Ok(is_exiting.then(|| ExitStatus::from_raw(status)))
+}
+
+/// Whether `stat` shows this server a status of 0 whatever the real one is, as it does for another
+/// user's process. This link is guarded by the same check, and refuses instead.
+fn is_private(tid: u32) -> bool {
+    std::fs::read_link(format!("/proc/{tid}/root"))
+        .is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied)
 }
 
 /// The flags and the exit code.

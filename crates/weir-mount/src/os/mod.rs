@@ -4,6 +4,7 @@ pub mod exit;
 pub mod signals;
 pub mod site;
 pub mod syscall;
+pub mod takers;
 
 use std::fs::File;
 use std::io::Read;

@@ -51,9 +51,11 @@ pub fn pending(tid: u32) -> Pending {
 
 /// Calls `interrupt`, which makes the thread's call return `EINTR`, and has the call restarted
 /// if the signal asks for that. `interrupt` is told whether a restart is possible, and must
-/// end the call if it is. This blocks until the call has ended.
+/// end the call if it is. It says whether the call was still waiting. This blocks until the call
+/// has ended.
 #[cfg(target_arch = "x86_64")]
-pub fn with_restart(tid: u32, interrupt: impl FnOnce(bool)) {
+pub fn with_restart(tid: u32, interrupt: impl FnOnce(bool) -> bool) {
+    const CALL_REGISTER: usize = libc::ORIG_RAX as usize * size_of::<usize>();
     const ERESTARTSYS: libc::c_long = 512;
     const RESULT_REGISTER: usize = libc::RAX as usize * size_of::<usize>();
     let trace = |request, address: usize, data: libc::c_long| {
@@ -62,10 +64,11 @@ pub fn with_restart(tid: u32, interrupt: impl FnOnce(bool)) {
     };
     let may_trace = trace(libc::PTRACE_SEIZE, 0, 0) == 0;
     if !may_trace {
-        return interrupt(false);
+        interrupt(false);
+        return;
     }
     trace(libc::PTRACE_INTERRUPT, 0, 0);
-    interrupt(true);
+    let was_waiting = interrupt(true);
     let mut status = 0;
     let options = libc::__WALL | libc::__WNOTHREAD;
     // SAFETY: `status` outlives the call.
@@ -77,7 +80,11 @@ pub fn with_restart(tid: u32, interrupt: impl FnOnce(bool)) {
     if !libc::WIFSTOPPED(status) {
         return;
     }
-    if trace(libc::PTRACE_PEEKUSER, RESULT_REGISTER, 0) == -libc::c_long::from(libc::EINTR) {
+    // A thread whose call had been answered may be anywhere, with anything in its registers.
+    if was_waiting
+        && trace(libc::PTRACE_PEEKUSER, CALL_REGISTER, 0) >= 0
+        && trace(libc::PTRACE_PEEKUSER, RESULT_REGISTER, 0) == -libc::c_long::from(libc::EINTR)
+    {
         trace(libc::PTRACE_POKEUSER, RESULT_REGISTER, -ERESTARTSYS);
     }
     let is_delivering = status >> 16 == 0;
@@ -87,6 +94,6 @@ pub fn with_restart(tid: u32, interrupt: impl FnOnce(bool)) {
 
 /// Other architectures decide on a restart before a tracer can step in.
 #[cfg(not(target_arch = "x86_64"))]
-pub fn with_restart(_tid: u32, interrupt: impl FnOnce(bool)) {
+pub fn with_restart(_tid: u32, interrupt: impl FnOnce(bool) -> bool) {
     interrupt(false);
 }

@@ -23,6 +23,7 @@ use crate::task::Work;
 /// How long after a `close` its RELEASE is expected. The kernel queues it before `close` returns,
 /// so only a race between the mount's threads lets a later call overtake it.
 const RELEASE_LAG: Duration = Duration::from_millis(100);
+const USUAL_LAG: Duration = Duration::from_millis(1);
 /// How long a task's end waits for the RELEASEs of processes that are gone.
 const LAST_RELEASE_LAG: Duration = Duration::from_secs(10);
 const AUTHORS_BEFORE_PRUNING: usize = 256;
@@ -250,13 +251,24 @@ impl Draft {
     /// growing, and the log says so.
     pub async fn catch_up(&self) -> bool {
         let deadline = self.state.borrow().flushed_at + RELEASE_LAG;
-        let is_past_close = |state: &State| {
-            state.phase != Phase::Growing || state.flushed_pens < state.facts.pens.max(1)
-        };
+
         if Instant::now() < deadline {
-            drop(timeout_at(deadline, self.until(is_past_close)).await);
+            drop(timeout_at(deadline, self.until(State::is_past_close)).await);
         }
         self.logged_if_decided().await
+    }
+
+    /// Waits for a RELEASE that is on its way, however late. What a caller does to the file next may
+    /// depend on whether it is closed.
+    pub async fn await_release(&self) {
+        let is_past_close = || self.until(State::is_past_close);
+        // It is nearly always there before the threads are worth a look.
+        if timeout(USUAL_LAG, is_past_close()).await.is_err() {
+            tokio::select! {
+                () = is_past_close() => {}
+                _ = timeout(LAST_RELEASE_LAG, crate::os::takers::caught_up()) => {}
+            }
+        }
     }
 
     async fn logged_if_decided(&self) -> bool {
@@ -277,6 +289,7 @@ impl Draft {
         let lag = if is_in_use { RELEASE_LAG } else { LAST_RELEASE_LAG };
         let released = self.until(|state| state.facts.pens == 0 || state.phase != Phase::Growing);
         drop(timeout(lag, released).await);
+        self.await_release().await;
     }
 
     /// Logs its end if nothing more is needed for that. True if it has ended.
@@ -407,6 +420,11 @@ impl Hold {
 }
 
 impl State {
+    /// False while every handle's last act was a `close`, any of which may have been its last.
+    fn is_past_close(&self) -> bool {
+        self.phase != Phase::Growing || self.flushed_pens < self.facts.pens.max(1)
+    }
+
     fn has_author(&self, process: &Arc<Process>) -> bool {
         self.authors.iter().any(|author| Arc::ptr_eq(author, process))
     }

@@ -100,6 +100,7 @@ impl Call {
                 let was_growing = file.is_some_and(|file| file.current.state == State::Growing);
                 return if was_growing { self.entry_at(place).await } else { Ok(entry) };
             };
+            self.wait(&place.path, Awaited::Cluster, draft.await_release()).await?;
             if !self.wait(&place.path, Awaited::Cluster, draft.catch_up()).await? {
                 return Ok(entry);
             }

@@ -5,6 +5,7 @@ mod crashes;
 mod disks;
 mod network;
 mod peers;
+mod remnants;
 mod silence;
 mod strangers;
 

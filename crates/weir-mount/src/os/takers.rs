@@ -1,0 +1,37 @@
+//! The threads that take requests from the kernel.
+//!
+//! The kernel queues a RELEASE before `close` returns, and hands requests out in order. But the
+//! thread that has taken it may be held up for any time, while another serves the next call.
+
+use std::time::Duration;
+
+use super::proc_file;
+
+/// Far more processor time than any one request takes, in clock ticks.
+const AMPLE_TICKS: u64 = 2;
+
+/// Returns once every request that had been taken before this call has reached its handler.
+pub async fn caught_up() {
+    let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let mut behind: Vec<(u32, u64)> = threads
+        .filter_map(|thread| thread.file_name().to_str()?.parse().ok())
+        .filter_map(|tid| Some((tid, busy_taker(tid)? + AMPLE_TICKS)))
+        .collect();
+    while !behind.is_empty() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        behind.retain(|&(tid, enough)| busy_taker(tid).is_some_and(|ticks| ticks < enough));
+    }
+}
+
+/// The processor time of a thread that takes requests, unless it is asleep and waiting for one.
+fn busy_taker(tid: u32) -> Option<u64> {
+    let stat = proc_file(tid, "stat")?;
+    let (number, rest) = stat.split_once("(fuser-")?.1.split_once(") ")?;
+    number.parse::<u32>().ok()?;
+    // The fields after the thread's name are numbered from 3 in proc(5).
+    let fields: Vec<&str> = rest.split(' ').collect();
+    let ticks = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
+    let is_reading = |call: String| call.starts_with(&format!("{} ", libc::SYS_read));
+    let is_idle = fields[0] == "S" && proc_file(tid, "syscall").is_none_or(is_reading);
+    Some(ticks(14)? + ticks(15)?).filter(|_| !is_idle)
+}
