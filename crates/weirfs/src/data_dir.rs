@@ -2,15 +2,17 @@
 
 use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
+use weir_net::NodeSpec;
 
 use crate::text;
 
 const FILE_NAME: &str = "lock";
+const SERVED_NAME: &str = "discarded";
 
 /// Held until it is dropped or the process ends.
 pub struct Lock {
@@ -44,10 +46,42 @@ pub fn holder(data_dir: &Path) -> Option<Pid> {
 pub fn wipe(data_dir: &Path) -> Result<()> {
     weir_node::discard(data_dir)
         .with_context(|| format!("cannot empty {}", text::path(data_dir)))?;
-    for name in [crate::task::SOCKET_NAME, FILE_NAME] {
+    for name in [crate::task::SOCKET_NAME, SERVED_NAME, FILE_NAME] {
         let _ = std::fs::remove_file(data_dir.join(name));
     }
     crate::task::preload::uninstall(data_dir);
     let _ = std::fs::remove_dir(data_dir);
     Ok(())
+}
+
+/// Leaves word in the cluster's folder that an absent node's files are discarded. Its old catalog
+/// could otherwise win an election in the cluster that is founded next.
+pub fn condemn(cluster_dir: &Path, node: &NodeSpec) -> Result<()> {
+    let path = sentence_path(cluster_dir, node);
+    write_durably(&path, fastrand::u64(..).to_string().as_bytes())
+        .with_context(|| format!("cannot leave word for {} in {}", node.name, text::path(&path)))
+}
+
+/// Empties a node's `data_dir`, once for each time that it was condemned. The caller holds its lock.
+pub fn serve_sentence(cluster_dir: &Path, node: &NodeSpec) -> Result<()> {
+    let served = node.data_dir.join(SERVED_NAME);
+    let sentence = match std::fs::read(sentence_path(cluster_dir, node)) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+        sentence => sentence?,
+    };
+    if std::fs::read(&served).ok().as_ref() != Some(&sentence) {
+        weir_node::discard(&node.data_dir)?;
+        write_durably(&served, &sentence)?;
+    }
+    Ok(())
+}
+
+fn sentence_path(cluster_dir: &Path, node: &NodeSpec) -> PathBuf {
+    cluster_dir.join(format!("discarded-{}", node.id.0))
+}
+
+fn write_durably(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    std::fs::write(path, bytes)?;
+    File::open(path)?.sync_all()?;
+    File::open(path.with_file_name("."))?.sync_all()
 }

@@ -50,16 +50,24 @@ pub async fn run(dir: &Path, Args { discard }: Args) -> Result<()> {
     for (node, error) in &failures {
         eprintln!("weir: {} did not stop cleanly: {error:#}", node.name);
     }
-    summarize(&survey, &failures, discard);
+    let is_whole = summarize(&survey, &failures, discard);
     let elsewhere =
         || survey.nodes.iter().filter(|node| here.iter().all(|local| local.id != node.spec.id));
     let stopped: Vec<_> = elsewhere()
         .filter(|node| node.state == NodeState::Down)
         .map(|node| &node.spec.name)
         .collect();
+    if discard {
+        let is_wiped = |node: &&Seen| {
+            node.vitals.is_ok() && failures.iter().all(|(failed, _)| failed.id != node.spec.id)
+        };
+        for node in elsewhere().filter(|node| !is_wiped(node)) {
+            data_dir::condemn(&client.cluster.dir, &node.spec)?;
+        }
+    }
     if discard && !stopped.is_empty() {
         eprintln!(
-            "weir: {} were not running; run this on their hosts too, unless you have",
+            "weir: {} were not running, and discard their files when next started from this folder; if their hosts have their own copies of it, run this there too",
             text::some_of(stopped)
         );
     }
@@ -77,6 +85,7 @@ pub async fn run(dir: &Path, Args { discard }: Args) -> Result<()> {
         discard || !failures.iter().any(|(_, error)| error.is::<Refused>()),
         "not every file was saved"
     );
+    ensure!(is_whole, "files were lost, or may have been");
     Ok(())
 }
 
@@ -126,7 +135,8 @@ async fn tell<'n>(
     join_all(nodes.iter().map(tell)).await.into_iter().flatten().collect()
 }
 
-fn summarize(survey: &Survey, failures: &[(&NodeSpec, anyhow::Error)], discard: bool) {
+/// Returns false if a committed file may be gone that was not meant to go.
+fn summarize(survey: &Survey, failures: &[(&NodeSpec, anyhow::Error)], discard: bool) -> bool {
     let (files, running) = (survey.files(), survey.answering().count());
     if files.unsaved > 0 {
         let fate = if discard { "and are gone" } else { "and will be after `weir up`" };
@@ -141,13 +151,15 @@ fn summarize(survey: &Survey, failures: &[(&NodeSpec, anyhow::Error)], discard: 
         format!("Stopped {}", text::count(running, "node"))
     };
     if discard {
-        return println!("{stopped}. All files are discarded.");
+        println!("{stopped}. All files are discarded.");
+        return files.unsaved == 0;
     }
     let silent = survey.nodes.iter().filter(|node| node.vitals.is_err()).map(|node| &node.spec);
     let absent: Vec<_> =
         silent.chain(failures.iter().map(|(node, _)| *node)).map(|node| &node.name).collect();
     let was_clean = running == 0 && survey.nodes.iter().all(|node| node.state == NodeState::Down);
-    if absent.len() > 1 && !was_clean {
+    let is_doubtful = absent.len() > 1 && !was_clean;
+    if is_doubtful {
         eprintln!(
             "weir: {} saved nothing, so files that only they held in memory are lost",
             text::some_of(absent)
@@ -171,4 +183,5 @@ fn summarize(survey: &Survey, failures: &[(&NodeSpec, anyhow::Error)], discard: 
         ),
         None => println!("{stopped}."),
     }
+    !is_doubtful && files.lost == 0
 }

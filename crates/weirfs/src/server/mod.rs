@@ -53,6 +53,8 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let spec = this_node(&cluster, args.name.as_deref())?.clone();
     let options = args.options.or_remembered(&cluster.dir)?;
     let _lock = data_dir::lock(&spec.data_dir)?;
+    data_dir::serve_sentence(&cluster.dir, &spec)
+        .context("cannot discard this node's old files")?;
     logs::install(
         options.log_format.unwrap_or(logs::Format::Text),
         args.log_file,

@@ -69,7 +69,7 @@ fn down_says_so_when_dead_nodes_may_have_taken_files() {
     write_files(&cluster, 0, "f", 3);
     let before = pids(&cluster);
     cluster.kill_together(&[0, 1]);
-    assert_says(&cluster.weir(&["down"]).stderr, &["n1, n2 saved nothing"]);
+    assert_says(&cluster.weir(&["down"]).fails(), &["n1, n2 saved nothing"]);
     assert_nothing_is_left(&cluster, &before);
 }
 
@@ -282,4 +282,23 @@ fn bad_flags_are_refused_before_anything_is_made() {
         assert_says(&weir(&sandbox, line).fails(), &[cause]);
         assert!(!sandbox.root().join(".weir").exists(), "{line}");
     }
+}
+
+#[test]
+fn down_fails_if_it_discards_what_save_to_never_got() {
+    let cluster = night();
+    fs::write(cluster.root().join("results"), "in the way").unwrap();
+    cluster.task(0, "image", "mkdir images; echo sky > images/1").succeeds();
+    assert_says(&cluster.weir(&["down", "--discard"]).fails(), &["could not be copied", "lost"]);
+}
+
+#[test]
+fn a_host_that_missed_a_discard_brings_nothing_back() {
+    let cluster = Cluster::builder(WEIR, "").separate_networks().start();
+    write_files(&cluster, 0, "old", 3);
+    cluster.kill(0);
+    cluster.weir(&["down", "--discard"]).succeeds();
+    (0..3).for_each(|node| cluster.spawn_node(node, &[]));
+    (0..3).for_each(|node| cluster.wait_up(node));
+    assert_eq!(cluster.shell(1, "ls").succeeds(), "");
 }
