@@ -66,7 +66,12 @@ impl Reading<'_> {
         let is_whole = |attempt: &Attempt| attempt.may_be_committed(history, now_ns);
         // The kernel splits a large read, or one through its cache, and returns the pieces that came
         // before an error. That is no end only if the next read and the close both report the error.
-        let is_cut_short = (wanted >= SPLIT_BYTES || attempts.at(&handle.path).any(is_whole))
+        let is_cut_short = (wanted >= SPLIT_BYTES
+            || self
+                .fitting
+                .iter()
+                .map(|&id| attempts.get(id))
+                .any(|a| is_written(a) && is_whole(a)))
             && matches!(later, [read, close] if read.errno().and(close.errno()).is_some());
         let ends = *length == 0
             || (*length < wanted && !(streams && rule == Rule::Short) && !is_cut_short)

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::io::AsyncWriteExt;
@@ -18,8 +19,8 @@ fn folder(cluster: &Cluster) -> weir_net::Cluster {
     weir_net::Cluster::load(&cluster.folder()).unwrap()
 }
 
-/// Includes frames of many lengths, whose bodies start with each of twelve tags from `first_tag` on.
-fn nonsense(first_tag: u8) -> Vec<Vec<u8>> {
+/// Includes frames of many lengths, whose bodies start with each of `tags`.
+fn nonsense(tags: Range<u8>) -> Vec<Vec<u8>> {
     let mut rng = fastrand::Rng::with_seed(41);
     let mut noise = |length| Vec::from_iter((0..length).map(|_| rng.u8(..)));
     let mut samples = vec![
@@ -30,7 +31,7 @@ fn nonsense(first_tag: u8) -> Vec<Vec<u8>> {
         [&[0x16, 3, 1, 0x40, 0, 1, 0xff, 0xff, 0xff][..], &noise(1 << 20)].concat(),
     ];
     for length in [1, 2, 3, 9, 40, 300, 70_000, 1 << 30, u32::MAX] {
-        for tag in first_tag..first_tag + 12 {
+        for tag in tags.clone() {
             samples.push([&length.to_le_bytes()[..], &[tag], &noise(2000)].concat());
         }
     }
@@ -44,7 +45,7 @@ fn strangers_are_refused_in_bounded_memory() {
     let before = trial.cluster.resident_bytes(0);
 
     let mut callers: Vec<_> = (0..500).map(|_| TcpStream::connect(&address).unwrap()).collect();
-    for sample in nonsense(0) {
+    for sample in nonsense(0..12) {
         let mut caller = TcpStream::connect(&address).unwrap();
         caller.set_write_timeout(Some(Duration::from_millis(100))).unwrap();
         let _ = caller.write_all(&sample);
@@ -103,8 +104,10 @@ fn a_peer_that_sends_nonsense_is_dropped_in_bounded_memory() {
         let net = Net::new(&folder, Some(folder.nodes[3].id)).unwrap();
         let mut held = Vec::new();
         // On the commands' lane, a low tag alone is no nonsense: it may well be an order to stop.
-        for (lane, first_tag) in [(Lane::Catalog, 0), (Lane::Data, 0), (Lane::Admin, 100)] {
-            for sample in nonsense(first_tag) {
+        // Those from 8 to 12 only ask about a path.
+        let admin = [(Lane::Admin, 8..13), (Lane::Admin, 100..112)];
+        for (lane, tags) in [(Lane::Catalog, 0..12), (Lane::Data, 0..12)].into_iter().chain(admin) {
+            for sample in nonsense(tags) {
                 let mut conn = net.dial(folder.nodes[0].id, lane).await.unwrap();
                 let send = async { conn.write_all(&sample).await.and(conn.flush().await) };
                 let _ = tokio::time::timeout(Duration::from_millis(100), send).await;
