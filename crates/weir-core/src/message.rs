@@ -177,8 +177,8 @@ pub(crate) enum ToHolder {
 /// Finding out whether a group has lost its majority for good.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Roll {
-    /// Rules are wanted only if they are newer than this version.
-    Call { nonce: u64, rules_version: u64 },
+    /// Rules and nodes are wanted only if they are newer than these.
+    Call { nonce: u64, rules_version: u64, last_node: NodeId },
     /// Without a report, the sender's part in the group has changed too lately.
     Answer { nonce: u64, report: Option<Box<Report>> },
     /// The receiver seems to be the one to re-form the group, and should ask every node.

@@ -35,6 +35,8 @@ pub(crate) struct Report {
     pub version: u64,
     /// For the root group: the latest rules, if they are newer than the caller's.
     pub rules: Option<Rules>,
+    /// Nodes that were added too lately for the caller to know.
+    pub added: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +68,7 @@ pub(crate) struct Rolls {
 struct Call {
     nonce: u64,
     rules_version: u64,
+    last_node: NodeId,
     started_at: Duration,
     asked_at: Duration,
     /// A narrow call asks only where seats should be, to spare a large cluster most wide ones.
@@ -83,13 +86,14 @@ impl Rolls {
         group: GroupId,
         is_wide: bool,
         nodes: BTreeSet<NodeId>,
-        rules_version: u64,
+        (rules_version, last_node): (u64, NodeId),
         out: &mut Outbox,
     ) {
         if self.calls.get(&group).is_none_or(|call| is_wide && !call.is_wide) {
             let mut call = Call {
                 nonce: out.rng.u64(..),
                 rules_version,
+                last_node,
                 started_at: out.now,
                 asked_at: out.now,
                 is_wide,
@@ -114,8 +118,11 @@ impl Rolls {
         let call =
             self.calls.get_mut(&group).filter(|call| call.nonce == nonce && !call.is_over)?;
         call.is_over = report.is_none() || out.since(call.started_at) >= CALL_LIMIT;
+        let report = report?;
+        let added = report.added.iter().filter(|node| !call.reports.contains_key(node));
+        call.silent.extend(added.filter(|_| call.is_wide));
         call.silent.remove(&from);
-        call.reports.insert(from, report?);
+        call.reports.insert(from, report);
         if call.is_over || !call.silent.is_empty() {
             return None;
         }
@@ -155,7 +162,8 @@ impl Rolls {
 
 impl Call {
     fn ask(&mut self, group: GroupId, out: &mut Outbox) {
-        let call = Roll::Call { nonce: self.nonce, rules_version: self.rules_version };
+        let Self { nonce, rules_version, last_node, .. } = *self;
+        let call = Roll::Call { nonce, rules_version, last_node };
         self.silent.iter().for_each(|&node| out.send(node, Body::Roll(group, call.clone())));
     }
 

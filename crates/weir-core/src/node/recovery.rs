@@ -8,7 +8,7 @@ use crate::consensus::Seat;
 use crate::group::Group;
 use crate::message::{Body, Roll};
 use crate::roll::{QUIET_FOR, Remains, Report};
-use crate::{GroupId, Incarnation, MAX_VOTERS, NodeId, Rules, Standing};
+use crate::{GroupId, Incarnation, MAX_VOTERS, NodeId, Roster, Rules, Standing};
 
 impl Core {
     /// Calls the roll of each group whose leader this node has long been without.
@@ -28,17 +28,28 @@ impl Core {
 
     fn call_roll(&mut self, id: GroupId, is_wide: bool, nodes: Vec<NodeId>) {
         if self.founding.is_founded && self.is_settled_in(id) {
-            let own = self.groups.get(&GroupId::Root).and_then(Group::roster);
-            let is_removed = |node: &NodeId| {
-                let members = [self.roster()].into_iter().chain(own).map(|it| it.members.get(node));
-                members.flatten().any(|member| member.standing == Standing::Removed)
-            };
+            let last_node = self.known_nodes().chain(nodes.iter().copied()).max();
             let mut nodes: BTreeSet<NodeId> =
-                nodes.into_iter().filter(|it| !is_removed(it)).collect();
+                nodes.into_iter().filter(|&node| !self.is_removed(node)).collect();
             nodes.insert(self.out.me);
             let rules_version = self.latest_rules().version.saturating_sub(1);
-            self.rolls.call(id, is_wide, nodes, rules_version, &mut self.out);
+            let known = (rules_version, last_node.unwrap_or(self.out.me));
+            self.rolls.call(id, is_wide, nodes, known, &mut self.out);
         }
+    }
+
+    /// Its view, and what its own seat in the root group has.
+    fn rosters(&self) -> impl Iterator<Item = &Roster> {
+        [self.roster()].into_iter().chain(self.groups.get(&GroupId::Root).and_then(Group::roster))
+    }
+
+    fn known_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.rosters().flat_map(|roster| roster.members.keys()).chain(&self.config.nodes).copied()
+    }
+
+    fn is_removed(&self, node: NodeId) -> bool {
+        let mut members = self.rosters().filter_map(|roster| roster.members.get(&node));
+        members.any(|member| member.standing == Standing::Removed)
     }
 
     /// Whether this node's part in a group can change only by a leader's word. A shard's first
@@ -58,10 +69,11 @@ impl Core {
 
     pub(super) fn on_roll(&mut self, from: NodeId, id: GroupId, message: Roll) {
         match message {
-            Roll::Call { nonce, rules_version } => {
+            Roll::Call { nonce, rules_version, last_node } => {
                 self.founding.close();
-                let report =
-                    self.is_settled_in(id).then(|| Box::new(self.report(id, rules_version)));
+                let report = self
+                    .is_settled_in(id)
+                    .then(|| Box::new(self.report(id, rules_version, last_node)));
                 self.out.send(from, Body::Roll(id, Roll::Answer { nonce, report }));
             }
             Roll::Answer { nonce, report } => {
@@ -72,12 +84,7 @@ impl Core {
                     self.reform(id, remains);
                 }
             }
-            Roll::Urge => {
-                let own = self.groups.get(&GroupId::Root).and_then(Group::roster);
-                let members =
-                    [self.roster()].into_iter().chain(own).flat_map(|it| it.members.keys());
-                self.call_roll(id, true, members.chain(&self.config.nodes).copied().collect());
-            }
+            Roll::Urge => self.call_roll(id, true, self.known_nodes().chain([from]).collect()),
             Roll::Reformed => self.copies.audit_group(id),
         }
     }
@@ -87,7 +94,7 @@ impl Core {
         logged.fold(&self.roster().rules, |a, b| if b.version > a.version { b } else { a })
     }
 
-    fn report(&self, id: GroupId, rules_version: u64) -> Report {
+    fn report(&self, id: GroupId, rules_version: u64, last_node: NodeId) -> Report {
         let group = self.groups.get(&id);
         let mut versions = vec![self.views.highest_version(id), group.map_or(0, Group::clock)];
         if id == GroupId::Root {
@@ -102,6 +109,10 @@ impl Core {
             term: self.client.routes.term(id).max(group.map_or(0, Group::term)),
             version: versions.into_iter().max().unwrap_or(0),
             rules: (id == GroupId::Root && rules.version > rules_version).then(|| rules.clone()),
+            added: self
+                .known_nodes()
+                .filter(|&it| it > last_node && !self.is_removed(it))
+                .collect(),
         }
     }
 
