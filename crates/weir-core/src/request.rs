@@ -252,6 +252,8 @@ pub enum Query {
     Stats(ShardId),
     /// Answered with [`Outcome::Steps`].
     Steps,
+    /// Whether the root group has all its live voters. Answered with [`Outcome::Settled`].
+    RootSettled,
     /// Which of the sender's copies are still wanted.
     Audit(ShardId, Vec<(GenId, Option<Sum>)>),
 }
@@ -267,6 +269,7 @@ pub enum Outcome {
     Located(Option<Located>),
     Stats(Box<ShardStats>),
     Steps(BTreeMap<Arc<str>, StepReport>),
+    Settled(bool),
     Joined(Incarnation),
     /// The audited copies that the sender is not listed as holding.
     Verdicts {
@@ -369,7 +372,7 @@ impl Request {
             Self::Shard(shard, _) | Self::Query(Query::Stats(shard) | Query::Audit(shard, _)) => {
                 GroupId::Shard(*shard)
             }
-            Self::Root(_) | Self::Query(Query::Steps) => GroupId::Root,
+            Self::Root(_) | Self::Query(Query::Steps | Query::RootSettled) => GroupId::Root,
             Self::Query(Query::Sync(topic)) => topic.group(),
             Self::Query(Query::Locate(generation)) => GroupId::Shard(generation.shard()),
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 use weir_core::{GroupId, NodeId, Outcome, Query, Request, ShardId};
 use weir_sim::ms;
-use weir_sim::night::{self, Night};
+use weir_sim::night::{self, Fault, Night};
 use weir_sim::world::{Disk, Setup, Sim, Stop, Weather};
 
 /// Runs `script` on a healthy, working cluster under many seeds, then demands that it comes to rest.
@@ -172,5 +172,39 @@ fn slow_disks_keep_what_they_acknowledged_through_a_power_cut() {
         voters[1..].iter().for_each(|&node| night.start(node));
         night.sim.sleep(ms(8000)).await;
         night.start(voters[0]);
+    });
+}
+
+#[test]
+fn a_cluster_that_calls_itself_healthy_can_lose_another_node() {
+    scenario(4, 1, async |night| {
+        wipe(night, &[NodeId(1)]);
+        night.start(NodeId(1));
+        night.sim.sleep(ms(30)).await;
+        night.recover().await;
+        night.destroy(NodeId(0), Stop::PowerCut);
+    });
+}
+
+#[test]
+fn a_roll_call_reaches_a_node_that_the_heir_has_never_heard_of() {
+    scenario(3, 1, async |night| {
+        night.sim.world().ledger.may_forget = true;
+        night.sim.world().pause(NodeId(0));
+        night.sim.world().network.cut(NodeId(1), NodeId(0));
+        night.sim.world().network.cut(NodeId(2), NodeId(0));
+        night.sim.sleep(ms(3000)).await;
+        night.inflict(Fault::AddNode, NodeId(0)).await;
+        night.sim.world().network.cut(NodeId(3), NodeId(0));
+        night.sim.sleep(ms(3000)).await;
+        night.sim.world().pause(NodeId(3));
+        wipe(night, &[NodeId(1), NodeId(2)]);
+        night.sim.world().heal_cuts();
+        night.sim.world().resume(NodeId(0));
+        night.start_all().await;
+        night.sim.sleep(ms(20_000)).await;
+        let is_waiting = night.sim.with(|world| world.serving_as(NodeId(0)).is_none());
+        assert!(is_waiting, "it went on without the node that has the latest log");
+        night.sim.world().resume(NodeId(3));
     });
 }

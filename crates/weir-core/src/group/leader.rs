@@ -263,7 +263,7 @@ impl Leader {
                         Request::Query(Query::Sync(topic)) => machine.version(topic),
                         _ => 0,
                     };
-                    let answer = self.query(&ask, machine, around);
+                    let answer = self.query(&ask, replica, machine, around);
                     self.reply(
                         node,
                         Reply { id: ask.id, answer, version, names: Vec::new() },
@@ -274,11 +274,20 @@ impl Leader {
         }
     }
 
-    fn query(&self, ask: &Ask, machine: &Machine, around: &Around<'_>) -> Answer {
+    fn query(
+        &self,
+        ask: &Ask,
+        replica: &Replica,
+        machine: &Machine,
+        around: &Around<'_>,
+    ) -> Answer {
         match (&ask.request, &machine.state, ask.sender) {
             (Request::Query(Query::Sync(_)), ..) => Ok(Outcome::Done),
             (Request::Query(Query::Steps), State::Root(root), _) => {
                 Ok(Outcome::Steps(root.step_reports()))
+            }
+            (Request::Query(Query::RootSettled), State::Root(root), _) => {
+                Ok(Outcome::Settled(self.seats.are_settled(replica, &root.roster)))
             }
             (Request::Query(Query::Locate(id)), State::Shard(shard), _) => {
                 Ok(Outcome::Located(shard.locate(*id)))
@@ -287,7 +296,8 @@ impl Leader {
                 shard.audit(holder, copies)
             }
             (Request::Query(Query::Stats(_)), State::Shard(shard), _) => {
-                let settled = self.seats.are_settled() && shard.is_following(around.views.roster());
+                let roster = around.views.roster();
+                let settled = self.seats.are_settled(replica, roster) && shard.is_following(roster);
                 Ok(Outcome::Stats(Box::new(shard.stats(settled))))
             }
             _ => Err(Refusal::Invalid("the query went to the wrong group".into())),

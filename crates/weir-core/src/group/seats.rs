@@ -37,6 +37,7 @@ pub(super) struct Seats {
     /// What was applied at the last tick. A learner that has it has caught up.
     applied: u64,
     announced_at: Duration,
+    /// Whether no change was called for at the last tick.
     settled: bool,
 }
 
@@ -55,9 +56,12 @@ impl Seats {
         self.heard.insert(seat, (out.now, speaker));
     }
 
-    /// Whether the group had all the live voters that it can have, at the last tick.
-    pub fn are_settled(&self) -> bool {
+    /// Whether the group has all the live voters that it can have.
+    pub fn are_settled(&self, replica: &Replica, roster: &Roster) -> bool {
+        let voters = replica.voters();
         self.settled
+            && voters.len() >= roster.staying().count().min(MAX_VOTERS)
+            && voters.iter().all(|&seat| self.is_present(seat, roster))
     }
 
     pub fn tick(&mut self, group: GroupId, replica: &mut Replica, around: &mut Around<'_>) {
@@ -82,10 +86,7 @@ impl Seats {
                 tracing::debug!(?group, ?change, "changing seats");
                 replica.change_seats(change);
             }
-            None => {
-                self.settled =
-                    learners.is_empty() && voters.iter().all(|&seat| self.is_present(seat, roster))
-            }
+            None => self.settled = learners.is_empty(),
         }
         self.applied = replica.applied();
 

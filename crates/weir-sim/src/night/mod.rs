@@ -268,6 +268,9 @@ impl Night {
                 other => return Err(format!("{shard:?} says {other:?}")),
             }
         }
+        if self.ask(Request::Query(Query::RootSettled)).await != Ok(Outcome::Settled(true)) {
+            return Err("the root group is short of a voter".into());
+        }
         // A seat on a node that is gone is one fault less that the group can bear.
         let wanted = roster.staying().count().min(5);
         roster.seats.get(&GroupId::Root).ok_or("the root group's seats are not known")?;
