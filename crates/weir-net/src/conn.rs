@@ -50,6 +50,16 @@ impl Conn {
         }
     }
 
+    /// Has the current runtime watch the socket, in place of the one that accepted it.
+    pub fn move_here(&mut self) -> io::Result<()> {
+        let tcp = match self {
+            Self::Plain(tcp) => tcp,
+            Self::Tls(tls) => tls.get_mut().0.get_mut(),
+        };
+        *tcp = TcpStream::from_std(SockRef::from(&*tcp).try_clone()?.into())?;
+        Ok(())
+    }
+
     pub(crate) fn encrypted(mut tls: TlsStream<BufReader<TcpStream>>) -> Self {
         match &mut tls {
             TlsStream::Client(tls) => tls.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BYTES)),

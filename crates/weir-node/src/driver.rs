@@ -1,7 +1,7 @@
 //! The one task that polls the core and carries out its effects.
 //!
 //! Having one keeps effects in order, and lets inputs that arrive together share a poll. It costs
-//! no hop: a task that is woken from a worker runs next on that worker.
+//! no hop, since it shares a thread with the links.
 
 use std::pin::pin;
 use std::sync::Arc;

@@ -83,7 +83,8 @@ impl Node {
 
         let (tasks, to_core) = (Tasks::new(), shell.clone());
         let tell = move |input| to_core.input(input);
-        let links = Links::new(net.clone(), tasks.clone(), tell.clone());
+        let catalog = tasks.on_one_thread("catalog")?;
+        let links = Links::new(net.clone(), catalog.clone(), tell.clone());
         let persisted = move |batch| tell(Input::Persisted { batch });
         let log = Log::start(&log_dir, owner, records, persisted)?;
         let data = Data::start(store.clone(), &copies, net.clone(), shell.clone());
@@ -99,7 +100,7 @@ impl Node {
             (Lane::Data, Some(peer)) => served.0.data.accept(peer, conn),
             (Lane::Admin, _) | (_, None) => admin(served.clone(), conn),
         }));
-        node.spawn(node.clone().drive());
+        catalog.spawn(node.clone().drive());
         node.spawn(node.clone().report_progress());
         Ok(node)
     }

@@ -98,6 +98,7 @@ impl Links {
     }
 
     async fn receive(&self, from: NodeId, mut conn: Conn) -> io::Result<()> {
+        conn.move_here()?;
         // A node that was added later is in no folder or roster until its join has been answered.
         self.net.learn(from, &read_frame::<String>(&mut conn, MAX_ADDRESS_BYTES).await?);
         if let Some(link) = self.outgoing.lock().get(&from) {
