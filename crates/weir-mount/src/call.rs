@@ -16,7 +16,7 @@ use crate::callers::{Callers, Process};
 use crate::calls::Listing;
 use crate::error::{Error, ErrorLog, Logged, Result, Why};
 use crate::handles::{Handle, Table};
-use crate::inodes::{Detour, Inodes, Link, Place};
+use crate::inodes::{Detour, Inodes, Link, Place, Want};
 use crate::waits::{Awaited, Waiter, Waiters};
 use crate::write::Draft;
 
@@ -218,6 +218,11 @@ impl Call {
         drop(self.take_detour());
         self.process().detours.lock().push((self.tid, detour));
         Error::plain(libc::ESTALE)
+    }
+
+    /// As [`Call::detour`], where the path that the kernel is walking is not known.
+    pub fn detour_anywhere(&self, want: Want) -> Error {
+        self.detour(Detour { path: Detour::ANYWHERE.into(), want, fetched: None })
     }
 
     pub fn take_detour(&self) -> Option<Detour> {

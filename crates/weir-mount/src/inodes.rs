@@ -23,6 +23,7 @@ use weir_node::Reader;
 use crate::error::{Error, Result};
 use crate::handles::OpenFile;
 use crate::locks::Locks;
+use crate::shortcuts::Shortcuts;
 
 pub(crate) const ROOT: u64 = 1;
 
@@ -49,6 +50,10 @@ pub(crate) struct Link {
 impl Link {
     pub fn place(&self) -> Place {
         self.last_seen.lock().0.clone()
+    }
+
+    pub fn dir(&self) -> DirId {
+        self.last_seen.lock().0.dir
     }
 
     pub fn path(&self) -> Name {
@@ -91,6 +96,7 @@ pub(crate) struct Dir {
     pub parent_inode: u64,
     /// One streamed listing's own, so that it may wait while it holds the kernel's lock.
     pub private: bool,
+    pub crowd: crate::calls::Crowd,
 }
 
 pub(crate) struct FileNode {
@@ -125,6 +131,11 @@ pub(crate) enum Pretence {
     Exists,
     /// Its caller will `open` it next.
     Waits,
+    /// It is missing, and the `open` that follows is to create it.
+    Creating {
+        dir: DirId,
+        mode: u16,
+    },
 }
 
 /// What makes two LOOKUPs share a node id.
@@ -159,6 +170,10 @@ pub(crate) enum Want {
     /// A new id, with the size that a writer sees.
     Rewrite,
     List,
+    /// A placeholder to create the file through, and if it exists by then, as `Write`.
+    Create {
+        mode: u16,
+    },
 }
 
 struct Slot {
@@ -172,14 +187,27 @@ pub(crate) struct Inodes {
     keys: DashMap<Key, u64>,
     links: Arc<DashMap<u64, Weak<Link>>>,
     next: AtomicU64,
+    pub shortcuts: Shortcuts,
 }
 
 impl Inodes {
     pub fn new() -> Self {
-        let root = Dir { id: DirId::ROOT, link: None, parent_inode: ROOT, private: false };
+        let root = Dir {
+            id: DirId::ROOT,
+            link: None,
+            parent_inode: ROOT,
+            private: false,
+            crowd: Default::default(),
+        };
         let root = Slot { inode: Arc::new(Inode::Dir(root)), lookups: u64::MAX, key: None };
         let slots = DashMap::from_iter([(ROOT, root)]);
-        Self { slots, keys: DashMap::new(), links: Arc::default(), next: (ROOT + 1).into() }
+        Self {
+            slots,
+            keys: DashMap::new(),
+            links: Arc::default(),
+            next: (ROOT + 1).into(),
+            shortcuts: Shortcuts::default(),
+        }
     }
 
     pub fn get(&self, id: u64) -> Result<Arc<Inode>> {
@@ -211,12 +239,24 @@ impl Inodes {
         self.keys.insert(key, id);
     }
 
+    /// Gives a placeholder's id to the file that has taken its place.
+    pub fn replace(&self, id: u64, inode: Inode) {
+        if let Some(mut slot) = self.slots.get_mut(&id) {
+            slot.inode = Arc::new(inode);
+        }
+    }
+
     pub fn forget(&self, id: u64, lookups: u64) {
         let unused = self.slots.remove_if_mut(&id, |_, slot| {
             slot.lookups = slot.lookups.saturating_sub(lookups);
             slot.lookups == 0
         });
-        self.drop_key(unused.and_then(|(_, slot)| slot.key), id);
+        let Some((_, Slot { inode, key, .. })) = unused else { return };
+        self.drop_key(key, id);
+        if let &Inode::Dir(Dir { id: dir, .. }) = &*inode {
+            drop(inode);
+            self.shortcuts.forget(dir);
+        }
     }
 
     fn drop_key(&self, key: Option<Key>, id: u64) {
@@ -267,6 +307,16 @@ impl Dir {
 
     pub fn path(&self) -> Name {
         self.link.as_ref().map(|link| link.path()).unwrap_or_default()
+    }
+}
+
+impl Detour {
+    /// No path starts with a slash.
+    pub const ANYWHERE: &str = "/";
+
+    /// With `Want::Read`, a detour to anywhere only records that the kernel's one retry is used up.
+    pub fn leads_to(&self, path: &Name) -> bool {
+        self.path == *path || self.want != Want::Read && *self.path == *Self::ANYWHERE.as_bytes()
     }
 }
 

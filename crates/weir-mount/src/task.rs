@@ -85,6 +85,8 @@ pub(crate) struct Work {
     /// False where many processes may hide behind it, so that every look is a first one.
     remembers: bool,
     synced: Mutex<HashSet<DirId>>,
+    /// The directories whose names it has checked, after the kernel may have skipped them.
+    checked: Mutex<HashSet<DirId>>,
     ledger: Mutex<Ledger>,
 }
 
@@ -101,9 +103,9 @@ struct Ledger {
 impl Work {
     fn new(step: Option<Arc<str>>, rank: u8, totals: Arc<Totals>, remembers: bool) -> Arc<Self> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
-        let (key, (prefixes, synced, ledger)) =
+        let (key, (prefixes, synced, checked, ledger)) =
             (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
-        Arc::new(Self { key, step, rank, totals, prefixes, remembers, synced, ledger })
+        Arc::new(Self { key, step, rank, totals, prefixes, remembers, synced, checked, ledger })
     }
 
     pub fn lone(totals: Arc<Totals>, remembers: bool) -> Arc<Self> {
@@ -115,11 +117,23 @@ impl Work {
     }
 
     pub fn note_synced(&self, dir: DirId) {
-        let mut synced = self.synced.lock();
-        if synced.len() == DIRECTORIES_REMEMBERED {
-            synced.clear();
+        self.remember(&self.synced, dir);
+    }
+
+    pub fn has_checked(&self, dir: DirId) -> bool {
+        self.checked.lock().contains(&dir)
+    }
+
+    pub fn note_checked(&self, dir: DirId) {
+        self.remember(&self.checked, dir);
+    }
+
+    fn remember(&self, dirs: &Mutex<HashSet<DirId>>, dir: DirId) {
+        let mut dirs = dirs.lock();
+        if dirs.len() == DIRECTORIES_REMEMBERED {
+            dirs.clear();
         }
-        synced.extend(self.remembers.then_some(dir));
+        dirs.extend(self.remembers.then_some(dir));
     }
 
     /// The counter that a [`Reader`] raises as this task reads an `until-read` file.

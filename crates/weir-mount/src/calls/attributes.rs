@@ -91,11 +91,11 @@ pub(super) fn safe_size(generation: &Generation, safe_bytes: u64) -> u64 {
 impl Call {
     /// `seeks` says that the kernel asks on behalf of a handle, as for `SEEK_END`.
     pub async fn getattr(&self, node_id: u64, seeks: bool) -> Result<Attributes> {
-        match &*self.fs.inodes.get(node_id)? {
+        match &*self.reached(node_id).await? {
             Inode::Dir(dir) => self.stat_dir(dir).await,
             Inode::Symlink(link) => self.stat_link(link).await,
             Inode::Placeholder(placeholder) => match placeholder.stat {
-                Pretence::Missing => Err(Error::plain(libc::ENOENT)),
+                Pretence::Missing | Pretence::Creating { .. } => Err(Error::plain(libc::ENOENT)),
                 Pretence::Exists => Ok(Attributes::of_placeholder(placeholder)),
                 Pretence::Waits => {
                     self.await_entry(&placeholder.path).await?;

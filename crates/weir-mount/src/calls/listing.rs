@@ -55,7 +55,7 @@ impl Item {
 
 impl Call {
     pub async fn opendir(&self, node_id: u64) -> Result<u64> {
-        let (node, inode) = (&self.fs.node, self.fs.inodes.get(node_id)?);
+        let (node, inode) = (&self.fs.node, self.reached(node_id).await?);
         let (dir, path) = match &*inode {
             Inode::Dir(dir) => (Some(dir), self.path_of(dir).await?),
             Inode::Placeholder(placeholder) => (None, placeholder.path.clone()),

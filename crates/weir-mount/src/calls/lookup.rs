@@ -1,6 +1,7 @@
 //! LOOKUP: which node id a caller gets for a name. It never waits for a writer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_core::{DirId, Entry, Generation, Kind, Name, State};
 
@@ -9,7 +10,7 @@ use super::habits::UNKNOWN_SIZE;
 use crate::awaiting::{Walk, walk};
 use crate::call::Call;
 use crate::error::{Error, Result};
-use crate::inodes::{Dir, Inode, Key, Link, Place, Role, Want};
+use crate::inodes::{Detour, Dir, Inode, Key, Link, Place, Placeholder, Pretence, Role, Want};
 use crate::waits::Awaited;
 
 const MAX_NAME_BYTES: usize = 255;
@@ -17,14 +18,25 @@ const MAX_NAME_BYTES: usize = 255;
 pub(crate) struct Found {
     pub node_id: u64,
     pub attributes: Attributes,
+    /// How long the kernel may remember the name.
+    pub life: Duration,
 }
 
 impl Call {
     pub async fn lookup(&self, parent: u64, name: Name) -> Result<Found> {
+        self.look_up(parent, name).await.inspect_err(|_| {
+            // The `open` that was to create a file has ended here.
+            self.process().detours.lock().retain(|(tid, detour)| {
+                *tid != self.tid || !matches!(detour.want, Want::Create { .. })
+            });
+        })
+    }
+
+    async fn look_up(&self, parent: u64, name: Name) -> Result<Found> {
         if name.len() > MAX_NAME_BYTES {
             return Err(Error::plain(libc::ENAMETOOLONG));
         }
-        let parent = self.fs.inodes.get(parent)?;
+        let parent = self.reached(parent).await?;
         let (dir, parent_inode) = match &*parent {
             Inode::Dir(dir) => (Ok(dir.id), dir.inode()),
             Inode::Placeholder(placeholder) => {
@@ -39,13 +51,30 @@ impl Call {
             },
             Err(missing) => missing.join(&name),
         };
-        let is_writing = self.take_detour().is_some_and(|detour| detour.want == Want::Write);
-        let placeholder = if is_writing { None } else { self.placeholder(path).await };
+        let placeholder = match (self.take_detour(), dir) {
+            (None, _) => self.placeholder(path).await,
+            // It is kept for the OPEN, since the kernel may ask more than once before that.
+            (Some(detour @ Detour { want: Want::Create { mode }, .. }), Ok(dir))
+                if detour.path == path =>
+            {
+                drop(self.detour(detour));
+                Some(Placeholder { path, is_dir: false, stat: Pretence::Creating { dir, mode } })
+            }
+            (Some(Detour { want, .. }), _) => {
+                // A CREATE that follows must know that the kernel's one retry is used up.
+                drop(self.detour_anywhere(Want::Read));
+                match want {
+                    Want::Write | Want::Create { .. } => None,
+                    _ => self.placeholder(path).await,
+                }
+            }
+        };
         let placeholder = placeholder.ok_or_else(|| Error::plain(libc::ENOENT))?;
         let attributes = Attributes::of_placeholder(&placeholder);
-        let key = Some(Key::Placeholder(placeholder.clone()));
+        let is_shared = !matches!(placeholder.stat, Pretence::Creating { .. });
+        let key = is_shared.then(|| Key::Placeholder(placeholder.clone()));
         let node_id = self.fs.inodes.look_up(key, || Inode::Placeholder(placeholder));
-        Ok(Found { node_id, attributes })
+        Ok(Found { node_id, attributes, life: Duration::ZERO })
     }
 
     /// A name's place in a directory, and what is there.
@@ -92,8 +121,9 @@ impl Call {
     pub fn found(&self, place: Place, entry: &Entry, parent_inode: u64) -> Found {
         let want = {
             let detours = self.process().detours.lock();
-            let mine =
-                detours.iter().find(|(tid, detour)| *tid == self.tid && detour.path == place.path);
+            let mine = detours
+                .iter()
+                .find(|(tid, detour)| *tid == self.tid && detour.leads_to(&place.path));
             let current = entry.file().map(|file| file.current.id);
             mine.map(|(_, detour)| match (detour.want, &detour.fetched) {
                 (Want::Read, fetched)
@@ -101,22 +131,28 @@ impl Call {
                 {
                     Want::Follow
                 }
+                (Want::Create { .. }, _) => Want::Write,
                 (want, _) => want,
             })
         };
         let link = self.fs.inodes.link(place, entry);
         let mut attributes = Attributes::of(entry);
         let shared = Some(Key::Entry(entry.inode));
+        let mut life = Duration::ZERO;
         let node_id = match &entry.kind {
             &Kind::Dir(id) => {
                 let private = want == Some(Want::List);
-                let dir = Dir { id, link: Some(link), parent_inode, private };
+                if !private {
+                    life = self.fs.inodes.shortcuts.life(id, &link);
+                }
+                let dir =
+                    Dir { id, link: Some(link), parent_inode, private, crowd: Default::default() };
                 self.fs.inodes.look_up(shared.filter(|_| !private), || Inode::Dir(dir))
             }
             Kind::Symlink(_) => self.fs.inodes.look_up(shared, || Inode::Symlink(link)),
             Kind::File(file) => self.file_id(link, &file.current, want, &mut attributes.size),
         };
-        Found { node_id, attributes }
+        Found { node_id, attributes, life }
     }
 
     /// Also sets the size that the kernel will go by until it asks again.

@@ -2,6 +2,7 @@
 
 mod attributes;
 mod close;
+mod crowding;
 mod habits;
 mod listing;
 mod lookup;
@@ -15,6 +16,7 @@ mod setattr;
 mod write;
 
 pub(crate) use attributes::{Attributes, BLOCK_BYTES, FileKind, size_shown};
+pub(crate) use crowding::Crowd;
 pub(crate) use listing::Listing;
 pub(crate) use lookup::Found;
 pub(crate) use open::{Access, Opened};

@@ -18,7 +18,7 @@ use crate::write::{Hold, Origin, Terms, committed_bytes};
 impl Call {
     /// A name's place in a directory that is about to change.
     pub async fn new_place(&self, parent: u64, name: Name) -> Result<Place> {
-        let dir = match &*self.fs.inodes.get(parent)? {
+        let dir = match &*self.reached(parent).await? {
             Inode::Dir(dir) => dir.id,
             Inode::Placeholder(placeholder) if placeholder.stat == Pretence::Exists => {
                 self.wait(&name, Awaited::Cluster, self.make_real(&placeholder.path)).await??
@@ -167,6 +167,8 @@ impl Call {
         self.removed(&to, replaced.as_ref().filter(|replaced| replaced.inode != entry.inode));
         if let Kind::Dir(_) = entry.kind {
             self.follow_directory(&from.path, &to.path);
+            // Other nodes' kernels may remember the old name.
+            tokio::time::sleep(crate::shortcuts::LONGEST_LIFE).await;
         }
         Ok(())
     }

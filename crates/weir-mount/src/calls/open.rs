@@ -1,6 +1,7 @@
 //! OPEN and CREATE.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use weir_core::Name;
 
@@ -9,7 +10,7 @@ use super::{Attributes, Found};
 use crate::call::Call;
 use crate::error::{Error, Result, Why};
 use crate::handles::{Content, Handle, OpenFile};
-use crate::inodes::{Detour, FileNode, Inode, Key, Role, Want};
+use crate::inodes::{Detour, FileNode, Inode, Key, Place, Placeholder, Pretence, Role, Want};
 use crate::waits::Awaited;
 use crate::write::{Hold, Origin};
 
@@ -50,13 +51,22 @@ pub(crate) struct Opened {
 
 impl Call {
     pub async fn open(&self, node_id: u64, access: Access) -> Result<Opened> {
+        if let Inode::Placeholder(Placeholder { path, stat, .. }) = &*self.fs.inodes.get(node_id)?
+            && let &Pretence::Creating { dir, mode } = stat
+        {
+            drop(self.take_detour());
+            let place = Place { dir, name: path.split().1.into(), path: path.clone() };
+            if let Some(opened) = self.create_in_open(node_id, place, mode, access).await? {
+                return Ok(opened);
+            }
+        }
         let inode = self.fs.inodes.get(node_id)?;
         let (node, path) = match &*inode {
             Inode::File(node) => (Some(node), node.link.path()),
             Inode::Placeholder(placeholder) => (None, placeholder.path.clone()),
             _ => return Err(Error::plain(libc::EISDIR)),
         };
-        let detour = self.take_detour().filter(|detour| detour.path == path);
+        let detour = self.take_detour().filter(|detour| detour.leads_to(&path));
         let (is_retry, fetched) = (detour.is_some(), detour.and_then(|detour| detour.fetched));
         let opening = Opening { call: self, access, node_id, node, is_retry, fetched };
         opening.run(path).await
@@ -69,8 +79,12 @@ impl Call {
         mode: u16,
         access: Access,
     ) -> Result<(Found, Opened)> {
-        drop(self.take_detour());
+        let is_retry = self.take_detour().is_some();
         let place = self.new_place(parent, name).await?;
+        if self.is_crowded(parent, access) && !is_retry {
+            let want = Want::Create { mode };
+            return Err(self.detour(Detour { path: place.path, want, fetched: None }));
+        }
         let hold = match self.start(&place, &place, Origin::New { mode }).await {
             // Another node made it after the kernel had looked.
             Err(Error { why: Why::Plain(libc::EEXIST), .. }) if access.0 & libc::O_EXCL == 0 => {
@@ -85,6 +99,12 @@ impl Call {
         let attributes = Attributes { size: 0, ..Attributes::of(&link.last_entry()) };
         let make = || Inode::file(link.clone(), Role::Private, None);
         let node_id = self.fs.inodes.look_up(Some(Key::Draft(draft.id)), make);
+        let opened = self.open_created(node_id, &hold, access)?;
+        Ok((Found { node_id, attributes, life: Duration::ZERO }, opened))
+    }
+
+    pub(super) fn open_created(&self, node_id: u64, hold: &Hold, access: Access) -> Result<Opened> {
+        let draft = hold.draft().clone();
         let Inode::File(node) = &*self.fs.inodes.get(node_id)? else {
             return Err(Error::plain(libc::ESTALE));
         };
@@ -92,8 +112,8 @@ impl Call {
             draft.release(&hold.pen(self.process()));
         }
         let file = node.attach(node_id, Content::Draft(draft));
-        let handle = self.new_handle(file, Some(&hold).filter(|_| access.may_write()));
-        Ok((Found { node_id, attributes }, Opened { handle, direct: true, keep_cache: false }))
+        let handle = self.new_handle(file, Some(hold).filter(|_| access.may_write()));
+        Ok(Opened { handle, direct: true, keep_cache: false })
     }
 
     pub fn new_handle(&self, file: Arc<OpenFile>, writes: Option<&Hold>) -> u64 {

@@ -10,7 +10,7 @@ use crate::inodes::{FileNode, Inode};
 
 impl Call {
     pub async fn access(&self, node_id: u64, wanted: u16) -> Result<()> {
-        match self.fs.inodes.get(node_id)?.as_ref() {
+        match self.reached(node_id).await?.as_ref() {
             Inode::Placeholder(_) => self.getattr(node_id, false).await.map(drop),
             Inode::File(node) => self.permit(node.link.last_entry().meta.mode, wanted),
             Inode::Dir(_) | Inode::Symlink(_) => Ok(()),
@@ -19,7 +19,7 @@ impl Call {
 
     /// weir's own two attributes. Asking never waits for a commit.
     pub async fn getxattr(&self, node_id: u64, name: &[u8]) -> Result<Vec<u8>> {
-        let inode = self.fs.inodes.get(node_id)?;
+        let inode = self.reached(node_id).await?;
         let (state, safe_bytes) = match &*inode {
             Inode::Placeholder(_) => return Err(Error::plain(libc::ENOENT)),
             Inode::File(node) if name == weir_preload::board::WATCH.to_bytes() => {

@@ -27,7 +27,7 @@ impl Call {
         handle: Option<u64>,
         changes: Changes,
     ) -> Result<Attributes> {
-        let inode = self.fs.inodes.get(node_id)?;
+        let inode = self.reached(node_id).await?;
         let (uid, gid) = self.fs.owner;
         let is_given_away = changes.uid.unwrap_or(uid) != uid || changes.gid.unwrap_or(gid) != gid;
         // root's `tar x` and `cp -p` would otherwise fail on every file.

@@ -5,7 +5,6 @@ mod requests;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::task::{Context, Waker};
 use std::time::{Duration, SystemTime};
 
 use fuser::{
@@ -18,7 +17,7 @@ use crate::call::{Call, Fs};
 use crate::calls::{Attributes, BLOCK_BYTES, FileKind, Opened};
 use crate::error::Result;
 
-/// Answers depend on the caller, so the kernel may keep none of them.
+/// Answers depend on the caller, so the kernel may keep none of them, but see `shortcuts`.
 const NO_CACHING: &Duration = &Duration::ZERO;
 /// The most that a kernel with default settings puts in one request.
 const MAX_WRITE_BYTES: u32 = 1 << 20;
@@ -82,11 +81,7 @@ impl Edge {
 
     /// Runs a handler on this thread as far as it goes without waiting, and the rest elsewhere.
     fn run(&self, handler: impl Future<Output = ()> + Send + 'static) {
-        let _runtime = self.0.runtime.enter();
-        let mut handler = Box::pin(handler);
-        if handler.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            self.0.runtime.spawn(handler);
-        }
+        crate::eager::start(&self.0.runtime, handler);
     }
 }
 

@@ -42,7 +42,7 @@ impl Call {
     fn entry(&self, reply: ReplyEntry, found: Result<Found>) {
         self.answer(reply, found, |reply, found| {
             let attr = self.file_attr(found.attributes, Some(found.node_id));
-            reply.entry(NO_CACHING, &attr, Generation(0));
+            reply.entry_with_ttls(NO_CACHING, &found.life, &attr, Generation(0));
         });
     }
 

@@ -100,7 +100,7 @@ impl Draft {
             state: watch::Sender::new(state),
         });
         fs.drafts.insert(draft.id, draft.clone());
-        fs.runtime.spawn(draft.clone().follow(fs.clone()));
+        crate::eager::start(&fs.runtime, draft.clone().follow(fs.clone()));
         Hold(draft)
     }
 

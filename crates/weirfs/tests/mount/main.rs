@@ -1,5 +1,6 @@
 //! What programs see through the mounts of a real cluster.
 
+mod busy;
 mod calls;
 mod directories;
 mod kernel;
