@@ -308,7 +308,7 @@ impl Group {
                 break;
             }
         }
-        for message in self.replica.take_outgoing(around.out) {
+        for message in self.replica.outgoing.drain(..) {
             let to = message.to.node();
             let message = ToVoter::Raft { speaker: around.incarnation, message: Box::new(message) };
             around.out.send(to, Body::Voter(self.id, message));
