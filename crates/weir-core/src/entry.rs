@@ -117,10 +117,6 @@ pub struct DirInfo {
     pub removed_at: u64,
     /// The files that its directory rule counts.
     pub tally: Tally,
-    /// The only node that may add names, and so may answer creates before they are logged.
-    pub lessee: Option<Incarnation>,
-    /// Something is waiting for that lease to end.
-    pub recalled: bool,
 }
 
 /// Files by state. A freed file counts as committed.

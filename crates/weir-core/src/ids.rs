@@ -96,11 +96,6 @@ impl DirId {
 }
 
 impl GenId {
-    /// The inode number of a new file, which its home must know before the log does.
-    pub fn inode(self) -> u64 {
-        1 << 63 | self.home.ordinal() << 36 | self.serial >> 16
-    }
-
     /// The shard that decides its fate.
     pub const fn shard(self) -> ShardId {
         ShardId(self.serial as u16)

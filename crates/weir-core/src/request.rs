@@ -105,12 +105,6 @@ pub enum ShardOp {
         generation: GenId,
         path: Name,
     },
-    Lease {
-        dir: DirId,
-    },
-    Unlease {
-        dir: DirId,
-    },
     /// What the protocol itself asks for.
     Upkeep(Upkeep),
 }
@@ -358,8 +352,6 @@ pub enum Refusal {
     Fired,
     #[error("the two directories are in different shards")]
     CrossShard,
-    #[error("its directory is leased")]
-    Leased(DirId),
     #[error("it was changed meanwhile")]
     Changed,
     #[error("it has already failed: {}", .0.cause)]

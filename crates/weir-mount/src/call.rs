@@ -194,7 +194,6 @@ impl Call {
 
     /// What is at a place now.
     pub async fn entry_at(&self, place: &Place) -> Result<Option<Entry>> {
-        self.fs.node.until_logged(place.dir, Some(&place.name)).await;
         self.look(place.dir, &place.path, |view| view.get(&place.name).cloned()).await
     }
 

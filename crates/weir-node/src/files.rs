@@ -19,7 +19,6 @@ use crate::{Node, wall_ns};
 pub struct Writer {
     node: Node,
     writing: Writing,
-    logged: crate::leases::Logged,
 }
 
 /// An open generation. While a clone lives, the catalog's decision reaches its reads.
@@ -58,35 +57,9 @@ impl Node {
         let shell = &self.0.shell;
         let generation = shell.when_serving(|core| core.new_generation(dir)).await;
         let writing = self.0.data.create(generation, shape, rank);
-        let claim = self.claim(dir, &name, generation.home).await;
-        let is_early = claim.is_certain && over == Over::Nothing && moved_from.is_none();
         let create = Create { dir, name, generation, shape, meta, over, moved_from };
-        let writer = Writer { node: self.clone(), writing, logged: claim.logged.subscribe() };
-        let (node, (tell, answer)) = (self.clone(), oneshot::channel());
-        self.spawn(async move {
-            let answer = node.call(Request::Shard(dir.shard(), ShardOp::Create(create))).await;
-            if answer.is_ok() {
-                node.0.shell.input(Input::Holding { generation, sum: None });
-                node.0.created.notify_one();
-            } else {
-                node.0.data.discard(generation);
-            }
-            drop(claim);
-            drop(tell.send(answer));
-        });
-        if is_early {
-            let (holders, read_by) = Default::default();
-            let current = Generation {
-                id: generation,
-                shape,
-                state: State::Growing,
-                holders,
-                read_by,
-                saved: false,
-            };
-            let kind = weir_core::Kind::File(weir_core::File { current, previous: None });
-            return Ok((writer, Entry { inode: generation.inode(), version: 0, meta, kind }));
-        }
+        let (_, answer) = shell.submit(Request::Shard(dir.shard(), ShardOp::Create(create)));
+        let writer = Writer { node: self.clone(), writing };
         let mut creating = Creating { writer, answer: Some(answer) };
         let entry = creating.finish().await?;
         Ok((creating.writer.clone(), entry))
@@ -150,7 +123,15 @@ impl Creating {
     async fn finish(&mut self) -> Result<Entry, Refusal> {
         let answer = self.answer.as_mut().ok_or(Refusal::Retired)?.await;
         self.answer = None;
-        answer.unwrap_or(Err(Refusal::Retired)).and_then(entry_of)
+        let (node, generation) = (&self.writer.node.0, self.writer.id());
+        let entry = answer.unwrap_or(Err(Refusal::Retired)).and_then(entry_of);
+        if entry.is_ok() {
+            node.shell.input(Input::Holding { generation, sum: None });
+            node.created.notify_one();
+        } else {
+            node.data.discard(generation);
+        }
+        entry
     }
 }
 
@@ -211,13 +192,7 @@ impl Writer {
         self.fail(cause.clone()).await.err().unwrap_or(Refusal::Invalid(cause))
     }
 
-    /// Returns once its create has been answered.
-    pub async fn logged(&self) {
-        let _ = self.logged.clone().changed().await;
-    }
-
     async fn log(&self, op: ShardOp) -> Answer {
-        self.logged().await;
         self.node.call(Request::Shard(self.id().shard(), op)).await
     }
 }

@@ -7,7 +7,6 @@ mod attract;
 mod clock;
 mod driver;
 mod files;
-mod leases;
 mod links;
 mod log;
 mod names;

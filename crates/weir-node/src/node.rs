@@ -40,7 +40,6 @@ pub(crate) struct Parts {
     pub data: Data,
     pub store: Store,
     pub saves: Saves,
-    pub leases: crate::leases::Leases,
     /// A file has started to grow.
     pub created: Notify,
     tasks: Tasks,
@@ -92,7 +91,7 @@ impl Node {
         let (saves, created) = (Saves::default(), Notify::new());
         #[rustfmt::skip]
         let node = Self(Arc::new(Parts {
-            shell, links, log, data, store, saves, leases: Default::default(), created, tasks, net, cluster, spec, data_dir,
+            shell, links, log, data, store, saves, created, tasks, net, cluster, spec, data_dir,
         }));
 
         let served = node.clone();
@@ -164,7 +163,7 @@ impl Node {
 
     /// Retries until there is an answer. Dropping the future stops a query, but not a change.
     pub async fn call(&self, request: Request) -> Answer {
-        self.call_past_leases(request).await
+        self.0.shell.call(request).await
     }
 
     /// Returns once this node's view has everything that was logged before the call.

@@ -143,15 +143,6 @@ impl Shard {
         }
         if old.floors != self.following.floors {
             self.retire(output);
-            let floors = &self.following.floors;
-            let is_retired =
-                |who: &mut Incarnation| floors.get(&who.node()).is_some_and(|it| *who < it.1);
-            for (&id, dir) in &mut self.dirs {
-                if dir.info.lessee.take_if(is_retired).is_some() {
-                    dir.info.recalled = false;
-                    self.touched.push(id);
-                }
-            }
         }
         Ok(())
     }

@@ -115,23 +115,7 @@ impl Shard {
         output: &mut Output,
     ) -> Answer {
         let member = sender.ok_or(Refusal::Retired);
-        self.respect_lease(sender, &op)?;
         match op {
-            ShardOp::Lease { dir } => {
-                let info = &mut self.dirs.get_mut(&dir).ok_or(Refusal::NotFound)?.info;
-                if info.fired {
-                    return Err(Refusal::Fired);
-                }
-                info.lessee = sender;
-                self.touched.push(dir);
-            }
-            ShardOp::Unlease { dir } => {
-                let info = &mut self.dirs.get_mut(&dir).ok_or(Refusal::NotFound)?.info;
-                if info.lessee == sender {
-                    (info.lessee, info.recalled) = (None, false);
-                    self.touched.push(dir);
-                }
-            }
             ShardOp::LinkDir { dir, name, meta, child } => {
                 return self.link(dir, name, meta, Kind::Dir(child), output);
             }
@@ -177,27 +161,6 @@ impl Shard {
             ShardOp::Upkeep(Upkeep::Fire { dir, .. }) => self.fire(dir),
         }
         Ok(Outcome::Done)
-    }
-
-    /// Refuses what could make a lessee's create fail, and recalls the lease.
-    fn respect_lease(&mut self, sender: Option<Incarnation>, op: &ShardOp) -> Result<(), Refusal> {
-        let (dir, exempt) = match *op {
-            ShardOp::LinkDir { dir, .. }
-            | ShardOp::Symlink { dir, .. }
-            | ShardOp::Lease { dir }
-            | ShardOp::Create(crate::Create { dir, .. })
-            | ShardOp::Rename(crate::Rename { to_dir: dir, .. }) => (dir, sender),
-            ShardOp::DropDir { dir } | ShardOp::SetPath { dir, .. } => (dir, None),
-            _ => return Ok(()),
-        };
-        match self.dirs.get_mut(&dir) {
-            Some(Dir { info, .. }) if info.lessee.is_some() && info.lessee != exempt => {
-                info.recalled = true;
-                self.touched.push(dir);
-                Err(Refusal::Leased(dir))
-            }
-            _ => Ok(()),
-        }
     }
 
     fn dir(&self, dir: DirId) -> Result<&Dir, Refusal> {
@@ -294,10 +257,8 @@ impl Shard {
                 DirCommit::Files { count, .. } => Some(count),
                 DirCommit::Exit | DirCommit::After(_) => None,
             });
-            let is_met = info.tally.is_quiet()
+            info.fired |= info.tally.is_quiet()
                 && wanted.is_some_and(|wanted| info.tally.committed >= wanted);
-            info.fired |= is_met && info.lessee.is_none();
-            info.recalled |= is_met && info.lessee.is_some();
         }
         self.index.account_dir(&self.rules.pipeline, id, info);
         dir.version = output.version;
@@ -310,8 +271,7 @@ impl Shard {
             .get_mut(&id)
             .filter(|dir| self.index.unfired.contains(&id) && dir.info.tally.is_quiet())
         {
-            dir.info.recalled = dir.info.lessee.is_some();
-            dir.info.fired = !dir.info.recalled;
+            dir.info.fired = true;
             self.touched.push(id);
         }
     }

@@ -135,7 +135,7 @@ impl Shard {
                 _ => return Err(Refusal::Changed),
             },
             (None, Some(old)) => (old.inode, Meta { mode: old.meta.mode, ..meta }),
-            (None, None) => (id.inode(), meta),
+            (None, None) => (self.new_inode(output), meta),
         };
         if let Some((dir, name)) = source {
             self.replace(dir, &name, None, output);

@@ -132,9 +132,7 @@ impl Call {
     /// `fstat` on a private node id.
     async fn stat_open(&self, file: &OpenFile, seeks: bool) -> Result<Attributes> {
         let size = match file.content() {
-            Content::Draft(draft) => {
-                return Ok(Attributes::of_link(&file.link, &file.link.last_entry()).of_draft(&draft));
-            }
+            Content::Draft(draft) => return Ok(self.stat_link(&file.link).await?.of_draft(&draft)),
             Content::Reader(reader) => self.size_for_reader(file, &reader, seeks).await?,
             Content::Unreadable(_) => {
                 file.hides_errors.fetch_or(self.asker().await == Asker::Fortran, Relaxed);

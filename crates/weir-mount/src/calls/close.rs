@@ -61,7 +61,6 @@ impl Call {
             self.serving(&path).await?;
             synced = self.wait(&path, Awaited::SecondCopy, draft.writer.sync()).await?;
         }
-        self.wait(&path, Awaited::Cluster, draft.writer.logged()).await?;
         draft.failure().map_or(synced.map_err(Why::from), Err).map_err(|why| why.at(&path))
     }
 }

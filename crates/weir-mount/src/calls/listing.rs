@@ -75,7 +75,6 @@ impl Call {
             self.await_entry(&path).await?;
             return Err(again());
         };
-        node.until_logged(dir.id, None).await;
         let has_fired = self.look(dir.id, &path, |view| view.info().fired).await?;
         let dot = |name: &str, inode| Item { name: name.into(), inode, kind: FileKind::Dir };
         let mut items = vec![dot(".", dir.inode()), dot("..", dir.parent_inode)];

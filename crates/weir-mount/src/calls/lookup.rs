@@ -79,7 +79,6 @@ impl Call {
 
     /// A name's place in a directory, and what is there.
     pub async fn place_in(&self, dir: DirId, name: Name) -> Result<(Place, Option<Entry>)> {
-        self.fs.node.until_logged(dir, Some(&name)).await;
         let seen = self.look(dir, &name, |view| {
             view.info().exists.then(|| (view.info().path.join(&name), view.get(&name).cloned()))
         });

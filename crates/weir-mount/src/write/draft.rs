@@ -349,7 +349,6 @@ impl Draft {
 
     /// Returns if another node deletes it, after which it need not outlive its handles.
     async fn deleted(&self, node: &Node) {
-        self.writer.logged().await;
         let dir = self.link.place().dir;
         let opened = self.link.last_entry().generation(self.id).map(|found| node.open(dir, found));
         match opened {
