@@ -1,7 +1,6 @@
 //! A node's `data_dir`, whose lock says whether its server runs here, and as which process.
 
-use std::fs::{DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -9,7 +8,7 @@ use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 use weir_net::NodeSpec;
 
-use crate::text;
+use crate::{folder, text};
 
 const FILE_NAME: &str = "lock";
 const SERVED_NAME: &str = "discarded";
@@ -23,8 +22,8 @@ pub struct Lock {
 pub fn lock(data_dir: &Path) -> Result<Lock> {
     let shown = text::path(data_dir);
     let open = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(data_dir)?;
-        File::create(data_dir.join(FILE_NAME))
+        folder::make_private(data_dir)?;
+        anyhow::Ok(File::create(data_dir.join(FILE_NAME))?)
     };
     let file = open().with_context(|| format!("cannot use {shown} as the node's data_dir"))?;
     let Err(error) = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) else {

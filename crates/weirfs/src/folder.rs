@@ -1,8 +1,9 @@
 //! Making and editing the cluster's folder.
 
 use std::fs::{DirBuilder, File};
+use std::io::Write;
 use std::net::IpAddr;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use weir_core::{Config, NodeId};
 use weir_net::{Cluster, NodeSpec, Settings};
+use weir_store::Limits;
 
 use crate::commands::check::rules_for_servers;
 use crate::{host, text};
@@ -18,6 +20,8 @@ pub const LEAST_NODES: usize = 3;
 pub const MOST_NODES: usize = 4096;
 const LEAST_MEMORY_BYTES: u64 = 32 << 20;
 const DEFAULT_PORT: u16 = 7744;
+/// For hosts whose cluster folder may be on a shared disk.
+const LOCAL_DISK: &str = "/var/tmp";
 
 /// What `weir up` and `weir init` make a cluster from.
 #[derive(clap::Args)]
@@ -40,12 +44,22 @@ pub struct Recipe {
     /// How many parts the catalog has [default: one for every 16 nodes, from 4 to 64]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     shards: Option<u16>,
-    /// A folder on each host's own disk, for spill and the catalog [default: the cluster's folder]
+    /// A folder on each host's own disk, for spill and the catalog [default: the cluster's folder, or
+    /// /var/tmp with a host file or in a job]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
     /// The folder in which each node gets a mount of its name [default: in the cluster's folder]
     #[arg(long, value_name = "DIR")]
     mount_dir: Option<PathBuf>,
+    /// Mount at this same path on every host. It must be on the hosts' own disks
+    #[arg(long, value_name = "DIR", conflicts_with = "mount_dir")]
+    mount: Option<PathBuf>,
+}
+
+/// What the hosts of a new cluster have said about themselves.
+pub struct Site {
+    pub limits: Limits,
+    pub shares_a_machine: bool,
 }
 
 /// Where a node is to run: `[NAME=]HOST[:PORT]`.
@@ -60,47 +74,67 @@ impl Recipe {
         self.pipeline.as_deref().map(rules_for_servers).transpose()
     }
 
-    /// Makes a cluster in `dir` with one node for each of `places`.
-    pub fn create(&self, dir: &Path, places: Vec<Place>, rules: Option<String>) -> Result<Cluster> {
-        let count = places.len();
+    pub fn check_count(nodes: usize) -> Result<()> {
         ensure!(
-            count >= LEAST_NODES,
+            nodes >= LEAST_NODES,
             "a cluster needs at least {LEAST_NODES} nodes to survive the loss of one"
         );
-        ensure!(count <= MOST_NODES, "a cluster has at most {MOST_NODES} nodes");
+        ensure!(nodes <= MOST_NODES, "a cluster has at most {MOST_NODES} nodes");
+        Ok(())
+    }
+
+    /// Where hosts that are launched from here will spill.
+    pub fn disk(&self) -> Result<PathBuf> {
+        Ok(std::path::absolute(self.data_dir.as_deref().unwrap_or(LOCAL_DISK.as_ref()))?)
+    }
+
+    /// Makes a cluster in `dir` with one node for each of `places`. Without a `site`, the hosts are
+    /// taken to be like this one.
+    pub fn create(
+        &self,
+        dir: &Path,
+        places: Vec<Place>,
+        rules: Option<String>,
+        site: Option<Site>,
+    ) -> Result<Cluster> {
+        Self::check_count(places.len())?;
         let dir = &std::path::absolute(dir)?;
+        // Two clusters may be given the same scratch folder.
+        let scratch = format!("weir-{:08x}", fastrand::u32(..));
+        let home = site.as_ref().map_or(dir.clone(), |_| Path::new(LOCAL_DISK).join(&scratch));
         let data_dirs = match &self.data_dir {
-            // Two clusters may be given the same scratch folder.
-            Some(parent) => {
-                std::path::absolute(parent)?.join(format!("weir-{:08x}", fastrand::u32(..)))
-            }
-            None => dir.join("data"),
+            Some(parent) => std::path::absolute(parent)?.join(&scratch),
+            None => home.join("data"),
         };
-        let mounts = self.mount_dir.as_deref().map_or(Ok(dir.join("mnt")), std::path::absolute)?;
+        let mounts = self.mount.as_deref().or(self.mount_dir.as_deref());
+        let mounts = mounts.map_or(Ok(home.join("mnt")), std::path::absolute)?;
+        let is_one_path = self.mount.is_some()
+            || self.mount_dir.is_none() && site.as_ref().is_some_and(|site| !site.shares_a_machine);
         ensure!(
-            !mounts.starts_with(&data_dirs),
-            "--mount-dir must be outside {}",
+            !(mounts.starts_with(&data_dirs) || is_one_path && data_dirs.starts_with(&mounts)),
+            "the mounts must be apart from {}",
             text::path(&data_dirs)
         );
         let sharing = places.iter().filter(|place| place.host() == places[0].host()).count();
-        let limits = weir_store::default_limits(&data_dirs, sharing);
+        ensure!(
+            !is_one_path || sharing == 1 && !site.as_ref().is_some_and(|site| site.shares_a_machine),
+            "nodes that share a host need a mount each; use --mount-dir in place of --mount"
+        );
+        let limits =
+            site.map_or_else(|| weir_store::default_limits(&data_dirs, sharing), |site| site.limits);
         let mut settings = Settings {
-            memory_bytes: limits.memory_bytes,
+            memory_bytes: limits.memory_bytes.max(LEAST_MEMORY_BYTES),
             spill_bytes: limits.spill_bytes,
             encryption: true,
             timeout_ms: Settings::DEFAULT_TIMEOUT_MS,
-            shards: Config::default_shards(count),
+            shards: Config::default_shards(places.len()),
         };
         self.amend(&mut settings);
         let inside = |folder: &Path| folder.strip_prefix(dir).unwrap_or(folder).to_owned();
-        let mut nodes = Vec::new();
+        let (mounts, data_dirs, mut nodes) = (inside(&mounts), inside(&data_dirs), Vec::new());
         for (index, place) in places.into_iter().enumerate() {
-            nodes.push(place.into_node(
-                NodeId(index as u16),
-                &nodes,
-                &inside(&mounts),
-                &inside(&data_dirs),
-            ));
+            let node = place.into_node(NodeId(index as u16), &nodes, &mounts, &data_dirs);
+            nodes.push(if is_one_path { NodeSpec { mount: mounts.clone(), ..node } } else { node });
         }
         Ok(Cluster::create(dir, settings, nodes, rules.unwrap_or_default())?)
     }
@@ -125,7 +159,8 @@ impl Recipe {
         };
         ensure!(
             all_under(&self.data_dir, |node| &node.data_dir)
-                && all_under(&self.mount_dir, |node| &node.mount),
+                && all_under(&self.mount_dir, |node| &node.mount)
+                && all_under(&self.mount, |node| &node.mount),
             "this cluster's nodes keep their folders; to use others, make a new cluster with --cluster"
         );
         Ok(())
@@ -137,8 +172,14 @@ impl Place {
         Self { name: None, address }
     }
 
-    fn host(&self) -> &str {
-        self.address.rsplit_once(':').map_or("", |(host, _)| host)
+    pub fn host(&self) -> &str {
+        host_in(&self.address)
+    }
+
+    /// The name that was given, or else the host's unless that is an IP address.
+    pub fn own_name(&self) -> Option<&str> {
+        let host = Some(self.host()).filter(|host| is_name(host) && host.parse::<IpAddr>().is_err());
+        self.name.as_deref().or(host)
     }
 
     /// Adds a node here to `cluster`, with its folders beside those of the last node.
@@ -162,14 +203,8 @@ impl Place {
         mounts: &Path,
         data_dirs: &Path,
     ) -> NodeSpec {
-        let host = self.host();
-        let is_usable = is_name(host)
-            && host.parse::<IpAddr>().is_err()
-            && others.iter().all(|node| node.name != host);
-        let name = self
-            .name
-            .clone()
-            .unwrap_or_else(|| if is_usable { host.into() } else { format!("n{}", id.0 + 1) });
+        let is_free = |name: &&str| self.name.is_some() || others.iter().all(|node| node.name != *name);
+        let name = self.own_name().filter(is_free).map_or_else(|| format!("n{}", id.0 + 1), Into::into);
         NodeSpec {
             id,
             mount: mounts.join(&name),
@@ -195,8 +230,47 @@ impl FromStr for Place {
             Err(_) if host.contains(':') && !host.ends_with(']') => host.into(),
             Err(_) => format!("{host}:{DEFAULT_PORT}"),
         };
+        let bare = host_in(&address);
+        ensure!(
+            is_name(bare) || bare.parse::<IpAddr>().is_ok(),
+            "{} is no host's name or address; a user's name goes in ssh's configuration",
+            text::safe(bare)
+        );
         Ok(Self { name: name.map(Into::into), address })
     }
+}
+
+pub fn host_in(address: &str) -> &str {
+    address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']))
+}
+
+/// Whether `folder` is one that weir has named, in a place that other users can write to.
+pub fn is_scratch(folder: &Path) -> bool {
+    let number = folder.file_name().and_then(|name| name.to_str()?.strip_prefix("weir-"));
+    number.is_some_and(|number| number.len() == 8 && u32::from_str_radix(number, 16).is_ok())
+}
+
+/// Makes `dir` and its missing parents for their owner only.
+pub fn make_private(dir: &Path) -> Result<()> {
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
+    made.with_context(|| format!("cannot make the folder {}", text::path(dir)))?;
+    // Another user who saw its name on one host could have made it first on the next.
+    for scratch in dir.ancestors().filter(|folder| is_scratch(folder)) {
+        let is_ours = scratch.symlink_metadata()?.uid() == rustix::process::geteuid().as_raw();
+        ensure!(is_ours, "{} belongs to another user", text::path(scratch));
+    }
+    Ok(())
+}
+
+/// Replaces a file in one step, with one that only its owner can read.
+pub fn write(path: &Path, content: &str) -> Result<()> {
+    let write = || {
+        let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
+        file.write_all(content.as_bytes())?;
+        file.as_file().sync_all()?;
+        anyhow::Ok(drop(file.persist(path)?))
+    };
+    write().with_context(|| format!("cannot write {}", text::path(path)))
 }
 
 /// Names become parts of paths and of command lines.
@@ -208,8 +282,7 @@ fn is_name(name: &str) -> bool {
 /// Keeps other commands from changing the cluster until it is dropped. A folder that is read-only
 /// cannot be changed, and needs no lock.
 pub fn lock(dir: &Path) -> Result<Option<File>> {
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
-    made.with_context(|| format!("cannot make the cluster's folder {}", text::path(dir)))?;
+    make_private(dir)?;
     Ok(File::create(dir.join("lock")).ok().filter(|file| file.lock().is_ok()))
 }
 

@@ -87,6 +87,9 @@ enum Command {
     Completions(manual::CompletionsArgs),
     /// Write the man pages
     Man(manual::ManArgs),
+    /// Do on this host what `weir up` on another asks
+    #[command(hide = true)]
+    OnHost,
 }
 
 fn main() -> ExitCode {
@@ -125,6 +128,7 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Drain(args) => client(members::drain(dir, args)),
         Command::Doctor(args) => client(doctor::run(dir, args)),
         Command::Completions(args) => client(async { manual::completions(args) }),
+        Command::OnHost => client(launch::remote::agent::run()),
         Command::Man(args) => manual::man(args),
     }
     .map(|()| ExitCode::SUCCESS)

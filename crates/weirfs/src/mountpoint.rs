@@ -3,9 +3,9 @@
 //! Were it ever a bare folder, a program could write into it and take that for success. So a dead
 //! server's mount stays and gives errors, and a stopped server leaves a link that leads nowhere.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -86,7 +86,7 @@ fn exchange(mounted: &Path, link: &Path) -> io::Result<()> {
     Ok(std::thread::scope(|scope| scope.spawn(out_of_sight).join()).unwrap_or(Err(Errno::IO))?)
 }
 
-fn clear(path: &Path) -> Result<()> {
+pub fn clear(path: &Path) -> Result<()> {
     uncover(path)?;
     // A folder that holds files, or that an administrator provided, may stay.
     let _ = fs::remove_dir(path);
@@ -99,8 +99,7 @@ fn staging_path(path: &Path) -> PathBuf {
 
 fn mount_on_empty<T>(path: &Path, mount: impl FnOnce(&Path) -> io::Result<T>) -> Result<T> {
     let shown = text::path(path);
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    made.with_context(|| format!("cannot make the mount's folder {shown}"))?;
+    crate::folder::make_private(path)?;
     let folder = File::open(path)?;
     // Through the descriptor, this still sees the folder once the mount covers it.
     let check_empty = || {

@@ -11,6 +11,7 @@ use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, NodeState, Refused, Seen, Survey};
 use crate::launch::local::Process;
+use crate::launch::remote::Launcher;
 use crate::{data_dir, folder, mountpoint, text};
 
 /// How long `save_to` copies are waited for while none of them finishes.
@@ -51,8 +52,9 @@ pub async fn run(dir: &Path, Args { discard }: Args) -> Result<()> {
         eprintln!("weir: {} did not stop cleanly: {error:#}", node.name);
     }
     let is_whole = summarize(&survey, &failures, discard);
+    let cleared = [clear_dead(&client.cluster, &survey, &here, discard).await?, here].concat();
     let elsewhere =
-        || survey.nodes.iter().filter(|node| here.iter().all(|local| local.id != node.spec.id));
+        || survey.nodes.iter().filter(|node| cleared.iter().all(|gone| gone.id != node.spec.id));
     let stopped: Vec<_> = elsewhere()
         .filter(|node| node.state == NodeState::Down)
         .map(|node| &node.spec.name)
@@ -87,6 +89,21 @@ pub async fn run(dir: &Path, Args { discard }: Args) -> Result<()> {
     );
     ensure!(is_whole, "files were lost, or may have been");
     Ok(())
+}
+
+/// Removes what dead servers have left on hosts that ssh or Slurm can reach, and returns their nodes.
+async fn clear_dead<'s>(
+    cluster: &Cluster,
+    survey: &'s Survey,
+    here: &[&NodeSpec],
+    discard: bool,
+) -> Result<Vec<&'s NodeSpec>> {
+    let Some(launcher) = Launcher::load(&cluster.dir)? else { return Ok(Vec::new()) };
+    // A silent server may hold files that nobody else has.
+    let is_dead = |node: &&Seen| node.state == NodeState::Down || discard && node.vitals.is_err();
+    let dead = survey.nodes.iter().filter(is_dead).map(|node| &node.spec);
+    let dead: Vec<_> = dead.filter(|node| !here.contains(node)).collect();
+    Ok(launcher.clear(cluster, &dead, discard).await)
 }
 
 /// Kills whichever of this host's `nodes` still run, and removes their mounts.

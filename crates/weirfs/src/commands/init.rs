@@ -1,6 +1,6 @@
 //! `weir init`.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::Result;
 
@@ -19,9 +19,6 @@ pub struct Args {
         required = true
     )]
     hosts: Vec<Place>,
-    /// Mount at this same path on every host
-    #[arg(long, value_name = "DIR", conflicts_with = "mount_dir")]
-    mount: Option<PathBuf>,
     #[command(flatten)]
     recipe: Recipe,
     #[command(flatten)]
@@ -29,12 +26,7 @@ pub struct Args {
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {
-    let mut cluster = args.recipe.create(dir, args.hosts, args.recipe.rules()?)?;
-    if let Some(mount) = args.mount {
-        let mount = std::path::absolute(mount)?;
-        cluster.nodes.iter_mut().for_each(|node| node.mount = mount.clone());
-        cluster.save()?;
-    }
+    let cluster = args.recipe.create(dir, args.hosts, args.recipe.rules()?, None)?;
     args.server.remember(&cluster.dir)?;
     let (nodes, dir) = (text::count(cluster.nodes.len(), "node"), text::path(&cluster.dir));
     println!("Made a cluster of {nodes} in {dir}.");

@@ -38,6 +38,7 @@ pub struct Args {
 pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     ensure!((1..=255).contains(&args.step.len()), "a step's name has from 1 to 255 bytes");
     let cluster = Cluster::load(dir)?;
+    refuse_launchers(&cluster, &args.command[0])?;
     let (node, socket) = connect(&cluster, args.node.as_deref())?;
     let mut server = Server { name: &node.name, socket: BufReader::new(socket) };
     let begun: Result<Begun, String> = server.ask(&Begin { step: args.step.clone() })?;
@@ -74,6 +75,16 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         Ending::Exited(code) => code as u8,
         Ending::Signalled(signal) => 128 + signal as u8,
     }))
+}
+
+/// A launcher's processes are not its descendants, so they would quietly be of no step.
+fn refuse_launchers(cluster: &Cluster, program: &OsString) -> Result<()> {
+    let name = Path::new(program).file_name().and_then(|name| name.to_str()).unwrap_or_default();
+    ensure!(
+        !(name == "srun" || matches!(name, "mpirun" | "mpiexec") && !super::up::is_local(cluster)),
+        "what {name} starts would be outside this task; put it first: {name} … weir run --step NAME -- CMD"
+    );
+    Ok(())
 }
 
 /// Says what went wrong, and returns whether nothing did.

@@ -7,8 +7,10 @@ use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Client, Survey};
 use crate::commands::{down, steer};
-use crate::folder::{self, LEAST_NODES, MOST_NODES, Place, Recipe};
+use crate::folder::{self, LEAST_NODES, Place, Recipe};
 use crate::launch::ports::{self, Ports};
+use crate::launch::remote::slurm::Job;
+use crate::launch::remote::{self, Launcher, Means};
 use crate::{data_dir, launch, server, text};
 
 #[derive(clap::Args)]
@@ -22,31 +24,27 @@ pub struct Args {
     #[command(flatten)]
     recipe: Recipe,
     #[command(flatten)]
+    hosts: remote::hosts::Args,
+    #[command(flatten)]
     server: server::Options,
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let rules = args.recipe.rules()?;
     let lock = folder::lock(dir)?;
+    forget_if_its_job_is_over(dir).await?;
     let mut ports = Ports::default();
     let is_new = !Cluster::exists(dir) && args.only.is_empty();
-    let cluster = if is_new {
-        let places =
-            (0..args.nodes.unwrap_or(LEAST_NODES)).map(|_| ports.next(&[]).map(Place::unnamed));
-        args.recipe.create(dir, places.collect::<Result<_>>()?, rules.clone())?
-    } else {
-        revise(Cluster::load(dir)?, &args, rules.as_ref(), &mut ports)?
-    };
+    let cluster = prepare(dir, &args, is_new, rules.as_ref(), &mut ports).await?;
     args.server.remember(&cluster.dir)?;
-    let client = Client::new(cluster)?;
-    let nodes = chosen(&client.cluster, &args.only)?;
+    let (client, launcher) = (Client::new(cluster)?, Launcher::load(dir)?);
+    let nodes = chosen(&client.cluster, &args.only, launcher.is_some())?;
     // Hosts that share the folder start their own nodes at the same time.
-    let lock = lock.filter(|_| is_local(&client.cluster));
-    let started = launch::start_here(&client, &nodes).await;
-    if started.is_err() && is_new {
-        down::clear_here(&nodes, true).await?;
+    let lock = lock.filter(|_| is_local(&client.cluster) || launcher.is_some());
+    match &launcher {
+        Some(launcher) => start_elsewhere(&client, launcher, &nodes, is_new).await?,
+        None => start_here(&client, &nodes, is_new).await?,
     }
-    started?;
     drop((lock, ports));
     if nodes.len() < client.cluster.nodes.len() && lacks_founders(&client).await {
         println!(
@@ -60,11 +58,95 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         steer::put_in_force(&client, rules).await?;
     }
     announce(&client.cluster, &nodes);
+    if let Some(Launcher { by: Means::Slurm(job), .. }) = launcher {
+        println!("The cluster and its files end with job {}. Only save_to copies outlast it.", job.id);
+    }
     Ok(())
 }
 
+/// Makes the cluster's folder, or brings it into line with the flags.
+async fn prepare(
+    dir: &Path,
+    args: &Args,
+    is_new: bool,
+    rules: Option<&String>,
+    ports: &mut Ports,
+) -> Result<Cluster> {
+    let plan = args.hosts.plan(is_new && args.nodes.is_none()).await?;
+    if !is_new {
+        let mut cluster = revise(Cluster::load(dir)?, args, rules, ports).await?;
+        if let Some(plan) = plan {
+            plan.extend(&mut cluster, &args.recipe).await?;
+        }
+        return Ok(cluster);
+    }
+    if let Some(plan) = plan {
+        return plan.create(dir, &args.recipe, rules.cloned()).await;
+    }
+    let places = (0..args.nodes.unwrap_or(LEAST_NODES)).map(|_| ports.next(&[]).map(Place::unnamed));
+    args.recipe.create(dir, places.collect::<Result<_>>()?, rules.cloned(), None)
+}
+
+/// Job after job may be submitted from one folder.
+async fn forget_if_its_job_is_over(dir: &Path) -> Result<()> {
+    let Some(Launcher { by: Means::Slurm(job), .. }) = Launcher::load(dir)? else { return Ok(()) };
+    let current = Job::current();
+    if current.as_ref() == Some(&job) {
+        return Ok(());
+    }
+    if job.is_running().await || is_any_running(&Client::load(dir)?).await {
+        ensure!(
+            current.is_none(),
+            "the cluster in {} belongs to job {}; give this job its own with --cluster",
+            text::path(dir),
+            job.id
+        );
+    } else {
+        remote::forget(dir);
+        server::record::delete_all(dir);
+    }
+    Ok(())
+}
+
+async fn is_any_running(client: &Client) -> bool {
+    Survey::take(client).await.answering().next().is_some()
+}
+
+async fn start_here(client: &Client, nodes: &[&NodeSpec], is_new: bool) -> Result<()> {
+    let started = launch::start_here(client, nodes).await;
+    if started.is_err() && is_new {
+        down::clear_here(nodes, true).await?;
+    }
+    started
+}
+
+/// A new cluster that does not start is taken away, so that other hosts can be tried.
+async fn start_elsewhere(
+    client: &Client,
+    launcher: &Launcher,
+    nodes: &[&NodeSpec],
+    is_new: bool,
+) -> Result<()> {
+    let mut stopped = nodes.to_vec();
+    if !is_new {
+        let survey = Survey::take(client).await;
+        stopped.retain(|node| survey.answering().all(|(running, _)| running.id != node.id));
+    }
+    let started = async {
+        launcher.start(&client.cluster, &stopped).await?;
+        // This finds a firewall between the hosts.
+        if is_new { launch::wait_until_ready(client, nodes).await } else { Ok(()) }
+    };
+    let started = started.await;
+    if started.is_err() && is_new {
+        launcher.clear(&client.cluster, nodes, true).await;
+        remote::forget(&client.cluster.dir);
+    }
+    started
+}
+
 /// Brings an existing cluster's folder into line with the flags.
-fn revise(
+async fn revise(
     mut cluster: Cluster,
     args: &Args,
     rules: Option<&String>,
@@ -72,7 +154,8 @@ fn revise(
 ) -> Result<Cluster> {
     let before = cluster.clone();
     let is_running = |node: &NodeSpec| data_dir::holder(&node.data_dir).is_some();
-    let is_stopped = !cluster.nodes.iter().any(is_running);
+    let is_stopped = !(cluster.nodes.iter().any(is_running)
+        || !is_local(&cluster) && is_any_running(&Client::new(cluster.clone())?).await);
     let is_blank = is_local(&cluster) && !cluster.nodes.iter().any(|node| node.data_dir.exists());
     args.recipe.check_folders(&cluster)?;
     args.recipe.amend(&mut cluster.settings);
@@ -139,11 +222,11 @@ pub fn is_local(cluster: &Cluster) -> bool {
     cluster.nodes.iter().all(|node| ports::is_loopback(&node.address))
 }
 
-fn chosen<'c>(cluster: &'c Cluster, only: &[String]) -> Result<Vec<&'c NodeSpec>> {
+fn chosen<'c>(cluster: &'c Cluster, only: &[String], can_reach_all: bool) -> Result<Vec<&'c NodeSpec>> {
     if !only.is_empty() {
         return only.iter().map(|name| folder::node_named(cluster, name)).collect();
     }
-    let nodes = folder::nodes_here(cluster);
+    let nodes = if can_reach_all { cluster.nodes.iter().collect() } else { folder::nodes_here(cluster) };
     ensure!(
         !nodes.is_empty(),
         "no node has an address of this host; run `weir up` on the nodes' hosts, or name one with --node"
@@ -169,6 +252,11 @@ fn announce(cluster: &Cluster, nodes: &[&NodeSpec]) {
         "{} up, each with {memory} of memory and {spill} of spill",
         text::count(nodes.len(), "node")
     );
+    if let [first, _, ..] = nodes
+        && nodes.iter().all(|node| node.mount == first.mount)
+    {
+        return println!("  {} on {}", text::path(&first.mount), names(nodes));
+    }
     for node in nodes.iter().take(8) {
         println!("  {}  {}", node.name, text::path(&node.mount));
     }
@@ -179,10 +267,5 @@ fn announce(cluster: &Cluster, nodes: &[&NodeSpec]) {
 
 fn parse_nodes(text: &str) -> Result<usize> {
     let count = text.parse()?;
-    ensure!(
-        count >= LEAST_NODES,
-        "a cluster needs at least {LEAST_NODES} nodes to survive the loss of one"
-    );
-    ensure!(count <= MOST_NODES, "a cluster has at most {MOST_NODES} nodes");
-    Ok(count)
+    Recipe::check_count(count).map(|()| count)
 }

@@ -1,7 +1,6 @@
 //! Starting and ending server processes on this host.
 
 use std::fs::{self, DirBuilder, File};
-use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
@@ -19,12 +18,13 @@ use crate::admin::{Ask, Client, Vitals};
 use crate::{data_dir, text};
 
 /// Starts `node` unless it runs, and returns once its server answers. That needs no other node.
-pub async fn start(client: &Client, node: &NodeSpec) -> Result<()> {
+/// A server that `is_kept` is left to the caller to end when its job does.
+pub async fn start(client: &Client, node: &NodeSpec, is_kept: bool) -> Result<()> {
     let mut child = None;
     let mut pause = Duration::from_millis(5);
     loop {
         match (&mut child, data_dir::holder(&node.data_dir)) {
-            (None, None) => child = Some(spawn(&client.cluster, node)?),
+            (None, None) => child = Some(spawn(&client.cluster, node, is_kept)?),
             (Some(child), None) => {
                 if let Some(status) = child.try_wait()? {
                     return Err(last_words(&client.cluster, node)
@@ -46,7 +46,7 @@ pub fn log_path(cluster: &Cluster, node: &NodeSpec, kind: &str) -> PathBuf {
     cluster.dir.join("logs").join(format!("{}.{kind}", node.name))
 }
 
-fn spawn(cluster: &Cluster, node: &NodeSpec) -> Result<Child> {
+fn spawn(cluster: &Cluster, node: &NodeSpec, is_kept: bool) -> Result<Child> {
     let logs = cluster.dir.join("logs");
     let made = DirBuilder::new().recursive(true).mode(0o700).create(&logs);
     let stderr = made.and_then(|()| File::create(log_path(cluster, node, "stderr")));
@@ -54,17 +54,22 @@ fn spawn(cluster: &Cluster, node: &NodeSpec) -> Result<Child> {
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("node").arg("--cluster").arg(&cluster.dir).arg(format!("--name={}", node.name));
     command.arg("--log-file").arg(log_path(cluster, node, "log"));
+    command.args(is_kept.then_some("--kept"));
     command.current_dir("/").stdin(Stdio::null()).stdout(Stdio::null()).stderr(stderr);
-    // SAFETY: `detach` makes two system calls, and neither allocates nor locks.
-    unsafe { command.pre_exec(detach) }.spawn().context("cannot start a server")
+    detach(&mut command).spawn().context("cannot start a server")
 }
 
-/// Leaves the caller's terminal and process group, and lets go of whatever pipes it passed down.
-fn detach() -> io::Result<()> {
-    rustix::process::setsid()?;
-    // SAFETY: this only marks descriptors to be closed by the coming exec.
-    unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
-    Ok(())
+/// Makes `command` leave the caller's terminal and process group, and let go of whatever pipes the
+/// caller was given.
+pub fn detach(command: &mut Command) -> &mut Command {
+    let leave = || {
+        rustix::process::setsid()?;
+        // SAFETY: this only marks descriptors to be closed by the coming exec.
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+        Ok(())
+    };
+    // SAFETY: `leave` makes two system calls, and neither allocates nor locks.
+    unsafe { command.pre_exec(leave) }
 }
 
 /// Why the node's server ended, if it has and said so.

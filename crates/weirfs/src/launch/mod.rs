@@ -2,10 +2,11 @@
 
 pub mod local;
 pub mod ports;
+pub mod remote;
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, ensure};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_net::NodeSpec;
@@ -13,10 +14,12 @@ use weir_net::NodeSpec;
 use crate::admin::{Ask, Client, Survey};
 use crate::text;
 
+const PATIENCE: Duration = Duration::from_secs(45);
+const SILENT: &str = "its server runs but does not answer; if it is paused, resume it or kill it";
+
 /// Starts those of `nodes` that are not running. They must be this host's.
 pub async fn start_here(client: &Client, nodes: &[&NodeSpec]) -> Result<()> {
-    let late = "its server runs but does not answer; if it is paused, resume it or kill it";
-    for_each(nodes, "did not start", late, async |node| local::start(client, node).await).await
+    for_each(nodes, "did not start", SILENT, async |node| local::start(client, node, false).await).await
 }
 
 /// Returns when the mounts of `nodes` work. Their servers must have started, on whatever host.
@@ -43,22 +46,20 @@ pub async fn for_each(
     work: impl AsyncFn(&NodeSpec) -> Result<()>,
 ) -> Result<()> {
     let deadline =
-        Instant::now() + Duration::from_secs(45) + Duration::from_millis(500) * nodes.len() as u32;
+        Instant::now() + PATIENCE + Duration::from_millis(500) * nodes.len() as u32;
     let outcomes = join_all(nodes.iter().map(|node| timeout_at(deadline, work(node)))).await;
-    let mut names = Vec::new();
-    for (node, outcome) in nodes.iter().zip(outcomes) {
-        if let Err(error) = outcome.unwrap_or_else(|_| Err(anyhow!("{late}"))) {
-            eprintln!("weir: {} {failed}: {error:#}", node.name);
-            names.push(&node.name);
-        }
+    let failures = nodes.iter().zip(outcomes).filter_map(|(node, outcome)| {
+        Some((node.name.clone(), outcome.unwrap_or_else(|_| Err(anyhow!("{late}"))).err()?))
+    });
+    name_failures(failures.collect(), &text::count(nodes.len(), "node"), failed)
+}
+
+/// Prints each failure with its cause, and sums them up as an error.
+fn name_failures(failures: Vec<(String, anyhow::Error)>, all: &str, failed: &str) -> Result<()> {
+    for (name, error) in &failures {
+        eprintln!("weir: {name} {failed}: {error:#}");
     }
-    if !names.is_empty() {
-        bail!(
-            "{} of {} {failed}: {}",
-            names.len(),
-            text::count(nodes.len(), "node"),
-            text::some_of(names)
-        );
-    }
+    let names = text::some_of(failures.iter().map(|(name, _)| name));
+    ensure!(failures.is_empty(), "{} of {all} {failed}: {names}", failures.len());
     Ok(())
 }

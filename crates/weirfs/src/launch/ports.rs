@@ -9,8 +9,9 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 use anyhow::{Context, Result};
 
-/// The blocks end below the ports that Linux gives to outgoing connections.
-const BLOCKS: std::ops::Range<u16> = 10_000 / BLOCK_PORTS..32_768 / BLOCK_PORTS;
+/// These end below the ports that Linux gives to outgoing connections.
+pub const RANGE: std::ops::Range<u16> = 10_000..32_768;
+const BLOCKS: std::ops::Range<u16> = RANGE.start / BLOCK_PORTS..RANGE.end / BLOCK_PORTS;
 const BLOCK_PORTS: u16 = 8;
 
 /// Blocks that no other `weir` command will choose until this is dropped.

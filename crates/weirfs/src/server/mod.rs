@@ -4,6 +4,7 @@ mod answers;
 mod logs;
 mod metrics;
 mod options;
+pub mod record;
 mod tasks;
 mod vitals;
 
@@ -31,6 +32,9 @@ pub struct Args {
     /// Log to this file, which is rotated, and not to standard error
     #[arg(long, value_name = "FILE")]
     log_file: Option<PathBuf>,
+    /// Do not heed SIGTERM, which Slurm sends to all of a job at once: the parent will act on it
+    #[arg(long, hide = true)]
+    kept: bool,
     #[command(flatten)]
     options: Options,
 }
@@ -64,7 +68,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let workers = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_WORKERS);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
-    let result = runtime.block_on(serve(cluster, spec, options));
+    let result = runtime.block_on(serve(cluster, spec, options, args.kept));
     if let Err(error) = &result {
         tracing::error!("{}", text::printable(&format!("{error:#}")));
     }
@@ -86,7 +90,7 @@ fn this_node<'c>(cluster: &'c Cluster, name: Option<&str>) -> Result<&'c NodeSpe
     }
 }
 
-async fn serve(cluster: Cluster, spec: NodeSpec, options: Options) -> Result<()> {
+async fn serve(cluster: Cluster, spec: NodeSpec, options: Options, is_kept: bool) -> Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut hangup = signal(SignalKind::hangup())?;
@@ -125,7 +129,7 @@ async fn serve(cluster: Cluster, spec: NodeSpec, options: Options) -> Result<()>
         spec.address
     );
     tokio::select! {
-        _ = terminate.recv() => {}
+        _ = terminate.recv(), if !is_kept => {}
         _ = interrupt.recv() => {}
         _ = hangup.recv() => {}
         () = server.dismissed.notified() => {}

@@ -1,7 +1,7 @@
 //! How servers log and who may look at them. The cluster's folder remembers these choices, so that
 //! a node that is restarted with a bare `weir up` keeps them.
 
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::logs::Format;
-use crate::text;
+use crate::{folder, text};
 
 const FILE_NAME: &str = "servers.toml";
 
@@ -54,13 +54,7 @@ impl Options {
         if merged == Self::default().or_remembered(dir)? {
             return Ok(());
         }
-        let write = || {
-            let mut file = tempfile::NamedTempFile::new_in(dir)?;
-            file.write_all(toml::to_string(&merged)?.as_bytes())?;
-            file.persist(dir.join(FILE_NAME))?;
-            anyhow::Ok(())
-        };
-        write().with_context(|| format!("cannot write {}", text::path(&dir.join(FILE_NAME))))
+        folder::write(&dir.join(FILE_NAME), &toml::to_string(&merged)?)
     }
 }
 

@@ -1,0 +1,180 @@
+//! `weir on-host`: the far end of ssh or `srun`.
+
+use std::fs;
+use std::io::{self, BufRead, Write};
+use std::net::{IpAddr, Ipv4Addr, TcpListener};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::future::try_join_all;
+use serde_json::Value;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::{sleep, timeout};
+use weir_net::{Cluster, NodeSpec};
+
+use super::{DELIVERED, Envelope, Facts, Nodes, Order, Reply, release};
+use crate::admin::Client;
+use crate::commands::down;
+use crate::folder::{self, LEAST_NODES};
+use crate::launch::{self, local, ports};
+use crate::{data_dir, kernel, mountpoint, server, text};
+
+/// Slurm's default gives a job that has ended 30 s before it kills it.
+const LAST_SAVES: Duration = Duration::from_secs(20);
+
+pub async fn run() -> Result<()> {
+    let mut line = Vec::new();
+    io::stdin().lock().read_until(b'\n', &mut line)?;
+    let envelope: Envelope<Value> =
+        serde_json::from_slice(&line).context("this command is for `weir up` to run")?;
+    let host = envelope.host.clone().or_else(|| std::env::var("SLURMD_NODENAME").ok());
+    let host = host.context("Slurm has not said which host this is")?;
+    let mut keeper = None;
+    let outcome = obey(envelope, &host, &mut keeper).await.map_err(|error| format!("{error:#}"));
+    let line = crate::task::to_line(&Reply { host, outcome })?;
+    // A login script may have left a line unfinished. The servers are kept even if nobody listens.
+    let told = io::stdout().write_all(&[b"\n", &line[..]].concat());
+    match keeper {
+        Some(keeper) => keeper.keep().await,
+        None => Ok(told?),
+    }
+}
+
+async fn obey(envelope: Envelope<Value>, host: &str, keeper: &mut Option<Keeper>) -> Result<Value> {
+    ensure!(
+        envelope.release == release(),
+        "it has weir {}, and this is weir {}; run one release everywhere",
+        release(),
+        envelope.release
+    );
+    match serde_json::from_value(envelope.order)? {
+        Order::Describe { interface, data_dir } => {
+            return Ok(serde_json::to_value(describe(interface.as_deref(), &data_dir)?)?);
+        }
+        Order::Start { nodes, files, is_job } => {
+            deliver(&nodes, &files)?;
+            let (cluster, here) = nodes.on(host)?;
+            if is_job {
+                let (client, job_ends) = (Client::new(cluster.clone())?, signal(SignalKind::terminate())?);
+                *keeper = Some(Keeper { client, nodes: here.clone(), job_ends });
+            }
+            let client = Client::new(cluster)?;
+            let started = try_join_all(here.iter().map(|node| local::start(&client, node, is_job)));
+            timeout(launch::PATIENCE, started).await.map_err(|_| anyhow!(launch::SILENT))??;
+        }
+        Order::Clear { nodes, discard } => {
+            down::clear_here(&Vec::from_iter(&nodes.on(host)?.1), discard).await?;
+        }
+    }
+    Ok(Value::Null)
+}
+
+fn describe(interface: Option<&str>, data_dir: &Path) -> Result<Facts> {
+    kernel::check()?;
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let limits = weir_store::default_limits(data_dir, 1);
+    let mut ports: Vec<u16> = ports::RANGE.collect();
+    fastrand::shuffle(&mut ports);
+    let is_free = |port: &u16| TcpListener::bind((Ipv4Addr::UNSPECIFIED, *port)).is_ok();
+    Ok(Facts {
+        machine: format!("{boot}{}", fs::read_link("/proc/self/ns/mnt")?.display()),
+        ip: interface.map(address_on).transpose()?,
+        free_ports: ports.into_iter().filter(is_free).take(LEAST_NODES).collect(),
+        memory_bytes: limits.memory_bytes,
+        spill_bytes: limits.spill_bytes,
+    })
+}
+
+fn address_on(interface: &str) -> Result<IpAddr> {
+    let usable = |found: nix::ifaddrs::InterfaceAddress| {
+        let address = found.address?;
+        let v6 = address.as_sockaddr_in6().map(|v6| v6.ip()).filter(|ip| !ip.is_unicast_link_local());
+        let ip = address.as_sockaddr_in().map(|v4| IpAddr::V4(v4.ip())).or(v6.map(IpAddr::V6))?;
+        Some((found.interface_name, ip))
+    };
+    let all: Vec<_> = nix::ifaddrs::getifaddrs()?.filter_map(usable).collect();
+    let own = all.iter().filter(|(name, _)| name == interface).map(|(_, ip)| *ip);
+    own.min_by_key(IpAddr::is_ipv6).with_context(|| {
+        let others = text::some_of(all.iter().map(|(name, ip)| format!("{name} {ip}")));
+        format!("it has no address on {}, only {others}", text::safe(interface))
+    })
+}
+
+/// Brings this host's copy of the folder up to date. On a shared disk there is nothing to do.
+fn deliver(nodes: &Nodes, files: &[(String, String)]) -> Result<()> {
+    if let Ok(other) = Cluster::load(&nodes.dir)
+        && other.fingerprint() != nodes.fingerprint
+    {
+        ensure!(
+            !other.nodes.iter().any(|node| node.data_dir.exists()),
+            "its {} holds another cluster; run `weir down --discard` there, or choose a folder with --cluster",
+            text::path(&nodes.dir)
+        );
+        super::forget(&nodes.dir);
+        server::record::delete_all(&nodes.dir);
+    }
+    folder::make_private(&nodes.dir)?;
+    for (name, content) in files.iter().filter(|(name, _)| DELIVERED.contains(&&**name)) {
+        let path = nodes.dir.join(name);
+        if !fs::read_to_string(&path).is_ok_and(|held| held == *content) {
+            folder::write(&path, content)?;
+        }
+    }
+    Ok(())
+}
+
+impl Nodes {
+    fn on(&self, host: &str) -> Result<(Cluster, Vec<NodeSpec>)> {
+        let cluster = Cluster::load(&self.dir)?;
+        ensure!(cluster.fingerprint() == self.fingerprint, "it holds another cluster");
+        let names = self.hosts.iter().filter(|(_, other)| other == host);
+        let nodes = names.map(|(name, _)| folder::node_named(&cluster, name).cloned());
+        nodes.collect::<Result<_>>().map(|nodes| (cluster, nodes))
+    }
+}
+
+/// Stays in a job's step beside this host's servers, and clears up after them, dead or alive.
+struct Keeper {
+    client: Client,
+    nodes: Vec<NodeSpec>,
+    job_ends: Signal,
+}
+
+impl Keeper {
+    async fn keep(mut self) -> Result<()> {
+        let discarded = async {
+            while self.nodes.iter().any(|node| node.data_dir.exists()) {
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        tokio::select! {
+            () = discarded => return Ok(self.nodes.iter().for_each(remove_folders)),
+            _ = self.job_ends.recv() => {}
+        }
+        // The servers do not heed the job's SIGTERM, so that results can still be copied out.
+        let _ = timeout(LAST_SAVES, self.finish_save_to()).await;
+        down::clear_here(&Vec::from_iter(&self.nodes), true).await?;
+        self.nodes.iter().for_each(remove_folders);
+        Ok(())
+    }
+
+    /// The catalog stops answering once other hosts have seen that nothing is left to save.
+    async fn finish_save_to(&self) {
+        while let Some(node) = self.nodes.iter().find(|node| data_dir::holder(&node.data_dir).is_some())
+            && let Ok(overview) = self.client.overview(node.id).await
+            && overview.files().unsaved > 0
+        {
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+}
+
+/// Takes away the stopped mount's link, and the folders that weir made for the job.
+fn remove_folders(node: &NodeSpec) {
+    let _ = mountpoint::clear(&node.mount);
+    for path in [&node.data_dir, &node.mount] {
+        let made = path.ancestors().skip(1).take_while(|folder| folder.ancestors().any(folder::is_scratch));
+        made.for_each(|folder| _ = fs::remove_dir(folder));
+    }
+}

@@ -1,0 +1,162 @@
+//! From a host file or a Slurm job to a cluster's nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use weir_net::Cluster;
+use weir_store::Limits;
+
+use super::{Facts, Launcher, Means, Order, all_or_named, slurm};
+use crate::folder::{LEAST_NODES, MOST_NODES, Place, Recipe, Site};
+use crate::text;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Several hosts")]
+pub struct Args {
+    /// Start one server by ssh on each host in this file, which has a [NAME=]HOST[:PORT] on each line
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "only"])]
+    hostfile: Option<PathBuf>,
+    /// The network interface, such as ib0, on which the nodes talk [default: the one that the hosts'
+    /// names lead to]
+    #[arg(long, value_name = "NAME", conflicts_with = "nodes")]
+    interface: Option<String>,
+    /// The command that logs in to a host
+    #[arg(
+        long,
+        value_name = "CMD",
+        env = "WEIR_SSH",
+        default_value = "ssh -o BatchMode=yes -o ConnectTimeout=15"
+    )]
+    ssh: String,
+    /// Where weir is on the hosts [default: where it is here]
+    #[arg(long, value_name = "PATH")]
+    remote_weir: Option<PathBuf>,
+}
+
+/// The hosts that were asked for, before any has been reached.
+pub struct Plan {
+    launcher: Launcher,
+    places: Vec<Place>,
+    interface: Option<String>,
+}
+
+impl Args {
+    /// `None` if no hosts are asked for. A job's are used only if `may_use_job`.
+    pub async fn plan(&self, may_use_job: bool) -> Result<Option<Plan>> {
+        let (by, places) = match (&self.hostfile, slurm::Job::current().filter(|_| may_use_job)) {
+            (Some(file), _) => {
+                let ssh = shlex::split(&self.ssh).context("--ssh has an unclosed quote")?;
+                (Means::Ssh(ssh), read_hostfile(file)?)
+            }
+            (None, Some(job)) => (Means::Slurm(job), job_places().await?),
+            (None, None) if self.interface.is_some() && may_use_job => {
+                bail!("--interface goes with --hostfile, or with a Slurm job")
+            }
+            (None, None) => return Ok(None),
+        };
+        let program = self.remote_weir.clone().map_or_else(std::env::current_exe, Ok)?;
+        let launcher = Launcher { program, hosts: BTreeMap::new(), by };
+        Ok(Some(Plan { launcher, places, interface: self.interface.clone() }))
+    }
+}
+
+impl Plan {
+    /// Makes a cluster on the hosts, once every one of them has answered.
+    pub async fn create(mut self, dir: &Path, recipe: &Recipe, rules: Option<String>) -> Result<Cluster> {
+        Recipe::check_count(self.places.len())?;
+        let hosts: Vec<String> = self.places.iter().map(|place| place.host().into()).collect();
+        let (places, site) = self.survey(self.places.clone(), recipe).await?;
+        let cluster = recipe.create(dir, places, rules, Some(site))?;
+        self.launcher.hosts = cluster.nodes.iter().map(|node| node.name.clone()).zip(hosts).collect();
+        self.launcher.save(&cluster.dir).map(|()| cluster)
+    }
+
+    /// Adds a node to `cluster` for each host that has none.
+    pub async fn extend(mut self, cluster: &mut Cluster, recipe: &Recipe) -> Result<()> {
+        if let Some(known) = Launcher::load(&cluster.dir)? {
+            ensure!(matches!(known.by, Means::Ssh(_)), "this cluster belongs to a Slurm job");
+            self.launcher.hosts = known.hosts;
+        }
+        let mut new = self.places.clone();
+        for node in &cluster.nodes {
+            let is_its = |place: &Place| match place.own_name() {
+                Some(name) if name == node.name => true,
+                _ => place.name.is_none() && place.host() == self.launcher.host_of(node),
+            };
+            let listed = new.iter().position(is_its).with_context(|| {
+                format!(
+                    "the host file leaves out {0}; take it out with `weir drain {0}`, or make a new cluster with --cluster",
+                    node.name
+                )
+            })?;
+            self.launcher.hosts.insert(node.name.clone(), new.remove(listed).host().into());
+        }
+        let (places, _) = self.survey(new.clone(), recipe).await?;
+        for (place, listed) in places.into_iter().zip(new) {
+            let id = place.add_to(cluster)?;
+            let name = cluster.node(id).map(|node| node.name.clone());
+            self.launcher.hosts.extend(name.map(|name| (name, listed.host().into())));
+        }
+        cluster.save()?;
+        self.launcher.save(&cluster.dir)
+    }
+
+    /// Asks the hosts for their nodes' addresses and for their sizes.
+    async fn survey(&self, mut places: Vec<Place>, recipe: &Recipe) -> Result<(Vec<Place>, Site)> {
+        let hosts: BTreeSet<String> = places.iter().map(|place| place.host().into()).collect();
+        let order = Order::Describe { interface: self.interface.clone(), data_dir: recipe.disk()? };
+        let outcomes = self.launcher.send::<Facts>(&hosts, &order).await?;
+        let mut facts = all_or_named(outcomes, "cannot run a node")?;
+        let mut sharing = BTreeMap::<String, u64>::new();
+        let mut limits = Limits { memory_bytes: u64::MAX, spill_bytes: u64::MAX };
+        for place in &mut places {
+            let facts = facts.get_mut(place.host()).context("a host answered under another name")?;
+            let nodes = sharing.entry(facts.machine.clone()).or_default();
+            *nodes += 1;
+            limits.memory_bytes = limits.memory_bytes.min(facts.memory_bytes / *nodes);
+            limits.spill_bytes = limits.spill_bytes.min(facts.spill_bytes / *nodes);
+            // Jobs share hosts, so theirs cannot be a port that is known beforehand.
+            let free = facts.free_ports.pop().filter(|_| matches!(self.launcher.by, Means::Slurm(_)));
+            let (host, port) = place.address.rsplit_once(':').context("an address needs a port")?;
+            let port = free.map_or_else(|| port.parse(), Ok).context("an address needs a port")?;
+            let address = match facts.ip {
+                Some(ip) => SocketAddr::new(ip, port).to_string(),
+                None => format!("{host}:{port}"),
+            };
+            let found = tokio::net::lookup_host(&address).await.map(drop);
+            found.with_context(|| format!("cannot look up {}; name a network with --interface", text::safe(host)))?;
+            let is_alone = *nodes == 1;
+            let name = place.name.as_deref().or(place.own_name().filter(|_| is_alone));
+            *place = Place { name: name.map(Into::into), address };
+        }
+        Ok((places, Site { limits, shares_a_machine: sharing.values().any(|nodes| *nodes > 1) }))
+    }
+}
+
+/// It also takes the files of MPI and PBS, which have words after a host, or repeat it.
+fn read_hostfile(file: &Path) -> Result<Vec<Place>> {
+    let shown = text::path(file);
+    let lines = std::fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
+    let (mut seen, mut places) = (BTreeSet::new(), Vec::new());
+    for (index, line) in lines.lines().enumerate() {
+        let word = line.split('#').next().and_then(|line| line.split_whitespace().next());
+        if let Some(word) = word.filter(|word| seen.insert(*word)) {
+            places.push(word.parse().with_context(|| format!("{shown}:{}", index + 1))?);
+            ensure!(places.len() <= MOST_NODES, "a cluster has at most {MOST_NODES} nodes");
+        }
+    }
+    Ok(places)
+}
+
+async fn job_places() -> Result<Vec<Place>> {
+    let hosts = slurm::hosts().await?;
+    if hosts.len() < LEAST_NODES {
+        eprintln!(
+            "weir: this job has {}, so {LEAST_NODES} nodes share them, and the loss of a host can lose files",
+            text::count(hosts.len(), "host")
+        );
+    }
+    hosts.iter().cycle().take(hosts.len().max(LEAST_NODES)).map(|host| host.parse()).collect()
+}

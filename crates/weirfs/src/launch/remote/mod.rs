@@ -1,0 +1,203 @@
+//! Starting servers on other hosts. ssh or Slurm runs `weir on-host` there, which reads one
+//! [`Order`] from its input and prints one [`Reply`]. So no user's text passes through a remote
+//! shell, the secret is on no command line, and the hosts need share no disk.
+
+pub mod agent;
+pub mod hosts;
+pub mod slurm;
+mod ssh;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use weir_net::{Cluster, NodeSpec};
+
+use crate::{folder, text};
+
+const FILE_NAME: &str = "launch.toml";
+/// What a server needs of the cluster's folder. The file that makes it a cluster comes last.
+const DELIVERED: [&str; 4] = ["secret", "pipeline.toml", "servers.toml", "cluster.toml"];
+/// Longer than a host gives its own server, so that the host's reason arrives.
+const PATIENCE: Duration = Duration::from_secs(75);
+
+/// How a cluster's hosts are reached. Its folder remembers this for later commands.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Launcher {
+    /// `weir` on the hosts.
+    program: PathBuf,
+    /// Each node's host, as ssh or Slurm knows it.
+    hosts: BTreeMap<String, String>,
+    pub by: Means,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Means {
+    Ssh(Vec<String>),
+    Slurm(slurm::Job),
+}
+
+/// `release`, `host` and [`Reply`] keep their form, so that any two releases can refuse each other.
+#[derive(Serialize, Deserialize)]
+struct Envelope<T> {
+    release: String,
+    /// Slurm sends all hosts the same input, and tells each its name.
+    host: Option<String>,
+    order: T,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Order {
+    /// [`Facts`].
+    Describe { interface: Option<String>, data_dir: PathBuf },
+    /// `()`, once this host's servers answer.
+    Start { nodes: Nodes, files: Vec<(String, String)>, is_job: bool },
+    /// `()`, once they are gone with their mounts.
+    Clear { nodes: Nodes, discard: bool },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Nodes {
+    dir: PathBuf,
+    fingerprint: u64,
+    /// Each node's name and host.
+    hosts: Vec<(String, String)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Facts {
+    /// The same for two names of one machine.
+    machine: String,
+    /// On the interface that was asked for.
+    ip: Option<std::net::IpAddr>,
+    free_ports: Vec<u16>,
+    /// The defaults for a node that has the host to itself.
+    memory_bytes: u64,
+    spill_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Reply<T> {
+    host: String,
+    outcome: Result<T, String>,
+}
+
+type Outcomes<T> = BTreeMap<String, Result<T>>;
+
+impl Launcher {
+    pub fn load(dir: &Path) -> Result<Option<Self>> {
+        let path = dir.join(FILE_NAME);
+        let read = || match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
+            text => Ok(Some(toml::from_str(&text?)?)),
+        };
+        read().with_context(|| format!("cannot read {}", text::path(&path)))
+    }
+
+    fn save(&self, dir: &Path) -> Result<()> {
+        folder::write(&dir.join(FILE_NAME), &toml::to_string(self)?)
+    }
+
+    /// Starts `nodes`, and names each that does not start.
+    pub async fn start(&self, cluster: &Cluster, nodes: &[&NodeSpec]) -> Result<()> {
+        let read = |name: &str| {
+            Some((name.to_owned(), std::fs::read_to_string(cluster.dir.join(name)).ok()?))
+        };
+        let order = Order::Start {
+            nodes: self.nodes(cluster, nodes),
+            files: DELIVERED.into_iter().filter_map(read).collect(),
+            is_job: matches!(self.by, Means::Slurm(_)),
+        };
+        let hosts = nodes.iter().map(|node| self.host_of(node)).collect();
+        all_or_named(self.send::<()>(&hosts, &order).await?, "did not start").map(drop)
+    }
+
+    /// Kills what is left of `nodes` and removes their mounts. Returns those for which that worked.
+    pub async fn clear<'n>(
+        &self,
+        cluster: &Cluster,
+        nodes: &[&'n NodeSpec],
+        discard: bool,
+    ) -> Vec<&'n NodeSpec> {
+        let order = Order::Clear { nodes: self.nodes(cluster, nodes), discard };
+        let hosts = nodes.iter().map(|node| self.host_of(node)).collect();
+        let outcomes = self.send::<()>(&hosts, &order).await.unwrap_or_default();
+        let is_clear =
+            |node: &&NodeSpec| outcomes.get(&self.host_of(node)).is_some_and(Result::is_ok);
+        nodes.iter().copied().filter(is_clear).collect()
+    }
+
+    /// A node that `weir add` made is reached at its address.
+    fn host_of(&self, node: &NodeSpec) -> String {
+        self.hosts.get(&node.name).cloned().unwrap_or_else(|| folder::host_in(&node.address).into())
+    }
+
+    fn nodes(&self, cluster: &Cluster, nodes: &[&NodeSpec]) -> Nodes {
+        let hosts = nodes.iter().map(|node| (node.name.clone(), self.host_of(node))).collect();
+        Nodes { dir: cluster.dir.clone(), fingerprint: cluster.fingerprint(), hosts }
+    }
+
+    async fn send<T: DeserializeOwned>(
+        &self,
+        hosts: &BTreeSet<String>,
+        order: &Order,
+    ) -> Result<Outcomes<T>> {
+        match &self.by {
+            _ if hosts.is_empty() => Ok(Outcomes::new()),
+            Means::Ssh(ssh) => Ok(ssh::send(ssh, &self.program, hosts, order).await),
+            Means::Slurm(job) => job.send(&self.program, hosts, order).await,
+        }
+    }
+}
+
+/// Makes `dir` a folder without a cluster. Its logs stay.
+pub fn forget(dir: &Path) {
+    for name in DELIVERED.iter().rev().chain([&FILE_NAME]) {
+        let _ = std::fs::remove_file(dir.join(name));
+    }
+}
+
+fn release() -> String {
+    format!("{} (protocol {})", env!("CARGO_PKG_VERSION"), weir_core::PROTOCOL_VERSION)
+}
+
+impl Order {
+    fn to_line(&self, host: Option<&str>) -> Result<Vec<u8>> {
+        let envelope = Envelope { release: release(), host: host.map(Into::into), order: self };
+        Ok(crate::task::to_line(&envelope)?)
+    }
+}
+
+impl<T: DeserializeOwned> Reply<T> {
+    /// A login script may print lines of its own, and Slurm puts a label before each.
+    fn parse(line: &[u8]) -> Option<(String, Result<T>)> {
+        let start = line.iter().position(|byte| *byte == b'{')?;
+        let Self { host, outcome } = serde_json::from_slice(&line[start..]).ok()?;
+        Some((host, outcome.map_err(|cause| anyhow!(text::printable(&cause)))))
+    }
+}
+
+/// Every host's answer, or else each failure on standard error.
+fn all_or_named<T>(outcomes: Outcomes<T>, failed: &str) -> Result<BTreeMap<String, T>> {
+    let (count, mut answers, mut failures) = (outcomes.len(), BTreeMap::new(), Vec::new());
+    for (host, outcome) in outcomes {
+        match outcome {
+            Ok(answer) => drop(answers.insert(host, answer)),
+            Err(error) => failures.push((text::safe(host).to_string(), error)),
+        }
+    }
+    super::name_failures(failures, &text::count(count, "host"), failed).map(|()| answers)
+}
+
+/// The end of what a program said before it failed, on one line.
+fn last_words<'a>(lines: impl DoubleEndedIterator<Item = &'a str>) -> Option<anyhow::Error> {
+    let mut last: Vec<_> = lines.map(str::trim).filter(|line| !line.is_empty()).rev().take(2).collect();
+    last.reverse();
+    (!last.is_empty()).then(|| anyhow!(text::printable(&last.join("; "))))
+}

@@ -1,0 +1,1 @@
+pub fn delete_all(_: &std::path::Path) {}

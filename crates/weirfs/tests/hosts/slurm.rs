@@ -1,0 +1,132 @@
+//! `weir up` in a Slurm job.
+
+use weir_testkit::wait_until;
+
+use crate::site::{LOGIN, Site};
+use crate::*;
+
+const HOSTS: [&str; 3] = ["h1", "h2", "h3"];
+
+/// Submits `script`, and returns the job's id.
+fn submit(site: &Site, options: &str, script: &str) -> String {
+    site.write("job.sh", &format!("#!/bin/bash\nset -e\n{script}\n"));
+    site.on(LOGIN, &format!("sbatch --parsable {options} job.sh")).succeeds().trim().into()
+}
+
+/// Waits for a job to print `ready`, and returns all that it has printed.
+fn wait_until_ready(site: &Site, job: &str) -> String {
+    let printed = || site.read(&format!("slurm-{job}.out"));
+    wait_until("the job's script", || printed().contains("ready") || has_ended(site, job));
+    assert_says(&printed(), &["ready"]);
+    printed()
+}
+
+fn has_ended(site: &Site, job: &str) -> bool {
+    site.on(LOGIN, &format!("squeue --noheader --jobs {job}")).succeeds().is_empty()
+}
+
+fn assert_leaves_nothing(site: &Site, job: &str) {
+    wait_until("the job's end", || has_ended(site, job));
+    for host in HOSTS {
+        assert_eq!(site.remains(host), "", "on {host}");
+    }
+    assert_eq!(site.on(LOGIN, "find disks -mindepth 2 -path '*/weir-*'").succeeds(), "");
+}
+
+#[test]
+fn the_example_runs_a_night() {
+    let site = Site::new(3).with_slurm();
+    let job = site.on(LOGIN, "sbatch --parsable $REPOSITORY/examples/slurm/night.sbatch").succeeds();
+    let printed = wait_until_ready(&site, job.trim());
+    assert_says(&printed, &["3 nodes up"]);
+    assert_leaves_nothing(&site, job.trim());
+    assert_eq!(site.on(LOGIN, "find results -type f | wc -l").succeeds(), "8\n");
+    assert_says(&site.read(&format!("night-{}.html", job.trim())), &["calibrate"]);
+}
+
+#[test]
+fn a_cancelled_job_leaves_nothing_even_of_a_dead_server() {
+    let site = Site::new(3).with_slurm();
+    let job = submit(
+        &site,
+        "--nodes 3",
+        "weir up --interface ib0 --memory 64MiB
+         srun weir run --step hold -- bash -c 'cd $WEIR_MOUNT; exec 3> $(uname -n); echo ready; sleep 300'",
+    );
+    wait_until_ready(&site, &job);
+    assert_says(&site.on(LOGIN, "weir status --json").succeeds(), &["198.19.0.103:"]);
+    let other = submit(&site, "--nodes 3", "weir up 2>&1 || echo ready");
+    assert_says(&wait_until_ready(&site, &other), &[&format!("belongs to job {job}")]);
+
+    let crash = "kill -KILL $(grep -szxl -e --kept /proc/[0-9]*/cmdline | cut -d/ -f3) || true";
+    site.on("h2", crash).succeeds();
+    site.on(LOGIN, "weir up").succeeds();
+    site.on("h3", crash).succeeds();
+    assert_says(&site.remains("h3"), &["fuse"]);
+    site.on(LOGIN, &format!("scancel {job}")).succeeds();
+    assert_leaves_nothing(&site, &job);
+}
+
+#[test]
+fn a_job_that_just_ends_saves_its_results_and_frees_its_folder() {
+    let site = Site::new(3).with_slurm();
+    site.write("night.toml", "[[files]]\npath = '*'\nsave_to = 'results'\n");
+    // Where Slurm tracks processes by cgroup, a script's end kills the srun that `weir up` left.
+    let script = "weir up --pipeline night.toml --memory 64MiB
+         weir run --step any -- bash -c 'for i in {1..200}; do seq 100000 > $WEIR_MOUNT/$SLURM_JOB_ID-$i; done'
+         echo ready
+         kill -KILL $(grep -sxl srun /proc/[0-9]*/comm | cut -d/ -f3 | sort -rn)";
+    for (hosts, saved) in [(3, "200\n"), (1, "400\n")] {
+        let job = submit(&site, &format!("--nodes {hosts}"), script);
+        assert_says(&wait_until_ready(&site, &job), &["3 nodes up"]);
+        assert_leaves_nothing(&site, &job);
+        assert_eq!(site.on(LOGIN, "ls results | wc -l").succeeds(), saved);
+    }
+}
+
+#[test]
+fn ranks_of_srun_and_mpirun_count_as_tasks() {
+    let site = Site::new(3).with_slurm();
+    site.write(
+        "night.toml",
+        "[steps.first]\ntasks = 6\n[steps.second]\ntasks = 6\n\
+         [[directories]]\npath = 'a'\nwriter = 'first'\nreaders = ['second']\ncommit = 'exit'\n\
+         [[files]]\npath = 'a/*'\nwriter = 'first'\nreaders = ['second']\ncommit = 'exit'\n",
+    );
+    let job = submit(
+        &site,
+        "--nodes 3 --ntasks-per-node 2",
+        "weir up --pipeline night.toml --memory 64MiB --mount /var/tmp/mount
+         mkdir /var/tmp/mount/a
+         export SLURM_OVERLAP=1 OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1
+         mpirun weir run --step second -- sh -c 'echo $(uname -n) saw $(cat /var/tmp/mount/a/*)' &
+         srun weir run --step first -- sh -c 'echo $SLURM_PROCID > /var/tmp/mount/a/$SLURM_PROCID'
+         wait $!
+         weir run --step first -- srun true || true
+         weir status --json > status.json
+         echo ready",
+    );
+    let printed = wait_until_ready(&site, &job);
+    for host in HOSTS {
+        assert_eq!(printed.matches(&format!("{host} saw 0 1 2 3 4 5\n")).count(), 2, "{printed}");
+    }
+    assert_says(&printed, &["put it first: srun"]);
+    let status: serde_json::Value = serde_json::from_str(&site.read("status.json")).unwrap();
+    let steps = status["steps"].as_array().unwrap();
+    assert_eq!(steps.len(), 2);
+    assert!(steps.iter().all(|step| step["state"] == "succeeded" && step["succeeded"] == 6), "{steps:?}");
+}
+
+#[test]
+fn a_host_of_the_job_that_fails_is_named() {
+    let site = Site::new(3).with_slurm();
+    site.on("h2", "ip link delete ib0").succeeds();
+    site.on("h3", "mkdir /var/tmp/mount; touch /var/tmp/mount/stray").succeeds();
+    let script = "weir up --interface ib0 || weir up --remote-weir /no/weir || weir up --mount /var/tmp/mount || echo ready";
+    let job = submit(&site, "--nodes 3", script);
+    assert_says(
+        &wait_until_ready(&site, &job),
+        &["h2 cannot run a node: it has no address on ib0", "/no/weir: No such file", "h3 did not start: /var/tmp/mount holds files"],
+    );
+    assert_leaves_nothing(&site, &job);
+}
