@@ -18,6 +18,7 @@ use crate::error::{Error, ErrorLog, Logged, Result, Why};
 use crate::handles::{Handle, Table};
 use crate::inodes::{Detour, Inodes, Link, Place, Want};
 use crate::waits::{Awaited, Waiter, Waiters};
+use crate::witness::Witness;
 use crate::write::Draft;
 
 pub(crate) struct Fs {
@@ -31,6 +32,7 @@ pub(crate) struct Fs {
     pub drafts: DashMap<GenId, Arc<Draft>>,
     pub waiters: Arc<Waiters>,
     pub errors: ErrorLog,
+    pub witness: OnceLock<Witness>,
     pub rings: crate::shared::Rings,
     pub polled: Arc<crate::shared::Polled>,
     /// The top of the mount has no entry in the catalog.
@@ -53,6 +55,7 @@ impl Fs {
             drafts: DashMap::new(),
             waiters: Arc::default(),
             errors: ErrorLog::default(),
+            witness: OnceLock::new(),
             rings: Default::default(),
             polled: Arc::default(),
             root_meta: Mutex::new(new_meta(0o755)),

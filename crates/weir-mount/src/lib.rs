@@ -22,6 +22,7 @@ mod shared;
 mod shortcuts;
 mod task;
 mod waits;
+mod witness;
 mod write;
 
 use std::io;
@@ -37,6 +38,7 @@ use call::Fs;
 pub use error::{Error, Logged};
 pub use task::{Task, TaskEnd, TaskReport};
 pub use waits::{Awaited, Wait};
+pub use witness::FileEvent;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -84,6 +86,11 @@ impl Mount {
         Task::begin(self.fs.clone(), step, pid).await
     }
 
+    /// Has `witness`, which must not block, told what becomes of files from now on. There can be one.
+    pub fn set_witness(&self, witness: impl Fn(FileEvent) + Send + Sync + 'static) {
+        drop(self.fs.witness.set(Box::new(witness)));
+    }
+
     pub fn waits(&self) -> Vec<Wait> {
         let _runtime = self.fs.runtime.enter();
         let waiting = self.fs.waiters.waiting.iter();
@@ -91,7 +98,7 @@ impl Mount {
         let describe = |(tid, path, awaited, since): (_, _, _, std::time::Instant)| {
             let process = self.fs.callers.process(tid);
             let (step, pid) = (process.task.step.clone(), process.pid);
-            Wait { path, step, pid, awaited, waited: since.elapsed() }
+            Wait { path, step, task: process.task.key, pid, awaited, waited: since.elapsed() }
         };
         waiting.collect::<Vec<_>>().into_iter().map(describe).collect()
     }

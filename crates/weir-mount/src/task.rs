@@ -35,6 +35,18 @@ pub enum TaskEnd {
     Vanished,
 }
 
+impl TaskEnd {
+    /// Completes "it …", if it ended badly.
+    pub fn mishap(self) -> Option<String> {
+        match self {
+            Self::Exited(0) => None,
+            Self::Exited(code) => Some(format!("exited with status {code}")),
+            Self::Signalled(signal) => Some(format!("was ended by signal {signal}")),
+            Self::Vanished => Some("lost its `weir run`".into()),
+        }
+    }
+}
+
 /// What became of a task's files. The lists hold the first hundred.
 #[derive(Clone, Debug, Default)]
 pub struct TaskReport {
@@ -213,15 +225,15 @@ impl Task {
         Ok(Self { fs, id, pid, step, work })
     }
 
+    /// Tells it from the mount's other tasks.
+    pub fn key(&self) -> u64 {
+        self.work.key
+    }
+
     /// Settles the task's files, waits until that is logged, and then logs the task's end.
     pub async fn end(self, end: TaskEnd) -> TaskReport {
         let misled = self.work.prefixes.judge().await;
-        let drafts = self.work.conclude(|| match end {
-            TaskEnd::Exited(0) => misled.as_deref().map(Into::into),
-            TaskEnd::Exited(code) => Some(format!("exited with status {code}")),
-            TaskEnd::Signalled(signal) => Some(format!("was ended by signal {signal}")),
-            TaskEnd::Vanished => Some("lost its `weir run`".into()),
-        });
+        let drafts = self.work.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
         self.settle(drafts).await;
         let mut report = self.report().await;
         let exited_well = end == TaskEnd::Exited(0);

@@ -34,6 +34,8 @@ pub enum Awaited {
 pub struct Wait {
     pub path: Name,
     pub step: Option<Arc<str>>,
+    /// See [`Task::key`](crate::Task::key).
+    pub task: u64,
     pub pid: u32,
     pub awaited: Awaited,
     pub waited: Duration,

@@ -45,6 +45,7 @@ pub fn holder(data_dir: &Path) -> Option<Pid> {
 pub fn wipe(data_dir: &Path) -> Result<()> {
     weir_node::discard(data_dir)
         .with_context(|| format!("cannot empty {}", text::path(data_dir)))?;
+    crate::server::record::delete(&data_dir.join(crate::server::record::NAME));
     for name in [crate::task::SOCKET_NAME, SERVED_NAME, FILE_NAME] {
         let _ = std::fs::remove_file(data_dir.join(name));
     }

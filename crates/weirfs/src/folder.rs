@@ -117,11 +117,12 @@ impl Recipe {
         );
         let sharing = places.iter().filter(|place| place.host() == places[0].host()).count();
         ensure!(
-            !is_one_path || sharing == 1 && !site.as_ref().is_some_and(|site| site.shares_a_machine),
+            !is_one_path
+                || sharing == 1 && !site.as_ref().is_some_and(|site| site.shares_a_machine),
             "nodes that share a host need a mount each; use --mount-dir in place of --mount"
         );
-        let limits =
-            site.map_or_else(|| weir_store::default_limits(&data_dirs, sharing), |site| site.limits);
+        let limits = site
+            .map_or_else(|| weir_store::default_limits(&data_dirs, sharing), |site| site.limits);
         let mut settings = Settings {
             memory_bytes: limits.memory_bytes.max(LEAST_MEMORY_BYTES),
             spill_bytes: limits.spill_bytes,
@@ -178,7 +179,8 @@ impl Place {
 
     /// The name that was given, or else the host's unless that is an IP address.
     pub fn own_name(&self) -> Option<&str> {
-        let host = Some(self.host()).filter(|host| is_name(host) && host.parse::<IpAddr>().is_err());
+        let host =
+            Some(self.host()).filter(|host| is_name(host) && host.parse::<IpAddr>().is_err());
         self.name.as_deref().or(host)
     }
 
@@ -203,8 +205,10 @@ impl Place {
         mounts: &Path,
         data_dirs: &Path,
     ) -> NodeSpec {
-        let is_free = |name: &&str| self.name.is_some() || others.iter().all(|node| node.name != *name);
-        let name = self.own_name().filter(is_free).map_or_else(|| format!("n{}", id.0 + 1), Into::into);
+        let is_free =
+            |name: &&str| self.name.is_some() || others.iter().all(|node| node.name != *name);
+        let name =
+            self.own_name().filter(is_free).map_or_else(|| format!("n{}", id.0 + 1), Into::into);
         NodeSpec {
             id,
             mount: mounts.join(&name),
@@ -268,7 +272,8 @@ pub fn write(path: &Path, content: &str) -> Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
         file.write_all(content.as_bytes())?;
         file.as_file().sync_all()?;
-        anyhow::Ok(drop(file.persist(path)?))
+        file.persist(path)?;
+        anyhow::Ok(())
     };
     write().with_context(|| format!("cannot write {}", text::path(path)))
 }

@@ -20,7 +20,8 @@ use anyhow::Result;
 use clap::Parser;
 
 use commands::{
-    check, doctor, down, init, ls, manual, members, run, salvage, status, steer, top, up, wait, why,
+    check, doctor, down, init, ls, manual, members, report, run, salvage, status, steer, top, up,
+    wait, why,
 };
 
 /// A distributed in-memory file layer that lets a pipeline's steps run at once
@@ -63,6 +64,8 @@ enum Command {
     Wait(wait::Args),
     /// Watch steps, nodes, directories and stalls as they change
     Top(top::Args),
+    /// Write one HTML page about the night: its timeline, slowest chain, stalls and failures
+    Report(report::Args),
     /// Replace the rules of a running cluster
     Apply(steer::ApplyArgs),
     /// Change how many files one directory waits for
@@ -119,6 +122,7 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Why(args) => client(why::run(dir, args)),
         Command::Wait(args) => client(wait::run(dir, args)),
         Command::Top(args) => client(top::run(dir, args)),
+        Command::Report(args) => client(report::run(dir, args)),
         Command::Apply(args) => client(steer::apply(dir, args)),
         Command::Expect(args) => client(steer::expect(dir, args)),
         Command::Finish(args) => client(steer::finish(dir, args)),

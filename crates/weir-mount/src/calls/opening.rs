@@ -14,6 +14,7 @@ use crate::error::{Error, Result, Why};
 use crate::handles::{Content, Pace, Reader};
 use crate::inodes::{Detour, FileNode, Key, Link, Place, Role, Want};
 use crate::waits::Awaited;
+use crate::witness::FileEvent;
 use crate::write::{Draft, Hold, Origin, committed_bytes};
 
 /// A committed file that is opened more often than this on one node is worth its page cache.
@@ -384,6 +385,9 @@ impl Opening<'_> {
         rule: Option<&FileRule>,
     ) -> Reader {
         let (call, id) = (self.call, reading.id());
+        if call.is_step(|_| true) {
+            call.fs.tell(FileEvent::Opened { file: id, task: call.process().task.key });
+        }
         let counts = rule.is_some_and(|rule| rule.keep == Keep::UntilRead) && self.is_listed(rule);
         Reader {
             reading,

@@ -19,6 +19,7 @@ use crate::error::Why;
 use crate::handles::Pen;
 use crate::inodes::Link;
 use crate::task::Work;
+use crate::witness::FileEvent;
 
 /// How long after a `close` its RELEASE is expected. The kernel queues it before `close` returns,
 /// so only a race between the mount's threads lets a later call overtake it.
@@ -341,6 +342,13 @@ impl Draft {
             // A refusal means that it is deleted, or that its node's retirement has failed it.
             drop(self.writer.fail(cause.to_string()).await);
         }
+        let failure = logged.as_ref().err().map(ToString::to_string);
+        fs.tell(FileEvent::Ended {
+            file: self.id,
+            path: self.link.path(),
+            bytes: self.len(),
+            failure,
+        });
         fs.drafts.remove(&self.id);
         let tasks = self.state.borrow().tasks.clone();
         tasks.iter().for_each(|task| task.settled(self, logged.as_ref().err()));

@@ -13,6 +13,7 @@ use crate::call::{Call, new_meta};
 use crate::error::{Result, Why};
 use crate::inodes::Place;
 use crate::waits::Awaited;
+use crate::witness::FileEvent;
 
 const COPY_PIECE_BYTES: usize = 1 << 20;
 /// A commit is logged just after `close` returns, so a file that looks busy gets this long.
@@ -78,6 +79,8 @@ impl Call {
         let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank).await;
         let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
         writer.set_series(self.process().task.key);
+        let task = self.process().task.key;
+        self.fs.tell(FileEvent::Created { file: writer.id(), path: path.clone(), task });
         let link = self.fs.inodes.link(place.clone(), &entry);
         let hold = Draft::spawn(&self.fs, writer, link, terms, facts);
         if let Some((reading, bytes)) = source {

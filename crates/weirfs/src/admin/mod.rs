@@ -54,6 +54,8 @@ pub enum Ask {
     Restore(Name),
     /// This many MiB as `ByteBuf` pieces, to time the network.
     Ballast { mib: u8 },
+    /// This server's record of the night as `ByteBuf` pieces, and an empty one at the end.
+    Record,
 }
 
 /// How one server is.

@@ -7,6 +7,7 @@ pub mod init;
 pub mod ls;
 pub mod manual;
 pub mod members;
+pub mod report;
 pub mod run;
 pub mod salvage;
 pub mod status;

@@ -3,15 +3,18 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use futures_util::future::join_all;
 use weir_net::{Cluster, NodeSpec};
 
-use crate::admin::{Client, Survey};
+use crate::admin::{Ask, Client, Survey, Vitals};
 use crate::commands::{down, steer};
 use crate::folder::{self, LEAST_NODES, Place, Recipe};
 use crate::launch::ports::{self, Ports};
 use crate::launch::remote::slurm::Job;
 use crate::launch::remote::{self, Launcher, Means};
 use crate::{data_dir, launch, server, text};
+
+const OTHERS_ASKED: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,7 +49,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         None => start_here(&client, &nodes, is_new).await?,
     }
     drop((lock, ports));
-    if nodes.len() < client.cluster.nodes.len() && lacks_founders(&client).await {
+    if nodes.len() < client.cluster.nodes.len() && lacks_founders(&client, &nodes).await {
         println!(
             "Started {}. Programs will wait until the other nodes are started too.",
             names(&nodes)
@@ -59,7 +62,10 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     }
     announce(&client.cluster, &nodes);
     if let Some(Launcher { by: Means::Slurm(job), .. }) = launcher {
-        println!("The cluster and its files end with job {}. Only save_to copies outlast it.", job.id);
+        println!(
+            "The cluster and its files end with job {}. Only save_to copies outlast it.",
+            job.id
+        );
     }
     Ok(())
 }
@@ -83,7 +89,8 @@ async fn prepare(
     if let Some(plan) = plan {
         return plan.create(dir, &args.recipe, rules.cloned()).await;
     }
-    let places = (0..args.nodes.unwrap_or(LEAST_NODES)).map(|_| ports.next(&[]).map(Place::unnamed));
+    let places =
+        (0..args.nodes.unwrap_or(LEAST_NODES)).map(|_| ports.next(&[]).map(Place::unnamed));
     args.recipe.create(dir, places.collect::<Result<_>>()?, rules.cloned(), None)
 }
 
@@ -154,13 +161,14 @@ async fn revise(
 ) -> Result<Cluster> {
     let before = cluster.clone();
     let is_running = |node: &NodeSpec| data_dir::holder(&node.data_dir).is_some();
-    let is_stopped = !(cluster.nodes.iter().any(is_running)
-        || !is_local(&cluster) && is_any_running(&Client::new(cluster.clone())?).await);
     let is_blank = is_local(&cluster) && !cluster.nodes.iter().any(|node| node.data_dir.exists());
     args.recipe.check_folders(&cluster)?;
     args.recipe.amend(&mut cluster.settings);
     cluster.rules = rules.unwrap_or(&cluster.rules).clone();
     let (old, new) = (&before.settings, &cluster.settings);
+    let may_run_elsewhere = !is_local(&cluster) && old != new;
+    let is_stopped = !(cluster.nodes.iter().any(is_running)
+        || may_run_elsewhere && is_any_running(&Client::new(before.clone())?).await);
     ensure!(
         is_blank || old.shards == new.shards,
         "the catalog keeps its {} shards until `weir down --discard`",
@@ -222,11 +230,16 @@ pub fn is_local(cluster: &Cluster) -> bool {
     cluster.nodes.iter().all(|node| ports::is_loopback(&node.address))
 }
 
-fn chosen<'c>(cluster: &'c Cluster, only: &[String], can_reach_all: bool) -> Result<Vec<&'c NodeSpec>> {
+fn chosen<'c>(
+    cluster: &'c Cluster,
+    only: &[String],
+    can_reach_all: bool,
+) -> Result<Vec<&'c NodeSpec>> {
     if !only.is_empty() {
         return only.iter().map(|name| folder::node_named(cluster, name)).collect();
     }
-    let nodes = if can_reach_all { cluster.nodes.iter().collect() } else { folder::nodes_here(cluster) };
+    let nodes =
+        if can_reach_all { cluster.nodes.iter().collect() } else { folder::nodes_here(cluster) };
     ensure!(
         !nodes.is_empty(),
         "no node has an address of this host; run `weir up` on the nodes' hosts, or name one with --node"
@@ -234,11 +247,15 @@ fn chosen<'c>(cluster: &'c Cluster, only: &[String], can_reach_all: bool) -> Res
     Ok(nodes)
 }
 
-/// Whether waiting would be in vain: no node serves, and some have not been started.
-async fn lacks_founders(client: &Client) -> bool {
-    let survey = Survey::take(client).await;
-    survey.answering().count() < survey.nodes.len()
-        && survey.answering().all(|(_, vitals)| !vitals.serving)
+/// Whether waiting would be in vain: no node serves, and some have not been started. A thousand
+/// hosts may be asking at once, so each asks only its own nodes and a few others.
+async fn lacks_founders(client: &Client, own: &[&NodeSpec]) -> bool {
+    let others = client.cluster.nodes.iter().filter(|node| !own.contains(node));
+    let asked =
+        fastrand::choose_multiple(others, OTHERS_ASKED).into_iter().chain(own.iter().copied());
+    let answers =
+        join_all(asked.map(|node| client.ask_soon::<Vitals>(node.id, &Ask::Vitals))).await;
+    answers.iter().any(Result::is_err) && answers.iter().flatten().all(|vitals| !vitals.serving)
 }
 
 fn names(nodes: &[&NodeSpec]) -> String {

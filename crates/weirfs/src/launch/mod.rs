@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use weir_net::NodeSpec;
 
 use crate::admin::{Ask, Client, Survey};
+use crate::commands::up::is_local;
 use crate::text;
 
 const PATIENCE: Duration = Duration::from_secs(45);
@@ -19,7 +20,8 @@ const SILENT: &str = "its server runs but does not answer; if it is paused, resu
 
 /// Starts those of `nodes` that are not running. They must be this host's.
 pub async fn start_here(client: &Client, nodes: &[&NodeSpec]) -> Result<()> {
-    for_each(nodes, "did not start", SILENT, async |node| local::start(client, node, false).await).await
+    for_each(nodes, "did not start", SILENT, async |node| local::start(client, node, false).await)
+        .await
 }
 
 /// Returns when the mounts of `nodes` work. Their servers must have started, on whatever host.
@@ -30,6 +32,10 @@ pub async fn wait_until_ready(client: &Client, nodes: &[&NodeSpec]) -> Result<()
         answer.map_err(|error| local::last_words(&client.cluster, node).unwrap_or(error))
     };
     for_each(nodes, "did not come up", late, ready).await?;
+    // Were each host to survey all the others, a thousand would make a million connections.
+    if nodes.len() < client.cluster.nodes.len() && !is_local(&client.cluster) {
+        return Ok(());
+    }
     // Seats are still being handed out for a moment. Scripts expect a calm cluster to be healthy.
     let deadline = Instant::now() + Duration::from_secs(5);
     while Survey::take(client).await.is_settling() && Instant::now() < deadline {
@@ -45,8 +51,7 @@ pub async fn for_each(
     late: &str,
     work: impl AsyncFn(&NodeSpec) -> Result<()>,
 ) -> Result<()> {
-    let deadline =
-        Instant::now() + PATIENCE + Duration::from_millis(500) * nodes.len() as u32;
+    let deadline = Instant::now() + PATIENCE + Duration::from_millis(500) * nodes.len() as u32;
     let outcomes = join_all(nodes.iter().map(|node| timeout_at(deadline, work(node)))).await;
     let failures = nodes.iter().zip(outcomes).filter_map(|(node, outcome)| {
         Some((node.name.clone(), outcome.unwrap_or_else(|_| Err(anyhow!("{late}"))).err()?))

@@ -11,7 +11,7 @@ use weir_core::{DirId, DirView, Entry, File, Kind, Name, Request, RootOp, ShardO
 use weir_net::{Conn, read_frame, write_frame};
 use weir_rules::DirCommit;
 
-use super::Server;
+use super::{Server, record};
 use crate::admin::{Ask, FRAME_BYTES, Facts, Listed, Salvaged};
 use crate::{mountpoint, paths, text};
 
@@ -60,6 +60,7 @@ impl Server {
             Ask::List(path) => return self.list(&path, reply).await,
             Ask::Salvage { path, partial } => return self.salvage(&path, partial, reply).await,
             Ask::Ballast { mib } => return send_ballast(mib, reply).await,
+            Ask::Record => return self.send_record(reply).await,
             Ask::Ready => self.ready().await?,
             Ask::Persist => self.node.persist_all().await?,
             Ask::Unmount => self.unmount().await?,
@@ -70,6 +71,18 @@ impl Server {
             Ask::Wait(path) => weir_mount::await_commit(&self.node, &path).await?,
         }
         reply.send(&()).await
+    }
+
+    async fn send_record(&self, reply: &mut Reply) -> Result<()> {
+        self.record.flush().await;
+        let [older, newer] = record::parts(&self.record.path).map(tokio::fs::File::open);
+        let mut piece = vec![0; PIECE_BYTES];
+        for mut file in older.await.into_iter().chain([newer.await?]) {
+            while let bytes @ 1.. = file.read(&mut piece).await? {
+                reply.send(Bytes::new(&piece[..bytes])).await?;
+            }
+        }
+        reply.send(Bytes::new(&[])).await
     }
 
     async fn ready(&self) -> Result<()> {

@@ -21,6 +21,7 @@ use weir_node::Node;
 
 use crate::{data_dir, folder, host, kernel, mountpoint, text};
 pub use options::Options;
+use record::{Event, Record};
 
 const MOST_WORKERS: usize = 8;
 
@@ -42,6 +43,7 @@ pub struct Args {
 struct Server {
     node: Node,
     mount: Mount,
+    record: Arc<Record>,
     running_tasks: AtomicU64,
     /// Set once the mount is going, so that no task starts without one.
     is_leaving: AtomicBool,
@@ -59,16 +61,18 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let _lock = data_dir::lock(&spec.data_dir)?;
     data_dir::serve_sentence(&cluster.dir, &spec)
         .context("cannot discard this node's old files")?;
+    let record_path = record::path(&cluster, &spec, args.log_file.is_some());
     logs::install(
         options.log_format.unwrap_or(logs::Format::Text),
         args.log_file,
         options.log_bytes.unwrap_or(64 << 20),
     )?;
     host::raise_file_limit();
+    let record = Record::start(record_path).context("cannot keep a record of the night")?;
     let workers = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_WORKERS);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
-    let result = runtime.block_on(serve(cluster, spec, options, args.kept));
+    let result = runtime.block_on(serve(cluster, spec, options, record, args.kept));
     if let Err(error) = &result {
         tracing::error!("{}", text::printable(&format!("{error:#}")));
     }
@@ -90,7 +94,13 @@ fn this_node<'c>(cluster: &'c Cluster, name: Option<&str>) -> Result<&'c NodeSpe
     }
 }
 
-async fn serve(cluster: Cluster, spec: NodeSpec, options: Options, is_kept: bool) -> Result<()> {
+async fn serve(
+    cluster: Cluster,
+    spec: NodeSpec,
+    options: Options,
+    record: Arc<Record>,
+    is_kept: bool,
+) -> Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut hangup = signal(SignalKind::hangup())?;
@@ -109,9 +119,12 @@ async fn serve(cluster: Cluster, spec: NodeSpec, options: Options, is_kept: bool
     let mount = mountpoint::take_over(&spec.mount, |path| {
         Mount::start(node.clone(), path, mount_options())
     })?;
+    let witness = record.clone();
+    mount.set_witness(move |event| witness.add_file_event(event));
     let server = Arc::new(Server {
         node,
         mount,
+        record,
         running_tasks: 0.into(),
         is_leaving: false.into(),
         stopped: OnceCell::new(),
@@ -119,6 +132,8 @@ async fn serve(cluster: Cluster, spec: NodeSpec, options: Options, is_kept: bool
     });
     let _ = started.set(server.clone());
     tokio::spawn(tasks::serve(server.clone(), control));
+    let sampled = server.clone();
+    tokio::spawn(async move { sampled.record.sample_waits(&sampled.mount).await });
     if let Some(metrics) = metrics {
         metrics::serve(server.clone(), metrics);
     }
@@ -149,6 +164,8 @@ impl Server {
                 if discard { "discarding" } else { "saving" }
             );
             let unmounted = self.unmount().await;
+            self.record.add(Event::Stopped { discard });
+            self.record.flush().await;
             self.node.shutdown(!discard).await.context("cannot save every file")?;
             if discard {
                 data_dir::wipe(&self.node.spec().data_dir)?;

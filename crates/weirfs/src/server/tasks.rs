@@ -65,6 +65,8 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
         Ok(task) => task,
         Err(refusal) => return send(&mut socket, &Err::<Begun, _>(refusal)).await,
     };
+    let key = task.key();
+    server.record.begin_task(key, &step);
     let run = async {
         send(&mut socket, &Ok::<_, String>(Begun { similar_step: similar_step(server, &step) }))
             .await?;
@@ -75,7 +77,11 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
         Ok(Ending::Signalled(signal)) => TaskEnd::Signalled(signal),
         Err(_) => TaskEnd::Vanished,
     };
-    send(&mut socket, &report(task.end(end).await)).await
+    let ended = task.end(end).await;
+    server
+        .record
+        .end_task(key, end.mishap().map(|mishap| format!("it {mishap}")).or(ended.cause.clone()));
+    send(&mut socket, &report(ended)).await
 }
 
 async fn begin(server: &Server, step: &str, socket: &UnixStream) -> Result<Task, String> {

@@ -86,21 +86,7 @@ impl Server {
     /// Stalled writers first, then the longest waits.
     fn waits(&self) -> Vec<Wait> {
         let convert = |wait: weir_mount::Wait| {
-            let wanted = match wait.awaited {
-                Awaited::Room | Awaited::Copy | Awaited::SecondCopy | Awaited::Cluster
-                    if wait.waited < NOTICEABLE =>
-                {
-                    return None;
-                }
-                Awaited::Room | Awaited::Copy => Wanted::Room,
-                Awaited::SecondCopy => Wanted::SecondCopy,
-                Awaited::Cluster => Wanted::Cluster,
-                Awaited::Missing => Wanted::Creation,
-                Awaited::Bytes => Wanted::Bytes,
-                Awaited::Commit => Wanted::Commit,
-                Awaited::Directory => Wanted::Directory,
-                Awaited::Lock => Wanted::Lock,
-            };
+            let wanted = wanted(&wait)?;
             let step = wait.step.map(|step| step.to_string());
             Some(Wait { path: wait.path, step, pid: wait.pid, wanted, lasted: wait.waited })
         };
@@ -135,4 +121,23 @@ impl Server {
             shards,
         })
     }
+}
+
+/// What a call waits for, unless that is too brief to mention.
+pub(super) fn wanted(wait: &weir_mount::Wait) -> Option<Wanted> {
+    Some(match wait.awaited {
+        Awaited::Room | Awaited::Copy | Awaited::SecondCopy | Awaited::Cluster
+            if wait.waited < NOTICEABLE =>
+        {
+            return None;
+        }
+        Awaited::Room | Awaited::Copy => Wanted::Room,
+        Awaited::SecondCopy => Wanted::SecondCopy,
+        Awaited::Cluster => Wanted::Cluster,
+        Awaited::Missing => Wanted::Creation,
+        Awaited::Bytes => Wanted::Bytes,
+        Awaited::Commit => Wanted::Commit,
+        Awaited::Directory => Wanted::Directory,
+        Awaited::Lock => Wanted::Lock,
+    })
 }

@@ -32,24 +32,37 @@ impl Site {
     /// [`LOGIN`], and hosts named `h1`, `h2` and so on.
     pub fn new(hosts: usize) -> Site {
         let sandbox = Sandbox::new(Sandbox::TEST_LIFETIME);
-        let names = [LOGIN.to_owned()].into_iter().chain((1..=hosts).map(|host| format!("h{host}")));
+        let names =
+            [LOGIN.to_owned()].into_iter().chain((1..=hosts).map(|host| format!("h{host}")));
         let mut site = Site { machines: Vec::new(), sandbox };
-        let table = names.clone().zip(100..).map(|(name, last)| format!("198.18.0.{last} {name}\n"));
+        let table =
+            names.clone().zip(100..).map(|(name, last)| format!("198.18.0.{last} {name}\n"));
         site.write("etc-hosts", &format!("127.0.0.1 localhost\n{}", table.collect::<String>()));
         for name in names {
             site.boot(name);
         }
         for (device, net) in [("eth0", 18), ("ib0", 19)] {
-            let switch = format!("ip link add {device} up type bridge; ip address add 198.{net}.0.100/24 dev {device}");
+            let switch = format!(
+                "ip link add {device} up type bridge; ip address add 198.{net}.0.100/24 dev {device}"
+            );
             site.on(LOGIN, &switch).succeeds();
             for ((host, machine), last) in site.machines.iter().zip(100..).skip(1) {
                 let (port, hub) = (format!("{device}-{host}"), site.machines[0].1.pid());
-                let cable = format!("ip link add {device} netns {} type veth peer name {port} netns {hub}", machine.pid());
+                let cable = format!(
+                    "ip link add {device} netns {} type veth peer name {port} netns {hub}",
+                    machine.pid()
+                );
                 let mut command = site.sandbox.command("nsenter");
                 command.arg(format!("--net=/proc/{hub}/ns/net")).args(cable.split(' '));
                 Running::spawn(&site.sandbox, command).succeeds();
                 site.on(LOGIN, &format!("ip link set {port} master {device} up")).succeeds();
-                site.on(host, &format!("ip link set {device} up; ip address add 198.{net}.0.{last}/24 dev {device}")).succeeds();
+                site.on(
+                    host,
+                    &format!(
+                        "ip link set {device} up; ip address add 198.{net}.0.{last}/24 dev {device}"
+                    ),
+                )
+                .succeeds();
             }
         }
         site
@@ -88,12 +101,18 @@ impl Site {
     pub fn on(&self, host: &str, line: &str) -> Running {
         let (pid, root) = (self.machine(host).pid(), self.sandbox.root());
         let mut command = self.sandbox.command("nsenter");
-        for (option, file) in [("net", "net"), ("uts", "uts"), ("mount", "mnt"), ("pid", "pid_for_children")] {
+        for (option, file) in
+            [("net", "net"), ("uts", "uts"), ("mount", "mnt"), ("pid", "pid_for_children")]
+        {
             command.arg(format!("--{option}=/proc/{pid}/ns/{file}"));
         }
         command.args(["env", "--chdir"]).arg(root).args(["bash", "-eo", "pipefail", "-c", line]);
         let programs = Path::new(WEIR).parent().unwrap().display();
-        command.env_clear().env("WEIR_SANDBOX", root).env("HOME", root).env("REPOSITORY", REPOSITORY);
+        command
+            .env_clear()
+            .env("WEIR_SANDBOX", root)
+            .env("HOME", root)
+            .env("REPOSITORY", REPOSITORY);
         command.env("PATH", format!("{programs}:/usr/bin:/bin:/usr/sbin:/sbin"));
         command.env("SLURM_CONF", self.path("slurm.conf"));
         Running::spawn(&self.sandbox, command)
@@ -106,7 +125,8 @@ impl Site {
 
     /// The mounts and processes of weir's on `host`.
     pub fn remains(&self, host: &str) -> String {
-        let look = "grep -h ' fuse' /proc/mounts || true; grep -sx 'weir.*' /proc/[0-9]*/comm || true";
+        let look =
+            "grep -h ' fuse' /proc/mounts || true; grep -sx 'weir.*' /proc/[0-9]*/comm || true";
         self.on(host, look).succeeds()
     }
 
@@ -134,10 +154,13 @@ impl Site {
                     echo \"* $(cat host-key.pub)\" > known; mount --bind ssh_config /etc/ssh/ssh_config";
         self.on(LOGIN, keys).succeeds();
         for host in self.hosts() {
-            self.on(host, "mkdir /run/sshd; /usr/sbin/sshd -f $PWD/sshd_config -E $PWD/sshd.log").succeeds();
+            self.on(host, "mkdir /run/sshd; /usr/sbin/sshd -f $PWD/sshd_config -E $PWD/sshd.log")
+                .succeeds();
         }
         for host in self.hosts() {
-            wait_until("sshd", || self.on(LOGIN, &format!("ssh {host} true")).wait().status.success());
+            wait_until("sshd", || {
+                self.on(LOGIN, &format!("ssh {host} true")).wait().status.success()
+            });
         }
         self
     }
@@ -165,7 +188,9 @@ impl Site {
             self.on(host, "slurmd").succeeds();
         }
         let idle = format!("{hosts} idle\n");
-        wait_until("Slurm's hosts", || self.on(LOGIN, "sinfo --noheader --format='%D %t'").wait().stdout == idle);
+        wait_until("Slurm's hosts", || {
+            self.on(LOGIN, "sinfo --noheader --format='%D %t'").wait().stdout == idle
+        });
         self
     }
 }

@@ -36,7 +36,8 @@ fn assert_leaves_nothing(site: &Site, job: &str) {
 #[test]
 fn the_example_runs_a_night() {
     let site = Site::new(3).with_slurm();
-    let job = site.on(LOGIN, "sbatch --parsable $REPOSITORY/examples/slurm/night.sbatch").succeeds();
+    let job =
+        site.on(LOGIN, "sbatch --parsable $REPOSITORY/examples/slurm/night.sbatch").succeeds();
     let printed = wait_until_ready(&site, job.trim());
     assert_says(&printed, &["3 nodes up"]);
     assert_leaves_nothing(&site, job.trim());
@@ -114,7 +115,10 @@ fn ranks_of_srun_and_mpirun_count_as_tasks() {
     let status: serde_json::Value = serde_json::from_str(&site.read("status.json")).unwrap();
     let steps = status["steps"].as_array().unwrap();
     assert_eq!(steps.len(), 2);
-    assert!(steps.iter().all(|step| step["state"] == "succeeded" && step["succeeded"] == 6), "{steps:?}");
+    assert!(
+        steps.iter().all(|step| step["state"] == "succeeded" && step["succeeded"] == 6),
+        "{steps:?}"
+    );
 }
 
 #[test]
@@ -126,7 +130,11 @@ fn a_host_of_the_job_that_fails_is_named() {
     let job = submit(&site, "--nodes 3", script);
     assert_says(
         &wait_until_ready(&site, &job),
-        &["h2 cannot run a node: it has no address on ib0", "/no/weir: No such file", "h3 did not start: /var/tmp/mount holds files"],
+        &[
+            "h2 cannot run a node: it has no address on ib0",
+            "/no/weir: No such file",
+            "h3 did not start: /var/tmp/mount holds files",
+        ],
     );
     assert_leaves_nothing(&site, &job);
 }

@@ -25,9 +25,15 @@ fn task(site: &Site, host: &str, step: &str, line: &str) -> Running {
 #[test]
 fn a_night_goes_on_through_a_crash_and_the_loss_of_a_host() {
     let site = site(4, "# tonight\nh1 slots=4\nh2\nh2\n\nlast=h4:7000\nh3 # spare\n");
-    site.write("night.toml", "[[files]]\npath = '*.vis'\nwriter = 'ingest'\nreaders = ['image']\nstream = true\n");
+    site.write(
+        "night.toml",
+        "[[files]]\npath = '*.vis'\nwriter = 'ingest'\nreaders = ['image']\nstream = true\n",
+    );
     let up = format!("{UP} --pipeline night.toml --interface ib0 --mount /var/tmp/weir");
-    assert_says(&on(&site, LOGIN, &up).succeeds(), &["4 nodes up", "/var/tmp/weir on h1, h2, last, h3"]);
+    assert_says(
+        &on(&site, LOGIN, &up).succeeds(),
+        &["4 nodes up", "/var/tmp/weir on h1, h2, last, h3"],
+    );
     let status = on(&site, LOGIN, "weir status --json").succeeds();
     assert_says(&status, &["198.19.0.101:7744", "198.19.0.104:7000"]);
     assert!(!status.contains("198.18."));
@@ -41,11 +47,15 @@ fn a_night_goes_on_through_a_crash_and_the_loss_of_a_host() {
     wait_until("health", || on(&site, LOGIN, "weir status").succeeds().starts_with("healthy"));
 
     let reader = task(&site, "h1", "image", "cat b.vis");
-    task(&site, "h4", "ingest", "{ echo half; echo begun >&3; sleep 300; } 3>&1 > b.vis").wait_for_output("begun");
+    task(&site, "h4", "ingest", "{ echo half; echo begun >&3; sleep 300; } 3>&1 > b.vis")
+        .wait_for_output("begun");
     site.power_off("h4");
     reader.fails_with("Input/output error");
     assert_says(&on(&site, LOGIN, "weir why b.vis").succeeds(), &["last was lost"]);
-    assert_says(&on(&site, LOGIN, "weir up").fails(), &["h4 did not start: ssh: connect to host h4"]);
+    assert_says(
+        &on(&site, LOGIN, "weir up").fails(),
+        &["h4 did not start: ssh: connect to host h4"],
+    );
     task(&site, "h3", "ingest", "echo whole > b.vis").succeeds();
     assert_eq!(task(&site, "h1", "image", "tail -qn1 a.vis b.vis").succeeds(), "1000000\nwhole\n");
 
@@ -58,12 +68,21 @@ fn a_night_goes_on_through_a_crash_and_the_loss_of_a_host() {
 #[test]
 fn a_host_that_fails_is_named_and_nothing_is_left() {
     let site = site(4, "h1\nh2\nh3\nnowhere\n");
-    assert_says(&on(&site, LOGIN, UP).fails(), &["nowhere cannot run a node: ssh: Could not resolve", "1 of 4 hosts"]);
+    assert_says(
+        &on(&site, LOGIN, UP).fails(),
+        &["nowhere cannot run a node: ssh: Could not resolve", "1 of 4 hosts"],
+    );
     site.write("hosts", "h1\nh2\n-oProxyCommand=x\n");
     assert_says(&on(&site, LOGIN, &UP.replace("--memory", "--spill")).fails(), &["hosts:3"]);
     site.write("hosts", "h1\nh2\nh3\n");
-    assert_says(&on(&site, LOGIN, &format!("{UP} --interface ib9")).fails(), &["h2 cannot", "no address on ib9", "ib0 198.19.0.102"]);
-    assert_says(&on(&site, LOGIN, &format!("{UP} --remote-weir '/no such/weir'")).fails(), &["/no such/weir", "--remote-weir"]);
+    assert_says(
+        &on(&site, LOGIN, &format!("{UP} --interface ib9")).fails(),
+        &["h2 cannot", "no address on ib9", "ib0 198.19.0.102"],
+    );
+    assert_says(
+        &on(&site, LOGIN, &format!("{UP} --remote-weir '/no such/weir'")).fails(),
+        &["/no such/weir", "--remote-weir"],
+    );
 
     site.on("h3", "mkdir /var/tmp/weir; touch /var/tmp/weir/stray").succeeds();
     let up = format!("{UP} --mount /var/tmp/weir");
@@ -95,7 +114,13 @@ fn a_longer_host_file_adds_nodes_and_down_clears_up_after_a_dead_one() {
 #[test]
 fn a_host_with_another_release_is_refused_by_name() {
     let site = site(3, "h1\nh2\nh3\n");
-    site.write("other", "#!/bin/sh\nsed 's/\"release\":\"[^\"]*\"/\"release\":\"9.9.9\"/' | weir \"$@\"\n");
+    site.write(
+        "other",
+        "#!/bin/sh\nsed 's/\"release\":\"[^\"]*\"/\"release\":\"9.9.9\"/' | weir \"$@\"\n",
+    );
     let up = format!("chmod +x other; {UP} --remote-weir $PWD/other");
-    assert_says(&on(&site, LOGIN, &up).fails(), &["h1 cannot run a node", "9.9.9", env!("CARGO_PKG_VERSION")]);
+    assert_says(
+        &on(&site, LOGIN, &up).fails(),
+        &["h1 cannot run a node", "9.9.9", env!("CARGO_PKG_VERSION")],
+    );
 }

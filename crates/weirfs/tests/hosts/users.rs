@@ -32,10 +32,21 @@ fn another_user_reads_no_mount_secret_spill_or_log_and_runs_nothing() {
     let private = "echo .weir/secret mounts/n1/private; find .weir/logs scratch -type f -size +0";
     let private = bash(&sandbox, 0, private).succeeds();
     assert_says(&private, &["/spill/", "/catalog/", "n1.log"]);
-    let server = bash(&sandbox, 0, "./weir status --json | grep -m1 '\"pid\"' | tr -dc 0-9").succeeds();
+    let server =
+        bash(&sandbox, 0, "./weir status --json | grep -m1 '\"pid\"' | tr -dc 0-9").succeeds();
     let socket = bash(&sandbox, 0, "ls scratch/*/n1/control.sock").succeeds();
-    let mut attempts: Vec<_> = private.split_whitespace().map(|file| format!("cat {file}")).collect();
-    attempts.extend(["ls mounts/n1", "touch mounts/n1/new", "./weir status", "./weir down", "./weir run --step s -- true"].map(Into::into));
+    let mut attempts: Vec<_> =
+        private.split_whitespace().map(|file| format!("cat {file}")).collect();
+    attempts.extend(
+        [
+            "ls mounts/n1",
+            "touch mounts/n1/new",
+            "./weir status",
+            "./weir down",
+            "./weir run --step s -- true",
+        ]
+        .map(Into::into),
+    );
     // The server's descriptors are the only way to the memory that it shares with tasks.
     attempts.extend([format!("ls /proc/{server}/fd"), format!("stat {socket}")]);
     for attempt in attempts {
@@ -47,7 +58,10 @@ fn another_user_reads_no_mount_secret_spill_or_log_and_runs_nothing() {
 fn allow_other_opens_the_mount_and_nothing_else() {
     let sandbox = open_cluster("--allow-other");
     assert_eq!(bash(&sandbox, NOBODY, "head -1 mounts/n2/private").succeeds(), "private\n");
-    assert_says(&bash(&sandbox, NOBODY, "./weir run --step s -- true").fails(), &["Permission denied"]);
+    assert_says(
+        &bash(&sandbox, NOBODY, "./weir run --step s -- true").fails(),
+        &["Permission denied"],
+    );
 }
 
 #[test]

@@ -56,7 +56,8 @@ async fn obey(envelope: Envelope<Value>, host: &str, keeper: &mut Option<Keeper>
             deliver(&nodes, &files)?;
             let (cluster, here) = nodes.on(host)?;
             if is_job {
-                let (client, job_ends) = (Client::new(cluster.clone())?, signal(SignalKind::terminate())?);
+                let (client, job_ends) =
+                    (Client::new(cluster.clone())?, signal(SignalKind::terminate())?);
                 *keeper = Some(Keeper { client, nodes: here.clone(), job_ends });
             }
             let client = Client::new(cluster)?;
@@ -89,7 +90,8 @@ fn describe(interface: Option<&str>, data_dir: &Path) -> Result<Facts> {
 fn address_on(interface: &str) -> Result<IpAddr> {
     let usable = |found: nix::ifaddrs::InterfaceAddress| {
         let address = found.address?;
-        let v6 = address.as_sockaddr_in6().map(|v6| v6.ip()).filter(|ip| !ip.is_unicast_link_local());
+        let v6 =
+            address.as_sockaddr_in6().map(|v6| v6.ip()).filter(|ip| !ip.is_unicast_link_local());
         let ip = address.as_sockaddr_in().map(|v4| IpAddr::V4(v4.ip())).or(v6.map(IpAddr::V6))?;
         Some((found.interface_name, ip))
     };
@@ -148,20 +150,23 @@ impl Keeper {
                 sleep(Duration::from_secs(1)).await;
             }
         };
-        tokio::select! {
-            () = discarded => return Ok(self.nodes.iter().for_each(remove_folders)),
-            _ = self.job_ends.recv() => {}
+        let has_job_ended = tokio::select! {
+            () = discarded => false,
+            _ = self.job_ends.recv() => true,
+        };
+        if has_job_ended {
+            // The servers do not heed the job's SIGTERM, so that results can still be copied out.
+            let _ = timeout(LAST_SAVES, self.finish_save_to()).await;
+            down::clear_here(&Vec::from_iter(&self.nodes), true).await?;
         }
-        // The servers do not heed the job's SIGTERM, so that results can still be copied out.
-        let _ = timeout(LAST_SAVES, self.finish_save_to()).await;
-        down::clear_here(&Vec::from_iter(&self.nodes), true).await?;
         self.nodes.iter().for_each(remove_folders);
         Ok(())
     }
 
     /// The catalog stops answering once other hosts have seen that nothing is left to save.
     async fn finish_save_to(&self) {
-        while let Some(node) = self.nodes.iter().find(|node| data_dir::holder(&node.data_dir).is_some())
+        while let Some(node) =
+            self.nodes.iter().find(|node| data_dir::holder(&node.data_dir).is_some())
             && let Ok(overview) = self.client.overview(node.id).await
             && overview.files().unsaved > 0
         {
@@ -174,7 +179,10 @@ impl Keeper {
 fn remove_folders(node: &NodeSpec) {
     let _ = mountpoint::clear(&node.mount);
     for path in [&node.data_dir, &node.mount] {
-        let made = path.ancestors().skip(1).take_while(|folder| folder.ancestors().any(folder::is_scratch));
+        let made = path
+            .ancestors()
+            .skip(1)
+            .take_while(|folder| folder.ancestors().any(folder::is_scratch));
         made.for_each(|folder| _ = fs::remove_dir(folder));
     }
 }

@@ -13,6 +13,7 @@ use crate::folder::{LEAST_NODES, MOST_NODES, Place, Recipe, Site};
 use crate::text;
 
 #[derive(clap::Args)]
+#[group(skip)]
 #[command(next_help_heading = "Several hosts")]
 pub struct Args {
     /// Start one server by ssh on each host in this file, which has a [NAME=]HOST[:PORT] on each line
@@ -64,12 +65,18 @@ impl Args {
 
 impl Plan {
     /// Makes a cluster on the hosts, once every one of them has answered.
-    pub async fn create(mut self, dir: &Path, recipe: &Recipe, rules: Option<String>) -> Result<Cluster> {
+    pub async fn create(
+        mut self,
+        dir: &Path,
+        recipe: &Recipe,
+        rules: Option<String>,
+    ) -> Result<Cluster> {
         Recipe::check_count(self.places.len())?;
         let hosts: Vec<String> = self.places.iter().map(|place| place.host().into()).collect();
         let (places, site) = self.survey(self.places.clone(), recipe).await?;
         let cluster = recipe.create(dir, places, rules, Some(site))?;
-        self.launcher.hosts = cluster.nodes.iter().map(|node| node.name.clone()).zip(hosts).collect();
+        self.launcher.hosts =
+            cluster.nodes.iter().map(|node| node.name.clone()).zip(hosts).collect();
         self.launcher.save(&cluster.dir).map(|()| cluster)
     }
 
@@ -112,13 +119,15 @@ impl Plan {
         let mut sharing = BTreeMap::<String, u64>::new();
         let mut limits = Limits { memory_bytes: u64::MAX, spill_bytes: u64::MAX };
         for place in &mut places {
-            let facts = facts.get_mut(place.host()).context("a host answered under another name")?;
+            let facts =
+                facts.get_mut(place.host()).context("a host answered under another name")?;
             let nodes = sharing.entry(facts.machine.clone()).or_default();
             *nodes += 1;
             limits.memory_bytes = limits.memory_bytes.min(facts.memory_bytes / *nodes);
             limits.spill_bytes = limits.spill_bytes.min(facts.spill_bytes / *nodes);
             // Jobs share hosts, so theirs cannot be a port that is known beforehand.
-            let free = facts.free_ports.pop().filter(|_| matches!(self.launcher.by, Means::Slurm(_)));
+            let free =
+                facts.free_ports.pop().filter(|_| matches!(self.launcher.by, Means::Slurm(_)));
             let (host, port) = place.address.rsplit_once(':').context("an address needs a port")?;
             let port = free.map_or_else(|| port.parse(), Ok).context("an address needs a port")?;
             let address = match facts.ip {
@@ -126,7 +135,9 @@ impl Plan {
                 None => format!("{host}:{port}"),
             };
             let found = tokio::net::lookup_host(&address).await.map(drop);
-            found.with_context(|| format!("cannot look up {}; name a network with --interface", text::safe(host)))?;
+            found.with_context(|| {
+                format!("cannot look up {}; name a network with --interface", text::safe(host))
+            })?;
             let is_alone = *nodes == 1;
             let name = place.name.as_deref().or(place.own_name().filter(|_| is_alone));
             *place = Place { name: name.map(Into::into), address };

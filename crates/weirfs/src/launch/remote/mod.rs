@@ -197,7 +197,8 @@ fn all_or_named<T>(outcomes: Outcomes<T>, failed: &str) -> Result<BTreeMap<Strin
 
 /// The end of what a program said before it failed, on one line.
 fn last_words<'a>(lines: impl DoubleEndedIterator<Item = &'a str>) -> Option<anyhow::Error> {
-    let mut last: Vec<_> = lines.map(str::trim).filter(|line| !line.is_empty()).rev().take(2).collect();
+    let mut last: Vec<_> =
+        lines.map(str::trim).filter(|line| !line.is_empty()).rev().take(2).collect();
     last.reverse();
     (!last.is_empty()).then(|| anyhow!(text::printable(&last.join("; "))))
 }

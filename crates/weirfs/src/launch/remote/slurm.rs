@@ -44,7 +44,10 @@ impl Job {
     /// The job that this process is in.
     pub fn current() -> Option<Self> {
         let restarts = env::var("SLURM_RESTART_COUNT").ok().and_then(|count| count.parse().ok());
-        Some(Self { id: env::var("SLURM_JOB_ID").ok()?.parse().ok()?, restarts: restarts.unwrap_or(0) })
+        Some(Self {
+            id: env::var("SLURM_JOB_ID").ok()?.parse().ok()?,
+            restarts: restarts.unwrap_or(0),
+        })
     }
 
     pub async fn is_running(&self) -> bool {
@@ -90,8 +93,8 @@ impl Job {
         for host in hosts {
             let cause = || {
                 let is_about_host = |line: &&str| line.split([' ', ':']).any(|word| word == host);
-                let first_error = said.lines().filter(|line| line.contains("error")).take(1);
-                last_words(first_error.chain(said.lines().filter(is_about_host).take(1)))
+                let first_error = said.lines().find(|line| line.contains("error")).into_iter();
+                last_words(first_error.chain(said.lines().find(is_about_host)))
             };
             let silence = || Err(cause().unwrap_or(anyhow!("srun brought no answer from it")));
             outcomes.entry(host.clone()).or_insert_with(silence);

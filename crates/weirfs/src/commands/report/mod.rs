@@ -1,0 +1,116 @@
+//! `weir report`: gathers the nodes' records, and writes one page about the night.
+
+mod chart;
+mod night;
+mod page;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
+use serde_bytes::ByteBuf;
+use tokio::time::timeout;
+use weir_core::State;
+
+use crate::admin::{Ask, Client, Facts, Seen, Survey, next_frame};
+use crate::server::record;
+use crate::{folder, text};
+use night::{Gathered, Mishap};
+
+const NODES_AT_ONCE: usize = 8;
+const PIECE_LIMIT: Duration = Duration::from_secs(20);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to write the page, or - for standard output
+    #[arg(short, long, value_name = "FILE", default_value = "weir-report.html")]
+    output: PathBuf,
+    /// Cover only this much of the past, such as 12h [default: all since files were last discarded]
+    #[arg(long, value_name = "TIME", value_parser = folder::parse_time)]
+    last: Option<Duration>,
+}
+
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
+    let client = Client::load(dir)?;
+    let survey = Survey::take(&client).await;
+    let mut gathered = Gathered::default();
+    let fetches = stream::iter(&survey.nodes).map(async |node| (node, fetch(&client, node).await));
+    let mut records = fetches.buffered(NODES_AT_ONCE);
+    while let Some((node, record)) = records.next().await {
+        let name = &node.spec.name;
+        match record {
+            Ok(record) => gathered.add(name, &record, node.vitals.is_ok()),
+            Err(error) => {
+                gathered.gaps.push(format!("The record of {name} is missing: {error:#}."))
+            }
+        }
+    }
+    let now = SystemTime::now();
+    for (node, vitals) in survey.answering() {
+        let stalls = vitals.waits.iter().filter(|wait| wait.wanted.is_stall());
+        let ongoing = stalls.map(|wait| format!("Stalled now: {}.", wait.describe(&node.name)));
+        gathered.gaps.extend(ongoing);
+    }
+    let since_ns = args.last.and_then(|last| now.checked_sub(last)).map_or(0, text::to_ns);
+    let night = gathered.finish(since_ns, text::to_ns(now), still_failed(&client, &survey).await);
+    night.gaps.iter().for_each(|gap| eprintln!("weir: {gap}"));
+    ensure!(!night.steps.is_empty(), "no task or file is on record");
+    let page = page::render(&night).into_string();
+    if args.output == Path::new("-") {
+        print!("{page}");
+    } else {
+        let shown = text::path(&args.output);
+        std::fs::write(&args.output, page).with_context(|| format!("cannot write {shown}"))?;
+        println!("Wrote {shown}");
+    }
+    Ok(())
+}
+
+/// From its server if that answers, and else from this host's disks.
+async fn fetch(client: &Client, node: &Seen) -> Result<Vec<u8>> {
+    if node.vitals.is_err() {
+        let paths = [true, false].map(|has_log| record::path(&client.cluster, &node.spec, has_log));
+        let path = paths.iter().find(|path| path.exists());
+        let path = path.with_context(|| {
+            format!("it is {}, and its record is not on this host", node.state.word())
+        })?;
+        let [older, newer] = record::parts(path).map(std::fs::read);
+        return Ok([older.unwrap_or_default(), newer?].concat());
+    }
+    let (mut conn, mut record) = (client.open(node.spec.id, &Ask::Record).await?, Vec::new());
+    loop {
+        let piece: ByteBuf = timeout(PIECE_LIMIT, next_frame(&mut conn)).await??;
+        if piece.is_empty() {
+            return Ok(record);
+        }
+        record.extend_from_slice(&piece);
+    }
+}
+
+/// The catalog knows why a lost node's files failed, which that node could not record.
+async fn still_failed(client: &Client, survey: &Survey) -> Vec<Mishap> {
+    let (Some(overview), Some((asked, _))) =
+        (&survey.overview, survey.answering().find(|(_, vitals)| vitals.serving))
+    else {
+        return Vec::new();
+    };
+    let mut mishaps = Vec::new();
+    for path in overview.failed_paths() {
+        let Ok(facts) = client.ask_soon(asked.id, &Ask::Inspect(path.clone())).await else { break };
+        if let Facts::Leaf(listed) = facts
+            && let Some(file) = listed.entry.file()
+            && let State::Failed(failure) = &file.current.state
+        {
+            mishaps.push(Mishap {
+                at_ns: failure.at_ns,
+                file: Some(file.current.id),
+                what: path.to_string(),
+                step: String::new(),
+                node: overview.name_of(file.current.id.home.node()),
+                cause: failure.cause.clone(),
+            });
+        }
+    }
+    mishaps
+}
