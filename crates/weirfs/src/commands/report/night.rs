@@ -67,6 +67,8 @@ pub struct Gathered {
     files: Vec<(GenId, File)>,
     stalls: Vec<Stall>,
     discards_ns: Vec<i64>,
+    /// The last event of each server that did not stop in order.
+    crashes: Vec<(i64, Arc<str>)>,
 }
 
 #[derive(Default)]
@@ -90,6 +92,8 @@ pub struct Night {
 /// What one server process has begun and not ended.
 #[derive(Default)]
 struct Open {
+    /// Set until it has stopped in order.
+    node: Option<Arc<str>>,
     tasks: HashMap<u64, Task>,
     files: HashMap<GenId, File>,
 }
@@ -132,8 +136,12 @@ impl Gathered {
     fn apply(&mut self, open: &mut Open, now: Run, event: Event) {
         let at_ns = now.span.start;
         match event {
-            Event::Stopped { discard: true } => self.discards_ns.push(at_ns),
-            Event::Started | Event::Stopped { .. } | Event::Dropped { .. } => {}
+            Event::Started => open.node = Some(now.node),
+            Event::Stopped { discard } => {
+                open.node = None;
+                self.discards_ns.extend(discard.then_some(at_ns));
+            }
+            Event::Dropped { .. } => {}
             Event::TaskBegan { task, step } => {
                 open.tasks.insert(task, Task { run: now, step, waited_ns: 0, inputs: Vec::new() });
             }
@@ -170,6 +178,7 @@ impl Gathered {
 
     /// `died_ns` is the time of the server's last event, unless it still runs.
     fn close(&mut self, open: &mut Open, died_ns: Option<i64>) {
+        self.crashes.extend(died_ns.zip(open.node.take()));
         let end = |run: Run| match died_ns {
             Some(at_ns) => run.ended(at_ns, Some(CUT_SHORT.into())),
             None => run,
@@ -187,6 +196,10 @@ impl Gathered {
         let since_ns = discards.fold(since_ns, |since_ns, at_ns| since_ns.max(*at_ns));
         for run in self.runs().filter(|run| run.outcome.is_none()) {
             run.span.end = now_ns.max(run.span.start);
+        }
+        for (at_ns, node) in self.crashes.iter().filter(|(at_ns, _)| *at_ns >= since_ns) {
+            let moment = text::moment(*at_ns);
+            self.gaps.push(format!("The server of {node} died or fell silent after {moment}."));
         }
         self.tasks.retain(|_, task| task.run.span.end >= since_ns);
         self.files.retain(|(_, file)| file.run.span.end >= since_ns);
@@ -369,7 +382,7 @@ mod tests {
         assert_eq!(night.saved_ns(), 100 + 60 - 120);
         let chain: Vec<_> = night.chain.iter().map(|(_, file)| &file.path).collect();
         assert_eq!(chain, ["file2", "file3", "file4"]);
-        assert!(night.gaps.is_empty() && night.mishaps.is_empty());
+        assert!(night.mishaps.is_empty());
     }
 
     #[test]
@@ -390,6 +403,6 @@ mod tests {
             Vec::from_iter(night.mishaps.iter().map(|mishap| &mishap.cause)),
             [CUT_SHORT; 2]
         );
-        assert!(night.gaps[0].contains("lacks 2 events"));
+        assert!(night.gaps[0].contains("lacks 2 events") && night.gaps[1].contains("n1 died"));
     }
 }

@@ -34,6 +34,8 @@ struct Case<'a> {
     lines: Vec<String>,
     /// The paths that it waits for.
     leads: Vec<Name>,
+    /// The step that is blocked on some of them.
+    follower: Option<Name>,
     /// What the operator can do.
     remedies: Vec<String>,
 }
@@ -49,7 +51,10 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         if !seen.insert(path.clone()) {
             continue;
         }
-        let case = examine(&client, node, &survey, overview, path).await?;
+        let mut case = examine(&client, node, &survey, overview, path).await?;
+        let is_explained = case.leads.iter().all(|lead| seen.contains(lead));
+        let tail = if is_explained { " the same" } else { ":" };
+        case.lines.extend(case.follower.map(|step| format!("{step} is itself waiting for{tail}")));
         for (index, line) in case.lines.iter().enumerate() {
             println!(
                 "{}{}",
@@ -88,6 +93,7 @@ async fn examine<'a>(
         notes,
         lines: Vec::new(),
         leads: Vec::new(),
+        follower: None,
         remedies: Vec::new(),
     };
     match client.ask_catalog(node, &Ask::Inspect(path.clone())).await? {
@@ -208,7 +214,7 @@ impl Case<'_> {
         waits.dedup_by_key(|(_, wait)| &wait.path);
         let leads: Vec<Name> = waits.iter().take(FEW).map(|(_, wait)| wait.path.clone()).collect();
         if !leads.is_empty() {
-            self.say(format!("{} is itself waiting for:", text::safe(step)));
+            self.follower = Some(text::safe(step));
         }
         self.leads.extend(leads);
     }
