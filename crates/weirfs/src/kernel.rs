@@ -1,6 +1,6 @@
 //! What weir needs of Linux.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use procfs::KernelVersion;
 
 const fn version(major: u8, minor: u8) -> KernelVersion {
@@ -41,5 +41,7 @@ pub fn check() -> Result<()> {
         show(OLDEST),
         show(running)
     );
+    let device = std::fs::File::options().read(true).write(true).open("/dev/fuse");
+    device.context("cannot open /dev/fuse (`weir doctor` says how to allow that)")?;
     Ok(())
 }

@@ -77,13 +77,17 @@ fn a_scratch_folder_that_another_user_made_is_refused() {
 fn an_ordinary_user_gets_a_cluster_or_is_told_what_the_host_lacks() {
     let sandbox = Sandbox::new(Sandbox::TEST_LIFETIME);
     bash(&sandbox, 0, &format!("cp $WEIR weir; chown {NOBODY} .")).succeeds();
-    let night = "./weir up --memory 32MiB; ./weir run --step s -- sh -c 'echo hello > $WEIR_MOUNT/a'
+    let night =
+        "./weir up --memory 32MiB; ./weir run --step s -- sh -c 'echo hello > $WEIR_MOUNT/a'
                  cat .weir/mnt/n2/a; ./weir down";
     if bash(&sandbox, NOBODY, "test -w /dev/fuse").status.success() {
         assert_says(&bash(&sandbox, NOBODY, night).succeeds(), &["hello"]);
     } else {
         assert_says(&bash(&sandbox, NOBODY, night).fails(), &["/dev/fuse"]);
-        assert_says(&bash(&sandbox, NOBODY, "./weir doctor 2>&1 || true").succeeds(), &["/dev/fuse", "666"]);
+        assert_says(
+            &bash(&sandbox, NOBODY, "./weir doctor 2>&1 || true").succeeds(),
+            &["/dev/fuse", "666"],
+        );
     }
     assert!(sandbox.mounts().is_empty());
 }
