@@ -9,6 +9,7 @@ overdue=$(($? > 128))
 for _ in {1..100}; do
   pids=$(timeout -s KILL 5 grep -lsxzF "WEIR_SANDBOX=$root" /proc/[0-9]*/environ | cut -d/ -f3)
   [ -z "$pids" ] && break
+  # shellcheck disable=SC2086 # One word for each.
   kill -KILL $pids
   sleep 0.02
 done
