@@ -91,7 +91,11 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
     })
     .await?;
     if seen.is_some_and(|seen| seen.member.is_some()) {
-        client.change(&Ask::Change(RootOp::Remove { node: node.id })).await?;
+        let remove = Ask::Change(RootOp::Remove { node: node.id });
+        // Asked through the node itself, this can take effect and be refused too.
+        if client.change(&remove).await.is_err() {
+            client.change(&remove).await?;
+        }
     }
     dismiss(&client, node).await?;
     folder::edit(dir, |cluster| {

@@ -73,7 +73,10 @@ pub fn headline(survey: &Survey) -> String {
 pub fn problems(survey: &Survey) -> Vec<String> {
     let mut problems = Vec::new();
     let advice = [
-        (NodeState::Down, "down; `weir up` starts the nodes of this host"),
+        (
+            NodeState::Down,
+            "down; `weir up` starts those that are on this host, or that ssh or Slurm reaches",
+        ),
         (
             NodeState::Unreachable,
             "not answering; a node that was paused or cut off rejoins by itself",
@@ -148,6 +151,12 @@ fn catalog_problems(overview: &Overview) -> Vec<String> {
         ));
     } else if !overview.is_settled() {
         problems.push("the catalog is catching up with a change of members".into());
+    }
+    if let Some(at_ns) = overview.answered().filter_map(|shard| shard.reformed_ns).max() {
+        problems.push(format!(
+            "part of the catalog lost most of its disks and was re-formed at {}; changes from just before then may be missing",
+            text::moment(at_ns)
+        ));
     }
     if files.lost > 0 {
         let (lost, paths) =
