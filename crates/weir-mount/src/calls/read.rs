@@ -108,6 +108,7 @@ impl Fs {
         read: ReadRequest,
         answer: impl FnOnce(Result<&[IoSlice<'_>]>) + Send + 'static,
     ) {
+        reader.tap.close();
         // Whichever takes the answer first, the bytes or a signal, gives it.
         let pending = Arc::new(Mutex::new((Some(answer), None::<Arc<crate::waits::Waiters>>)));
         let (for_bytes, on, by) = (pending.clone(), handle.clone(), reader.clone());
@@ -163,6 +164,7 @@ impl Call {
                 return draft.failure().map_or(bytes, Err).map_err(|why| why.at(&path));
             }
         };
+        reader.tap.close();
         let bytes = async {
             if read.is_misled(&reader) {
                 return Err(Why::SizeUnknown);

@@ -11,7 +11,7 @@ use weir_node::{Parked, ReadError};
 use super::flow::{Flow, Space};
 use crate::call::Fs;
 use crate::calls::ReadRequest;
-use crate::handles::{Handle, Pace, Reader};
+use crate::handles::{Content, Handle, Pace, Reader};
 
 /// How much is read ahead at first. It grows by as much as the program takes.
 const FIRST_AHEAD_BYTES: u64 = 256 << 10;
@@ -38,12 +38,12 @@ struct Supply {
 }
 
 impl Outlet {
-    /// `None` unless the mount would answer reads from `offset` on with no more than their bytes.
-    pub fn admit(fs: &Fs, handle: &Handle, read: ReadRequest) -> Option<Arc<Reader>> {
+    /// `None` unless the mount would answer reads with no more than their bytes.
+    pub fn admit(fs: &Fs, handle: &Handle) -> Option<Arc<Reader>> {
+        let Content::Reader(reader) = handle.file.content() else { return None };
+        let may_read = reader.pace != Pace::AfterCommit && fs.node.is_serving();
         // Where the kernel's page cache serves the file, that is faster still.
-        handle
-            .direct_reader(fs, read)
-            .filter(|reader| reader.is_direct && !reader.tap.is_attached())
+        (may_read && reader.is_direct && !reader.tap.is_attached()).then_some(reader)
     }
 
     pub fn open(

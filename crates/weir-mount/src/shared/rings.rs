@@ -65,7 +65,7 @@ impl Call {
         }
         let read = ReadRequest { offset, len, for_cache: false };
         let reader = match order.writes {
-            0 => Some(Outlet::admit(fs, handle, read)?),
+            0 => Some(Outlet::admit(fs, handle)?),
             _ => Inlet::admits(fs, handle, offset).then_some(None)?,
         };
         let mut rings = fs.rings.0.lock();

@@ -100,3 +100,18 @@ fn a_signal_interrupts_a_blocked_read() {
     writer.send_line("");
     assert_eq!(reader.succeeds(), "interrupted\n4198400\n");
 }
+
+#[test]
+fn handlers_may_write_and_restart_reads_and_threads_may_be_cancelled() {
+    let cluster = cluster();
+    std::fs::write(cluster.scratch().join("signals.c"), include_str!("signals.c")).unwrap();
+    let mut writer = python(&cluster, 0, "w", "write_all('a.stream', 4 * MIB, PAGE, True)");
+    writer.wait_for_output("paused");
+    let line = "cc -O1 -pthread -fexceptions $SCRATCH/signals.c -o $SCRATCH/signals
+        $SCRATCH/signals a.stream";
+    let mut reader = cluster.task(1, "r", line);
+    reader.wait_for_output("cancelled\nat the end");
+    reader.assert_blocked();
+    writer.send_line("");
+    reader.succeeds();
+}
