@@ -65,6 +65,14 @@ impl Node {
         Ok((creating.writer.clone(), entry))
     }
 
+    /// Starts a generation that is deleted from the first: scratch space for its writer alone.
+    pub async fn create_deleted(&self, dir: DirId, rank: u8) -> Writer {
+        let generation = self.0.shell.when_serving(|core| core.new_generation(dir)).await;
+        let writing = self.0.data.create(generation, Shape::default(), rank);
+        self.0.data.discard(generation);
+        Writer { node: self.clone(), writing }
+    }
+
     /// Opens a generation that was found in `dir`.
     pub fn open(&self, dir: DirId, generation: &Generation) -> Result<Reader, ReadError> {
         let source = match &generation.state {

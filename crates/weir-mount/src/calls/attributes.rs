@@ -67,7 +67,9 @@ impl Attributes {
     }
 
     fn of_draft(self, draft: &Draft) -> Self {
-        let meta = Meta { mtime_ns: draft.mtime_ns.load(Relaxed), ..self.meta };
+        // As its commit will leave them, or `tar` would see it change.
+        let mtime_ns = draft.mtime_ns.load(Relaxed);
+        let meta = Meta { mtime_ns, ctime_ns: mtime_ns.max(self.meta.ctime_ns), ..self.meta };
         Self { size: draft.len(), meta, ..self }
     }
 }

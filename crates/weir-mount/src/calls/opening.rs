@@ -359,7 +359,7 @@ impl Opening<'_> {
         let call = self.call;
         let reading = call.fs.node.open(place.dir, generation);
         let reading = reading.map_err(|error| Why::from(error).at(&place.path))?;
-        if generation.state == State::Growing || !self.access.reads() {
+        if generation.state == State::Growing {
             return Ok(Some(reading));
         }
         let first_byte = async {

@@ -184,6 +184,7 @@ impl Call {
         };
         let hold = match joined {
             Some(hold) => hold,
+            None if file.link.unlinked.load(Relaxed) => self.start_unlinked(file).await?,
             None => self.draft_for(handle, edit).await?,
         };
         *file.content.write() = Content::Draft(hold.draft().clone());

@@ -11,6 +11,7 @@ use super::progress::{Facts, Terms};
 use crate::awaiting::await_settled;
 use crate::call::{Call, new_meta};
 use crate::error::{Result, Why};
+use crate::handles::{Content, OpenFile};
 use crate::inodes::Place;
 use crate::waits::Awaited;
 use crate::witness::FileEvent;
@@ -89,6 +90,20 @@ impl Call {
                 hold.draft().fail(&format!("its old bytes could not be copied: {why}"));
                 return Err(why.at(path));
             }
+        }
+        Ok(hold)
+    }
+
+    /// Starts scratch space for a file that was unlinked before its handle's first write.
+    pub async fn start_unlinked(&self, file: &OpenFile) -> Result<Hold> {
+        let (place, rank) = (file.link.place(), self.process().task.rank);
+        let writer = self.fs.node.create_deleted(place.dir, rank).await;
+        let (terms, facts) = Default::default();
+        let hold = Draft::spawn(&self.fs, writer, file.link.clone(), terms, facts);
+        if let Content::Reader(old) = file.content() {
+            let copied = async { copy(&old.reading, hold.draft(), old.size().await?).await };
+            let copied = self.wait(&place.path, Awaited::Copy, copied).await?;
+            copied.map_err(|why| why.at(&place.path))?;
         }
         Ok(hold)
     }

@@ -4,10 +4,10 @@
 
 use core::ffi::{CStr, c_char, c_int, c_void};
 use core::ptr::null_mut;
-use core::sync::atomic::AtomicPtr;
 use core::sync::atomic::Ordering::Relaxed;
+use core::sync::atomic::{AtomicBool, AtomicPtr};
 
-use super::kernel::AT_FDCWD;
+use super::kernel::{self, AT_FDCWD};
 use super::polls::{Question, STAT, STATX};
 use super::slots::Stream;
 use super::transfer::Transfer;
@@ -65,6 +65,8 @@ originals! {
     lstat = c"lstat64"(path: *const c_char, answer: *mut u64) -> c_int;
     fstatat = c"fstatat64"(fd: c_int, path: *const c_char, answer: *mut u64, flags: u32) -> c_int;
     statx = c"statx"(fd: c_int, path: *const c_char, flags: u32, mask: u32, answer: *mut u64) -> c_int;
+    close = c"close"(fd: c_int) -> c_int;
+    exit = c"exit"(status: c_int) -> !;
     prctl = c"prctl"(option: c_int, a: usize, b: usize, c: usize, d: usize) -> c_int;
 }
 
@@ -178,6 +180,28 @@ pub unsafe extern "C" fn prctl(option: c_int, a: usize, b: usize, c: usize, d: u
     }
     // SAFETY: passed on to the caller.
     unsafe { original::prctl(option, a, b, c, d) }
+}
+
+/// The program has called `exit` with a status other than 0, and its handlers are running.
+static IS_FAILING: AtomicBool = AtomicBool::new(false);
+
+#[cfg_attr(preloaded, unsafe(no_mangle))]
+pub unsafe extern "C" fn exit(status: c_int) -> ! {
+    IS_FAILING.store(status as u8 != 0, Relaxed);
+    // SAFETY: the call takes no pointer.
+    unsafe { original::exit(status) }
+}
+
+/// gfortran closes its files after `error stop`, which would commit them. Left open, they are
+/// closed by the kernel a moment later, when the server can see the status.
+#[cfg_attr(preloaded, unsafe(no_mangle))]
+pub unsafe extern "C" fn close(fd: c_int) -> c_int {
+    let is_mounts = |device| kernel::identify(fd, c"").is_some_and(|file| file.device() == device);
+    if IS_FAILING.load(Relaxed) && super::device().is_some_and(is_mounts) {
+        kernel::keep_open(fd);
+    }
+    // SAFETY: passed on to the caller.
+    unsafe { original::close(fd) }
 }
 
 /// AddressSanitizer would refuse to start behind any preloaded library.

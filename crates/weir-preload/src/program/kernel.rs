@@ -89,6 +89,12 @@ pub fn mark(fd: c_int) -> bool {
     }
 }
 
+/// Keeps an open file open until the process ends.
+pub fn keep_open(fd: c_int) {
+    const F_DUPFD_CLOEXEC: usize = 1030;
+    fcntl(fd, F_DUPFD_CLOEXEC, 3);
+}
+
 pub fn is_marked(fd: c_int) -> bool {
     fcntl(fd, F_GETSIG, 0) == Some(MARK)
 }

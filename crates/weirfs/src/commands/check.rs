@@ -18,9 +18,9 @@ pub struct Args {
     paths: Vec<PathBuf>,
     /// Print the file as weir's own TOML
     #[arg(long, conflicts_with = "paths")]
-    toml: bool,
+    to_toml: bool,
     /// Print the JSON schema of pipeline files, for editors
-    #[arg(long, conflicts_with_all = ["file", "toml"])]
+    #[arg(long, conflicts_with_all = ["file", "to_toml"])]
     schema: bool,
 }
 
@@ -30,7 +30,7 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(());
     };
     let pipeline = read(&file)?;
-    if args.toml {
+    if args.to_toml {
         print!("{}", pipeline.to_toml());
     } else if args.paths.is_empty() {
         println!("{} is valid", text::path(&file));

@@ -1,7 +1,11 @@
 //! Real programs, unmodified, on a real cluster. A local disk says what is right.
 
+mod capio;
+mod model;
 mod prefixes;
 mod readers;
+mod small_things;
+mod suites;
 mod writers;
 
 use std::path::{Path, PathBuf};

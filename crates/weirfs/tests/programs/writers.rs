@@ -144,7 +144,7 @@ fn a_crash_that_looks_like_a_close_commits_nothing() {
         ("py write exception out", &every[..4]),
         ("py write interrupt out", &every[..4]),
         ("py write exception-unclosed out", &every[..4]),
-        ("fortran error-stop out", &every[..4]),
+        ("fortran error-stop out", every),
         ("py write mapped-kill out", mapped),
         ("py write mapped-exception out", &mapped[..2]),
         ("{ head -c 700000 /dev/zero; kill -KILL $BASHPID; } | cat > out", &every[..4]),

@@ -1,0 +1,80 @@
+//! A CAPIO-CL configuration drives a cluster, as it is and as `weir check --to-toml` prints it.
+
+use weir_testkit::Cluster;
+
+const CAPIO: &str = r#"{
+  "version": 1.1,
+  "name": "survey",
+  "aliases": [{"group_name": "beams", "files": ["beam0.dat", "beam1.dat"]}],
+  "IO_Graph": [
+    {
+      "name": "observe",
+      "input_stream": [],
+      "output_stream": ["beams", "flags.dat", "index.dat", "log.txt", "tiles"],
+      "streaming": [
+        {"name": ["beams"], "committed": "on_close", "mode": "no_update"},
+        {"name": ["flags.dat"], "committed": "on_close:2"},
+        {"name": ["index.dat"], "committed": "on_file", "file_deps": ["beam1.dat"]},
+        {"dirname": ["tiles"], "committed": "on_n_files", "n_files": 2}
+      ]
+    },
+    {
+      "name": "reduce",
+      "input_stream": ["beams", "flags.dat", "index.dat", "log.txt", "tiles"],
+      "output_stream": ["result.txt"]
+    }
+  ],
+  "permanent": ["result.txt"]
+}"#;
+
+fn run_the_workflow(cluster: &Cluster) {
+    let read = |line| cluster.task(1, "reduce", line);
+    let [mut beam, mut flags, mut index, mut log, mut tiles] =
+        ["dd if=beam1.dat bs=1", "cat flags.dat", "cat index.dat", "cat log.txt", "ls tiles"]
+            .map(read);
+    let mut writer = cluster.task(
+        0,
+        "observe",
+        "echo log > log.txt; echo index > index.dat; echo one > flags.dat
+        mkdir tiles; echo 1 > tiles/1; exec 3> beam1.dat; printf hello >&3; read -r
+        printf world >&3; exec 3>&-; echo two >> flags.dat; echo 2 > tiles/2; read -r",
+    );
+    beam.wait_for_output("hello");
+    flags.assert_blocked();
+    assert!(beam.is_running() && index.is_running() && tiles.is_running());
+
+    writer.send_line("");
+    assert_eq!(beam.succeeds(), "helloworld");
+    assert_eq!(flags.succeeds(), "one\ntwo\n");
+    assert_eq!(index.succeeds(), "index\n");
+    log.assert_blocked();
+
+    writer.send_line("");
+    writer.succeeds();
+    assert_eq!(log.succeeds(), "log\n");
+    assert_eq!(tiles.succeeds(), "1\n2\n");
+
+    let never_written = read("cat beam0.dat");
+    cluster.weir(&["finish", "observe"]).succeeds();
+    never_written.fails_with("No such file");
+    read("echo done > result.txt").succeeds();
+    let saved = || std::fs::read_to_string(cluster.root().join("result.txt")).ok();
+    assert_eq!(weir_testkit::wait_for("the permanent file", saved), "done\n");
+}
+
+#[test]
+fn up_takes_it() {
+    run_the_workflow(&crate::cluster(CAPIO).start());
+}
+
+#[test]
+fn apply_takes_version_1_0_and_its_translation() {
+    for file in ["capio.json", "translated.toml"] {
+        let cluster = crate::cluster("").start();
+        let write = |name, text| std::fs::write(cluster.root().join(name), text).unwrap();
+        write("capio.json", CAPIO.replace(r#""version": 1.1,"#, ""));
+        write("translated.toml", cluster.weir(&["check", "--to-toml", "capio.json"]).succeeds());
+        cluster.weir(&["apply", file]).succeeds();
+        run_the_workflow(&cluster);
+    }
+}
