@@ -16,7 +16,7 @@ const STREAMING_LIBRARIES: &[&str] = &["libjava.so", "libperl.", "libruby"];
 /// These go by `stat` on the path, and never poll with it.
 const MEASURING_PROGRAMS: &[&str] = &["tar", "bsdtar", "cpio", "unzip", "wc"];
 /// Needed only where the server cannot see whose code made a call.
-const SIZING_PROGRAMS: &[&str] = &["cmp", "grep", "head", "rsync", "shuf", "split", "tail"];
+const SIZING_PROGRAMS: &[&str] = &["cmp", "grep", "head", "node", "rsync", "shuf", "split", "tail"];
 
 /// Why a handle's first `fstat` was made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

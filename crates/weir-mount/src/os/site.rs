@@ -23,31 +23,30 @@ pub enum Site {
 
 /// Where the thread, which is waiting for this mount, made its call.
 pub async fn of(tid: u32) -> Site {
-    let Some(line) = line(tid).await else { return Site::Unknown };
+    let line = line(tid).await.unwrap_or_default();
     let words: Vec<_> = line.split_whitespace().collect();
-    let [number, .., stack, counter] = words[..] else { return Site::Unknown };
-    if number.parse() == Ok(libc::SYS_statx) {
-        return Site::Deliberate;
-    }
-    let addresses = hexadecimal(stack).zip(hexadecimal(counter));
-    let site = in_memory(move || addresses.and_then(|(stack, counter)| find(tid, stack, counter)));
+    let addresses = match words[..] {
+        [number, ..] if number.parse() == Ok(libc::SYS_statx) => return Site::Deliberate,
+        [_, .., stack, counter] => hexadecimal(stack).zip(hexadecimal(counter)),
+        _ => None,
+    };
+    let site = in_memory(move || {
+        let file = addresses.and_then(|(stack, counter)| caller(tid, stack, counter));
+        file.map(Site::File).or_else(|| is_go(tid)?.then_some(Site::Deliberate))
+    });
     site.await.unwrap_or(Site::Unknown)
 }
 
-fn find(tid: u32, stack: u64, counter: u64) -> Option<Site> {
+fn caller(tid: u32, stack: u64, counter: u64) -> Option<String> {
     let maps = String::from_utf8_lossy(&fs::read(format!("/proc/{tid}/maps")).ok()?).into_owned();
-    if !code_file(&maps, counter).is_some_and(is_libc) {
-        return is_go(tid)?.then_some(Site::Deliberate);
-    }
-    // Elsewhere, the return address is in a register.
-    if !cfg!(target_arch = "x86_64") {
+    // On other processors, the return address is in a register.
+    if !cfg!(target_arch = "x86_64") || !code_file(&maps, counter).is_some_and(is_libc) {
         return None;
     }
     let mut words = [[0; 8]; STACK_WORDS];
     let memory = File::open(format!("/proc/{tid}/mem")).ok()?;
     memory.read_exact_at(words.as_flattened_mut(), stack).ok()?;
-    let caller = words.iter().find_map(|word| code_file(&maps, u64::from_ne_bytes(*word)))?;
-    Some(Site::File(caller.into()))
+    words.iter().find_map(|word| code_file(&maps, u64::from_ne_bytes(*word))).map(Into::into)
 }
 
 pub fn is_libc(name: &str) -> bool {

@@ -1,6 +1,7 @@
 //! Real programs, unmodified, on a real cluster. A local disk says what is right.
 
 mod capio;
+mod examples;
 mod model;
 mod prefixes;
 mod readers;

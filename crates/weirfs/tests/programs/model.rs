@@ -8,8 +8,8 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use proptest::test_runner::{Config, RngSeed, TestRunner};
 
-/// Rules that take any pattern of writes, with no directory rule, so no rename gets `EXDEV`.
-const PIPELINE: &str = "[[files]]\npath = '**/b'\nwriter = 'w'\ncommit = 'exit'";
+/// A case's top folder has a rule. Those below it have none, so no rename gets `EXDEV`.
+const PIPELINE: &str = "[[files]]\npath = '*/b'\nwriter = 'w'\ncommit = 'exit'";
 
 fn call() -> impl Strategy<Value = String> {
     let path = || select(&["a", "a", "b", "b", "d", "d/a", "d/b", "d/d", "d/d/a"][..]);

@@ -1,0 +1,30 @@
+//! The scripts in `examples/`, run as a user would.
+
+use std::path::Path;
+use std::time::Duration;
+
+use weir_testkit::{Running, Sandbox};
+
+fn run(example: &str) -> String {
+    let sandbox = Sandbox::new(Sandbox::TEST_LIFETIME);
+    let script = format!("{}/../../examples/{example}/run.sh", env!("CARGO_MANIFEST_DIR"));
+    let weir = Path::new(env!("CARGO_BIN_EXE_weir")).parent().unwrap();
+    let mut command = sandbox.command(script);
+    command.env("PATH", format!("{}:{}", weir.display(), std::env::var("PATH").unwrap()));
+    command.env("TMPDIR", sandbox.root());
+    let printed =
+        Running::spawn(&sandbox, command).wait_within(Duration::from_secs(300)).succeeds();
+    assert_eq!(sandbox.mounts(), [] as [&Path; 0]);
+    printed
+}
+
+#[test]
+fn radio() {
+    assert!(run("radio").ends_with("The images are the same.\n"));
+}
+
+#[test]
+fn shell() {
+    let with_a_seven = (1..=1_000_000).filter(|number| number.to_string().contains('7')).count();
+    assert!(run("shell").contains(&format!("\n{with_a_seven}\n")));
+}

@@ -1,0 +1,18 @@
+"""compare.py FITS FITS: checks that two images are the same, and show the sky."""
+
+import sys
+
+import numpy as np
+import telescope
+from astropy.io import fits
+
+first, second = (fits.getdata(path).squeeze() for path in sys.argv[1:])
+if not np.array_equal(first, second):
+    sys.exit("The images differ.")
+centre = len(first) // 2
+for east, north, flux in telescope.SOURCES:
+    found = first[centre + north, centre - east]
+    print(f"A source of {flux} Jy shows as {found:.2f}.")
+    if abs(found - flux) > 0.1:
+        sys.exit("That is wrong.")
+print("The images are the same.")

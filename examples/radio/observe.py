@@ -1,0 +1,22 @@
+"""observe.py SCAN FITS: records one scan, an integration at a time."""
+
+import sys
+import time
+
+import numpy as np
+import telescope
+from astropy.io import fits
+
+
+def observe(scan: int, path: str) -> None:
+    shape = (telescope.INTEGRATIONS, len(telescope.FIRST), telescope.CHANNELS, 2)
+    header = fits.PrimaryHDU(np.empty(shape, np.float32)).header
+    header["SCAN"] = scan
+    with fits.StreamingHDU(path, header) as stream:
+        for integration in range(telescope.INTEGRATIONS):
+            time.sleep(0.05)
+            seen = telescope.visibilities(telescope.seconds(scan, integration))
+            stream.write(seen.astype(np.complex64).view(np.float32))
+
+
+observe(int(sys.argv[1]), sys.argv[2])
