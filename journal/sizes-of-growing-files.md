@@ -1,0 +1,69 @@
+# What size to tell a reader of a growing file
+
+## The problem
+
+I ran 113 ways of reading against a streamed file of unknown size, on three nodes, and compared each one's output with
+the same command on disk. The mount at the time (`f72c141`) gave every handle's first `fstat` a stand-in of 2^62.
+
+| | Whole | Failed by `weir run` | Error | Hung | Silently wrong |
+|---|---|---|---|---|---|
+| Stand-in for all but `wc` and `tail` | 80 | | 22 | 1 | 10 |
+| Today | 102 | 7 | 4 | 0 | 0 |
+
+I had expected only `stat`-then-read to be silent. Three of the ten were the stand-in's own doing:
+
+- `int n = st.st_size` made 2^62 into 0, so two programs read an empty file and exited 0.
+- `grep` asked `SEEK_HOLE`, found a "hole" before 2^62, called a text file binary and exited 0.
+
+The errors were not all harmless either. `tar c` set out to pad its archive with 4 EiB of zeros, rsync wrote until it met
+the test's file size limit, and Java's `transferTo` looped for ever.
+
+## Who gets the stand-in
+
+Waiting for the real size is always right, and costs only the overlap. But C's stdio, Python and gfortran call `fstat` in
+every `open`, so if all wait, almost nothing streams.
+
+| Option | Verdict |
+|---|---|
+| Stand-in for all, with a list of names that wait | Built first. An unknown program is lied to: the first row above |
+| Wait for all, with a list of names that stream | Reasoned. Every user's own C or Fortran program stops streaming |
+| Hook `fstat` in the preloaded library | Reasoned. It misses Go, and answers would differ without the library |
+| Look at whose code made the call | Built |
+
+`/proc/<tid>/syscall` gives the stack pointer, and glibc's wrapper is a leaf, so the return address is within four words
+of it. If that lies in libc, libgfortran, Python, Perl or `libjava`, the caller is opening the file. Anything else meant
+to ask, and waits. `statx` (Rust, Node) and Go's raw calls are always meant. Names are left only to let `cat` and its like
+keep streaming, so a renamed program loses overlap and nothing else. A test runs `wc`, `tail` and `tar` under other names.
+
+The price: a program with its own `open`, `fstat` and `read` loop now waits for the commit. `grep` is one.
+
+What cannot be told apart: static C, where stdio and the program are one mapping; Python's `os.fstat` from its `open`; and
+gfortran's `inquire(size=)`, which repeats what its `open` was told. They get the stand-in, whose low 32 bits are now
+2^31 - 4096. I first thought of -4096, but Fortran allocates an empty array for a negative size and carries on.
+
+## Stopping at the size so far
+
+`stat` on a path must answer at once, so the only defence is to notice afterwards. The mount keeps the last four sizes that
+it told a task of each file, and compares them with where the task's furthest read ended.
+
+- **An error from `close`** would reach programs outside `weir run` too. But a follower that reopens the file for each new
+  piece stops at a told size every time, and is right to. So the verdict waits for the task's end.
+- **Outputs** are closed before that end. One that is closed in doubt is held until the task reads on or ends. With no limit, one
+  false doubt would stall an all-night task's outputs for good, so the hold ends after 5 s.
+- **Buffers** hide the stop: Python's `read(n)` reads up to 64 KiB past n. I guessed that glibc did the same, and missed
+  `fread` until I allowed for 8 KiB too. A read of one of those sizes that covers a told size, by the process that was told, counts.
+- **Cutting that read short** at the told size would tell exactly whether the program wants more. Not built: an unbuffered
+  64 KiB read looks the same, and is promised its full count.
+- **A size of 0** leads to no read at all, so opening and never reading counts. C++'s `file_size` after the open showed that the
+  order of the two must not matter.
+- **Callers that wait for the commit** would then read through the page cache, unseen. They get a node id of their own.
+- **Busy pollers** get sizes from shared memory. The board keeps its last four for each file; they count as told when the task opens it.
+
+`getfattr` calls `stat` first, so the first test of an honest "read what is safe" was failed. Asking for `user.weir.safe_bytes` now
+clears the record.
+
+## Errors that a library hides
+
+With a killed writer, gfortran 12's formatted `read` took `EIO` for the end of the file, ignored the failed `close`, and exited 0.
+Failing every task that meets `EIO` would punish those that handle it. The first `fstat` already shows libgfortran, so only
+those handles fail their task.
