@@ -3,7 +3,7 @@
 set -eu
 weir up --pipeline "$(dirname "$0")/pipeline.toml"
 trap 'weir down --discard' EXIT
-step() { weir run --step "$1" --node "$2" -- bash -o pipefail -c 'cd "$WEIR_MOUNT" && '"$3"; }
+step() { weir run --step "$1" --node "$2" -- bash -o pipefail -c "cd \"\$WEIR_MOUNT\" && $3"; }
 
 step total n3 'wc -l < sevens.txt' & total=$!
 step sift  n2 'gzip -dc numbers.gz | grep 7 > sevens.txt' &

@@ -142,6 +142,11 @@ impl State {
         upstream.is_none_or(|upstream| upstream.is_open)
     }
 
+    /// Unlike [`Self::is_pinned`], false between one holder and the next.
+    pub fn is_held(&self) -> bool {
+        self.is_supplied() && self.is_pinned()
+    }
+
     /// Whether bytes that are missing will come without anybody's doing more than to ask.
     pub fn is_supplied(&self) -> bool {
         self.fetch.as_ref().is_none_or(|fetch| fetch.upstream.is_some())

@@ -178,6 +178,16 @@ impl Reading {
         let _ = timeout(READY_LIMIT, pinned).await;
     }
 
+    /// Waits until a holder of a growing file has heard of this handle. False if it has stopped
+    /// growing by then.
+    pub async fn held_while_growing(&self) -> bool {
+        let known = self.0.file.wait(|state| match state.fate {
+            Some(_) => Some(false),
+            None => state.is_held().then_some(true),
+        });
+        known.await
+    }
+
     /// Whether this node has the file, or is being sent all of it to keep.
     pub fn is_kept(&self) -> bool {
         self.0.file.lock().copy.is_some()

@@ -359,7 +359,9 @@ impl Opening<'_> {
         let call = self.call;
         let reading = call.fs.node.open(place.dir, generation);
         let reading = reading.map_err(|error| Why::from(error).at(&place.path))?;
-        if generation.state == State::Growing {
+        if generation.state == State::Growing
+            && call.wait(&place.path, Awaited::Cluster, reading.held_while_growing()).await?
+        {
             return Ok(Some(reading));
         }
         let first_byte = async {

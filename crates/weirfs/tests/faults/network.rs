@@ -77,3 +77,24 @@ fn damage_on_an_encrypted_wire_is_never_served() {
 fn damage_on_a_plain_wire_is_never_served() {
     damage_the_wire(nodes(3).arg("--no-encryption"), 27);
 }
+
+/// The reader's node opens a growing file from its own view, before any holder can hear of that.
+#[test]
+fn a_file_opened_during_a_short_cut_survives_being_replaced() {
+    let cluster = nodes(4).separate_networks().start();
+    let write = "mkdir -p a/b; { echo first; read -r; echo last; } > a/b/c.close";
+    let mut writer = cluster.task(0, "ingest", write);
+    let read = "stat a/b/c.close > /dev/null; echo seen >&2; read -r; cat a/b/c.close";
+    cluster.wait_safe_bytes(3, "a/b/c.close", 6);
+    let mut reader = cluster.task(3, "calibrate", read);
+    wait_until("the reader's first look", || reader.stderr().contains("seen"));
+
+    cluster.network().drop_packets(&[0, 1, 2], &[3]);
+    reader.send_line("");
+    writer.send_line("");
+    writer.succeeds();
+    cluster.task(1, "ingest", "echo new > a/b/c.close").succeeds();
+    cluster.network().heal();
+    let text = reader.succeeds();
+    assert!(["first\nlast\n", "new\n"].contains(&text.as_str()), "{text:?}");
+}

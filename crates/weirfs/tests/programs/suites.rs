@@ -2,7 +2,7 @@
 
 use std::fs;
 
-const TOOLS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.tools/bin");
+const TOOLS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/bin");
 
 const PIPELINE: &str = r#"
 [[files]]
