@@ -77,7 +77,12 @@ pub fn serve_sentence(cluster_dir: &Path, node: &NodeSpec) -> Result<()> {
 }
 
 fn sentence_path(cluster_dir: &Path, node: &NodeSpec) -> PathBuf {
-    cluster_dir.join(format!("discarded-{}", node.id.0))
+    cluster_dir.join(sentence_name(node))
+}
+
+/// The file in the cluster's folder that condemns `node`.
+pub fn sentence_name(node: &NodeSpec) -> String {
+    format!("discarded-{}", node.id.0)
 }
 
 fn write_durably(path: &Path, bytes: &[u8]) -> std::io::Result<()> {

@@ -124,3 +124,17 @@ fn a_host_with_another_release_is_refused_by_name() {
         &["h1 cannot run a node", "9.9.9", env!("CARGO_PKG_VERSION")],
     );
 }
+
+#[test]
+fn a_host_that_missed_a_discard_empties_its_disk_when_it_is_next_started() {
+    let site = site(3, "h1\nh2\nh3\n");
+    on(&site, LOGIN, UP).succeeds();
+    task(&site, "h3", "any", "echo stale | tee file").succeeds();
+    on(&site, LOGIN, "weir down").succeeds();
+    let saved = "find disks/h3 -path '*/spill/*' -type f | xargs -r grep -l stale || true";
+    assert_ne!(site.on(LOGIN, saved).succeeds(), "");
+    on(&site, LOGIN, "ip route add unreachable 198.18.0.103; weir down --discard").fails();
+    on(&site, LOGIN, "ip route delete unreachable 198.18.0.103; weir up").succeeds();
+    assert_eq!(site.on(LOGIN, saved).succeeds(), "");
+    assert_eq!(task(&site, "h3", "any", "ls").succeeds(), "");
+}

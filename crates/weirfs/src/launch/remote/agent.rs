@@ -13,7 +13,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use weir_net::{Cluster, NodeSpec};
 
-use super::{DELIVERED, Envelope, Facts, Nodes, Order, Reply, release};
+use super::{Envelope, Facts, Nodes, Order, Reply, release};
 use crate::admin::Client;
 use crate::commands::down;
 use crate::folder::{self, LEAST_NODES};
@@ -117,7 +117,7 @@ fn deliver(nodes: &Nodes, files: &[(String, String)]) -> Result<()> {
         server::record::delete_all(&nodes.dir);
     }
     folder::make_private(&nodes.dir)?;
-    for (name, content) in files.iter().filter(|(name, _)| DELIVERED.contains(&&**name)) {
+    for (name, content) in files {
         let path = nodes.dir.join(name);
         if !fs::read_to_string(&path).is_ok_and(|held| held == *content) {
             folder::write(&path, content)?;

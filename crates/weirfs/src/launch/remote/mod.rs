@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use weir_net::{Cluster, NodeSpec};
 
-use crate::{folder, text};
+use crate::{data_dir, folder, text};
 
 const FILE_NAME: &str = "launch.toml";
 /// What a server needs of the cluster's folder. The file that makes it a cluster comes last.
@@ -106,12 +106,13 @@ impl Launcher {
 
     /// Starts `nodes`, and names each that does not start.
     pub async fn start(&self, cluster: &Cluster, nodes: &[&NodeSpec]) -> Result<()> {
-        let read = |name: &str| {
-            Some((name.to_owned(), std::fs::read_to_string(cluster.dir.join(name)).ok()?))
-        };
+        let read =
+            |name: String| Some((std::fs::read_to_string(cluster.dir.join(&name)).ok()?, name));
+        let sentences = nodes.iter().map(|node| data_dir::sentence_name(node));
+        let files = sentences.chain(DELIVERED.map(String::from)).filter_map(read);
         let order = Order::Start {
             nodes: self.nodes(cluster, nodes),
-            files: DELIVERED.into_iter().filter_map(read).collect(),
+            files: files.map(|(content, name)| (name, content)).collect(),
             is_job: matches!(self.by, Means::Slurm(_)),
         };
         let hosts = nodes.iter().map(|node| self.host_of(node)).collect();
