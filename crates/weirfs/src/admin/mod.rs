@@ -136,6 +136,8 @@ pub struct Overview {
     pub rules: Rules,
     /// `None` if the root group did not answer, in which case all the above may be old.
     pub steps: Option<BTreeMap<Arc<str>, StepReport>>,
+    /// Whether the root group has all its live voters.
+    pub is_root_settled: bool,
     /// `None` for each shard that did not answer.
     pub shards: Vec<Option<ShardStats>>,
 }
@@ -226,7 +228,7 @@ impl Overview {
 
     /// Whether every group answered, has all its voters, and counts no copy on a retired node.
     pub fn is_settled(&self) -> bool {
-        self.is_complete() && self.answered().all(|shard| shard.settled)
+        self.is_complete() && self.is_root_settled && self.answered().all(|shard| shard.settled)
     }
 
     /// The sum over the shards that answered.

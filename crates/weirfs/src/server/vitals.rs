@@ -111,13 +111,17 @@ impl Server {
             let Outcome::Stats(stats) = query(Query::Stats(shard)).await? else { return None };
             Some(*stats)
         };
-        let (steps, shards) =
-            tokio::join!(steps, join_all(self.node.roster(|roster| roster.shards()).map(stats)));
+        let (steps, root, shards) = tokio::join!(
+            steps,
+            query(Query::RootSettled),
+            join_all(self.node.roster(|roster| roster.shards()).map(stats))
+        );
         self.node.roster(|roster| Overview {
             members: roster.members.clone(),
             seats: roster.seats.clone(),
             rules: roster.rules.clone(),
             steps,
+            is_root_settled: matches!(root, Some(Outcome::Settled(true))),
             shards,
         })
     }
