@@ -44,7 +44,7 @@ struct Stream {
     changes: Changes,
     listed: HashSet<Name>,
     fired: Shared<BoxFuture<'static, Result<()>>>,
-    wait_limit: Option<std::time::Duration>,
+    rule: DirRule,
 }
 
 impl Item {
@@ -137,7 +137,7 @@ impl Call {
         while let Rest::Streaming(stream) = rest
             && offset >= items.len()
         {
-            let limit = stream.wait_limit;
+            let limit = stream.rule.wait_limit;
             let more = async { Ok(stream.advance(&self.fs.node, *dir, items).await) };
             if let Some(end) = self.wait_within(path, Awaited::Directory, limit, more).await? {
                 *rest = Rest::Over(end);
@@ -159,7 +159,7 @@ impl Call {
 
 impl Stream {
     fn new(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -> Box<Self> {
-        let (changes, wait_limit) = (node.changed_names(dir), rule.wait_limit);
+        let (changes, kept_rule) = (node.changed_names(dir), rule.clone());
         let (node, path, rule) = (node.clone(), path.clone(), rule.clone());
         // The outcome is kept, because a signal may cut `advance` short after it has been polled.
         let fired = FutureExt::boxed(async move {
@@ -167,7 +167,7 @@ impl Stream {
             node.sync(Topic::Dir(dir)).await;
             end
         });
-        Box::new(Self { changes, listed: HashSet::new(), fired: fired.shared(), wait_limit })
+        Box::new(Self { changes, listed: HashSet::new(), fired: fired.shared(), rule: kept_rule })
     }
 
     /// Adds the new names among `names`, or among all.
@@ -180,7 +180,8 @@ impl Stream {
     ) {
         let mut add = |(name, entry): (&Name, &Entry)| {
             let is_due = entry.file().is_none_or(|file| match file.current.state {
-                weir_core::State::Growing => false,
+                // It had committed when the rule fired, and is being written again.
+                weir_core::State::Growing => view.info().fired && self.rule.counts(name),
                 weir_core::State::Failed(_) => with_failed,
                 _ => true,
             });

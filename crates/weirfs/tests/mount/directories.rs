@@ -73,3 +73,20 @@ fn a_steps_end_fires_exit_and_ends_waits_that_cannot_be_met() {
     missing.fails_with("No such file");
     wait_logged(&cluster, "has succeeded");
 }
+
+#[test]
+fn a_streamed_listing_that_lags_keeps_a_member_that_is_being_written_again() {
+    let cluster = start();
+    cluster.task(0, "w", "mkdir -p flows/a").succeeds();
+    let list = r#"
+        entries = os.scandir("flows/a"); print("open"); input()
+        print(*sorted(entry.name for entry in entries))"#;
+    let mut reader = cluster.task(1, "r", &python(list));
+    reader.wait_for_output("open");
+    cluster.task(0, "w", "touch flows/a/{x,y,z}").succeeds();
+    let writer = half_written(&cluster, 0, "flows/a/y");
+    cluster.wait_state(1, "flows/a/y", "growing");
+    reader.send_line("");
+    assert_eq!(reader.succeeds(), "open\nx y z\n");
+    finish(writer);
+}
