@@ -189,7 +189,8 @@ pub fn restore(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Blob>>> {
 
 fn read_index(file: File) -> io::Result<BTreeMap<GenId, (Sum, Vec<Located>)>> {
     if !has_header(&file)? {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "it is not a weir spill index"));
+        // Each record has a checksum of its own.
+        tracing::warn!("the spill index's header is damaged");
     }
     let mut file = BufReader::new(file);
     file.seek_relative(HEADER_BYTES as i64)?;

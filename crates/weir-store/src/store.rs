@@ -123,7 +123,8 @@ impl Store {
     /// An empty blob, in place of any that had this id.
     pub fn create(&self, id: GenId, class: Class) -> Arc<Blob> {
         let blob = self.detached(id, class);
-        self.adopt(&blob);
+        let old = self.0.blobs.write().insert(id, blob.clone());
+        old.iter().for_each(|old| old.discarded());
         blob
     }
 
@@ -135,15 +136,6 @@ impl Store {
             self.0.shared.budget.keeper.ring();
         }
         blob
-    }
-
-    /// Makes `blob` the one that is held under its id.
-    pub fn adopt(&self, blob: &Arc<Blob>) {
-        blob.state.lock().is_discarded = false;
-        let old = self.0.blobs.write().insert(blob.id(), blob.clone());
-        if let Some(old) = old.filter(|old| !Arc::ptr_eq(old, blob)) {
-            old.discarded();
-        }
     }
 
     pub fn get(&self, id: GenId) -> Option<Arc<Blob>> {

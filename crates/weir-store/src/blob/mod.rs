@@ -132,18 +132,9 @@ impl Blob {
         Sum { bytes: state.len, crc }
     }
 
-    /// Changes why it is held. What a cache had dropped stays absent.
-    pub fn promote(&self, class: Class) {
-        let mut state = self.state.lock();
-        if class == Class::Cache {
-            return;
-        }
-        if std::mem::replace(&mut state.class, class) == Class::Cache {
-            self.unseal(&mut state);
-            state.spares.drain(..).for_each(Buffer::give_back);
-            let extents = state.extents.pieces().iter().flatten();
-            extents.filter_map(|extent| extent.memory.as_ref()).for_each(|span| span.keep());
-        }
+    /// Lets a copy that was found on disk be written as a home's is.
+    pub fn make_home(&self, rank: u8) {
+        self.state.lock().class = Class::Home { rank };
     }
 
     fn unseal(&self, state: &mut State) {

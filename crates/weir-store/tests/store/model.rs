@@ -115,7 +115,7 @@ async fn check(steps: Vec<Step>) {
                 (store, copies) = Store::open(dir.path(), 16 * MIB, 1024 * MIB).unwrap();
                 assert_eq!(copies, [(id(0), sum)]);
                 blob = store.get(id(0)).unwrap();
-                blob.promote(HOME);
+                blob.make_home(0);
             }
         }
         let prefix = model.0.iter().take_while(|byte| byte.is_some()).count();

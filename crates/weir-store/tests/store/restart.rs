@@ -129,3 +129,12 @@ async fn a_stale_index_never_yields_other_bytes() {
     fs::write(dir.path().join("index"), index).unwrap();
     assert_eq!(count_intact(&dir).await, 1, "only the empty file is left");
 }
+
+#[tokio::test]
+async fn a_damaged_or_empty_index_does_not_keep_a_node_down() {
+    let (dir, _) = saved().await;
+    patch(&dir.path().join("index"), 0, b"rot");
+    assert_eq!(count_intact(&dir).await, SIZES.len());
+    fs::write(dir.path().join("index"), "").unwrap();
+    assert_eq!(count_intact(&dir).await, 0);
+}
