@@ -85,6 +85,10 @@ impl Node {
             return Err(io::Error::other("the path leads out of the folder"));
         }
         let destination = save_to.join(relative);
+        // It would count as safe, and be in memory only.
+        if self.cluster().nodes.iter().any(|node| destination.starts_with(&node.mount)) {
+            return Err(io::Error::other("that is inside a mount of this cluster"));
+        }
         let draft = Arc::new(blocking(move || Draft::create(destination, id)).await?);
         let filled = self.fill(&draft, id, sum, path).await;
         let is_in_place = blocking(move || match filled? {

@@ -302,3 +302,12 @@ fn a_host_that_missed_a_discard_brings_nothing_back() {
     (0..3).for_each(|node| cluster.wait_up(node));
     assert_eq!(cluster.shell(1, "ls").succeeds(), "");
 }
+
+#[test]
+fn a_copy_inside_a_mount_does_not_count_as_saved() {
+    let cluster = night();
+    cluster.shell(0, "\"$WEIR\" apply \"$WEIR_CLUSTER/../pipeline.toml\"").succeeds();
+    cluster.task(0, "image", "mkdir images; echo sky > images/1").succeeds();
+    wait_until("a refusal", || cluster.logs().contains("inside a mount"));
+    cluster.weir(&["down", "--discard"]).fails();
+}
