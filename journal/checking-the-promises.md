@@ -33,7 +33,16 @@ In the first half hour after the first night ran:
 | `open` returned a generation that had just been replaced, and the first read gave `EIO` | P5, once in about 50 runs | Needless error |
 | `weir salvage` found nothing just after the writer's node died, though `fsync` had returned | Its own test, every run | Race |
 
-All are fixed. No run has shown a wrong byte or a splice without a planted bug.
+These are fixed. A soak then met the `open` race again, once in about 200 rounds, for a file that was
+still growing: a node with a slow link opens it from its own view, and no holder hears of the handle before the
+file is committed, replaced and dropped. The soak's logs were lost, because a release build aborts without running
+`Drop`, and the same seed did not repeat it. Two guesses from the server's code led nowhere. Cutting the reader's link
+for the moment of the `open` shows it every time.
+
+A 40-minute soak at df6d760 failed its memory check: one server went from 144 to 170 MiB in six rounds, and was
+then killed by the next fault. The cause is not known. The soak now prints each node's memory.
+
+No run has shown a wrong byte or a splice without a planted bug.
 
 ## Wrong guesses
 
@@ -49,6 +58,8 @@ All are fixed. No run has shown a wrong byte or a splice without a planted bug.
   remove both defences. So these tests do not show the lease alone to be needed.
 - **That a planted bug fails at the checker.** Two failed earlier, at a test's own assertion or wait,
   which says much less. A test that panics now prints the verdict on its record so far.
+- **That three seconds are enough for deleted files to leave the disk.** A soak failed with 194 MiB still there,
+  which was gone later. Emptying takes up to 4 s under load. The soak now waits for every node's spill to be exactly zero.
 
 ## Not covered
 

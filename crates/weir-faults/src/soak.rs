@@ -83,6 +83,9 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
         });
         faults.push(format!("emptied in {:.1?}", deleted.elapsed()));
         let usage = Usage::largest(&trial.cluster);
+        let resident_mib =
+            trial.others(&[]).into_iter().map(|n| trial.cluster.resident_bytes(n) / MIB);
+        faults.push(format!("each node's MiB {:?}", Vec::from_iter(resident_mib)));
         println!("{:>5} s  {night}: {usage}; {}", start.elapsed().as_secs(), faults.join(", "));
         usages.push(usage);
     }

@@ -314,3 +314,24 @@ fn a_task_that_outlives_weir_down_gets_errors_and_no_local_folder() {
     }
     assert_eq!(late.wait().stdout, "ready\n");
 }
+
+/// The reader's node hears nothing between its open and the replacement of what it opened.
+#[test]
+fn a_handle_keeps_its_generation_through_a_short_pause() {
+    let cluster = Cluster::builder(WEIR, PIPELINE).nodes(5).start();
+    let write = "{ echo first; read -r; head -c 20M /dev/urandom; } | tee a.vis | cksum";
+    let mut writer = cluster.task(0, "ingest", write);
+    let hold =
+        |node| cluster.task(node, "calibrate", "exec 3<a.vis; echo open; read -r; cksum <&3");
+    let mut holders = [1, 2, 3, 4].map(hold);
+    holders.iter_mut().for_each(|holder| _ = holder.wait_for_output("open"));
+    cluster.pause(4);
+    writer.send_line("");
+    let sum = writer.succeeds();
+    cluster.task(0, "ingest", "echo new > a.vis").succeeds();
+    cluster.resume(4);
+    for mut holder in holders {
+        holder.send_line("");
+        assert_eq!(holder.succeeds(), format!("open\n{sum}"));
+    }
+}
