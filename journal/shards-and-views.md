@@ -1,7 +1,8 @@
 # Shards or one group; a push tree or cached pulls
 
 All figures are the simulator's, with a round trip of 1 ms and infinitely fast processors. They count messages and bytes, sent
-and received, so they show where load lands and not when a machine gives way.
+and received, so they show where load lands and not when a machine gives way. They were taken together, before leaders batched
+requests into shared entries; `docs/simulator.md` has the current ones.
 
 ## Shards or one group
 

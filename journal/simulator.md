@@ -14,8 +14,8 @@ the answers of a local disk, and at the end everything must be exactly what the 
 Programs are `async` functions on a one-thread executor of about 100 lines, so that "create, grow, commit, and on refusal choose
 another second" reads as it does in the server. A crash drops them.
 
-Nights are short (about 20 virtual seconds) and small (3 to 8 nodes). Every bug below needed at most five nodes, and most
-needed a fault inside the few hundred milliseconds after another.
+Nights are short (about 20 virtual seconds) and small (3 to 8 nodes). Most bugs below needed a fault inside the few
+hundred milliseconds after another, which many short nights try more often than a few long ones.
 
 ## Bugs in the core
 
@@ -30,7 +30,10 @@ needed a fault inside the few hundred milliseconds after another.
 | A view that was loaded again showed smaller sizes | 3 in 3,000 |
 | A leader removed a seat that was there and kept one that was wiped | 5 in 10,000 |
 | A claim was logged after the disowning of the same copy, so a damaged copy counted | 1 in 12,000 |
-| A seat was elected before it learnt of its removal, and the library panicked | 1 in the first run of 100,000, which was stopped there |
+| A seat was elected before it learnt of its removal, and the library panicked | 1 in a run of 100,000 that was stopped there |
+| An old disk woke during a slow election and elected a voter that lagged, so **the shard lost entries** | 1 in the next, also stopped |
+| The cluster called itself settled just after a voter was wiped, and a second loss stopped it | 1 in the third 100,000 |
+| A roll call missed a node that had just been added | 1 in the same |
 | An update went round a ring of views for ever, and kept them looking fresh | Garbled messages |
 | Absurd indexes and terms made the library panic | Garbled messages |
 | A size was lost in a rename between directories; a cluster could be founded twice | Reading |
@@ -50,3 +53,7 @@ Three checks were wrong, and were narrowed to what is promised:
 
 Its worst miss was about speed. With infinitely fast processors, 300 watchers of 50,000 files looked easy, while on real one-core
 machines that load collapsed in reloads and retries. Counts of messages say nothing of what timeouts do once queues form.
+
+So servers can now be given one processor, with a cost for each message and byte. At 100 µs and 20 ns, 50,000 creates under 100
+watchers took 20.4 s on the core that had collapsed, and 12.0 s once requests shared log entries. At 50 µs and 40 ns, sizes trailed by
+1.5 s, and by 6 s after the owner's crash. That is strain, but not the collapse itself, which this model has not reproduced.
