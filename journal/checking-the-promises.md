@@ -37,7 +37,7 @@ These are fixed. A soak then met the `open` race again, once in about 200 rounds
 still growing: a node with a slow link opens it from its own view, and no holder hears of the handle before the
 file is committed, replaced and dropped. The soak's logs were lost, because a release build aborts without running
 `Drop`, and the same seed did not repeat it. Two guesses from the server's code led nowhere. Cutting the reader's link
-for the moment of the `open` shows it every time.
+for the moment of the `open` showed it every time, and is now a test that passes.
 
 A 40-minute soak at df6d760 failed its memory check: one server went from 144 to 170 MiB in six rounds, and was
 then killed by the next fault. The cause is not known. The soak now prints each node's memory.
