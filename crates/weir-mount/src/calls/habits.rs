@@ -15,6 +15,8 @@ const STREAMING_PROGRAMS: &[&str] =
 const STREAMING_LIBRARIES: &[&str] = &["libjava.so", "libperl.", "libruby"];
 /// These go by `stat` on the path, and never poll with it.
 const MEASURING_PROGRAMS: &[&str] = &["tar", "bsdtar", "cpio", "unzip", "wc"];
+/// These look for their input before they open it, and give up if it is missing.
+pub(super) const CHECKING_PROGRAMS: &[&str] = &["cp", "diff", "install", "sort", "tar"];
 /// Needed only where the server cannot see whose code made a call.
 const SIZING_PROGRAMS: &[&str] = &["cmp", "grep", "head", "node", "rsync", "shuf", "split", "tail"];
 

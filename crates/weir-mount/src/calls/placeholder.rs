@@ -2,6 +2,7 @@
 
 use weir_core::{Entry, Name};
 
+use super::habits::CHECKING_PROGRAMS;
 use crate::awaiting::{Source, await_entry};
 use crate::call::Call;
 use crate::error::Result;
@@ -81,17 +82,18 @@ impl Call {
         (if is_dir { expected.dir } else { expected.file }).then_some(is_dir)
     }
 
-    /// `stat` gets `ENOENT`, so that programs can poll. But `cp` and `ls` give up on that, before
-    /// they come to the `open` that would wait.
+    /// `stat` gets `ENOENT`, so that programs can poll. But some give up on that, before they
+    /// come to the `open` that would wait.
     async fn for_stat(&self, expected: Expected, name: &[u8], path_address: u64) -> Option<bool> {
         let program = program(self.tid);
-        if expected.is_own || program != "cp" && program != "ls" {
+        let needs_file = CHECKING_PROGRAMS.contains(&&*program);
+        if expected.is_own || !needs_file && program != "ls" {
             return None;
         }
         match syscall::last_name(self.tid, path_address).await? {
             last if last != name && !last.is_empty() => expected.dir.then_some(true),
             _ if expected.ruled_dir => Some(true),
-            _ => (expected.file && program == "cp").then_some(false),
+            _ => (expected.file && needs_file).then_some(false),
         }
     }
 

@@ -76,9 +76,11 @@ impl Handle {
     }
 
     fn reach(&self, reader: &Reader, read: ReadRequest) -> Reach {
-        // A library that buffers has asked `fstat` for the size of its buffer. C's has a limit.
-        let may_be_buffer = [BLOCK_BYTES, libc::BUFSIZ].contains(&(read.len as u32))
-            && reader.size_asked.load(Relaxed);
+        // C's and Python's buffers follow an `fstat`. C++'s is known by its odd length.
+        let may_be_buffer = match read.len as u32 {
+            BLOCK_BYTES | libc::BUFSIZ => reader.size_asked.load(Relaxed),
+            len => len == libc::BUFSIZ - 1,
+        };
         match read.for_cache {
             true => Reach::PageCache,
             false if may_be_buffer => {

@@ -71,7 +71,9 @@ fn parse(line: &str) -> Option<Syscall> {
         #[cfg(target_arch = "x86_64")]
         libc::SYS_open => 0,
         libc::SYS_openat => 1,
-        libc::SYS_statx | libc::SYS_newfstatat => {
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_access => return Some(Syscall::Stat { path_address: arguments.next()?? }),
+        libc::SYS_statx | libc::SYS_newfstatat | libc::SYS_faccessat | libc::SYS_faccessat2 => {
             return Some(Syscall::Stat { path_address: arguments.nth(1)?? });
         }
         ..0 | libc::SYS_openat2 | libc::SYS_io_uring_enter | libc::SYS_io_uring_setup => {

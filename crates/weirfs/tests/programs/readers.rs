@@ -11,6 +11,22 @@ use crate::{PRELUDE, STOPPED, programs};
 /// How long a reader must do nothing to count as having gone as far as it can.
 const AT_REST: Duration = Duration::from_millis(500);
 
+/// These call `stat` first, which does not wait for a missing file.
+const GIVE_UP_IF_EARLY: &[&str] = &[
+    "zip",
+    "unzip",
+    "rsync",
+    "head -c $(stat)",
+    "C stat, read",
+    "C stat, mmap",
+    "C stat, fread",
+    "Python exists, read()",
+    "Python getsize, read",
+    "Python tarfile.add",
+    "numpy.loadtxt",
+    "Java Files.copy",
+];
+
 struct Way {
     name: &'static str,
     input: &'static str,
@@ -38,16 +54,18 @@ enum Kind {
 #[derive(Clone, Copy)]
 struct Case {
     kind: Kind,
-    /// How much is written when the readers start.
-    percent: u64,
+    /// How many thousandths are written when the readers start.
+    written: u64,
     /// The writer's is 0.
     node: usize,
     /// Only `r` is a listed reader.
     step: &'static str,
+    /// The readers start before the file exists.
+    are_early: bool,
 }
 
 const fn remote(kind: Kind) -> Case {
-    Case { kind, percent: 50, node: 1, step: "r" }
+    Case { kind, written: 500, node: 1, step: "r", are_early: false }
 }
 
 fn input_bytes(input: &str) -> u64 {
@@ -81,18 +99,25 @@ impl Case {
         let inputs = BTreeSet::from_iter(ways.iter().map(|way| way.input));
         let pipeline: String = inputs.iter().map(|input| self.rule(input)).collect();
         let cluster = crate::cluster(&pipeline).start();
-        let line = format!("{PRELUDE} py feed {} $BIN/inputs/*", self.percent);
+        let start_readers = || {
+            let start =
+                |(index, way)| cluster.task(self.node, self.step, &script(way, index, "got"));
+            let mut readers: Vec<_> = ways.iter().enumerate().map(start).collect();
+            wait_for_rest(&mut readers);
+            readers
+        };
+        let early = self.are_early.then(start_readers);
+        let line = format!("{PRELUDE} py feed {} $BIN/inputs/*", self.written);
         let mut writer = cluster.task(0, "w", &line);
         writer.wait_for_output("paused");
         for input in inputs.iter().filter(|_| self.streams()) {
-            cluster.wait_safe_bytes(self.node, input, input_bytes(input) * self.percent / 100);
+            cluster.wait_safe_bytes(self.node, input, input_bytes(input) * self.written / 1000);
         }
 
-        let start = |(index, way)| cluster.task(self.node, self.step, &script(way, index, "got"));
-        let mut readers: Vec<_> = ways.iter().enumerate().map(start).collect();
+        let mut readers = early.unwrap_or_else(start_readers);
         wait_for_rest(&mut readers);
         let mut late: Vec<_> = (ways.iter().enumerate())
-            .filter(|(_, way)| way.result == "streams" && self.streams() && self.percent > 0)
+            .filter(|(_, way)| way.result == "streams" && self.streams() && self.written >= 500)
             .collect();
         weir_testkit::poll(weir_testkit::PATIENCE / 6, || {
             late.retain(|&(index, _)| output(&cluster, index, "got").is_empty());
@@ -128,7 +153,9 @@ impl Case {
                 "stopped" => self.step != "r" || self.kind == Kind::UnknownSize,
                 _ => self.step == "r" && self.kind == Kind::UnknownSize,
             };
-            if result != "whole" && !(may_fail && result == way.result) {
+            let gave_up =
+                self.are_early && result == "error" && GIVE_UP_IF_EARLY.contains(&way.name);
+            if result != "whole" && !gave_up && !(may_fail && result == way.result) {
                 wrong.push(format!("{}: {result}: {:.300}", way.name, end.stderr.trim()));
             }
         }
@@ -206,6 +233,8 @@ cases! {
     unknown_size: remote(Kind::UnknownSize);
     declared_size: remote(Kind::DeclaredSize);
     not_streamed: remote(Kind::NotStreamed);
-    still_empty_on_the_writers_node: Case { percent: 0, node: 0, ..remote(Kind::UnknownSize) };
+    less_than_a_buffer: Case { written: 1, ..remote(Kind::UnknownSize) };
+    before_the_file_exists: Case { are_early: true, ..remote(Kind::UnknownSize) };
+    still_empty_on_the_writers_node: Case { written: 0, node: 0, ..remote(Kind::UnknownSize) };
     not_listed: Case { step: "other", ..remote(Kind::UnknownSize) };
 }
