@@ -14,6 +14,7 @@ reproduced on the code as it stood, and that reproduction is now the test named.
 | A host that missed `weir down --discard` brought the old catalog back | Seen: the discarded names were listed again | The command leaves a token for that node in the cluster's folder, and the server empties its disk once for each token. Serials start at random, so ids cannot repeat where the token does not reach | `a_host_that_missed_a_discard_brings_nothing_back` |
 | `/proc` shows an exit status of 0 to a server that may not trace the process, so a killed writer committed half a file | Seen, with a server that lacked `CAP_SYS_PTRACE`. The manual had excused it | A link that is guarded by the same check tells a hidden 0 from a real one, and the file fails | `a_writer_whose_status_is_hidden_…` |
 | A streamed listing that lagged left out a member that was being written again, and then ended without an error | Seen: `x z` for `x y z` | Once the rule has fired, every member is listed | `a_streamed_listing_that_lags_…` |
+| A program with a timer never reached `wait_limit` or the 10 minutes, because each signal began a new wait | Seen: in a random run of creates, renames and reads on three nodes, only the readers with `SIGALRM` hung | A thread that repeats a wait within a second keeps its clocks | `wait_limit_holds_for_a_program_with_a_timer`; the 10 minutes are not tested |
 | `save_to` inside a mount counted as saved | Read; `weir apply` from within a mount is enough | The save is refused, and the file is kept | `a_copy_inside_a_mount_does_not_count_as_saved` |
 | A node that died between the two halves of a directory's rename left the subtree under its old rules. Within `rmdir`, it left a name that nothing could be made in | Read; the test logs the first half alone | Whoever next uses the directory compares its path with its name, and finishes the change | `a_rename_or_rmdir_that_was_cut_short_…` |
 | Two nodes could move two directories into each other, which cut both off | Read: the check was outside the log | The shard walks the moved subtree | `two_directories_are_never_moved_into_each_other` |
@@ -58,6 +59,7 @@ thread has it in hand. No time limit is right, because the descriptor may also h
 - A deleted file that is open is kept by one holder, so its reader gets `EIO` if that node is lost.
 - A half-done rename heals on use. Until then, `save_to` and `keep` go by the old path. The check for rings sees one shard.
 - Before Linux 6.15, a writer that is killed with a file only mapped, and no dirty page, can commit it.
+- An `open` that races with renames of its name on other nodes got `EIO` or `ESTALE` 3 times in about 9,000 in that random run.
 - With the library preloaded, a bad pointer given to `write` or `stat` can raise `SIGSEGV` where the kernel would say `EFAULT`.
 - Appending to a committed sparse file copies its holes as zeros.
 - In CAPIO-CL patterns, `?` and `[…]` do not match `/`, although `*` does.

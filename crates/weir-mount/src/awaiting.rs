@@ -13,12 +13,12 @@ use crate::error::{Error, Result, Why};
 use crate::inodes::Place;
 
 /// How long a wait lasts while its writer step has a lost or failed task, without a `wait_limit`.
-const TROUBLE_LIMIT: Duration = Duration::from_secs(600);
+pub(crate) const TROUBLE_LIMIT: Duration = Duration::from_secs(600);
 
 /// Waits until the file at `path` is committed, or the directory there has fired.
 pub async fn await_commit(node: &Node, path: &[u8]) -> std::result::Result<(), Error> {
     let path = Name::from(path);
-    within(&path, Source::of(node, &path).limit, committed(node, &path)).await
+    within(&path, Source::of(node, &path).limit, Duration::ZERO, committed(node, &path)).await
 }
 
 async fn committed(node: &Node, path: &Name) -> Result<()> {
@@ -92,10 +92,11 @@ pub(crate) fn expand(templates: &[Template], pattern: &Pattern, path: &[u8]) -> 
 pub(crate) async fn within<T>(
     path: &Name,
     limit: Option<Duration>,
+    spent: Duration,
     future: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let Some(limit) = limit else { return future.await };
-    (tokio::time::timeout(limit, future).await)
+    (tokio::time::timeout(limit.saturating_sub(spent), future).await)
         .unwrap_or_else(|_| Err(Why::WaitLimit(limit).at(path)))
 }
 
@@ -113,6 +114,13 @@ impl Source {
             .or_else(|| pipeline.file_rule(path).map(|rule| (rule.writer.clone(), rule.wait_limit)))
             .unwrap_or_default();
         Self { writer, limit }
+    }
+
+    /// The writer step, while [`TROUBLE_LIMIT`] applies.
+    pub fn troubled_step(&self, node: &Node) -> Option<String> {
+        self.writer
+            .clone()
+            .filter(|_| self.limit.is_none() && self.state(node) == StepState::Troubled)
     }
 
     fn state(&self, node: &Node) -> StepState {

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
 use dashmap::DashMap;
 use futures_util::future::poll_immediate;
@@ -31,6 +31,7 @@ pub(crate) struct Fs {
     /// The files that grow here, until their end is logged.
     pub drafts: DashMap<GenId, Arc<Draft>>,
     pub waiters: Arc<Waiters>,
+    pub repeats: crate::repeats::Repeats,
     pub errors: ErrorLog,
     pub witness: OnceLock<Witness>,
     pub rings: crate::shared::Rings,
@@ -54,6 +55,7 @@ impl Fs {
             listings: Table::default(),
             drafts: DashMap::new(),
             waiters: Arc::default(),
+            repeats: Default::default(),
             errors: ErrorLog::default(),
             witness: OnceLock::new(),
             rings: Default::default(),
@@ -156,17 +158,6 @@ impl Call {
             value = future => Ok(value),
             _ = interrupted => Err(Why::Interrupted.at(path)),
         }
-    }
-
-    /// As [`Call::wait`], for no longer than a rule's `wait_limit`.
-    pub async fn wait_within<T>(
-        &self,
-        path: &Name,
-        awaited: Awaited,
-        limit: Option<Duration>,
-        future: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        self.wait(path, awaited, crate::awaiting::within(path, limit, future)).await?
     }
 
     pub async fn serving(&self, path: &Name) -> Result<()> {

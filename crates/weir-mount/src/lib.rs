@@ -18,6 +18,7 @@ mod inodes;
 mod locks;
 mod os;
 mod prefixes;
+mod repeats;
 mod shared;
 mod shortcuts;
 mod task;

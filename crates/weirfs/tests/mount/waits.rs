@@ -105,3 +105,19 @@ fn a_lost_writer_node_fails_its_readers_and_spares_committed_files() {
         cluster.shell(node, "seq 1000000 | cmp - a.whole").succeeds();
     }
 }
+
+#[test]
+fn wait_limit_holds_for_a_program_with_a_timer() {
+    let cluster = start();
+    let writer = half_written(&cluster, 0, "a.limited");
+    let waits = r#"
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.1, 0.1)
+        for restarts in [False, True]:
+            signal.siginterrupt(signal.SIGALRM, not restarts)
+            print(errno_of(lambda: open("missing.limited")))
+            print(errno_of(lambda: os.read(os.open("a.limited", os.O_RDONLY), 100)))
+        signal.setitimer(signal.ITIMER_REAL, 0)"#;
+    assert_eq!(cluster.task(1, "r", &python(waits)).succeeds(), "ETIMEDOUT\n".repeat(4));
+    finish(writer);
+}
