@@ -22,7 +22,7 @@ def up(host: Host) -> Figures:
     time.sleep(max(0.0, start - time.time()))
     subprocess.run(["weir", "up"], check=True, stdout=subprocess.DEVNULL)
     list(host.mount.iterdir())
-    return {"start to a working mount, s": [time.time() - start], "round trip, ms": [1000 * host.round_trip_s]}
+    return {"start to a working mount, s": [time.time() - start], "round trip, ms": [1000 * host.round_trip_s], "clock behind by, ms": [1000 * host.offset_s]}
 
 
 def idle(host: Host) -> Figures:
