@@ -1,0 +1,64 @@
+# What broke on 500 machines
+
+The simulator ran 1,000 nodes cleanly, and 10 and 50 real machines did too. The first run on 500 did not. These are one-core
+virtual machines whose traffic goes through a tunnel on that same core, so every packet is dear. That made them a good magnifier.
+`bench/scale` is the harness.
+
+## The busy directory collapsed
+
+200 hosts created 50,000 files in one directory, and 300 more began to poll it.
+
+| | First run (9b6eb70) | After the changes (343755b) |
+|---|---|---|
+| Creating all the files, slowest writer | 122 s | 27 s |
+| A poller's first `stat`, median | 70 s | 4.8 s |
+| Calls that each poller finished, of 1,700 | 1 | 1,700 |
+| Sizes trail, p99 | not measurable | 0.28 s |
+| A writer's worst lateness | 97 s | 1.9 s |
+| The shard's five voters, seen from outside | all at 100% | 35% at most, in a sample that includes later phases |
+
+No answer was wrong. The clue was that the four *followers* were as busy as the leader, though they serve nobody. Reading the
+code with that in mind gave three loops, in each of which slowness made more work. They were fixed together, so we do not know
+each one's share.
+
+1. **Doubt.** A request unanswered for 0.7 s made its node ask all five seats who leads, every 20 to 200 ms, until the leader
+   answered. Five hundred nodes doing so is 12,000 questions a second. In a cluster of more than 32, a round now asks one
+   seat, and more slowly while the leader is still connected. Requests back off.
+2. **Reloading.** A view is 5 MB. A child whose parent was still loading heard nothing, gave up after 3 s, and climbed the
+   tree, until hundreds were asking the leader itself for 5 MB each. Any view that had missed one update asked for all of it.
+   Now a loading parent says so, a large update is announced, a parent that speaks is not passed over, and each entry carries
+   its version, so that a view which is behind gets only what it lacks.
+3. **One log entry for each request.** With a fast disk the leader never waited long enough for a batch to form, so each create
+   cost eight Raft messages. At most two entries are now on their way at once.
+
+We considered keeping a history of recent updates in each relay instead of versions in entries. It fails at the moment that it is
+needed: a new leader cuts its updates at other points than the old one did. Versions need no history, but cannot show a removal,
+so a view older than the last removal still reloads.
+
+**Wrong guess.** We took the 900 sockets on each server for second copies scattered over the whole cluster, and were about to
+limit them. They were already limited to 16 partners. After a clean start a server had 35.
+
+**Why the simulator missed it.** Its nodes had infinitely fast processors, so nothing was ever slow and no timeout fired. It has
+a processor model now.
+
+## Starting was a storm
+
+Each host's `weir up` ended by asking every node for its status: 250,000 TLS handshakes. Mounts worked after 11.9 s, but one took
+90 s, for a cause that we did not find. With each host asking only its own node, all 500 took 7.9 to 8.6 s. A request that waits
+10 s is now logged, so the next such stall will name its group.
+
+## The checker's first verdict was wrong, and how we know
+
+With 340 hosts recording and two destroyed, the checker reported 123 violations when told that clocks differed by 50 ms, which was
+a guess. Each looked like an effect just before its cause. We did not simply raise the figure. The harness had measured 300 of the
+clocks against one host's, and they spanned 107 ms. Told 110 ms, the checker found nothing. With those 300 clocks corrected and the
+50 ms kept, 7 were left, and in all 7 the writer was one host whose clock had not been measured. The harness now reports every
+host's offset.
+
+## Still open
+
+- Creates into one directory level off at 2,000 a second here, from 20 hosts or from 200. The leader's one core is our guess
+  at the cause; we did not profile it.
+- The root leader spends 3% of a core on 500 heartbeats a second. Gathering them up the push tree would end that, but would put
+  relays between a node and its lease.
+- The top directory's shard has a connection from every node, on each of its seats that was ever asked who leads.
