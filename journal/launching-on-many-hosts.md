@@ -48,5 +48,7 @@ gets `ENOENT` where it should wait. Passing the step in the environment would gi
   that starts only its share now asks its own nodes and three others.
 - The check that all nodes agree on encryption looked only for local servers, so from a login node it passed with the cluster running.
 - A user who could not open `/dev/fuse` was told "cannot mount … Permission denied", which points at the folder. Found by running as `nobody`.
+- A host's cause under Slurm was taken from `srun`'s first error, which on two cores was often another host's. Lines are now matched by task.
+- `scripts/demo` built only `weir` and not the telescope. Every working tree had both, so only a fresh clone showed it.
 - Tests find their processes by a mark in the environment, which sshd overwrites. Each test host has its own PID namespace instead,
   and that gave a real loss of a host for nothing: kill its first process.

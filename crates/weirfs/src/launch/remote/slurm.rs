@@ -18,8 +18,9 @@ use crate::launch::local;
 use crate::text;
 
 /// The step shares the whole of each host with the job's own steps, and outlives any one host.
-const STEP_OPTIONS: [&str; 11] = [
+const STEP_OPTIONS: [&str; 12] = [
     "--job-name=weir",
+    "--label",
     "--overlap",
     "--whole",
     "--cpu-bind=none",
@@ -91,16 +92,23 @@ impl Job {
         let mut said = String::new();
         errors.rewind().and_then(|()| errors.read_to_string(&mut said))?;
         for host in hosts {
-            let cause = || {
-                let is_about_host = |line: &&str| line.split([' ', ':']).any(|word| word == host);
-                let first_error = said.lines().find(|line| line.contains("error")).into_iter();
-                last_words(first_error.chain(said.lines().find(is_about_host)))
-            };
-            let silence = || Err(cause().unwrap_or(anyhow!("srun brought no answer from it")));
+            let silence =
+                || Err(cause(&said, host).unwrap_or(anyhow!("srun brought no answer from it")));
             outcomes.entry(host.clone()).or_insert_with(silence);
         }
         Ok(outcomes)
     }
+}
+
+/// Why `host` gave no answer. `srun` says which task it had, and labels that task's lines.
+fn cause(said: &str, host: &str) -> Option<anyhow::Error> {
+    let end = said.lines().find_map(|line| line.split_once(&format!(" {host}: task ")));
+    let Some((task, ending)) = end.and_then(|(_, rest)| rest.split_once(": ")) else {
+        return last_words(said.lines());
+    };
+    let own =
+        said.lines().filter_map(|line| line.trim_start().strip_prefix(task)?.strip_prefix(':'));
+    last_words(own.chain([ending]))
 }
 
 /// The hosts of the job that this process is in.
