@@ -75,6 +75,11 @@ reader. It is checksummed twice. A profile at 64 KiB:
 | The rest of the kernel: TCP and switching threads | 31% |
 | Making and checking the bytes | 5% |
 
+In two runs at commit eda761b, the library made 1.4 times SST at 4 KiB, 1.15 times at 64 KiB, and 0.9 to 1.05 times at 1 MiB. Its
+CPU for each GB was a tenth below SST's at 4 KiB, level at 64 KiB, and 7 to 16% above at 1 MiB. At 1 MiB it is a small gain at best over
+the mount: five more runs gave 5.2 to 5.5, against 4.6 to 5.0 in three. On 2 cores it made 1.24 GB/s at 4 KiB and 1.77 at 1 MiB, against
+SST's 1.09 and 1.39 and the mount's 0.09 and 1.34 (single runs).
+
 The target of twice SST is missed. On this VM it would be 80 to 90% of plain TCP between the two programs at 64 KiB and 1 MiB, which keeps no copy
 and touches no cold memory. Two ways to save a copy were considered and not built:
 
@@ -92,21 +97,38 @@ What was measured:
 | Batches of 128 or 512 KiB against 256 | 4.8 and 5.3 against 4.8 to 5.2, and 512 had lost in the first run | No |
 | The ring's thread sends, to save a wake-up | 4.7 against 4.8 to 5.2 | No |
 | glibc's non-temporal copies from 32 KiB | 5.3 against 5.2; at 4 KiB, 3.9 against 4.4 | No |
-| At 1 MiB, reads through the mount | 5.3 against 5.2 | No |
+| At 1 MiB, reads through the mount | 5.3 against 5.2; later, medians of 5.5 against 5.3 | No, it is within the noise |
 | At 1 MiB, writes through the mount | 4.4 against 5.2 | No |
 
 The first cluster on a fresh VM runs at half speed for its first size of call, because the host has not yet backed its memory.
 Those figures are left out above.
 
+## Delay
+
+A fast writer wakes the server once a batch, and its last bytes wait for up to 0.5 ms. A slow one wakes it on every call. Nothing
+polls, and a ring's thread is gone a second after its last use. In four runs of `weir bench latency`:
+
+| | With the library | The mount alone |
+|---|---|---|
+| A record, p50 in ms | 0.138, 0.105, 0.110, 0.097 | 0.131, 0.098, 0.098, 0.108 |
+| A record, p99 | 0.26, 0.20, 0.24, 0.19 | 0.24, 0.19, 0.15, 0.18 |
+| Close to end-of-file, p99 | 6.8, 5.6, 5.8, 6.9 | 6.0, 4.9, 5.0, 6.1 |
+
+So a record is level or a few microseconds later, and the end-of-file is 0.8 ms later. The likely cause of that, not traced, is
+that `close` now has a ring's last bytes still to send.
+
 ## `stat`
 
-One request for each call cannot reach 180,000 a second: a bare FUSE server makes 70,000. A cache with a short life would be
+One request for each call cannot reach 180,000 a second: a bare FUSE server makes 29,000 to 70,000. A cache with a short life would be
 fast and wrong, because a size read just after an end-of-file must be final, and sizes must not shrink between processes.
 
 So the process keeps the mount's own answer, and the board says only whether it still holds. The process asks to watch the file
 *before* it calls `stat`. A caller that has to wait for the commit thus finds its watch already ended, and the board needs no
 knowledge of roles. The node marks the board as behind from each input to the core until the changes have been passed on, and
 the mount raises the board's size before it shows a larger one.
+
+Four pollers make 18 million calls a second, against 25,000 through the mount, and sizes lag no more (p99 275 ms against 297).
+Missing names still go to the mount, at 36,000 a second.
 
 ## Shipping it
 
