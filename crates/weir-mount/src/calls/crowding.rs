@@ -17,7 +17,7 @@ use crate::waits::Awaited;
 use crate::write::Origin;
 
 /// Two threads' creates that are this close are taken to be in each other's way.
-const CLOSE_TOGETHER: Duration = Duration::from_millis(20);
+const CLOSE_TOGETHER: Duration = Duration::from_millis(100);
 
 /// The recent creates in one directory.
 #[derive(Default)]
