@@ -3,7 +3,7 @@
 use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::net::IpAddr;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
@@ -262,6 +262,19 @@ pub fn make_private(dir: &Path) -> Result<()> {
     for scratch in dir.ancestors().filter(|folder| is_scratch(folder)) {
         let is_ours = scratch.symlink_metadata()?.uid() == rustix::process::geteuid().as_raw();
         ensure!(is_ours, "{} belongs to another user", text::path(scratch));
+    }
+    Ok(())
+}
+
+/// Lets all users pass through, but not list, the folders that weir has made above `mount`.
+pub fn open_way_to(mount: &Path, cluster_dir: &Path) -> Result<()> {
+    let is_ours =
+        |folder: &&Path| folder.starts_with(cluster_dir) || folder.ancestors().any(is_scratch);
+    for folder in mount.ancestors().skip(1).take_while(is_ours) {
+        make_private(folder)?;
+        let mode = folder.metadata()?.mode() | 0o011;
+        std::fs::set_permissions(folder, PermissionsExt::from_mode(mode))
+            .with_context(|| format!("cannot let other users through {}", text::path(folder)))?;
     }
     Ok(())
 }

@@ -62,6 +62,9 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     data_dir::serve_sentence(&cluster.dir, &spec)
         .context("cannot discard this node's old files")?;
     let record_path = record::path(&cluster, &spec, args.log_file.is_some());
+    if options.allow_other {
+        folder::open_way_to(&spec.mount, &cluster.dir)?;
+    }
     logs::install(
         options.log_format.unwrap_or(logs::Format::Text),
         args.log_file,

@@ -15,20 +15,18 @@ fn bash(sandbox: &Sandbox, user: u32, line: &str) -> Finished {
 }
 
 /// The worst case: every folder that weir is given is open to all, and so is the umask.
-fn open_cluster(options: &str) -> Sandbox {
+fn open_cluster() -> Sandbox {
     let sandbox = Sandbox::new(Sandbox::TEST_LIFETIME);
-    let line = format!(
-        "umask 0; chmod 755 .; mkdir -m 755 .weir scratch mounts; cp $WEIR weir
-         ./weir up --memory 32MiB --spill 1GB --data-dir scratch --mount-dir mounts {options}
-         ./weir run --step s -- sh -c 'yes private | head -c 100000000 > mounts/n1/private'"
-    );
-    bash(&sandbox, 0, &line).succeeds();
+    let line = "umask 0; chmod 755 .; mkdir -m 755 .weir scratch mounts; cp $WEIR weir
+         ./weir up --memory 32MiB --spill 1GB --data-dir scratch --mount-dir mounts
+         ./weir run --step s -- sh -c 'yes private | head -c 100000000 > mounts/n1/private'";
+    bash(&sandbox, 0, line).succeeds();
     sandbox
 }
 
 #[test]
 fn another_user_reads_no_mount_secret_spill_or_log_and_runs_nothing() {
-    let sandbox = open_cluster("");
+    let sandbox = open_cluster();
     let private = "echo .weir/secret mounts/n1/private; find .weir/logs scratch -type f -size +0";
     let private = bash(&sandbox, 0, private).succeeds();
     assert_says(&private, &["/spill/", "/catalog/", "n1.log"]);
@@ -56,12 +54,19 @@ fn another_user_reads_no_mount_secret_spill_or_log_and_runs_nothing() {
 
 #[test]
 fn allow_other_opens_the_mount_and_nothing_else() {
-    let sandbox = open_cluster("--allow-other");
-    assert_eq!(bash(&sandbox, NOBODY, "head -1 mounts/n2/private").succeeds(), "private\n");
-    assert_says(
-        &bash(&sandbox, NOBODY, "./weir run --step s -- true").fails(),
-        &["Permission denied"],
-    );
+    let sandbox = Sandbox::new(Sandbox::TEST_LIFETIME);
+    let line = "chmod 755 .; cp $WEIR weir; ./weir up --memory 32MiB --allow-other
+                ./weir run --step s -- sh -c 'echo shared > $WEIR_MOUNT/file'";
+    bash(&sandbox, 0, line).succeeds();
+    assert_eq!(bash(&sandbox, NOBODY, "cat .weir/mnt/n2/file").succeeds(), "shared\n");
+    for attempt in [
+        "./weir run --step s -- true",
+        "cat .weir/secret",
+        "ls .weir/data/n1",
+        "cat .weir/logs/n1.log",
+    ] {
+        assert_says(&bash(&sandbox, NOBODY, attempt).fails(), &["Permission denied"]);
+    }
 }
 
 #[test]
