@@ -57,7 +57,7 @@ host's offset.
 
 ## Still open
 
-- Creates into one directory level off at 2,000 a second here, from 20 hosts or from 200. The leader's one core is our guess
+- Creates into one directory level off at 2,000 to 2,800 a second here, from 20 hosts or from 200. The leader's one core is our guess
   at the cause; we did not profile it.
 - The root leader spends 3% of a core on 500 heartbeats a second. Gathering them up the push tree would end that, but would put
   relays between a node and its lease.

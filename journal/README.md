@@ -1,0 +1,55 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, and the wrong guesses.
+
+## The protocol
+
+| Decision | The design that lost, and its commit |
+|---|---|
+| [Raft library, and who may vote after a restart](consensus-and-seats.md) |  |
+| [How the catalog names directories](directories-and-shards.md) |  |
+| [Shards or one group; a push tree or cached pulls](shards-and-views.md) | Cached pulls: 86c930e. One group: `--shards 1` |
+| [The Raft log: sync before acknowledging, or write behind](raft-log.md) | Write behind: e23daaf |
+| [Creates: wait for the log, or return under a lease](creates.md) | Creates under a lease: 8ccc029 |
+| [A group whose majority is gone for good](lost-majorities.md) |  |
+| [Connections between nodes](links.md) |  |
+
+## Bytes
+
+| Decision | The design that lost, and its commit |
+|---|---|
+| [The arena, and checksums that do not depend on how a file was written](arena-and-checksums.md) |  |
+| [How bytes move between nodes](data-plane.md) |  |
+| [Where the second copy goes](where-the-second-copy-goes.md) | Chosen at create: 845d3d3 |
+| [Full memory: what is spilled, who stalls, and what the cap covers](full-memory.md) | Slowing writers early: 1eb1057 |
+| [Small calls: busy-polling or a preloaded library](small-calls.md) | Busy-polling: 9e099a3 |
+
+## The mount
+
+| Decision | The design that lost, and its commit |
+|---|---|
+| [Which node id a caller gets](node-ids.md) |  |
+| [A deep path without a round trip for each name](paths.md) |  |
+| [Knowing what a caller is doing](callers-and-signals.md) |  |
+| [What size to tell a reader of a growing file](sizes-of-growing-files.md) |  |
+| [Crashes that look like a clean close](crashes-that-close.md) |  |
+
+## Rules and commands
+
+| Decision | The design that lost, and its commit |
+|---|---|
+| [Matching paths to rules](pattern-matching.md) |  |
+| [Translating CAPIO-CL](capio-translation.md) |  |
+| [Commands and launching](commands-and-launching.md) |  |
+| [Launching over ssh and in Slurm](launching-on-many-hosts.md) |  |
+| [The night's report](the-night-report.md) |  |
+
+## Evidence
+
+| Decision | The design that lost, and its commit |
+|---|---|
+| [The simulator, and what it found](simulator.md) |  |
+| [Checking the promises from outside](checking-the-promises.md) |  |
+| [What broke on 500 machines](five-hundred-machines.md) |  |
+| [Benchmarks that do not flatter weir](benchmark-design.md) |  |
+| [Reading the finished code against its promises](review.md) |  |
