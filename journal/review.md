@@ -28,6 +28,11 @@ Keeping a damaged copy as a donor after giving it up was the other design. The c
 could find it. Mending in place needs no change to the catalog. It stops at 16 pieces: sealing again costs a pass over the
 copy's records for each one, and a disk that bad should not be written to. This was reasoned, not measured.
 
+The first version gave the copy up if the catalog named no other holder. Its test then failed once under load: just after
+`weir up`, the other holder had not claimed its copy yet. Waiting the cluster's timeout for it each time then made a
+read of files with no good copy take 10 s each. So an unlisted holder is awaited only in a server's first timeout, and a
+listed one that is silent at any time.
+
 ### The late RELEASE
 
 The kernel queues RELEASE before `close` returns and hands requests out in order, so by the time of the next call some

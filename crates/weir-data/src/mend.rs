@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::time::timeout;
-use weir_core::{State, Sum};
+use tokio::time::{Instant, sleep, timeout};
+use weir_core::{Incarnation, State, Sum};
 use weir_store::{Blob, Damaged, MAX_CALL_BYTES, PIECE_BYTES, Slices};
 
+use crate::engine::TICK;
 use crate::file::File;
 
 /// A copy with more damaged pieces than this is on a bad disk, and is made again elsewhere.
@@ -81,17 +82,36 @@ fn admit(file: &File, blob: &Arc<Blob>, start: u64) -> Option<Sum> {
     (copy.mended.len() <= MAX_PIECES).then_some(sum)
 }
 
+/// The other holder may be paused or cut off, so it is given the cluster's timeout. Just after a
+/// start, it may not even be listed yet.
 async fn fetch_piece(file: &File, sum: Sum, start: u64) -> Option<Vec<u8>> {
     let (engine, len) = (&file.engine, sum.bytes.saturating_sub(start).min(PIECE));
-    let found = engine.catalog.locate(file.id).await;
-    for holder in found.filter(|found| found.state == State::Committed(sum))?.holders {
-        if Some(holder.node()) != engine.net.me()
-            && let Some(remains) =
-                engine.link_to(holder.node()).salvage(file.id, start, len as u32).await
-            && (remains.extent_bytes, remains.bytes.len() as u64) == (sum.bytes, len)
-        {
-            return Some(remains.bytes);
+    let ask = async |node, len: u64| {
+        let remains = engine.link_to(node).salvage(file.id, start, len as u32).await?;
+        let is_whole = (remains.extent_bytes, remains.bytes.len() as u64) == (sum.bytes, len);
+        is_whole.then_some(remains.bytes)
+    };
+    let patience = engine.net.settings().timeout();
+    let deadline = Instant::now() + patience;
+    while Instant::now() < deadline {
+        let found = engine.catalog.locate(file.id).await;
+        let holders = found.filter(|found| found.state == State::Committed(sum))?.holders;
+        let mut others: Vec<_> = holders.into_iter().map(Incarnation::node).collect();
+        others.retain(|&node| Some(node) != engine.net.me());
+        if others.is_empty() && engine.started_at.elapsed() >= patience {
+            return None;
         }
+        for node in others {
+            // One that answers for no bytes and not for the piece has the same damage.
+            if ask(node, 0).await.is_some() {
+                if let Some(bytes) = ask(node, len).await {
+                    return Some(bytes);
+                } else if ask(node, 0).await.is_some() {
+                    return ask(node, len).await;
+                }
+            }
+        }
+        sleep(TICK).await;
     }
     None
 }

@@ -171,3 +171,21 @@ async fn a_deleted_file_that_is_open_outlasts_broken_and_silent_links() {
         until(|| [0, second].iter().all(|&node| rig[node].store.usage().memory_bytes == 0)).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_damaged_copy_is_kept_until_its_other_holder_is_listed_again() {
+    let (rig, bytes) = (Rig::with(&[(32, 1024); 3], false).await, noise(8 * MIB));
+    let (id, second) = rig.put(0, &bytes).await;
+    rig[0].store.persist_all().await.unwrap();
+    damage_spill(&rig[0]);
+    rig.book.lock().committed.get_mut(&id).unwrap().1.pop();
+    let claim = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        rig.book.lock().committed.get_mut(&id).unwrap().1.push(rig[second].me);
+    };
+    let reading = rig.open(0, id);
+    assert_eq!(join!(claim, verify(&reading, 0, &bytes)).1, Ok(()));
+    assert!(rig[0].data.stats().damaged > 0);
+    rig.crash(second);
+    verify(&rig.open(rig.bystander(second), id), 0, &bytes).await.unwrap();
+}
