@@ -256,6 +256,8 @@ pub enum Query {
     RootSettled,
     /// Which of the sender's copies are still wanted.
     Audit(ShardId, Vec<(GenId, Option<Sum>)>),
+    /// Like `Locate`, but may also be answered with [`Outcome::Departed`].
+    Fate(GenId),
 }
 
 /// How a request ended.
@@ -279,6 +281,11 @@ pub enum Outcome {
         growing: Vec<GenId>,
         /// Tells which incarnations the shard knows to be retired: see [`Roster::floors`](crate::Roster::floors).
         floors: u64,
+    },
+    /// It committed, and has since lost its name. Its holders keep it for those who have it open.
+    Departed {
+        sum: Sum,
+        holders: Vec<Incarnation>,
     },
 }
 
@@ -374,7 +381,9 @@ impl Request {
             }
             Self::Root(_) | Self::Query(Query::Steps | Query::RootSettled) => GroupId::Root,
             Self::Query(Query::Sync(topic)) => topic.group(),
-            Self::Query(Query::Locate(generation)) => GroupId::Shard(generation.shard()),
+            Self::Query(Query::Locate(generation) | Query::Fate(generation)) => {
+                GroupId::Shard(generation.shard())
+            }
         }
     }
 

@@ -292,6 +292,7 @@ impl Leader {
             (Request::Query(Query::Locate(id)), State::Shard(shard), _) => {
                 Ok(Outcome::Located(shard.locate(*id)))
             }
+            (Request::Query(Query::Fate(id)), State::Shard(shard), _) => Ok(shard.fate(*id)),
             (Request::Query(Query::Audit(_, copies)), State::Shard(shard), Some(holder)) => {
                 shard.audit(holder, copies)
             }

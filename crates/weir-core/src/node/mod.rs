@@ -416,11 +416,13 @@ impl Core {
                 self.follow_roster();
             }
             (Asker::Seats(_), _) => {}
-            (Asker::Locate(generation), _) => {
-                if let Ok(Outcome::Located(located)) = answer {
-                    self.views.located(generation, located, out);
+            (Asker::Locate(generation), _) => match answer {
+                Ok(Outcome::Located(located)) => self.views.located(generation, located, out),
+                Ok(Outcome::Departed { sum, holders }) => {
+                    self.views.settle(generation, crate::Fate::Committed { sum, holders }, out);
                 }
-            }
+                _ => {}
+            },
             (Asker::Audit(_), request) => self.copies.audited(
                 request,
                 answer,

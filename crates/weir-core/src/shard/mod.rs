@@ -6,7 +6,7 @@ mod index;
 mod names;
 mod repairs;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -18,11 +18,13 @@ use crate::change::Change;
 use crate::group::Output;
 use crate::{
     Answer, DirId, DirInfo, Entry, Following, GenId, Generation, Incarnation, Kind, Located, Name,
-    Outcome, Refusal, Rules, ShardId, ShardOp, ShardStats, State, Tally, Topic, Upkeep,
+    Outcome, Refusal, Rules, ShardId, ShardOp, ShardStats, State, Sum, Tally, Topic, Upkeep,
 };
 
 /// How many lost files, failed files and filling directories a report names.
 const NAMED_IN_STATS: usize = 100;
+/// How many streamed generations a shard remembers the commit of, after they have lost their names.
+const MAX_DEPARTED: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Shard {
@@ -36,6 +38,10 @@ pub(crate) struct Shard {
     reformed_ns: Option<i64>,
     #[serde(skip)]
     index: Index,
+    /// Oldest first. A view that falls behind skips to the latest entry, so a reader's node can miss
+    /// the commit of a file that it has open.
+    #[serde(skip)]
+    departed: VecDeque<(GenId, Sum, Vec<Incarnation>)>,
     /// The directories that the command being applied has changed.
     #[serde(skip)]
     touched: Vec<DirId>,
@@ -67,6 +73,7 @@ impl Shard {
             dropped_at: 0,
             reformed_ns: None,
             index: Index::default(),
+            departed: VecDeque::new(),
             touched: Vec::new(),
         }
     }
@@ -230,6 +237,14 @@ impl Shard {
             output
                 .releases
                 .extend(gone.holders.iter().chain(home).map(|holder| (holder.node(), gone.id)));
+            if let (State::Committed(sum) | State::Freed(sum), true) =
+                (&gone.state, gone.shape.streamed)
+            {
+                if self.departed.len() == MAX_DEPARTED {
+                    self.departed.pop_front();
+                }
+                self.departed.push_back((gone.id, *sum, gone.holders.clone()));
+            }
         }
     }
 
@@ -319,6 +334,15 @@ impl Shard {
             is_current,
             generation: entry.generation(id)?.clone(),
         })
+    }
+
+    pub fn fate(&self, id: GenId) -> Outcome {
+        let located = self.locate(id);
+        let departed = || self.departed.iter().rev().find(|departed| departed.0 == id);
+        match located.is_none().then(departed).flatten() {
+            Some((_, sum, holders)) => Outcome::Departed { sum: *sum, holders: holders.clone() },
+            None => Outcome::Located(located),
+        }
     }
 
     pub fn stats(&self, settled: bool) -> ShardStats {

@@ -21,8 +21,8 @@ use crate::client::Client;
 use crate::message::{Body, ToLeader, ToView, Update};
 use crate::outbox::Outbox;
 use crate::{
-    Answer, DirId, Effect, Entry, GenId, GroupId, Kind, Located, Name, NodeId, Progress, RequestId,
-    Roster, Topic,
+    Answer, DirId, Effect, Entry, Fate, GenId, GroupId, Kind, Located, Name, NodeId, Progress,
+    RequestId, Roster, Topic,
 };
 
 /// A view that nobody uses is dropped after this long.
@@ -188,6 +188,10 @@ impl Views {
         if let Some(dir) = self.tracker.located(generation, located, out) {
             self.prepare(Topic::Dir(dir), out);
         }
+    }
+
+    pub fn settle(&mut self, generation: GenId, fate: Fate, out: &mut Outbox) {
+        self.tracker.settle(generation, Some(fate), out);
     }
 
     pub fn handle(&mut self, from: NodeId, topic: Topic, message: ToView, out: &mut Outbox) {

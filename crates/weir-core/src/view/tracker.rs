@@ -60,7 +60,7 @@ impl Tracker {
         Some(*dir)
     }
 
-    fn settle(&mut self, generation: GenId, fate: Option<Fate>, out: &mut Outbox) {
+    pub fn settle(&mut self, generation: GenId, fate: Option<Fate>, out: &mut Outbox) {
         if let Some(fate) = fate
             && self.tracked.remove(&generation).is_some()
         {
@@ -87,7 +87,7 @@ impl Tracker {
         for id in
             std::mem::take(&mut self.unseen).into_iter().filter(|id| self.tracked.contains_key(id))
         {
-            client.ask_unless_asking(Asker::Locate(id), Request::Query(Query::Locate(id)));
+            client.ask_unless_asking(Asker::Locate(id), Request::Query(Query::Fate(id)));
         }
     }
 }

@@ -116,3 +116,26 @@ fn jumps_of_the_servers_wall_clocks_change_no_answer() {
     trial.revive(0);
     conclude(trial);
 }
+
+/// The reader's node sleeps through the commit, and wakes to a name that has moved on.
+#[test]
+fn an_open_file_survives_being_committed_and_replaced_during_a_pause() {
+    let cluster = nodes(5).start();
+    let script = |verb: &str| format!("for d in 0 1 2 3 4 5 6 7; do {verb}; done");
+    let open = script(r#"mkdir -p a/$d; eval "exec 1$d> a/$d/c.close"; echo first >&1$d"#);
+    let write = format!("{open}; read -r; {}", script("echo last >&1$d"));
+    let mut writer = cluster.task(0, "ingest", &write);
+    cluster.wait_safe_bytes(4, "a/7/c.close", 6);
+    let open = script(r#"eval "exec 1$d< a/$d/c.close""#);
+    let read = format!("{open}; echo opened >&2; read -r; {}", script("cat <&1$d"));
+    let mut reader = cluster.task(4, "calibrate", &read);
+    weir_testkit::wait_until("the reader's opens", || reader.stderr().contains("opened"));
+
+    cluster.pause(4);
+    writer.send_line("");
+    writer.succeeds();
+    cluster.task(1, "ingest", &script("echo new > a/$d/c.close")).succeeds();
+    cluster.resume(4);
+    reader.send_line("");
+    assert_eq!(reader.succeeds(), "first\nlast\n".repeat(8));
+}
