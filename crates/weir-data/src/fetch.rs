@@ -287,7 +287,7 @@ impl State {
             return;
         };
         let is_stuck = upstream.link.quiet_ticks() >= SILENT_TICKS
-            && !(self.parked.is_empty() && self.serves.is_empty())
+            && !(upstream.is_open && self.parked.is_empty() && self.serves.is_empty())
             && (upstream.holder.is_none() || self.holders(file).len() > 1);
         let is_retired = upstream.holder.is_some_and(|who| file.engine.catalog.is_retired(who));
         if (is_stuck || is_retired || upstream.link.is_dead())

@@ -364,11 +364,14 @@ impl Opening<'_> {
         {
             return Ok(Some(reading));
         }
-        let first_byte = async {
-            reading.ready().await;
-            reading.read_vec(0, 1, false).await
+        // The first byte alone proves nothing, since it may come from this node's cache.
+        let is_in_doubt = async {
+            match reading.read_vec(0, 1, false).await {
+                Ok(_) => !reading.held().await,
+                Err(error) => error == ReadError::Gone,
+            }
         };
-        if let Err(ReadError::Gone) = call.wait(&place.path, Awaited::Cluster, first_byte).await? {
+        if call.wait(&place.path, Awaited::Cluster, is_in_doubt).await? {
             self.resync(place).await?;
             let entry = call.entry_at(place).await?;
             if entry.as_ref().and_then(|entry| entry.generation(generation.id)) != Some(generation)

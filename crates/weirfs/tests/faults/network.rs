@@ -98,3 +98,25 @@ fn a_file_opened_during_a_short_cut_survives_being_replaced() {
     let text = reader.succeeds();
     assert!(["first\nlast\n", "new\n"].contains(&text.as_str()), "{text:?}");
 }
+
+/// Its first byte is in the reader's cache, so reading that says nothing about the holders.
+#[test]
+fn a_partly_cached_file_opened_during_a_short_cut_survives_being_replaced() {
+    let cluster = nodes(5).separate_networks().start();
+    cluster.pause(4);
+    cluster.task(0, "ingest", "mkdir -p a/b; head -c 20M /dev/zero > a/b/c.plain").succeeds();
+    cluster.resume(4);
+    let read = "head -c 1 a/b/c.plain >/dev/null; echo seen >&2; read -r; cat a/b/c.plain | wc -c";
+    let mut reader = cluster.task(4, "calibrate", read);
+    wait_until("the reader's first look", || reader.stderr().contains("seen"));
+    // Until its node has told the holder of the close.
+    sleep(Duration::from_millis(300));
+
+    cluster.network().drop_packets(&[4], &[0, 1, 2, 3]);
+    reader.send_line("");
+    sleep(Duration::from_millis(1200));
+    cluster.task(1, "ingest", "echo new > a/b/c.plain").succeeds();
+    cluster.network().heal();
+    let size = reader.succeeds();
+    assert!(["20971520\n", "4\n"].contains(&size.as_str()), "{size:?}");
+}
