@@ -150,6 +150,10 @@ impl Node {
             Effect::Fetch { generation, sum, from } => {
                 let node = self.clone();
                 self.spawn(async move {
+                    let from_when = *node.0.repairs_from.lock();
+                    if from_when > Instant::now() {
+                        tokio::time::sleep_until(from_when).await;
+                    }
                     if let Err(cause) = node.0.data.fetch_copy(generation, sum, from).await {
                         tracing::warn!("cannot repair generation {generation}: {cause}");
                         node.0.shell.input(Input::FetchFailed(generation));

@@ -6,9 +6,11 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 use weir_core::{
     Answer, Config, Core, Host, Incarnation, Input, NodeId, Recovered, Request, Roster, TaskId,
     Topic,
@@ -29,6 +31,10 @@ use crate::tasks::Tasks;
 const CATALOG_DIR: &str = "catalog";
 const SPILL_DIR: &str = "spill";
 
+/// After saving, the whole cluster is about to stop. The first node to do so looks like a crash, and
+/// repairing it would only put third copies on disk.
+const STOPPING_FOR: Duration = Duration::from_secs(10);
+
 /// A running server. Its methods work from any thread.
 #[derive(Clone)]
 pub struct Node(pub(crate) Arc<Parts>);
@@ -42,6 +48,8 @@ pub(crate) struct Parts {
     pub saves: Saves,
     /// A file has started to grow.
     pub created: Notify,
+    /// Repairs do not start before this.
+    pub repairs_from: parking_lot::Mutex<Instant>,
     tasks: Tasks,
     net: Net,
     cluster: Cluster,
@@ -89,9 +97,10 @@ impl Node {
         let log = Log::start(&log_dir, owner, records, persisted)?;
         let data = Data::start(store.clone(), &copies, net.clone(), shell.clone());
         let (saves, created) = (Saves::default(), Notify::new());
+        let repairs_from = Instant::now().into();
         #[rustfmt::skip]
         let node = Self(Arc::new(Parts {
-            shell, links, log, data, store, saves, created, tasks, net, cluster, spec, data_dir,
+            shell, links, log, data, store, saves, created, repairs_from, tasks, net, cluster, spec, data_dir,
         }));
 
         let served = node.clone();
@@ -108,6 +117,7 @@ impl Node {
     /// Puts this node's copies and its part of the catalog on disk, and goes on serving.
     pub async fn persist_all(&self) -> io::Result<()> {
         let copies = self.0.store.persist_all().await;
+        *self.0.repairs_from.lock() = Instant::now() + STOPPING_FOR;
         self.0.log.flush().await.and(copies)
     }
 
