@@ -184,6 +184,7 @@ impl State {
             self.unused_since = None;
             return;
         }
+        self.parked.shrink_to_fit();
         let is_discarded = self.copy.as_ref().is_some_and(|copy| copy.discarded);
         if is_discarded && self.spared_until.is_some_and(|until| Instant::now() < until) {
             return self.set_timer(file, Timer::Tick);

@@ -17,6 +17,7 @@ use std::sync::{Arc, Weak};
 
 use dashmap::DashMap;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use weir_core::{DirId, Entry, GenId, Name};
 use weir_node::Reader;
 
@@ -26,6 +27,10 @@ use crate::locks::Locks;
 use crate::shortcuts::Shortcuts;
 
 pub(crate) const ROOT: u64 = 1;
+/// An id is stale once this many others have been made since its last lookup.
+const FRESH_IDS: u64 = 4096;
+/// Stale ids are looked for each time that this many have been made.
+const SWEEP_EVERY_IDS: u64 = 1024;
 
 /// Where an entry is.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -179,6 +184,8 @@ pub(crate) enum Want {
 struct Slot {
     inode: Arc<Inode>,
     lookups: u64,
+    /// The next id to be made, when it was last looked up.
+    looked_up_at: u64,
     key: Option<Key>,
 }
 
@@ -187,6 +194,7 @@ pub(crate) struct Inodes {
     keys: DashMap<Key, u64>,
     links: Arc<DashMap<u64, Weak<Link>>>,
     next: AtomicU64,
+    sweep_is_due: Notify,
     pub shortcuts: Shortcuts,
 }
 
@@ -199,13 +207,15 @@ impl Inodes {
             private: false,
             crowd: Default::default(),
         };
-        let root = Slot { inode: Arc::new(Inode::Dir(root)), lookups: u64::MAX, key: None };
+        let inode = Arc::new(Inode::Dir(root));
+        let root = Slot { inode, lookups: u64::MAX, looked_up_at: u64::MAX, key: None };
         let slots = DashMap::from_iter([(ROOT, root)]);
         Self {
             slots,
             keys: DashMap::new(),
             links: Arc::default(),
             next: (ROOT + 1).into(),
+            sweep_is_due: Notify::new(),
             shortcuts: Shortcuts::default(),
         }
     }
@@ -219,14 +229,32 @@ impl Inodes {
         let mut known = key.clone().map(|key| self.keys.entry(key).or_default());
         if let Some(mut slot) = known.as_ref().and_then(|id| self.slots.get_mut(&**id)) {
             slot.lookups += 1;
+            slot.looked_up_at = self.next.load(Relaxed);
             return *slot.key();
         }
         let id = self.next.fetch_add(1, Relaxed);
-        self.slots.insert(id, Slot { inode: Arc::new(make()), lookups: 1, key });
+        self.slots.insert(id, Slot { inode: Arc::new(make()), lookups: 1, looked_up_at: id, key });
+        if id.is_multiple_of(SWEEP_EVERY_IDS) {
+            self.sweep_is_due.notify_one();
+        }
         if let Some(known) = &mut known {
             **known = id;
         }
         id
+    }
+
+    pub async fn sweep_is_due(&self) {
+        self.sweep_is_due.notified().await;
+    }
+
+    /// The ids that have not been looked up for long. The newest come first, since a name holds
+    /// its directory in the kernel.
+    pub fn stale(&self) -> Vec<u64> {
+        let fresh_from = self.next.load(Relaxed).saturating_sub(FRESH_IDS);
+        let stale = self.slots.iter().filter(|slot| slot.looked_up_at < fresh_from);
+        let mut ids: Vec<u64> = stale.map(|slot| *slot.key()).collect();
+        ids.sort_unstable_by_key(|&id| std::cmp::Reverse(id));
+        ids
     }
 
     /// Makes `id` the answer to lookups of `key`, in place of its old key.
@@ -331,5 +359,28 @@ impl FileNode {
 
     pub fn open_file(&self) -> Option<Arc<OpenFile>> {
         self.open.lock().upgrade()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_ids_that_were_not_looked_up_lately_are_stale() {
+        let inodes = Inodes::new();
+        let look_up = |number| {
+            let stat = Pretence::Missing;
+            let make = || Inode::Placeholder(Placeholder { path: "a".into(), is_dir: false, stat });
+            inodes.look_up(Some(Key::Entry(number)), make)
+        };
+        let [first, busy, third] = [0, 1, 2].map(look_up);
+        for number in 3..FRESH_IDS + 3 {
+            look_up(number);
+            assert_eq!(look_up(1), busy);
+        }
+        assert_eq!(inodes.stale(), [third, first]);
+        inodes.forget(first, 1);
+        assert_eq!(inodes.stale(), [third]);
     }
 }

@@ -69,6 +69,7 @@ pub struct StepTotals {
 /// A node's mount. Dropping it unmounts the path that it was started on.
 pub struct Mount {
     fs: Arc<Fs>,
+    _pruning: fuse::Pruning,
     _session: fuser::BackgroundSession,
 }
 
@@ -77,7 +78,9 @@ impl Mount {
     pub fn start(node: Node, mountpoint: &Path, options: Options) -> io::Result<Mount> {
         let fs = Fs::new(node);
         fs.node.observe(fs.polled.clone());
-        Ok(Mount { _session: fuse::mount(fs.clone(), mountpoint, &options)?, fs })
+        let session = fuse::mount(fs.clone(), mountpoint, &options)?;
+        let pruning = fuse::Pruning::start(fs.clone(), session.notifier());
+        Ok(Mount { fs, _pruning: pruning, _session: session })
     }
 
     pub fn unmount(self) {}

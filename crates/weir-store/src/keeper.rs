@@ -81,6 +81,8 @@ impl Keeper {
                 thread::park_timeout(Duration::from_millis(1));
             } else if budget.anyone_waits() {
                 thread::park_timeout(TRUST);
+            } else if self.overhead.is_over() {
+                thread::park_timeout(overhead::TRIM_EVERY);
             } else {
                 thread::park();
             }

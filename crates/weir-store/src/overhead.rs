@@ -4,6 +4,7 @@
 //! the load. Up to a point they fit in the allowance beside the cap.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use crate::arena::{Blank, trim_heap};
 use crate::budget::{Budget, Claim};
@@ -18,6 +19,8 @@ const FREE_RECORD_BYTES: usize = 16 << 20;
 const ALLOWED_BYTES: usize = OVERHEAD_BYTES as usize - (24 << 20);
 /// The heap's free pages go back to the kernel each time that the excess has grown by this.
 const TRIM_STEP_BYTES: usize = 4 << 20;
+/// And this often while there is any excess, since a heap that has shrunk looks no smaller.
+pub const TRIM_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Overhead {
@@ -27,6 +30,7 @@ pub struct Overhead {
     excess_bytes: usize,
     /// What was left of that after the heap was last trimmed.
     trimmed_bytes: usize,
+    trimmed_at: Option<Instant>,
 }
 
 impl Overhead {
@@ -38,12 +42,18 @@ impl Overhead {
         let allowed_bytes = touched_bytes - self.withheld.len() * PIECE_BYTES + ALLOWED_BYTES;
         let excess_bytes = || resident_bytes().unwrap_or(0).saturating_sub(allowed_bytes);
         self.excess_bytes = excess_bytes();
-        if self.excess_bytes > self.trimmed_bytes + TRIM_STEP_BYTES {
+        let is_due = self.is_over() && self.trimmed_at.is_none_or(|at| at.elapsed() >= TRIM_EVERY);
+        if is_due || self.excess_bytes > self.trimmed_bytes + TRIM_STEP_BYTES {
             trim_heap();
+            self.trimmed_at = Some(Instant::now());
             self.excess_bytes = excess_bytes();
             self.trimmed_bytes = self.excess_bytes;
         }
         self.trimmed_bytes = self.trimmed_bytes.min(self.excess_bytes);
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.excess_bytes > 0
     }
 
     pub fn withhold(&mut self, Shared { arena, budget, .. }: &Shared) {

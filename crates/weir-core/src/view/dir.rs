@@ -93,6 +93,13 @@ impl DirView {
             }
         }
         self.ahead.retain(|_, (ahead, _)| *ahead > version);
+        // Most views soon go quiet, and emptied maps would keep their room.
+        if self.ahead.is_empty() {
+            self.ahead = BTreeMap::new();
+        }
+        if self.sizes.is_empty() {
+            self.sizes = FxHashMap::default();
+        }
         taken.into_keys().collect()
     }
 

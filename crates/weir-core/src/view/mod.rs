@@ -359,5 +359,8 @@ impl View {
         {
             out.emit(Effect::Answer { request, answer });
         }
+        if self.held.is_empty() {
+            self.held = Vec::new();
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! The kernel's side: starting a session, and turning answers into replies.
 
+mod pruning;
 mod requests;
 
 use std::io;
@@ -12,6 +13,7 @@ use fuser::{
     KernelConfig, MountOption, Request, Session, SessionACL,
 };
 
+pub(crate) use self::pruning::Pruning;
 use crate::Options;
 use crate::call::{Call, Fs};
 use crate::calls::{Attributes, BLOCK_BYTES, FileKind, Opened};
