@@ -76,7 +76,7 @@ each third was 207, 211 and 275 MiB, where 224 is allowed. The host's load avera
 readers did not always keep up. But the growth is real: the night leaves 80,000 names in 17,700 directories, freed names stay in
 the catalog, and on three nodes every server has all of it. As that heap grows the arena gives way, so large scans stop fitting
 (inferred, not profiled). A test of 800 MB through 32 MiB, whose writer waits for its reader, writes nothing to disk. What remains
-is to make a freed name, an idle directory and the mount's record of them smaller.
+is to make a freed name, an idle directory and the mount's record of them smaller. [Where the heap goes](heap.md) follows this up.
 
 ## Not done
 
