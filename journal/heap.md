@@ -39,6 +39,7 @@ saturated the disk. Both kept the pace for 40 GB. 224 MiB is allowed.
 |---|---|---|
 | Before | 6.7 GB | 205, 229, 278 |
 | After | 2.7 GB | 205, 206, 231 |
+| After, with `MALLOC_ARENA_MAX=4`, run alone later | 1.5 GB | 204, 208, 231 |
 
 What still grows is the catalog, at about 480 bytes a name. Flat memory needs freed names to be packed, or to leave it.
 
