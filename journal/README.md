@@ -22,6 +22,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [How bytes move between nodes](data-plane.md) |  |
 | [Where the second copy goes](where-the-second-copy-goes.md) | Chosen at create: 845d3d3 |
 | [Full memory: what is spilled, who stalls, and what the cap covers](full-memory.md) | Slowing writers early: 1eb1057 |
+| [Where a server's heap goes](heap.md) |  |
 | [Small calls: busy-polling or a preloaded library](small-calls.md) | Busy-polling: 9e099a3 |
 
 ## The mount
@@ -52,4 +53,5 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Checking the promises from outside](checking-the-promises.md) |  |
 | [What broke on 500 machines](five-hundred-machines.md) |  |
 | [Benchmarks that do not flatter weir](benchmark-design.md) |  |
+| [The road from `baseline`](from-the-baseline.md) |  |
 | [Reading the finished code against its promises](review.md) |  |

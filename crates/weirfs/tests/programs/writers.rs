@@ -140,11 +140,13 @@ fn a_crash_that_looks_like_a_close_commits_nothing() {
     let cluster = start();
     let every: &[&str] = &["exit", "stream-exit", "bytes", "stream-bytes", "close", "stream"];
     let mapped: &[&str] = &["exit", "bytes", "close"];
+    // gfortran closes its files before it exits, and only the preloaded library sees why.
+    let unwound = if std::env::var_os("WEIR_NO_PRELOAD").is_some() { &every[..4] } else { every };
     let cases = [
         ("py write exception out", &every[..4]),
         ("py write interrupt out", &every[..4]),
         ("py write exception-unclosed out", &every[..4]),
-        ("fortran error-stop out", every),
+        ("fortran error-stop out", unwound),
         ("py write mapped-kill out", mapped),
         ("py write mapped-exception out", &mapped[..2]),
         ("{ head -c 700000 /dev/zero; kill -KILL $BASHPID; } | cat > out", &every[..4]),
