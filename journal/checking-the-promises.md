@@ -44,6 +44,27 @@ then killed by the next fault. The cause is not known. The soak now prints each 
 
 No run has shown a wrong byte or a splice without a planted bug.
 
+## The second check
+
+At cfb1b3a, a soak with a new seed [passed](../docs/testing.md#the-soak) at its first run. It was too short to clear the growth to 170 MiB.
+Every cell of [who sees what](../docs/file-calls.md#who-sees-what) was then tried by hand on four nodes, and held. So did the 10-minute
+limit: `ETIMEDOUT` came after 600 s, and after 606 s to a program with a timer. These may surprise a user:
+
+| Tried | Result |
+|---|---|
+| A committed file is renamed to an `"exit"` name, and then that task or its node is lost | The old name is gone and the new one gives `EIO`. `weir salvage` gave all 40 MiB three times of three, but called them incomplete, and `--restore` refused |
+| A handled signal during a streaming `read` of 5 MB | 2 MB came back, even with `SA_RESTART` |
+| `getfattr` by a listed reader that does not stream | It waits for the commit, as the tool calls `stat` first. `getxattr` itself does not wait |
+| The second close of `closes = 2` from another node | `EBUSY`, though nobody has the file open |
+| A symbolic link or a folder is made in a directory that has fired | It is allowed, and listed |
+
+Changes to tests were read too. Two of [the simulator's narrowed checks](simulator.md#where-the-simulator-was-wrong) excuse more than they need to:
+
+- **A file that is gone.** A request on any name that it ever had now excuses it, even one made after its rename had succeeded.
+  Only the names of refused or unanswered renames are in doubt. The check on views still catches it where a node watches.
+- **A wipe during founding.** The excuse goes to any storm that began before founding was known to be over, however late its wipe,
+  and then to all of the catalog. On real servers, nine wipes straight after `weir up` and a first commit lost nothing.
+
 ## Wrong guesses
 
 - **That a short read is always the server's doing.** With both copies damaged, reads came back with
