@@ -34,6 +34,8 @@ running=()
 for name in image calibrate ingest; do
   step "$name" &
   running+=($!)
+  # The slurmd of Slurm 22.05 has been seen to die when several steps reach it in the same instant.
+  sleep 1
 done
 for pid in "${running[@]}"; do
   wait "$pid"
