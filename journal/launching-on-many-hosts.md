@@ -1,5 +1,8 @@
 # Launching over ssh and in Slurm
 
+The example once started its three steps in the same instant. In one run of six, a host's `slurmd` then stopped answering in the middle
+of a launch, before weir was involved. We did not find out why. The example now starts them a second apart.
+
 ## The problem
 
 One command has to put a server on each of up to a thousand hosts, name the ones that fail, and under Slurm leave nothing behind.

@@ -51,6 +51,10 @@ Three checks were wrong, and were narrowed to what is promised:
 - A directory counted as unfired again after it had been removed.
 - One wipe during founding was held to lose nothing. But a first seat that was never taken cannot be told from a wiped one.
 
+**Two of those corrections are weaker than they need be, and are still to be tightened.** A request on any former name now excuses a
+vanished file, even after a rename that succeeded. And a wipe in a storm that began during founding excuses the whole catalog, however
+late it comes.
+
 Its worst miss was about speed. With infinitely fast processors, 300 watchers of 50,000 files looked easy, while on real one-core
 machines that load collapsed in reloads and retries. Counts of messages say nothing of what timeouts do once queues form.
 
