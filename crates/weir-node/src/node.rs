@@ -227,8 +227,22 @@ impl Node {
 
 /// Deletes all that a stopped server keeps in `data_dir`.
 pub fn discard(data_dir: &Path) -> io::Result<()> {
-    let _locked = lock(data_dir)?;
-    [CATALOG_DIR, SPILL_DIR].iter().try_for_each(|dir| std::fs::remove_dir_all(data_dir.join(dir)))
+    // Several may discard one folder at once, so this makes nothing, and minds nothing being gone.
+    let unless_gone = |done: io::Result<()>| match done {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        done => done,
+    };
+    unless_gone(File::open(data_dir).and_then(|dir| {
+        // Another that is discarding lets go in a moment. A server does not.
+        for _ in 0..100 {
+            if dir.try_lock().is_ok() {
+                let remove = |name| unless_gone(std::fs::remove_dir_all(data_dir.join(name)));
+                return [CATALOG_DIR, SPILL_DIR].into_iter().try_for_each(remove);
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Err(io::Error::new(io::ErrorKind::ResourceBusy, "a server is using it"))
+    }))
 }
 
 /// Also makes its subfolders.

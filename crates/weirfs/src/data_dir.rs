@@ -43,10 +43,6 @@ pub fn holder(data_dir: &Path) -> Option<Pid> {
 
 /// Deletes all that a stopped server kept. Anything else in `data_dir` is not weir's to delete.
 pub fn wipe(data_dir: &Path) -> Result<()> {
-    // Locking it would make it again, and its parents with it.
-    if !data_dir.try_exists()? {
-        return Ok(());
-    }
     weir_node::discard(data_dir)
         .with_context(|| format!("cannot empty {}", text::path(data_dir)))?;
     crate::server::record::delete(&data_dir.join(crate::server::record::NAME));
