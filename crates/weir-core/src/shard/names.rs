@@ -7,8 +7,8 @@ use super::{Dir, Shard};
 use crate::change::Change;
 use crate::group::Output;
 use crate::{
-    Answer, Create, DirId, DirInfo, Entry, File, Generation, Incarnation, Kind, Meta, MetaChange,
-    Name, Outcome, Over, Refusal, Rename, State, Topic,
+    Answer, Create, DirId, DirInfo, Entry, File, GenId, Generation, Incarnation, Kind, Meta,
+    MetaChange, Name, Outcome, Over, Refusal, Rename, State, Topic,
 };
 
 /// The longest name that Linux allows.
@@ -120,26 +120,17 @@ impl Shard {
         {
             return Err(Refusal::Changed);
         }
-        let previous = old_file.and_then(|file| match file.current.state {
-            State::Committed(_) => Some(Box::new(file.current.clone())),
-            _ => file.previous.clone(),
-        });
-        let source = moved_from
-            .map(|source| self.index.places.get(&source).cloned().ok_or(Refusal::Changed))
-            .transpose()?;
-        let (inode, meta) = match (&source, old.filter(|old| old.file().is_some())) {
-            (Some((dir, name)), _) => match self.entry(*dir, name)? {
-                source if source.file().map(|file| file.current.id) == moved_from => {
-                    (source.inode, source.meta)
-                }
-                _ => return Err(Refusal::Changed),
-            },
-            (None, Some(old)) => (old.inode, Meta { mode: old.meta.mode, ..meta }),
-            (None, None) => (self.new_inode(output), meta),
+        let (inode, meta, previous) = match (moved_from, old.zip(old_file)) {
+            (Some(source), _) => self.take_source(source, output)?,
+            (None, Some((old, file))) => {
+                let previous = match file.current.state {
+                    State::Committed(_) => Some(Box::new(file.current.clone())),
+                    _ => file.previous.clone(),
+                };
+                (old.inode, Meta { mode: old.meta.mode, ..meta }, previous)
+            }
+            (None, None) => (self.new_inode(output), meta, None),
         };
-        if let Some((dir, name)) = source {
-            self.replace(dir, &name, None, output);
-        }
         let current = Generation {
             id,
             shape,
@@ -154,6 +145,26 @@ impl Shard {
             Entry { inode, version: 0, meta, kind: Kind::File(File { current, previous }) },
             output,
         )
+    }
+
+    /// Takes a committed file from its name, for a copy that has yet to meet a new name's rule.
+    /// Returns its inode and attributes, and the generation to keep until that copy commits.
+    fn take_source(
+        &mut self,
+        id: GenId,
+        output: &mut Output,
+    ) -> Result<(u64, Meta, Option<Box<Generation>>), Refusal> {
+        let (dir, name) = self.index.places.get(&id).cloned().ok_or(Refusal::Changed)?;
+        let entry = self.entry(dir, &name)?;
+        let source = (entry.file().map(|file| &file.current))
+            .filter(|source| source.id == id && source.state.sum().is_some())
+            .ok_or(Refusal::Changed)?;
+        // It has not met the rule whose `save_to` would publish it.
+        let kept = matches!(source.state, State::Committed(_))
+            .then(|| Box::new(Generation { read_by: Vec::new(), saved: true, ..source.clone() }));
+        let taken = (entry.inode, entry.meta, kept);
+        self.put(dir, &name, None, output);
+        Ok(taken)
     }
 
     pub(super) fn rename(
@@ -216,7 +227,9 @@ impl Shard {
         let mut entry = self.entry(dir, &name)?.clone();
         let Kind::File(file) = &mut entry.kind else { return Err(Refusal::IsDir) };
         match (&file.current.state, file.previous.take()) {
-            (State::Failed(_), Some(previous)) => file.current = *previous,
+            (State::Failed(_), Some(previous)) => {
+                file.current = Generation { saved: false, ..*previous }
+            }
             (State::Failed(_), None) => {
                 return Err(Refusal::Invalid("it has no earlier generation".into()));
             }

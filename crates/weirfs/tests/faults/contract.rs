@@ -133,6 +133,27 @@ fn a_failed_rewrite_keeps_the_old_generation_for_open_handles_and_salvage() {
 }
 
 #[test]
+fn a_committed_file_outlives_a_rename_to_a_rule_that_is_never_met() {
+    let cluster = Cluster::builder(WEIR, PIPELINE).nodes(4).start();
+    let sum = cluster.task(0, "ingest", "head -c 9M /dev/urandom | tee a | cksum").succeeds();
+    let mut renamer = cluster.task(0, "ingest", "mv a a.exit; echo moved; read -r");
+    renamer.wait_for_output("moved");
+    let mut reader = cluster.task(1, "calibrate", "cksum < a.exit");
+    reader.assert_blocked();
+    cluster.wipe(0);
+    reader.fails_with(EIO);
+    cluster.restart();
+    cluster.wait_healthy();
+    let saved = cluster.root().join("results/a.exit");
+    assert!(!saved.exists(), "it was saved under a rule that it has not met");
+
+    cluster.weir(&["salvage", "--restore", "a.exit"]).succeeds();
+    assert_eq!(cluster.task(2, "calibrate", "cksum < a.exit").succeeds(), sum);
+    wait_until("the restored file to be saved", || saved.exists());
+    assert_eq!(cluster.shell(3, &format!("cksum < {}", saved.display())).succeeds(), sum);
+}
+
+#[test]
 fn a_night_goes_on_without_a_lost_nodes_chunk() {
     let cluster = start();
     cluster.task(1, "ingest", "mkdir scan; echo > scan/a; echo > scan/b").succeeds();
