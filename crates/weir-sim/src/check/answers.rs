@@ -2,7 +2,7 @@
 
 use weir_core::{Answer, Outcome, Query, Refusal, Request, ShardOp, StepReport, StepState, Topic};
 
-use super::{Ledger, Ticket};
+use super::{Act, Ledger, Ticket};
 use crate::world::{Pid, World};
 
 impl World {
@@ -14,6 +14,11 @@ impl World {
         let next = self.ledger.next();
         let ask = &mut self.ledger.asks[ticket.0];
         (ask.answered, ask.is_refused) = (Some(next), answer.is_err());
+        if let (Act::Moves(id) | Act::Regrows { source: id, .. }, Ok(Outcome::Entry(entry))) =
+            (ask.act, answer)
+        {
+            ask.has_moved = entry.generation(id).is_some();
+        }
         match (request, answer) {
             (Request::Shard(_, op), _) => self.check_change(op, answer),
             (&Request::Query(Query::Sync(Topic::Dir(dir))), _) => {

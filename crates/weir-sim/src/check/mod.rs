@@ -53,6 +53,8 @@ pub struct Ledger {
 struct Ask {
     answered: Option<Ticket>,
     is_refused: bool,
+    /// Whether its answer showed the generation that it was to move, under the new name.
+    has_moved: bool,
     act: Act,
 }
 
@@ -62,6 +64,11 @@ enum Act {
     Creates(GenId),
     /// A rename whose source can only be this generation.
     Moves(GenId),
+    /// A rename of a committed generation, which is kept until a new copy of it commits.
+    Regrows {
+        source: GenId,
+        copy: GenId,
+    },
     Restores,
     #[default]
     Replaces,
@@ -80,12 +87,13 @@ struct Dir {
     path: Name,
     lowest_expected: Option<u64>,
     fired: Option<Ticket>,
-    may_be_dropped: bool,
+    drops: Vec<Ticket>,
 }
 
 struct Record {
     created: Ticket,
-    slots: Vec<Slot>,
+    /// The names that it was asked to be given, each with that request, in order.
+    names: Vec<(Ticket, Slot)>,
     written_bytes: u64,
     /// The commits asked for while both nodes had a whole copy.
     commits: Vec<(Ticket, Sum)>,
@@ -143,7 +151,7 @@ impl Ledger {
             ShardOp::MakeDir { dir, path } => {
                 self.dirs.entry(*dir).or_default().path = path.clone()
             }
-            ShardOp::DropDir { dir } => self.dirs.entry(*dir).or_default().may_be_dropped = true,
+            ShardOp::DropDir { dir } => self.dirs.entry(*dir).or_default().drops.push(ticket),
             ShardOp::Expect { dir, files } => {
                 let lowest = &mut self.dirs.entry(*dir).or_default().lowest_expected;
                 *lowest = Some(lowest.map_or(*files, |lowest| lowest.min(*files)));
@@ -153,11 +161,14 @@ impl Ledger {
                 if self.generations.insert(id, Record::new(ticket, slot.clone())).is_some() {
                     self.broken("ids", format!("{id} was given twice"));
                 }
-                let source = create.moved_from.and_then(|source| self.generations.get(&source));
-                for slot in source.map(|source| source.slots.clone()).unwrap_or_default() {
-                    self.touch(slot, ticket, Act::Replaces);
+                let Some(source) = create.moved_from else {
+                    return self.touch(slot, ticket, Act::Creates(id));
+                };
+                self.edit(source, |record| record.names.push((ticket, slot.clone())));
+                let names = self.generations.get(&source).map(|source| source.names.clone());
+                for (_, slot) in names.unwrap_or_default() {
+                    self.touch(slot, ticket, Act::Regrows { source, copy: id });
                 }
-                self.touch(slot, ticket, Act::Creates(id));
             }
             ShardOp::Rename(rename) => {
                 let (from, to) =
@@ -167,7 +178,7 @@ impl Ledger {
                     _ => Act::Replaces,
                 };
                 if let Act::Moves(id) = act {
-                    self.edit(id, |record| record.slots.push(to.clone()));
+                    self.edit(id, |record| record.names.push((ticket, to.clone())));
                 }
                 self.touch(from, ticket, act);
                 self.touch(to, ticket, act);
@@ -206,19 +217,27 @@ impl Ledger {
         self.generations.get_mut(&id).map(change);
     }
 
-    /// What may have been done to `slot` since `record` was created.
-    fn acts_since<'a>(&'a self, slot: &Slot, record: &'a Record) -> impl Iterator<Item = Act> + 'a {
+    /// The requests for `slot` that may have taken effect after the request `since` was asked.
+    fn acts_since<'a>(&'a self, slot: &Slot, since: Ticket) -> impl Iterator<Item = Act> + use<'a> {
         let asks = self.slots.get(slot).into_iter().flat_map(|history| &history.asks);
-        (asks.filter(|&&ticket| ticket != record.created).map(|ticket| &self.asks[ticket.0]))
-            .filter(|ask| !ask.is_refused && ask.answered.is_none_or(|at| at > record.created))
+        (asks.filter(move |&&ticket| ticket != since).map(|ticket| &self.asks[ticket.0]))
+            .filter(move |ask| !ask.is_refused && ask.answered.is_none_or(|at| at > since))
             .map(|ask| ask.act)
+    }
+
+    /// What may have been done to the names that `record` may still have. A rename that was
+    /// refused gave it no name, and one that is known to have moved it took its former names.
+    fn acts_on<'a>(&'a self, record: &'a Record) -> impl Iterator<Item = Act> + 'a {
+        let first = record.names.iter().rposition(|(by, _)| self.asks[by.0].has_moved).unwrap_or(0);
+        (record.names[first..].iter().filter(|(by, _)| !self.asks[by.0].is_refused))
+            .flat_map(|(by, slot)| self.acts_since(slot, *by))
     }
 
     /// Whether some request may have taken `id` from under this name.
     fn may_have_left(&self, slot: &Slot, id: GenId) -> bool {
         self.generations.get(&id).is_none_or(|record| {
-            let is_last = record.slots.last() == Some(slot);
-            self.acts_since(slot, record).any(|act| !is_last || act != Act::Moves(id))
+            let given = record.names.iter().find(|(_, name)| name == slot);
+            self.acts_since(slot, given.map_or(record.created, |(by, _)| *by)).next().is_some()
         })
     }
 
@@ -226,16 +245,24 @@ impl Ledger {
     /// cannot be rewritten, and a committed one outlives a rewrite that has not committed.
     fn may_be_deleted(&self, id: GenId) -> bool {
         let Some(record) = self.generations.get(&id) else { return true };
-        let is_fatal = |slot: &Slot, act| match act {
-            Act::Moves(moved) => moved != id,
-            // A create that touches a second name is that name's rename.
-            Act::Creates(other) => {
-                self.may_be_committed(other) || self.generations[&other].slots[0] != *slot
-            }
-            Act::Restores => false,
-            Act::Replaces => true,
-        };
-        record.slots.iter().any(|slot| self.acts_since(slot, record).any(|act| is_fatal(slot, act)))
+        let is_superseded = record.names.iter().any(|(by, _)| match self.asks[by.0].act {
+            Act::Regrows { source, copy } => source == id && self.may_be_committed(copy),
+            _ => false,
+        });
+        is_superseded
+            || self.acts_on(record).any(|act| match act {
+                Act::Moves(source) | Act::Regrows { source, .. } => source != id,
+                Act::Creates(other) => self.may_be_committed(other),
+                Act::Restores => false,
+                Act::Replaces => true,
+            })
+    }
+
+    /// Whether it may have lost its last name, in whatever state.
+    fn may_be_gone(&self, id: GenId) -> bool {
+        self.generations.get(&id).is_none_or(|record| {
+            self.may_be_deleted(id) || self.acts_on(record).any(|act| act != Act::Moves(id))
+        })
     }
 
     fn may_be_committed(&self, id: GenId) -> bool {
@@ -297,7 +324,7 @@ impl Record {
     fn new(created: Ticket, slot: Slot) -> Self {
         Self {
             created,
-            slots: vec![slot],
+            names: vec![(created, slot)],
             written_bytes: 0,
             commits: Vec::new(),
             is_given_up: false,

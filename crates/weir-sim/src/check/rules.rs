@@ -72,6 +72,11 @@ impl Ledger {
     fn may_have_committed(&self, history: &History) -> bool {
         history.asks.iter().any(|ticket| match self.asks[ticket.0].act {
             Act::Creates(id) | Act::Moves(id) => self.may_be_committed(id),
+            Act::Regrows { source, copy } => {
+                let mut asks = history.asks.iter().map(|ticket| &self.asks[ticket.0]);
+                self.may_be_committed(copy)
+                    || (self.may_be_committed(source) && asks.any(|ask| ask.act == Act::Restores))
+            }
             Act::Restores | Act::Replaces => false,
         })
     }
@@ -84,7 +89,8 @@ impl Ledger {
 
     pub(super) fn may_be_freed(&self, id: GenId) -> bool {
         let Some(record) = self.generations.get(&id) else { return true };
-        record.slots.iter().filter(|(_, name)| name.ends_with(b".vis")).any(|(dir, name)| {
+        let slots = record.names.iter().map(|(_, slot)| slot);
+        slots.filter(|(_, name)| name.ends_with(b".vis")).any(|(dir, name)| {
             let path = self.path(*dir);
             match area(&path).0 {
                 b"raw" => RAW_READERS.iter().all(|&step| record.read_by.contains(step)),
@@ -123,7 +129,11 @@ impl Ledger {
         // The first file under a name was there before the firing, and had to be out of the way.
         let blocker = self.members(dir).find_map(|(slot, history)| {
             let first = history.asks.iter().find(|ticket| !self.asks[ticket.0].is_refused)?;
-            let (Act::Creates(id) | Act::Moves(id)) = self.asks[first.0].act else { return None };
+            let (Act::Creates(id) | Act::Moves(id) | Act::Regrows { copy: id, .. }) =
+                self.asks[first.0].act
+            else {
+                return None;
+            };
             let is_in_the_way = !self.may_be_committed(id) && !self.may_have_left(slot, id);
             (history.arrived.contains_key(&id) && (is_in_the_way || *first >= fired)).then_some(id)
         });

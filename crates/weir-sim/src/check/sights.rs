@@ -75,7 +75,8 @@ impl World {
         }
         let has_fired = view.info().fired;
         let had_fired = std::mem::replace(&mut sight.has_fired, has_fired);
-        let may_be_dropped = ledger.dirs.get(&dir).is_some_and(|dir| dir.may_be_dropped);
+        let mut drops = ledger.dirs.get(&dir).into_iter().flat_map(|dir| &dir.drops);
+        let may_be_dropped = drops.any(|ticket| !ledger.asks[ticket.0].is_refused);
         if had_fired && !has_fired && (view.info().exists || !may_be_dropped) {
             ledger.forgot("views", format!("{} is no longer fired", at(&Name::default())));
         }
@@ -118,14 +119,9 @@ impl World {
         match fate {
             Fate::Committed { sum, holders } => self.ledger.saw_committed(id, *sum, holders),
             Fate::Failed(_) => self.saw_failed(id),
+            Fate::Gone if self.ledger.may_be_gone(id) => {}
             Fate::Gone => {
-                let Some(record) = self.ledger.generations.get(&id) else { return };
-                let mut acts =
-                    record.slots.iter().flat_map(|it| self.ledger.acts_since(it, record));
-                if acts.all(|act| act == Act::Moves(id)) {
-                    drop(acts);
-                    self.ledger.forgot("fate", format!("{id} is gone, and nobody deleted it"));
-                }
+                self.ledger.forgot("fate", format!("{id} is gone, and nobody deleted it"))
             }
         }
     }

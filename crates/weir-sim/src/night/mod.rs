@@ -167,8 +167,7 @@ impl Night {
             if self.sim.with(|world| world.rng.u8(..odds) == 0)
                 && (climate == Climate::Disaster || !has_wiped)
             {
-                self.sim.world().ledger.may_forget |=
-                    std::mem::replace(&mut has_wiped, true) || !is_founded;
+                self.sim.world().ledger.may_forget |= std::mem::replace(&mut has_wiped, true);
                 fault = Fault::Wipe;
             }
             let (night, victim, running) = (self.clone(), self.some_member(), running.clone());
