@@ -45,15 +45,23 @@ Four of the first 19 planted bugs were missed, all for want of a workload and no
 for its second to be retired meanwhile, no commit raced a failure, and no voter lagged while a disk was old or slow. Holding up one
 commit in eight then found the claim that overtook its disowning.
 
-Three checks were wrong, and were narrowed to what is promised:
+Three checks failed late in the first 100,000 seeds, and we called all three wrong. An independent reading found each replacement
+more lenient than it had to be, and one of the checks had been right all along:
 
-- A file counted as wrongly gone if a rename of it had been refused.
-- A directory counted as unfired again after it had been removed.
-- One wipe during founding was held to lose nothing. But a first seat that was never taken cannot be told from a wiped one.
+| The check | The first replacement | What it is now |
+|---|---|---|
+| A file counted as wrongly gone if a rename of it had been refused | A request on any of its names, ever, excused it | Only a request on a name that it may still have, made late enough to find it there |
+| A directory counted as unfired again after it had been removed | Any request to remove it excused that | Only one that was not refused |
+| One wipe during founding was held to lose nothing | Any wipe in a storm that began during founding excused the whole catalog | The original check, unchanged. The system was wrong |
 
-**Two of those corrections are weaker than they need be, and are still to be tightened.** A request on any former name now excuses a
-vanished file, even after a rename that succeeded. And a wipe in a storm that began during founding excuses the whole catalog, however
-late it comes.
+For the last, we had argued that a first seat which was never taken cannot be told from a wiped one. That is true, but it is a reason
+not to serve while there is one. With the excuse removed and every night made such a storm, 3 of 20,000 failed, all alike: a founder died
+before it took its seat, the other two opened the shard, and one wipe then looked like a lost majority and failed healthy files. A new
+shard now opens only when every voter has stored an entry. The same 20,000 pass, and a scenario meets the case on purpose.
+
+The checker also took it for granted that a rename to an unmet rule deletes the committed file, because the core did. That loses a
+commit if the renaming node dies. The moved generation is now kept like the old one of a rewrite. If the new name had a committed
+file of its own, there are two candidates and one place: the moved one stays, since a rename is a request to destroy the other.
 
 Its worst miss was about speed. With infinitely fast processors, 300 watchers of 50,000 files looked easy, while on real one-core
 machines that load collapsed in reloads and retries. Counts of messages say nothing of what timeouts do once queues form.

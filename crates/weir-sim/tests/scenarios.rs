@@ -10,14 +10,25 @@ use weir_sim::world::{Disk, Setup, Sim, Stop, Weather};
 
 /// Runs `script` on a healthy, working cluster under many seeds, then demands that it comes to rest.
 fn scenario(nodes: u16, workers: usize, script: impl AsyncFn(&Night) + Copy + Sync + 'static) {
+    from_the_start(nodes, workers, async move |night| {
+        night.start_all().await;
+        night.recover().await;
+        night.sim.sleep(ms(3000)).await;
+        script(night).await;
+    });
+}
+
+/// The same before any node has been started.
+fn from_the_start(
+    nodes: u16,
+    workers: usize,
+    script: impl AsyncFn(&Night) + Copy + Sync + 'static,
+) {
     (0..24).into_par_iter().for_each(|seed| {
         let weather = Weather { latency: ms(1), ..Weather::default() };
         let setup = Setup { nodes, shards: 1, weather, ..night::plan(seed).0 };
         let ended = Sim::run(setup, async move |sim| {
             let night = Night::new(sim, workers);
-            night.start_all().await;
-            night.recover().await;
-            night.sim.sleep(ms(3000)).await;
             script(&night).await;
             night.finish().await
         });
@@ -61,6 +72,22 @@ fn a_root_group_with_no_seat_left_is_formed_again_and_repeats_no_id() {
     scenario(8, 1, async |night| {
         night.sim.world().ledger.may_forget = true;
         wipe(night, &seats(night, GroupId::Root));
+        night.start_all().await;
+    });
+}
+
+/// A first seat that was never taken cannot be told from a wiped one.
+#[test]
+fn a_founder_that_dies_before_it_is_seated_does_not_make_one_wipe_a_majority() {
+    from_the_start(3, 4, async |night| {
+        (0..3).for_each(|node| night.start(NodeId(node)));
+        while night.operator().core(|core, _| core.roster().members.len()) < 3 {
+            night.sim.sleep(ms(1) / 10).await;
+        }
+        night.sim.world().pause(NodeId(2));
+        night.sim.sleep(ms(1000)).await;
+        wipe(night, &[NodeId(1)]);
+        stop(night, &[NodeId(2)], Stop::Crash);
         night.start_all().await;
     });
 }

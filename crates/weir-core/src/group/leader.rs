@@ -173,11 +173,15 @@ impl Leader {
         around: &mut Around<'_>,
     ) -> bool {
         let changed = !output.changes.is_empty();
+        // A seat that was never taken cannot be told from a wiped one. With one among its voters,
+        // a single wipe would look like the loss of a majority, and fail every growing file.
+        let may_open = self.is_open(machine)
+            || replica.voters().into_iter().all(|seat| replica.has_reached(seat, 1));
         let requests = match (&mut self.role, &machine.state) {
             (Role::Root(leases), State::Root(root)) if changed => {
                 leases.advance(root, around.config, around.out)
             }
-            (Role::Shard(duties), State::Shard(shard)) => {
+            (Role::Shard(duties), State::Shard(shard)) if may_open => {
                 duties.advance(shard, changed, around.views, around.out)
             }
             _ => Vec::new(),

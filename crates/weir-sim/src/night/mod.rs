@@ -152,10 +152,8 @@ impl Night {
     }
 
     async fn storm(&self, climate: Climate) {
-        // Some storms strike while the cluster is being founded. A first seat that is then never
-        // taken cannot be told from a wiped one, so one wipe may take a majority.
-        let is_founded = self.sim.with(|world| world.rng.u8(..4) > 0);
-        if is_founded {
+        // Some storms strike while the cluster is being founded.
+        if self.sim.with(|world| world.rng.u8(..4) > 0) {
             self.recover().await;
         }
         self.sim.world().ledger.may_lose = true;
