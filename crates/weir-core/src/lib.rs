@@ -40,7 +40,7 @@ pub use roster::*;
 pub use view::DirView;
 
 /// Nodes talk only to nodes with the same number.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// The format of the records in a [`LogWrite`].
 pub const LOG_FORMAT: u32 = 1;

@@ -12,7 +12,8 @@ use weir_store::Store;
 use crate::engine::Engine;
 use crate::file::{Copy, Role};
 use crate::link::Link;
-use crate::{Reading, Writing, repair};
+use crate::wire::Message;
+use crate::{Folder, Reading, Writing, repair};
 
 /// The node's knowledge of the cluster.
 ///
@@ -146,6 +147,14 @@ impl Data {
     /// Opens a generation. Opening one that grows offers this node for its second copy.
     pub fn open(&self, id: GenId, shape: Shape, source: Source) -> Reading {
         Reading::open(&self.0, id, shape, source)
+    }
+
+    /// Asks `home` to send here the second copies of what it writes in these folders.
+    pub fn expect(&self, home: NodeId, folders: &[Folder]) {
+        match self.0.net.me() == Some(home) {
+            true => self.0.placement.expects(home, folders),
+            false => self.0.link_to(home).send(&Message::Expects(folders.to_vec())),
+        }
     }
 
     /// Gets a whole copy to keep from one of `from`. Only a few run at a time.

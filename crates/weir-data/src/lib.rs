@@ -36,4 +36,5 @@ mod writing;
 
 pub use api::{Catalog, Data, ReadError, Source, Stats, WriteError};
 pub use reading::{Parked, Reading};
+pub use wire::Folder;
 pub use writing::Writing;

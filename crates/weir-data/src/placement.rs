@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use weir_core::{Incarnation, NodeId};
 
+use crate::Folder;
 use crate::engine::Engine;
 
 /// A node that has read one of this home's files is likely to read the next.
@@ -17,12 +18,15 @@ const PARTNERS: usize = 16;
 
 /// Past this many, all are forgotten and learnt again.
 const MAX_SERIES: usize = 4096;
+const MAX_FOLDERS: usize = 4096;
 
 #[derive(Default)]
 pub struct Placement {
     peers: Mutex<HashMap<NodeId, Peer>>,
     /// Who was first to read each series' latest file, and whether it was for the one before too.
     series: Mutex<HashMap<u64, (NodeId, bool)>>,
+    /// The node that last said that it expects to read each folder.
+    folders: Mutex<HashMap<Folder, NodeId>>,
 }
 
 #[derive(Default)]
@@ -53,6 +57,18 @@ impl Placement {
         self.series.lock().get(&series).and_then(|&(node, is_habit)| is_habit.then_some(node))
     }
 
+    pub fn expects(&self, node: NodeId, folders: &[Folder]) {
+        let mut all = self.folders.lock();
+        if all.len() >= MAX_FOLDERS {
+            all.clear();
+        }
+        all.extend(folders.iter().take(MAX_FOLDERS).map(|&folder| (folder, node)));
+    }
+
+    pub fn reader_of(&self, folder: Folder) -> Option<NodeId> {
+        self.folders.lock().get(&folder).copied()
+    }
+
     pub fn is_full(&self, node: NodeId, rank: u8) {
         let mut peers = self.peers.lock();
         let peer = peers.entry(node).or_default();
@@ -77,6 +93,9 @@ pub fn scatter(pair: impl Hash) -> u64 {
 
 impl Engine {
     /// The expected reader, or the least busy of the recent readers, or else of this node's partners.
+    ///
+    /// If the expected reader is this node, the copy is for safety alone. It then keeps away from
+    /// readers, whose links are wanted for what they read.
     pub fn pick_second(
         &self,
         rank: u8,
@@ -98,9 +117,12 @@ impl Engine {
         }
         if let Some(&reader) = nodes.iter().find(|node| Some(node.node()) == expected) {
             return Some(reader);
-        } else if nodes.iter().any(has_read) {
+        } else if expected != Some(me) && nodes.iter().any(has_read) {
             nodes.retain(has_read);
         } else {
+            if !nodes.iter().all(has_read) {
+                nodes.retain(|node| !has_read(node));
+            }
             nodes.sort_by_cached_key(|node| scatter((me, node.node())));
             nodes.truncate(PARTNERS);
         }

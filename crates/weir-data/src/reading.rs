@@ -79,6 +79,7 @@ impl Reading {
         engine.counts.open_readings.fetch_add(1, Relaxed);
         let file = engine.update(id, |state, file| {
             state.readers += usize::from(salvage.is_none());
+            state.home.iter_mut().for_each(|home| home.is_read_here = true);
             fate.into_iter().for_each(|fate| state.settle(fate));
             file.clone()
         });
@@ -165,6 +166,12 @@ impl Reading {
                 return Ok(bytes);
             }
         }
+    }
+
+    /// Asks for the first `bytes`, which no read wants yet. It does not wait for them.
+    pub async fn fetch_ahead(&self, bytes: u64) {
+        self.ready().await;
+        self.0.file.lock().demand(&self.0.file, 0..bytes);
     }
 
     /// Whether the file will stay readable through this handle even if it is deleted now.

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use weir_core::{Incarnation, NodeId, Progress, Shape};
 use weir_store::Blob;
 
+use crate::Folder;
 use crate::engine::{TICK, Timer};
 use crate::file::{Copy, File, Role, State};
 use crate::link::{Link, SILENT_TICKS};
@@ -27,6 +28,9 @@ pub struct Home {
     pub blob: Arc<Blob>,
     pub shape: Shape,
     pub rank: u8,
+    pub folder: Option<Folder>,
+    /// It has been opened for reading on this node.
+    pub is_read_here: bool,
     /// Counts writes and truncations, from 1.
     pub version: u64,
     first_write: Option<Instant>,
@@ -62,6 +66,8 @@ impl Home {
             blob,
             shape,
             rank,
+            folder: None,
+            is_read_here: false,
             version: 1,
             first_write: None,
             gathered_bytes: 0,
@@ -315,7 +321,12 @@ impl State {
 
     fn place_second(&mut self, file: &File) {
         let Some(home) = self.home.as_mut().filter(|home| home.second.is_none()) else { return };
-        let expected = self.series.and_then(|series| file.engine.placement.regular_reader(series));
+        let placement = &file.engine.placement;
+        // A streamed file is left to those who follow it.
+        let expected = (home.folder.filter(|_| !home.shape.streamed))
+            .and_then(|folder| placement.reader_of(folder))
+            .or_else(|| placement.regular_reader(self.series?))
+            .or(home.is_read_here.then_some(file.id.home.node()));
         let is_due =
             home.is_due() || expected.is_some() && home.first_write.is_some() && !home.sealed;
         if is_due && home.retry_at.is_none_or(|at| at <= Instant::now()) {

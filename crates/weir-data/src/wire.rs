@@ -41,6 +41,18 @@ pub enum Message {
         token: u64,
         remains: Option<Remains>,
     },
+    /// The sender expects to read all that is written in these folders.
+    Expects(Vec<Folder>),
+}
+
+/// A hash of a directory's path, which can be known before the directory exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Folder(u32);
+
+impl Folder {
+    pub fn at(path: &[u8]) -> Self {
+        Self(crc(path))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

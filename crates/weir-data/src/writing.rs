@@ -12,7 +12,7 @@ use crate::file::{Copy, File, Role, State};
 use crate::push::Check;
 use crate::second::Home;
 use crate::wire::MAX_FILE_BYTES;
-use crate::{ReadError, WriteError};
+use crate::{Folder, ReadError, WriteError};
 
 /// A write of more than this is worth the wake-up of a thread that sends it beside the next one.
 const SEND_INLINE_BYTES: usize = 32 << 10;
@@ -45,9 +45,12 @@ impl Writing {
     }
 
     /// Says which run of files this one belongs to, such as its writer's. When one node keeps
-    /// reading a series, the second copies go there even before it has opened them.
-    pub fn set_series(&self, series: u64) {
-        self.0.file.lock().series = Some(series);
+    /// reading a series, the second copies go there even before it has opened them. So they do when
+    /// a node expects to read the folder.
+    pub fn set_series(&self, series: u64, folder: Folder) {
+        let mut state = self.0.file.lock();
+        state.series = Some(series);
+        state.home.iter_mut().for_each(|home| home.folder = Some(folder));
     }
 
     fn home<R: Default>(&self, look: impl FnOnce(&Home) -> R) -> R {

@@ -12,6 +12,7 @@ mod callers;
 mod calls;
 mod eager;
 mod error;
+mod foresight;
 mod fuse;
 mod handles;
 mod inodes;

@@ -94,6 +94,7 @@ pub(crate) struct Work {
     pub rank: u8,
     pub totals: Arc<Totals>,
     pub prefixes: Arc<Prefixes>,
+    pub foresight: crate::foresight::Foresight,
     /// False where many processes may hide behind it, so that every look is a first one.
     remembers: bool,
     synced: Mutex<HashSet<DirId>>,
@@ -115,9 +116,20 @@ struct Ledger {
 impl Work {
     fn new(step: Option<Arc<str>>, rank: u8, totals: Arc<Totals>, remembers: bool) -> Arc<Self> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
-        let (key, (prefixes, synced, checked, ledger)) =
+        let (key, (prefixes, foresight, synced, checked, ledger)) =
             (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
-        Arc::new(Self { key, step, rank, totals, prefixes, remembers, synced, checked, ledger })
+        Arc::new(Self {
+            key,
+            step,
+            rank,
+            totals,
+            prefixes,
+            foresight,
+            remembers,
+            synced,
+            checked,
+            ledger,
+        })
     }
 
     pub fn lone(totals: Arc<Totals>, remembers: bool) -> Arc<Self> {

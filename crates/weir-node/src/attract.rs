@@ -6,7 +6,7 @@ use std::future::pending;
 
 use futures_util::future::join_all;
 use weir_core::{DirId, DirView, Entry, Generation, Name, State};
-use weir_data::Source;
+use weir_data::{Folder, Source};
 
 use crate::Node;
 
@@ -38,6 +38,18 @@ impl Node {
         }
         drop(changes);
         pending().await
+    }
+
+    /// Offers this node for the second copies in directories that may not exist yet. Their files are
+    /// expected from the nodes that wrote `like`, the members of an earlier one.
+    pub fn expect(&self, paths: &[Name], like: &[Generation]) {
+        if like.len() as u64 > MAX_GROWING {
+            return;
+        }
+        let folders: Vec<_> = paths.iter().map(|path| Folder::at(path)).collect();
+        let mut homes: HashSet<_> = like.iter().map(|member| member.id.home).collect();
+        homes.retain(|&home| !self.roster(|roster| roster.is_retired(home)));
+        homes.into_iter().for_each(|home| self.0.data.expect(home.node(), &folders));
     }
 
     async fn offer(&self, generation: &Generation) -> bool {

@@ -23,5 +23,5 @@ pub use files::{Reader, Writer};
 pub use node::{Node, discard};
 pub use rank::rank;
 pub use views::{Changes, Missing, Observer};
-pub use weir_data::{Parked, ReadError, Reading, WriteError, Writing};
+pub use weir_data::{Folder, Parked, ReadError, Reading, WriteError, Writing};
 pub use weir_store::{Loan, Usage};

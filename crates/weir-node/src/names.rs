@@ -19,7 +19,8 @@ impl Node {
             let link = ShardOp::LinkDir { dir: parent, name, meta, child };
             let linked = node.alter(parent, link).await;
             if linked.as_ref().is_err_and(|refusal| *refusal != Refusal::Retired) {
-                node.drop_dir(child).await?;
+                // No name leads to it, so the loser of a race need not wait for its removal.
+                node.clone().spawn(async move { drop(node.drop_dir(child).await) });
             }
             entry_of(linked?)
         })

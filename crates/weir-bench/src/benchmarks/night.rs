@@ -1,6 +1,7 @@
 //! The night benchmark. Versions of weir are compared by it, so its options and defaults stay put.
 
 use anyhow::Result;
+use weir_telescope::log::{FileTiming, Role};
 use weir_telescope::night::Night;
 use weir_telescope::parse_bytes;
 
@@ -57,6 +58,9 @@ pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
         );
         table.put("work on the last scan, s", "staged", staged.summary.last_scan_work_s);
         table.put("times that work", "weir", tail_s / staged.summary.last_scan_work_s);
+        let least_s = least_tail_s(&args.night, &weir.files, &staged.files);
+        table.put("work left at the last close, s", "staged", least_s);
+        table.put("times the work left", "weir", tail_s / least_s);
         tables.push(table);
     }
     if args.only != Some(Kind::Paced) {
@@ -65,6 +69,23 @@ pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
         tables.push(compare("Flat-out night", &night, args, lab)?.0);
     }
     Ok(tables)
+}
+
+/// How long after the last close the last image would come if files cost nothing: each imaging task
+/// starts a scan when it is free and ingest has closed it, and takes the CPU time of the staged run.
+fn least_tail_s(night: &Night, together: &[FileTiming], staged: &[FileTiming]) -> f64 {
+    let most = |files: &[FileTiming], role, scan, figure: fn(&FileTiming) -> u64| {
+        let files = files.iter().filter(|file| file.role == role && file.series == scan);
+        files.map(figure).max().unwrap_or(0)
+    };
+    let (mut free_at_ns, mut last_close_ns) = (vec![0; night.imagers as usize], 0);
+    for scan in 0..night.scans {
+        let closed_ns = most(together, Role::Ingest, scan, |file| file.ended_ns);
+        let free_ns = &mut free_at_ns[(scan % night.imagers) as usize];
+        *free_ns = closed_ns.max(*free_ns) + most(staged, Role::Image, scan, |image| image.cpu_ns);
+        last_close_ns = closed_ns.max(last_close_ns);
+    }
+    (free_at_ns.into_iter().max().unwrap_or(0) - last_close_ns) as f64 / 1e9
 }
 
 fn compare(name: &str, night: &Night, args: &Args, lab: &Lab) -> Result<(Table, [NightRun; 2])> {
@@ -84,6 +105,7 @@ fn compare(name: &str, night: &Night, args: &Args, lab: &Lab) -> Result<(Table, 
     let sent_before_bytes = site.sent_bytes()?;
     let weir = NightRun::of(&site, night, seed, Order::Together)?;
     let sent_bytes = site.sent_bytes()? - sent_before_bytes;
+    let resident_bytes = site.resident_bytes()?;
     drop(site);
     say(format_args!("{name} on disk"));
     let staged = NightRun::of(&Site::disk(lab)?, night, seed, Order::Staged)?;
@@ -109,5 +131,6 @@ fn compare(name: &str, night: &Night, args: &Args, lab: &Lab) -> Result<(Table, 
     }
     // Each raw byte is written twice: as it came, and calibrated.
     table.put("bytes sent for each written", "weir", sent_bytes as f64 / (2e9 * gb));
+    table.put("resident at the end, MiB", "weir", (resident_bytes >> 20) as f64);
     Ok((table, [weir, staged]))
 }

@@ -114,6 +114,7 @@ impl Link {
             Message::Mark(mark) => self.send(&Message::Marked(mark)),
             Message::Marked(mark) => self.take_back(mark),
             Message::Pong | Message::Bytes(_) => {}
+            Message::Expects(folders) => engine.placement.expects(self.peer, &folders),
             Message::ToServer(id, message) => {
                 engine.update(id, |state, file| state.hear_fetcher(file, self, message));
             }

@@ -197,11 +197,26 @@ async fn a_reader_that_lags_behind_one_writer_gets_its_second_copies() {
     for _ in 0..12 {
         for reader in [2, 3, 4] {
             let writing = rig.create(0, STREAMED);
-            writing.set_series(reader as u64);
+            writing.set_series(reader as u64, weir_data::Folder::at(b"raw"));
             pour(&writing, 0, &bytes).await;
             misses[reader] += usize::from(rig.commit(&writing).await != reader);
             assert!(misses[reader] <= 2, "{misses:?}");
             verify(&rig.open(reader, writing.id()), 0, &bytes).await.unwrap();
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_copy_that_is_only_for_safety_keeps_away_from_readers() {
+    let (rig, bytes) = (Rig::new(4).await, noise(MIB));
+    for reader in [1, 2] {
+        rig.follow(reader, &rig.create(0, STREAMED)).ready().await;
+    }
+    for _ in 0..4 {
+        let writing = rig.create(0, PLAIN);
+        let _here = rig.follow(0, &writing);
+        pour(&writing, 0, &bytes).await;
+        assert!(writing.second().is_some(), "it waits for no other reader");
+        assert_eq!(rig.commit(&writing).await, 3);
     }
 }

@@ -12,6 +12,7 @@ use super::FileKind;
 use crate::awaiting::await_fired;
 use crate::call::Call;
 use crate::error::{Error, Result, Why};
+use crate::foresight;
 use crate::inodes::{Detour, Dir, Inode, Want};
 use crate::waits::Awaited;
 
@@ -101,7 +102,12 @@ impl Call {
                         end @ (Ok(()) | Err(Error { why: Why::MemberFailed, .. })) => end,
                         Err(error) => return Err(error),
                     };
-                self.look(dir.id, &path, |view| items.extend(view.entries().map(Item::of))).await?;
+                let members = self.look(dir.id, &path, |view| {
+                    items.extend(view.entries().map(Item::of));
+                    foresight::members(view)
+                });
+                let members = members.await?;
+                self.process().task.foresight.listed(node, dir.id, &path, members);
                 Rest::Over(end)
             }
         };

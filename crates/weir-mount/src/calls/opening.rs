@@ -392,6 +392,7 @@ impl Opening<'_> {
         let (call, id) = (self.call, reading.id());
         if call.is_step(|_| true) {
             call.fs.tell(FileEvent::Opened { file: id, task: call.process().task.key });
+            call.process().task.foresight.opened(&call.fs.node, id);
         }
         let counts = rule.is_some_and(|rule| rule.keep == Keep::UntilRead) && self.is_listed(rule);
         Reader {

@@ -12,11 +12,14 @@ use super::habits::UNKNOWN_SIZE;
 use crate::call::{Call, Fs};
 use crate::error::{Result, Why};
 use crate::handles::{Content, Handle, Pace, Reader};
+use crate::inodes::Inode;
 use crate::prefixes::Reach;
 use crate::waits::{Awaited, Waiter};
 
 /// How long another thread may take to pass an answer on to the kernel.
 const ANSWER_LAG: Duration = Duration::from_secs(1);
+/// From this size, what it costs to start a ring is lost in the reading.
+const LARGE_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReadRequest {
@@ -101,6 +104,16 @@ impl Handle {
 }
 
 impl Fs {
+    /// Notes that a handle has a ring. A large file is read faster so than from the page cache, and
+    /// without a second copy in memory, so its next opens count as its first again.
+    pub fn keep_direct(&self, handle: &Handle) {
+        if let Ok(Inode::File(node)) = self.inodes.get(handle.file.node_id).as_deref()
+            && node.final_size.is_some_and(|size| size >= LARGE_BYTES)
+        {
+            node.opens.store(0, Relaxed);
+        }
+    }
+
     /// Passes the bytes to `answer` where they lie: now, or from the thread that receives them.
     pub fn read_direct(
         &self,

@@ -89,6 +89,7 @@ impl Call {
             Job::Out(outlet) => outlet.flow.clone(),
         });
         lent.job = Some(job);
+        fs.keep_direct(handle);
         lent.thread.unpark();
         Some(Order { ring: lent.memory.address(), ..order })
     }

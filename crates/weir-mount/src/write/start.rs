@@ -79,7 +79,7 @@ impl Call {
         let name = place.name.clone();
         let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank).await;
         let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
-        writer.set_series(self.process().task.key);
+        writer.set_series(self.process().task.key, weir_node::Folder::at(path.split().0));
         let task = self.process().task.key;
         self.fs.tell(FileEvent::Created { file: writer.id(), path: path.clone(), task });
         let link = self.fs.inodes.link(place.clone(), &entry);

@@ -3,6 +3,7 @@
 mod busy;
 mod calls;
 mod directories;
+mod foresight;
 mod kernel;
 mod readers;
 mod rules;
