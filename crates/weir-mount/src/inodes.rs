@@ -267,11 +267,13 @@ impl Inodes {
         self.keys.insert(key, id);
     }
 
-    /// Gives a placeholder's id to the file that has taken its place.
+    /// Gives an id to the file that has taken its name.
     pub fn replace(&self, id: u64, inode: Inode) {
-        if let Some(mut slot) = self.slots.get_mut(&id) {
+        let key = self.slots.get_mut(&id).and_then(|mut slot| {
             slot.inode = Arc::new(inode);
-        }
+            slot.key.take()
+        });
+        self.drop_key(key, id);
     }
 
     pub fn forget(&self, id: u64, lookups: u64) {
@@ -316,7 +318,7 @@ impl Inodes {
 
 impl Inode {
     pub fn file(link: Arc<Link>, role: Role, final_size: Option<u64>) -> Self {
-        Self::File(FileNode { link, role, final_size, opens: 0.into(), open: Mutex::default() })
+        Self::File(FileNode::new(link, role, final_size))
     }
 
     pub fn link(&self) -> Option<&Arc<Link>> {
@@ -343,12 +345,21 @@ impl Detour {
     pub const ANYWHERE: &str = "/";
 
     /// With `Want::Read`, a detour to anywhere only records that the kernel's one retry is used up.
+    /// One for a file holds for any path, since the file may have been renamed before its OPEN.
     pub fn leads_to(&self, path: &Name) -> bool {
-        self.path == *path || self.want != Want::Read && *self.path == *Self::ANYWHERE.as_bytes()
+        match self.want {
+            Want::Follow | Want::Write | Want::Rewrite => true,
+            Want::Read => self.path == *path || self.fetched.is_some(),
+            Want::List | Want::Create { .. } => self.path == *path,
+        }
     }
 }
 
 impl FileNode {
+    pub fn new(link: Arc<Link>, role: Role, final_size: Option<u64>) -> Self {
+        Self { link, role, final_size, opens: 0.into(), open: Mutex::default() }
+    }
+
     /// Which generation it stands for while nothing is open through it.
     pub fn generation(&self) -> Option<GenId> {
         match self.role {

@@ -64,19 +64,9 @@ impl Call {
             return Err(Error::plain(libc::ENOENT));
         }
         loop {
-            match self.start(&place, &place, Origin::New { mode }).await {
-                Ok(hold) => {
-                    let draft = hold.draft();
-                    inodes.replace(node_id, Inode::file(draft.link.clone(), Role::Private, None));
-                    let opened = self.open_created(node_id, &hold, access)?;
-                    inodes.rekey(node_id, Key::Draft(draft.id));
-                    return Ok(Some(opened));
-                }
-                Err(Error { why: Why::Plain(libc::EEXIST), .. }) => {}
-                Err(error) => return Err(error),
+            if let Some(opened) = self.create_on(node_id, &place, mode, access).await? {
+                return Ok(Some(opened));
             }
-            let synced = self.fs.node.sync(Topic::Dir(place.dir));
-            self.wait(&place.path, Awaited::Cluster, synced).await?;
             let Some(entry) = self.entry_at(&place).await? else { continue };
             entry.file().ok_or_else(|| Error::plain(libc::EISDIR))?;
             let path = place.path.clone();
@@ -84,5 +74,27 @@ impl Call {
             drop(self.detour(Detour { path, want: Want::Write, fetched: None }));
             return Ok(None);
         }
+    }
+
+    /// Makes a file, and gives it a node id that nobody uses. `None` if the name is taken.
+    pub(super) async fn create_on(
+        &self,
+        node_id: u64,
+        place: &Place,
+        mode: u16,
+        access: Access,
+    ) -> Result<Option<Opened>> {
+        let hold = match self.start(place, place, Origin::New { mode }).await {
+            Err(Error { why: Why::Plain(libc::EEXIST), .. }) => {
+                let synced = self.fs.node.sync(Topic::Dir(place.dir));
+                return self.wait(&place.path, Awaited::Cluster, synced).await.map(|()| None);
+            }
+            started => started?,
+        };
+        let (inodes, draft) = (&self.fs.inodes, hold.draft());
+        inodes.replace(node_id, Inode::file(draft.link.clone(), Role::Private, None));
+        let opened = self.open_created(node_id, &hold, access)?;
+        inodes.rekey(node_id, Key::Draft(draft.id));
+        Ok(Some(opened))
     }
 }

@@ -11,6 +11,7 @@ use crate::awaiting::{Walk, walk};
 use crate::call::Call;
 use crate::error::{Error, Result};
 use crate::inodes::{Detour, Dir, Inode, Key, Link, Place, Placeholder, Pretence, Role, Want};
+use crate::os::syscall::{self, Syscall};
 use crate::waits::Awaited;
 
 const MAX_NAME_BYTES: usize = 255;
@@ -51,6 +52,7 @@ impl Call {
             },
             Err(missing) => missing.join(&name),
         };
+        let mut is_retry = false;
         let placeholder = match (self.take_detour(), dir) {
             (None, _) => self.placeholder(path).await,
             // It is kept for the OPEN, since the kernel may ask more than once before that.
@@ -60,18 +62,34 @@ impl Call {
                 drop(self.detour(detour));
                 Some(Placeholder { path, is_dir: false, stat: Pretence::Creating { dir, mode } })
             }
-            (Some(Detour { want, .. }), _) => {
-                // A CREATE that follows must know that the kernel's one retry is used up.
-                drop(self.detour_anywhere(Want::Read));
-                match want {
-                    Want::Write | Want::Create { .. } => None,
-                    _ => self.placeholder(path).await,
-                }
+            (Some(detour), _) => {
+                let placeholder = match detour.want {
+                    Want::Create { .. } => None,
+                    Want::Write if syscall::current(self.tid).await == Syscall::Unknown => None,
+                    _ => self.placeholder(path.clone()).await,
+                };
+                is_retry = detour.leads_to(&path);
+                // The kernel's one retry is used up, and the name may be back by its next question.
+                drop(match detour.want {
+                    Want::Read | Want::Follow
+                        if is_retry && (placeholder.is_some() || detour.path == path) =>
+                    {
+                        self.detour(Detour { path, want: Want::Follow, fetched: None })
+                    }
+                    Want::Write | Want::Rewrite if detour.path == path => self.detour(detour),
+                    _ => self.detour_anywhere(Want::Read),
+                });
+                placeholder
             }
         };
         let placeholder = placeholder.ok_or_else(|| Error::plain(libc::ENOENT))?;
-        let attributes = Attributes::of_placeholder(&placeholder);
-        let is_shared = !matches!(placeholder.stat, Pretence::Creating { .. });
+        let mut attributes = Attributes::of_placeholder(&placeholder);
+        // It is to become the id of the file that comes.
+        let is_seat = is_retry && !placeholder.is_dir;
+        if is_seat {
+            attributes.size = UNKNOWN_SIZE;
+        }
+        let is_shared = !is_seat && !matches!(placeholder.stat, Pretence::Creating { .. });
         let key = is_shared.then(|| Key::Placeholder(placeholder.clone()));
         let node_id = self.fs.inodes.look_up(key, || Inode::Placeholder(placeholder));
         Ok(Found { node_id, attributes, life: Duration::ZERO })
@@ -120,10 +138,13 @@ impl Call {
     /// Counts a lookup of an entry.
     pub fn found(&self, place: Place, entry: &Entry, parent_inode: u64) -> Found {
         let want = {
-            let detours = self.process().detours.lock();
-            let mine = detours
-                .iter()
+            let mut detours = self.process().detours.lock();
+            let mut mine = detours
+                .iter_mut()
                 .find(|(tid, detour)| *tid == self.tid && detour.leads_to(&place.path));
+            if let Some((_, detour)) = mine.as_mut().filter(|_| entry.file().is_some()) {
+                detour.path = place.path.clone();
+            }
             let current = entry.file().map(|file| file.current.id);
             mine.map(|(_, detour)| match (detour.want, &detour.fetched) {
                 (Want::Read, fetched)
@@ -172,6 +193,10 @@ impl Call {
                 (Role::Private, (want != Some(Want::Rewrite)).then_some(Key::Draft(id)))
             }
             (_, _, Some(Want::Rewrite)) => (Role::Private, None),
+            (_, State::Growing, Some(Want::Write)) => {
+                *size = UNKNOWN_SIZE;
+                (Role::Private, None)
+            }
             (_, _, Some(Want::Write)) => {
                 (Role::Private, Some(Key::Writable(id, self.process().task.key)))
             }

@@ -12,6 +12,7 @@ mod opening;
 mod placeholder;
 mod queries;
 mod read;
+mod seating;
 mod setattr;
 mod write;
 

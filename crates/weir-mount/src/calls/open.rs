@@ -10,7 +10,7 @@ use super::{Attributes, Found};
 use crate::call::Call;
 use crate::error::{Error, Result, Why};
 use crate::handles::{Content, Handle, OpenFile};
-use crate::inodes::{Detour, FileNode, Inode, Key, Place, Placeholder, Pretence, Role, Want};
+use crate::inodes::{Detour, Inode, Key, Place, Placeholder, Pretence, Role, Want};
 use crate::waits::Awaited;
 use crate::write::{Hold, Origin};
 
@@ -67,7 +67,13 @@ impl Call {
             _ => return Err(Error::plain(libc::EISDIR)),
         };
         let detour = self.take_detour().filter(|detour| detour.leads_to(&path));
-        let (is_retry, fetched) = (detour.is_some(), detour.and_then(|detour| detour.fetched));
+        let is_retry = detour.is_some();
+        let (path, fetched) = match detour {
+            Some(detour) if *detour.path != *Detour::ANYWHERE.as_bytes() => {
+                (detour.path, detour.fetched)
+            }
+            _ => (path, None),
+        };
         let opening = Opening { call: self, access, node_id, node, is_retry, fetched };
         opening.run(path).await
     }
@@ -90,6 +96,9 @@ impl Call {
             Err(Error { why: Why::Plain(libc::EEXIST), .. }) if access.0 & libc::O_EXCL == 0 => {
                 let synced = self.fs.node.sync(weir_core::Topic::Dir(place.dir));
                 self.wait(&place.path, Awaited::Cluster, synced).await?;
+                if is_retry && access.will_write() {
+                    return self.open_instead(place, mode, access).await;
+                }
                 let want = if access.will_write() { Want::Write } else { Want::Follow };
                 return Err(self.detour(Detour { path: place.path, want, fetched: None }));
             }
@@ -103,6 +112,26 @@ impl Call {
         Ok((Found { node_id, attributes, life: Duration::ZERO }, opened))
     }
 
+    /// Answers a CREATE with the file that has the name, when the kernel will not look again.
+    async fn open_instead(
+        &self,
+        place: Place,
+        mode: u16,
+        access: Access,
+    ) -> Result<(Found, Opened)> {
+        let stat = Pretence::Creating { dir: place.dir, mode };
+        let make = || Inode::Placeholder(Placeholder { path: place.path, is_dir: false, stat });
+        let node_id = self.fs.inodes.look_up(None, make);
+        let opened = Box::pin(self.open(node_id, access)).await;
+        let opened = opened.inspect_err(|_| self.fs.inodes.forget(node_id, 1))?;
+        let file = &self.fs.handles.get(opened.handle)?.file;
+        let mut attributes = Attributes::of(&file.link.last_entry());
+        if let Content::Draft(draft) = file.content() {
+            attributes.size = draft.len();
+        }
+        Ok((Found { node_id, attributes, life: Duration::ZERO }, opened))
+    }
+
     pub(super) fn open_created(&self, node_id: u64, hold: &Hold, access: Access) -> Result<Opened> {
         let draft = hold.draft().clone();
         let Inode::File(node) = &*self.fs.inodes.get(node_id)? else {
@@ -111,7 +140,7 @@ impl Call {
         if !access.may_write() {
             draft.release(&hold.pen(self.process()));
         }
-        let file = node.attach(node_id, Content::Draft(draft));
+        let file = node.attach(&self.fs, node_id, &hold.draft().link, Content::Draft(draft));
         let handle = self.new_handle(file, Some(hold).filter(|_| access.may_write()));
         Ok(Opened { handle, direct: true, keep_cache: false })
     }
@@ -120,22 +149,5 @@ impl Call {
         let opener = self.process().clone();
         let pen = writes.map_or_else(OnceLock::new, |hold| hold.pen(&opener).into());
         self.fs.handles.insert(Arc::new(Handle { file, opener, pen }))
-    }
-}
-
-impl FileNode {
-    pub fn attach(&self, node_id: u64, content: Content) -> Arc<OpenFile> {
-        let mut open = self.open.lock();
-        if let Some(file) = open.upgrade().filter(|_| self.role == Role::Private) {
-            let mut shared = file.content.write();
-            if shared.generation() != content.generation() {
-                *shared = content;
-            }
-            drop(shared);
-            return file;
-        }
-        let file = OpenFile::new(self.link.clone(), node_id, content);
-        *open = Arc::downgrade(&file);
-        file
     }
 }

@@ -12,7 +12,7 @@ use crate::awaiting::await_settled;
 use crate::call::Call;
 use crate::error::{Error, Result, Why};
 use crate::handles::{Content, Pace, Reader};
-use crate::inodes::{Detour, FileNode, Key, Link, Place, Role, Want};
+use crate::inodes::{FileNode, Key, Link, Place, Role, Want};
 use crate::waits::Awaited;
 use crate::witness::FileEvent;
 use crate::write::{Draft, Hold, Origin, committed_bytes};
@@ -21,7 +21,7 @@ use crate::write::{Draft, Hold, Origin, committed_bytes};
 const OPENS_BEFORE_CACHING: u64 = 2;
 
 /// What a handle is to be on.
-enum Plan {
+pub(super) enum Plan {
     /// The caller is among the writers of a file that grows here.
     Join(Arc<Draft>),
     Empty,
@@ -49,13 +49,14 @@ impl Opening<'_> {
         }
         let pipeline = call.fs.node.pipeline();
         let rule = pipeline.file_rule(&path);
-        let mut place = self.node.map(|node| node.link.place());
+        let mut place = self.place_of(&path).await?;
         loop {
             let Some((found, entry)) = self.find(place.take(), &path, rule).await? else {
-                return Err(self.again(
-                    &path,
-                    if self.access.will_write() { Want::Write } else { Want::Read },
-                ));
+                match self.vanished(&path).await? {
+                    Some(opened) => return Ok(opened),
+                    None => place = self.place_of(&path).await?,
+                }
+                continue;
             };
             let Some(file) = entry.file() else { return Err(self.again(&path, Want::Read)) };
             let wanted =
@@ -64,7 +65,7 @@ impl Opening<'_> {
             let link = call.fs.inodes.link(found.clone(), &entry);
             match self.plan(&entry, &file.current, rule).map_err(|why| why.at(&path))? {
                 Some(plan) => {
-                    if let Some(opened) = self.carry_out(plan, &link, rule).await? {
+                    if let Some(opened) = self.carry_out(plan, &found, &link, rule).await? {
                         return Ok(opened);
                     }
                 }
@@ -72,21 +73,6 @@ impl Opening<'_> {
             }
             place = Some(found);
         }
-    }
-
-    /// Through `/proc/self/fd`.
-    fn reopen_unlinked(&self) -> Option<Opened> {
-        let file = self.node?.open_file().filter(|file| file.link.unlinked.load(Relaxed))?;
-        let hold = match file.content() {
-            _ if self.access.truncates() => return None,
-            Content::Draft(draft) if self.access.may_write() => draft.hold(),
-            _ => None,
-        };
-        Some(Opened {
-            handle: self.call.new_handle(file, hold.as_ref()),
-            direct: true,
-            keep_cache: true,
-        })
     }
 
     /// The kernel has come back for the generation that the first attempt chose.
@@ -100,7 +86,8 @@ impl Opening<'_> {
             Pace::FullCount,
             pipeline.file_rule(path),
         );
-        (!self.access.may_write()).then(|| self.open_reader(node, reader, pipeline.file_rule(path)))
+        let open = || self.open_reader(node, &node.link, reader, pipeline.file_rule(path));
+        (!self.access.may_write()).then(open)
     }
 
     /// A step usually reads its input once, and in large calls that is faster past the page cache.
@@ -110,7 +97,13 @@ impl Opening<'_> {
             && self.call.fs.maps_direct_files.load(Relaxed)
     }
 
-    fn open_reader(&self, node: &FileNode, reader: Reader, rule: Option<&FileRule>) -> Opened {
+    fn open_reader(
+        &self,
+        node: &FileNode,
+        link: &Arc<Link>,
+        reader: Reader,
+        rule: Option<&FileRule>,
+    ) -> Opened {
         // Reads from the page cache would not count towards `until-read`.
         let keep_cache = node.role != Role::Private && reader.reached.is_none();
         let is_cold = node.opens.fetch_add(1, Relaxed) < OPENS_BEFORE_CACHING;
@@ -120,12 +113,13 @@ impl Opening<'_> {
         let (prefixes, id) = (&self.call.process().task.prefixes, reader.reading.id());
         if node.role == Role::Private
             && (reader.try_size().is_none() || prefixes.has_measured(id))
-            && prefixes.opened(id, &node.link.path())
+            && prefixes.opened(id, &link.path())
         {
-            self.call.fs.polled.recall(&node.link.place());
+            self.call.fs.polled.recall(&link.place());
         }
         let reader = Reader { is_direct: direct, ..reader };
-        let file = node.attach(self.node_id, Content::Reader(Arc::new(reader)));
+        let file =
+            node.attach(&self.call.fs, self.node_id, link, Content::Reader(Arc::new(reader)));
         Opened { handle: self.call.new_handle(file, None), direct, keep_cache }
     }
 
@@ -155,7 +149,8 @@ impl Opening<'_> {
                 return Ok(Some((place, entry)));
             }
         }
-        if self.access.will_write() || !self.is_listed(rule) {
+        let can_look_again = self.node.is_some() && !self.is_retry;
+        if self.access.will_write() || can_look_again || !self.is_listed(rule) {
             return Ok(None);
         }
         call.await_entry(path).await.map(Some)
@@ -226,75 +221,28 @@ impl Opening<'_> {
         self.call.wait_within(&place.path, Awaited::Commit, limit, settled).await.map(drop)
     }
 
-    fn again(&mut self, path: &Name, want: Want) -> Error {
-        if self.is_retry {
-            return Why::Gone.at(path);
-        }
-        self.call.detour(Detour { path: path.clone(), want, fetched: self.fetched.take() })
-    }
-
-    /// Whether a handle on this plan can live on the node id that the kernel has, or which it needs.
-    fn detour_for(&self, plan: &Plan, link: &Arc<Link>) -> Option<Want> {
-        let prefixes = &self.call.process().task.prefixes;
-        let (generation, want) = match plan {
-            Plan::Join(draft) => (Some(draft.id), Want::Write),
-            Plan::Empty => (None, Want::Rewrite),
-            Plan::Unreadable(_) => (None, Want::Write),
-            Plan::Read(found, _) if found.state == State::Growing => (Some(found.id), Want::Follow),
-            Plan::Read(found, _) if self.access.may_write() => (Some(found.id), Want::Write),
-            // The task knows a size that is too small, so every read of its must be seen.
-            Plan::Read(found, _) if !self.is_retry && prefixes.has_measured(found.id) => {
-                (Some(found.id), Want::Follow)
-            }
-            Plan::Read(found, _) => (Some(found.id), Want::Read),
-        };
-        let Some(node) = self.node.filter(|node| Arc::ptr_eq(&node.link, link)) else {
-            // A name that is replaced over and over must not outrun the one retry.
-            return Some(if self.node.is_some() && want == Want::Read {
-                Want::Follow
-            } else {
-                want
-            });
-        };
-        let suits = match (node.role, plan) {
-            (Role::Committed(id), _) => want == Want::Read && generation == Some(id),
-            (Role::Growing(id), Plan::Read(found, pace)) => {
-                let is_sized = found.shape.declared_bytes.is_some() && *pace != Pace::AfterCommit;
-                is_sized && found.id == id && want == Want::Follow && !self.access.may_write()
-            }
-            (Role::Growing(_), _) => false,
-            (Role::Private, _) => match node.open_file().map(|file| file.content().generation()) {
-                Some(open) => open == generation && !matches!(plan, Plan::Empty) || self.is_retry,
-                None => self.is_retry || matches!(plan, Plan::Join(_) | Plan::Empty),
-            },
-        };
-        (!suits).then_some(want)
-    }
-
     /// `None` if the file changed meanwhile, and a new plan is needed.
     async fn carry_out(
         &mut self,
         plan: Plan,
+        place: &Place,
         link: &Arc<Link>,
         rule: Option<&FileRule>,
     ) -> Result<Option<Opened>> {
-        let (call, place) = (self.call, link.place());
+        let (call, unbound) = (self.call, FileNode::new(link.clone(), Role::Private, None));
         let node = match (self.detour_for(&plan, link), self.node) {
             (None, Some(node)) => node,
-            // A private node id can stand for whichever file has the name by now.
-            (Some(_), Some(node))
-                if self.is_retry && node.role == Role::Private && !self.access.may_write() =>
-            {
-                node
-            }
+            _ if self.is_retry && self.is_unused() => self.node.unwrap_or(&unbound),
+            _ if self.is_retry => return self.reopen().ok_or(Why::Gone.at(&place.path)).map(Some),
             (want, _) => {
                 if let (Some(Want::Read), Plan::Read(generation, _)) = (want, &plan) {
-                    self.fetched = self.fetch(&place, generation).await?;
+                    self.fetched = self.fetch(place, generation).await?;
                 }
                 return Err(self.again(&place.path, want.unwrap_or(Want::Read)));
             }
         };
         let keep_cache = node.open_file().is_some();
+        let mut seat = None;
         let (content, hold) = match plan {
             Plan::Join(draft) => match self.join(&draft).await? {
                 Some(hold) => {
@@ -304,22 +252,34 @@ impl Opening<'_> {
             },
             Plan::Empty => {
                 let _starting = call.wait(&place.path, Awaited::Room, link.starting.lock()).await?;
-                let hold = match call.start(&place, &place, Origin::Emptied).await {
-                    Err(Error { why: Why::Busy, .. }) => return self.resync(&place).await,
+                let hold = match call.start(place, place, Origin::Emptied).await {
+                    Err(Error { why: Why::Busy, .. }) => return self.resync(place).await,
                     started => started?,
                 };
-                call.fs.inodes.rekey(self.node_id, Key::Draft(hold.draft().id));
+                let draft = hold.draft();
+                seat = Some(node.attach(
+                    &call.fs,
+                    self.node_id,
+                    &draft.link,
+                    Content::Draft(draft.clone()),
+                ));
+                call.fs.inodes.rekey(self.node_id, Key::Draft(draft.id));
                 (Content::Draft(hold.draft().clone()), Some(hold))
             }
             Plan::Unreadable(why) => (Content::Unreadable(why), None),
             Plan::Read(generation, pace) => {
-                let Some(reading) = self.fetch(&place, &generation).await? else { return Ok(None) };
+                let Some(reading) = self.fetch(place, &generation).await? else { return Ok(None) };
                 let size = generation.state.sum().map(|sum| sum.bytes);
                 let reader = self.reader(reading, (generation.shape, size), pace, rule);
-                return Ok(Some(self.open_reader(node, reader, rule)));
+                return Ok(Some(self.open_reader(node, link, reader, rule)));
             }
         };
-        let handle = call.new_handle(node.attach(self.node_id, content), hold.as_ref());
+        let link = hold.as_ref().map_or(link, |hold| &hold.draft().link);
+        let file = seat.unwrap_or_else(|| node.attach(&call.fs, self.node_id, link, content));
+        if !Arc::ptr_eq(&file.link, link) && hold.is_some() {
+            return Err(Why::Gone.at(&place.path));
+        }
+        let handle = call.new_handle(file, hold.as_ref());
         Ok(Some(Opened { handle, direct: true, keep_cache }))
     }
 

@@ -4,7 +4,7 @@ use crate::*;
 
 /// Runs `code` outside any task, so that each `fork` is a new one. `A` and `B` are two mounts, and
 /// `task(f)` runs `f` in a new process and gives a function that waits for its exit status.
-fn on_two_mounts(cluster: &Cluster, code: &str) {
+pub fn on_two_mounts(cluster: &Cluster, code: &str) {
     let start = format!(
         r#"
         import traceback

@@ -5,6 +5,7 @@ mod calls;
 mod directories;
 mod foresight;
 mod kernel;
+mod races;
 mod readers;
 mod rules;
 mod waits;
