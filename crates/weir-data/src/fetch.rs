@@ -13,6 +13,7 @@ use crate::engine::{TICK, Timer};
 use crate::file::{File, State};
 use crate::flow::Ranges;
 use crate::link::{Binding, Link, SILENT_TICKS};
+use crate::pins::Pins;
 use crate::placement::scatter;
 use crate::wire::{Message, Open, Route, ToFetcher, ToServer};
 
@@ -29,9 +30,7 @@ pub struct Fetch {
     /// The end of the furthest bytes that have come.
     pub final_bytes: u64,
     upstream: Option<Upstream>,
-    /// Silent nodes that it has turned from. They are told only when another has the file open,
-    /// because if it has been deleted, no other may have it.
-    former: Vec<Binding>,
+    pins: Pins,
     /// What the upstream owes.
     asked: Ranges,
     /// Waiting for room in the cache.
@@ -101,20 +100,16 @@ impl Fetch {
     }
 
     fn close(&mut self, file: &File) {
-        self.former.extend(self.upstream.take().map(|upstream| upstream.link));
+        let upstream = self.upstream.take().map(|upstream| upstream.link);
+        self.pins.drain().chain(upstream).for_each(|link| send_close(file, &link));
         self.asked = Ranges::default();
-        self.close_former(file);
-    }
-
-    fn close_former(&mut self, file: &File) {
-        self.former.drain(..).for_each(|link| send_close(file, &link));
     }
 
     fn fail(&mut self, file: &File, fault: Fault) {
-        let Some(Upstream { link, holder, .. }) = self.upstream.take() else { return };
-        match fault {
-            Fault::Unreachable => self.former.push(link),
-            Fault::Absent => send_close(file, &link),
+        let Some(Upstream { link, holder, is_open, .. }) = self.upstream.take() else { return };
+        match (fault, holder) {
+            (Fault::Unreachable, Some(holder)) => self.pins.adopt(holder, link, is_open),
+            _ => send_close(file, &link),
         }
         match holder {
             Some(holder) => self.search.tried.push((holder, fault)),
@@ -131,6 +126,11 @@ impl Fetch {
     }
 }
 
+/// Whether `holder` is a member, and not this node.
+fn is_other(file: &File, holder: Incarnation) -> bool {
+    Some(holder.node()) != file.engine.net.me() && !file.engine.catalog.is_retired(holder)
+}
+
 fn send_close(file: &File, link: &Link) {
     link.send(&Message::ToServer(file.id, ToServer::Close));
 }
@@ -145,6 +145,11 @@ impl State {
     /// Unlike [`Self::is_pinned`], false between one holder and the next.
     pub fn is_held(&self) -> bool {
         self.is_supplied() && self.is_pinned()
+    }
+
+    /// Whether the holders that are not read from have had their say too.
+    pub fn is_pinned_everywhere(&self, file: &File) -> bool {
+        self.is_pinned() && self.fetch.as_ref().is_none_or(|fetch| fetch.pins.are_answered(file))
     }
 
     /// Whether bytes that are missing will come without anybody's doing more than to ask.
@@ -178,11 +183,12 @@ impl State {
             self.repair_refused(link, damaged);
         }
         let Some(fetch) = &mut self.fetch else { return };
-        let Some(upstream) = fetch.upstream_on(link) else { return };
+        let Some(upstream) = fetch.upstream_on(link) else {
+            return fetch.pins.hear(link, &message);
+        };
         match message {
             ToFetcher::Opened { pushed } => {
                 upstream.is_open = true;
-                fetch.close_former(file);
                 if pushed {
                     fetch.asked = Ranges::default();
                 }
@@ -212,8 +218,11 @@ impl State {
         let first = fetch.lacks(first).pop().filter(|_| is_fresh).unwrap_or_default();
         fetch.asked.add(first.clone());
         fetch.last_holder = holder.or(fetch.last_holder);
-        let link = file.engine.link_to(node).bind(file.id);
-        fetch.former.retain(|former| !former.is(&link) && !former.is_dead());
+        // A redirect would make the holder let go of a file that only this node has open.
+        let (link, route) = match holder.and_then(|holder| fetch.pins.take(holder)) {
+            Some(pinned) => (pinned, Route::Direct),
+            None => (file.engine.link_to(node).bind(file.id), route),
+        };
         link.send(&Message::ToServer(file.id, ToServer::Open(Open { first, route, offer })));
         fetch.upstream = Some(Upstream { link, route, holder, is_open: false });
     }
@@ -252,7 +261,7 @@ impl State {
                 cache: file.engine.store.detached(file.id, Class::Cache),
                 final_bytes: 0,
                 upstream: None,
-                former: Vec::new(),
+                pins: Pins::default(),
                 asked: Ranges::default(),
                 stalled: false,
                 shuns_relays: false,
@@ -262,6 +271,7 @@ impl State {
         }
         self.judge_upstream(file);
         self.find_upstream(file);
+        self.tend_pins(file);
         let owed: Vec<_> = self.serves.iter().flat_map(|serve| serve.flow.owed.iter()).collect();
         owed.into_iter().for_each(|range| self.demand(file, range));
     }
@@ -273,13 +283,25 @@ impl State {
             Some(Fate::Committed { holders, .. }) => holders.clone(),
             _ => vec![file.id.home],
         };
-        holders.retain(|&holder| Some(holder.node()) != me && !engine.catalog.is_retired(holder));
+        holders.retain(|&holder| is_other(file, holder));
         let last = self.fetch.as_ref().and_then(|fetch| fetch.last_holder);
         holders.sort_by_cached_key(|&holder| {
             let is_suspect = engine.links.is_suspect(holder.node());
             (is_suspect, Some(holder) != last, scatter((me, file.id, holder)))
         });
         holders
+    }
+
+    fn tend_pins(&mut self, file: &File) {
+        let (Some(Fate::Committed { holders, .. }), Some(fetch)) = (&self.fate, &mut self.fetch)
+        else {
+            return;
+        };
+        let read_from = fetch.upstream.as_ref().and_then(|upstream| upstream.holder);
+        let others = holders.iter().copied().filter(|&holder| is_other(file, holder));
+        if fetch.pins.tend(file, others.filter(|&holder| Some(holder) != read_from)) {
+            self.set_timer(file, Timer::Tick);
+        }
     }
 
     fn judge_upstream(&mut self, file: &File) {
@@ -320,7 +342,7 @@ impl State {
     fn ask_catalog(&mut self, file: &Arc<File>) {
         let Some(fetch) = self.fetch.as_deref_mut() else { return };
         let has_hope = self.fate.is_some() && fetch.has_hope(file);
-        // A redirect would make the holder let go of a file that only this node has open.
+        // As with a pin, a redirect could lose the file.
         fetch.shuns_relays |= has_hope;
         let search = &mut fetch.search;
         if self.fate.is_none() || has_hope && self.parked.is_empty() {

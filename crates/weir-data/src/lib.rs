@@ -9,6 +9,7 @@
 //! | `writing`, `second`, `placement` | The home: writes, and who gets the second copy |
 //! | `push` → `keep` | Sending and receiving a copy to keep, for a commit or a `repair` |
 //! | `serve` → `fetch` | Sending and receiving ranges for a `reading` |
+//! | `pins` | Keeping a file open at the holders that it is not read from |
 //! | `mend` | Replacing a damaged piece of a copy with the other holder's |
 //! | `link` | The connections that all of these share |
 //!
@@ -24,6 +25,7 @@ mod keep;
 mod link;
 mod mend;
 mod parked;
+mod pins;
 mod placement;
 mod push;
 mod reading;

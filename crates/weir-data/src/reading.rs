@@ -185,10 +185,10 @@ impl Reading {
         let _ = timeout(READY_LIMIT, pinned).await;
     }
 
-    /// Whether a holder has heard of this handle. Waits for as long as one may be silent and live.
+    /// Whether the holders have heard of this handle. Waits for as long as one may be silent and live.
     pub async fn held(&self) -> bool {
         let file = &self.0.file;
-        let answer = file.wait(|state| state.is_pinned().then(|| state.is_held()));
+        let answer = file.wait(|state| state.is_pinned_everywhere(file).then(|| state.is_held()));
         timeout(file.engine.net.settings().timeout(), answer).await.unwrap_or(false)
     }
 

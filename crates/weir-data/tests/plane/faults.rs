@@ -71,6 +71,27 @@ async fn a_reader_turns_to_the_other_holder() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_deleted_file_that_is_open_outlives_either_holder() {
+    for (is_silent, loses_home) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (rig, bytes) = (Rig::new(3).await, noise(20 * MIB));
+        let (id, second) = rig.put(0, &bytes).await;
+        let reading = rig.open(rig.bystander(second), id);
+        assert!(reading.held().await);
+        rig.book.lock().committed.remove(&id);
+        [0, second].into_iter().for_each(|holder| rig[holder].data.discard(id));
+        let (lost, left) = if loses_home { (0, second) } else { (second, 0) };
+        if is_silent {
+            rig[lost].tap.freeze(true)
+        } else {
+            rig.crash(lost)
+        }
+        verify(&reading, 0, &bytes).await.unwrap();
+        drop(reading);
+        until(|| rig[left].store.usage().kept_memory_bytes == 0).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_reader_finds_a_repaired_copy_and_is_told_when_none_is_left() {
     let (rig, bytes) = (Rig::new(5).await, noise(5 * MIB));
     let (id, second) = rig.put(0, &bytes).await;

@@ -312,6 +312,31 @@ fn open_handles_keep_a_generation_that_is_replaced() {
     }
 }
 
+#[test]
+fn open_handles_keep_a_file_that_is_gone_through_the_loss_of_either_holder() {
+    let removals = ["rm a.vis", "echo new > a.vis", "echo new > b; mv b a.vis"];
+    for (removal, is_silent) in removals.into_iter().zip([false, true, false]) {
+        let cluster = Cluster::builder(WEIR, PIPELINE).nodes(6).start();
+        let line = "head -c 20M /dev/urandom | tee a.vis | cksum";
+        let sum = cluster.task(0, "ingest", line).succeeds();
+        // Some read from the home, some from the second, and the last from a relay.
+        let line = "exec 3<a.vis; echo open; read -r; cksum <&3";
+        let mut readers = [1, 2, 3, 4, 5].map(|node| cluster.task(node, "calibrate", line));
+        readers.iter_mut().for_each(|reader| _ = reader.wait_for_output("open"));
+        cluster.task(1, "ingest", removal).succeeds();
+        readers[0].assert_blocked();
+        if is_silent {
+            cluster.pause(0)
+        } else {
+            cluster.kill(0)
+        }
+        readers.iter_mut().for_each(|reader| reader.send_line(""));
+        for reader in readers {
+            assert_eq!(reader.succeeds(), format!("open\n{sum}"), "after {removal}");
+        }
+    }
+}
+
 /// `tar` never opens a file whose size is 0.
 #[test]
 fn a_failed_file_is_never_taken_for_an_empty_one() {

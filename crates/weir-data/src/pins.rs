@@ -1,0 +1,79 @@
+//! Keeps a committed file open at the holders that a fetch is not reading from.
+//!
+//! A holder keeps a deleted or replaced file only for those who have it open there. So a handle
+//! outlives the loss of a node only if both holders know of it. A pin is a fetch that wants nothing.
+
+use std::time::Instant;
+
+use weir_core::Incarnation;
+
+use crate::engine::TICK;
+use crate::file::File;
+use crate::link::{Binding, Link, SILENT_TICKS};
+use crate::wire::{Message, Open, Route, ToFetcher, ToServer};
+
+#[derive(Default)]
+pub struct Pins(Vec<Pin>);
+
+struct Pin {
+    holder: Incarnation,
+    /// None once the holder has said that it has no copy.
+    link: Option<Binding>,
+    asked_at: Instant,
+    is_answered: bool,
+}
+
+impl Pins {
+    /// Pins each of `holders` that is not pinned yet. True if one has to be tried again later.
+    pub fn tend(&mut self, file: &File, holders: impl Iterator<Item = Incarnation>) -> bool {
+        let is_broken = |pin: &Pin| pin.link.as_ref().is_some_and(|link| link.is_dead());
+        self.0.retain(|pin| !is_broken(pin) || pin.asked_at.elapsed() < TICK);
+        for holder in holders {
+            if self.0.iter().all(|pin| pin.holder != holder) {
+                let link = file.engine.link_to(holder.node()).bind(file.id);
+                let open = Open { first: 0..0, route: Route::Direct, offer: None };
+                link.send(&Message::ToServer(file.id, ToServer::Open(open)));
+                self.adopt(holder, link, false);
+            }
+        }
+        self.0.iter().any(is_broken)
+    }
+
+    /// Keeps a link on which `holder` has been asked to open the file.
+    pub fn adopt(&mut self, holder: Incarnation, link: Binding, is_answered: bool) {
+        self.0.reserve_exact(1);
+        self.0.push(Pin { holder, link: Some(link), asked_at: Instant::now(), is_answered });
+    }
+
+    /// Gives up the link on which `holder` has the file open, to be read from.
+    pub fn take(&mut self, holder: Incarnation) -> Option<Binding> {
+        let index = self.0.iter().position(|pin| pin.holder == holder)?;
+        self.0.swap_remove(index).link.filter(|link| !link.is_dead())
+    }
+
+    pub fn hear(&mut self, link: &Link, message: &ToFetcher) {
+        self.0.retain_mut(|pin| {
+            if pin.link.as_ref().is_none_or(|ours| !ours.is(link)) {
+                return true;
+            }
+            pin.is_answered = true;
+            pin.link.take_if(|_| matches!(message, ToFetcher::Absent { .. }));
+            !matches!(message, ToFetcher::Redirect { .. })
+        });
+    }
+
+    /// Whether every holder has answered, but for those that seem to be lost.
+    pub fn are_answered(&self, file: &File) -> bool {
+        let is_lost = |link: &Binding| {
+            link.is_dead()
+                || link.quiet_ticks() >= SILENT_TICKS
+                || file.engine.links.is_suspect(link.peer)
+        };
+        self.0.iter().all(|pin| pin.is_answered || pin.link.as_ref().is_none_or(is_lost))
+    }
+
+    /// Forgets them all, and returns the links on which the file has to be closed.
+    pub fn drain(&mut self) -> impl Iterator<Item = Binding> + use<> {
+        std::mem::take(&mut self.0).into_iter().filter_map(|pin| pin.link)
+    }
+}
