@@ -5,7 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DirInfo, Entry, GenId, GroupId, Incarnation, Member, Name, NodeId, Progress, Rules, StepState,
+    DirInfo, Entries, Entry, GenId, GroupId, Incarnation, Member, Name, NodeId, Progress, Rules,
+    StepState,
 };
 
 /// A new value for one key of a directory or of the roster.
@@ -19,4 +20,22 @@ pub(crate) enum Change {
     Founders(Arc<Vec<Vec<Incarnation>>>),
     Rules(Rules),
     Step(Arc<str>, StepState),
+    /// All of a directory's entries, in place of those that it had.
+    Entries(Entries),
+}
+
+impl Change {
+    /// How many keys it sets.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Entries(entries) => entries.len(),
+            _ => 1,
+        }
+    }
+}
+
+/// How many of a directory's names may change one by one. Beyond that, [`Change::Entries`] takes
+/// less memory.
+pub(crate) fn most_single_changes(entries: &Entries) -> usize {
+    (entries.len() / 8).max(2)
 }

@@ -23,6 +23,8 @@ pub struct Config {
     pub shards: u16,
     /// How long a node may be silent before it is retired.
     pub timeout: Duration,
+    /// The most memory that the records of files may take here. Beyond it, new names are refused.
+    pub catalog_bytes: usize,
     /// Random, and different for each start.
     pub seed: u64,
 }
@@ -94,8 +96,8 @@ pub enum Effect {
         dir: DirId,
         name: Name,
     },
-    /// A view's names or its `DirInfo` changed. With `wholly`, it was loaded or became usable
-    /// again, and any name may have changed.
+    /// A view's names or its `DirInfo` changed. With `wholly`, it was loaded, replaced or became
+    /// usable again, and any name may have changed.
     DirChanged {
         dir: DirId,
         wholly: bool,
@@ -113,19 +115,27 @@ pub enum Effect {
     /// Drop the copy once no handle has it open.
     Discard(GenId),
     /// Fetch a whole copy to keep, then send [`Input::Holding`] or [`Input::FetchFailed`].
-    Fetch {
-        generation: GenId,
-        sum: Sum,
-        from: Vec<Incarnation>,
-    },
-    /// Copy this node's copy to `path` under the folder `save_to`, then submit `MarkSaved`. It is
-    /// asked again, here or elsewhere, until that is logged.
-    Save {
-        generation: GenId,
-        sum: Sum,
-        path: Name,
-        save_to: String,
-    },
+    Fetch(FetchJob),
+    /// Make this copy, then submit `MarkSaved`. It is asked again, here or elsewhere, until that is
+    /// logged.
+    Save(SaveJob),
+}
+
+/// A committed generation that is short of a copy, and its holders.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchJob {
+    pub generation: GenId,
+    pub sum: Sum,
+    pub from: Vec<Incarnation>,
+}
+
+/// A generation that this node holds, to be copied to `path` under the folder `save_to`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SaveJob {
+    pub generation: GenId,
+    pub sum: Sum,
+    pub path: Name,
+    pub save_to: String,
 }
 
 /// A change to the stored records of one group. The records are opaque.

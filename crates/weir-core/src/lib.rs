@@ -8,6 +8,7 @@
 //! | `group` | What a voter does: apply the log, and as leader serve requests and replace voters |
 //! | `root` | The root group's state (members, rules, steps) and its leader's duties |
 //! | `shard` | A shard's state (names, commits, holders) and its leader's duties |
+//! | `packed` | The sorted map in which shards and views keep their entries |
 //! | `roll` | The proof that a group has lost its majority for good |
 //! | `consensus` | The Raft library, and nothing else knows of it |
 
@@ -21,6 +22,7 @@ mod io;
 mod message;
 mod node;
 mod outbox;
+mod packed;
 mod request;
 mod roll;
 mod root;
@@ -34,7 +36,7 @@ pub use entry::*;
 pub use ids::*;
 pub use io::*;
 pub use message::Message;
-pub use node::Core;
+pub use node::{Core, Footprint};
 pub use request::*;
 pub use roster::*;
 pub use view::DirView;
@@ -42,8 +44,8 @@ pub use view::DirView;
 /// Nodes talk only to nodes with the same number.
 pub const PROTOCOL_VERSION: u32 = 2;
 
-/// The format of the records in a [`LogWrite`].
-pub const LOG_FORMAT: u32 = 1;
+/// The format of the records in a [`LogWrite`]. Those of every earlier one can still be read.
+pub const LOG_FORMAT: u32 = 2;
 
 /// How often a home reports the sizes of its growing files, and a leader passes them on.
 pub const PROGRESS_EVERY: Duration = Duration::from_millis(200);

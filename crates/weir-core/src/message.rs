@@ -9,8 +9,8 @@ use crate::change::Change;
 use crate::consensus::{RaftMessage, Seat};
 use crate::roll::Report;
 use crate::{
-    Answer, DirId, Entry, GenId, GroupId, Incarnation, Name, NodeId, Progress, Request, RequestId,
-    ShardId, Sum, Topic,
+    Answer, DirId, Entry, FetchJob, GenId, GroupId, Incarnation, Name, NodeId, Progress, Request,
+    RequestId, SaveJob, ShardId, Topic,
 };
 
 /// What one node's core says to another's.
@@ -89,6 +89,8 @@ pub(crate) enum ToLeader {
     Unwatch(Topic),
     Sizes(Vec<(GenId, Progress)>),
     RepairFailed(GenId),
+    /// The sender has no memory for more names. It says so again while that lasts.
+    Full,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -161,17 +163,8 @@ pub(crate) struct Update {
 pub(crate) enum ToHolder {
     /// These generations are gone for good.
     Release(Vec<GenId>),
-    Repair {
-        generation: GenId,
-        sum: Sum,
-        from: Vec<Incarnation>,
-    },
-    Save {
-        generation: GenId,
-        sum: Sum,
-        path: Name,
-        save_to: String,
-    },
+    Repair(FetchJob),
+    Save(SaveJob),
 }
 
 /// Finding out whether a group has lost its majority for good.

@@ -370,6 +370,8 @@ pub enum Refusal {
     Retired,
     #[error("{0}")]
     Invalid(String),
+    #[error("the catalog has filled its share of a node's memory; delete files to make room")]
+    CatalogFull,
 }
 
 impl Request {

@@ -147,7 +147,7 @@ impl Roster {
             Change::Founders(founders) => self.founders = founders.clone(),
             Change::Rules(rules) => self.rules = rules.clone(),
             Change::Step(name, state) => drop(self.steps.insert(name.clone(), *state)),
-            Change::Entry(..) | Change::Info(_) | Change::Progress(..) => {}
+            Change::Entry(..) | Change::Entries(_) | Change::Info(_) | Change::Progress(..) => {}
         }
     }
 

@@ -26,6 +26,7 @@ impl Cluster {
                 rules: RULES.into(),
                 shards: 4,
                 timeout: Duration::from_secs(10),
+                catalog_bytes: 1 << 30,
                 seed: node.into(),
             };
             Core::new(config, Recovered::default(), Now::default()).ok()
@@ -62,7 +63,7 @@ impl Cluster {
                         (to.0.into(), Input::Message { from: NodeId(node as u16), message })
                     }
                     Effect::Persist { batch, .. } => (node, Input::Persisted { batch }),
-                    Effect::Fetch { generation, sum, .. } => {
+                    Effect::Fetch(FetchJob { generation, sum, .. }) => {
                         (node, Input::Holding { generation, sum: Some(sum) })
                     }
                     other => {
@@ -160,8 +161,8 @@ fn a_commit_fires_its_directory_and_outlives_its_home() {
 
     cluster.crash(0);
     cluster.until(|c| {
-        let holders =
-            &c.cores[6].as_mut()?.directory(c.now, dir)?.get(b"a")?.file()?.current.holders;
+        let entry = c.cores[6].as_mut()?.directory(c.now, dir)?.get(b"a")?;
+        let holders = &entry.file()?.current.holders;
         (holders.len() == 2 && !holders.contains(&generation.home)).then_some(())
     });
 }

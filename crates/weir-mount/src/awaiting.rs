@@ -175,7 +175,7 @@ pub(crate) async fn walk(node: &Node, path: &Name, sync: bool) -> Result<Walk> {
             let _ = node.mend_dir(dir, &name.into()).await;
         }
         let place = Place { dir, name: name.into(), path: so_far.clone() };
-        match node.look(dir, |view| view.get(name).cloned()).await {
+        match node.look(dir, |view| view.get(name)).await {
             None => return Ok(Walk::Missing(place)),
             Some(entry) if inner.is_none() => return Ok(Walk::Found(place, entry)),
             Some(Entry { kind: Kind::Dir(child), .. }) => dir = child,
@@ -240,8 +240,8 @@ enum Change {
 pub(crate) async fn await_settled(node: &Node, place: &Place, generation: GenId) -> Option<Entry> {
     let settled = node.wait_for(place.dir, Some(&place.name), |view, _| {
         let entry = view.get(&place.name);
-        let state = entry.and_then(|entry| entry.generation(generation)).map(|found| &found.state);
-        (state != Some(&State::Growing)).then(|| entry.cloned())
+        let found = entry.as_ref().and_then(|entry| entry.generation(generation));
+        found.is_none_or(|found| found.state != State::Growing).then_some(entry)
     });
     settled.await
 }

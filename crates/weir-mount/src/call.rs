@@ -188,7 +188,7 @@ impl Call {
 
     /// What is at a place now.
     pub async fn entry_at(&self, place: &Place) -> Result<Option<Entry>> {
-        self.look(place.dir, &place.path, |view| view.get(&place.name).cloned()).await
+        self.look(place.dir, &place.path, |view| view.get(&place.name)).await
     }
 
     /// A link's entry, unless it has been removed, or renamed through another node.

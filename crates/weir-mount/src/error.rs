@@ -108,6 +108,7 @@ impl Why {
             Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,
             Self::SizeUnknown => libc::ESPIPE,
+            Self::Refused(Refusal::CatalogFull) => libc::ENOSPC,
             Self::Refused(Refusal::Fired) => libc::EPERM,
             Self::Refused(Refusal::CrossShard) => libc::EXDEV,
             Self::Refused(Refusal::Changed) => libc::EBUSY,

@@ -42,8 +42,8 @@ struct Member {
 
 /// The committed files that a listing shows, in its order.
 pub(crate) fn members(view: &DirView) -> Vec<Generation> {
-    let files = view.entries().filter_map(|(_, entry)| Some(&entry.file()?.current));
-    files.filter(|file| file.state.sum().is_some()).take(MAX_MEMBERS).cloned().collect()
+    let files = view.entries().filter_map(|(_, entry)| Some(entry.file()?.current.clone()));
+    files.filter(|file| file.state.sum().is_some()).take(MAX_MEMBERS).collect()
 }
 
 impl Foresight {

@@ -286,7 +286,8 @@ impl Task {
         for (link, generation, cause) in failures {
             let place = link.place();
             let is_made_good = self.fs.node.look(place.dir, |view| {
-                let current = view.get(&place.name).and_then(|entry| entry.file());
+                let entry = view.get(&place.name);
+                let current = entry.as_ref().and_then(|entry| entry.file());
                 current.map_or(link.unlinked.load(Relaxed), |file| file.current.id != generation)
             });
             if !self.fs.node.is_serving() || !is_made_good.await {

@@ -25,8 +25,10 @@ impl Node {
         while refusals < MAX_REFUSALS {
             let find = |view: &DirView| match &names {
                 _ if !(1..=MAX_GROWING).contains(&view.info().tally.growing) => Vec::new(),
-                Some(names) => names.iter().filter_map(|name| candidate(view.get(name)?)).collect(),
-                None => view.entries().filter_map(|(_, entry)| candidate(entry)).collect(),
+                Some(names) => {
+                    names.iter().filter_map(|name| candidate(&view.get(name)?)).collect()
+                }
+                None => view.entries().filter_map(|(_, entry)| candidate(&entry)).collect(),
             };
             let mut fresh: Vec<Generation> = self.look(dir, find).await;
             fresh.retain(|generation| offered.insert(generation.id));

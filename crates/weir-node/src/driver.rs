@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use weir_core::{Answer, Effect, Input, Now, Refusal, RequestId};
+use weir_core::{Answer, Effect, FetchJob, Input, Now, Refusal, RequestId};
 
 use crate::rank::last_rank;
 use crate::shell::{Asker, Known, State};
@@ -147,7 +147,7 @@ impl Node {
                 data.retired();
                 self.0.shell.retirements.send_modify(|count| *count += 1);
             }
-            Effect::Fetch { generation, sum, from } => {
+            Effect::Fetch(FetchJob { generation, sum, from }) => {
                 let node = self.clone();
                 self.spawn(async move {
                     let from_when = *node.0.repairs_from.lock();
@@ -160,9 +160,7 @@ impl Node {
                     }
                 });
             }
-            Effect::Save { generation, sum, path, save_to } => {
-                self.save(generation, sum, path, save_to);
-            }
+            Effect::Save(job) => self.save(job),
             // Dealt with under the mutex.
             Effect::Answer { .. }
             | Effect::NameChanged { .. }

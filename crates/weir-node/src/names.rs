@@ -127,7 +127,7 @@ impl Node {
             self.sync(Topic::Dir(dir)).await;
             self.look(dir, |view| {
                 pending.extend(view.entries().filter_map(|(name, entry)| match entry.kind {
-                    Kind::Dir(child) if seen.insert(child) => Some((child, path.join(name))),
+                    Kind::Dir(child) if seen.insert(child) => Some((child, path.join(&name))),
                     _ => None,
                 }));
             })

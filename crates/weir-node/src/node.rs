@@ -12,8 +12,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use weir_core::{
-    Answer, Config, Core, Host, Incarnation, Input, NodeId, Recovered, Request, Roster, TaskId,
-    Topic,
+    Answer, Config, Core, Footprint, Host, Incarnation, Input, NodeId, Recovered, Request, Roster,
+    TaskId, Topic,
 };
 use weir_data::Data;
 use weir_net::{Cluster, Conn, Lane, Net, NodeSpec};
@@ -84,7 +84,7 @@ impl Node {
                 .map_err(in_data_dir)?;
         store.cap_process();
         let disk = Recovered { logs: records.to_logs(), copies: copies.clone() };
-        let core = Core::new(config(&cluster, &spec), disk, clock::now());
+        let core = Core::new(config(&cluster, &spec, catalog_bytes(&net)), disk, clock::now());
         let shell = Arc::new(Shell::new(core.map_err(io::Error::other)?));
 
         store.set_last_rank(last_rank(&shell.known.read().roster.rules.pipeline));
@@ -132,9 +132,20 @@ impl Node {
         saved.and(self.0.data_dir.unlock())
     }
 
-    /// What an operator should know about this node's disks.
+    /// What an operator should know about this node's disks and its catalog.
     pub fn problems(&self) -> Vec<String> {
-        self.0.log.problem().into_iter().chain(self.0.saves.problems()).collect()
+        let full = self.footprint().is_full.then(|| {
+            let mib = catalog_bytes(self.net()) >> 20;
+            format!(
+                "the catalog has filled its {mib} MiB of memory, so new names are refused; \
+                 delete files, or restart with more memory"
+            )
+        });
+        full.into_iter().chain(self.0.log.problem()).chain(self.0.saves.problems()).collect()
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        self.0.shell.state.lock().core.footprint()
     }
 
     /// Whether programs may be answered now. It takes no lock.
@@ -259,7 +270,13 @@ fn lock(data_dir: &Path) -> io::Result<File> {
     }
 }
 
-fn config(cluster: &Cluster, spec: &NodeSpec) -> Config {
+/// What the store can give up of its memory, and a part of the allowance beside that.
+fn catalog_bytes(net: &Net) -> usize {
+    let (memory_bytes, spill_bytes) = (net.settings().memory_bytes, net.settings().spill_bytes);
+    ((memory_bytes / 2).min(memory_bytes.saturating_add(spill_bytes) / 4) + (32 << 20)) as usize
+}
+
+fn config(cluster: &Cluster, spec: &NodeSpec, catalog_bytes: usize) -> Config {
     let (name, address) = (spec.name.clone(), spec.address.clone());
     Config {
         node: spec.id,
@@ -268,6 +285,7 @@ fn config(cluster: &Cluster, spec: &NodeSpec) -> Config {
         rules: cluster.rules.as_str().into(),
         shards: cluster.settings.shards,
         timeout: cluster.settings.timeout(),
+        catalog_bytes,
         seed: random(),
     }
 }

@@ -18,7 +18,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
-use weir_core::{GenId, Located, Meta, Name, Request, ShardOp, State, Sum};
+use weir_core::{GenId, Located, Meta, Name, Request, SaveJob, ShardOp, State, Sum};
 
 use crate::Node;
 
@@ -57,7 +57,7 @@ impl Saves {
 
 impl Node {
     /// Starts a save, unless it is under way. After a failure the core asks again.
-    pub(crate) fn save(&self, generation: GenId, sum: Sum, path: Name, save_to: String) {
+    pub(crate) fn save(&self, SaveJob { generation, sum, path, save_to }: SaveJob) {
         let mut pending = self.0.saves.pending.lock();
         if pending.len() >= MAX_PENDING_SAVES || !pending.insert(generation) {
             return;

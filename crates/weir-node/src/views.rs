@@ -122,7 +122,7 @@ impl Node {
                 // Only a retired node is refused, and its next look waits.
                 let _ = self.mend_dir(dir, &name.into()).await;
             }
-            let entry = self.look(dir, |view| view.get(name).cloned()).await;
+            let entry = self.look(dir, |view| view.get(name)).await;
             let missing = || Missing { dir, name: name.into(), is_not_dir: false };
             (found, last) = ((dir, entry.ok_or_else(missing)?), name);
         }

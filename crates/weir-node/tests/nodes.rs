@@ -37,7 +37,7 @@ async fn a_waiter_follows_a_file_to_its_commit() {
     let nodes = start(&cluster(top.path(), 3, "")).await;
     let mut changes = nodes[2].changed_names(DirId::ROOT);
     let follow = async {
-        let found = nodes[1].wait_for(DirId::ROOT, Some(b"a"), |view, _| view.get(b"a").cloned());
+        let found = nodes[1].wait_for(DirId::ROOT, Some(b"a"), |view, _| view.get(b"a"));
         let reader = nodes[1].open(DirId::ROOT, &found.await.file().unwrap().current).unwrap();
         reader.read_vec(0, 100, false).await.unwrap()
     };

@@ -56,6 +56,10 @@ impl Copies {
         copies
     }
 
+    pub fn count(&self) -> usize {
+        self.held.len()
+    }
+
     /// Whether every copy that needed it has been audited and claimed.
     pub fn are_claimed(&self) -> bool {
         self.urgent.is_empty()
@@ -114,19 +118,15 @@ impl Copies {
     pub fn handle(&mut self, message: ToHolder, out: &mut Outbox) {
         match message {
             ToHolder::Release(ids) => ids.into_iter().for_each(|id| self.discard(id, out)),
-            ToHolder::Repair { generation, sum, .. }
-                if self.held.get(&generation) == Some(&Some(sum)) =>
-            {
-                self.audit([generation])
+            ToHolder::Repair(job) if self.held.get(&job.generation) == Some(&Some(job.sum)) => {
+                self.audit([job.generation])
             }
-            ToHolder::Repair { generation, sum, from } => {
-                if self.fetching.insert(generation) {
-                    out.emit(Effect::Fetch { generation, sum, from });
+            ToHolder::Repair(job) => {
+                if self.fetching.insert(job.generation) {
+                    out.emit(Effect::Fetch(job));
                 }
             }
-            ToHolder::Save { generation, sum, path, save_to } => {
-                out.emit(Effect::Save { generation, sum, path, save_to })
-            }
+            ToHolder::Save(job) => out.emit(Effect::Save(job)),
         }
     }
 

@@ -25,6 +25,9 @@ const MAX_IN_PROGRESS: usize = 1 << 16;
 /// How many entries may be on their way at once.
 const MAX_UNAPPLIED: u64 = 2;
 
+/// How long new names are refused after a node has said that it is full.
+const FULL_FOR: Duration = Duration::from_millis(700);
+
 /// What may be answered only once a quorum has confirmed that this node still leads.
 enum Read {
     Query(NodeId, Box<Ask>),
@@ -51,6 +54,7 @@ pub(super) struct Leader {
     /// The reads of the round that is under way, whose number is `round`.
     confirming: Vec<Read>,
     round: u64,
+    full_until: Duration,
 }
 
 impl Leader {
@@ -73,6 +77,7 @@ impl Leader {
             reads_are_urgent: false,
             confirming: Vec::new(),
             round: 0,
+            full_until: Duration::ZERO,
         }
     }
 
@@ -93,7 +98,8 @@ impl Leader {
             (ToLeader::WhoLeads, ..) => {
                 out.send(from, Body::Leads { group: self.group, term: self.term })
             }
-            (ToLeader::Ask(ask), ..) => self.admit(from, ask),
+            (ToLeader::Ask(ask), ..) => self.admit(from, ask, out),
+            (ToLeader::Full, ..) => self.full_until = out.now + FULL_FOR,
             (ToLeader::Watch { topic, have, avoid }, ..) if topic.group() == self.group => {
                 if from == out.me {
                     let changes = self.contents(topic, machine);
@@ -124,13 +130,15 @@ impl Leader {
         }
     }
 
-    fn admit(&mut self, from: NodeId, ask: Box<Ask>) {
+    fn admit(&mut self, from: NodeId, ask: Box<Ask>, out: &Outbox) {
         if self.in_progress.len() >= MAX_IN_PROGRESS || !self.in_progress.insert((from, ask.id)) {
             return;
         }
         if matches!(ask.request, Request::Query(_)) {
             self.reads_are_urgent = true;
             self.reads.push(Read::Query(from, ask));
+        } else if out.now < self.full_until {
+            self.commands.push(Command::AskedWhileFull(from, ask));
         } else {
             self.commands.push(Command::Asked(from, ask));
         }
@@ -156,12 +164,14 @@ impl Leader {
         self.reads_are_urgent = true;
         self.publisher.tick(machine, around.views.roster(), around.out);
         self.seats.tick(self.group, replica, around);
-        let requests = match (&mut self.role, &machine.state) {
-            (Role::Root(leases), State::Root(root)) => leases.tick(root, around.config, around.out),
+        match (&mut self.role, &machine.state) {
+            (Role::Root(leases), State::Root(root)) => {
+                let requests = leases.tick(root, around.config, around.out);
+                self.commands.extend(requests.into_iter().map(Command::Own));
+            }
             (Role::Shard(duties), State::Shard(shard)) => duties.tick(shard, around.out),
-            _ => Vec::new(),
-        };
-        self.commands.extend(requests.into_iter().map(Command::Own));
+            _ => {}
+        }
     }
 
     /// Sends on what was applied. True if it has given the replica more to do.

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::change::Change;
 use crate::consensus::Replicated;
 use crate::message::{Ask, Reply};
 use crate::roll::Remains;
 use crate::root::Root;
-use crate::shard::Shard;
+use crate::shard::{Shard, UnpackedShard};
 use crate::{
     Answer, Config, GenId, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, ShardOp,
     Topic, encode,
@@ -21,6 +21,9 @@ pub(crate) enum Command {
     Asked(NodeId, Box<Ask>),
     /// The leader's own, which nobody waits for and which may be repeated.
     Own(Request),
+    /// Asked while some node's memory had no room for more names. Only the log can refuse it, since
+    /// it may be a repeat of a request that has taken effect.
+    AskedWhileFull(NodeId, Box<Ask>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,10 +36,38 @@ pub(crate) struct Machine {
     pub output: Output,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
+#[serde(from = "StoredState")]
 pub(crate) enum State {
     Root(Box<Root>),
     Shard(Box<Shard>),
+}
+
+/// What a snapshot may hold.
+#[derive(Deserialize)]
+enum StoredState {
+    Root(Box<Root>),
+    UnpackedShard(Box<UnpackedShard>),
+    Shard(Box<Shard>),
+}
+
+impl From<StoredState> for State {
+    fn from(stored: StoredState) -> Self {
+        match stored {
+            StoredState::Root(root) => Self::Root(root),
+            StoredState::UnpackedShard(shard) => Self::Shard(Box::new((*shard).into())),
+            StoredState::Shard(shard) => Self::Shard(shard),
+        }
+    }
+}
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Root(root) => to.serialize_newtype_variant("StoredState", 0, "Root", root),
+            Self::Shard(shard) => to.serialize_newtype_variant("StoredState", 2, "Shard", shard),
+        }
+    }
 }
 
 /// The replies that one incarnation may not have had yet.
@@ -111,7 +142,7 @@ impl Machine {
     }
 
     /// `None` for a late copy of a request that its sender has had the answer to.
-    fn run_once(&mut self, ask: Ask) -> Option<Reply> {
+    fn run_once(&mut self, ask: Ask, is_full: bool) -> Option<Reply> {
         let Ask { id, sender, oldest, request } = ask;
         if let Some(sender) = sender {
             if self.state.is_retired(sender) {
@@ -137,7 +168,12 @@ impl Machine {
             )
         );
         let first_change = self.output.changes.len();
-        let answer = self.run(sender, request);
+        let answer = match (&self.state, &request) {
+            (State::Shard(shard), Request::Shard(_, op)) if is_full && shard.would_grow(op) => {
+                Err(Refusal::CatalogFull)
+            }
+            _ => self.run(sender, request),
+        };
         let names = self.output.changes[first_change..].iter().filter_map(|change| match change {
             (Topic::Dir(dir), Change::Entry(name, entry)) if shows_names => {
                 Some((*dir, name.clone(), entry.clone()))
@@ -169,10 +205,11 @@ impl Replicated for Machine {
     fn apply(&mut self, entry: &[u8]) {
         // Every voter skips an entry that cannot be read, so they still agree.
         for command in postcard::from_bytes::<Vec<Command>>(entry).unwrap_or_default() {
+            let is_full = matches!(command, Command::AskedWhileFull(..));
             match command {
                 Command::Own(request) => drop(self.run(None, request)),
-                Command::Asked(node, ask) => {
-                    let reply = self.run_once(*ask);
+                Command::Asked(node, ask) | Command::AskedWhileFull(node, ask) => {
+                    let reply = self.run_once(*ask, is_full);
                     self.output.replies.extend(reply.map(|reply| (node, reply)));
                 }
             }
@@ -186,8 +223,74 @@ impl Replicated for Machine {
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), String> {
         *self = postcard::from_bytes(snapshot).map_err(|error| error.to_string())?;
         if let State::Shard(shard) = &mut self.state {
-            shard.reindex();
+            shard.derive();
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Create, DirId, Meta, Outcome, Over, Shape, ShardId, Sum};
+
+    const GROUP: GroupId = GroupId::Shard(ShardId(0));
+    const HOME: Incarnation = Incarnation::new(NodeId(0), 2);
+    const SECOND: Incarnation = Incarnation::new(NodeId(1), 3);
+    const SUM: Sum = Sum { bytes: 5, crc: 7 };
+
+    fn generation(number: u64) -> GenId {
+        GenId { home: HOME, serial: number << 16 }
+    }
+
+    fn create(name: &str, number: u64) -> ShardOp {
+        ShardOp::Create(Create {
+            dir: DirId::ROOT,
+            name: name.into(),
+            generation: generation(number),
+            shape: Shape { streamed: true, declared_bytes: None },
+            meta: Meta::default(),
+            over: Over::Anything,
+            moved_from: None,
+        })
+    }
+
+    fn commit(number: u64) -> ShardOp {
+        ShardOp::Commit { generation: generation(number), sum: SUM, second: SECOND, mtime_ns: None }
+    }
+
+    fn ask(machine: &mut Machine, id: u64, op: ShardOp, is_full: bool) -> Answer {
+        let request = Request::Shard(ShardId(0), op);
+        let ask = Ask { id: RequestId(id), sender: Some(HOME), oldest: RequestId(0), request };
+        machine.run_once(ask, is_full).unwrap().answer
+    }
+
+    #[test]
+    fn a_snapshot_remembers_the_commit_of_a_file_that_has_lost_its_name() {
+        let (mut machine, mut restored) = (Machine::new(GROUP), Machine::new(GROUP));
+        for (id, op) in (0..).zip([create("a", 1), commit(1), create("a", 2), commit(2)]) {
+            ask(&mut machine, id, op, false).unwrap();
+        }
+        restored.restore(&machine.snapshot()).unwrap();
+        let (State::Shard(old), State::Shard(new)) = (&machine.state, &restored.state) else {
+            panic!("not shards")
+        };
+        let departed = Outcome::Departed { sum: SUM, holders: vec![HOME, SECOND] };
+        assert_eq!(new.fate(generation(1)), departed);
+        assert!(new.locate(generation(2)).is_some());
+        assert_eq!(new.snapshot_bytes(), old.snapshot_bytes());
+    }
+
+    #[test]
+    fn a_full_catalog_refuses_only_new_names_and_not_a_repeat() {
+        let machine = &mut Machine::new(GROUP);
+        let created = ask(machine, 0, create("a", 1), false);
+        assert_eq!(ask(machine, 1, create("b", 2), true), Err(Refusal::CatalogFull));
+        assert_eq!(ask(machine, 1, create("b", 2), false), Err(Refusal::CatalogFull));
+        let unlink = ShardOp::Unlink { dir: DirId::ROOT, name: "a".into() };
+        for (id, op) in (2..).zip([commit(1), create("a", 3), unlink]) {
+            ask(machine, id, op, true).unwrap();
+        }
+        assert_eq!(ask(machine, 0, create("a", 1), true), created);
     }
 }

@@ -17,6 +17,7 @@ use crate::consensus::{RaftMessage, Replica, Seat};
 use crate::message::{Body, ToLeader, ToVoter};
 use crate::outbox::Outbox;
 use crate::roll::{QUIET_FOR, Remains, Survivor};
+use crate::shard::Shard;
 use crate::view::Views;
 use crate::{Config, GroupId, Incarnation, NodeId, Roster, Rules, TICK};
 
@@ -137,6 +138,13 @@ impl Group {
         match &self.machine.state {
             State::Root(root) => Some(&root.roster),
             State::Shard(_) => None,
+        }
+    }
+
+    pub fn shard(&self) -> Option<&Shard> {
+        match &self.machine.state {
+            State::Root(_) => None,
+            State::Shard(shard) => Some(shard),
         }
     }
 

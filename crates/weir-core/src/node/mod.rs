@@ -1,11 +1,13 @@
 //! One node's core: routes inputs to its parts, and keeps them moving.
 
 mod recovery;
+mod room;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hasher};
 use std::time::Duration;
 
+pub use self::room::Footprint;
 use crate::client::{Asker, Client, Copies, Found, Founding, Membership, Pending, Sizes};
 use crate::consensus::Seat;
 use crate::group::{Around, Group};
@@ -41,6 +43,8 @@ pub struct Core {
     /// The seats that this process has taken. One that it has given up must never start afresh.
     taken: BTreeSet<(GroupId, Seat)>,
     rolls: Rolls,
+    footprint: Footprint,
+    said_full_at: Duration,
     started_at: Duration,
     unseated_at: BTreeMap<GroupId, Duration>,
     serial: u64,
@@ -72,6 +76,8 @@ impl Core {
             groups,
             taken: BTreeSet::new(),
             rolls: Rolls::default(),
+            footprint: Footprint::default(),
+            said_full_at: Duration::ZERO,
             started_at: now.steady,
             unseated_at: BTreeMap::new(),
             // A cluster that is founded again gives the same incarnations, and may meet an old disk.
@@ -226,6 +232,7 @@ impl Core {
             let has_lease = self.out.now < self.membership.lease_until;
             self.copies.tick(has_lease, &mut self.client, &self.out);
             self.tick_rolls();
+            self.tick_room();
             let (groups, mut around) = self.split();
             groups.values_mut().for_each(|group| group.tick(&mut around));
         }

@@ -6,14 +6,13 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use weir_rules::DirCommit;
 
-use super::Shard;
 use super::repairs::Repairs;
+use super::{Dir, Shard};
 use crate::change::Change;
 use crate::outbox::Outbox;
 use crate::view::Views;
 use crate::{
-    DirId, DirInfo, Entry, Following, GenId, Progress, Request, ShardOp, State, StepState, TICK,
-    Upkeep,
+    DirId, Entry, Following, GenId, Progress, Request, ShardOp, State, StepState, TICK, Upkeep,
 };
 
 /// The least rest between two looks for work, and the rest for each thing looked at. So the looks
@@ -40,13 +39,13 @@ pub(crate) struct Duties {
 impl Duties {
     /// Notes a growing file's size, and returns its directory if that is news.
     pub fn grew(&mut self, shard: &Shard, id: GenId, progress: Progress) -> Option<DirId> {
-        shard.generation(id).filter(|generation| generation.state == State::Growing)?;
-        shard
-            .index
-            .places
-            .get(&id)
-            .map(|(dir, _)| *dir)
-            .filter(|_| self.sizes.insert(id, progress) != Some(progress))
+        if self.sizes.get(&id) == Some(&progress) {
+            return None;
+        }
+        let (dir, _, entry) = shard.place(id)?;
+        entry.generation(id).filter(|generation| generation.state == State::Growing)?;
+        self.sizes.insert(id, progress);
+        Some(dir)
     }
 
     pub fn size_of(&self, entry: &Entry) -> Option<Change> {
@@ -56,11 +55,13 @@ impl Duties {
 
     /// The changes that build a view of `dir` from nothing.
     pub fn contents(&self, shard: &Shard, dir: DirId) -> Vec<Change> {
-        let Ok(dir) = shard.dir(dir) else { return vec![Change::Info(DirInfo::default())] };
-        crate::view::contents(&dir.info, &dir.entries, |id| self.sizes.get(&id).copied())
+        let gone = Dir::default();
+        let dir = shard.dir(dir).unwrap_or(&gone);
+        let sizes = dir.entries.iter().filter_map(|(_, entry)| self.size_of(&entry));
+        crate::view::contents(&dir.info, &dir.entries, sizes)
     }
 
-    pub fn tick(&mut self, shard: &Shard, out: &Outbox) -> Vec<Request> {
+    pub fn tick(&mut self, shard: &Shard, out: &Outbox) {
         self.is_stale = true;
         if out.every(TICK * 10, &mut self.tidied_at) {
             self.sizes.retain(|&id, _| {
@@ -70,7 +71,6 @@ impl Duties {
             self.freeing.clear();
             self.firing.clear();
         }
-        Vec::new()
     }
 
     pub fn advance(
@@ -104,9 +104,7 @@ impl Duties {
             self.repairs.hand_out(shard, views.roster(), out);
             work.extend(self.free(shard, views, out));
             work.extend(self.fire(shard, views, out));
-            let items = index.kept_until.values().map(BTreeSet::len).sum::<usize>()
-                + index.unfired.len()
-                + index.needy.len().min(1000);
+            let items = index.kept as usize + index.unfired.len() + index.needy.len().min(1000);
             self.next_look = out.now + REST + REST_PER_ITEM * items as u32;
         }
         work.into_iter().map(|work| Request::Shard(shard.id, ShardOp::Upkeep(work))).collect()

@@ -40,8 +40,7 @@ impl Shard {
                 sum.bytes
             )));
         }
-        let (dir, name) = self.index.places.get(&id).cloned().ok_or(Refusal::NotFound)?;
-        let mut entry = self.entry(dir, &name)?.clone();
+        let (dir, name, mut entry) = self.place(id).ok_or(Refusal::NotFound)?;
         if let Some(mtime_ns) = mtime_ns {
             entry.meta.mtime_ns = mtime_ns;
             entry.meta.ctime_ns = entry.meta.ctime_ns.max(mtime_ns);
@@ -73,7 +72,7 @@ impl Shard {
     }
 
     /// A generation whose fate `sender` may still decide.
-    fn growing(&self, sender: Incarnation, id: GenId) -> Result<&Generation, Refusal> {
+    fn growing(&self, sender: Incarnation, id: GenId) -> Result<Generation, Refusal> {
         let generation = self.generation(id).ok_or(Refusal::NotFound)?;
         match &generation.state {
             State::Growing if id.home == sender => Ok(generation),
@@ -101,10 +100,9 @@ impl Shard {
 
     pub(super) fn free_awaited(&mut self, generations: &[GenId], output: &mut Output) {
         for &id in generations {
-            let Some((dir, name)) = self.index.places.get(&id).cloned() else { continue };
-            let (Ok(parent), Ok(entry)) = (self.dir(dir), self.entry(dir, &name)) else { continue };
-            let (judged, mut entry) =
-                (Judged::new(&self.rules.pipeline, &[], dir, &parent.info, &name), entry.clone());
+            let Some((dir, name, mut entry)) = self.place(id) else { continue };
+            let Ok(parent) = self.dir(dir) else { continue };
+            let judged = Judged::new(&self.rules.pipeline, &[], &parent.info, &name);
             if let Kind::File(file) = &mut entry.kind
                 && file.current.id == id
                 && judged.awaited_by(&file.current).is_some()
@@ -149,27 +147,17 @@ impl Shard {
 
     /// Fails the growing files of retired incarnations, and strikes those from all holders.
     fn retire(&mut self, output: &mut Output) {
-        let is_hit = |generation: &&Generation| match generation.state {
-            State::Growing => self.is_retired(generation.id.home),
-            _ => generation.holders.iter().any(|&holder| self.is_retired(holder)),
-        };
-        let entries = self.dirs.values().flat_map(|dir| dir.entries.values());
-        let hit: Vec<Generation> =
-            entries.flat_map(|entry| entry.generations()).filter(is_hit).cloned().collect();
-        for mut changed in hit {
-            changed.holders.retain(|&holder| !self.is_retired(holder));
-            if let (State::Growing, Some((name, _))) =
-                (&changed.state, self.following.floors.get(&changed.id.home.node()))
-            {
+        self.edit_all(output, |shard, old| {
+            let mut new = old.clone();
+            new.holders.retain(|&holder| !shard.is_retired(holder));
+            if old.state == State::Growing && shard.is_retired(old.id.home) {
+                let (name, _) = shard.following.floors.get(&old.id.home.node())?;
                 let cause = format!("its writer's node {name} was lost");
-                changed.state = State::Failed(Arc::new(Failure {
-                    cause,
-                    at_ns: self.following.at_ns,
-                    safe_bytes: 0,
-                }));
+                let at_ns = shard.following.at_ns;
+                new.state = State::Failed(Arc::new(Failure { cause, at_ns, safe_bytes: 0 }));
             }
-            self.edit(changed.id, output, |generation| *generation = changed);
-        }
+            (new != *old).then_some(new)
+        });
     }
 
     /// Any fate, claim or release may have been lost. So growing files fail, copies must be claimed
@@ -177,14 +165,13 @@ impl Shard {
     pub fn reform(&mut self, at_ns: i64, output: &mut Output) {
         let cause = "its part of the catalog lost most of its disks".into();
         let failure = Arc::new(Failure { cause, at_ns, safe_bytes: 0 });
-        for id in self.index.places.keys().copied().collect::<Vec<_>>() {
-            self.edit(id, output, |generation| {
-                generation.holders.clear();
-                if generation.state == State::Growing {
-                    generation.state = State::Failed(failure.clone());
-                }
-            });
-        }
+        self.edit_all(output, |_, old| {
+            let state = match old.state {
+                State::Growing => State::Failed(failure.clone()),
+                _ => old.state.clone(),
+            };
+            Some(Generation { state, holders: Vec::new(), ..old.clone() })
+        });
         self.touched.clear();
         for dir in self.dirs.values_mut() {
             (dir.version, dir.info.removed_at) = (output.version, output.version);
@@ -195,7 +182,7 @@ impl Shard {
     fn verdict(&self, holder: Incarnation, id: GenId, held: Option<Sum>) -> Verdict {
         let Some(generation) = self.generation(id) else { return Verdict::Discard };
         let is_replaced = generation.holders.iter().any(|other| other.node() == holder.node());
-        let is_short = staying(generation, &self.following.draining) < 2;
+        let is_short = staying(&generation, &self.following.draining) < 2;
         match generation.state {
             _ if generation.holders.contains(&holder) => Verdict::Keep,
             State::Growing => Verdict::Keep,

@@ -1,17 +1,19 @@
-//! What a shard derives from its entries: where each generation is, counts, and work to be done.
+//! What a shard derives from its entries: counts, and work to be done.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::FxHashMap;
 use weir_rules::{DirCommit, FileRule, Keep, Pipeline};
 
 use crate::{
     DirId, DirInfo, Entry, FileCounts, GenId, Generation, Incarnation, Name, State, Tally,
 };
 
+/// What a generation costs in one of the sets, and in `kept_until`.
+const MARK_BYTES: usize = 32;
+const KEPT_BYTES: usize = 128;
+
 #[derive(Default)]
 pub(super) struct Index {
-    pub places: FxHashMap<GenId, (DirId, Name)>,
     /// Committed, with a copy to repair from, and short of two on members that are staying.
     pub needy: BTreeSet<GenId>,
     pub lost: BTreeSet<GenId>,
@@ -22,14 +24,14 @@ pub(super) struct Index {
     /// Directories whose `exit` or `after` rule has not fired.
     pub unfired: BTreeSet<DirId>,
     tally: Tally,
+    /// How many files are in `kept_until`.
+    pub kept: u64,
     freed: u64,
     committed_bytes: u64,
 }
 
 /// A name, with what the rules say about it.
 pub(super) struct Judged<'a> {
-    dir: DirId,
-    name: &'a Name,
     path: Name,
     pub rule: Option<&'a FileRule>,
     /// Whether its directory's rule counts it.
@@ -41,13 +43,12 @@ impl<'a> Judged<'a> {
     pub fn new(
         pipeline: &'a Pipeline,
         draining: &'a [Incarnation],
-        dir: DirId,
         info: &DirInfo,
-        name: &'a Name,
+        name: &Name,
     ) -> Self {
         let path = info.path.join(name);
         let is_member = pipeline.dir_rule(&info.path).is_some_and(|rule| rule.counts(name));
-        Self { dir, name, rule: pipeline.file_rule(&path), path, is_member, draining }
+        Self { rule: pipeline.file_rule(&path), path, is_member, draining }
     }
 
     /// The path whose commit frees `generation`, once nothing else holds it back.
@@ -90,6 +91,7 @@ impl Index {
             mark(&mut self.lost, current.id, add);
         }
         if let Some(awaited) = judged.awaited_by(current) {
+            count(&mut self.kept, 1);
             let (dir, name) = awaited.split();
             let waiting = self.kept_until.entry(dir.into()).or_default();
             mark(waiting, (name.into(), current.id), add);
@@ -103,11 +105,6 @@ impl Index {
     }
 
     fn account_generation(&mut self, judged: &Judged<'_>, generation: &Generation, add: bool) {
-        if add {
-            self.places.insert(generation.id, (judged.dir, judged.name.clone()));
-        } else {
-            self.places.remove(&generation.id);
-        }
         if matches!(generation.state, State::Committed(_)) && !generation.is_lost() {
             if staying(generation, judged.draining) < 2 {
                 mark(&mut self.needy, generation.id, add);
@@ -123,6 +120,11 @@ impl Index {
             .dir_rule(&info.path)
             .is_some_and(|rule| !matches!(rule.commit, DirCommit::Files { .. }));
         mark(&mut self.unfired, dir, waits && !info.fired && info.expected_files.is_none());
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let sets = [&self.needy, &self.lost, &self.failed, &self.unsaved];
+        sets.map(BTreeSet::len).iter().sum::<usize>() * MARK_BYTES + self.kept as usize * KEPT_BYTES
     }
 
     pub fn counts(&self) -> FileCounts {

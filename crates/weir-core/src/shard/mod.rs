@@ -2,9 +2,12 @@
 
 mod duties;
 mod fate;
+mod format_1;
 mod index;
 mod names;
+mod places;
 mod repairs;
+mod size;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -13,12 +16,15 @@ use serde::{Deserialize, Serialize};
 use weir_rules::{DirCommit, Keep};
 
 pub(crate) use self::duties::Duties;
-use self::index::Index;
-use crate::change::Change;
+pub(crate) use self::format_1::UnpackedShard;
+use self::index::{Index, Judged};
+use self::places::Places;
+use crate::change::{Change, most_single_changes};
 use crate::group::Output;
 use crate::{
-    Answer, DirId, DirInfo, Entry, Following, GenId, Generation, Incarnation, Kind, Located, Name,
-    Outcome, Refusal, Rules, ShardId, ShardOp, ShardStats, State, Sum, Tally, Topic, Upkeep,
+    Answer, DirId, DirInfo, Entries, Entry, File, Following, GenId, Generation, Incarnation, Kind,
+    Located, Name, Outcome, Refusal, Rules, ShardId, ShardOp, ShardStats, State, Sum, Tally, Topic,
+    Upkeep,
 };
 
 /// How many lost files, failed files and filling directories a report names.
@@ -36,12 +42,16 @@ pub(crate) struct Shard {
     dropped_at: u64,
     /// When it last started again after losing most of its seats.
     reformed_ns: Option<i64>,
-    #[serde(skip)]
-    index: Index,
     /// Oldest first. A view that falls behind skips to the latest entry, so a reader's node can miss
     /// the commit of a file that it has open.
-    #[serde(skip)]
     departed: VecDeque<(GenId, Sum, Vec<Incarnation>)>,
+    /// The sum of its directories'.
+    #[serde(skip)]
+    content_bytes: usize,
+    #[serde(skip)]
+    places: Places,
+    #[serde(skip)]
+    index: Index,
     /// The directories that the command being applied has changed.
     #[serde(skip)]
     touched: Vec<DirId>,
@@ -51,7 +61,7 @@ pub(crate) struct Shard {
 struct Dir {
     info: DirInfo,
     version: u64,
-    entries: BTreeMap<Name, Arc<Entry>>,
+    entries: Entries,
 }
 
 impl Dir {
@@ -72,6 +82,8 @@ impl Shard {
             rules: Rules::default(),
             dropped_at: 0,
             reformed_ns: None,
+            content_bytes: 0,
+            places: Places::default(),
             index: Index::default(),
             departed: VecDeque::new(),
             touched: Vec::new(),
@@ -174,18 +186,23 @@ impl Shard {
         self.dirs.get(&dir).ok_or(Refusal::NotFound)
     }
 
-    fn entry(&self, dir: DirId, name: &[u8]) -> Result<&Entry, Refusal> {
-        self.dir(dir)?.entries.get(name).map(Arc::as_ref).ok_or(Refusal::NotFound)
+    fn entry(&self, dir: DirId, name: &[u8]) -> Result<Entry, Refusal> {
+        self.dir(dir)?.entries.get(name).ok_or(Refusal::NotFound)
     }
 
-    fn generation(&self, id: GenId) -> Option<&Generation> {
-        let (dir, name) = self.index.places.get(&id)?;
-        self.entry(*dir, name).ok()?.generation(id)
+    /// The directory, name and entry that a generation is in.
+    fn place(&self, id: GenId) -> Option<(DirId, Name, Entry)> {
+        let (dir, name) = self.places.get(id)?;
+        self.entry(dir, &name).ok().map(|entry| (dir, name, entry))
+    }
+
+    fn generation(&self, id: GenId) -> Option<Generation> {
+        self.place(id)?.2.generation(id).cloned()
     }
 
     fn path_of(&self, id: GenId) -> Option<Name> {
-        let (dir, name) = self.index.places.get(&id)?;
-        Some(self.dirs.get(dir)?.info.path.join(name))
+        let (dir, name) = self.places.get(id)?;
+        Some(self.dirs.get(&dir)?.info.path.join(&name))
     }
 
     /// Every change to a name goes through here. Returns what was there.
@@ -195,10 +212,9 @@ impl Shard {
         name: &Name,
         mut entry: Option<Entry>,
         output: &mut Output,
-    ) -> Option<Arc<Entry>> {
+    ) -> Option<Entry> {
         let dir = self.dirs.get_mut(&id)?;
-        let judged =
-            index::Judged::new(&self.rules.pipeline, &self.following.draining, id, &dir.info, name);
+        let judged = Judged::new(&self.rules.pipeline, &self.following.draining, &dir.info, name);
         if let (Some(Entry { kind: Kind::File(file), .. }), Some(rule)) = (&mut entry, judged.rule)
             && matches!(rule.keep, Keep::UntilRead)
             && (file.current.saved || rule.save_to.is_none())
@@ -214,25 +230,26 @@ impl Shard {
         if entry.is_none() {
             dir.info.removed_at = output.version;
         }
-        let old = match &entry {
-            Some(entry) => dir.entries.insert(name.clone(), entry.clone()),
-            None => dir.entries.remove(name),
-        };
-        self.index.account(&judged, old.as_deref(), false, &mut dir.info.tally);
+        self.content_bytes -= dir.content_bytes();
+        let old = dir.entries.set(name, entry.as_deref());
+        self.content_bytes += dir.content_bytes();
+        self.places.update(id, name, old.as_ref(), entry.as_deref());
+        self.index.account(&judged, old.as_ref(), false, &mut dir.info.tally);
         self.index.account(&judged, entry.as_deref(), true, &mut dir.info.tally);
-        self.touched.push(id);
+        if self.touched.last() != Some(&id) {
+            self.touched.push(id);
+        }
         output.changes.push((Topic::Dir(id), Change::Entry(name.clone(), entry)));
         old
     }
 
     /// Like `put`, and tells the holders of any generation that is now in no entry to drop it.
     fn replace(&mut self, dir: DirId, name: &Name, entry: Option<Entry>, output: &mut Output) {
+        let ids = |file: &File| [Some(file.current.id), file.previous.as_ref().map(|it| it.id)];
+        let staying = entry.as_ref().and_then(Entry::file).map(ids).unwrap_or_default();
         let old = self.put(dir, name, entry, output);
-        for gone in old
-            .iter()
-            .flat_map(|old| old.generations())
-            .filter(|old| !self.index.places.contains_key(&old.id))
-        {
+        let generations = old.iter().flat_map(Entry::generations);
+        for gone in generations.filter(|old| !staying.contains(&Some(old.id))) {
             let home = (gone.state == State::Growing).then_some(&gone.id.home);
             output
                 .releases
@@ -240,7 +257,7 @@ impl Shard {
             if let (State::Committed(sum) | State::Freed(sum), true) =
                 (&gone.state, gone.shape.streamed)
             {
-                if self.departed.len() == MAX_DEPARTED {
+                if self.departed.len() >= MAX_DEPARTED {
                     self.departed.pop_front();
                 }
                 self.departed.push_back((gone.id, *sum, gone.holders.clone()));
@@ -250,8 +267,7 @@ impl Shard {
 
     /// Changes one generation, if it still exists.
     fn edit(&mut self, id: GenId, output: &mut Output, change: impl FnOnce(&mut Generation)) {
-        let Some((dir, name)) = self.index.places.get(&id).cloned() else { return };
-        let Ok(mut entry) = self.entry(dir, &name).cloned() else { return };
+        let Some((dir, name, mut entry)) = self.place(id) else { return };
         if let Kind::File(file) = &mut entry.kind {
             change(
                 file.previous
@@ -261,6 +277,36 @@ impl Shard {
             );
         }
         self.replace(dir, &name, Some(entry), output);
+    }
+
+    /// Changes every generation in the shard that `change` gives a new value for.
+    fn edit_all(
+        &mut self,
+        output: &mut Output,
+        change: impl Fn(&Self, &Generation) -> Option<Generation>,
+    ) {
+        for id in self.dirs.keys().copied().collect::<Vec<_>>() {
+            let (entries, first_change) = (self.dirs[&id].entries.clone(), output.changes.len());
+            let most_changes = first_change + most_single_changes(&entries) + 1;
+            for (_, entry) in entries.iter() {
+                for generation in entry.generations() {
+                    if let Some(changed) = change(self, generation) {
+                        self.edit(changed.id, output, |generation| *generation = changed);
+                        output.changes.truncate(most_changes);
+                    }
+                }
+            }
+            if output.changes.len() == most_changes {
+                self.publish_whole(id, first_change, output);
+            }
+        }
+    }
+
+    /// Puts all of a directory's entries in place of the changes from `first_change` on.
+    fn publish_whole(&self, id: DirId, first_change: usize, output: &mut Output) {
+        output.changes.truncate(first_change);
+        let entries = self.dirs.get(&id).map(|dir| dir.entries.clone());
+        output.changes.extend(entries.map(|entries| (Topic::Dir(id), Change::Entries(entries))));
     }
 
     /// Fires a changed directory if its count is met, and publishes its summary.
@@ -304,32 +350,37 @@ impl Shard {
         Ok(())
     }
 
+    /// Builds all that is not in a snapshot.
+    pub fn derive(&mut self) {
+        self.content_bytes = self.dirs.values().map(Dir::content_bytes).sum();
+        for (&id, dir) in &self.dirs {
+            for (name, entry) in dir.entries.iter() {
+                self.places.update(id, &name, None, Some(&entry));
+            }
+        }
+        self.reindex();
+    }
+
     /// Builds the index, and each directory's tally, from the entries alone.
-    pub fn reindex(&mut self) {
+    fn reindex(&mut self) {
         self.index = Index::default();
         for (&id, dir) in &mut self.dirs {
             dir.info.tally = Tally::default();
-            for (name, entry) in &dir.entries {
-                let judged = index::Judged::new(
-                    &self.rules.pipeline,
-                    &self.following.draining,
-                    id,
-                    &dir.info,
-                    name,
-                );
-                self.index.account(&judged, Some(entry), true, &mut dir.info.tally);
+            for (name, entry) in dir.entries.iter() {
+                let judged =
+                    Judged::new(&self.rules.pipeline, &self.following.draining, &dir.info, &name);
+                self.index.account(&judged, Some(&entry), true, &mut dir.info.tally);
             }
             self.index.account_dir(&self.rules.pipeline, id, &dir.info);
         }
     }
 
     pub fn locate(&self, id: GenId) -> Option<Located> {
-        let (dir, name) = self.index.places.get(&id)?;
-        let entry = self.entry(*dir, name).ok()?;
+        let (dir, name, entry) = self.place(id)?;
         let is_current = entry.file()?.current.id == id;
         Some(Located {
-            dir: *dir,
-            path: self.path_of(id)?,
+            dir,
+            path: self.dirs.get(&dir)?.info.path.join(&name),
             meta: entry.meta,
             is_current,
             generation: entry.generation(id)?.clone(),

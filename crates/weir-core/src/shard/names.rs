@@ -1,7 +1,5 @@
 //! The commands that make, move and remove names.
 
-use std::sync::Arc;
-
 use super::index::Judged;
 use super::{Dir, Shard};
 use crate::change::Change;
@@ -19,7 +17,10 @@ impl Shard {
         if dir.shard() != self.id {
             return Err(Refusal::CrossShard);
         }
-        self.dirs.entry(dir).or_insert_with(|| Dir::at(path));
+        self.dirs.entry(dir).or_insert_with(|| {
+            self.content_bytes += path.len();
+            Dir::at(path)
+        });
         self.touched.push(dir);
         Ok(())
     }
@@ -30,7 +31,8 @@ impl Shard {
         if dir == DirId::ROOT || self.dirs.get(&dir).is_some_and(|dir| !dir.entries.is_empty()) {
             return Err(Refusal::NotEmpty);
         }
-        if self.dirs.remove(&dir).is_some() {
+        if let Some(dropped) = self.dirs.remove(&dir) {
+            self.content_bytes -= dropped.content_bytes();
             self.index.unfired.remove(&dir);
             self.dropped_at = output.version;
             output.changes.push((Topic::Dir(dir), Change::Info(DirInfo::default())));
@@ -48,16 +50,20 @@ impl Shard {
         if self.dir(id)?.info.path == path {
             return Ok(());
         }
-        let names: Vec<Name> = self.dir(id)?.entries.keys().cloned().collect();
-        let first_change = output.changes.len();
-        let entries: Vec<_> = names.iter().map(|name| self.put(id, name, None, output)).collect();
-        output.changes.truncate(first_change);
+        let (entries, first_change) = (self.dir(id)?.entries.clone(), output.changes.len());
+        for (name, _) in entries.iter() {
+            self.put(id, &name, None, output);
+            output.changes.truncate(first_change);
+        }
         if let Some(dir) = self.dirs.get_mut(&id) {
+            self.content_bytes = self.content_bytes - dir.info.path.len() + path.len();
             dir.info = DirInfo { removed_at: dir.info.removed_at, ..Dir::at(path).info };
         }
-        for (name, entry) in names.iter().zip(entries) {
-            self.put(id, name, entry.map(Arc::unwrap_or_clone).map(moved), output);
+        for (name, entry) in entries.iter() {
+            self.put(id, &name, Some(moved(entry)), output);
+            output.changes.truncate(first_change);
         }
+        self.publish_whole(id, first_change, output);
         self.touched.push(id);
         Ok(())
     }
@@ -89,7 +95,7 @@ impl Shard {
         child: Option<DirId>,
         output: &mut Output,
     ) -> Result<(), Refusal> {
-        check_kind(self.entry(dir, &name)?, child)?;
+        check_kind(&self.entry(dir, &name)?, child)?;
         self.replace(dir, &name, None, output);
         Ok(())
     }
@@ -104,12 +110,13 @@ impl Shard {
         if id.home != sender {
             return Err(Refusal::Retired);
         }
-        if id.shard() != self.id || self.index.places.contains_key(&id) {
+        if id.shard() != self.id || self.places.contains(id) {
             return Err(Refusal::Invalid(
                 "the generation's id is not a new one of this shard".into(),
             ));
         }
         let old = self.vacancy(dir, &name, true)?;
+        let old = old.as_ref();
         match (over, old) {
             (Over::Nothing, Some(_)) => return Err(Refusal::Exists),
             (_, Some(old)) => check_replaceable(old, None)?,
@@ -154,8 +161,7 @@ impl Shard {
         id: GenId,
         output: &mut Output,
     ) -> Result<(u64, Meta, Option<Box<Generation>>), Refusal> {
-        let (dir, name) = self.index.places.get(&id).cloned().ok_or(Refusal::Changed)?;
-        let entry = self.entry(dir, &name)?;
+        let (dir, name, entry) = self.place(id).ok_or(Refusal::Changed)?;
         let source = (entry.file().map(|file| &file.current))
             .filter(|source| source.id == id && source.state.sum().is_some())
             .ok_or(Refusal::Changed)?;
@@ -177,7 +183,7 @@ impl Shard {
         if from_dir.shard() != to_dir.shard() {
             return Err(Refusal::CrossShard);
         }
-        let mut entry = self.entry(from_dir, &from)?.clone();
+        let mut entry = self.entry(from_dir, &from)?;
         if (from_dir, &from) == (to_dir, &to) {
             return if no_replace { Err(Refusal::Exists) } else { Ok(Outcome::Entry(entry)) };
         }
@@ -187,7 +193,7 @@ impl Shard {
                 (Kind::Dir(_), Kind::Dir(child)) if replaces_dir == Some(*child) => {}
                 (Kind::Dir(_), Kind::Dir(_)) => return Err(Refusal::NotEmpty),
                 (Kind::Dir(_), _) => return Err(Refusal::NotDir),
-                _ => check_replaceable(old, Some(sender))?,
+                _ => check_replaceable(&old, Some(sender))?,
             }
         }
         match &mut entry.kind {
@@ -213,7 +219,7 @@ impl Shard {
         change: MetaChange,
         output: &mut Output,
     ) -> Answer {
-        let mut entry = self.entry(dir, &name)?.clone();
+        let mut entry = self.entry(dir, &name)?;
         entry.meta = Meta {
             mode: change.mode.unwrap_or(entry.meta.mode),
             atime_ns: change.atime_ns.unwrap_or(entry.meta.atime_ns),
@@ -224,7 +230,7 @@ impl Shard {
     }
 
     pub(super) fn restore(&mut self, dir: DirId, name: Name, output: &mut Output) -> Answer {
-        let mut entry = self.entry(dir, &name)?.clone();
+        let mut entry = self.entry(dir, &name)?;
         let Kind::File(file) = &mut entry.kind else { return Err(Refusal::IsDir) };
         match (&file.current.state, file.previous.take()) {
             (State::Failed(_), Some(previous)) => {
@@ -243,8 +249,8 @@ impl Shard {
     fn leads_to(&self, top: DirId, wanted: DirId) -> bool {
         let (mut pending, mut seen) = (vec![top], std::collections::BTreeSet::from([top]));
         while let Some(dir) = pending.pop() {
-            let entries = self.dirs.get(&dir).into_iter().flat_map(|dir| dir.entries.values());
-            pending.extend(entries.filter_map(|entry| match entry.kind {
+            let entries = self.dirs.get(&dir).into_iter().flat_map(|dir| dir.entries.iter());
+            pending.extend(entries.filter_map(|(_, entry)| match entry.kind {
                 Kind::Dir(child) if seen.insert(child) => Some(child),
                 _ => None,
             }));
@@ -253,7 +259,7 @@ impl Shard {
     }
 
     /// What is under a name that is about to be given to a file, or to something else.
-    fn vacancy(&self, id: DirId, name: &Name, for_file: bool) -> Result<Option<&Entry>, Refusal> {
+    fn vacancy(&self, id: DirId, name: &Name, for_file: bool) -> Result<Option<Entry>, Refusal> {
         if matches!(&name[..], b"" | b"." | b"..")
             || name.len() > MAX_NAME_BYTES
             || name.contains(&b'/')
@@ -262,11 +268,11 @@ impl Shard {
             return Err(Refusal::Invalid(format!("{name:?} cannot be a file name")));
         }
         let dir = self.dir(id)?;
-        let old = dir.entries.get(name).map(Arc::as_ref);
-        let adds_file = for_file && old.and_then(Entry::file).is_none();
+        let old = dir.entries.get(name);
+        let adds_file = for_file && old.as_ref().and_then(Entry::file).is_none();
         if adds_file
             && dir.info.fired
-            && Judged::new(&self.rules.pipeline, &[], id, &dir.info, name).is_member
+            && Judged::new(&self.rules.pipeline, &[], &dir.info, name).is_member
         {
             return Err(Refusal::Fired);
         }
@@ -275,7 +281,7 @@ impl Shard {
 
     fn enter(&mut self, dir: DirId, name: &Name, entry: Entry, output: &mut Output) -> Answer {
         self.replace(dir, name, Some(entry), output);
-        self.entry(dir, name).cloned().map(Outcome::Entry)
+        self.entry(dir, name).map(Outcome::Entry)
     }
 
     fn new_inode(&self, output: &Output) -> u64 {

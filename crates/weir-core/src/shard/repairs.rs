@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::Shard;
 use crate::message::{Body, ToHolder};
 use crate::outbox::Outbox;
-use crate::{GenId, Incarnation, NodeId, Roster};
+use crate::{FetchJob, GenId, Incarnation, NodeId, Roster, SaveJob};
 
 /// How many of one shard's jobs of a kind a node is given at once.
 const JOBS_PER_NODE: usize = 16;
@@ -48,9 +48,8 @@ impl Repairs {
     }
 
     pub(super) fn hand_out(&mut self, shard: &Shard, roster: &Roster, out: &mut Outbox) {
-        let holders = |id| {
-            shard.generation(id).map(|generation| generation.holders.clone()).unwrap_or_default()
-        };
+        let holders =
+            |id| shard.generation(id).map(|generation| generation.holders).unwrap_or_default();
         let is_candidate = |id, worker: Incarnation| {
             !roster.is_retired(worker)
                 && !holders(id).iter().any(|holder| holder.node() == worker.node())
@@ -63,10 +62,8 @@ impl Repairs {
             if let Some(sum) =
                 shard.generation(generation).and_then(|generation| generation.state.sum())
             {
-                out.send(
-                    worker.node(),
-                    Body::Holder(ToHolder::Repair { generation, sum, from: holders(generation) }),
-                );
+                let job = FetchJob { generation, sum, from: holders(generation) };
+                out.send(worker.node(), Body::Holder(ToHolder::Repair(job)));
             }
         }
 
@@ -78,10 +75,8 @@ impl Repairs {
                 && let Some(sum) =
                     shard.generation(generation).and_then(|generation| generation.state.sum())
             {
-                out.send(
-                    worker.node(),
-                    Body::Holder(ToHolder::Save { generation, sum, path, save_to }),
-                );
+                let job = SaveJob { generation, sum, path, save_to };
+                out.send(worker.node(), Body::Holder(ToHolder::Save(job)));
             }
         }
     }

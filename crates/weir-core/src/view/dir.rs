@@ -1,18 +1,18 @@
 //! A node's copy of one directory.
 
 use std::collections::BTreeMap;
-use std::iter::Peekable;
 use std::sync::Arc;
 
+use itertools::{EitherOrBoth, Itertools};
 use rustc_hash::FxHashMap;
 
-use crate::change::Change;
-use crate::{DirInfo, Entry, GenId, Name, Progress, State};
+use crate::change::{Change, most_single_changes};
+use crate::{DirInfo, Entries, Entry, GenId, Name, Progress, State};
 
 #[derive(Default)]
 pub struct DirView {
     info: DirInfo,
-    entries: BTreeMap<Name, Arc<Entry>>,
+    entries: Entries,
     /// What this node's own requests did to names, each with its version, until the pushed changes
     /// catch up. Kept apart, because children must be sent only what has a single version.
     ahead: BTreeMap<Name, (u64, Option<Arc<Entry>>)>,
@@ -31,18 +31,20 @@ impl DirView {
         &self.info
     }
 
-    pub fn get(&self, name: &[u8]) -> Option<&Entry> {
+    pub fn get(&self, name: &[u8]) -> Option<Entry> {
         match self.ahead.get(name) {
-            Some((_, entry)) => entry.as_deref(),
-            None => self.entries.get(name).map(Arc::as_ref),
+            Some((_, entry)) => entry.as_deref().cloned(),
+            None => self.entries.get(name),
         }
     }
 
     /// In the order of their names.
-    pub fn entries(&self) -> impl Iterator<Item = (&Name, &Entry)> {
-        let pushed = self.entries.iter().filter(|(name, _)| !self.ahead.contains_key(*name));
-        let own = self.ahead.iter().filter_map(|(name, (_, entry))| Some((name, entry.as_ref()?)));
-        merge(pushed.peekable(), own.peekable()).map(|(name, entry)| (name, &**entry))
+    pub fn entries(&self) -> impl Iterator<Item = (Name, Entry)> {
+        let both = self.entries.iter().merge_join_by(&self.ahead, |(a, _), (b, _)| a.cmp(b));
+        both.filter_map(|both| match both.left_and_right() {
+            (_, Some((name, (_, own)))) => Some((name.clone(), own.as_deref()?.clone())),
+            (pushed, None) => pushed,
+        })
     }
 
     /// How far a generation that is not committed has come. Its safe bytes never shrink.
@@ -73,8 +75,15 @@ impl DirView {
         }
     }
 
-    /// Applies one update. Returns the unfinished generations that it took out of the directory.
-    pub(super) fn apply(&mut self, changes: &[Change], version: u64, wall_ns: i64) -> Vec<GenId> {
+    /// Applies one update, and shows `saw` the entries in it. Returns the unfinished generations that
+    /// it took out of the directory.
+    pub(super) fn apply(
+        &mut self,
+        changes: &[Change],
+        version: u64,
+        wall_ns: i64,
+        mut saw: impl FnMut(Option<&Entry>),
+    ) -> Vec<GenId> {
         // A rename takes a generation out and puts it back, and must not lose its size.
         let mut taken = BTreeMap::new();
         for change in changes {
@@ -88,7 +97,22 @@ impl DirView {
                         };
                     }
                 }
-                Change::Entry(name, entry) => self.set(name, entry.as_ref(), &mut taken, wall_ns),
+                Change::Entry(name, entry) => {
+                    let (old, new) = (self.entries.set(name, entry.as_deref()), entry.as_deref());
+                    let old_file = old.as_ref().and_then(Entry::file);
+                    let size = old_file.and_then(|file| self.sizes.remove_entry(&file.current.id));
+                    taken.extend(size.map(|(id, size)| (id, size.progress)));
+                    self.note(name, old.as_ref(), new, &mut taken, wall_ns);
+                    saw(new);
+                }
+                Change::Entries(entries) => {
+                    taken.extend(self.sizes.drain().map(|(id, size)| (id, size.progress)));
+                    let before = std::mem::replace(&mut self.entries, entries.clone());
+                    for (name, old, new) in side_by_side(&before, entries) {
+                        self.note(&name, old.as_ref(), new.as_ref(), &mut taken, wall_ns);
+                        saw(new.as_ref());
+                    }
+                }
                 _ => {}
             }
         }
@@ -103,27 +127,20 @@ impl DirView {
         taken.into_keys().collect()
     }
 
-    fn set(
+    /// Keeps the time of the last change, and the sizes, in step with one name.
+    fn note(
         &mut self,
         name: &Name,
-        entry: Option<&Arc<Entry>>,
+        old: Option<&Entry>,
+        entry: Option<&Entry>,
         taken: &mut BTreeMap<GenId, Progress>,
         wall_ns: i64,
     ) {
-        let old = match entry {
-            Some(entry) => self.entries.insert(name.clone(), entry.clone()),
-            None => self.entries.remove(name),
-        };
-        if old.as_ref().map(|old| old.inode) != entry.map(|entry| entry.inode)
+        if old.map(|old| old.inode) != entry.map(|entry| entry.inode)
             && !self.ahead.contains_key(name)
         {
             self.changed_ns = wall_ns;
         }
-        let old_size = old
-            .as_ref()
-            .and_then(|entry| entry.file())
-            .and_then(|file| self.sizes.remove_entry(&file.current.id));
-        taken.extend(old_size.map(|(id, size)| (id, size.progress)));
         if let Some(current) = entry.and_then(|entry| entry.file()).map(|file| &file.current) {
             let mut progress =
                 taken.remove(&current.id).unwrap_or_else(|| self.progress(current.id));
@@ -158,65 +175,75 @@ impl DirView {
     }
 
     pub(super) fn contents(&self) -> Vec<Change> {
-        contents(&self.info, &self.entries, |id| self.sizes.get(&id).map(|size| size.progress))
+        contents(&self.info, &self.entries, self.size_changes())
+    }
+
+    fn size_changes(&self) -> impl Iterator<Item = Change> {
+        self.sizes().map(|(id, size)| Change::Progress(id, size))
     }
 
     /// The changes since `version`, and every size, since sizes have no version. `None` if a name
-    /// has gone meanwhile.
+    /// has gone meanwhile, or many have changed.
     pub(super) fn since(&self, version: u64) -> Option<Vec<Change>> {
+        if !self.info.exists || self.info.removed_at > version {
+            return None;
+        }
         let newer = self.entries.iter().filter(|(_, entry)| entry.version > version);
-        let names = newer.map(|(name, entry)| Change::Entry(name.clone(), Some(entry.clone())));
-        let sizes = self.sizes().map(|(id, size)| Change::Progress(id, size));
-        let is_enough = self.info.exists && self.info.removed_at <= version;
-        is_enough.then(|| names.chain(sizes).chain([Change::Info(self.info.clone())]).collect())
+        let names = few(newer, &self.entries)?.into_iter();
+        let names = names.map(|(name, entry)| Change::Entry(name, Some(Arc::new(entry))));
+        Some(names.chain(self.size_changes()).chain([Change::Info(self.info.clone())]).collect())
     }
 
-    /// The changes that lead from this view to one with these whole contents. Names are cleared
-    /// before any is filled, so that a generation is never in two places.
+    /// The changes that lead from this view to one with these whole contents.
     pub(super) fn difference(&self, whole: &[Change]) -> Vec<Change> {
-        let mut stale: BTreeMap<&Name, &Arc<Entry>> = self.entries.iter().collect();
-        let news: Vec<&Change> = (whole.iter())
-            .filter(|change| match change {
-                Change::Entry(name, entry) => {
-                    stale.get(name).copied() != entry.as_ref() || stale.remove(name).is_none()
-                }
-                Change::Progress(id, progress) => self.progress(*id) != *progress,
-                _ => true,
-            })
-            .collect();
-        stale
-            .into_keys()
-            .map(|name| Change::Entry(name.clone(), None))
-            .chain(news.into_iter().cloned())
-            .collect()
+        let news = |change: &Change| match change {
+            Change::Entries(entries) if *entries == self.entries => Vec::new(),
+            Change::Entries(entries) => self.steps_to(entries).unwrap_or(vec![change.clone()]),
+            Change::Progress(id, progress) if self.progress(*id) == *progress => Vec::new(),
+            _ => vec![change.clone()],
+        };
+        whole.iter().flat_map(news).collect()
+    }
+
+    /// `None` if many names differ. They are cleared before any is filled, so that a generation is
+    /// never in two places.
+    fn steps_to(&self, entries: &Entries) -> Option<Vec<Change>> {
+        let differing = side_by_side(&self.entries, entries).filter(|(_, old, new)| old != new);
+        let differing = few(differing, entries)?;
+        let stale = differing.iter().filter(|(_, old, _)| old.is_some());
+        let mut steps: Vec<_> = stale.map(|(name, ..)| Change::Entry(name.clone(), None)).collect();
+        let filled = differing.into_iter().filter(|(.., new)| new.is_some());
+        steps.extend(filled.map(|(name, _, new)| Change::Entry(name, new.map(Arc::new))));
+        Some(steps)
     }
 }
 
 /// The changes that build a view of a directory from nothing.
 pub(crate) fn contents(
     info: &DirInfo,
-    entries: &BTreeMap<Name, Arc<Entry>>,
-    size: impl Fn(GenId) -> Option<Progress>,
+    entries: &Entries,
+    sizes: impl Iterator<Item = Change>,
 ) -> Vec<Change> {
-    let mut changes = vec![Change::Info(info.clone())];
-    for (name, entry) in entries {
-        changes.push(Change::Entry(name.clone(), Some(entry.clone())));
-        changes.extend(
-            entry
-                .file()
-                .and_then(|file| Some(Change::Progress(file.current.id, size(file.current.id)?))),
-        );
-    }
-    changes
+    [Change::Info(info.clone()), Change::Entries(entries.clone())]
+        .into_iter()
+        .chain(sizes)
+        .collect()
 }
 
-fn merge<'a>(
-    mut left: Peekable<impl Iterator<Item = (&'a Name, &'a Arc<Entry>)>>,
-    mut right: Peekable<impl Iterator<Item = (&'a Name, &'a Arc<Entry>)>>,
-) -> impl Iterator<Item = (&'a Name, &'a Arc<Entry>)> {
-    std::iter::from_fn(move || match (left.peek(), right.peek()) {
-        (Some((first, _)), Some((second, _))) if second < first => right.next(),
-        (Some(_), _) => left.next(),
-        (None, _) => right.next(),
+/// All of `changed`, unless they are too many of `entries` to send one by one.
+fn few<T>(changed: impl Iterator<Item = T>, entries: &Entries) -> Option<Vec<T>> {
+    let most = most_single_changes(entries);
+    Some(changed.take(most + 1).collect::<Vec<_>>()).filter(|changed| changed.len() <= most)
+}
+
+/// Every name in either, with its entry in each.
+fn side_by_side(
+    old: &Entries,
+    new: &Entries,
+) -> impl Iterator<Item = (Name, Option<Entry>, Option<Entry>)> {
+    old.iter().merge_join_by(new.iter(), |(a, _), (b, _)| a.cmp(b)).map(|both| match both {
+        EitherOrBoth::Left((name, old)) => (name, Some(old), None),
+        EitherOrBoth::Right((name, new)) => (name, None, Some(new)),
+        EitherOrBoth::Both((name, old), (_, new)) => (name, Some(old), Some(new)),
     })
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::change::Change;
 use crate::client::Client;
 use crate::message::{Body, ToLeader, ToView, Update};
 use crate::outbox::Outbox;
@@ -172,8 +173,9 @@ impl Feed {
     }
 
     pub fn send(&self, child: NodeId, update: Arc<Update>, hops: u8, out: &mut Outbox) {
-        if update.changes.len() > LARGE_CHANGES {
-            let extra = TIME_PER_CHANGE * update.changes.len() as u32;
+        let changes: usize = update.changes.iter().map(Change::weight).sum();
+        if changes > LARGE_CHANGES {
+            let extra = TIME_PER_CHANGE * changes as u32;
             out.send(child, Body::View(self.topic, ToView::Patience(extra)));
         }
         let age = self.vouched_at.map_or(STALE_AFTER, |at| out.since(at));

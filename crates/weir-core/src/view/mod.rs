@@ -120,9 +120,9 @@ impl Views {
     /// Whether `path` is known to be a committed file or a fired directory.
     pub fn is_complete(&mut self, path: &Name, out: &Outbox) -> bool {
         let (dir, name) = path.split();
-        match self.resolve(dir, out).and_then(|view| view.get(name)).map(|entry| &entry.kind) {
+        match self.resolve(dir, out).and_then(|view| view.get(name)).map(|entry| entry.kind) {
             Some(Kind::File(file)) => file.current.state.sum().is_some(),
-            Some(&Kind::Dir(dir)) => self.directory(dir, out).is_some_and(|view| view.info().fired),
+            Some(Kind::Dir(dir)) => self.directory(dir, out).is_some_and(|view| view.info().fired),
             Some(Kind::Symlink(_)) | None => false,
         }
     }
@@ -262,18 +262,21 @@ impl Views {
                 }
             }
             Topic::Dir(dir) => {
-                let taken = view.dir.apply(&update.changes, update.to, out.wall_ns);
+                let taken = view.dir.apply(&update.changes, update.to, out.wall_ns, |entry| {
+                    self.tracker.saw(entry, out)
+                });
                 if from.is_none() {
                     let old = self.old_sizes.iter().filter(|(of, ..)| *of == dir);
                     old.for_each(|&(_, id, progress)| view.dir.recall(id, progress));
                 }
-                let wholly = !was_fresh && view.feed.is_fresh(out);
-                for change in &update.changes {
-                    if let Change::Entry(name, entry) = change {
-                        self.tracker.saw(entry.as_deref(), out);
-                        if was_fresh {
-                            out.emit(Effect::NameChanged { dir, name: name.clone() });
+                let mut wholly = !was_fresh && view.feed.is_fresh(out);
+                for change in update.changes.iter().filter(|_| was_fresh) {
+                    match change {
+                        Change::Entry(name, _) => {
+                            out.emit(Effect::NameChanged { dir, name: name.clone() })
                         }
+                        Change::Entries(_) => wholly = true,
+                        _ => {}
                     }
                 }
                 self.tracker.lost_sight_of(&taken);

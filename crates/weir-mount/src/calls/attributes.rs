@@ -261,7 +261,7 @@ impl Call {
         let place = link.place();
         let seen = self.look(place.dir, &place.path, |view| {
             let entry = view.get(&place.name).filter(|entry| entry.inode == link.inode);
-            (entry.cloned(), view.progress(id).safe_bytes.max(here))
+            (entry, view.progress(id).safe_bytes.max(here))
         });
         let (entry, safe_bytes) = seen.await?;
         self.fs.polled.showing(&place, id, safe_bytes);

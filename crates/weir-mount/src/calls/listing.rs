@@ -49,8 +49,8 @@ struct Stream {
 }
 
 impl Item {
-    fn of((name, entry): (&Name, &Entry)) -> Self {
-        Self { name: name.clone(), inode: entry.inode, kind: FileKind::of(entry) }
+    fn of((name, entry): (Name, Entry)) -> Self {
+        Self { name, inode: entry.inode, kind: FileKind::of(&entry) }
     }
 }
 
@@ -184,10 +184,10 @@ impl Stream {
         with_failed: bool,
         items: &mut Vec<Item>,
     ) {
-        let mut add = |(name, entry): (&Name, &Entry)| {
+        let mut add = |(name, entry): (Name, Entry)| {
             let is_due = entry.file().is_none_or(|file| match file.current.state {
                 // It had committed when the rule fired, and is being written again.
-                weir_core::State::Growing => view.info().fired && self.rule.counts(name),
+                weir_core::State::Growing => view.info().fired && self.rule.counts(&name),
                 weir_core::State::Failed(_) => with_failed,
                 _ => true,
             });
@@ -196,9 +196,10 @@ impl Stream {
             }
         };
         match names {
-            Some(names) => {
-                names.iter().filter_map(|name| Some((name, view.get(name)?))).for_each(&mut add)
-            }
+            Some(names) => names
+                .iter()
+                .filter_map(|name| Some((name.clone(), view.get(name)?)))
+                .for_each(&mut add),
             None => view.entries().for_each(add),
         }
     }

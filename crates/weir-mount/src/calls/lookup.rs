@@ -98,7 +98,7 @@ impl Call {
     /// A name's place in a directory, and what is there.
     pub async fn place_in(&self, dir: DirId, name: Name) -> Result<(Place, Option<Entry>)> {
         let seen = self.look(dir, &name, |view| {
-            view.info().exists.then(|| (view.info().path.join(&name), view.get(&name).cloned()))
+            view.info().exists.then(|| (view.info().path.join(&name), view.get(&name)))
         });
         // A directory that another node has removed may have been made again.
         let (path, entry) = seen.await?.ok_or_else(|| Error::plain(libc::ENOENT))?;

@@ -74,9 +74,8 @@ impl Call {
             dir = step.await.ok()??;
         }
         let watch = self.look(dir, &place.path, |view| {
-            let file =
-                view.get(&place.name).filter(|entry| entry.inode == node.link.inode)?.file()?;
-            let current = &file.current;
+            let entry = view.get(&place.name).filter(|entry| entry.inode == node.link.inode)?;
+            let current = &entry.file()?.current;
             let growing = match current.state {
                 // What is shown of a file that grows here depends on more than the view.
                 _ if fs.drafts.contains_key(&current.id) => return None,

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use weir_core::{GroupId, LogWrite};
 
 use super::format::{self, HEADER_BYTES, Owner, Unreadable};
-use super::records::{Records, record_bytes};
+use super::records::{Records, group_of, record_bytes};
 
 pub(super) const NAME: &str = "catalog.log";
 const DRAFT_NAME: &str = "catalog.log.new";
@@ -17,6 +17,9 @@ const DRAFT_NAME: &str = "catalog.log.new";
 const GROWTH_BYTES: std::ops::RangeInclusive<u64> = 64 << 10..=1 << 20;
 /// How much dead weight a file may carry beyond as much again as is live.
 const SLACK_BYTES: u64 = 4 << 20;
+
+/// Compaction gathers small writes into frames of this size.
+const FRAME_BYTES: u64 = 1 << 20;
 
 /// Where a node's log is.
 #[derive(Clone)]
@@ -32,20 +35,61 @@ pub(super) struct LogFile {
     synced_bytes: u64,
     zeroed_bytes: u64,
     live_bytes: BTreeMap<GroupId, u64>,
+    /// How many writes it holds, and how many came before each group's last replacement.
+    writes: u64,
+    live_from: BTreeMap<GroupId, u64>,
 }
 
 impl Place {
     pub fn read(&self, synced_bytes: Option<u64>) -> Result<Records, Unreadable> {
-        format::read(File::open(self.dir.join(NAME))?, self.owner, synced_bytes)
+        let mut records = Records::default();
+        format::read(File::open(self.dir.join(NAME))?, self.owner, synced_bytes, |writes| {
+            records.apply(writes);
+            Ok(())
+        })?;
+        Ok(records)
     }
 
     /// Writes a new file beside the log.
     pub fn draft(&self, records: &Records) -> io::Result<LogFile> {
+        self.draft_with(|draft| records.to_writes().try_for_each(|writes| draft.append(&writes)))
+    }
+
+    /// The work of drafting what is live and synced in `file` now. It holds a frame at a time.
+    pub fn compaction(&self, file: &LogFile) -> impl FnOnce() -> io::Result<LogFile> + use<> {
+        let (place, live_from, end) = (self.clone(), file.live_from.clone(), file.synced_bytes);
+        move || {
+            place.draft_with(|draft| {
+                let (mut frame, mut frame_bytes, mut numbers) = (Vec::new(), 0, 0..);
+                let copy = |writes: Vec<LogWrite>| {
+                    for (write, number) in writes.into_iter().zip(&mut numbers) {
+                        if live_from.get(&group_of(&write)).is_none_or(|&from| number >= from) {
+                            frame_bytes += record_bytes(&write);
+                            frame.push(write);
+                        }
+                        if frame_bytes >= FRAME_BYTES {
+                            draft.append(&std::mem::take(&mut frame))?;
+                            frame_bytes = 0;
+                        }
+                    }
+                    Ok(())
+                };
+                format::read(File::open(place.dir.join(NAME))?, place.owner, Some(end), copy)
+                    .map_err(io::Error::other)?;
+                draft.append(&frame)
+            })
+        }
+    }
+
+    fn draft_with(&self, fill: impl FnOnce(&mut LogFile) -> io::Result<()>) -> io::Result<LogFile> {
         let (file, salt) = (File::create(self.dir.join(DRAFT_NAME))?, crate::node::random());
         file.write_all_at(&format::header(self.owner, salt), 0)?;
-        let (end, live_bytes) = (HEADER_BYTES, BTreeMap::new());
-        let mut draft = LogFile { file, salt, end, synced_bytes: 0, zeroed_bytes: 0, live_bytes };
-        records.to_writes().try_for_each(|writes| draft.append(&writes))?;
+        let (end, (live_bytes, live_from)) = (HEADER_BYTES, Default::default());
+        #[rustfmt::skip]
+        let mut draft = LogFile {
+            file, salt, end, synced_bytes: 0, zeroed_bytes: 0, live_bytes, writes: 0, live_from,
+        };
+        fill(&mut draft)?;
         draft.sync()?;
         draft.vouch()?;
         Ok(draft)
@@ -95,8 +139,10 @@ impl LogFile {
                 LogWrite::Append(group, _) => *self.live_bytes.entry(group).or_default() += bytes,
                 LogWrite::Replace(group, _) | LogWrite::Erase(group) => {
                     self.live_bytes.insert(group, bytes);
+                    self.live_from.insert(group, self.writes);
                 }
             }
+            self.writes += 1;
         }
         Ok(())
     }

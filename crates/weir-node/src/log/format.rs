@@ -18,11 +18,10 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use weir_core::{LOG_FORMAT, LogWrite, NodeId};
 use weir_store::crc;
 
-use super::Records;
-
 const MAGIC: u64 = u64::from_le_bytes(*b"weir-log");
 /// This layout's number above that of the core's records.
 const VERSION: u64 = 1 << 32 | LOG_FORMAT as u64;
+const OLDEST_VERSION: u64 = 1 << 32 | 1;
 pub(super) const HEADER_BYTES: u64 = 7 * 8;
 const FRAME_HEAD_BYTES: u64 = 4 * 8;
 
@@ -86,16 +85,18 @@ fn frame_head(salt: u64, offset: u64, bytes: &[u8]) -> Option<[u64; 3]> {
         .then_some([length, body_crc, durable])
 }
 
-/// Reads all frames before a torn tail. With `synced_bytes`, reads just that much, which must be whole.
+/// Gives `each` every frame before a torn tail. With `synced_bytes`, reads just that much, which must
+/// be whole.
 pub(super) fn read(
     file: File,
     owner: Owner,
     synced_bytes: Option<u64>,
-) -> Result<Records, Unreadable> {
+    mut each: impl FnMut(Vec<LogWrite>) -> io::Result<()>,
+) -> Result<(), Unreadable> {
     let end = synced_bytes.unwrap_or(file.metadata()?.len());
     let mut file = BufReader::with_capacity(1 << 16, file);
     let salt = check_header(&take(&mut file, HEADER_BYTES)?, owner)?;
-    let (mut records, mut offset) = (Records::default(), HEADER_BYTES);
+    let mut offset = HEADER_BYTES;
     while offset < end {
         let head = frame_head(salt, offset, &take(&mut file, FRAME_HEAD_BYTES)?);
         let Some([length, body_crc, _]) = head.filter(|head| head[0] <= end - offset) else {
@@ -104,14 +105,15 @@ pub(super) fn read(
         let padded = take(&mut file, length.next_multiple_of(8))?;
         let body = padded.get(..length as usize).filter(|body| u64::from(crc(body)) == body_crc);
         let Some(body) = body else { break };
-        let writes = postcard::from_bytes::<Vec<LogWrite>>(body);
-        records.apply(writes.map_err(|_| Unreadable::Damaged(offset))?);
+        let writes = postcard::from_bytes(body).map_err(|_| Unreadable::Damaged(offset))?;
         offset += FRAME_HEAD_BYTES + padded.len() as u64;
+        drop(padded);
+        each(writes)?;
     }
     if offset < end && (synced_bytes.is_some() || was_synced(&mut file, salt, offset)?) {
         return Err(Unreadable::Damaged(offset));
     }
-    Ok(records)
+    Ok(())
 }
 
 /// Whether a later frame says that the one at `offset` had been synced.
@@ -130,9 +132,11 @@ fn check_header(bytes: &[u8], owner: Owner) -> Result<u64, Unreadable> {
     let name = |version: u64| format!("{}.{}", version >> 32, version as u32);
     if magic != MAGIC || version_check != checksum(&words[..2]) {
         Err(Unreadable::Damaged(0))
-    } else if version != VERSION {
+    } else if !(OLDEST_VERSION..=VERSION).contains(&version) {
         let (found, known) = (name(version), name(VERSION));
-        Err(Unreadable::Foreign(format!("it has format {found}, and this weir reads only {known}")))
+        Err(Unreadable::Foreign(format!(
+            "it has format {found}, and this weir reads up to {known}"
+        )))
     } else if check != checksum(&words[..6]) {
         Err(Unreadable::Damaged(0))
     } else if cluster != owner.cluster {

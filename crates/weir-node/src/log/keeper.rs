@@ -66,7 +66,9 @@ impl Keeper {
         match &mut self.medium {
             Medium::Disk(file) => match file.append(&writes).and_then(|()| file.sync()) {
                 Ok(()) => {
-                    self.compaction.iter_mut().for_each(|c| c.since.extend_from_slice(&writes))
+                    if let Some(compaction) = &mut self.compaction {
+                        compaction.since.extend(writes);
+                    }
                 }
                 Err(cause) => self.leave_disk(&cause, Some(writes)),
             },
@@ -111,7 +113,7 @@ impl Keeper {
         let result = match self.compaction.take_if(|compaction| compaction.draft.is_finished()) {
             Some(compaction) => compaction.finish(&self.place, file),
             None if self.compaction.is_none() && file.is_bloated() => {
-                Compaction::start(self.place.clone(), file.synced_bytes())
+                Compaction::start(&self.place, file)
                     .map(|compaction| self.compaction = Some(compaction))
             }
             None => Ok(()),
@@ -130,9 +132,8 @@ impl Keeper {
 }
 
 impl Compaction {
-    fn start(place: Place, synced_bytes: u64) -> io::Result<Self> {
-        let rewrite =
-            move || place.draft(&place.read(Some(synced_bytes)).map_err(io::Error::other)?);
+    fn start(place: &Place, file: &LogFile) -> io::Result<Self> {
+        let rewrite = place.compaction(file);
         let draft = thread::Builder::new().name("log-compaction".into()).spawn(rewrite)?;
         Ok(Self { draft, since: Vec::new() })
     }

@@ -36,3 +36,9 @@ pub(super) fn record_bytes(write: &LogWrite) -> u64 {
         LogWrite::Erase(_) => 0,
     }
 }
+
+pub(super) fn group_of(write: &LogWrite) -> GroupId {
+    match *write {
+        LogWrite::Append(group, _) | LogWrite::Replace(group, _) | LogWrite::Erase(group) => group,
+    }
+}

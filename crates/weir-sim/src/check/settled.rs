@@ -61,7 +61,7 @@ impl World {
         let now = self.clock(pid.node);
         let view = self.process_mut(pid).and_then(|own| own.core.directory(now, dir));
         let view = view.ok_or_else(|| format!("{pid:?} has no view of {dir:?}"))?;
-        let entries = view.entries().map(|(name, entry)| (name.clone(), entry.clone())).collect();
+        let entries = view.entries().collect();
         Ok(Listing { info: view.info().clone(), entries })
     }
 

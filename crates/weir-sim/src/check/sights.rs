@@ -40,9 +40,10 @@ impl World {
         let Some(view) = process.core.directory(now, dir) else { return };
         let (sight, ledger) = (process.sights.dirs.entry(dir).or_default(), &mut self.ledger);
         let at = |name: &Name| format!("{}/{name} on node {}", view.info().path, pid.node.0);
-        let current = |name: &Name| Some(&view.get(name)?.file()?.current);
+        let entries: BTreeMap<Name, Entry> = view.entries().collect();
+        let current = |name: &Name| Some(&entries.get(name)?.file()?.current);
         let mut changed = Vec::new();
-        for (name, entry) in view.entries() {
+        for (name, entry) in &entries {
             let Some(file) = entry.file().map(|file| &file.current) else { continue };
             let old = sight.files.get(name);
             if old.is_none() && sight.has_fired && rules::is_member(&view.info().path, name) {
@@ -170,7 +171,8 @@ impl World {
         let (Some(view), ledger) = (process.core.directory(now, dir), &self.ledger) else { return };
         let slots = ledger.slots.range((dir, Name::default())..);
         let stale = slots.take_while(|((other, _), _)| *other == dir).find(|(slot, history)| {
-            let shown = view.get(&slot.1).and_then(Entry::file).map(|file| &file.current);
+            let entry = view.get(&slot.1);
+            let shown = entry.as_ref().and_then(Entry::file).map(|file| &file.current);
             let is_missing = history.arrived.iter().any(|(&id, &at)| {
                 at <= asked && shown.is_none_or(|it| it.id != id) && !ledger.may_have_left(slot, id)
             });

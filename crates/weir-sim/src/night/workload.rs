@@ -61,7 +61,7 @@ impl Server {
         let (mut dir, mut so_far) = (DirId::ROOT, Name::default());
         for name in path.split('/').map(Name::from) {
             so_far = so_far.join(&name);
-            dir = match self.look(dir, |view| view.get(&name).map(|it| it.kind.clone())).await {
+            dir = match self.look(dir, |view| view.get(&name).map(|it| it.kind)).await {
                 Some(Kind::Dir(child)) => child,
                 _ => self.make_dir(dir, name, so_far.clone()).await?,
             };
@@ -152,8 +152,8 @@ impl Server {
             self.call(Request::Query(Query::Sync(Topic::Dir(dir)))).await?;
         }
         let files = self.look(dir, |view| {
-            let files = view.entries().filter_map(|(_, entry)| entry.file());
-            files.map(|file| (file.current.id, file.current.state.clone())).collect::<Vec<_>>()
+            let files = view.entries().filter_map(|(_, entry)| entry.file().cloned());
+            files.map(|file| (file.current.id, file.current.state)).collect::<Vec<_>>()
         });
         let files = files.await;
         let Some((id, state)) = self.sim.with(|world| world.rng.choice(files)) else {
@@ -223,7 +223,7 @@ impl Server {
         let renamed = self.rename(dir, first.clone(), top, last.clone()).await;
         self.write(id).await?;
         renamed?;
-        let shows = |entry: Option<&Entry>| entry.is_some_and(|it| it.generation(id).is_some());
+        let shows = |entry: Option<Entry>| entry.is_some_and(|it| it.generation(id).is_some());
         if self.look(dir, |view| shows(view.get(&first))).await
             || !self.look(top, |view| shows(view.get(&last))).await
         {

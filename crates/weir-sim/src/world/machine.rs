@@ -145,6 +145,7 @@ impl World {
             host: Host { name: format!("n{}", node.0), ..Host::default() },
             nodes: self.nodes().collect(),
             rules: self.setup.rules.clone(),
+            catalog_bytes: usize::MAX,
             shards: self.setup.shards,
             timeout: self.setup.timeout,
             seed: self.rng.u64(..),

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use weir_core::{Effect, Input, NodeId};
+use weir_core::{Effect, FetchJob, Input, NodeId, SaveJob};
 
 pub use self::disk::Disk;
 pub use self::machine::{Machine, Pid, Process, Stop};
@@ -279,10 +279,10 @@ impl World {
                 }
             }
             Effect::Discard(generation) => self.discard(pid, generation),
-            Effect::Fetch { generation, sum, from } => {
+            Effect::Fetch(FetchJob { generation, sum, from }) => {
                 self.spawn(pid, async move |server| server.fetch(generation, sum, from).await);
             }
-            Effect::Save { generation, sum, path, .. } => {
+            Effect::Save(SaveJob { generation, sum, path, .. }) => {
                 self.spawn(pid, async move |server| server.save(generation, sum, path).await);
             }
         }

@@ -156,15 +156,13 @@ impl Server {
     async fn list(&self, path: &Name, reply: &mut Reply) -> Result<()> {
         let dir = self.directory(path).await?;
         self.node.sync(Topic::Dir(dir)).await;
-        let names: Vec<Name> = self
-            .node
-            .look(dir, |view| view.entries().map(|(name, _)| name.clone()).collect())
-            .await;
+        let names: Vec<Name> =
+            self.node.look(dir, |view| view.entries().map(|(name, _)| name).collect()).await;
         for names in names.chunks(PAGE_ENTRIES) {
             let page = |view: &DirView| -> Vec<Listed> {
                 names
                     .iter()
-                    .filter_map(|name| Some(listed(view, name.clone(), view.get(name)?.clone())))
+                    .filter_map(|name| Some(listed(view, name.clone(), view.get(name)?)))
                     .collect()
             };
             let page = self.node.look(dir, page).await;
@@ -180,10 +178,10 @@ impl Server {
     async fn wreck(&self, path: &Name) -> Result<File> {
         let (dir, file) = self.file(path).await?;
         let claimed = self.node.wait_for(dir, Some(path.split().1), |view, _| {
-            let file = view.get(path.split().1)?.file()?;
+            let file = view.get(path.split().1)?.file()?.clone();
             let is_unclaimed =
                 matches!(file.current.state, State::Failed(_)) && file.current.holders.is_empty();
-            (!is_unclaimed).then(|| file.clone())
+            (!is_unclaimed).then_some(file)
         });
         Ok(tokio::time::timeout(CLAIM_WAIT, claimed).await.unwrap_or(file))
     }

@@ -8,6 +8,7 @@ mod run;
 mod servers;
 mod steering;
 mod up_and_down;
+mod upgrade;
 mod why;
 
 use weir_testkit::{Cluster, Finished, Running, Sandbox};

@@ -1,0 +1,37 @@
+//! Which name each of a shard's generations is under.
+
+use crate::packed::Packed;
+use crate::{DirId, Entry, GenId, Name};
+
+#[derive(Default)]
+pub(super) struct Places(Packed<(DirId, Name)>);
+
+impl Places {
+    pub fn get(&self, id: GenId) -> Option<(DirId, Name)> {
+        self.0.get(&key(id))
+    }
+
+    pub fn contains(&self, id: GenId) -> bool {
+        self.0.contains(&key(id))
+    }
+
+    /// Follows the change of one name's entry from `old` to `new`.
+    pub fn update(&mut self, dir: DirId, name: &Name, old: Option<&Entry>, new: Option<&Entry>) {
+        for (one, other, place) in [(old, new, None), (new, old, Some((dir, name.clone())))] {
+            for generation in one.into_iter().flat_map(Entry::generations) {
+                if other.is_none_or(|other| other.generation(generation.id).is_none()) {
+                    self.0.set(&key(generation.id), place.as_ref());
+                }
+            }
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.0.heap_bytes()
+    }
+}
+
+/// What differs between one home's generations comes last.
+fn key(id: GenId) -> [u8; 16] {
+    (u128::from(id.home.0) << 64 | u128::from(id.serial.rotate_right(16))).to_be_bytes()
+}

@@ -1,0 +1,42 @@
+//! What a shard costs in memory, and which commands make it larger.
+
+use super::{Dir, Shard};
+use crate::{ShardOp, State};
+
+/// A directory's place in the shard's map, with its share of spare room.
+const DIR_BYTES: usize = 320;
+/// A directory in a snapshot, without its path and entries.
+const STORED_DIR_BYTES: usize = 32;
+
+impl Dir {
+    /// The part of its cost that varies.
+    pub(super) fn content_bytes(&self) -> usize {
+        self.info.path.len() + self.entries.heap_bytes()
+    }
+}
+
+impl Shard {
+    pub fn heap_bytes(&self) -> usize {
+        let derived_bytes = self.places.heap_bytes() + self.index.heap_bytes();
+        self.dirs.len() * DIR_BYTES + self.content_bytes + derived_bytes
+    }
+
+    pub fn snapshot_bytes(&self) -> usize {
+        self.dirs.len() * STORED_DIR_BYTES + self.content_bytes
+    }
+
+    /// Whether `op` would add a name, or copies to one that has none. A `mkdir` that has begun may
+    /// end, and files may be renamed and written again.
+    pub fn would_grow(&self, op: &ShardOp) -> bool {
+        match op {
+            ShardOp::MakeDir { .. } => true,
+            ShardOp::Symlink { dir, name, .. } => self.entry(*dir, name).is_err(),
+            ShardOp::Create(create) if create.moved_from.is_none() => {
+                self.entry(create.dir, &create.name).ok().is_none_or(|entry| {
+                    entry.file().is_some_and(|file| matches!(file.current.state, State::Freed(_)))
+                })
+            }
+            _ => false,
+        }
+    }
+}

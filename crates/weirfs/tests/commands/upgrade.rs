@@ -1,0 +1,61 @@
+//! What earlier releases left on disk. `stored/make` writes the archives, and says what is in them.
+
+use std::fs;
+
+use super::*;
+
+/// Each line is a claim about the stored cluster. Its files are in snapshots and in the log after them.
+const CONTENTS: &str = r#"
+    test "$(ls raw | wc -l) $(ls cal | wc -l)" = "200 8"
+    for n in $(seq 200); do
+        test "$(stat -c %s raw/$n.vis)" = "$(seq $n | wc -c)"
+        if ((n % 25 == 1)); then
+            test "$(cat cal/$n.sum)" = $n
+            (cat raw/$n.vis || true) 2>&1 | grep 'No data available'
+        else
+            seq $n | cmp - raw/$n.vis
+        fi
+    done
+    seq 100 | cmp - snapshot/link
+    seq 200 | cmp - log/link
+    for dir in snapshot log; do
+        test "$(echo $dir/*)" = "$(echo $dir/{dated,empty,failed,link,rewritten})"
+        test -d $dir/empty
+        test "$(stat -c %Y $dir/dated) $(stat -c %a $dir/rewritten)" = "1000000000 604"
+        for name in failed rewritten; do
+            (cat $dir/$name || true) 2>&1 | grep 'Input/output error'
+        done
+        "$WEIR" salvage $dir/rewritten "$SCRATCH/salvaged"
+        test "$(cat "$SCRATCH/salvaged")" = first
+        rm "$SCRATCH/salvaged"
+    done
+"#;
+
+#[test]
+fn a_cluster_stored_in_format_1_comes_back_whole() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.weir(&["down"]).succeeds();
+    fs::remove_dir_all(cluster.folder().join("data")).unwrap();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/stored/format-1.tar.gz");
+    let mut tar = cluster.command("tar");
+    tar.args(["--no-same-owner", "-xzf", archive, "-C"]).arg(cluster.folder());
+    cluster.spawn(tar).succeeds();
+
+    // The second start reads what the first has written anew.
+    for node in 0..2 {
+        cluster.restart();
+        cluster.wait_healthy();
+        let status = cluster.weir(&["status"]).succeeds();
+        assert_says(&status, &["202 files committed", "4 failed, 8 freed"]);
+        cluster.task(node, "any", CONTENTS).succeeds();
+        cluster.weir(&["down"]).succeeds();
+    }
+
+    // The rules go on from where they were, and count the freed files.
+    cluster.restart();
+    cluster.task(0, "ingest", "echo last > raw/201.vis; echo 2 > cal/2.sum").succeeds();
+    cluster.task(1, "calibrate", "test $(ls raw | wc -l) = 201").succeeds();
+    weir_testkit::wait_until("a file to be freed", || {
+        fs::read(cluster.path(2, "raw/2.vis")).is_err()
+    });
+}
