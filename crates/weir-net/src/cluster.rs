@@ -35,7 +35,7 @@ pub struct Cluster {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
-    /// For each node.
+    /// For each node. In `cluster.toml`, 0 leaves it to the node's host.
     pub memory_bytes: u64,
     /// For each node.
     pub spill_bytes: u64,

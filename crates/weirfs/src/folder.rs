@@ -19,6 +19,8 @@ use crate::{host, text};
 pub const LEAST_NODES: usize = 3;
 pub const MOST_NODES: usize = 4096;
 const LEAST_MEMORY_BYTES: u64 = 32 << 20;
+/// Stands in a cluster's settings for the default of whichever host a node is on.
+const EACH_HOSTS_OWN: u64 = 0;
 const DEFAULT_PORT: u16 = 7744;
 /// For hosts whose cluster folder may be on a shared disk.
 const LOCAL_DISK: &str = "/var/tmp";
@@ -88,8 +90,8 @@ impl Recipe {
         Ok(std::path::absolute(self.data_dir.as_deref().unwrap_or(LOCAL_DISK.as_ref()))?)
     }
 
-    /// Makes a cluster in `dir` with one node for each of `places`. Without a `site`, the hosts are
-    /// taken to be like this one.
+    /// Makes a cluster in `dir` with one node for each of `places`. Without a `site`, each host
+    /// sets its own memory, and its disk is taken to be like this one's.
     pub fn create(
         &self,
         dir: &Path,
@@ -121,11 +123,15 @@ impl Recipe {
                 || sharing == 1 && !site.as_ref().is_some_and(|site| site.shares_a_machine),
             "nodes that share a host need a mount each; use --mount-dir in place of --mount"
         );
-        let limits = site
-            .map_or_else(|| weir_store::default_limits(&data_dirs, sharing), |site| site.limits);
+        let (memory_bytes, spill_bytes) = match site {
+            Some(Site { limits, .. }) => {
+                (limits.memory_bytes.max(LEAST_MEMORY_BYTES), limits.spill_bytes)
+            }
+            None => (EACH_HOSTS_OWN, weir_store::default_limits(&data_dirs, sharing).spill_bytes),
+        };
         let mut settings = Settings {
-            memory_bytes: limits.memory_bytes.max(LEAST_MEMORY_BYTES),
-            spill_bytes: limits.spill_bytes,
+            memory_bytes,
+            spill_bytes,
             encryption: true,
             timeout_ms: Settings::DEFAULT_TIMEOUT_MS,
             shards: Config::default_shards(places.len()),
@@ -323,6 +329,16 @@ pub fn node_named<'c>(cluster: &'c Cluster, name: &str) -> Result<&'c NodeSpec> 
 /// The nodes whose addresses are this host's.
 pub fn nodes_here(cluster: &Cluster) -> Vec<&NodeSpec> {
     cluster.nodes.iter().filter(|node| host::owns(&node.address)).collect()
+}
+
+/// The memory cap of each of this host's nodes.
+pub fn memory_here(cluster: &Cluster) -> u64 {
+    match cluster.settings.memory_bytes {
+        EACH_HOSTS_OWN => {
+            weir_store::default_limits(&cluster.dir, nodes_here(cluster).len()).memory_bytes
+        }
+        bytes => bytes,
+    }
 }
 
 fn parse_memory(text: &str) -> Result<u64> {

@@ -58,7 +58,7 @@ pub async fn run(dir: &Path, Args {}: Args) -> Result<()> {
         if let Some(node) = here.first() {
             check_memory(
                 &mut findings,
-                Some((client.cluster.settings.memory_bytes + OVERHEAD_BYTES) * here.len() as u64),
+                Some((folder::memory_here(&client.cluster) + OVERHEAD_BYTES) * here.len() as u64),
             )?;
             check_disk(
                 &mut findings,

@@ -264,7 +264,7 @@ fn names(nodes: &[&NodeSpec]) -> String {
 
 fn announce(cluster: &Cluster, nodes: &[&NodeSpec]) {
     let (memory, spill) =
-        (text::size(cluster.settings.memory_bytes), text::size(cluster.settings.spill_bytes));
+        (text::size(folder::memory_here(cluster)), text::size(cluster.settings.spill_bytes));
     println!(
         "{} up, each with {memory} of memory and {spill} of spill",
         text::count(nodes.len(), "node")

@@ -55,7 +55,8 @@ struct Server {
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {
     kernel::check()?;
-    let cluster = Cluster::load(dir)?;
+    let mut cluster = Cluster::load(dir)?;
+    cluster.settings.memory_bytes = folder::memory_here(&cluster);
     let spec = this_node(&cluster, args.name.as_deref())?.clone();
     let options = args.options.or_remembered(&cluster.dir)?;
     let _lock = data_dir::lock(&spec.data_dir)?;

@@ -69,3 +69,18 @@ fn init_refuses_what_cannot_work() {
     weir(&sandbox, "init --host a,b,c").succeeds();
     assert_says(&weir(&sandbox, "init --host a,b,c").fails(), &["already"]);
 }
+
+/// These addresses look like three hosts to `weir init`, and turn out to be one.
+#[test]
+fn a_node_made_by_init_sizes_its_memory_by_the_host_that_it_runs_on() {
+    let (sandbox, net) = (sandbox(), fastrand::u16(256..).to_be_bytes());
+    let hosts = [1, 2, 3].map(|host| format!("127.{}.{}.{host}", net[0], net[1])).join(",");
+    weir(&sandbox, &format!("init --host {hosts}")).succeeds();
+    weir(&sandbox, "up").succeeds();
+    let status: serde_json::Value =
+        serde_json::from_str(&weir(&sandbox, "status --json").succeeds()).unwrap();
+    let caps = [0, 1, 2].map(|node| status["nodes"][node]["memory_limit_bytes"].as_u64().unwrap());
+    let half = weir_store::host_memory_bytes() / 2;
+    assert!((half / 2..=half).contains(&caps.iter().sum()), "{caps:?} of {half}");
+    weir(&sandbox, "down --discard").succeeds();
+}
