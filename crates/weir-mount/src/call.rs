@@ -17,7 +17,7 @@ use crate::calls::Listing;
 use crate::error::{Error, ErrorLog, Logged, Result, Why};
 use crate::handles::{Handle, Table};
 use crate::inodes::{Detour, Inodes, Link, Place, Want};
-use crate::waits::{Awaited, Waiter, Waiters};
+use crate::waits::{Awaited, Patience, Waiter, Waiters};
 use crate::witness::Witness;
 use crate::write::Draft;
 
@@ -105,14 +105,13 @@ pub(crate) struct Call {
     pub request: u64,
     pub tid: u32,
     pub uid: u32,
-    /// Only a fatal signal may end its waits.
-    pub patient: bool,
+    pub patience: Patience,
     process: OnceLock<Arc<Process>>,
 }
 
 impl Call {
     pub fn new(fs: Arc<Fs>, request: u64, tid: u32, uid: u32) -> Self {
-        Self { fs, request, tid, uid, patient: false, process: OnceLock::new() }
+        Self { fs, request, tid, uid, patience: Patience::None, process: OnceLock::new() }
     }
 
     pub fn process(&self) -> &Arc<Process> {
@@ -147,8 +146,12 @@ impl Call {
             tid: self.tid,
             awaited,
             since: Instant::now(),
-            // Cutting a copy short would fail its file.
-            patient: self.patient || awaited == Awaited::Copy,
+            patience: match (self.patience, awaited) {
+                // Cutting a copy short would fail its file.
+                (Patience::Full, _) | (_, Awaited::Copy) => Patience::Full,
+                (_, Awaited::Cluster | Awaited::Room) => Patience::Brief,
+                (patience, _) => patience,
+            },
             interrupt: Box::new(move || drop(interrupt)),
         };
         self.fs.waiters.waiting.insert(self.request, waiter);

@@ -28,6 +28,8 @@ pub(crate) struct Process {
     status: OnceLock<ExitStatus>,
     threads: Mutex<Vec<u32>>,
     program: Mutex<Option<(Instant, Arc<str>)>>,
+    /// Whether the program that had this name is a `tar`.
+    is_tar: Mutex<Option<(Arc<str>, bool)>>,
     /// The threads that have been sent to look a path up again.
     pub detours: Mutex<Vec<(u32, Detour)>>,
 }
@@ -57,6 +59,17 @@ impl Process {
             Some((at, name)) if at.elapsed() < PROGRAM_KEPT => name.clone(),
             known => known.insert((Instant::now(), os::program(self.pid).into())).1.clone(),
         }
+    }
+
+    /// Whatever it is called.
+    pub async fn is_tar(&self) -> bool {
+        let program = self.program();
+        if let Some((_, is_tar)) = self.is_tar.lock().as_ref().filter(|known| known.0 == program) {
+            return *is_tar;
+        }
+        let is_tar = os::executable::is_tar(self.pid).await;
+        *self.is_tar.lock() = Some((program, is_tar));
+        is_tar
     }
 
     pub fn is_running(&self) -> bool {
@@ -113,8 +126,8 @@ impl Callers {
         let pidfd = os::exit::watch(pid);
         let is_watched = pidfd.is_some();
         let task = task.unwrap_or_else(|| Work::lone(self.totals(""), is_watched));
-        let (status, threads, program, detours) = Default::default();
-        Arc::new(Process { pid, task, pidfd, status, threads, program, detours })
+        let (status, threads, program, is_tar, detours) = Default::default();
+        Arc::new(Process { pid, task, pidfd, status, threads, program, is_tar, detours })
     }
 
     fn admit(self: &Arc<Self>, pid: u32, parent: u32) -> Arc<Process> {

@@ -113,6 +113,10 @@ impl OpenFile {
         Arc::new(Self { link, node_id, content: content.into(), hides_errors: false.into() })
     }
 
+    pub fn reader(&self) -> Option<Arc<Reader>> {
+        if let Content::Reader(reader) = self.content() { Some(reader) } else { None }
+    }
+
     pub fn content(&self) -> Content {
         self.content.read().clone()
     }

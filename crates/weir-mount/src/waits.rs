@@ -8,10 +8,11 @@ use dashmap::DashMap;
 use weir_core::Name;
 
 use crate::os::signals::{self, Pending};
+use crate::os::syscall;
 
 /// The kernel reports only a request's first signal, so later ones have to be looked for.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// A wait for the cluster is usually a round trip, which no program expects to be interrupted.
+/// A round trip, or a wait for a disk, is over by then. No program expects those to be interrupted.
 const BRIEF: Duration = Duration::from_secs(1);
 
 /// What a call is waiting for.
@@ -41,13 +42,25 @@ pub struct Wait {
     pub waited: Duration,
 }
 
+/// How soon a signal that is not fatal may end a wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Patience {
+    None,
+    /// A read of this many bytes. It is brief if the kernel has cut it from a larger one, which an
+    /// interruption would leave short.
+    Read(usize),
+    /// After [`BRIEF`].
+    Brief,
+    /// Never: `close` and page faults cannot be repeated.
+    Full,
+}
+
 pub(crate) struct Waiter {
     pub path: Name,
     pub tid: u32,
     pub awaited: Awaited,
     pub since: Instant,
-    /// Only a fatal signal ends it: `close` and page faults cannot be repeated.
-    pub patient: bool,
+    pub patience: Patience,
     /// Makes the call return `EINTR`, unless it has been answered.
     pub interrupt: Box<dyn FnOnce() + Send + Sync>,
 }
@@ -57,6 +70,20 @@ pub(crate) struct Waiter {
 pub(crate) struct Waiters {
     pub waiting: DashMap<u64, Waiter>,
     signalled: dashmap::DashSet<u64>,
+}
+
+impl Patience {
+    async fn is_over(self, tid: u32, since: Instant) -> bool {
+        match self {
+            Self::None => true,
+            Self::Full => false,
+            _ if since.elapsed() >= BRIEF => true,
+            Self::Brief => false,
+            Self::Read(bytes) => {
+                syscall::read_bytes(tid).await.is_none_or(|all| all <= bytes as u64)
+            }
+        }
+    }
 }
 
 impl Waiters {
@@ -76,13 +103,11 @@ impl Waiters {
 
     /// Acts on the caller's signals. `None` once the request is not waiting.
     async fn look(self: &Arc<Self>, request: u64) -> Option<()> {
-        let (tid, patient) = self.waiting.get(&request).map(|waiter| {
-            let is_brief = waiter.awaited == Awaited::Cluster && waiter.since.elapsed() < BRIEF;
-            (waiter.tid, waiter.patient || is_brief)
-        })?;
+        let waiter = self.waiting.get(&request).map(|it| (it.tid, it.patience, it.since));
+        let (tid, patience, since) = waiter?;
         match signals::pending(tid) {
             Pending::Fatal => _ = self.interrupt(request),
-            signal @ (Pending::Handled | Pending::Stop) if !patient => {
+            signal @ (Pending::Handled | Pending::Stop) if patience.is_over(tid, since).await => {
                 let waiters = self.clone();
                 let (tell, told) = tokio::sync::oneshot::channel::<()>();
                 let interrupt = move |restarts| {
@@ -91,9 +116,11 @@ impl Waiters {
                     drop(tell);
                     was_waiting
                 };
+                let waiters = self.clone();
+                let is_waiting = move || waiters.waiting.contains_key(&request);
                 // A thread of its own, because a tracer's exit is what surely lets go.
                 let tracer = std::thread::Builder::new().name("weir-restart".into());
-                drop(tracer.spawn(move || signals::with_restart(tid, interrupt)));
+                drop(tracer.spawn(move || signals::with_restart(tid, is_waiting, interrupt)));
                 drop(told.await);
             }
             _ => {}

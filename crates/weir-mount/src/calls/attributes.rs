@@ -192,13 +192,16 @@ impl Call {
         let (mut entry, mut safe_bytes) = self.measure(link, id).await?;
         let pipeline = self.fs.node.pipeline();
         let unsettled = entry.generation(id).filter(|found| found.state == State::Growing);
-        let waits = unsettled.and_then(|found| {
+        let is_whole = entry.generation(id).is_none_or(|found| found.state.sum().is_some());
+        let only_asks = !is_whole && self.only_asks();
+        let measures = !is_whole && self.measures().await;
+        let waits = unsettled.filter(|_| !only_asks).and_then(|found| {
             let rule = pipeline.file_rule(&place.path);
             let is_awaiting = rule.is_some_and(|rule| {
                 let streams = |step: &str| found.shape.streamed && rule.streams_to(step);
                 self.is_step(|step| rule.is_reader(step) && !streams(step))
             });
-            (is_awaiting || self.measures()).then(|| rule.and_then(|rule| rule.wait_limit))
+            (is_awaiting || measures).then(|| rule.and_then(|rule| rule.wait_limit))
         });
         if let Some(limit) = waits {
             let settled = async { Ok(await_settled(&self.fs.node, &place, id).await) };
@@ -215,9 +218,11 @@ impl Call {
                     Why::Busy => stale(),
                     why => why.at(&place.path),
                 })?,
-            Some(found @ Generation { state: State::Failed(failure), .. }) => {
+            Some(found @ Generation { state: State::Failed(failure), .. }) if !only_asks => {
                 let failed = || Why::Failed(failure.cause.as_str().into()).at(&place.path);
                 self.size_of_failed(found, safe_bytes, pipeline.file_rule(&place.path))
+                    // `tar` takes a size of 0 on trust, and never comes to the `open` that would fail.
+                    .filter(|&size| size > 0 || !measures)
                     .ok_or_else(failed)?
             }
             Some(found) => size_shown(found, safe_bytes),
@@ -226,6 +231,7 @@ impl Call {
         };
         let process = self.process();
         match entry.generation(id).filter(|found| found.shape.declared_bytes.is_none()) {
+            _ if only_asks => {}
             Some(Generation { state: State::Growing, .. }) => {
                 process.task.prefixes.told(id, size, process.pid, &place.path);
             }
@@ -249,9 +255,7 @@ impl Call {
         let is_writer =
             self.is_step(|step| rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)));
         let is_reader = self.is_step(|step| rule.is_some_and(|rule| rule.is_reader(step)));
-        // `tar` takes a size of 0 on trust, and never comes to the `open` that would fail.
-        let is_trusted = size == 0 && self.measures();
-        (!is_trusted && (is_writer || !is_reader && !is_forgotten)).then_some(size)
+        (is_writer || !is_reader && !is_forgotten).then_some(size)
     }
 
     /// A link's entry, and how much of generation `id` is safe to read. They are taken together,

@@ -15,6 +15,8 @@ const STREAMING_PROGRAMS: &[&str] =
 const STREAMING_LIBRARIES: &[&str] = &["libjava.so", "libperl.", "libruby"];
 /// These go by `stat` on the path, and never poll with it.
 const MEASURING_PROGRAMS: &[&str] = &["tar", "bsdtar", "cpio", "unzip", "wc"];
+/// These call `stat` only on their way to an extended attribute, which never waits or fails.
+const ASKING_PROGRAMS: &[&str] = &["getfattr", "attr", "xattr"];
 /// These look for their input before they open it, and give up if it is missing.
 pub(super) const CHECKING_PROGRAMS: &[&str] = &["cp", "diff", "install", "sort", "tar"];
 /// Needed only where the server cannot see whose code made a call.
@@ -48,7 +50,7 @@ impl Call {
             }
             Site::File(name) if name.starts_with("libgfortran") => Asker::Fortran,
             Site::File(name) if is_streaming(&name) => Asker::Opens(UNKNOWN_SIZE),
-            Site::Unknown if !self.measures() && !SIZING_PROGRAMS.contains(&&*program) => {
+            Site::Unknown if !SIZING_PROGRAMS.contains(&&*program) && !self.measures().await => {
                 Asker::Opens(UNKNOWN_SIZE)
             }
             _ => Asker::WantsSize,
@@ -56,7 +58,12 @@ impl Call {
     }
 
     /// Whether the caller's `stat` of an unfinished file must wait for the commit.
-    pub(super) fn measures(&self) -> bool {
-        MEASURING_PROGRAMS.contains(&&*self.process().program())
+    pub(super) async fn measures(&self) -> bool {
+        let process = self.process();
+        MEASURING_PROGRAMS.contains(&&*process.program()) || process.is_tar().await
+    }
+
+    pub(super) fn only_asks(&self) -> bool {
+        ASKING_PROGRAMS.contains(&&*self.process().program())
     }
 }

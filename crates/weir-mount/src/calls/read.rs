@@ -14,7 +14,7 @@ use crate::error::{Result, Why};
 use crate::handles::{Content, Handle, Pace, Reader};
 use crate::inodes::Inode;
 use crate::prefixes::Reach;
-use crate::waits::{Awaited, Waiter};
+use crate::waits::{Awaited, Patience, Waiter};
 
 /// How long another thread may take to pass an answer on to the kernel.
 const ANSWER_LAG: Duration = Duration::from_secs(1);
@@ -30,6 +30,15 @@ pub(crate) struct ReadRequest {
 }
 
 impl ReadRequest {
+    /// The bytes of a committed file are only on their way, as from a disk.
+    pub fn patience(self, reader: Option<&Reader>) -> Patience {
+        match reader.and_then(Reader::try_size) {
+            _ if self.for_cache => Patience::Full,
+            Some(_) => Patience::Brief,
+            None => Patience::Read(self.len),
+        }
+    }
+
     fn may_be_short(self, reader: &Reader) -> bool {
         reader.pace == Pace::Short && !self.for_cache
     }
@@ -148,7 +157,8 @@ impl Fs {
             }
         });
         let (path, awaited, since) = (handle.file.link.path(), Awaited::Bytes, Instant::now());
-        let waiter = Waiter { path, tid, awaited, since, patient: read.for_cache, interrupt };
+        let patience = read.patience(Some(reader));
+        let waiter = Waiter { path, tid, awaited, since, patience, interrupt };
         if let (Some(_), waiters) = &mut *pending.lock() {
             *waiters = Some(self.waiters.clone());
             self.waiters.waiting.insert(request, waiter);

@@ -18,6 +18,7 @@ pub(crate) struct Changes {
     pub uid: Option<u32>,
     pub gid: Option<u32>,
     pub meta: MetaChange,
+    pub drops_set_ids: bool,
 }
 
 impl Call {
@@ -34,6 +35,11 @@ impl Call {
         if is_given_away && self.uid != 0 {
             let path = inode.link().map(|link| link.path()).unwrap_or_default();
             return Err(Why::Unsupported("owners other than the mount's").at(&path));
+        }
+        if let Inode::File(node) = &*inode
+            && changes.drops_set_ids
+        {
+            self.drop_set_ids(&node.link).await?;
         }
         let mut meta = changes.meta;
         let mut resized = None;
@@ -59,6 +65,20 @@ impl Call {
             }
             _ => self.getattr(node_id, false).await,
         }
+    }
+
+    /// A file that an ordinary user changes stops being set-user-ID. The kernel leaves this to a
+    /// server that spares it a question before every write.
+    pub async fn drop_set_ids(&self, link: &Link) -> Result<()> {
+        let mode = link.last_entry().meta.mode;
+        // Without the group's `x`, its bit does not mean set-group-ID.
+        let kept = mode & !if mode & 0o010 == 0 { 0o4000 } else { 0o6000 };
+        if kept == mode {
+            return Ok(());
+        }
+        let change =
+            MetaChange { mode: Some(kept), atime_ns: None, mtime_ns: None, ctime_ns: now_ns() };
+        self.set_meta(link, change).await
     }
 
     async fn set_meta(&self, link: &Link, change: MetaChange) -> Result<()> {

@@ -21,7 +21,7 @@ use crate::call::{Call, now_ns};
 use crate::calls::{Access, Changes, Found, ReadRequest, WriteRequest};
 use crate::error::{Error, Result};
 use crate::locks::Lock;
-use crate::waits::Awaited;
+use crate::waits::{Awaited, Patience};
 
 /// Runs `$body` with `$call` bound to the request.
 macro_rules! serve {
@@ -112,8 +112,8 @@ impl Filesystem for Edge {
     }
 
     fn setattr(
-        &self, request: &Request, ino: INodeNo, set: SetAttr, fh: Option<FileHandle>, _: bool,
-        reply: ReplyAttr,
+        &self, request: &Request, ino: INodeNo, set: SetAttr, fh: Option<FileHandle>,
+        drops_set_ids: bool, reply: ReplyAttr,
     ) {
         let meta = MetaChange {
             mode: set.mode.map(|mode| mode.bits()),
@@ -121,7 +121,7 @@ impl Filesystem for Edge {
             mtime_ns: set.mtime.map(nanoseconds),
             ctime_ns: now_ns(),
         };
-        let changes = Changes { size: set.size, uid: set.uid, gid: set.gid, meta };
+        let changes = Changes { size: set.size, uid: set.uid, gid: set.gid, meta, drops_set_ids };
         serve!(self, request, |call| {
             let changed = call.setattr(ino.0, fh.map(|fh| fh.0), changes).await;
             call.answer(reply, changed, |reply, changed| {
@@ -188,9 +188,18 @@ impl Filesystem for Edge {
         });
     }
 
-    fn open(&self, request: &Request, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(
+        &self, request: &Request, ino: INodeNo, flags: OpenFlags, drops_set_ids: bool,
+        reply: ReplyOpen,
+    ) {
         serve!(self, request, |call| {
             let opened = call.open(ino.0, Access(flags.0)).await;
+            if let Some(opened) = opened.as_ref().ok().filter(|_| drops_set_ids)
+                && let Ok(handle) = call.fs.handles.get(opened.handle)
+            {
+                // The file is empty, and its first write tries again.
+                drop(call.drop_set_ids(&handle.file.link).await);
+            }
             call.answer(reply, opened, |reply, opened| {
                 reply.opened(FileHandle(opened.handle), open_flags(&opened));
             });
@@ -227,7 +236,7 @@ impl Filesystem for Edge {
             });
         }
         serve!(self, request, |mut call| {
-            call.patient = read.for_cache;
+            call.patience = read.patience(handle.file.reader().as_deref());
             call.answer(reply, call.read(&handle, read).await, |reply, bytes| reply.data(&bytes));
         });
     }
@@ -241,13 +250,25 @@ impl Filesystem for Edge {
         // The kernel's idea of where the file ends may be out of date.
         let offset = (from_cache || !Access(flags.0).appends()).then_some(offset);
         let (write, len) = (WriteRequest { offset, from_cache }, bytes.len() as u32);
-        if self.0.try_write(request.pid(), &handle, write, bytes) {
+        // The kernel leaves `O_SYNC` and `O_DSYNC` to the server.
+        let syncs = flags.0 & libc::O_DSYNC != 0;
+        if !syncs && self.0.try_write(request.pid(), &handle, write, bytes) {
             return reply.written(len);
         }
         let bytes = bytes.to_vec();
         serve!(self, request, |mut call| {
-            call.patient = from_cache;
-            let written = call.write(&handle, write, &bytes).await;
+            call.patience = if from_cache { Patience::Full } else { Patience::None };
+            let mut written = Ok(());
+            if how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
+                written = call.drop_set_ids(&handle.file.link).await;
+            }
+            if written.is_ok() {
+                written = call.write(&handle, write, &bytes).await;
+            }
+            if written.is_ok() && syncs {
+                call.patience = Patience::Full;
+                written = call.fsync(&handle).await;
+            }
             call.answer(reply, written, |reply, ()| reply.written(len));
         });
     }
@@ -271,7 +292,7 @@ impl Filesystem for Edge {
     ) {
         let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         serve!(self, request, |mut call| {
-            call.patient = true;
+            call.patience = Patience::Full;
             call.done(reply, call.flush(&handle, owner.0).await);
         });
     }
@@ -279,7 +300,7 @@ impl Filesystem for Edge {
     fn fsync(&self, request: &Request, _: INodeNo, fh: FileHandle, _: bool, reply: ReplyEmpty) {
         let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         serve!(self, request, |mut call| {
-            call.patient = true;
+            call.patience = Patience::Full;
             call.done(reply, call.fsync(&handle).await);
         });
     }

@@ -1,5 +1,6 @@
 //! What Linux can tell about the process behind a request. All of this crate's `unsafe` is here.
 
+pub mod executable;
 pub mod exit;
 pub mod signals;
 pub mod site;

@@ -54,7 +54,11 @@ pub fn pending(tid: u32) -> Pending {
 /// end the call if it is. It says whether the call was still waiting. This blocks until the call
 /// has ended.
 #[cfg(target_arch = "x86_64")]
-pub fn with_restart(tid: u32, interrupt: impl FnOnce(bool) -> bool) {
+pub fn with_restart(
+    tid: u32,
+    is_waiting: impl FnOnce() -> bool,
+    interrupt: impl FnOnce(bool) -> bool,
+) {
     const CALL_REGISTER: usize = libc::ORIG_RAX as usize * size_of::<usize>();
     const ERESTARTSYS: libc::c_long = 512;
     const RESULT_REGISTER: usize = libc::RAX as usize * size_of::<usize>();
@@ -65,6 +69,10 @@ pub fn with_restart(tid: u32, interrupt: impl FnOnce(bool) -> bool) {
     let may_trace = trace(libc::PTRACE_SEIZE, 0, 0) == 0;
     if !may_trace {
         interrupt(false);
+        return;
+    }
+    // Stopping a thread that has gone on would interrupt its next call. This thread's exit lets go.
+    if !is_waiting() {
         return;
     }
     trace(libc::PTRACE_INTERRUPT, 0, 0);
@@ -94,6 +102,6 @@ pub fn with_restart(tid: u32, interrupt: impl FnOnce(bool) -> bool) {
 
 /// Other architectures decide on a restart before a tracer can step in.
 #[cfg(not(target_arch = "x86_64"))]
-pub fn with_restart(_tid: u32, interrupt: impl FnOnce(bool) -> bool) {
+pub fn with_restart(_tid: u32, _: impl FnOnce() -> bool, interrupt: impl FnOnce(bool) -> bool) {
     interrupt(false);
 }

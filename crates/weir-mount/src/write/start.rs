@@ -72,9 +72,6 @@ impl Call {
             None => None,
         };
         self.serving(path).await?;
-        if let Some((reading, _)) = &source {
-            reading.ready().await;
-        }
         let rank = self.process().task.rank;
         let name = place.name.clone();
         let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank).await;

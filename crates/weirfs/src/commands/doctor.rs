@@ -92,6 +92,19 @@ fn check_fuse(findings: &mut Findings) {
         let found = if works { "through fusermount3" } else { "fusermount3 is missing" };
         findings.require(works, "mounting without root", found, "install the fuse3 package");
     }
+    let limit = request_limit(|name| fs::read_to_string(format!("/proc/sys/fs/fuse/{name}")).ok());
+    let found = limit.as_deref().unwrap_or("none");
+    let fix =
+        "set it to 0: the kernel ends the whole mount when one call has waited that many seconds";
+    findings.advise(limit.is_none(), "time limit on FUSE calls", found, fix);
+}
+
+/// The setting, if any, by which the kernel limits how long a reader may wait for its writer.
+fn request_limit(read: impl Fn(&str) -> Option<String>) -> Option<String> {
+    ["default_request_timeout", "max_request_timeout"].into_iter().find_map(|name| {
+        let seconds = read(name)?.trim().parse::<u32>().ok().filter(|&seconds| seconds > 0)?;
+        Some(format!("fs.fuse.{name} = {seconds}"))
+    })
 }
 
 fn check_kernel(findings: &mut Findings) -> Result<()> {
@@ -268,4 +281,17 @@ async fn time_peer(client: &Client, node: &NodeSpec) -> Result<(Duration, f64)> 
         next_frame::<ByteBuf>(&mut conn).await?;
     }
     Ok((greeting, probe_speed(start)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn either_of_the_kernels_time_limits_is_found() {
+        assert_eq!(request_limit(|_| None), None);
+        assert_eq!(request_limit(|_| Some("0\n".into())), None);
+        let read = |name: &str| Some(if name.starts_with("max") { "60\n" } else { "0\n" }.into());
+        assert_eq!(request_limit(read).unwrap(), "fs.fuse.max_request_timeout = 60");
+    }
 }

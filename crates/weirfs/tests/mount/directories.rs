@@ -90,3 +90,20 @@ fn a_streamed_listing_that_lags_keeps_a_member_that_is_being_written_again() {
     assert_eq!(reader.succeeds(), "open\nx y z\n");
     finish(writer);
 }
+
+#[test]
+fn a_fired_directory_takes_no_link_or_folder_that_its_readers_would_have_listed() {
+    let cluster = start();
+    let early = "mkdir -p sets/a batch/early; ln -s x sets/a/early.dat; touch sets/a/{1,2}.dat";
+    cluster.task(0, "once", early).succeeds();
+    cluster.task(1, "r", "ls sets/a batch").succeeds();
+    for late in [
+        "ln -s 1.dat sets/a/late.dat",
+        "ln -s 1.dat sets/a/late; mv sets/a/late sets/a/late.dat",
+        "mkdir batch/late",
+        "mkdir batch/.late; mv batch/.late batch/late",
+    ] {
+        cluster.task(2, "w", late).fails_with("Operation not permitted");
+    }
+    cluster.task(2, "w", "mkdir -p batch/early/more sets/a/uncounted.dat").succeeds();
+}

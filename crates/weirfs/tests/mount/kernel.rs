@@ -258,3 +258,31 @@ fn a_stalled_write_that_a_signal_interrupts_fails_nothing() {
     assert_eq!(cluster.task(0, "w", &python(code)).succeeds(), "True\n");
     assert_eq!(cluster.task(1, "r", "cat a.whole").succeeds(), "\0\0\0");
 }
+
+#[test]
+fn a_synchronous_write_returns_only_once_a_second_node_has_it() {
+    let cluster = start();
+    let code = r#"
+        fd = os.open("a", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
+        os.write(fd, b"a"); print("up")
+        sys.stdin.readline()
+        os.write(fd, b"b"); print("written")"#;
+    let mut writer = cluster.task(0, "w", &python(code));
+    writer.wait_for_output("up");
+    (1..3).for_each(|node| cluster.pause(node));
+    writer.send_line("");
+    writer.assert_blocked();
+    let printed = writer.stdout();
+    (1..3).for_each(|node| cluster.resume(node));
+    assert_eq!([printed, writer.succeeds()], ["up\n", "up\nwritten\n"]);
+}
+
+#[test]
+fn a_file_that_an_unprivileged_program_changes_stops_being_set_user_id() {
+    let cluster = start();
+    let line = r#"((UID)) || plain="setpriv --bounding-set=-fsetid"
+        for change in 'echo b >> a' ': > a' 'truncate -s 1 a'; do
+            echo a > a; chmod 6755 a; $plain bash -c "$change"; stat -c %a a
+        done"#;
+    assert_eq!(cluster.shell(0, line).succeeds(), "755\n".repeat(3));
+}

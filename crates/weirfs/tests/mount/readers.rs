@@ -229,3 +229,13 @@ fn a_failed_file_never_passes_for_an_empty_one() {
         cluster.shell(1, &format!("ls -l; cp /bin/true {path}; cmp /bin/true {path}")).succeeds();
     }
 }
+
+#[test]
+fn getfattr_answers_a_reader_that_does_not_stream() {
+    let cluster = start();
+    let ask = || cluster.task(1, "r", "getfattr --only-values -n user.weir.state a.whole");
+    let writer = half_written(&cluster, 0, "a.whole");
+    assert_eq!(ask().succeeds(), "growing");
+    kill(writer);
+    assert_eq!(ask().succeeds(), "failed");
+}

@@ -121,3 +121,30 @@ fn wait_limit_holds_for_a_program_with_a_timer() {
     assert_eq!(cluster.task(1, "r", &python(waits)).succeeds(), "ETIMEDOUT\n".repeat(4));
     finish(writer);
 }
+
+/// The kernel splits these reads, and returns the earlier pieces if a later one is interrupted.
+#[test]
+fn a_timer_does_not_cut_reads_short_while_their_bytes_keep_coming() {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_weir"), PIPELINE).nodes(4).start();
+    let reads = r#"
+        import ctypes
+        libc, buffer = ctypes.CDLL(None), ctypes.create_string_buffer(8 << 20)
+        fd = os.open("a.stream", os.O_RDONLY | os.O_DIRECT)
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+        print("up")
+        print({libc.read(fd, buffer, 8 << 20) for _ in range(4)})
+        signal.setitimer(signal.ITIMER_REAL, 0)"#;
+    let writes = r#"
+        fd = os.open("a.stream", os.O_WRONLY | os.O_CREAT)
+        sys.stdin.readline()
+        for _ in range(64): os.write(fd, bytes(1 << 19)); time.sleep(0.01)"#;
+    let writer = cluster.task(0, "w", &python(writes));
+    let mut follower = cluster.task(1, "r", &python(reads));
+    follower.wait_for_output("up");
+    finish(writer);
+    assert_eq!(follower.succeeds(), "up\n{8388608}\n");
+    for node in 2..4 {
+        assert_eq!(cluster.task(node, "r", &python(reads)).succeeds(), "up\n{8388608}\n");
+    }
+}

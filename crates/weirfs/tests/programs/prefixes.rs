@@ -128,3 +128,17 @@ fn a_program_under_another_name_is_not_misled() {
     finish(writer, "world");
     assert_eq!(readers.map(Running::succeeds), ["\n10\n", "\nrld", "\nhelloworld"]);
 }
+
+#[test]
+fn tar_under_another_name_does_not_take_an_unfinished_file_for_empty() {
+    let cluster = crate::cluster(PIPELINE).start();
+    let mut writer = cluster.task(0, "w", "exec 3> a.in; echo; read -r; printf late >&3");
+    writer.wait_for_output("\n");
+    let line = "cp $(type -P tar) $SCRATCH/pack; echo; $SCRATCH/pack c a.in | tar xO";
+    let mut reader = cluster.task(1, "r", line);
+    reader.wait_for_output("\n");
+    reader.assert_blocked();
+    writer.send_line("");
+    writer.succeeds();
+    assert_eq!(reader.succeeds(), "\nlate");
+}
