@@ -9,6 +9,7 @@
 #SBATCH --nodes=3
 #SBATCH --ntasks-per-node=3
 #SBATCH --time=10
+#SBATCH --no-kill
 set -euo pipefail
 
 tasks=$SLURM_JOB_NUM_NODES

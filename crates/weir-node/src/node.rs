@@ -245,14 +245,9 @@ pub fn discard(data_dir: &Path) -> io::Result<()> {
     };
     unless_gone(File::open(data_dir).and_then(|dir| {
         // Another that is discarding lets go in a moment. A server does not.
-        for _ in 0..100 {
-            if dir.try_lock().is_ok() {
-                let remove = |name| unless_gone(std::fs::remove_dir_all(data_dir.join(name)));
-                return [CATALOG_DIR, SPILL_DIR].into_iter().try_for_each(remove);
-            }
-            std::thread::sleep(Duration::from_millis(20));
-        }
-        Err(io::Error::new(io::ErrorKind::ResourceBusy, "a server is using it"))
+        try_lock(&dir, 100)?;
+        let remove = |name| unless_gone(std::fs::remove_dir_all(data_dir.join(name)));
+        [CATALOG_DIR, SPILL_DIR].into_iter().try_for_each(remove)
     }))
 }
 
@@ -263,9 +258,20 @@ fn lock(data_dir: &Path) -> io::Result<File> {
     }
     let dir = File::open(data_dir)?;
     dir.sync_all()?;
+    try_lock(&dir, 0).map(|()| dir)
+}
+
+/// Tries again this many times, 20 ms apart.
+fn try_lock(dir: &File, retries: u32) -> io::Result<()> {
     match dir.try_lock() {
-        Ok(()) => Ok(dir),
-        Err(TryLockError::WouldBlock) => Err(io::Error::other("another server is using it")),
+        Ok(()) => Ok(()),
+        Err(TryLockError::WouldBlock) if retries > 0 => {
+            std::thread::sleep(Duration::from_millis(20));
+            try_lock(dir, retries - 1)
+        }
+        Err(TryLockError::WouldBlock) => {
+            Err(io::Error::new(io::ErrorKind::ResourceBusy, "another server is using it"))
+        }
         Err(TryLockError::Error(cause)) => Err(cause),
     }
 }

@@ -58,20 +58,20 @@ pub fn wipe(data_dir: &Path) -> Result<()> {
 /// could otherwise win an election in the cluster that is founded next.
 pub fn condemn(cluster_dir: &Path, node: &NodeSpec) -> Result<()> {
     let path = sentence_path(cluster_dir, node);
-    write_durably(&path, fastrand::u64(..).to_string().as_bytes())
+    folder::write(&path, &fastrand::u64(..).to_string())
         .with_context(|| format!("cannot leave word for {} in {}", node.name, text::path(&path)))
 }
 
 /// Empties a node's `data_dir`, once for each time that it was condemned. The caller holds its lock.
 pub fn serve_sentence(cluster_dir: &Path, node: &NodeSpec) -> Result<()> {
     let served = node.data_dir.join(SERVED_NAME);
-    let sentence = match std::fs::read(sentence_path(cluster_dir, node)) {
+    let sentence = match std::fs::read_to_string(sentence_path(cluster_dir, node)) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
         sentence => sentence?,
     };
-    if std::fs::read(&served).ok().as_ref() != Some(&sentence) {
+    if std::fs::read_to_string(&served).ok().as_ref() != Some(&sentence) {
         weir_node::discard(&node.data_dir)?;
-        write_durably(&served, &sentence)?;
+        folder::write(&served, &sentence)?;
     }
     Ok(())
 }
@@ -83,10 +83,4 @@ fn sentence_path(cluster_dir: &Path, node: &NodeSpec) -> PathBuf {
 /// The file in the cluster's folder that condemns `node`.
 pub fn sentence_name(node: &NodeSpec) -> String {
     format!("discarded-{}", node.id.0)
-}
-
-fn write_durably(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
-    std::fs::write(path, bytes)?;
-    File::open(path)?.sync_all()?;
-    File::open(path.with_file_name("."))?.sync_all()
 }

@@ -292,7 +292,7 @@ pub fn write(path: &Path, content: &str) -> Result<()> {
         file.write_all(content.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(path)?;
-        anyhow::Ok(())
+        anyhow::Ok(File::open(path.with_file_name("."))?.sync_all()?)
     };
     write().with_context(|| format!("cannot write {}", text::path(path)))
 }

@@ -23,7 +23,8 @@ use crate::tasks::Tasks;
 
 /// The largest message is a shard's snapshot.
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
-/// A queue that is longer than this when a message comes is dropped. The core sends again.
+/// A queue that is longer than this when a message comes is dropped. The core sends again. Its
+/// largest message does not count, or a snapshot would be dropped for whatever follows it.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// Buffers that a burst has grown past this are freed.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
@@ -44,10 +45,40 @@ pub(crate) struct Links {
 /// On the wire: the sender's address, any number of `Some(message)`, and `None` for a goodbye.
 #[derive(Default)]
 struct Link {
-    queue: Mutex<Vec<u8>>,
+    queue: Mutex<Queue>,
     queued: Notify,
     /// The peer has called, or a call from it has broken, so it is worth dialling now.
     news: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    frames: Vec<u8>,
+    largest_bytes: usize,
+}
+
+impl Queue {
+    /// False if anything was dropped.
+    fn push(&mut self, encode: impl FnOnce(&mut Vec<u8>) -> io::Result<()>) -> bool {
+        let is_over = self.frames.len() - self.largest_bytes > MAX_QUEUED_BYTES;
+        if is_over {
+            *self = Self::default();
+        }
+        let before = self.frames.len();
+        let encoded = encode(&mut self.frames);
+        self.largest_bytes = self.largest_bytes.max(self.frames.len() - before);
+        !is_over && encoded.is_ok()
+    }
+
+    /// Gives its frames for an empty buffer.
+    fn swap(&mut self, empty: &mut Vec<u8>) {
+        std::mem::swap(empty, &mut self.frames);
+        self.largest_bytes = 0;
+    }
+
+    fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
 }
 
 impl Link {
@@ -69,15 +100,9 @@ impl Links {
 
     pub fn send(self: &Arc<Self>, to: NodeId, message: &Message) {
         let is_lost = self.with_link(to, |link| {
-            let mut queue = link.queue.lock();
-            let is_over = queue.len() > MAX_QUEUED_BYTES;
-            if is_over {
-                *queue = Vec::new();
-            }
-            let encoded = encode_frame(&mut queue, &Some(message));
-            drop(queue);
+            let is_queued = link.queue.lock().push(|frames| encode_frame(frames, &Some(message)));
             link.queued.notify_one();
-            is_over || encoded.is_err()
+            !is_queued
         });
         if is_lost {
             tracing::warn!("dropped catalog messages that node {} is too slow to take", to.0);
@@ -190,7 +215,7 @@ impl Links {
         let mut last_used = Instant::now();
         let mut idle = std::pin::pin!(tokio::time::sleep(IDLE_LIMIT));
         loop {
-            std::mem::swap(&mut sending, &mut link.queue.lock());
+            link.queue.lock().swap(&mut sending);
             if !sending.is_empty() {
                 conn.write_all(&sending).await?;
                 conn.flush().await?;

@@ -82,3 +82,12 @@ async fn nonsense_or_an_absurd_length_closes_only_that_connection() {
         rig.calls_to_peer.recv().await.unwrap();
     }
 }
+
+#[test]
+fn a_snapshot_is_not_dropped_for_the_message_behind_it_but_a_backlog_is() {
+    let (snapshot, mut queue) = ("s".repeat(MAX_QUEUED_BYTES + 1), Queue::default());
+    let mut push = |text: &str| queue.push(|frames| encode_frame(frames, text));
+    assert!(push(&snapshot) && push("heartbeat") && push(&snapshot));
+    assert!(!push("heartbeat"));
+    assert!(queue.frames.len() < 100);
+}

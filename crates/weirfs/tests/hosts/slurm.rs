@@ -138,3 +138,16 @@ fn a_host_of_the_job_that_fails_is_named() {
     );
     assert_leaves_nothing(&site, &job);
 }
+
+/// `srun` takes options from its environment, and a script may set them for its own steps.
+#[test]
+fn the_servers_step_ignores_what_a_script_has_set_for_its_own() {
+    let site = Site::new(3).with_slurm();
+    let script =
+        "export SRUN_CPUS_PER_TASK=1 SLURM_EXACT=1 SLURM_EXCLUSIVE=user SLURM_HINT=nomultithread
+         export SLURM_STDINMODE=none SLURM_STDOUTMODE=none SLURM_STDERRMODE=none
+         weir up --memory 64MiB; weir down --discard; echo ready";
+    let job = submit(&site, "--nodes 3", script);
+    assert_says(&wait_until_ready(&site, &job), &["3 nodes up"]);
+    assert_leaves_nothing(&site, &job);
+}

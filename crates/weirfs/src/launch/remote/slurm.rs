@@ -33,6 +33,28 @@ const STEP_OPTIONS: [&str; 12] = [
     "--chdir=/",
 ];
 
+/// `srun` takes options from these too. A script sets them for its own steps.
+const OTHERS_OPTIONS: [&str; 18] = [
+    "SLURM_CPUS_PER_TASK",
+    "SLURM_DISTRIBUTION",
+    "SLURM_EXACT",
+    "SLURM_EXCLUSIVE",
+    "SLURM_HINT",
+    "SLURM_NTASKS_PER_CORE",
+    "SLURM_NTASKS_PER_GPU",
+    "SLURM_NTASKS_PER_SOCKET",
+    "SLURM_STDERRMODE",
+    "SLURM_STDINMODE",
+    "SLURM_STDOUTMODE",
+    "SLURM_TIMELIMIT",
+    "SLURM_TRES_PER_TASK",
+    "SRUN_CONTAINER",
+    "SRUN_CPUS_PER_TASK",
+    "SRUN_ERROR",
+    "SRUN_INPUT",
+    "SRUN_OUTPUT",
+];
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Job {
@@ -71,6 +93,7 @@ impl Job {
         input.write_all(&order.to_line(None)?)?;
         input.rewind()?;
         let mut srun = Command::new("srun");
+        OTHERS_OPTIONS.iter().for_each(|variable| _ = srun.env_remove(variable));
         srun.args(STEP_OPTIONS).arg(format!("--jobid={}", self.id));
         srun.args(["--nodes", "--ntasks"].map(|option| format!("{option}={}", hosts.len())));
         srun.arg("--nodelist").arg(Vec::from_iter(hosts.iter().map(String::as_str)).join(","));
