@@ -6,6 +6,7 @@ mod dial;
 mod frame;
 mod greeting;
 mod listen;
+mod records;
 mod secret;
 mod tls;
 
@@ -14,3 +15,4 @@ pub use conn::{Conn, Lane};
 pub use dial::{DialError, Net};
 pub use frame::{encode_frame, read_frame, write_frame};
 pub use listen::Listener;
+pub use records::{Opener, Sealer};
