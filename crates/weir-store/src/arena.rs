@@ -1,4 +1,4 @@
-//! The memory that holds files' bytes. All of the crate's `unsafe` is here.
+//! The memory that holds files' bytes. The crate's `unsafe` is here, but for one copying loop.
 //!
 //! The free list hands each range of the mapping to one [`Block`]. A block is divided among
 //! [`Blank`]s and [`Span`]s, which never overlap because neither can be cloned. A blank is being

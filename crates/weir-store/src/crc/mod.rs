@@ -3,6 +3,9 @@
 //! A checksum is a polynomial over GF(2), and appending a byte multiplies it by x^8. The library's
 //! own `combine` builds matrices on each call, which is too slow to do for every write.
 
+#[cfg(target_arch = "x86_64")]
+mod streaming;
+
 const POLYNOMIAL: u32 = 0x82f6_3b78;
 
 /// x^(8 * 2^i), for appending 2^i bytes.
@@ -40,8 +43,23 @@ pub(crate) fn shift(mut crc: u32, mut bytes: u64) -> u32 {
     crc
 }
 
-/// Copies in strides that are checksummed while they are still in the cache.
+/// Returns the checksum of the copy.
 pub(crate) fn copy_with_crc(to: &mut [u8], from: &[u8]) -> u32 {
+    // A shorter run is likely to be sent or read by this very thread, from its cache.
+    #[cfg(target_arch = "x86_64")]
+    if from.len() >= 128 << 10
+        && let Some((middle, sum)) = streaming::copy_rows(to, from)
+    {
+        let head = copy_in_strides(&mut to[..middle.start], &from[..middle.start]);
+        let tail = copy_in_strides(&mut to[middle.end..], &from[middle.end..]);
+        let sum = crc_join(head, sum, middle.len() as u64);
+        return crc_join(sum, tail, (from.len() - middle.end) as u64);
+    }
+    copy_in_strides(to, from)
+}
+
+/// Each stride is checksummed while it is still in the cache.
+fn copy_in_strides(to: &mut [u8], from: &[u8]) -> u32 {
     const STRIDE_BYTES: usize = 64 << 10;
     to.chunks_mut(STRIDE_BYTES).zip(from.chunks(STRIDE_BYTES)).fold(0, |sum, (to, from)| {
         to.copy_from_slice(from);
@@ -73,6 +91,17 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn long_copies_are_right_at_any_alignment(
+            len in 100_000..600_000usize, from_skip in 0..300usize, to_skip in 0..300usize, seed: u32,
+        ) {
+            let noise = |at: usize| ((at as u32 ^ seed).wrapping_mul(0x9e37_79b9) >> 24) as u8;
+            let (from, mut to) = (Vec::from_iter((0..from_skip + len).map(noise)), vec![1; len + 600]);
+            let from = &from[from_skip..];
+            prop_assert_eq!(copy_with_crc(&mut to[to_skip..][..len], from), crc(from));
+            prop_assert!(to == [&[1; 600][..to_skip], from, &[1; 600][to_skip..]].concat());
+        }
+
         #[test]
         fn parts_add_up(left: Vec<u8>, right: Vec<u8>, zeros in 0..200_000usize) {
             let joined = crc_join(crc(&left), crc(&right), right.len() as u64);
