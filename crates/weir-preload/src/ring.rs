@@ -15,7 +15,7 @@ use crate::{Address, sys};
 
 pub const HEADER_BYTES: usize = 4096;
 /// The `ioctl` that takes an [`Order`] and fills in its ring. A new layout takes a new number.
-pub const LEND: u32 = 3 << 30 | (size_of::<Order>() as u32) << 16 | (b'w' as u32) << 8 | 0xe1;
+pub const LEND: u32 = 3 << 30 | (size_of::<Order>() as u32) << 16 | (b'w' as u32) << 8 | 0xe2;
 const CLOSED: u64 = 1 << 63;
 
 /// Asks for a ring on an open file.
@@ -100,6 +100,8 @@ pub struct Header {
     pub capacity: AtomicU64,
     /// Not 0 if a read may return fewer bytes than it asked for.
     pub short_reads: AtomicU32,
+    /// The server's thread. The kernel changes it if that dies, before the mount goes.
+    pub(crate) tender: AtomicU32,
 }
 
 impl Header {
@@ -107,6 +109,12 @@ impl Header {
     pub fn position(&self) -> (u64, bool) {
         let word = self.position.0.load(SeqCst);
         (word & !CLOSED, word & CLOSED != 0)
+    }
+
+    /// Whether the server is alive, so that a `close` of the file would have closed the ring.
+    pub fn is_tended(&self) -> bool {
+        const OWNER_DIED: u32 = 1 << 30;
+        (1..OWNER_DIED).contains(&self.tender.load(SeqCst))
     }
 
     /// Makes a call count. False if the ring has been closed.

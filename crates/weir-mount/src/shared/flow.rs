@@ -22,7 +22,8 @@ const RENEW_EVERY: Duration = Duration::from_millis(40);
 /// A ring that has not moved for this long is taken back.
 pub(super) const IDLE_LIMIT: Duration = Duration::from_millis(500);
 
-const MAX_BATCH_BYTES: u64 = 256 << 10;
+/// One of the store's pieces. Each batch costs a wake-up or two.
+const MAX_BATCH_BYTES: u64 = 512 << 10;
 
 /// Far below where arithmetic on offsets could overflow.
 pub(super) const MAX_OFFSET: u64 = 1 << 60;

@@ -130,8 +130,8 @@ fn serve(fs: &Fs, memory: &Memory, loan: Loan) {
         }
         drop(rings);
         match job {
-            Some(Job::Out(outlet)) => outlet.run(fs),
-            Some(Job::In(mut inlet)) => match inlet.run(fs) {
+            Some(Job::Out(outlet)) => memory.tend(|| outlet.run(fs)),
+            Some(Job::In(mut inlet)) => match memory.tend(|| inlet.run(fs)) {
                 rest if rest.is_empty() => inlet.finish(),
                 rest => break Some((inlet, rest)),
             },

@@ -12,13 +12,17 @@ mod slots;
 mod transfer;
 
 use core::ffi::CStr;
-use core::sync::atomic::AtomicU64;
+use core::ptr::null_mut;
 use core::sync::atomic::Ordering::Relaxed;
+use core::sync::atomic::{AtomicPtr, AtomicU8, AtomicU64};
 
 use crate::{DEVICE_VARIABLE, sys};
 
 /// The mount's device, or 0 while the library is off.
 static DEVICE: AtomicU64 = AtomicU64::new(0);
+
+/// glibc's flag, which it has had since 2.32.
+static SINGLE_THREADED: AtomicPtr<AtomicU8> = AtomicPtr::new(null_mut());
 
 #[cfg(preloaded)]
 #[used]
@@ -28,6 +32,9 @@ static START: extern "C" fn() = start;
 /// Runs when the library is loaded, and makes no system call.
 extern "C" fn start() {
     calls::find_originals();
+    // SAFETY: the name is a C string.
+    let flag = unsafe { sys::dlsym(null_mut(), c"__libc_single_threaded".as_ptr()) };
+    SINGLE_THREADED.store(flag.cast(), Relaxed);
     let parse = |text: &[u8]| {
         let mut numbers = text.split(|&byte| byte == b':').map(|digits| {
             digits.iter().fold(0u32, |sum, digit| sum.wrapping_mul(10) + u32::from(digit & 0xf))
@@ -45,6 +52,11 @@ fn variable(name: &CStr) -> Option<&'static [u8]> {
 
 fn device() -> Option<u64> {
     Some(DEVICE.load(Relaxed)).filter(|&device| device != 0)
+}
+
+fn has_one_thread() -> bool {
+    // SAFETY: if there is a flag, it is a byte that lasts as long as the process.
+    unsafe { SINGLE_THREADED.load(Relaxed).as_ref() }.is_some_and(|flag| flag.load(Relaxed) != 0)
 }
 
 fn turn_off() {

@@ -74,7 +74,7 @@ impl Transfer {
             Ok(len) => len,
             Err(errno) => return (errno == sys::EINTR).then_some(Outcome::Interrupted),
         };
-        if sys::coarse_ns() > ring.header.valid_until_ns.load(Relaxed) || !kernel::is_marked(fd) {
+        if sys::coarse_ns() > ring.header.valid_until_ns.load(Relaxed) || !self.is_same_file(ring) {
             return None;
         }
         if self.stream.writes {
@@ -93,6 +93,14 @@ impl Transfer {
         ring.header.advance(position, position + len as u64).then_some(Outcome::Done(len))
     }
 
+    /// Whether the descriptor still means the ring's file. A live server closes the ring before any
+    /// `close` returns, so only another thread could have had the number again sooner. Even so, the
+    /// check is left out only where the offset will be a second witness.
+    fn is_same_file(self, ring: Ring<'_>) -> bool {
+        self.offset.is_none() && super::has_one_thread() && ring.header.is_tended()
+            || kernel::is_marked(self.stream.fd)
+    }
+
     /// Waits until the ring has the bytes or the room, and returns how many to move.
     fn await_bound(self, ring: Ring<'_>, position: u64) -> Result<usize, c_int> {
         let header = ring.header;
@@ -100,9 +108,12 @@ impl Transfer {
         let (wanted, mut until_ns) = (position + least, None);
         let is_hopeless = || header.position().1 || wanted > header.end.load(SeqCst);
         loop {
-            let bound = header.bound.load(SeqCst);
+            let (end, bound) = (header.end.load(SeqCst), header.bound.load(SeqCst));
             if is_hopeless() {
-                return Err(sys::EAGAIN);
+                // A reader's ring ends only where a committed file does, so a short read is certain.
+                let is_last = !self.stream.writes && !header.position().1 && end == bound;
+                let rest = end.checked_sub(position).filter(|&rest| is_last && rest > 0);
+                return rest.map(|rest| self.len.min(rest as usize)).ok_or(sys::EAGAIN);
             } else if bound >= wanted {
                 return Ok(self.len.min((bound - position) as usize));
             }

@@ -59,6 +59,18 @@ fn programs_get_errors_when_their_server_dies() {
 }
 
 #[test]
+fn a_dead_servers_ring_does_not_catch_the_next_file() {
+    let cluster = cluster();
+    let mut writer = python(&cluster, 0, "w", "reuse_descriptor_of_dead_server('a.stream')");
+    writer.wait_for_output("paused");
+    cluster.kill(0);
+    writer.send_line("");
+    // The task fails with its server, so the program's own word must do.
+    writer.wait_for_output("kept apart");
+    writer.fails();
+}
+
+#[test]
 fn a_failed_file_gives_an_error_in_place_of_bytes_read_ahead() {
     let cluster = cluster();
     let mut writer = python(&cluster, 0, "w", "write_all('a.stream', 8 * MIB, PAGE, True)");

@@ -241,6 +241,19 @@ def reuse_descriptor(path: str) -> None:
         assert contents(name) == b"".join(pattern(at, PAGE) for at in range(0, size, PAGE))
 
 
+def reuse_descriptor_of_dead_server(path: str) -> None:
+    """The same, when no server is left to hear of the `close`."""
+    local, fd = os.environ["SCRATCH"] + "/other", writing(path)
+    size = os.lseek(fd, 0, os.SEEK_CUR)
+    pause()
+    LIBC.syscall(RAW_CLOSE, fd)
+    assert os.open(local, CREATE) == fd
+    raw(RAW_WRITE, fd, bytes(size))
+    os.write(fd, b"local")
+    assert contents(local) == bytes(size) + b"local"
+    print("kept apart")
+
+
 def share_an_offset(path: str) -> None:
     """Processes and threads write records through one open file. None may be lost or torn."""
     fd, count = os.open(path, CREATE), 4000
