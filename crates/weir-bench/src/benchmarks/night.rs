@@ -58,8 +58,8 @@ pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
         );
         table.put("work on the last scan, s", "staged", staged.summary.last_scan_work_s);
         table.put("times that work", "weir", tail_s / staged.summary.last_scan_work_s);
-        let least_s = least_tail_s(&args.night, &weir.files, &staged.files);
-        table.put("work left at the last close, s", "staged", least_s);
+        let least_s = least_tail_s(&args.night, &weir.files);
+        table.put("work left at the last close, s", "weir", least_s);
         table.put("times the work left", "weir", tail_s / least_s);
         tables.push(table);
     }
@@ -71,18 +71,18 @@ pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
     Ok(tables)
 }
 
-/// How long after the last close the last image would come if files cost nothing: each imaging task
-/// starts a scan when it is free and ingest has closed it, and takes the CPU time of the staged run.
-fn least_tail_s(night: &Night, together: &[FileTiming], staged: &[FileTiming]) -> f64 {
-    let most = |files: &[FileTiming], role, scan, figure: fn(&FileTiming) -> u64| {
+/// How long after the last close the last image would come if no call waited: each imaging task
+/// starts a scan when it is free and ingest has closed it, and takes the CPU time that it did.
+fn least_tail_s(night: &Night, files: &[FileTiming]) -> f64 {
+    let most = |role, scan, figure: fn(&FileTiming) -> u64| {
         let files = files.iter().filter(|file| file.role == role && file.series == scan);
         files.map(figure).max().unwrap_or(0)
     };
     let (mut free_at_ns, mut last_close_ns) = (vec![0; night.imagers as usize], 0);
     for scan in 0..night.scans {
-        let closed_ns = most(together, Role::Ingest, scan, |file| file.ended_ns);
+        let closed_ns = most(Role::Ingest, scan, |file| file.ended_ns);
         let free_ns = &mut free_at_ns[(scan % night.imagers) as usize];
-        *free_ns = closed_ns.max(*free_ns) + most(staged, Role::Image, scan, |image| image.cpu_ns);
+        *free_ns = closed_ns.max(*free_ns) + most(Role::Image, scan, |image| image.cpu_ns);
         last_close_ns = closed_ns.max(last_close_ns);
     }
     (free_at_ns.into_iter().max().unwrap_or(0) - last_close_ns) as f64 / 1e9
