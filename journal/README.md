@@ -21,6 +21,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [The arena, and checksums that do not depend on how a file was written](arena-and-checksums.md) |  |
 | [How bytes move between nodes](data-plane.md) |  |
 | [Where the second copy goes](where-the-second-copy-goes.md) | Chosen at create: 845d3d3 |
+| [Where a night's time goes](the-end-of-a-night.md) |  |
 | [Full memory: what is spilled, who stalls, and what the cap covers](full-memory.md) | Slowing writers early: 1eb1057 |
 | [Where a server's heap goes](heap.md) |  |
 | [Small calls: busy-polling or a preloaded library](small-calls.md) | Busy-polling: 9e099a3 |

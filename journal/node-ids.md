@@ -60,6 +60,12 @@ Neither wins everywhere, and a handle cannot change over. So the mount learns ea
 reader whose step reads in bulk gets direct reads for a file's first two opens on the node. Everyone else gets the
 cache. In the flat-out night (development build, two runs each) that took CPU-s/GB from 6.6 and 5.1 to 4.0 and 3.8.
 
+That was before rings, and left reading again at 60 to 70% of tmpfs. Timing each pass over 512 MB showed why: 71 ms on tmpfs,
+32 through a ring, 180 to 240 for the pass that fills the page cache, and 50 to 90 after it. The third open gave up the
+fastest way for the slowest. Now a ring on a file of 16 MiB or more starts the count of opens again, and `weir bench reread` went
+from 0.67 times tmpfs to 3.6 (to 3.1 on two cores). It probably beats tmpfs because a second core makes the copy from cold memory
+while the program checks the last. Without the library nothing changed.
+
 ## Left on the table
 
 No directory entry is cached, so each name on a path costs a LOOKUP. Caching directories for a second took a `stat`

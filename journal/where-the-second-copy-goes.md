@@ -45,3 +45,46 @@ committed file go to its second holder, and the home never heard of them. The se
 If a reader turns up after another node was chosen, the copy moves to it. That costs what was already
 sent, and saves sending the rest twice, so it always wins on bytes. It can lose on time, so a file that is
 being closed moves only if under half of it has gone. If an `fsync` was answered, the old node keeps its part.
+
+## When the network is the limit
+
+On six capped machines the whole night had sent each byte 1.14 times and taken 1.66 times as long as the network was thought to need.
+`bench/capped-night.sh` makes the same night in network namespaces, and shows each link. The guess had been idle links. In fact the
+readers' links were 84% full on the way *in*, and ingest's were empty. A reader's node takes in its share of the raw bytes, and also
+the calibrated ones that it images but did not write: with three such nodes, 1⅔ times as much. That is the earlier ratio, which so was
+probably taken against a bound that no design could reach. The script prints the true one. Against that there were two real wastes:
+
+- An imaging task that lags is not yet waiting on the directory, so the copy went to any reader and was fetched again.
+- A file that is imaged where it was calibrated sent its copy to another reader, through the one kind of link that was full.
+
+Six hosts of 1,000 Mbit/s and 1.6 GB, one run each. The least time is 7.2 to 7.4 s.
+
+| Design | Night, s | Readers' links, in | Sent for each written |
+|---|---|---|---|
+| Waiting directories and series (commit `da61ac0`) | 11.6 | 84% | 1.12 |
+| With expected directories, and spare copies kept from readers (kept) | 10.4 | 72% | 1.01 |
+| The same with `TCP_NOTSENT_LOWAT` of 128 KiB, so that messages wait less behind bytes | 10.5 | 74% | 1.01 |
+| Every calibrated copy to an ingest node, and imaging fetches (a throwaway patch) | 8.9 | 84% | 1.34 |
+| The kept design with 18 calibration tasks in place of 6 | 8.4 | 93% | 1.005 |
+
+**Expected directories.** A task that has listed `scan02` and `scan05` tells the nodes that wrote them that it expects the next eight
+of that stride. It names them by a hash of their paths, so they need not exist, and no view is opened for them. A guess is weaker than
+an offer: a reader that is really waiting still takes the copy. A task whose stride changes stops guessing until it repeats.
+
+**Why 72%.** A `close` waits for its second copy. With as many calibration tasks as writers they all work on one scan, so they all wait
+for one imaging node's link while the other two idle. With three scans under way the links fill. Sending the copies elsewhere frees the
+closes and is 15% sooner here, but sends a third more, and that gain needs ingest nodes with idle links and spare memory. It was not
+kept. Making raw bytes yield to calibrated ones would also do it, by stalling the telescope, and was not built.
+
+## Fetching ahead
+
+A task that opens a listed directory's members in order has the next ones opened and fetched: two more for each that it has opened,
+up to 64 and a 32nd of memory. One that takes a member here and there never starts it. Fetching everything while the directory is
+awaited was the other way (reasoned). It would send each file to every one of 300 nodes that wait and then read one file each.
+
+| A Python reader on a node with no copy, over loopback, s | Before | After |
+|---|---|---|
+| 1,000 files of 64 KiB | 0.94, 0.89, 0.87 | 0.73, 0.51, 0.64 |
+| 32 files of 8 MiB | 0.34, 0.33, 0.31 | 0.28, 0.24, 0.24 |
+
+The gain is one round trip a file, so it should be far larger between machines. That was not measured.

@@ -1,0 +1,68 @@
+# Where a night's time goes
+
+Measured on 8 cores of a shared 32-core VM, with the logs on tmpfs because the disk was busy. The same arithmetic ran up to half again
+as long in one run as in the next, so only medians over a night's scans and large gaps decided anything.
+
+## The paced night: most of the miss was the yardstick
+
+The last image came 0.19 s after the last close, 2.2 to 3.3 times imaging's work on the last scan. The guesses were first touch, and
+members fetched one after another. A timeline of each scan, from the tasks' logs and a library that timed their calls, showed neither:
+
+| From ingest's last close of an ordinary scan; medians of 48 | ms |
+|---|---|
+| Calibration has its end-of-file | 2.5 |
+| It has done its last part-filled call, and closed | 2.3 |
+| The directory has fired, and is listed | 1.5 |
+| Imaging waits: 4 opens of 0.37, 20 reads of 0.08 to 0.26, and the image's create and close of 1.4 | 5.7 |
+| Imaging works | 60 to 80 |
+
+That is 12 ms, and not 120. **The last image is often not the last scan's.** Scan 37 is a long one, and its task must then image 40, 43
+and 46. That is 188 sixteenths of a usual scan, with 158 sixteenths of the sky's time left. At 60 ms a scan it just catches up. At 80 it
+is 150 ms behind when the night ends, on any file system. The long scan had been put "away from the end", but not far enough.
+
+The night is unchanged, so that versions can be compared, and so is "times that work". Beside it the benchmark now gives the *work left
+at the last close*: it replays each imaging task's CPU time with calls that never wait. The first try took those times from the staged
+run, and gave ratios from 0.4 to 4.4, because the machine's speed had changed in between. They now come from the same run, which leaves
+out of the ratio whatever weir adds to imaging's own CPU time.
+
+| Tried | Result | Kept |
+|---|---|---|
+| A file that is read where it is written sends its copy from the first byte, and not at its close | Bytes sent fell from 1.04 to 1.00; the time is within the noise | Yes |
+| A ring after one call of 1 MiB in place of two | Writes 0.5 to 0.1 ms, but closes 0.6 to 0.8, and imaging's wait the same | No |
+| The loser of a race to `mkdir` does not wait for its clean-up | One log entry fewer to wait for, of three (reasoned) | Yes |
+
+## The flat-out night: first touch is the hypervisor's
+
+A third of the CPU is the kernel clearing new pages. The clearing is not the cost. This VM gives free memory back to its host, which
+then faults it in again 4 KiB at a time:
+
+| Touching new memory, s/GiB | |
+|---|---|
+| Huge pages that the host still backs, as on a machine with no hypervisor | 0.03 to 0.07 |
+| Huge pages that it does not | 1.4 to 6, usually 1.9 |
+| Small pages, while the kernel has scraps that the host backs | 0.4 to 0.7 |
+| Small pages after that | 2.5 to 3 |
+
+So it can only be done less, or sooner. The night touches 500 to 800 MiB on its fullest node. Three runs each:
+
+| | GB/s | Fullest node, MiB | Longest stall, ms |
+|---|---|---|---|
+| The keeper touches up to 64 MiB ahead (kept) | 1.3 to 1.9 | 550 to 700 | 56 to 132 |
+| 8 MiB ahead | 1.3 to 1.8 | 610 to 630 | 42 to 86 |
+| Nothing ahead | 1.1 to 2.2 | 540 to 630 | 82 to 119 |
+| That, and ingest waits up to 4 ms for a recycled piece before it takes a new one | 1.1 to 1.7 | 470 to 530 | 34 to 42 |
+| The same, up to 12 ms | 1.0 to 1.7 | 480 to 550 | 36 to 89 |
+
+Holding ingest back was meant to keep the backlog in a few hundred MiB. It saves a fifth, because most of what is touched is not
+backlog: a long scan is 256 MB, and exists raw and calibrated, twice each. No speed came of it, and it slows writers on purpose.
+
+- **Small pages** gave 1.4 to 1.6 GB/s against 1.1 to 1.3, but only because compiling had left gigabytes of scraps. With none
+  they are slower, and with no hypervisor they cost ten times as much to touch.
+- **A lead of a sixteenth of a large cap** made no clear difference to bursts of 256 MiB a second apart. The close waits for a second
+  node, which has no lead.
+- **Touching everything at start** is the only way to the warm figure. It would move 10 CPU-seconds from this night of 2 s into
+  `weir up`, and make an idle server as large as its cap. A real night pays for each page once in ten hours, and at the sky's pace the
+  keeper is already ahead: none of the paced night's 24 slowest calls was a write.
+
+Nothing was changed. What else slows this night is each file's `mkdir`, create and close, one after another. Beside a busy disk a
+`mkdir` took 13 ms and a create 8, which was half of calibration's time.
