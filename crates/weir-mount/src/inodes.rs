@@ -175,7 +175,7 @@ pub(crate) enum Want {
     /// A new id, with the size that a writer sees.
     Rewrite,
     List,
-    /// A placeholder to create the file through, and if it exists by then, as `Write`.
+    /// A placeholder to create the file through, and if it exists by then, as `Rewrite`.
     Create {
         mode: u16,
     },

@@ -288,7 +288,8 @@ impl Prefixes {
             if let Some((_, Doubt { path, told_bytes, .. })) = state.doubts.drain().next() {
                 let cause = format!(
                     "read only {told_bytes} bytes of {path}, the size that `stat` gave while it \
-                     grew; read to the end, or run it as a listed reader with `stream = false`"
+                     grew; read to the end, run it as a listed reader with `stream = false`, or \
+                     ask for `user.weir.safe_bytes` if a part is all that it wants"
                 );
                 tracing::warn!("a task {cause}");
                 state.verdict.get_or_insert(cause.into());

@@ -97,8 +97,7 @@ impl Call {
     async fn walk_again(&self) -> Error {
         // The kernel walks again only once, so an `open` must get a node id that suits any file.
         self.detour_anywhere(match syscall::current(self.tid).await {
-            Syscall::Open { flags, .. } if Access(flags).will_write() => Want::Write,
-            Syscall::Open { flags, .. } if flags & libc::O_DIRECTORY == 0 => Want::Follow,
+            Syscall::Open { flags, .. } if flags & libc::O_DIRECTORY == 0 => Access(flags).want(),
             _ => Want::Read,
         })
     }

@@ -60,9 +60,6 @@ impl Call {
         access: Access,
     ) -> Result<Option<Opened>> {
         let inodes = &self.fs.inodes;
-        if !access.will_write() {
-            return Err(Error::plain(libc::ENOENT));
-        }
         loop {
             if let Some(opened) = self.create_on(node_id, &place, mode, access).await? {
                 return Ok(Some(opened));

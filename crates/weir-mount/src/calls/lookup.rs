@@ -65,7 +65,11 @@ impl Call {
             (Some(detour), _) => {
                 let placeholder = match detour.want {
                     Want::Create { .. } => None,
-                    Want::Write if syscall::current(self.tid).await == Syscall::Unknown => None,
+                    Want::Write | Want::Rewrite
+                        if syscall::current(self.tid).await == Syscall::Unknown =>
+                    {
+                        None
+                    }
                     _ => self.placeholder(path.clone()).await,
                 };
                 is_retry = detour.leads_to(&path);
@@ -152,7 +156,7 @@ impl Call {
                 {
                     Want::Follow
                 }
-                (Want::Create { .. }, _) => Want::Write,
+                (Want::Create { .. }, _) => Want::Rewrite,
                 (want, _) => want,
             })
         };

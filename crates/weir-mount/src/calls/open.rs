@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use weir_core::Name;
 
+use super::habits::UNKNOWN_SIZE;
 use super::opening::Opening;
 use super::{Attributes, Found};
 use crate::call::Call;
@@ -36,6 +37,16 @@ impl Access {
         self.0 & libc::O_TRUNC != 0
     }
 
+    /// The node id to ask for, if nothing is known of the file. One that truncates is never shared:
+    /// were the name to change again, it could not fall back on what others have open.
+    pub fn want(self) -> Want {
+        match (self.truncates(), self.will_write()) {
+            (true, _) => Want::Rewrite,
+            (_, true) => Want::Write,
+            _ => Want::Follow,
+        }
+    }
+
     pub fn appends(self) -> bool {
         self.0 & libc::O_APPEND != 0
     }
@@ -51,10 +62,17 @@ pub(crate) struct Opened {
 
 impl Call {
     pub async fn open(&self, node_id: u64, access: Access) -> Result<Opened> {
+        self.open_node(node_id, access, false).await
+    }
+
+    async fn open_node(&self, node_id: u64, access: Access, in_create: bool) -> Result<Opened> {
         if let Inode::Placeholder(Placeholder { path, stat, .. }) = &*self.fs.inodes.get(node_id)?
             && let &Pretence::Creating { dir, mode } = stat
         {
             drop(self.take_detour());
+            if !in_create && !access.will_write() {
+                return Err(Error::plain(libc::ENOENT));
+            }
             let place = Place { dir, name: path.split().1.into(), path: path.clone() };
             if let Some(opened) = self.create_in_open(node_id, place, mode, access).await? {
                 return Ok(opened);
@@ -74,7 +92,7 @@ impl Call {
             }
             _ => (path, None),
         };
-        let opening = Opening { call: self, access, node_id, node, is_retry, fetched };
+        let opening = Opening { call: self, access, node_id, node, is_retry, in_create, fetched };
         opening.run(path).await
     }
 
@@ -96,10 +114,10 @@ impl Call {
             Err(Error { why: Why::Plain(libc::EEXIST), .. }) if access.0 & libc::O_EXCL == 0 => {
                 let synced = self.fs.node.sync(weir_core::Topic::Dir(place.dir));
                 self.wait(&place.path, Awaited::Cluster, synced).await?;
-                if is_retry && access.will_write() {
+                if is_retry {
                     return self.open_instead(place, mode, access).await;
                 }
-                let want = if access.will_write() { Want::Write } else { Want::Follow };
+                let want = access.want();
                 return Err(self.detour(Detour { path: place.path, want, fetched: None }));
             }
             started => started?,
@@ -122,13 +140,17 @@ impl Call {
         let stat = Pretence::Creating { dir: place.dir, mode };
         let make = || Inode::Placeholder(Placeholder { path: place.path, is_dir: false, stat });
         let node_id = self.fs.inodes.look_up(None, make);
-        let opened = Box::pin(self.open(node_id, access)).await;
+        let opened = Box::pin(self.open_node(node_id, access, true)).await;
         let opened = opened.inspect_err(|_| self.fs.inodes.forget(node_id, 1))?;
         let file = &self.fs.handles.get(opened.handle)?.file;
         let mut attributes = Attributes::of(&file.link.last_entry());
-        if let Content::Draft(draft) = file.content() {
-            attributes.size = draft.len();
-        }
+        attributes.size = match file.content() {
+            Content::Draft(draft) => draft.len(),
+            Content::Reader(reader) => {
+                reader.try_size().and_then(|it| it.ok()).unwrap_or(UNKNOWN_SIZE)
+            }
+            Content::Unreadable(_) => 0,
+        };
         Ok((Found { node_id, attributes, life: Duration::ZERO }, opened))
     }
 

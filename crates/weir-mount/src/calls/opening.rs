@@ -38,6 +38,8 @@ pub(super) struct Opening<'a> {
     pub node: Option<&'a FileNode>,
     /// The kernel has already looked the path up again, and will not do so twice.
     pub is_retry: bool,
+    /// The kernel holds the directory's lock, so this must not wait for a writer.
+    pub in_create: bool,
     pub fetched: Option<weir_node::Reader>,
 }
 
@@ -150,7 +152,7 @@ impl Opening<'_> {
             }
         }
         let can_look_again = self.node.is_some() && !self.is_retry;
-        if self.access.will_write() || can_look_again || !self.is_listed(rule) {
+        if self.access.will_write() || can_look_again || self.in_create || !self.is_listed(rule) {
             return Ok(None);
         }
         call.await_entry(path).await.map(Some)
@@ -193,6 +195,7 @@ impl Opening<'_> {
             (Some(draft), _) if access.may_write() && !is_listed && draft.counts_closes() => {
                 read(Pace::AfterCommit)
             }
+            (_, Err(Why::Busy)) if self.in_create => read(Pace::AfterCommit),
             (_, Err(Why::Busy)) => None,
             _ if access.truncates() => Some(Plan::Empty),
             (_, Ok(_)) => read(Pace::FullCount),

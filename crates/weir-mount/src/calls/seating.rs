@@ -13,7 +13,7 @@ use super::Opened;
 use super::opening::{Opening, Plan};
 use crate::awaiting::{Walk, walk};
 use crate::call::Fs;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, Why};
 use crate::handles::{Content, OpenFile, Pace};
 use crate::inodes::{Detour, FileNode, Inode, Link, Place, Role, Want};
 use crate::os::syscall::{self, Syscall};
@@ -24,6 +24,7 @@ impl Opening<'_> {
     pub fn detour_for(&self, plan: &Plan, link: &Arc<Link>) -> Option<Want> {
         let prefixes = &self.call.process().task.prefixes;
         let (generation, want) = match plan {
+            Plan::Join(draft) if self.access.truncates() => (Some(draft.id), Want::Rewrite),
             Plan::Join(draft) => (Some(draft.id), Want::Write),
             Plan::Empty => (None, Want::Rewrite),
             Plan::Unreadable(_) => (None, Want::Write),
@@ -62,7 +63,7 @@ impl Opening<'_> {
     /// Has the kernel look the path up again, if it still will.
     pub fn again(&mut self, path: &Name, want: Want) -> Error {
         if self.is_retry {
-            return Error::plain(libc::ESTALE);
+            return Why::Gone.at(path);
         }
         self.call.detour(Detour { path: path.clone(), want, fetched: self.fetched.take() })
     }
@@ -107,8 +108,7 @@ impl Opening<'_> {
     pub async fn vanished(&mut self, path: &Name) -> Result<Option<Opened>> {
         let (call, missing) = (self.call, Error::plain(libc::ENOENT));
         if !self.is_retry {
-            let want = if self.access.will_write() { Want::Write } else { Want::Follow };
-            return Err(self.again(path, want));
+            return Err(self.again(path, self.access.want()));
         }
         let Some(node) = self.node.filter(|_| self.is_unused()) else {
             return self.reopen().ok_or(missing).map(Some);

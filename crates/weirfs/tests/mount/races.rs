@@ -85,3 +85,40 @@ fn a_name_that_comes_and_goes_is_either_there_or_not() {
         assert [moved] + [end() for end in users] == [0] * 5"#;
     on_two_mounts(&start(), code);
 }
+
+#[test]
+fn a_name_that_keeps_being_removed_can_always_be_created() {
+    let code = r#"
+        def remove(top):
+            while not os.path.exists(top + "/stop"):
+                assert errno_of(lambda: os.unlink(top + "/d/f")) in [None, "ENOENT"]
+        def create(top):
+            for flags in [os.O_WRONLY, os.O_WRONLY | os.O_TRUNC, os.O_RDWR] * 150:
+                error = errno_of(lambda: os.close(os.open(top + "/d/f", flags | os.O_CREAT)))
+                assert error in [None, "EBUSY"], (flags, error)
+        os.mkdir(A + "/d")
+        removers = [task(lambda: remove(top)) for top in [A, B]]
+        ends = [end() for end in [task(lambda: create(top)) for top in [A, B, A]]]
+        open(A + "/stop", "w").close()
+        assert ends + [end() for end in removers] == [0] * 5"#;
+    on_two_mounts(&start(), code);
+}
+
+#[test]
+fn a_listed_reader_gets_a_file_whose_name_comes_and_goes() {
+    let cluster = start();
+    let reads = r#"
+        while not os.path.exists("stop"):
+            fd = os.open("a.whole", os.O_RDONLY); r, w = os.pipe()
+            assert os.sendfile(w, fd, 0, 99) == 5 and os.read(r, 99) == b"whole"
+            for each in fd, r, w: os.close(each)"#;
+    let readers = [0, 1, 1].map(|node| cluster.task(node, "r", &python(reads)));
+    let writes = r#"
+        for n in range(400):
+            with open("new", "w") as file: file.write("whole")
+            os.rename("new", "a.whole")
+            if n < 399: os.rename("a.whole", "old") if n % 2 else os.unlink("a.whole")
+        open("stop", "w").close()"#;
+    cluster.task(0, "w", &python(writes)).succeeds();
+    readers.into_iter().for_each(|reader| drop(reader.succeeds()));
+}
