@@ -130,6 +130,27 @@ impl Call {
         awaited: Awaited,
         future: impl Future<Output = T>,
     ) -> Result<T> {
+        let patience = match (self.patience, awaited) {
+            // Cutting a copy short would fail its file.
+            (Patience::Full, _) | (_, Awaited::Copy) => Patience::Full,
+            (_, Awaited::Cluster | Awaited::Room) => Patience::Brief,
+            (patience, _) => patience,
+        };
+        self.wait_with(patience, path, awaited, future).await
+    }
+
+    /// Awaits the catalog's answer to a change, which runs to its end even if its caller is killed.
+    pub async fn logged<T>(&self, path: &Name, change: impl Future<Output = T>) -> Result<T> {
+        self.wait_with(Patience::Change, path, Awaited::Cluster, change).await
+    }
+
+    async fn wait_with<T>(
+        &self,
+        patience: Patience,
+        path: &Name,
+        awaited: Awaited,
+        future: impl Future<Output = T>,
+    ) -> Result<T> {
         struct Leave<'a>(&'a Call);
         impl Drop for Leave<'_> {
             fn drop(&mut self) {
@@ -146,12 +167,7 @@ impl Call {
             tid: self.tid,
             awaited,
             since: Instant::now(),
-            patience: match (self.patience, awaited) {
-                // Cutting a copy short would fail its file.
-                (Patience::Full, _) | (_, Awaited::Copy) => Patience::Full,
-                (_, Awaited::Cluster | Awaited::Room) => Patience::Brief,
-                (patience, _) => patience,
-            },
+            patience,
             interrupt: Box::new(move || drop(interrupt)),
         };
         self.fs.waiters.waiting.insert(self.request, waiter);
@@ -206,7 +222,8 @@ impl Call {
     /// Logs a change in a place's directory. Once sent, it runs to its end.
     pub async fn change(&self, place: &Place, change: ShardOp) -> Result<Outcome> {
         self.serving(&place.path).await?;
-        let answer = self.fs.node.call(Request::Shard(place.dir.shard(), change)).await;
+        let request = self.fs.node.call(Request::Shard(place.dir.shard(), change));
+        let answer = self.logged(&place.path, request).await?;
         answer.map_err(|refusal| Why::from(refusal).at(&place.path))
     }
 

@@ -2,6 +2,8 @@
 //!
 //! The kernel would keep them for each node id, and one file has several.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -33,6 +35,9 @@ impl Lock {
 pub(crate) struct Locks {
     held: Mutex<Vec<Lock>>,
     changed: Notify,
+    /// A descriptor has been closed while locks were held. If it was its handle's last, their
+    /// RELEASE is on its way.
+    may_be_leaving: AtomicBool,
 }
 
 impl Locks {
@@ -57,6 +62,25 @@ impl Locks {
         held.extend(wanted.exclusive.map(|_| wanted));
         self.changed.notify_waiters();
         true
+    }
+
+    /// As [`Locks::try_set`], once any `close` that came before has taken effect.
+    pub async fn set_if_free(&self, wanted: Lock) -> bool {
+        let may_be_leaving = self.may_be_leaving.load(Relaxed);
+        if self.try_set(wanted) {
+            return true;
+        }
+        if may_be_leaving {
+            crate::os::takers::caught_up().await;
+        }
+        self.try_set(wanted)
+    }
+
+    /// A process has closed a descriptor, which ends its `fcntl` locks.
+    pub fn closed(&self, owner: u64) {
+        self.release(|lock| !lock.is_flock && lock.owner == owner);
+        let held = self.held.lock();
+        self.may_be_leaving.store(!held.is_empty(), Relaxed);
     }
 
     pub async fn set(&self, wanted: Lock) {

@@ -53,6 +53,8 @@ pub(crate) enum Patience {
     Brief,
     /// Never: `close` and page faults cannot be repeated.
     Full,
+    /// A change that has been sent. Even a fatal signal lets it have [`BRIEF`] to finish.
+    Change,
 }
 
 pub(crate) struct Waiter {
@@ -76,7 +78,7 @@ impl Patience {
     async fn is_over(self, tid: u32, since: Instant) -> bool {
         match self {
             Self::None => true,
-            Self::Full => false,
+            Self::Full | Self::Change => false,
             _ if since.elapsed() >= BRIEF => true,
             Self::Brief => false,
             Self::Read(bytes) => {
@@ -106,6 +108,7 @@ impl Waiters {
         let waiter = self.waiting.get(&request).map(|it| (it.tid, it.patience, it.since));
         let (tid, patience, since) = waiter?;
         match signals::pending(tid) {
+            Pending::Fatal if patience == Patience::Change && since.elapsed() < BRIEF => {}
             Pending::Fatal => _ = self.interrupt(request),
             signal @ (Pending::Handled | Pending::Stop) if patience.is_over(tid, since).await => {
                 let waiters = self.clone();

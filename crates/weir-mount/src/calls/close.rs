@@ -13,7 +13,7 @@ use crate::write::Draft;
 impl Call {
     pub async fn flush(&self, handle: &Handle, lock_owner: u64) -> Result<()> {
         let link = &handle.file.link;
-        link.locks.release(|lock| !lock.is_flock && lock.owner == lock_owner);
+        link.locks.closed(lock_owner);
         handle.close_ring();
         let Some(pen) = handle.pen.get() else {
             let failure = match handle.file.content() {

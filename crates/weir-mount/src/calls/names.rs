@@ -51,7 +51,7 @@ impl Call {
     /// After `EEXIST` a program goes on to use the name, so this node must have heard of it.
     async fn refused(&self, place: &Place, refusal: Refusal) -> Error {
         if refusal == Refusal::Exists {
-            self.fs.node.sync(Topic::Dir(place.dir)).await;
+            drop(self.logged(&place.path, self.fs.node.sync(Topic::Dir(place.dir))).await);
         }
         Why::from(refusal).at(&place.path)
     }
@@ -78,7 +78,8 @@ impl Call {
     pub async fn mkdir(&self, parent: u64, name: Name, mode: u16) -> Result<Found> {
         let place = self.new_place(parent, name).await?;
         self.check_unfired(&place, FileKind::Dir).await?;
-        match self.fs.node.mkdir(place.dir, place.name.clone(), new_meta(mode)).await {
+        let made = self.fs.node.mkdir(place.dir, place.name.clone(), new_meta(mode));
+        match self.logged(&place.path, made).await? {
             Ok(entry) => Ok(self.found(place, &entry, self.inode_number(parent))),
             Err(refusal) => Err(self.refused(&place, refusal).await),
         }
@@ -119,7 +120,8 @@ impl Call {
     pub async fn rmdir(&self, parent: u64, name: Name) -> Result<()> {
         let place = self.new_place(parent, name).await?;
         let entry = self.entry_at(&place).await?;
-        let removed = self.fs.node.rmdir(place.dir, place.name.clone()).await;
+        let removed = self.fs.node.rmdir(place.dir, place.name.clone());
+        let removed = self.logged(&place.path, removed).await?;
         removed.map_err(|refusal| Why::from(refusal).at(&place.path))?;
         self.removed(&place, entry.as_ref());
         Ok(())
@@ -225,7 +227,11 @@ impl Call {
             replaces_dir: None,
             shape: draft.map(|_| terms.shape),
         };
-        let renamed = self.fs.node.rename(rename).await;
+        let renamed =
+            self.logged(&to.path, self.fs.node.rename(rename)).await.inspect_err(|_| {
+                // Nobody will learn which name's rule it is to meet.
+                draft.inspect(|draft| draft.fail("a process was killed while it renamed it"));
+            })?;
         match (draft.zip(old_shape), &renamed) {
             (Some((draft, _)), Ok(_)) => draft.set_terms(terms.clone()),
             (Some((draft, shape)), Err(_)) => drop(draft.writer.reshape(shape)),

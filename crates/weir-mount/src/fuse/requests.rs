@@ -54,7 +54,9 @@ impl Call {
         let link = self.fs.handles.get(lock.handle)?.file.link.clone();
         match sleep {
             true => self.wait(&link.path(), Awaited::Lock, link.locks.set(lock)).await,
-            false => link.locks.try_set(lock).then_some(()).ok_or(Error::plain(libc::EAGAIN)),
+            false => {
+                link.locks.set_if_free(lock).await.then_some(()).ok_or(Error::plain(libc::EAGAIN))
+            }
         }
     }
 }

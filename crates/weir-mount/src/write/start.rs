@@ -74,7 +74,8 @@ impl Call {
         self.serving(path).await?;
         let rank = self.process().task.rank;
         let name = place.name.clone();
-        let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank).await;
+        let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank);
+        let created = self.logged(path, created).await?;
         let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
         writer.set_series(self.process().task.key, weir_node::Folder::at(path.split().0));
         let task = self.process().task.key;

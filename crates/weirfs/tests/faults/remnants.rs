@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::Duration;
 
-use weir_testkit::{Cluster, Signal};
+use weir_testkit::{Cluster, Running, Signal};
 
 use crate::WEIR;
 
@@ -68,10 +68,8 @@ fn different_damage_on_both_holders_loses_nothing() {
     }
 }
 
-/// Half of the threads that take the kernel's requests are held up with each one in hand.
-#[test]
-fn a_close_takes_effect_before_the_next_call_however_late_it_is_served() {
-    let cluster = Cluster::start(WEIR, "[[files]]\npath = 'f'\nreaders = ['r']\nstream = true");
+/// Half of the first node's threads that take the kernel's requests are held up with each in hand.
+fn delay_requests(cluster: &Cluster) -> Running {
     let line = format!(
         "grep -lE '^fuser-[0-9]*[02468]$' /proc/{}/task/*/comm | cut -d/ -f5 | sed s/^/-p/ |
          xargs strace -o /dev/null -e trace=read -e inject=read:delay_exit=150ms 2>&1",
@@ -79,10 +77,34 @@ fn a_close_takes_effect_before_the_next_call_however_late_it_is_served() {
     );
     let mut tracer = cluster.shell(1, &line);
     tracer.wait_for_output("attached");
+    tracer
+}
+
+#[test]
+fn a_close_takes_effect_before_the_next_call_however_late_it_is_served() {
+    let cluster = Cluster::start(WEIR, "[[files]]\npath = 'f'\nreaders = ['r']\nstream = true");
+    let tracer = delay_requests(&cluster);
     let rewrite = "for i in $(seq 12); do echo $i > f; done";
     cluster.task(0, "w", rewrite).succeeds();
     tracer.signal_group(Signal::TERM);
     assert_eq!(cluster.shell(2, "cat f").succeeds(), "12\n");
+}
+
+#[test]
+fn a_close_frees_its_lock_before_the_next_call_however_late_it_is_served() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "echo a > f").succeeds();
+    let code = r#"import fcntl, os, sys
+fds = [os.open("f", os.O_RDONLY) for _ in range(16)]
+print("open", flush=True); sys.stdin.readline()
+for fd in fds: fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB); os.close(fd)"#;
+    let mut locker = cluster.task(0, "w", &format!("python3 -c '{code}'"));
+    locker.wait_for_output("open");
+    let tracer = delay_requests(&cluster);
+    locker.send_line("");
+    let finished = locker.wait();
+    tracer.signal_group(Signal::TERM);
+    finished.succeeds();
 }
 
 /// Without this capability `/proc` shows a status of 0, as it does for another user's process.

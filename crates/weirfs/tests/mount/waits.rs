@@ -148,3 +148,35 @@ fn a_timer_does_not_cut_reads_short_while_their_bytes_keep_coming() {
         assert_eq!(cluster.task(node, "r", &python(reads)).succeeds(), "up\n{8388608}\n");
     }
 }
+
+#[test]
+fn a_change_that_the_catalog_cannot_answer_can_be_killed() {
+    let cluster = start();
+    let changes = [
+        r#"os.mkdir("new")"#,
+        r#"os.rmdir("empty")"#,
+        r#"os.unlink("old")"#,
+        r#"os.rename("old", "new")"#,
+        r#"os.chmod("old", 0o600)"#,
+        r#"open("new", "w")"#,
+    ];
+    let mut changers: Vec<_> = (changes.iter().enumerate())
+        .map(|(number, change)| {
+            let code = format!(
+                r#"os.mkdir("{number}"); os.chdir("{number}"); os.mkdir("empty"); os.listdir("empty")
+open("old", "w").close(); open("old").read(); print(os.getpid()); sys.stdin.readline(); {change}"#
+            );
+            cluster.shell(0, &python(&code))
+        })
+        .collect();
+    let pids: Vec<_> = changers.iter_mut().map(|it| it.wait_for_output("\n")).collect();
+    (1..3).for_each(|node| cluster.pause(node));
+    changers.iter_mut().for_each(|changer| changer.send_line(""));
+    changers[0].assert_blocked();
+    for (changer, pid) in changers.into_iter().zip(pids) {
+        weir_testkit::signal(pid.trim().parse().unwrap(), Signal::KILL);
+        changer.fails();
+    }
+    (1..3).for_each(|node| cluster.resume(node));
+    cluster.wait_status("no file to be left growing", |it| it.healthy && it.files.growing == 0);
+}
