@@ -258,10 +258,12 @@ impl Ledger {
             })
     }
 
-    /// Whether it may have lost its last name, in whatever state.
+    /// Whether it may have lost its last name. Any rewrite ends one that is failed or freed.
     fn may_be_gone(&self, id: GenId) -> bool {
         self.generations.get(&id).is_none_or(|record| {
-            self.may_be_deleted(id) || self.acts_on(record).any(|act| act != Act::Moves(id))
+            let is_kept = record.is_committed() && !self.may_be_freed(id);
+            self.may_be_deleted(id)
+                || (!is_kept && self.acts_on(record).any(|act| act != Act::Moves(id)))
         })
     }
 
