@@ -1,10 +1,13 @@
 # Reading the finished code against its promises
 
-The data plane, store, mount, node shell, preloaded library and the commands that stop a cluster were read in full by someone
-who had written none of them. The core and the rules were read only where those led. Each fault marked *seen* was first
+There were two readings, each by someone who had not written the code. The first took the data plane, store, mount, node shell,
+preloaded library and the commands that stop a cluster. The second took the manual's caveats, the mount again, the core, the
+network, the matching of rules, launching and the report, and read them against what they rely on. Each fault marked *seen* was
 reproduced on the code as it stood, and that reproduction is now the test named.
 
-## Faults found
+Not read: the rules' parsers, lints and CAPIO-CL translation, which are fuzzed; the commands that only look; the benchmarks and the simulator.
+
+## Faults found by the first reading
 
 | Fault | How we knew | Fix | Test |
 |---|---|---|---|
@@ -45,6 +48,75 @@ thread has it in hand. No time limit is right, because the descriptor may also h
 | Look for the file among the writers' descriptors | A child that has only inherited it is not known |
 | Wait until each request thread is asleep in `read`, or has used 20 ms of processor (chosen) | It reads `/proc`, though only when RELEASE is over 1 ms late |
 
+## Faults that the manual had excused
+
+All were seen. The tests are in `crates/weirfs/tests`.
+
+| Fault | Fix | Test |
+|---|---|---|
+| An `open` that raced with renames or removals of its name got `EIO` or `ESTALE`. A random run had shown 3 in 9,000; a loop aimed at it failed within seconds in every mode | See below | `mount races::*` |
+| `tar` under another name archived an unfinished file as empty, and exited 0 | It is known by text in its executable, which is read once for each build | `tar_under_another_name_…` |
+| `getfattr` waited for the commit, and could not say `failed`, because it calls `stat` first | Its `stat` never waits or fails | `getfattr_answers_…` |
+| A fired directory took links and folders that its readers had not listed | The mount refuses them, on a view that it has just brought up to date | `a_fired_directory_takes_no_link_…` |
+| A timer cut large reads short although their bytes kept coming | See below | `a_timer_does_not_cut_reads_short_…` |
+
+A copy for a rewrite used to go on after one second without its source's holder. That wait is gone: the catalog keeps the old generation
+until the new one commits, so nothing has to be pinned.
+
+### An `open` gets one retry
+
+LOOKUP cannot tell what its caller will do, so OPEN often answers `ESTALE` to get another node id. The kernel allows that once, and the
+name can change again before the second OPEN. One narrow window was expected. There were five:
+
+- The second OPEN of a writer found another file, and gave up.
+- The name had gone, which gave `EIO` in place of `ENOENT`, a wait or a new file.
+- The file had been renamed between LOOKUP and OPEN, so the retry was noted under the wrong path.
+- The kernel asks twice in one walk when a name's id has changed, and a miss in the first dropped the note.
+- A CREATE lost to another node after the retry was spent.
+
+Looping in the server cannot help, since the kernel has already fixed the id. A fresh id for every `open` would, but it gives up the shared
+page cache and the writers' common size. So the second OPEN takes what it is given (`calls/seating.rs`). An id that nobody uses is given to
+the file that has the name now. One that is in use gives its own file, which had the name during the call. That cannot serve `O_TRUNC`, which
+therefore always asks for an id of its own. Reading this also showed that such a retry could move a task's other handles to a newer generation.
+
+### Signals in large reads
+
+The kernel splits a read at 1 MiB, and returns the earlier pieces if a later one is interrupted. These were reasoned, and the last was built.
+
+| Option | Against it |
+|---|---|
+| Hold signals until the read is whole | Ctrl-C would not reach Python's `read()` before the commit |
+| Move the file's offset back from outside, and restart | If another process shares the offset, it reads bytes twice. That trades a short read for wrong data |
+| Wait for the whole range in the first piece | It reads `/proc` on every large read, and ends their overlap with the network |
+| Hold signals for a second in each piece | A writer that stalls for longer can still leave a short read, as a pipe would |
+
+### `ptrace`
+
+It is needed: FUSE refuses the kernel's restart code, and `/proc` does not show `SA_RESTART`. Without it, every handled signal and every
+Ctrl-Z is either `EINTR` or ignored. It is safe as used. The tracer is a thread that ends straight away, and the kernel lets go when it or the
+server dies. One register is changed, only from `-EINTR`, and only in a system call. One gap was narrowed: a thread whose call had just been
+answered was stopped all the same, which can interrupt its next call. The server now looks again after attaching. A few microseconds remain, and it has no test.
+
+## Mismatches with what weir relies on
+
+| Source | What it says | What weir did | Test |
+|---|---|---|---|
+| Kernel, direct writes | `O_SYNC` is passed to the server, and no `fsync` follows | Returned with the bytes on one node. Seen | `a_synchronous_write_…` |
+| Kernel, requests | One that the server has read is waited for even after `SIGKILL` | A create, `mkdir` or rename on a node that was cut off could not be killed. Seen | `a_change_that_the_catalog_cannot_answer_…` |
+| Kernel, RELEASE | It is asynchronous, and it is what frees a `flock` | Refused `LOCK_NB` just after a `close`. Seen, with delayed threads | `a_close_frees_its_lock_…` |
+| Kernel, `HANDLE_KILLPRIV_V2` | The server clears set-user-ID on a change | Asked for that duty, and ignored it. Seen | `a_file_that_an_unprivileged_program_changes_…` |
+| Kernel, request timeouts | Two settings abort a mount when any request is old | Said nothing. `weir doctor` now does. Not tried with them set | `either_of_the_kernels_time_limits_…` |
+| `srun` | It takes options from its environment | `weir up` failed in a script that had set `SLURM_EXACT`. Seen | `the_servers_step_ignores_…` |
+| `sbatch` | A job ends when a host fails, unless it has `--no-kill` | Passed that only to its own step. The example and the manual now have it | None |
+| `raft` | A snapshot is one message | Its link dropped one of over 32 MiB if any message was queued behind it. Read | `a_snapshot_is_not_dropped_…` |
+
+These agree with their documentation:
+
+- **`raft`.** The order of storing, sending and applying, with asynchronous writes; reads only after a commit in the leader's own term; a change
+  of seats stored with the commit index of the one before. Answers to heartbeats leave before the disk has the term, which promises nothing.
+- **`rustls`.** Both verifiers check the key and the signature, resumption is off, and nothing can be read ahead when a connection leaves TLS.
+- **`fuser`.** Each request is answered once, and `EAGAIN` has an interrupt repeated by the library and not by the kernel.
+
 ## Suspected, and found sound
 
 - **Pages lent to an unencrypted socket.** A lent slice pins its block, which stops both reuse and a rewrite in place, until the
@@ -56,15 +128,28 @@ thread has it in hand. No time limit is right, because the descriptor may also h
   through a real mount. No server stopped. Every length from a peer is bounded where it is decoded.
 - **Queues.** The data plane's unbounded channels hold timers, which are deduplicated by file, and reports, which one task
   drains without waiting. Counters by step are never dropped, so a new step name for each task would leak about 100 bytes.
+- **The core, the network and the report.** Every `expect` is on a value that the code has just made. Queues of requests, reads, handshakes and
+  events are bounded. The `unsafe` in `launch/local.rs` and in the SST peer is sound.
+- **The record cipher, the streaming copy and the ring's robust futex.** Each direction has its own keys, a nonce never repeats, and nothing is published
+  before its tag is checked. The copy is fenced before anyone sees it. Skipping the check of a descriptor depends on FLUSH for every `close`,
+  so a handle with a ring must never get `FOPEN_NOFLUSH`.
+- **`FileEvent` and the record's `Event`** look alike, but one is the mount's and the other is a stored format. Locking a `data_dir` and writing a
+  small file durably were each written twice, and are now shared.
 
 ## Left as it is
 
-- Renaming a committed file to a name whose rule it has not met makes it grow again. Until that commits, the loss of the
-  renaming node fails it, and the old name is gone.
-- A deleted file that is open is kept by one holder, so its reader gets `EIO` if that node is lost.
-- A half-done rename heals on use. Until then, `save_to` and `keep` go by the old path. The check for rings sees one shard.
-- Before Linux 6.15, a writer that is killed with a file only mapped, and no dirty page, can commit it.
-- An `open` that races with renames of its name on other nodes got `EIO` or `ESTALE` 3 times in about 9,000 in that random run.
-- With the library preloaded, a bad pointer given to `write` or `stat` can raise `SIGSEGV` where the kernel would say `EFAULT`.
-- Appending to a committed sparse file copies its holes as zeros.
-- In CAPIO-CL patterns, `?` and `[…]` do not match `/`, although `*` does.
+| What | Why |
+|---|---|
+| Under `closes = N`, a second node gets `EBUSY` between closes | The file is still growing, and one node writes it. Moving it would start a new generation, which its followers could not go on with |
+| A task that polls with `stat` and then reads only a header can be failed | Its calls are exactly those of one that takes the size for the whole. A loud error with a remedy beats a silent half |
+| A link or folder that is made in the instant in which its directory fires gets in | A check in the log would refuse, on replay, names that older logs hold |
+| Programs other than `tar` can take a size of 0 on trust | So does `ls -l`, which must not wait |
+| Locks hold within one node | Only one node writes a file. A lock file shared by nodes should use `mkdir` or `O_EXCL` |
+| A write through a handle whose file another node has renamed or removed gets `EIO` | This node cannot tell which, and dropping the bytes would be silent |
+| A firewall that rejects connections looks like a crash | The node is retired at once and commits nothing, but may show old names for up to 3 s |
+| A shard's snapshot cannot pass 1 GiB | It is one message. That is millions of files in one shard |
+| A half-done rename of a directory heals on use, and the check for rings sees one shard | Until then `save_to` and `keep` go by the old path |
+| Before Linux 6.15, a writer that is killed with a file only mapped, and no dirty page, can commit it | The kernel keeps no status |
+| With the library, a bad pointer can raise `SIGSEGV` where the kernel would say `EFAULT` | Checking would cost the call that it saves |
+| Appending to a committed sparse file copies its holes as zeros | Skipping zeros would make holes of real ones, which a streamed name refuses |
+| In CAPIO-CL patterns, `?` and `[…]` do not match `/`, although `*` does | Names in one directory are what they are used for |
