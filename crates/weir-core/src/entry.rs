@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::packed::Packed;
+use crate::packed::{Pack, Packed};
 use crate::{DirId, GenId, Incarnation, Name};
 
 /// A directory's entries, by name.
@@ -151,6 +151,24 @@ impl Entry {
     /// This entry's record of generation `id`.
     pub fn generation(&self, id: GenId) -> Option<&Generation> {
         self.generations().find(|generation| generation.id == id)
+    }
+}
+
+/// An inode holds the version that made it, and a file's three times are close. So only the gaps are
+/// kept.
+impl Pack for Entry {
+    fn packed(&self) -> impl Serialize {
+        let Self { inode, version, meta, kind } = self;
+        let gaps_ns = [meta.ctime_ns, meta.atime_ns].map(|ns| meta.mtime_ns.wrapping_sub(ns));
+        (meta.mtime_ns, meta.mode, inode, kind, version.wrapping_sub(inode >> 16), gaps_ns)
+    }
+
+    fn unpack(bytes: &[u8]) -> Option<Self> {
+        let (mtime_ns, mode, inode, kind, age, gaps_ns): (i64, _, u64, _, u64, [i64; 2]) =
+            postcard::from_bytes(bytes).ok()?;
+        let [ctime_ns, atime_ns] = gaps_ns.map(|gap_ns| mtime_ns.wrapping_sub(gap_ns));
+        let meta = Meta { mode, atime_ns, mtime_ns, ctime_ns };
+        Some(Self { inode, version: age.wrapping_add(inode >> 16), meta, kind })
     }
 }
 

@@ -7,7 +7,7 @@
 //!
 //! | A record, in postcard | |
 //! |---|---|
-//! | `u8` | How many bytes its key shares with the block's first |
+//! | `u8` | How many bytes its key shares with the block's first: as many as it can, and 0 in that one |
 //! | bytes | The rest of its key |
 //! | bytes | Its value in postcard, padded with zeros to a multiple of 8. After the first record, each 8 are a mask of those that differ from the first value's, and then those |
 
@@ -16,21 +16,28 @@ use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::Arc;
 
-use serde::de::{DeserializeOwned, Error};
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
 
 use crate::Name;
 
 /// A lookup reads through half a block, and each block costs about two records more than it holds.
-const MAX_RECORDS: usize = 48;
-const MIN_RECORDS: usize = 8;
+const MAX_RECORDS: usize = 32;
+const MIN_RECORDS: usize = 6;
 
 /// What a block costs beside its records: its place in the list, its counts and the allocator's.
 const BLOCK_BYTES: usize = 56;
 
 /// Room for most values.
 const VALUE_BYTES: usize = 128;
+
+/// A value's form in postcard. Fields of varying length are best put last.
+pub(crate) trait Pack: Sized {
+    fn packed(&self) -> impl Serialize;
+    /// Zeros may follow the value.
+    fn unpack(bytes: &[u8]) -> Option<Self>;
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Packed<V> {
@@ -66,7 +73,7 @@ impl<V> Default for Packed<V> {
     }
 }
 
-impl<V: Serialize + DeserializeOwned> Packed<V> {
+impl<V: Pack> Packed<V> {
     pub fn len(&self) -> usize {
         self.len
     }
@@ -90,7 +97,7 @@ impl<V: Serialize + DeserializeOwned> Packed<V> {
     /// In the order of their keys.
     pub fn iter(&self) -> impl Iterator<Item = (Name, V)> {
         let pairs = self.blocks.iter().flat_map(|block| pairs(block));
-        pairs.filter_map(|(key, value)| Some((key[..].into(), postcard::from_bytes(&value).ok()?)))
+        pairs.filter_map(|(key, value)| Some((key[..].into(), V::unpack(&value)?)))
     }
 
     /// Inserts or, with `None`, removes. Returns what was there.
@@ -107,13 +114,13 @@ impl<V: Serialize + DeserializeOwned> Packed<V> {
             (true, Some(_)) => true,
         };
         if fits && spot.bytes.start > 0 {
-            let mut edited = Vec::with_capacity(block.len() + VALUE_BYTES);
-            edited.extend_from_slice(&block[..spot.bytes.start]);
+            let mut record = Vec::with_capacity(VALUE_BYTES);
             if let Some(value) = &value {
-                push(&mut edited, Some((spot.first.suffix, spot.first.body)), key, value);
+                push(&mut record, Some((spot.first.suffix, spot.first.body)), key, value);
             }
-            edited.extend_from_slice(&block[spot.bytes.end..]);
-            self.splice(index..index + 1, vec![edited.into()]);
+            let edited = joined([&block[..spot.bytes.start], &record, &block[spot.bytes.end..]]);
+            self.heap_bytes = self.heap_bytes + edited.len() - block.len();
+            self.blocks[index] = edited;
         } else {
             // A block that has grown small is joined to the next.
             let end = (index + 1 + usize::from(had && !fits)).min(self.blocks.len());
@@ -133,9 +140,16 @@ impl<V: Serialize + DeserializeOwned> Packed<V> {
         let index = after.saturating_sub(1);
         let block = self.blocks.get(index).map_or(&[][..], |block| block);
         let mut spot = Spot { block: index, bytes: 0..0, first: first(block), found: None };
+        let shared = shared_bytes(spot.first.suffix, key);
         for (end, record) in records(block) {
-            let (head, tail) = key.split_at(record.shared.min(key.len()));
-            match record.prefix(&spot.first).cmp(head).then_with(|| record.suffix.cmp(tail)) {
+            // No key is below the first, so one that leaves it sooner is greater.
+            let order = match spot.bytes.start {
+                0 => record.suffix.cmp(key),
+                _ => shared
+                    .cmp(&record.shared)
+                    .then_with(|| record.suffix.iter().cmp(&key[shared..])),
+            };
+            match order {
                 Ordering::Less => spot.bytes = end..end,
                 Ordering::Equal => {
                     (spot.bytes.end, spot.found) = (end, Some(record));
@@ -163,18 +177,18 @@ impl<V: Serialize + DeserializeOwned> Packed<V> {
 }
 
 impl Spot<'_> {
-    fn value<V: DeserializeOwned>(&self) -> Option<V> {
+    fn value<V: Pack>(&self) -> Option<V> {
         let body = self.found?.body;
         match self.bytes.start {
-            0 => postcard::from_bytes(body).ok(),
-            _ => postcard::from_bytes(&patched(self.first.body, body)).ok(),
+            0 => V::unpack(body),
+            _ => V::unpack(&patched(self.first.body, body)),
         }
     }
 }
 
-impl<'a> Record<'a> {
-    fn prefix(&self, first: &Self) -> &'a [u8] {
-        first.suffix.get(..self.shared).unwrap_or_default()
+impl Record<'_> {
+    fn key(&self, first: &Self) -> Vec<u8> {
+        [first.suffix.get(..self.shared).unwrap_or_default(), self.suffix].concat()
     }
 }
 
@@ -182,10 +196,33 @@ impl<'a> Record<'a> {
 fn records(block: &[u8]) -> impl Iterator<Item = (usize, Record<'_>)> {
     let mut rest = block;
     std::iter::from_fn(move || {
-        let ((shared, suffix, body), after) = postcard::take_from_bytes::<(u8, _, _)>(rest).ok()?;
-        rest = after;
+        let shared = *rest.split_off_first()?;
+        let (suffix, body) = (take_bytes(&mut rest)?, take_bytes(&mut rest)?);
         Some((block.len() - rest.len(), Record { shared: shared.into(), suffix, body }))
     })
+}
+
+/// Most of a lookup's time goes here, so a length of one byte is read without postcard.
+#[inline(always)]
+fn take_bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let (bytes, after) = match **rest {
+        [length @ ..0x80, ref after @ ..] => after.split_at_checked(length.into())?,
+        _ => postcard::take_from_bytes(rest).ok()?,
+    };
+    *rest = after;
+    Some(bytes)
+}
+
+/// In one allocation.
+fn joined(parts: [&[u8]; 3]) -> Arc<[u8]> {
+    let length = parts.iter().map(|part| part.len()).sum();
+    let mut block: Arc<[u8]> = std::iter::repeat_n(0, length).collect();
+    let (room, mut at) = (Arc::make_mut(&mut block), 0);
+    for part in parts {
+        room[at..at + part.len()].copy_from_slice(part);
+        at += part.len();
+    }
+    block
 }
 
 fn first(block: &[u8]) -> Record<'_> {
@@ -196,7 +233,7 @@ fn pairs(block: &[u8]) -> impl Iterator<Item = Pair> {
     let first = first(block);
     records(block).enumerate().map(move |(nth, (_, record))| {
         let value = if nth == 0 { record.body.to_vec() } else { patched(first.body, record.body) };
-        ([record.prefix(&first), record.suffix].concat(), value)
+        (record.key(&first), value)
     })
 }
 
@@ -211,16 +248,18 @@ fn pack(pairs: &[Pair]) -> Arc<[u8]> {
 
 /// Adds a record to a block whose `first` key and value are these, if it has any yet.
 fn push(block: &mut Vec<u8>, first: Option<(&[u8], &[u8])>, key: &[u8], value: &[u8]) {
-    let same =
-        first.map_or(0, |(first, _)| first.iter().zip(key).take_while(|(a, b)| a == b).count());
-    let shared = u8::try_from(same).unwrap_or(u8::MAX);
+    let shared = first.map_or(0, |(first, _)| shared_bytes(first, key));
     let body = first.map_or_else(|| value.to_vec(), |(_, base)| patch(base, value));
-    let record = (shared, Bytes::new(&key[shared.into()..]), Bytes::new(&body));
+    let record = (shared as u8, Bytes::new(&key[shared..]), Bytes::new(&body));
     postcard::to_io(&record, block).expect("bytes always serialise");
 }
 
-fn padded<V: Serialize>(value: &V) -> Vec<u8> {
-    let mut bytes = postcard::to_extend(value, Vec::with_capacity(VALUE_BYTES))
+fn shared_bytes(first: &[u8], key: &[u8]) -> usize {
+    first.iter().zip(key).take(u8::MAX.into()).take_while(|(a, b)| a == b).count()
+}
+
+fn padded(value: &impl Pack) -> Vec<u8> {
+    let mut bytes = postcard::to_extend(&value.packed(), Vec::with_capacity(VALUE_BYTES))
         .expect("protocol types always serialise");
     bytes.resize(bytes.len().next_multiple_of(8), 0);
     bytes
@@ -264,17 +303,21 @@ impl<V> Serialize for Packed<V> {
 }
 
 /// Accepts only whole blocks, with keys in order and values that can be read.
-impl<'de, V: Serialize + DeserializeOwned> Deserialize<'de> for Packed<V> {
+impl<'de, V: Pack> Deserialize<'de> for Packed<V> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (mut packed, mut last) = (Self::default(), None);
         let blocks = Vec::<&[u8]>::deserialize(deserializer)?;
         for block in &blocks {
-            let is_whole = first(block).shared == 0
-                && records(block).take(MAX_RECORDS).any(|(end, _)| end == block.len())
-                && records(block).all(|(_, record)| record.shared <= first(block).suffix.len());
+            let first = first(block);
+            let shares_most = |(_, record): (_, Record<'_>)| {
+                shared_bytes(first.suffix, &record.key(&first)) == record.shared
+            };
+            let is_whole = first.shared == 0
+                && records(block).any(|(end, _)| end == block.len())
+                && records(block).skip(1).all(shares_most);
             let is_sound = |(key, value): Pair| {
                 packed.len += 1;
-                postcard::from_bytes::<V>(&value).is_ok()
+                V::unpack(&value).is_some()
                     && value.len().is_multiple_of(8)
                     && last.replace(key) < last
             };
@@ -294,6 +337,16 @@ mod tests {
     use super::*;
 
     type Value = (u64, Vec<u8>);
+
+    impl Pack for Value {
+        fn packed(&self) -> impl Serialize {
+            self
+        }
+
+        fn unpack(bytes: &[u8]) -> Option<Self> {
+            postcard::from_bytes(bytes).ok()
+        }
+    }
 
     fn key(rng: &mut fastrand::Rng) -> Vec<u8> {
         let number = rng.usize(..700);

@@ -244,6 +244,7 @@ impl State {
         }
         if check.sum.is_some() {
             self.pushes.swap_remove(index);
+            self.pushes.shrink_to_fit();
         }
     }
 

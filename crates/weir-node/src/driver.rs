@@ -75,6 +75,7 @@ impl Node {
             }
         }
         state.observer.iter().for_each(|observer| observer.behind(false));
+        self.0.store.expect_burst(state.core.footprint().burst_bytes);
         let shell = &self.0.shell;
         let is_serving = state.core.is_serving(now);
         chores.roster_changed |= is_serving && !shell.is_serving();

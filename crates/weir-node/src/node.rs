@@ -134,8 +134,9 @@ impl Node {
 
     /// What an operator should know about this node's disks and its catalog.
     pub fn problems(&self) -> Vec<String> {
-        let full = self.footprint().is_full.then(|| {
-            let mib = catalog_bytes(self.net()) >> 20;
+        let footprint = self.footprint();
+        let full = footprint.is_full().then(|| {
+            let mib = footprint.limit_bytes >> 20;
             format!(
                 "the catalog has filled its {mib} MiB of memory, so new names are refused; \
                  delete files, or restart with more memory"

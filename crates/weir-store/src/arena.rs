@@ -106,6 +106,17 @@ pub fn trim_heap() {
     }
 }
 
+/// Has large buffers go back to the kernel as they are freed. Left alone, glibc raises both sizes to
+/// suit the largest that it has seen, and then each thread keeps a snapshot's worth for good.
+pub fn fix_heap_thresholds() {
+    // SAFETY: it has no preconditions.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
+    }
+}
+
 struct Block {
     arena: Arc<Arena>,
     start: usize,

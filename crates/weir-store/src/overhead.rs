@@ -17,6 +17,8 @@ const RECORD_BYTES: usize = 160;
 const FREE_RECORD_BYTES: usize = 16 << 20;
 /// The allowance, less what the heap may grow by before it is measured again.
 const ALLOWED_BYTES: usize = OVERHEAD_BYTES as usize - (24 << 20);
+/// The part of that margin which an expected burst may use.
+const FREE_BURST_BYTES: usize = 12 << 20;
 /// The heap's free pages go back to the kernel each time that the excess has grown by this.
 const TRIM_STEP_BYTES: usize = 4 << 20;
 /// And this often while there is any excess, since a heap that has shrunk looks no smaller.
@@ -40,7 +42,9 @@ impl Overhead {
         }
         let touched_bytes = shared.arena.free.lock().touched_bytes();
         let allowed_bytes = touched_bytes - self.withheld.len() * PIECE_BYTES + ALLOWED_BYTES;
-        let excess_bytes = || resident_bytes().unwrap_or(0).saturating_sub(allowed_bytes);
+        let burst_bytes = shared.burst_bytes.load(Relaxed).saturating_sub(FREE_BURST_BYTES);
+        let excess_bytes =
+            || (resident_bytes().unwrap_or(0) + burst_bytes).saturating_sub(allowed_bytes);
         self.excess_bytes = excess_bytes();
         let is_due = self.is_over() && self.trimmed_at.is_none_or(|at| at.elapsed() >= TRIM_EVERY);
         if is_due || self.excess_bytes > self.trimmed_bytes + TRIM_STEP_BYTES {

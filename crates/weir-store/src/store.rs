@@ -14,7 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use weir_core::{GenId, Sum};
 
-use crate::arena::Arena;
+use crate::arena::{Arena, fix_heap_thresholds};
 use crate::budget::Budget;
 use crate::disk::{Disk, about};
 use crate::keeper::{self, Errands, SPILLERS};
@@ -51,6 +51,8 @@ pub(crate) struct Shared {
     pub window_bytes: AtomicU64,
     /// Whether the whole process is to stay near the cap.
     pub caps_process: AtomicBool,
+    /// What the heap may take too suddenly to be measured.
+    pub burst_bytes: AtomicUsize,
     /// Held while the index changes.
     pub index: Mutex<()>,
     serial: AtomicU64,
@@ -107,6 +109,7 @@ impl Store {
             unsealed: AtomicUsize::new(0),
             window_bytes: AtomicU64::new(window_for(budget.memory_bytes, 1)),
             caps_process: AtomicBool::new(false),
+            burst_bytes: AtomicUsize::new(0),
             index: Mutex::new(()),
             serial: AtomicU64::new(1),
             opened_at: Instant::now(),
@@ -173,7 +176,13 @@ impl Store {
     /// Shrinks the arena, by up to half, whenever the rest of this process would take it more than
     /// [`OVERHEAD_BYTES`](crate::OVERHEAD_BYTES) over the cap. For a process with one store.
     pub fn cap_process(&self) {
+        fix_heap_thresholds();
         self.0.shared.caps_process.store(true, Relaxed);
+    }
+
+    /// Has [`Self::cap_process`] leave room for the heap to grow by this much at any moment.
+    pub fn expect_burst(&self, bytes: usize) {
+        self.0.shared.burst_bytes.store(bytes, Relaxed);
     }
 
     pub fn usage(&self) -> Usage {

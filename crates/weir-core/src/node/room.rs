@@ -2,10 +2,10 @@
 
 use super::Core;
 use crate::message::{Body, ToLeader};
-use crate::{GroupId, TICK};
+use crate::{GroupId, MIN_NODES, TICK};
 
 /// What a server keeps for each copy that it holds, here and in its store, beside the file's bytes.
-const COPY_BYTES: usize = 512;
+const COPY_BYTES: usize = 900;
 
 /// How many copies of a snapshot there can be while it is stored, sent or loaded.
 const SNAPSHOT_COPIES: usize = 3;
@@ -17,8 +17,21 @@ pub struct Footprint {
     pub steady_bytes: usize,
     /// What snapshots may take beside that, for a moment.
     pub burst_bytes: usize,
-    /// Whether the two have reached [`Config::catalog_bytes`](crate::Config::catalog_bytes).
-    pub is_full: bool,
+    /// Its share of the copies of a node that may be lost. Repair is never refused.
+    pub repair_bytes: usize,
+    /// [`Config::catalog_bytes`](crate::Config::catalog_bytes).
+    pub limit_bytes: usize,
+}
+
+impl Footprint {
+    /// What counts towards the limit.
+    pub fn bytes(&self) -> usize {
+        self.steady_bytes + self.burst_bytes + self.repair_bytes
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes() > self.limit_bytes
+    }
 }
 
 impl Core {
@@ -30,19 +43,23 @@ impl Core {
     pub(super) fn tick_room(&mut self) {
         let shards = || self.groups.values().filter_map(|group| group.shard());
         let seat_bytes: usize = shards().map(|shard| shard.heap_bytes()).sum();
-        let steady_bytes = seat_bytes + self.copies.count() * COPY_BYTES;
+        let copy_bytes = self.copies.count() * COPY_BYTES;
+        let steady_bytes = seat_bytes + copy_bytes;
+        let repair_bytes = copy_bytes / (self.roster().members.len().max(MIN_NODES) - 1);
         let burst_bytes = shards().map(|shard| shard.snapshot_bytes() * SNAPSHOT_COPIES).sum();
-        let is_full = steady_bytes + burst_bytes >= self.config.catalog_bytes;
-        match (self.footprint.is_full, is_full) {
+        let limit_bytes = self.config.catalog_bytes;
+        let was_full = self.footprint.is_full();
+        self.footprint = Footprint { steady_bytes, burst_bytes, repair_bytes, limit_bytes };
+        let is_full = self.footprint.is_full();
+        match (was_full, is_full) {
             (false, true) => tracing::error!(
                 "the catalog has filled its {} MiB of this node's memory, so new names are refused \
                  until files are deleted",
-                self.config.catalog_bytes >> 20
+                limit_bytes >> 20
             ),
             (true, false) => tracing::info!("the catalog has room again"),
             _ => {}
         }
-        self.footprint = Footprint { steady_bytes, burst_bytes, is_full };
         // Any shard's new file may put a copy here.
         if is_full && self.out.every(TICK * 2, &mut self.said_full_at) {
             for shard in self.views.roster().shards() {

@@ -30,7 +30,8 @@ impl Shard {
         mtime_ns: Option<i64>,
         output: &mut Output,
     ) -> Result<(), Refusal> {
-        let declared = self.growing(home, id)?.shape.declared_bytes;
+        let (dir, name, mut entry) = self.place(id).ok_or(Refusal::NotFound)?;
+        let declared = growing(home, entry.generation(id))?.shape.declared_bytes;
         if second.node() == home.node() || self.is_retired(second) {
             return Err(Refusal::SecondRetired);
         }
@@ -40,7 +41,6 @@ impl Shard {
                 sum.bytes
             )));
         }
-        let (dir, name, mut entry) = self.place(id).ok_or(Refusal::NotFound)?;
         if let Some(mtime_ns) = mtime_ns {
             entry.meta.mtime_ns = mtime_ns;
             entry.meta.ctime_ns = entry.meta.ctime_ns.max(mtime_ns);
@@ -62,24 +62,13 @@ impl Shard {
         second: Option<Incarnation>,
         output: &mut Output,
     ) -> Result<(), Refusal> {
-        self.growing(home, id)?;
+        growing(home, self.generation(id).as_ref())?;
         let second = second.filter(|&second| second != home && !self.is_retired(second));
         self.edit(id, output, |generation| {
             generation.state = State::Failed(Arc::new(failure));
             generation.holders = [home].into_iter().chain(second).collect();
         });
         Ok(())
-    }
-
-    /// A generation whose fate `sender` may still decide.
-    fn growing(&self, sender: Incarnation, id: GenId) -> Result<Generation, Refusal> {
-        let generation = self.generation(id).ok_or(Refusal::NotFound)?;
-        match &generation.state {
-            State::Growing if id.home == sender => Ok(generation),
-            State::Growing => Err(Refusal::Retired),
-            State::Failed(failure) => Err(Refusal::AlreadyFailed(failure.clone())),
-            State::Committed(_) | State::Freed(_) => Err(Refusal::Changed),
-        }
     }
 
     pub(super) fn mark_read(
@@ -258,6 +247,17 @@ impl Shard {
             _ => {}
         }
         Ok(())
+    }
+}
+
+/// A generation whose fate `sender` may still decide.
+fn growing(sender: Incarnation, generation: Option<&Generation>) -> Result<&Generation, Refusal> {
+    let generation = generation.ok_or(Refusal::NotFound)?;
+    match &generation.state {
+        State::Growing if generation.id.home == sender => Ok(generation),
+        State::Growing => Err(Refusal::Retired),
+        State::Failed(failure) => Err(Refusal::AlreadyFailed(failure.clone())),
+        State::Committed(_) | State::Freed(_) => Err(Refusal::Changed),
     }
 }
 

@@ -1,6 +1,6 @@
 //! Which name each of a shard's generations is under.
 
-use crate::packed::Packed;
+use crate::packed::{Pack, Packed};
 use crate::{DirId, Entry, GenId, Name};
 
 #[derive(Default)]
@@ -28,6 +28,17 @@ impl Places {
 
     pub fn heap_bytes(&self) -> usize {
         self.0.heap_bytes()
+    }
+}
+
+impl Pack for (DirId, Name) {
+    fn packed(&self) -> impl serde::Serialize {
+        self
+    }
+
+    fn unpack(bytes: &[u8]) -> Option<Self> {
+        let (dir, name): (_, &[u8]) = postcard::from_bytes(bytes).ok()?;
+        Some((dir, name.into()))
     }
 }
 

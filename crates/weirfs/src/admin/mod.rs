@@ -69,7 +69,7 @@ pub struct Vitals {
     /// The longest waits, with stalled writers first.
     pub waits: Vec<Wait>,
     pub steps: Vec<Traffic>,
-    /// Sentences on what is wrong with its disks.
+    /// Sentences on what is wrong with its disks or its catalog.
     pub problems: Vec<String>,
 }
 
@@ -81,6 +81,9 @@ pub struct Usage {
     pub memory_limit_bytes: u64,
     pub spill_bytes: u64,
     pub spill_limit_bytes: u64,
+    /// What the records of files are charged, and the point at which new names are refused.
+    pub catalog_bytes: u64,
+    pub catalog_limit_bytes: u64,
     /// Since the server started, as is the next.
     pub disk_written_bytes: u64,
     pub disk_read_bytes: u64,

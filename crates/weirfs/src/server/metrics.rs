@@ -128,6 +128,13 @@ impl Families {
                 "The allowance on disk, less while the disk is full",
                 usage.spill_limit_bytes,
             ),
+            (Gauge, "catalog_bytes", "Memory charged to the catalog", usage.catalog_bytes),
+            (
+                Gauge,
+                "catalog_limit_bytes",
+                "Where new names are refused",
+                usage.catalog_limit_bytes,
+            ),
             (Gauge, "tasks", "Tasks running here", usage.tasks),
             (Gauge, "growing_files", "Files being written here", usage.growing_files),
             (

@@ -27,13 +27,15 @@ impl Server {
         let count = |is_kind: fn(Wanted) -> bool| {
             waits.iter().filter(|wait| is_kind(wait.wanted)).count() as u64
         };
-        let network = self.node.traffic();
+        let (network, catalog) = (self.node.traffic(), self.node.footprint());
         let usage = Usage {
             memory_bytes: store.memory_bytes,
             kept_memory_bytes: store.kept_memory_bytes,
             memory_limit_bytes: store.memory_cap_bytes,
             spill_bytes: store.spill_bytes,
             spill_limit_bytes: store.spill_limit_bytes,
+            catalog_bytes: catalog.bytes() as u64,
+            catalog_limit_bytes: catalog.limit_bytes as u64,
             disk_written_bytes: store.disk_written_bytes,
             disk_read_bytes: store.disk_read_bytes,
             sent_bytes: network.sent_bytes,

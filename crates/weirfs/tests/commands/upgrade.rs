@@ -7,14 +7,14 @@ use super::*;
 /// Each line is a claim about the stored cluster. Its files are in snapshots and in the log after them.
 const CONTENTS: &str = r#"
     test "$(ls raw | wc -l) $(ls cal | wc -l)" = "200 8"
+    for n in $(seq 1 25 200); do
+        test "$(cat cal/$n.sum) $(stat -c %s raw/$n.vis)" = "$n $(seq $n | wc -c)"
+        (cat raw/$n.vis || true) 2>&1 | grep 'No data available'
+    done
+    lines=
     for n in $(seq 200); do
-        test "$(stat -c %s raw/$n.vis)" = "$(seq $n | wc -c)"
-        if ((n % 25 == 1)); then
-            test "$(cat cal/$n.sum)" = $n
-            (cat raw/$n.vis || true) 2>&1 | grep 'No data available'
-        else
-            seq $n | cmp - raw/$n.vis
-        fi
+        lines+=$n$'\n'
+        ((n % 25 == 1)) || { mapfile < raw/$n.vis; (IFS=; test "${MAPFILE[*]}" = "$lines"); }
     done
     seq 100 | cmp - snapshot/link
     seq 200 | cmp - log/link

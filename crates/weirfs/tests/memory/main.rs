@@ -1,5 +1,6 @@
 //! Real clusters with far more data than memory. Every byte that is read is compared.
 
+mod catalog;
 mod disks;
 mod limits;
 mod retention;

@@ -1,0 +1,72 @@
+//! The catalog has a share of memory, and stops at it.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::symlink;
+
+use weir_testkit::wait_until;
+
+use super::*;
+
+/// Long targets that have nothing in common fill a catalog with few names.
+fn target(number: usize) -> String {
+    let mut rng = fastrand::Rng::with_seed(number as u64);
+    (0..4000).map(|_| rng.alphanumeric()).collect()
+}
+
+#[test]
+fn a_full_catalog_refuses_new_names_through_a_crash_until_some_are_deleted() {
+    let cluster = start(small("", "1GiB"));
+    shell(&cluster, 0, "mkdir links; bytes 1 100M > large; echo old > small").succeeds();
+    let link = |node, number: usize| cluster.path(node, format!("links/{number}"));
+    let fill = |node, from| {
+        let (links, refusal) = (from..5000)
+            .find_map(|number| Some((number, symlink(target(number), link(node, number)).err()?)))
+            .expect("20 MB of links, and their snapshots, do not fit in 48 MiB");
+        let file = fs::write(cluster.path(1, "links/new"), "new").unwrap_err();
+        let dir = fs::create_dir(cluster.path(1, "links/dir")).unwrap_err();
+        assert_eq!([refusal, file, dir].map(|error| error.kind()), [ErrorKind::StorageFull; 3]);
+        assert!(cluster.weir(&["status"]).stdout.contains("the catalog has filled its 48 MiB"));
+        links
+    };
+    let links = fill(0, 0);
+    assert!(links > 2500, "only {links} links fitted");
+    assert!(cluster.logs().contains("new names are refused"));
+    shell(&cluster, 2, "check large 1 100M; echo new > small; mv small moved").succeeds();
+
+    // It comes back by way of a snapshot of the full catalog.
+    assert_within_cap(&cluster, [2]);
+    cluster.kill(2);
+    cluster.restart();
+    cluster.wait_healthy();
+    let links = fill(2, links);
+    for number in 0..links {
+        assert_eq!(fs::read_link(link(2, number)).unwrap(), PathBuf::from(target(number)));
+    }
+
+    (0..links / 2).for_each(|number| fs::remove_file(link(1, number)).unwrap());
+    wait_until("room", || fs::write(cluster.path(0, "links/new"), "new").is_ok());
+    wait_until("status to agree", || !cluster.weir(&["status"]).stdout.contains("has filled"));
+    assert_within_cap(&cluster, 0..3);
+}
+
+#[test]
+fn a_freed_name_costs_tens_of_bytes() {
+    const FILES: u64 = 2000;
+    let pipeline = r#"
+        [[files]]
+        path = "raw/*"
+        writer = "ingest"
+        readers = ["calibrate"]
+        keep = { until = "done" }
+    "#;
+    let cluster = small(pipeline, "0").start();
+    let write = format!("for n in $(seq -w {FILES}); do echo $RANDOM > raw/chunk-$n.vis; done");
+    cluster.task(0, "ingest", &format!("mkdir raw; {write}; touch done")).succeeds();
+    // The charge is the name and three copies of it in snapshots.
+    cluster.wait_status("small names", |status| {
+        status.files.more["freed"] == FILES && total(status, "catalog_bytes") < 3 * FILES * 4 * 50
+    });
+    let freed = fs::read(cluster.path(1, "raw/chunk-1234.vis")).unwrap_err();
+    assert_eq!(freed.raw_os_error(), Some(libc::ENODATA));
+}
