@@ -124,6 +124,11 @@ impl State {
         Attempt::Wait
     }
 
+    /// Whether bytes that arrive now are likely to be read or sent on at once.
+    pub fn is_awaited(&self) -> bool {
+        !(self.parked.is_empty() && self.serves.is_empty())
+    }
+
     /// Fails the reads that are waiting now. Later ones try again.
     pub fn fail_reads(&mut self, error: ReadError) {
         self.parked.iter_mut().for_each(|read| read.answer = Some(Err(error.clone())));

@@ -16,6 +16,8 @@ use crate::{Address, sys};
 pub const HEADER_BYTES: usize = 4096;
 /// The `ioctl` that takes an [`Order`] and fills in its ring. A new layout takes a new number.
 pub const LEND: u32 = 3 << 30 | (size_of::<Order>() as u32) << 16 | (b'w' as u32) << 8 | 0xe2;
+/// On AMD processors glibc copies at half the speed once a run is as large as a core's cache.
+const COPY_BYTES: usize = 256 << 10;
 const CLOSED: u64 = 1 << 63;
 
 /// Asks for a ring on an open file.
@@ -191,7 +193,7 @@ impl<'a> Ring<'a> {
 
     pub fn put(&self, mut offset: u64, mut bytes: &[u8]) {
         while !bytes.is_empty() {
-            let (start, len) = self.run(offset, bytes.len());
+            let (start, len) = self.run(offset, bytes.len().min(COPY_BYTES));
             // SAFETY: the run is inside the mapping, and no longer than `bytes`.
             unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), start, len) };
             (offset, bytes) = (offset + len as u64, bytes.get(len..).unwrap_or_default());
@@ -203,7 +205,7 @@ impl<'a> Ring<'a> {
     pub unsafe fn get(&self, offset: u64, to: *mut u8, len: usize) {
         let mut done = 0;
         while done < len {
-            let part = self.peek(offset + done as u64, len - done);
+            let part = self.peek(offset + done as u64, (len - done).min(COPY_BYTES));
             // SAFETY: `done + part.len()` is at most `len`.
             unsafe { ptr::copy_nonoverlapping(part.as_ptr(), to.add(done), part.len()) };
             done += part.len();

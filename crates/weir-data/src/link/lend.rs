@@ -57,6 +57,8 @@ pub struct Lent {
     /// How many have been given back.
     returned: u64,
     unmarked_bytes: usize,
+    /// Whether the kernel may be holding bytes back, for more that were expected to follow.
+    is_corked: bool,
 }
 
 impl Default for Loans {
@@ -109,13 +111,24 @@ impl Link {
         cx: &mut Context<'_>,
     ) -> Poll<io::Result<usize>> {
         let Some(Piped { pipe, bytes }) = piped else { return Poll::Ready(Ok(0)) };
-        let splice = || pipe::splice(&pipe.from, None, tcp, None, *bytes, SpliceFlags::NONBLOCK);
+        // A frame's last few bytes would otherwise cost a packet of their own.
+        let is_followed = !self.queue.lock().ready.is_empty();
+        self.lent.lock().is_corked |= is_followed;
+        let mut flags = SpliceFlags::NONBLOCK;
+        flags.set(SpliceFlags::MORE, is_followed);
+        let splice = || pipe::splice(&pipe.from, None, tcp, None, *bytes, flags);
         let moved = ready!(poll_call(tcp, cx, splice))?;
         *bytes -= moved;
         if let Some(empty) = piped.take_if(|piped| piped.bytes == 0) {
             self.engine.loans.spare_pipes.lock().push(empty.pipe);
         }
         Poll::Ready(Ok(moved))
+    }
+
+    /// Has the kernel send what it holds back, now that nothing follows.
+    pub(super) fn uncork(&self, tcp: &TcpStream) -> io::Result<()> {
+        let was_corked = std::mem::take(&mut self.lent.lock().is_corked);
+        if was_corked { tcp.set_nodelay(true) } else { Ok(()) }
     }
 
     /// Messages go out between batches, so the mark follows every byte that it covers.

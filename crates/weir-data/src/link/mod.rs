@@ -6,6 +6,7 @@ mod lend;
 mod pool;
 mod receive;
 mod send;
+mod staging;
 
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, ErrorKind};

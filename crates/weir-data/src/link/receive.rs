@@ -1,4 +1,4 @@
-//! A link's incoming half. Bytes go straight into the arena, or are skipped if there is no room.
+//! A link's incoming half. Bytes go into the arena, or are skipped if there is no room.
 
 use std::io;
 use std::ops::Range;
@@ -16,8 +16,9 @@ use weir_net::Opener;
 use weir_store::{Blob, Buffer, crc_join};
 
 use super::Link;
+use super::staging::{STAGE_BYTES, Stage};
 use crate::salvage;
-use crate::wire::{self, Bytes, HEAD_BYTES, Message};
+use crate::wire::{self, Bytes, FRAME_BYTES, HEAD_BYTES, Message};
 
 const BUFFER_BYTES: usize = 16 << 10;
 /// How long one frame may hold up the link while the store spills or evicts to make room for it.
@@ -57,6 +58,13 @@ impl Incoming<'_> {
         match &mut self.opener {
             Some(opener) => opener.read_exact(&mut self.socket, out).await,
             None => self.socket.read_exact(out).await.map(drop),
+        }
+    }
+
+    async fn fill(&mut self, buffer: &mut Buffer, stage: Option<&mut Stage>) -> io::Result<()> {
+        match stage.and_then(|stage| stage.bytes.get_mut(..buffer.len())) {
+            Some(staged) => self.read(staged).await.map(|()| buffer.copy_from(staged)),
+            None => self.read(buffer).await,
         }
     }
 
@@ -145,14 +153,16 @@ impl Link {
         let (Some(file), Some((blob, may_wait))) = (file, place) else {
             return incoming.skip(head.len as usize).await;
         };
-        let mut buffers = reserve(&blob, head.range());
+        let mut stage = Stage::take(head.len as usize).filter(|_| !file.lock().is_awaited());
+        let part_bytes = if stage.is_some() { STAGE_BYTES } else { FRAME_BYTES };
+        let mut buffers = reserve(&blob, head.range(), part_bytes);
         if buffers.is_none()
             && may_wait
             && incoming.waited_in_vain_at.is_none_or(|at| at.elapsed() > IMPATIENCE)
             && self.engine.store.room_bytes(blob.class()) > 0
         {
             let _ = timeout(ROOM_PATIENCE, blob.room(head.offset, head.len as usize)).await;
-            buffers = reserve(&blob, head.range());
+            buffers = reserve(&blob, head.range(), part_bytes);
             incoming.waited_in_vain_at = buffers.is_none().then(Instant::now);
         }
         let Some(mut buffers) = buffers else {
@@ -161,7 +171,7 @@ impl Link {
         };
         let mut crc = None;
         for buffer in &mut buffers {
-            incoming.read(buffer).await?;
+            incoming.fill(buffer, stage.as_mut()).await?;
             let (right, len) = (buffer.crc(), buffer.len() as u64);
             crc = Some(crc.map_or(right, |left| crc_join(left, right, len)));
         }
@@ -173,10 +183,15 @@ impl Link {
     }
 }
 
-fn reserve(blob: &Arc<Blob>, mut range: Range<u64>) -> Option<SmallVec<[Buffer; 2]>> {
+fn reserve(
+    blob: &Arc<Blob>,
+    mut range: Range<u64>,
+    part_bytes: usize,
+) -> Option<SmallVec<[Buffer; 2]>> {
     let mut buffers = SmallVec::new();
     while !range.is_empty() {
-        let buffer = blob.buffer(range.start, (range.end - range.start) as usize).ok()?;
+        let buffer =
+            blob.buffer(range.start, part_bytes.min((range.end - range.start) as usize)).ok()?;
         range.start += buffer.len() as u64;
         buffers.push(buffer);
     }

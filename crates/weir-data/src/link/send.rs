@@ -141,6 +141,9 @@ impl Link {
             if !self.sending.load(Relaxed) {
                 self.fill(&mut outgoing.batch);
                 if outgoing.batch.parts.is_empty() {
+                    if let Socket::Plain(tcp, _) = &outgoing.socket {
+                        self.uncork(tcp.as_ref())?;
+                    }
                     return Poll::Pending;
                 }
             }

@@ -38,6 +38,12 @@ impl Buffer {
         *self.crc.get_or_init(|| crc(&self.blank))
     }
 
+    /// Fills it with `bytes`, which must be as many as it holds.
+    pub fn copy_from(&mut self, bytes: &[u8]) {
+        assert_eq!(self.len(), bytes.len());
+        self.crc = copy_with_crc(&mut self.blank, bytes).into();
+    }
+
     fn range(&self) -> Range<u64> {
         self.offset..self.offset + self.len() as u64
     }
@@ -88,8 +94,7 @@ impl Blob {
         drop(state);
 
         for buffer in &mut buffers {
-            let from = &bytes[(buffer.offset - offset) as usize..][..buffer.len()];
-            buffer.crc = copy_with_crc(&mut buffer.blank, from).into();
+            buffer.copy_from(&bytes[(buffer.offset - offset) as usize..][..buffer.len()]);
         }
 
         let mut state = self.state.lock();
