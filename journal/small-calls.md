@@ -47,7 +47,8 @@ back would race with others that share it.
 
 A second system call, `fcntl(F_GETSIG)`, checks that the descriptor is still the same file. The server closes a ring on every
 FLUSH, but a descriptor's number is free before that, and a dead server closes nothing. The two calls are about 15% of all CPU
-at 4 KiB. In exchange there is no hook on `open`, `close`, `dup`, `fork` or `exec`.
+at 4 KiB. In exchange there is no hook on `open`, `close`, `dup`, `fork` or `exec`. A program with one thread
+[now skips the second](the-cost-of-a-byte.md#kept).
 
 ## Rules stay in the server
 

@@ -1,0 +1,85 @@
+# The cost of a byte
+
+## The problem
+
+Four pairs made 1.1 to 1.5 times SST's speed without encryption, where the goal is 2, and fell behind SST with it. All 8 cores
+are busy, so speed is CPU time: twice SST needs about 0.52 CPU-s/GB, and weir spent 0.8.
+
+**The goal is still missed.** The changes below gain a tenth at 64 KiB and 1 MiB, and a fifth or more at 4 KiB or with encryption.
+
+Runs of one build varied from 4 to 9 GB/s, with the other work on the host and the first touch of memory. So each option had a
+cluster of its own, all stayed up, and the four pairs ran on them in turn, 5 to 9 times, with the catalog on tmpfs. A gain is the median
+of the ratios. Anything under 4% is within the noise. The machine was a VM on AMD EPYC family 26, at 64 KiB unless said.
+
+## Where it went
+
+| At commit da61ac0, without encryption | CPU-s/GB |
+|---|---|
+| TCP without its copy, for packets of 64 KiB | 0.17 |
+| The kernel's copy from the socket to the arena | 0.12 |
+| Ring to arena, and arena to ring | 0.12 |
+| Waking threads and switching to them | 0.10 |
+| The programs' two copies | 0.06 |
+| Making and checking the bytes | 0.045 |
+| Two checksums | 0.045 |
+| The catalog, first touches, and all the rest | 0.16 |
+
+The first guess was that copies dominate. They are about a third. A wake-up costs about 10 µs on this VM, and every copy either
+writes to cold memory or reads from another core, at 15 GB/s where a core's own cache gives 110. Two cores spend 0.68 CPU-s/GB too, so
+little of it is contention.
+
+## Kept
+
+| Change | Gain |
+|---|---|
+| Long writes go to the arena past the caches, and are checksummed in the same pass | 5 to 7%; 10% encrypted. The same loop with ordinary stores gained nothing |
+| Batches of 512 KiB through a ring, not 256 | 6% in one series, nothing in another |
+| Frames that nobody waits for come to a hot buffer first, and go on past the caches | 1 to 7%, in four series. Done for every frame, it lost 3% |
+| A frame's last bytes share a packet with the next frame | 2% of CPU |
+| A ring copies 256 KiB at a time | 4% of CPU at 1 MiB, where the programs' copies had cost twice as much as at 64 KiB |
+| No `fcntl` on each call of a program with one thread | About 12% at 4 KiB |
+| Records of weir's own under encryption | 10% |
+
+**The `fcntl`** proved that a descriptor still meant the ring's file. A live server closes the ring before `close` returns, so that leaves
+two cases: another thread takes the number while `close` is running, or the server is dead. glibc has a flag for the first. For the second,
+the ring's thread holds a robust futex, which the kernel marks before it lets go of `/dev/fuse`. The list of that futex is private to the
+server. A robust `pthread_mutex` would have kept its pointers where a program can scribble. `pread` and `pwrite` keep the check, as they have
+no `lseek` whose result would be a second witness.
+
+**Encryption.** [An earlier verdict](data-plane.md#what-encryption-cost) was that home-made framing is a poor trade for a tenth of the CPU. With
+a goal hanging on that tenth it was reversed, and TLS's own records are in commit da61ac0. TLS still authenticates the peers and makes the keys.
+The records differ from TLS 1.3's in their size, so that one can be opened where its bytes will stay, and in changing keys by a count,
+with no message. Keeping TLS's format would have needed rustls's unbuffered handshake to get at its key updates. The kernel has no TLS
+offload. A connection that is idle now holds 16 KiB, where it held 80 and rustls's buffers.
+
+The receiver still checksums what it has decrypted. That costs 2%, and nothing else would notice damage to the home's memory between the write and the send.
+
+## Tried and dropped
+
+These were switches in a scratch build, and are in no commit.
+
+| Option | Against the build without it |
+|---|---|
+| The ring's thread sends | 0.95 to 1.01 |
+| The same, pacing the writer to the socket so that bytes are sent from the cache: by copying, by lending pages | 0.79, 0.80 |
+| The ring's thread follows its program from core to core | 1.00 |
+| Spinning with `sched_yield` for 50 to 200 µs before each sleep | 0.99 to 1.06, with no less CPU |
+| Rings of 4 MiB; the same with a wake-up each 1 or 2 MiB; 2 MiB for readers alone | 0.89; 0.94; 0.97 |
+| Socket buffers of 256 KiB to 1 MiB, with or without encryption | 0.92 to 1.00 |
+| `SO_RCVLOWAT` for a frame's length | No gain in single runs |
+| Zeroing a block just before the kernel copies into it | 0.97 to 1.04: the zeroing costs what the copy saves |
+| Yielding to other tasks each 8 MiB, not each 1; four runtime threads, not eight | 1.01 to 1.04; 0.99 to 1.04 |
+| A lower priority for the writers' server; `SCHED_BATCH` for all | 1.02; 1.02 |
+| The streaming copy in 512-bit vectors | 2% of CPU, which is not worth a second loop |
+
+Pacing was the best hope, since plain TCP between the programs is fast by being hot. It did halve the cost of the receiver's copy. But stages in
+lockstep sleep at every step, and the wake-ups cost more than the cold memory had.
+
+## Not built (reasoned)
+
+**Readers copying from a mapping of the arena** would save the copy into the ring and the thread that makes it, about a tenth. Huge pages are
+no obstacle after all, as `MADV_COLLAPSE` ignores the setting for shared memory. But every page that a reader touched would count in its resident
+size, on which schedulers kill jobs, and a mapping cannot be confined to one file's blocks without a call for each.
+
+Even with that, and with half of the wake-ups gone, about 0.6 CPU-s/GB would remain. SST pays for the same TCP, keeps no copy, and has two threads
+where weir has six. Twice its speed on one host seems to be out of this design's reach at 64 KiB and over.
