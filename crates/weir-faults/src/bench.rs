@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use weir_testkit::{NodeStatus, PATIENCE};
+
 use crate::Trial;
 use crate::check::{Handle, History, Limits};
 use crate::record::{Fault, Op, Outcome};
@@ -22,16 +24,16 @@ pub struct Options {
     /// Which figures to measure
     #[arg(default_values = ["crash", "silence", "repair", "stall", "trail"])]
     parts: Vec<Part>,
-    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..250))]
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(4..250))]
     nodes: u8,
     /// Each node's memory
-    #[arg(long, default_value = "1GiB")]
+    #[arg(long, default_value = "2GiB")]
     memory: String,
     /// How many files the dying node has open
     #[arg(long, default_value_t = 10_000)]
     files: usize,
     /// How many MiB the dying node has written before a repair
-    #[arg(long, default_value_t = 512)]
+    #[arg(long, default_value_t = 1024)]
     repair_mib: u64,
     /// How many MiB a second each node writes while one dies
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..))]
@@ -65,7 +67,7 @@ pub fn run(options: &Options, actor: &[OsString]) {
             Part::Trail => trail(&trial),
             Part::Stall => stall(&trial, options.pace_mib),
         };
-        trial.run(1, Step::Image, read(vec!["bench/first/file.close".to_owned()]));
+        trial.run(2, Step::Image, read(vec!["bench/first/file.close".to_owned()]));
         trial.conclude(Limits::default());
         println!("{figures}");
     }
@@ -104,14 +106,32 @@ fn repair(trial: &Trial, mib: u64) -> String {
     trial.cluster.wait_healthy();
     let start = Instant::now();
     trial.crash(0);
-    let short = trial.cluster.status().files.under_replicated;
-    assert!(short > 0, "status shows nothing to repair; try a larger --repair-mib");
-    trial.wait_repaired();
+    // Until the death is noticed, status has nothing to repair. The bytes held do not lag like that.
+    let (mut answers, mut early_s) = (0, 0.0);
+    loop {
+        let asked_s = start.elapsed().as_secs_f64();
+        let status = trial.cluster.status();
+        let held: u64 = status.nodes.iter().filter_map(held_bytes).sum();
+        answers += 1;
+        if held >= 2 * mib * MIB && !status.healthy && status.files.under_replicated == 0 {
+            break;
+        }
+        early_s = asked_s;
+        assert!(start.elapsed() < PATIENCE, "the copies were not made again: {status:?}");
+    }
     let seconds = start.elapsed().as_secs_f64();
-    // Reading them proves that nothing was lost.
-    trial.run(1, Step::Image, read(paths));
+    // Only files with two copies can all be read after a second death.
+    trial.crash(1);
+    assert!(trial.run(2, Step::Image, read(paths)), "a file was lost after its repair");
     let rate = (mib * MIB) as f64 / 1e9 / seconds;
-    format!("Crash to two copies of its {mib} MiB again: {seconds:.2} s, {rate:.2} GB/s")
+    format!(
+        "Crash to two copies of its {mib} MiB again: after {early_s:.3} s and by {seconds:.3} s \
+         ({answers} looks), {rate:.2} GB/s or more"
+    )
+}
+
+fn held_bytes(node: &NodeStatus) -> Option<u64> {
+    Some(node.more["kept_memory_bytes"].as_u64()? + node.more["spill_bytes"].as_u64()?)
 }
 
 /// Every node but the first runs writers. The first runs readers, so it holds second copies.

@@ -99,6 +99,11 @@ pub enum Op {
     /// The `user.weir.state` attribute.
     State,
     List,
+    /// To the path of this handle.
+    Rename {
+        to: u64,
+    },
+    Delete,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,10 +14,14 @@ use weir_testkit::{Cluster, NodeStatus};
 use crate::Trial;
 use crate::check::{Limits, Verdict};
 use crate::record::Fault;
+use crate::trial::keep_evidence;
 use crate::workload::Plan;
 
 const FAULTS_A_ROUND: usize = 3;
 const MIB: u64 = 1 << 20;
+const MEMORY_MIB: u64 = 64;
+/// What `docs/memory.md` lets a server use beyond its `--memory`.
+const OVERHEAD_MIB: u64 = 96;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -49,6 +53,8 @@ pub struct Options {
 #[derive(Debug, Clone, Copy, Default)]
 struct Usage {
     resident_bytes: u64,
+    /// The most that it has had resident, under load too.
+    peak_bytes: u64,
     descriptors: u64,
     threads: u64,
     disk_bytes: u64,
@@ -56,23 +62,31 @@ struct Usage {
 
 pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
     let settings = Trial::cluster(&options.weir, options.nodes.into())
+        .memory(&format!("{MEMORY_MIB}MiB"))
+        .spill("1GiB")
         .arg(&format!("--timeout={}ms", options.timeout.as_millis()))
         .lifetime(options.duration + Duration::from_secs(1800));
     let settings = if options.partitions { settings.separate_networks() } else { settings };
     let mut trial = Trial::new(settings.start(), actor);
     let (start, mut rng) = (Instant::now(), Rng::with_seed(options.seed));
-    let (mut total, mut usages) = (Verdict::default(), Vec::new());
+    let (mut total, mut usages, mut failed_rounds) = (Verdict::default(), Vec::new(), 0);
 
     while start.elapsed() < options.duration {
         let night = format!("round-{}", usages.len());
         let Options { every, largest, .. } = *options;
-        trial.start_night(Plan { every, largest, ..Plan::endless(&night, rng.u64(..)) });
+        trial.start_night(Plan { every, largest, churn: 25, ..Plan::endless(&night, rng.u64(..)) });
         let mut faults = Vec::new();
         for _ in 0..FAULTS_A_ROUND {
-            faults.push(inflict_one(&trial, &mut rng, options));
+            faults.push(inflict_one(&trial, &night, &mut rng, options));
             trial.progress();
         }
-        total.add(trial.conclude(Limits { timeout: options.timeout, ..Limits::default() }));
+        let verdict = trial.judge(Limits { timeout: options.timeout, ..Limits::default() });
+        if !verdict.passed() {
+            keep_evidence(trial.cluster.root())?;
+            faults.push("FAILED".to_owned());
+            failed_rounds += 1;
+        }
+        total.add(verdict);
         trial.cluster.task(0, "watch", &format!("rm -r {night}")).succeeds();
         trial.forget();
 
@@ -90,18 +104,22 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
         usages.push(usage);
     }
     print!("{total}");
-    check_flat(&usages)
+    let peak_mib = usages.iter().map(|usage| usage.peak_bytes / MIB).max().unwrap_or(0);
+    check_flat(&usages)?;
+    ensure!(failed_rounds == 0, "{failed_rounds} rounds broke a promise");
+    ensure!(peak_mib < MEMORY_MIB + OVERHEAD_MIB, "a server had {peak_mib} MiB resident");
+    Ok(())
 }
 
 /// Breaks one node, heals it, and says what it did.
-fn inflict_one(trial: &Trial, rng: &mut Rng, options: &Options) -> String {
+fn inflict_one(trial: &Trial, night: &str, rng: &mut Rng, options: &Options) -> String {
     let node = rng.usize(..trial.cluster.node_count());
     let (victim, others) = ([node], trial.others(&[node]));
     // Short of the timeout, about at it, or well past it.
     let lasting = options.timeout * rng.u32(3000..16_000) / 10_000;
     // The first server is never killed, so that its leaks have the whole soak to show.
     let first_kind = if node == 0 { 2 } else { 0 };
-    let what = match rng.u32(first_kind..if options.partitions { 7 } else { 4 }) {
+    let what = match rng.u32(first_kind..if options.partitions { 8 } else { 5 }) {
         kind @ (0 | 1) => {
             trial.inflict(Fault::Crash, &victim, |c| {
                 if kind == 0 { c.kill(node) } else { c.wipe(node) }
@@ -117,15 +135,20 @@ fn inflict_one(trial: &Trial, rng: &mut Rng, options: &Options) -> String {
             trial.heal(&victim, |cluster| cluster.resume(node));
             if kind == 2 { "short pause" } else { "long pause" }
         }
+        4 => {
+            let folder = format!("{night}/ballast-{}", rng.u32(..));
+            trial.fill(node, &folder, options.timeout / 5);
+            "fill"
+        }
         kind => {
             trial.inflict(Fault::Silence, &victim, |cluster| match kind {
-                4 => cluster.network().partition(&victim, &others),
-                5 => cluster.network().drop_packets(&victim, &others),
+                5 => cluster.network().partition(&victim, &others),
+                6 => cluster.network().drop_packets(&victim, &others),
                 _ => cluster.network().drop_packets(&others, &victim),
             });
             sleep(lasting);
             trial.heal(&victim, |cluster| cluster.network().heal());
-            ["partition", "mute", "deafen"][kind as usize - 4]
+            ["partition", "mute", "deafen"][kind as usize - 5]
         }
     };
     trial.wait_calm();
@@ -159,9 +182,14 @@ impl Usage {
     fn of(cluster: &Cluster, node: usize) -> Usage {
         let entries = |folder| fs::read_dir(format!("/proc/{}/{folder}", cluster.pid(node)));
         let count = |folder| entries(folder).map_or(0, Iterator::count) as u64;
+        let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(node)));
+        let peak_kib = status.ok().and_then(|status| {
+            status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()
+        });
         let files = cluster.sandbox().files_under(cluster.data_dir(node));
         Usage {
             resident_bytes: cluster.resident_bytes(node),
+            peak_bytes: peak_kib.expect("a running server") << 10,
             descriptors: count("fd"),
             threads: count("task"),
             disk_bytes: files.iter().flat_map(fs::metadata).map(|file| file.blocks() * 512).sum(),
@@ -171,6 +199,7 @@ impl Usage {
     fn max(self, other: Usage) -> Usage {
         Usage {
             resident_bytes: self.resident_bytes.max(other.resident_bytes),
+            peak_bytes: self.peak_bytes.max(other.peak_bytes),
             descriptors: self.descriptors.max(other.descriptors),
             threads: self.threads.max(other.threads),
             disk_bytes: self.disk_bytes.max(other.disk_bytes),
@@ -182,9 +211,11 @@ impl std::fmt::Display for Usage {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Usage { descriptors, threads, .. } = self;
         let (resident, disk) = (self.resident_bytes / MIB, self.disk_bytes / MIB);
+        let peak = self.peak_bytes / MIB;
         write!(
             f,
-            "{resident} MiB resident, {descriptors} descriptors, {threads} threads, {disk} MiB on disk"
+            "{resident} MiB resident ({peak} at most), {descriptors} descriptors, \
+             {threads} threads, {disk} MiB on disk"
         )
     }
 }

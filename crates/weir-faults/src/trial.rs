@@ -4,8 +4,9 @@ use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use weir_testkit::{Builder, Cluster, wait_until};
+use weir_testkit::{Builder, Cluster, poll, wait_for, wait_until};
 
 use crate::check::{self, Call, History, Limits, Verdict};
 use crate::record::{self, Destination, Event, Fault, Line, Op, now_ns};
@@ -146,6 +147,39 @@ impl Trial {
         self.inflict(Fault::Crash, &[node], |cluster| cluster.kill(node))
     }
 
+    /// Writes files on a node until its writers stall, and deletes them after `lasting`.
+    #[track_caller]
+    pub fn fill(&self, node: usize, folder: &str, lasting: Duration) {
+        const FILE_BYTES: u64 = 64 << 20;
+        let path = |file: u32| format!("{folder}/{file}.plain");
+        let delete = |file| {
+            let job = Job::Move { path: path(file), to: None };
+            assert!(self.run(node, Step::Ingest, job), "deleting from a full node");
+        };
+        self.inflict(Fault::Harmless, &[node], |_| ());
+        for file in 0.. {
+            let files = vec![(path(file), FILE_BYTES)];
+            let writing = Writing { call_bytes: 1 << 20, ..Writing::new(files) };
+            let mut writer = self.launcher.start(node, Step::Ingest, Job::Write(writing));
+            let is_full = wait_for("a file to be written, or status to show its stall", || {
+                let ended = poll(lasting, || writer.has_ended().then_some(false));
+                let stalled = || self.cluster.status().nodes[node].more["stalled_writers"].as_u64();
+                ended.or_else(|| (stalled() > Some(0)).then_some(true))
+            });
+            if is_full {
+                let look = Job::Look { paths: vec![path(0)] };
+                assert!(self.run(node, Step::Watch, look), "reading from a full node");
+                (0..file).for_each(delete);
+            }
+            assert!(writer.succeeded(), "a writer on a node that fills up");
+            if is_full {
+                delete(file);
+                break;
+            }
+        }
+        self.heal(&[node], |_| ());
+    }
+
     /// Lifts the faults of these nodes, and waits until they are up and take tasks again.
     #[track_caller]
     pub fn heal(&self, nodes: &[usize], lift: impl FnOnce(&Cluster)) {
@@ -197,10 +231,17 @@ impl Trial {
     /// Ends the night, audits it, and panics unless the record keeps every promise.
     #[track_caller]
     pub fn conclude(&mut self, limits: Limits) -> Verdict {
+        let verdict = self.judge(limits);
+        assert!(verdict.passed(), "\n{verdict}");
+        verdict
+    }
+
+    /// Ends the night, audits it, and judges the record. Panics if a server did.
+    #[track_caller]
+    pub fn judge(&mut self, limits: Limits) -> Verdict {
         self.end_night();
         self.audit();
         let verdict = check::judge(self.lines(), limits).expect("a complete record");
-        assert!(verdict.passed(), "\n{verdict}");
         self.cluster.assert_no_panic();
         let crashed = self.cluster.crashed_nodes();
         assert!(crashed.is_empty(), "the servers of nodes {crashed:?} ended by themselves");
@@ -215,7 +256,7 @@ impl Trial {
 }
 
 /// Copies the record and the logs to a folder that outlives the cluster, and judges the record.
-fn keep_evidence(root: &Path) -> anyhow::Result<()> {
+pub(crate) fn keep_evidence(root: &Path) -> anyhow::Result<()> {
     let folder = tempfile::Builder::new().prefix("weir-evidence-").tempdir()?.keep();
     for (place, prefix) in [("", ""), ("cluster/logs", "up-")] {
         for file in fs::read_dir(root.join(place)).into_iter().flatten().flatten() {

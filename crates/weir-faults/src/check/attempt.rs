@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use super::history::{Call, Handle, History, NEVER, Task};
+use super::names::{Change, Move};
 use crate::record::{Fault, Op, Outcome};
 use crate::rules::{DECLARED_BYTES, Rule};
 
@@ -102,17 +103,36 @@ impl<'a> Attempt<'a> {
 
 pub struct Attempts<'a> {
     by_id: BTreeMap<u64, Attempt<'a>>,
-    by_path: HashMap<&'a str, Vec<u64>>,
+    by_path: HashMap<&'a str, Vec<Change<'a>>>,
 }
 
 impl<'a> Attempts<'a> {
     pub fn new(history: &'a History) -> Attempts<'a> {
         let mut attempts = Attempts { by_id: BTreeMap::new(), by_path: HashMap::new() };
         for attempt in history.handles.values().filter_map(|handle| Attempt::new(history, handle)) {
-            attempts.by_path.entry(&attempt.handle.path).or_default().push(attempt.handle.id);
-            attempts.by_id.insert(attempt.handle.id, attempt);
+            let Handle { id, path, .. } = attempt.handle;
+            attempts.by_path.entry(path).or_default().push(Change::Created(*id));
+            attempts.by_id.insert(*id, attempt);
         }
+        Move::all(history).into_iter().for_each(|moved| attempts.follow(history, moved));
         attempts
+    }
+
+    fn follow(&mut self, history: &History, moved: Move<'a>) {
+        let Move { source, target, call, .. } = moved;
+        let taken = self.last_changes(history, &source.path, source, call);
+        self.by_path.entry(&source.path).or_default().push(Change::Left(moved));
+        for id in taken.iter().filter_map(Change::attempt) {
+            if let Some(target) = target {
+                self.by_path.entry(target).or_default().push(Change::Arrived(id, moved));
+            } else if let Some(attempt) = self.by_id.get_mut(&id)
+                && history.may_precede(call.began_ns, attempt.proved_ns)
+            {
+                // Deleted while it grew: its writer succeeds, and its readers do not.
+                attempt.proved_ns = NEVER;
+                attempt.doomed_ns = attempt.doomed_ns.min(call.began_ns);
+            }
+        }
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Attempt<'a>> {
@@ -123,15 +143,21 @@ impl<'a> Attempts<'a> {
         &self.by_id[&id]
     }
 
+    /// The attempts that may ever have had this name.
     pub fn at(&self, path: &str) -> impl Iterator<Item = &Attempt<'a>> {
-        self.by_path.get(path).into_iter().flatten().map(|id| self.get(*id))
+        self.by_path
+            .get(path)
+            .into_iter()
+            .flatten()
+            .filter_map(Change::attempt)
+            .map(|id| self.get(id))
     }
 
     pub fn prove(&mut self, id: u64, at_ns: i64) {
         self.by_id.entry(id).and_modify(|attempt| attempt.proved_ns = attempt.proved_ns.min(at_ns));
     }
 
-    /// The attempts at `path` that a call may have met: begun, and not known to it as replaced.
+    /// The attempts at `path` that a call may have met.
     pub fn current(
         &self,
         history: &History,
@@ -139,14 +165,46 @@ impl<'a> Attempts<'a> {
         handle: &Handle,
         call: &Call,
     ) -> Vec<&Attempt<'a>> {
-        let is_replaced = |old: &Attempt| {
-            self.at(path).any(|new| {
-                history.surely_precedes(old.create.ended_ns, new.create.began_ns)
-                    && new.is_known_to(history, handle, call)
+        let changes = self.last_changes(history, path, handle, call);
+        changes.iter().filter_map(Change::attempt).map(|id| self.get(id)).collect()
+    }
+
+    /// Whether a call has to find something under its handle's name.
+    pub fn must_exist(&self, history: &History, handle: &Handle, call: &Call) -> bool {
+        let changes = self.last_changes(history, &handle.path, handle, call);
+        changes.iter().all(|change| change.attempt().is_some())
+            && changes.iter().any(|change| self.is_known(history, change, handle, call))
+    }
+
+    /// The changes to `path` that had begun, and that the call need not know to be overtaken.
+    fn last_changes(
+        &self,
+        history: &History,
+        path: &str,
+        handle: &Handle,
+        call: &Call,
+    ) -> Vec<Change<'a>> {
+        let changes = self.by_path.get(path).map_or(&[][..], Vec::as_slice);
+        let cause = |change: &Change<'a>| match change {
+            Change::Created(id) => self.get(*id).create,
+            Change::Arrived(_, moved) | Change::Left(moved) => moved.call,
+        };
+        let is_overtaken = |old: &Change<'a>| {
+            changes.iter().any(|new| {
+                history.surely_precedes(cause(old).ended_ns, cause(new).began_ns)
+                    && self.is_known(history, new, handle, call)
             })
         };
-        let is_begun =
-            |attempt: &Attempt| history.may_precede(attempt.create.began_ns, call.ended_ns);
-        self.at(path).filter(|attempt| is_begun(attempt) && !is_replaced(attempt)).collect()
+        let is_begun = |change| history.may_precede(cause(change).began_ns, call.ended_ns);
+        changes.iter().filter(|change| is_begun(change) && !is_overtaken(change)).copied().collect()
+    }
+
+    fn is_known(&self, history: &History, change: &Change, handle: &Handle, call: &Call) -> bool {
+        match change {
+            Change::Created(id) => self.get(*id).is_known_to(history, handle, call),
+            Change::Arrived(_, moved) | Change::Left(moved) => {
+                moved.is_known_to(history, handle, call)
+            }
+        }
     }
 }

@@ -20,7 +20,7 @@ pub fn check(history: &History, attempts: &Attempts, verdict: &mut Verdict) {
                 (_, Outcome::State(state)) => look.check_state(state, verdict),
                 (_, Outcome::Names { names, errno }) => look.check_listing(names, *errno, verdict),
                 (Op::Stat | Op::State, _) => {
-                    check_error(history, &look.met(&handle.path), handle, call, verdict);
+                    check_error(history, attempts, &look.met(&handle.path), handle, call, verdict);
                 }
                 _ => {}
             }
@@ -98,7 +98,7 @@ impl Look<'_> {
         listed.sort();
         if errno.is_some() {
             let met: Vec<_> = members.iter().flat_map(|path| self.met(path)).collect();
-            check_error(history, &met, handle, call, verdict);
+            check_error(history, attempts, &met, handle, call, verdict);
             let names_a_failure = (listed.iter().flat_map(|path| attempts.at(path)))
                 .any(|attempt| attempt.may_be_unreadable(history, call.ended_ns));
             let is_right = names_a_failure || history.is_excused(handle, call);

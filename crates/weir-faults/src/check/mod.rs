@@ -7,6 +7,7 @@
 mod attempt;
 mod history;
 mod looks;
+mod names;
 mod reads;
 mod tasks;
 #[cfg(test)]

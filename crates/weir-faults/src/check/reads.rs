@@ -1,5 +1,7 @@
 //! What readers got from `open` and `read`.
 
+use std::collections::BTreeSet;
+
 use nix::libc::{EIO, ENOENT};
 
 use super::attempt::{Attempt, Attempts};
@@ -27,8 +29,8 @@ pub fn check_data<'a>(
     let is_reader = |handle: &&Handle| handle.calls.first().is_some_and(|call| call.op == Op::Open);
     let mut readings = Vec::new();
     for handle in history.handles.values().filter(is_reader) {
-        let fitting = attempts.at(&handle.path).map(|attempt| attempt.handle.id).collect();
-        let mut reading = Reading { handle, fitting };
+        let ids: BTreeSet<_> = attempts.at(&handle.path).map(|attempt| attempt.handle.id).collect();
+        let mut reading = Reading { handle, fitting: ids.into_iter().collect() };
         let check = |index| reading.check_read(history, attempts, index, verdict);
         if (0..handle.calls.len()).all(check) {
             readings.push(reading);
@@ -116,7 +118,7 @@ pub fn check_errors_and_age(
             });
         }
         match handle.calls.iter().find(|call| call.errno().is_some()) {
-            Some(call) => check_error(history, &met, handle, call, verdict),
+            Some(call) => check_error(history, attempts, &met, handle, call, verdict),
             None if met.iter().any(|attempt| attempt.proved_ns < open.began_ns) => {
                 verdict.require(Promise::CommitsSurvive, true, String::new);
             }
@@ -128,6 +130,7 @@ pub fn check_errors_and_age(
 /// Checks an error from a call that may have met any of these attempts.
 pub fn check_error(
     history: &History,
+    attempts: &Attempts,
     met: &[&Attempt],
     handle: &Handle,
     call: &Call,
@@ -142,8 +145,7 @@ pub fn check_error(
         format!("{}; attempts {ids:?}", history.describe(handle, call))
     };
     if call.errno() == Some(ENOENT) && history.task_of(handle).step == Step::Watch {
-        let exists = met.iter().any(|attempt| attempt.is_known_to(history, handle, call));
-        return verdict.require(Promise::Fresh, !exists, tell);
+        return verdict.require(Promise::Fresh, !attempts.must_exist(history, handle, call), tell);
     }
     let has_cause = met.iter().any(|attempt| attempt.may_be_unreadable(history, call.ended_ns));
     let all_committed = !met.is_empty() && met.iter().all(|attempt| attempt.proved_ns != NEVER);

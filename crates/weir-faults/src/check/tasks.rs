@@ -1,6 +1,6 @@
 //! Writers' calls, exit statuses, and waits that never ended.
 
-use nix::libc::EBUSY;
+use nix::libc::{EBUSY, EXDEV};
 
 use super::attempt::{Attempt, Attempts};
 use super::history::{Call, Handle, History, NEVER, Task, clock};
@@ -16,6 +16,7 @@ pub fn check(history: &History, attempts: &Attempts, verdict: &mut Verdict) {
         for call in &handle.calls {
             let is_fair = call.errno().is_none()
                 || history.is_excused(handle, call)
+                || (matches!(call.op, Op::Rename { .. }) && call.errno() == Some(EXDEV))
                 || may_be_busy(history, attempts, handle, call);
             verdict.require(Promise::HealthyWritersSucceed, is_fair, || {
                 history.describe(handle, call)
@@ -62,9 +63,9 @@ fn check_status(history: &History, id: u64, task: &Task, verdict: &mut Verdict) 
     }
 }
 
-/// A file stays busy until the cluster has given up on an earlier writer's broken node.
+/// A file is busy while it grows, and until the cluster has given up on its writer's broken node.
 fn may_be_busy(history: &History, attempts: &Attempts, handle: &Handle, call: &Call) -> bool {
-    (call.op, call.errno()) == (Op::Create, Some(EBUSY))
+    matches!((call.op, call.errno()), (Op::Create | Op::Rename { .. }, Some(EBUSY)))
         && attempts.at(&handle.path).any(|other| {
             other.handle.id != handle.id
                 && history.may_precede(other.create.began_ns, call.ended_ns)

@@ -320,3 +320,56 @@ fn a_hang_is_caught() {
         [NoEndlessWait]
     );
 }
+
+const OTHER: &str = "night/churn-0/1.close";
+
+/// Task 1 has committed `FILE`, task 2 `OTHER`, and task 3 has renamed the first over the second.
+fn renamed(outcome: Outcome, status: i32) -> Story {
+    let mut story = Story::default();
+    story.committed(2, OTHER, 50).committed(1, FILE, 60).launch(3, Step::Ingest, FILE);
+    story.note(Event::Handle { task: 3, handle: 30, path: OTHER.to_owned() });
+    if status != 0 {
+        story.fault(Fault::Crash, "n3");
+    }
+    story.call(3, Op::Rename { to: 30 }, outcome).end(3, status).clone()
+}
+
+#[test]
+fn a_rename_that_is_not_seen_is_caught() {
+    let look = |path| renamed(Outcome::Done, 0).launch(4, Step::Watch, path).clone();
+    let read = |path, attempt, length| {
+        look(path).call(4, Op::Open, Outcome::Done).read(4, attempt, 0, length).broken()
+    };
+    assert_eq!(read(OTHER, 1, 60), []);
+    assert_eq!(read(OTHER, 2, 50), [Fresh], "the file that was replaced");
+    assert_eq!(read(FILE, 1, 60), [Fresh], "the old name");
+    assert_eq!(look(FILE).call(4, Op::Open, Outcome::Errno(ENOENT)).broken(), []);
+    assert_eq!(look(OTHER).call(4, Op::Open, Outcome::Errno(ENOENT)).broken(), [Fresh]);
+    assert_eq!(look(OTHER).call(4, Op::Open, FAILED).broken(), [CommitsSurvive]);
+}
+
+#[test]
+fn a_rename_whose_node_died_has_happened_wholly_or_not_at_all() {
+    let look = |old_name, attempt, length| {
+        let mut story = renamed(Outcome::Errno(ENOTCONN), 1);
+        story.launch(4, Step::Watch, FILE).call(4, Op::Stat, old_name);
+        story.note(Event::Handle { task: 4, handle: 40, path: OTHER.to_owned() });
+        story.call(40, Op::Open, Outcome::Done).read(40, attempt, 0, length).broken()
+    };
+    assert_eq!(look(Outcome::Size(60), 2, 50), []);
+    assert_eq!(look(Outcome::Errno(ENOENT), 1, 60), []);
+    assert_eq!(look(Outcome::Errno(ENOENT), 2, 50), [Fresh]);
+}
+
+#[test]
+fn a_delete_fails_the_readers_of_a_growing_file_only() {
+    let delete = |story: &mut Story| {
+        story.launch(3, Step::Ingest, FILE).call(3, Op::Delete, Outcome::Done).end(3, 0).clone()
+    };
+    let read = Op::Read { offset: 100, length: 100 };
+    assert_eq!(delete(&mut following(FILE)).close(1).end(1, 0).call(2, read, FAILED).broken(), []);
+    let deleted = delete(following(FILE).close(1).end(1, 0));
+    assert_eq!(deleted.clone().read(2, 1, 100, 100).broken(), []);
+    assert_eq!(deleted.clone().call(2, read, FAILED).broken(), [CommitsSurvive]);
+    assert_eq!(deleted.clone().reader(4, Step::Watch, FILE).read(4, 1, 0, 100).broken(), [Fresh]);
+}

@@ -35,7 +35,7 @@ impl Promise {
             Self::FailureIsEio => "a failed file gives EIO",
             Self::HealthyWritersSucceed => "a healthy writer meets no error",
             Self::TrueStatus => "weir run passes on its command's status",
-            Self::Fresh => "nobody is served a replaced generation",
+            Self::Fresh => "a name gives its latest file, or none once it is gone",
             Self::TrueSizes => "a size never shrinks or runs ahead",
             Self::TrueState => "user.weir.state tells the truth",
             Self::TrueFiring => "a directory fires when all its files are committed",

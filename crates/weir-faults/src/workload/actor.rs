@@ -18,6 +18,9 @@ pub const JOB_VARIABLE: &str = "WEIR_FAULTS_JOB";
 
 const WATCH_EVERY: Duration = Duration::from_millis(15);
 const WHOLE_FILE_CALL_BYTES: usize = 256 << 10;
+const HELD_CALL_BYTES: usize = 16 << 10;
+/// How long a file that is to be renamed or deleted may take to appear.
+const APPEARING: Duration = Duration::from_secs(3);
 
 /// Carries out the orders in [`JOB_VARIABLE`], and ends the process.
 pub fn act() -> ! {
@@ -38,6 +41,14 @@ pub fn act() -> ! {
             wait_for_end_of_input();
             read().and(first).is_some()
         }
+        Job::Hold { path } => {
+            actor.handle(&path).read_with_pause(HELD_CALL_BYTES, wait_for_end_of_input).is_some()
+        }
+        Job::Look { paths } => {
+            paths.iter().for_each(|path| _ = actor.look(path));
+            true
+        }
+        Job::Move { path, to } => actor.move_file(&path, to.as_deref()).is_some(),
         Job::Gather { folders } => folders.iter().filter(|f| !actor.gather(f)).count() == 0,
         Job::AreCommitted { paths } => {
             paths.iter().all(|path| actor.handle(path).state().as_deref() == Some("committed"))
@@ -94,12 +105,17 @@ impl Handle<'_> {
     }
 
     fn read_to_end(&self, call_bytes: usize) -> Option<()> {
+        self.read_with_pause(call_bytes, || ())
+    }
+
+    /// Calls `pause` after the first bytes.
+    fn read_with_pause(&self, call_bytes: usize, pause: fn()) -> Option<()> {
         let mut file = self.plain_call(Op::Open, || File::open(&self.path))?;
-        let read = self.read_on(&mut file, call_bytes);
+        let read = self.read_on(&mut file, call_bytes, pause);
         self.plain_call(Op::Close, || Ok(nix::unistd::close(file)?)).and(read)
     }
 
-    fn read_on(&self, file: &mut File, call_bytes: usize) -> Option<()> {
+    fn read_on(&self, file: &mut File, call_bytes: usize, pause: fn()) -> Option<()> {
         let (mut buffer, mut offset) = (vec![0; call_bytes], 0);
         loop {
             let (file, buffer) = (&mut *file, buffer.as_mut_slice());
@@ -113,6 +129,9 @@ impl Handle<'_> {
             )?;
             if data.is_empty() {
                 return Some(());
+            }
+            if offset == 0 {
+                pause();
             }
             offset += data.len() as u64;
         }
@@ -145,8 +164,7 @@ impl Actor {
         let mut folders: Vec<_> = job.files.iter().filter_map(|f| f.0.rsplit_once('/')).collect();
         folders.dedup_by_key(|(folder, _)| *folder);
         for (folder, _) in folders {
-            let folder = self.handle(folder);
-            self.or_quit(folder.plain_call(Op::MakeFolder, || fs::create_dir_all(&folder.path)));
+            self.or_quit(self.make_folder(folder));
         }
         let create = |(path, size): &(String, u64)| {
             let handle = self.handle(path);
@@ -224,12 +242,29 @@ impl Actor {
         else {
             return false;
         };
-        let is_whole = |name: &&String| {
-            let path = format!("{folder}/{name}");
-            let size = self.handle(&path).stat();
-            self.handle(&path).read_to_end(WHOLE_FILE_CALL_BYTES).and(size).is_some()
+        names.iter().filter_map(|name| self.look(&format!("{folder}/{name}"))).count()
+            == names.len()
+    }
+
+    fn look(&self, path: &str) -> Option<u64> {
+        let size = self.handle(path).stat();
+        self.handle(path).read_to_end(WHOLE_FILE_CALL_BYTES).and(size)
+    }
+
+    fn move_file(&self, path: &str, to: Option<&str>) -> Option<()> {
+        let from = self.handle(path);
+        weir_testkit::poll(APPEARING, || from.path.exists().then_some(()))?;
+        let Some(to) = to else {
+            return from.plain_call(Op::Delete, || fs::remove_file(&from.path));
         };
-        names.iter().filter(is_whole).count() == names.len()
+        self.make_folder(to.rsplit_once('/')?.0)?;
+        let to = self.handle(to);
+        from.plain_call(Op::Rename { to: to.id }, || fs::rename(&from.path, &to.path))
+    }
+
+    fn make_folder(&self, path: &str) -> Option<()> {
+        let folder = self.handle(path);
+        folder.plain_call(Op::MakeFolder, || fs::create_dir_all(&folder.path))
     }
 
     /// Errors are part of what a watcher is there to see, so it always succeeds.

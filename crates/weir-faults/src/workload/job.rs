@@ -17,6 +17,19 @@ pub enum Job {
     Reread {
         path: String,
     },
+    /// Reads the start of a file, waits until its input ends, and reads the rest.
+    Hold {
+        path: String,
+    },
+    /// Looks at and reads each file in turn, and succeeds whatever it finds.
+    Look {
+        paths: Vec<String>,
+    },
+    /// Renames a file as soon as it exists, or deletes it if there is no new name.
+    Move {
+        path: String,
+        to: Option<String>,
+    },
     /// Lists each folder, then looks at and reads each file in it.
     Gather {
         folders: Vec<String>,

@@ -116,6 +116,10 @@ impl Task {
         self.id
     }
 
+    pub fn has_ended(&mut self) -> bool {
+        !matches!(self.child.try_wait(), Ok(None))
+    }
+
     /// Ends its input, which lets a task that waits for that go on.
     pub fn release(&mut self) {
         self.child.stdin = None;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 
+use super::churn::{self, Churn};
 use super::launcher::TASK_LIMIT;
 use super::{Ending, Job, Launcher, Task, Writing};
 use crate::record::Event;
@@ -41,6 +42,9 @@ pub struct Plan {
     /// How many writers in a hundred kill themselves or exit non-zero
     #[arg(long, default_value_t = 15)]
     pub deaths: u32,
+    /// How many scans in a hundred come with files that are rewritten, renamed and deleted
+    #[arg(long, default_value_t = 25)]
+    pub churn: u32,
     /// How many machines run this night, each with the same options but --share
     #[arg(long, default_value_t = 1)]
     pub shares: u64,
@@ -62,6 +66,7 @@ impl Plan {
             every: Duration::from_millis(200),
             largest: 4 << 20,
             deaths: 15,
+            churn: 0,
             shares: 1,
             share: 0,
             take_over: false,
@@ -93,12 +98,15 @@ impl Night {
     }
 }
 
-/// Lists and reads every folder on every usable node.
+/// Lists and reads every folder, and what churn has left beside it, on every usable node.
 pub fn audit(launcher: &Arc<Launcher>, folders: &[String]) {
     for folders in folders.chunks(200) {
-        let job = Job::Gather { folders: folders.to_vec() };
-        let start = |node| launcher.start(node, Step::Image, job.clone());
-        Task::successes(launcher.usable_nodes().into_iter().map(start).collect());
+        let paths = folders.iter().flat_map(|folder| churn::names(folder)).collect();
+        let gather = Job::Gather { folders: folders.to_vec() };
+        for (step, job) in [(Step::Image, gather), (Step::Watch, Job::Look { paths })] {
+            let start = |node| launcher.start(node, step, job.clone());
+            Task::successes(launcher.usable_nodes().into_iter().map(start).collect());
+        }
     }
 }
 
@@ -125,14 +133,15 @@ fn run(launcher: &Arc<Launcher>, plan: &Plan, stop: &AtomicBool) -> Vec<String> 
 }
 
 #[derive(Clone, Copy)]
-struct Scan<'a> {
-    launcher: &'a Arc<Launcher>,
+pub(super) struct Scan<'a> {
+    pub launcher: &'a Arc<Launcher>,
     plan: &'a Plan,
 }
 
 enum Part {
     Write(Vec<String>),
     Read(Step, Job),
+    Churn(Vec<String>),
 }
 
 impl Scan<'_> {
@@ -140,6 +149,9 @@ impl Scan<'_> {
     fn run(self, folder: String, mut rng: Rng) {
         let files = scan_files(&folder);
         let mut parts = Vec::new();
+        if self.plan.churn > 0 && rng.u32(0..100) < self.plan.churn {
+            parts.push(Part::Churn(churn::names(&folder)));
+        }
         for pair in files.chunks(2) {
             parts.push(Part::Write(pair.to_vec()));
             // Some files have no follower, so that no reader's node has a copy by chance.
@@ -169,8 +181,9 @@ impl Scan<'_> {
                     scope.spawn(move || {
                         thread::sleep(Duration::from_millis(rng.u64(..100)));
                         match part {
-                            Part::Write(paths) => self.write(paths, rng),
-                            Part::Read(..) if self.plan.take_over => {}
+                            Part::Write(paths) => _ = self.write(paths, rng),
+                            _ if self.plan.take_over => {}
+                            Part::Churn(names) => Churn::run(self, names, rng),
                             Part::Read(step, job) => self.read(step, &job, rng),
                         }
                     });
@@ -194,10 +207,11 @@ impl Scan<'_> {
         (0..READER_TRIES).any(|tries| self.attempt(step, job.clone(), tries, &mut rng));
     }
 
-    fn write(self, paths: Vec<String>, mut rng: Rng) {
+    /// Tries until the files are committed, and returns whether they are.
+    pub(super) fn write(self, paths: Vec<String>, mut rng: Rng) -> bool {
         let are_committed = || Job::AreCommitted { paths: paths.clone() };
         if self.plan.take_over && self.attempt(Step::Watch, are_committed(), 0, &mut rng) {
-            return;
+            return true;
         }
         let start = Instant::now();
         let done = (0..).take_while(|_| start.elapsed() < TASK_LIMIT).any(|tries| {
@@ -207,9 +221,10 @@ impl Scan<'_> {
         if !done {
             self.launcher.note(Event::GaveUp { paths });
         }
+        done
     }
 
-    fn draw_writing(self, paths: &[String], rng: &mut Rng) -> Writing {
+    pub(super) fn draw_writing(self, paths: &[String], rng: &mut Rng) -> Writing {
         let mut draw_size = |path: &str| match (Rule::of(path), rng.u32(0..20)) {
             (Rule::Bytes, _) => DECLARED_BYTES,
             (_, 0) => 0,
