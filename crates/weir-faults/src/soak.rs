@@ -22,6 +22,8 @@ const MIB: u64 = 1 << 20;
 const MEMORY_MIB: u64 = 64;
 /// What `docs/memory.md` lets a server use beyond its `--memory`.
 const OVERHEAD_MIB: u64 = 96;
+/// The record for `weir report` is meant to grow, up to the size that `docs/commands.md` gives.
+const RECORD_MIB: u64 = 64;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -57,7 +59,9 @@ struct Usage {
     peak_bytes: u64,
     descriptors: u64,
     threads: u64,
+    /// Everything in its `data_dir` but the record for `weir report`.
     disk_bytes: u64,
+    record_bytes: u64,
 }
 
 pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
@@ -104,9 +108,11 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
         usages.push(usage);
     }
     print!("{total}");
-    let peak_mib = usages.iter().map(|usage| usage.peak_bytes / MIB).max().unwrap_or(0);
+    let most = usages.iter().copied().fold(Usage::default(), Usage::max);
+    let peak_mib = most.peak_bytes / MIB;
     check_flat(&usages)?;
     ensure!(failed_rounds == 0, "{failed_rounds} rounds broke a promise");
+    ensure!(most.record_bytes <= RECORD_MIB * MIB, "the report's record passed its limit");
     ensure!(peak_mib < MEMORY_MIB + OVERHEAD_MIB, "a server had {peak_mib} MiB resident");
     Ok(())
 }
@@ -187,12 +193,18 @@ impl Usage {
             status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse::<u64>().ok()
         });
         let files = cluster.sandbox().files_under(cluster.data_dir(node));
+        let (record, files): (Vec<_>, Vec<_>) = files.iter().partition(|path| {
+            path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"record"))
+        });
+        let bytes =
+            |files: Vec<_>| files.iter().flat_map(fs::metadata).map(|f| f.blocks() * 512).sum();
         Usage {
             resident_bytes: cluster.resident_bytes(node),
             peak_bytes: peak_kib.expect("a running server") << 10,
             descriptors: count("fd"),
             threads: count("task"),
-            disk_bytes: files.iter().flat_map(fs::metadata).map(|file| file.blocks() * 512).sum(),
+            disk_bytes: bytes(files),
+            record_bytes: bytes(record),
         }
     }
 
@@ -203,6 +215,7 @@ impl Usage {
             descriptors: self.descriptors.max(other.descriptors),
             threads: self.threads.max(other.threads),
             disk_bytes: self.disk_bytes.max(other.disk_bytes),
+            record_bytes: self.record_bytes.max(other.record_bytes),
         }
     }
 }
@@ -211,11 +224,11 @@ impl std::fmt::Display for Usage {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Usage { descriptors, threads, .. } = self;
         let (resident, disk) = (self.resident_bytes / MIB, self.disk_bytes / MIB);
-        let peak = self.peak_bytes / MIB;
+        let (peak, record) = (self.peak_bytes / MIB, self.record_bytes / MIB);
         write!(
             f,
             "{resident} MiB resident ({peak} at most), {descriptors} descriptors, \
-             {threads} threads, {disk} MiB on disk"
+             {threads} threads, {disk} MiB on disk and {record} of record"
         )
     }
 }

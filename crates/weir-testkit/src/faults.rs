@@ -27,9 +27,19 @@ impl Cluster {
         wait_until("killed servers to end", || pids.iter().all(|&pid| has_ended(pid)));
     }
 
+    /// Returns once the server has stopped. Its threads run on until one of them takes the signal.
     #[track_caller]
     pub fn pause(&self, node: usize) {
-        assert!(signal(self.pid(node), Signal::STOP), "node {node} is not running");
+        let pid = self.pid(node);
+        assert!(signal(pid, Signal::STOP), "node {node} is not running");
+        wait_until("a server to stop", || {
+            let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+            let states: String = threads
+                .filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok())
+                .filter_map(|stat| stat.rsplit_once(") ")?.1.chars().next())
+                .collect();
+            states.contains('T') && !states.contains('R')
+        });
     }
 
     #[track_caller]
