@@ -35,6 +35,9 @@ pub fn act() -> ! {
     let succeeded = match job {
         Job::Write(writing) => actor.write(&writing),
         Job::Read { paths, call_bytes } => actor.read_together(&paths, call_bytes),
+        Job::ReadInTurn { paths, call_bytes } => {
+            paths.iter().all(|path| actor.handle(path).read_to_end(call_bytes).is_some())
+        }
         Job::Reread { path } => {
             let read = || actor.handle(&path).read_to_end(WHOLE_FILE_CALL_BYTES);
             let first = read();

@@ -13,6 +13,11 @@ pub enum Job {
         paths: Vec<String>,
         call_bytes: usize,
     },
+    /// Reads files to their ends one after another, with one thread.
+    ReadInTurn {
+        paths: Vec<String>,
+        call_bytes: usize,
+    },
     /// Reads a file, waits until its input ends, and reads it again.
     Reread {
         path: String,

@@ -120,10 +120,10 @@ fn run(launcher: &Arc<Launcher>, plan: &Plan, stop: &AtomicBool) -> Vec<String> 
             scans.retain(|(_, scan)| !scan.is_finished());
             let young = scans.iter().filter(|(start, _)| start.elapsed() < YOUNG).count();
             if young < MOST_YOUNG_SCANS && scans.len() < MOST_SCANS {
-                let folder = scan_folder(&plan.night, folders.len() as u32);
-                folders.push(folder.clone());
+                let number = folders.len() as u32;
+                folders.push(scan_folder(&plan.night, number));
                 let rng = seeds.fork();
-                let scan = scope.spawn(move || Scan { launcher, plan }.run(folder, rng));
+                let scan = scope.spawn(move || Scan { launcher, plan }.run(number, rng));
                 scans.push((Instant::now(), scan));
             }
             thread::sleep(plan.every);
@@ -146,11 +146,18 @@ enum Part {
 
 impl Scan<'_> {
     /// Every machine draws the same parts, and plays those that fall to it.
-    fn run(self, folder: String, mut rng: Rng) {
+    fn run(self, number: u32, mut rng: Rng) {
+        let folder = scan_folder(&self.plan.night, number);
         let files = scan_files(&folder);
         let mut parts = Vec::new();
         if self.plan.churn > 0 && rng.u32(0..100) < self.plan.churn {
             parts.push(Part::Churn(churn::names(&folder)));
+            // weir has short cuts for one thread, and for a task that takes scans in order.
+            let follow = Job::ReadInTurn { paths: files.clone(), call_bytes: 4096 };
+            let recent =
+                (number.saturating_sub(4)..=number).map(|n| scan_folder(&self.plan.night, n));
+            parts.push(Part::Read(Step::Calibrate, follow));
+            parts.push(Part::Read(Step::Image, Job::Gather { folders: recent.collect() }));
         }
         for pair in files.chunks(2) {
             parts.push(Part::Write(pair.to_vec()));

@@ -85,6 +85,22 @@ fn the_loss_of_each_node_in_turn_fails_nothing_on_the_others() {
 }
 
 #[test]
+fn open_files_are_rewritten_renamed_and_deleted_while_nodes_crash() {
+    let mut trial = idle_trial(nodes(4));
+    trial.start_night(Plan { churn: 100, ..Plan::endless("night", 16) });
+    for node in [0, 1] {
+        (0..2).for_each(|_| trial.progress());
+        trial.crash(node);
+        trial.progress();
+        // A copy that is lost after its name has gone is not made again, so let those handles end.
+        trial.end_night();
+        trial.revive(node);
+        trial.start_night(Plan { churn: 100, ..Plan::endless(&format!("after-{node}"), 17) });
+    }
+    conclude(trial);
+}
+
+#[test]
 fn a_commit_survives_the_loss_of_its_writers_node_at_once() {
     let trial = busy_trial(nodes(3), 5);
     for node in 0..3 {
