@@ -25,6 +25,13 @@ at the last close*: it replays each imaging task's CPU time with calls that neve
 run, and gave ratios from 0.4 to 4.4, because the machine's speed had changed in between. They now come from the same run, which leaves
 out of the ratio whatever weir adds to imaging's own CPU time.
 
+That is not nothing. Imaging's CPU time for a byte was 7 to 34% higher on weir than staged in nine runs of ten, and on a backlog
+that is worth 100 ms or more. It is in the arithmetic and not in calls, and it is there without the library. The tenth run had
+`--calibrate-work 1`, so the likeliest cause is that steps which overlap share the host's hardware threads. This was not settled.
+
+Against the work left, the tail was 1.1 to 1.6 times in a dozen runs. It was 1.07 to 1.09 on a slower machine, but only because
+the backlog there was long. The goal of 1.1 is still missed, by about 6 ms for a scan of 60.
+
 | Tried | Result | Kept |
 |---|---|---|
 | A file that is read where it is written sends its copy from the first byte, and not at its close | Bytes sent fell from 1.04 to 1.00; the time is within the noise | Yes |
@@ -64,5 +71,7 @@ backlog: a long scan is 256 MB, and exists raw and calibrated, twice each. No sp
   `weir up`, and make an idle server as large as its cap. A real night pays for each page once in ten hours, and at the sky's pace the
   keeper is already ahead: none of the paced night's 24 slowest calls was a write.
 
-Nothing was changed. What else slows this night is each file's `mkdir`, create and close, one after another. Beside a busy disk a
-`mkdir` took 13 ms and a create 8, which was half of calibration's time.
+None of these was kept. Placing copies better and cheaper encryption took the night from 0.79 to 0.91 GB/s at 7.5 to 8.8 CPU-s/GB
+(commit `da61ac0`) to 0.98 to 1.17 at 5.8 to 7.1 (`2df2deb`), in three alternating runs on a slower machine. What else slows this
+night is each file's `mkdir`, create and close, one after another. Beside a busy disk a `mkdir` took 13 ms and a create 8, which was
+half of calibration's time.
