@@ -1,6 +1,7 @@
 //! One seat in one Raft group. Only this module knows the Raft library.
 
 mod log;
+mod spares;
 mod wire;
 
 use std::collections::VecDeque;
@@ -70,7 +71,8 @@ pub(crate) struct Replica {
     base_bytes: Option<usize>,
     appended_bytes: usize,
     /// Messages to send.
-    pub outgoing: Vec<RaftMessage>,
+    outgoing: Vec<RaftMessage>,
+    spares: spares::Spares,
     /// Reads that a quorum has confirmed: their tag, and the index that must be applied first.
     pub confirmed_reads: Vec<(u64, u64)>,
 }
@@ -180,6 +182,7 @@ impl Replica {
             base_bytes: None,
             appended_bytes: 0,
             outgoing: Vec::new(),
+            spares: Default::default(),
             confirmed_reads: Vec::new(),
         })
     }
@@ -340,6 +343,24 @@ impl Replica {
             self.checkpoint(state, out);
         }
         Ok(())
+    }
+
+    /// The messages to send now.
+    pub fn take_outgoing(&mut self, out: &mut Outbox) -> Vec<RaftMessage> {
+        let (mut outgoing, raft) = (std::mem::take(&mut self.outgoing), &self.raft);
+        let needed = || {
+            let mut voters = sorted(&raft.store().seats.voters);
+            let count = voters.len() / 2;
+            let reached = |seat: &Seat| raft.raft.prs().get(seat.0).map(|it| it.matched);
+            voters.retain(|seat| seat.0 != raft.raft.id);
+            voters.sort_by_key(|seat| std::cmp::Reverse(reached(seat)));
+            voters.truncate(count);
+            voters
+        };
+        let log = &raft.raft.raft_log;
+        let uncommitted = (log.committed < log.last_index()).then_some(log.committed + 1);
+        self.spares.sort(&mut outgoing, uncommitted, needed, out);
+        outgoing
     }
 
     /// Returns the batch to wait for, if anything had to be written.

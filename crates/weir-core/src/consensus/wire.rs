@@ -63,6 +63,10 @@ const KINDS: [MessageType; 10] = [
 ];
 
 impl RaftMessage {
+    pub(super) fn is_append(&self) -> bool {
+        KINDS.get(usize::from(self.kind)) == Some(&MessageType::MsgAppend)
+    }
+
     pub fn is_from_leader(&self) -> bool {
         self.kind < 3
     }

@@ -18,11 +18,14 @@ pub(super) struct Dormancy {
     led_at: Duration,
     /// The voters that have said that they are awake, since `until` was last put off.
     awake: BTreeSet<NodeId>,
+    /// And those that have said that they are dormant too.
+    dormant: BTreeSet<NodeId>,
 }
 
 impl Dormancy {
     pub fn new(out: &Outbox) -> Self {
-        Self { until: out.now + DORMANT_FOR, led_at: out.now, awake: BTreeSet::new() }
+        let (awake, dormant) = Default::default();
+        Self { until: out.now + DORMANT_FOR, led_at: out.now, awake, dormant }
     }
 
     pub fn is_over(&self, out: &Outbox) -> bool {
@@ -33,12 +36,24 @@ impl Dormancy {
         *self = Self::new(out);
     }
 
+    /// True once all of `voters` are dormant, as after `weir down`. No leader can come, so it wakes.
+    pub fn heard_dormant(&mut self, node: NodeId, voters: &[NodeId], out: &Outbox) -> bool {
+        let is_last = self.dormant.insert(node)
+            && voters.contains(&node)
+            && voters.iter().all(|voter| *voter == out.me || self.dormant.contains(voter));
+        if is_last {
+            self.until = out.now;
+        }
+        is_last
+    }
+
     /// `node` is awake, and one of this many voters.
     pub fn heard_voter(&mut self, node: NodeId, voters: usize, out: &Outbox) {
         self.awake.insert(node);
         if self.awake.len() > voters / 2 && out.since(self.led_at) < ELECTION_LIMIT {
             self.until = out.now + DORMANT_FOR;
             self.awake.clear();
+            self.dormant.clear();
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What a node does for a group in which it holds a seat.
 
+mod company;
 mod dormancy;
 mod leader;
 mod machine;
@@ -184,6 +185,13 @@ impl Group {
             ToVoter::Unseated(_) => {}
             ToVoter::Restarted => {
                 self.replace_leader(from, out);
+                let peers = self.peers();
+                if self.dormancy.as_mut().is_some_and(|it| it.heard_dormant(from, &peers, out)) {
+                    // The others may not have heard from this one yet, and will not once it is awake.
+                    for node in peers {
+                        out.send(node, Body::Voter(self.id, ToVoter::Restarted));
+                    }
+                }
                 let voters = self.replica.voters();
                 if self.dormancy.is_none() && voters.contains(&self.seat()) {
                     out.send(from, Body::Voter(self.id, ToVoter::Awake { voters: voters.len() }));
@@ -316,7 +324,7 @@ impl Group {
                 break;
             }
         }
-        for message in self.replica.outgoing.drain(..) {
+        for message in self.replica.take_outgoing(around.out) {
             let to = message.to.node();
             let message = ToVoter::Raft { speaker: around.incarnation, message: Box::new(message) };
             around.out.send(to, Body::Voter(self.id, message));
