@@ -71,7 +71,7 @@ impl Node {
         let in_data_dir = |cause: io::Error| {
             io::Error::new(cause.kind(), format!("data_dir {:?}: {cause}", spec.data_dir))
         };
-        let data_dir = lock(&spec.data_dir).map_err(in_data_dir)?;
+        let data_dir = occupy(&spec.data_dir).map_err(in_data_dir)?;
         let net = Net::new(&cluster, Some(id))?;
         let listener = net.listen().await?;
 
@@ -237,39 +237,36 @@ impl Node {
     }
 }
 
-/// Deletes all that a stopped server keeps in `data_dir`.
+/// Deletes all that a stopped server keeps in `data_dir`. It gives [`io::ErrorKind::ResourceBusy`]
+/// while a server runs there, or another process is discarding it.
 pub fn discard(data_dir: &Path) -> io::Result<()> {
     // Several may discard one folder at once, so this makes nothing, and minds nothing being gone.
     let unless_gone = |done: io::Result<()>| match done {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         done => done,
     };
-    unless_gone(File::open(data_dir).and_then(|dir| {
-        // Another that is discarding lets go in a moment. A server does not.
-        try_lock(&dir, 100)?;
-        let remove = |name| unless_gone(std::fs::remove_dir_all(data_dir.join(name)));
-        [CATALOG_DIR, SPILL_DIR].into_iter().try_for_each(remove)
-    }))
+    let _lock = match lock(data_dir) {
+        Ok(dir) => dir,
+        Err(cause) => return unless_gone(Err(cause)),
+    };
+    let remove = |name| unless_gone(std::fs::remove_dir_all(data_dir.join(name)));
+    [CATALOG_DIR, SPILL_DIR].into_iter().try_for_each(remove)
 }
 
-/// Also makes its subfolders.
-fn lock(data_dir: &Path) -> io::Result<File> {
+/// Makes a server's folders, and locks them.
+fn occupy(data_dir: &Path) -> io::Result<File> {
     for dir in [CATALOG_DIR, SPILL_DIR] {
         DirBuilder::new().recursive(true).mode(0o700).create(data_dir.join(dir))?;
     }
-    let dir = File::open(data_dir)?;
+    let dir = lock(data_dir)?;
     dir.sync_all()?;
-    try_lock(&dir, 0).map(|()| dir)
+    Ok(dir)
 }
 
-/// Tries again this many times, 20 ms apart.
-fn try_lock(dir: &File, retries: u32) -> io::Result<()> {
+fn lock(data_dir: &Path) -> io::Result<File> {
+    let dir = File::open(data_dir)?;
     match dir.try_lock() {
-        Ok(()) => Ok(()),
-        Err(TryLockError::WouldBlock) if retries > 0 => {
-            std::thread::sleep(Duration::from_millis(20));
-            try_lock(dir, retries - 1)
-        }
+        Ok(()) => Ok(dir),
         Err(TryLockError::WouldBlock) => {
             Err(io::Error::new(io::ErrorKind::ResourceBusy, "another server is using it"))
         }

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{FlockOperation, fcntl_lock};
@@ -42,9 +43,15 @@ pub fn holder(data_dir: &Path) -> Option<Pid> {
 }
 
 /// Deletes all that a stopped server kept. Anything else in `data_dir` is not weir's to delete.
-pub fn wipe(data_dir: &Path) -> Result<()> {
-    weir_node::discard(data_dir)
-        .with_context(|| format!("cannot empty {}", text::path(data_dir)))?;
+pub async fn wipe(data_dir: &Path) -> Result<()> {
+    // Another process that is wiping it lets go in a moment. A server does not.
+    let deadline = Instant::now() + Duration::from_secs(2);
+    while let Err(error) = weir_node::discard(data_dir) {
+        if error.kind() != std::io::ErrorKind::ResourceBusy || Instant::now() >= deadline {
+            return Err(error).context(format!("cannot empty {}", text::path(data_dir)));
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
     crate::server::record::delete(&data_dir.join(crate::server::record::NAME));
     for name in [crate::task::SOCKET_NAME, SERVED_NAME, FILE_NAME] {
         let _ = std::fs::remove_file(data_dir.join(name));

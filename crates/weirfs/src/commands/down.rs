@@ -113,7 +113,8 @@ pub async fn clear_here(nodes: &[&NodeSpec], discard: bool) -> Result<()> {
             process.end(Duration::ZERO).await?;
         }
         mountpoint::remove(&node.mount)?;
-        if discard { data_dir::wipe(&node.data_dir) } else { Ok(()) }.context(node.name.clone())
+        if discard { data_dir::wipe(&node.data_dir).await } else { Ok(()) }
+            .context(node.name.clone())
     };
     join_all(nodes.iter().map(clear)).await.into_iter().collect()
 }

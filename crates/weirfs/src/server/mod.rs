@@ -172,7 +172,7 @@ impl Server {
             self.record.flush().await;
             self.node.shutdown(!discard).await.context("cannot save every file")?;
             if discard {
-                data_dir::wipe(&self.node.spec().data_dir)?;
+                data_dir::wipe(&self.node.spec().data_dir).await?;
             }
             unmounted
         };
