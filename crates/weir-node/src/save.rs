@@ -22,7 +22,10 @@ use weir_core::{GenId, Located, Meta, Name, Request, SaveJob, ShardOp, State, Su
 
 use crate::Node;
 
-const CONCURRENT_SAVES: usize = 4;
+/// A save takes one turn for each of these that it keeps in memory. Small ones spend their time in
+/// `fsync`, where those that run together share the disk's work.
+const TURN_BYTES: usize = CHUNK_BYTES / 4;
+const TURNS: usize = 16;
 /// More are left for the core to ask for again.
 const MAX_PENDING_SAVES: usize = 4096;
 const CHUNK_BYTES: usize = 1 << 20;
@@ -45,7 +48,7 @@ struct Draft {
 impl Default for Saves {
     fn default() -> Self {
         let (pending, problems) = Default::default();
-        Self { turns: Semaphore::new(CONCURRENT_SAVES), pending, problems }
+        Self { turns: Semaphore::new(TURNS), pending, problems }
     }
 }
 
@@ -65,7 +68,6 @@ impl Node {
         let node = self.clone();
         self.spawn(async move {
             let saves = &node.0.saves;
-            let _turn = saves.turns.acquire().await;
             match node.copy_out(generation, sum, &path, Path::new(&save_to)).await {
                 Ok(()) => drop(saves.problems.lock().remove(&save_to)),
                 Err(cause) => {
@@ -89,13 +91,17 @@ impl Node {
         if self.cluster().nodes.iter().any(|node| destination.starts_with(&node.mount)) {
             return Err(io::Error::other("that is inside a mount of this cluster"));
         }
+        let turns = sum.bytes.clamp(1, CHUNK_BYTES as u64).div_ceil(TURN_BYTES as u64);
+        let turns = self.0.saves.turns.acquire_many(turns as u32).await;
         let draft = Arc::new(blocking(move || Draft::create(destination, id)).await?);
         let filled = self.fill(&draft, id, sum, path).await;
         let is_in_place = blocking(move || match filled? {
             Some(meta) => draft.install(meta),
             None => Ok(false),
         });
-        if is_in_place.await? {
+        let is_in_place = is_in_place.await?;
+        drop(turns);
+        if is_in_place {
             // A refusal means that it has been renamed or deleted meanwhile.
             let saved = ShardOp::MarkSaved { generation: id, path: path.clone() };
             let _ = self.call(Request::Shard(id.shard(), saved)).await;

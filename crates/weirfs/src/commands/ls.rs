@@ -3,11 +3,16 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
+use futures_util::TryStreamExt;
+use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
 use weir_core::{Kind, Name, State};
 
 use crate::admin::{Ask, Client, Facts, Listed, Overview};
 use crate::{paths, text};
+
+/// Each waits for a few round trips, to bring the server's view up to date.
+const LISTINGS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,8 +52,13 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         Facts::Leaf(listed) => rows.push(row(top, &listed, &overview)),
         Facts::Dir(_) => dirs.push(top),
     }
-    while let Some(dir) = dirs.pop() {
-        for listed in client.list(node, &dir).await? {
+    let mut listings = FuturesUnordered::new();
+    let list = async |dir: Name| client.list(node, &dir).await.map(|entries| (dir, entries));
+    loop {
+        let room = LISTINGS_AT_ONCE - listings.len();
+        listings.extend(std::iter::from_fn(|| dirs.pop()).take(room).map(&list));
+        let Some((dir, entries)) = listings.try_next().await? else { break };
+        for listed in entries {
             let path = dir.join(&listed.name);
             if matches!(listed.entry.kind, Kind::Dir(_)) && (args.recursive || args.path.is_none())
             {
