@@ -1,5 +1,6 @@
 //! `weir bench`: each benchmark compares weir with something else, measured in the same run.
 
+mod commands;
 mod latency;
 mod memory;
 mod metadata;
@@ -47,6 +48,8 @@ enum Benchmark {
     Spill(memory::SpillArgs),
     /// Memory and disk use in a long night whose files are freed as it goes
     Retention(memory::RetentionArgs),
+    /// weir's own commands with few files and with many, and cp, ls and rm on small files
+    Commands(commands::Args),
     /// Every benchmark, with its defaults
     All,
 }
@@ -93,6 +96,7 @@ fn run(benchmark: &Benchmark, lab: &Lab) -> Result<Vec<Table>> {
         Benchmark::Stat(args) => vec![metadata::stat(args, lab)?],
         Benchmark::Spill(args) => vec![memory::spill(args, lab)?],
         Benchmark::Retention(args) => vec![memory::retention(args, lab)?],
+        Benchmark::Commands(args) => commands::run(args, lab)?,
         Benchmark::All => Vec::new(),
     })
 }
@@ -110,6 +114,6 @@ fn all_with_defaults() -> Result<Vec<(String, Benchmark)>> {
 mod tests {
     #[test]
     fn every_benchmark_has_defaults() {
-        assert_eq!(super::all_with_defaults().unwrap().len(), 10);
+        assert_eq!(super::all_with_defaults().unwrap().len(), 11);
     }
 }

@@ -12,6 +12,7 @@ mod site;
 use std::cell::Cell;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -90,13 +91,22 @@ impl Lab {
         Ok(folder)
     }
 
+    /// Runs `command`, which must succeed, and gives the seconds that it took.
+    pub fn time(&self, command: &mut Command) -> Result<f64> {
+        self.check_interrupt()?;
+        let (name, began) = (format!("{command:?}"), Instant::now());
+        let mut process = process::Process::start(name, command, self.scratch.join("timed"))?;
+        process.finish(self.stage_limit)?;
+        Ok(began.elapsed().as_secs_f64())
+    }
+
     pub fn check_interrupt(&self) -> Result<()> {
         ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
         Ok(())
     }
 
     /// Polls until `done` says so, or a signal comes, or the stage's time is up.
-    fn wait_until(&self, what: &str, mut done: impl FnMut() -> Result<bool>) -> Result<()> {
+    pub fn wait_until(&self, what: &str, mut done: impl FnMut() -> Result<bool>) -> Result<()> {
         let began = Instant::now();
         loop {
             self.check_interrupt()?;

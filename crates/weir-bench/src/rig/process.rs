@@ -71,7 +71,8 @@ impl Process {
             if began.elapsed() > limit {
                 return false;
             }
-            std::thread::sleep(POLL_PAUSE);
+            // Short enough to time it by.
+            std::thread::sleep(POLL_PAUSE.min(began.elapsed() / 50));
         }
         true
     }

@@ -138,6 +138,12 @@ impl<'a> Site<'a> {
         &self.node(side, task).mount
     }
 
+    /// `weir VERB` on this cluster.
+    pub fn command(&self, verb: &str) -> Result<Command> {
+        let Kind::Weir { cluster, .. } = &self.kind else { anyhow::bail!("it is no weir cluster") };
+        Ok(weir(self.lab, verb, cluster))
+    }
+
     /// A command that runs `program` as a task of `step`.
     pub(super) fn launch(&self, program: &Path, step: &str, side: Side, task: u32) -> Command {
         let Kind::Weir { cluster, preload } = &self.kind else { return Command::new(program) };
