@@ -24,6 +24,7 @@ use crate::write::Draft;
 pub(crate) struct Fs {
     pub node: Node,
     pub runtime: tokio::runtime::Handle,
+    pub errands: crate::eager::Errands,
     pub callers: Arc<Callers>,
     pub inodes: Inodes,
     pub handles: Table<Handle>,
@@ -49,6 +50,7 @@ impl Fs {
         Arc::new(Self {
             node,
             runtime: tokio::runtime::Handle::current(),
+            errands: crate::eager::Errands::new(tokio::runtime::Handle::current()),
             callers: Arc::default(),
             inodes: Inodes::new(),
             handles: Table::default(),

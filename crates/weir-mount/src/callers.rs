@@ -12,6 +12,7 @@ use tokio::io::unix::AsyncFd;
 
 use crate::inodes::Detour;
 use crate::os;
+use crate::os::exit::Memory;
 use crate::task::{Totals, Work};
 
 const THREADS_REMEMBERED: usize = 1024;
@@ -26,10 +27,13 @@ pub(crate) struct Process {
     pidfd: Option<AsyncFd<OwnedFd>>,
     /// Seen while it closed files on its way out. Kernels before 6.15 keep no record of it.
     status: OnceLock<ExitStatus>,
+    /// Its first thread's, once it has closed a file that it wrote.
+    memory: OnceLock<Option<Memory>>,
     threads: Mutex<Vec<u32>>,
     program: Mutex<Option<(Instant, Arc<str>)>>,
     /// Whether the program that had this name is a `tar`.
     is_tar: Mutex<Option<(Arc<str>, bool)>>,
+    pub following: crate::calls::Following,
     /// The threads that have been sent to look a path up again.
     pub detours: Mutex<Vec<(u32, Detour)>>,
 }
@@ -37,6 +41,10 @@ pub(crate) struct Process {
 impl Process {
     /// How thread `tid` is ending, if badly.
     pub fn mishap(&self, tid: u32) -> Option<String> {
+        let memory = (tid == self.pid).then(|| self.memory.get_or_init(|| Memory::of(tid)));
+        if memory.into_iter().flatten().any(|memory| matches!(memory.is_there(), Ok(true))) {
+            return None;
+        }
         let Ok(status) = os::exit::exiting(tid) else {
             return Some("is hidden from weir's server, so it may have died".into());
         };
@@ -126,8 +134,10 @@ impl Callers {
         let pidfd = os::exit::watch(pid);
         let is_watched = pidfd.is_some();
         let task = task.unwrap_or_else(|| Work::lone(self.totals(""), is_watched));
-        let (status, threads, program, is_tar, detours) = Default::default();
-        Arc::new(Process { pid, task, pidfd, status, threads, program, is_tar, detours })
+        let (status, memory, threads, program, is_tar, following, detours) = Default::default();
+        #[rustfmt::skip]
+        let process = Process { pid, task, pidfd, status, memory, threads, program, is_tar, following, detours };
+        Arc::new(process)
     }
 
     fn admit(self: &Arc<Self>, pid: u32, parent: u32) -> Arc<Process> {

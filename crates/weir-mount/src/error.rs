@@ -71,6 +71,8 @@ pub(crate) enum Why {
     TooBig,
     #[error("its size is not known before it commits; a `bytes` rule declares one")]
     SizeUnknown,
+    #[error("{0}; trying again will find what has the name now")]
+    Stale(&'static str),
     #[error("weir has no {0}")]
     Unsupported(&'static str),
     #[error("{0}")]
@@ -104,6 +106,7 @@ impl Why {
             Self::Freed => libc::ENODATA,
             Self::NeverWritten(_) | Self::LeftOut => libc::ENOENT,
             Self::StepTroubled(_) | Self::WaitLimit(_) => libc::ETIMEDOUT,
+            Self::Stale(_) => libc::ESTALE,
             Self::Busy => libc::EBUSY,
             Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,

@@ -16,7 +16,7 @@ use weir_core::DirId;
 
 use crate::call::Call;
 use crate::calls::Access;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, Why};
 use crate::inodes::{Dir, Inode, Link, Want};
 use crate::os::syscall::{self, Syscall};
 
@@ -83,7 +83,7 @@ impl Call {
             let Some((link, is_skipped)) = self.fs.inodes.shortcuts.step(dir) else { break };
             if is_skipped && !task.has_checked(dir) && !link.unlinked.load(Relaxed) {
                 if self.entry_of(&link).await?.is_none() {
-                    return Err(self.walk_again().await);
+                    return Err(self.walk_again(&link).await);
                 }
                 task.note_checked(dir);
             }
@@ -94,11 +94,16 @@ impl Call {
 
     /// The step stays unchecked: a kernel that is only confirming a name ignores the error, and
     /// asks the same directory again.
-    async fn walk_again(&self) -> Error {
+    async fn walk_again(&self, link: &Link) -> Error {
+        let is_retry = self.take_detour().is_some();
         // The kernel walks again only once, so an `open` must get a node id that suits any file.
-        self.detour_anywhere(match syscall::current(self.tid).await {
+        let again = self.detour_anywhere(match syscall::current(self.tid).await {
             Syscall::Open { flags, .. } if flags & libc::O_DIRECTORY == 0 => Access(flags).want(),
             _ => Want::Read,
-        })
+        });
+        match is_retry {
+            true => Why::Stale("another node has moved or removed it").at(&link.path()),
+            false => again,
+        }
     }
 }

@@ -8,7 +8,7 @@ use weir_core::{
     Answer, Create, DirId, Entry, Failure, Fate, GenId, Generation, Input, Meta, Name, Over,
     PROGRESS_EVERY, Refusal, Request, Shape, ShardOp, State, Sum,
 };
-use weir_data::{ReadError, Reading, Source, WriteError, Writing};
+use weir_data::{Catalog, ReadError, Reading, Source, WriteError, Writing};
 
 use crate::names::entry_of;
 use crate::shell::Shell;
@@ -134,7 +134,7 @@ impl Creating {
         let (node, generation) = (&self.writer.node.0, self.writer.id());
         let entry = answer.unwrap_or(Err(Refusal::Retired)).and_then(entry_of);
         if entry.is_ok() {
-            node.shell.input(Input::Holding { generation, sum: None });
+            node.shell.holding(generation, None);
             node.created.notify_one();
         } else {
             node.data.discard(generation);

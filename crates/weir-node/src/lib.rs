@@ -7,6 +7,7 @@ mod attract;
 mod clock;
 mod driver;
 mod files;
+mod linger;
 mod links;
 mod log;
 mod names;
@@ -20,6 +21,7 @@ mod watchers;
 
 pub use clock::wall_ns;
 pub use files::{Reader, Writer};
+pub use linger::Linger;
 pub use node::{Node, discard};
 pub use rank::rank;
 pub use views::{Changes, Missing, Observer};

@@ -206,7 +206,9 @@ impl weir_data::Catalog for Shell {
     }
 
     fn holding(&self, generation: GenId, sum: Option<Sum>) {
-        self.input(Input::Holding { generation, sum });
+        if self.state.lock().core.holding(generation, sum) {
+            self.poll_due.notify_one();
+        }
     }
 
     fn dropped(&self, generation: GenId) {

@@ -139,8 +139,9 @@ impl Node {
 
     fn watch(&self, dir: DirId, interest: Interest) -> Changes {
         let shell = self.0.shell.clone();
+        // A view that is not loaded yet is asked for by the first look at it.
         let (key, watcher) =
-            shell.change(|state, now| state.watchers.add(&mut state.core, now, dir, interest));
+            shell.with(|state, now| state.watchers.add(&mut state.core, now, dir, interest));
         Changes { shell, dir, key, watcher }
     }
 }

@@ -175,6 +175,12 @@ impl Core {
         self.client.ask(Asker::Shell, request)
     }
 
+    /// [`Input::Holding`], which seldom needs a poll. True if it does.
+    pub fn holding(&mut self, generation: GenId, sum: Option<crate::Sum>) -> bool {
+        self.copies.holding(generation, sum);
+        !self.copies.are_claimed()
+    }
+
     /// Stops retrying a query. A change runs to its end.
     pub fn cancel(&mut self, request: RequestId) {
         self.client.cancel(request);

@@ -47,7 +47,10 @@ impl Call {
         };
         let path = match dir {
             Ok(dir) => match self.place_below(&parent, dir, name).await? {
-                (place, Some(entry)) => return Ok(self.found(place, &entry, parent_inode)),
+                (place, Some(entry)) => {
+                    let seat = self.seat_follower(&place, &entry).await;
+                    return Ok(seat.unwrap_or_else(|| self.found(place, &entry, parent_inode)));
+                }
                 (place, None) => place.path,
             },
             Err(missing) => missing.join(&name),
@@ -89,13 +92,18 @@ impl Call {
         let placeholder = placeholder.ok_or_else(|| Error::plain(libc::ENOENT))?;
         let mut attributes = Attributes::of_placeholder(&placeholder);
         // It is to become the id of the file that comes.
-        let is_seat = is_retry && !placeholder.is_dir;
+        let following = &self.process().following;
+        let is_early = following.is_habit() && placeholder.stat == Pretence::Missing;
+        let is_seat = (is_retry || is_early) && !placeholder.is_dir;
         if is_seat {
             attributes.size = UNKNOWN_SIZE;
         }
         let is_shared = !is_seat && !matches!(placeholder.stat, Pretence::Creating { .. });
         let key = is_shared.then(|| Key::Placeholder(placeholder.clone()));
         let node_id = self.fs.inodes.look_up(key, || Inode::Placeholder(placeholder));
+        if is_seat {
+            following.reserve(node_id);
+        }
         Ok(Found { node_id, attributes, life: Duration::ZERO })
     }
 

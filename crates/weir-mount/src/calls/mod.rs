@@ -3,6 +3,7 @@
 mod attributes;
 mod close;
 mod crowding;
+mod following;
 mod habits;
 mod listing;
 mod lookup;
@@ -18,6 +19,7 @@ mod write;
 
 pub(crate) use attributes::{Attributes, BLOCK_BYTES, FileKind, size_shown};
 pub(crate) use crowding::Crowd;
+pub(crate) use following::Following;
 pub(crate) use listing::Listing;
 pub(crate) use lookup::Found;
 pub(crate) use open::{Access, Opened};

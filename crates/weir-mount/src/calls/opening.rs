@@ -233,9 +233,16 @@ impl Opening<'_> {
         rule: Option<&FileRule>,
     ) -> Result<Option<Opened>> {
         let (call, unbound) = (self.call, FileNode::new(link.clone(), Role::Private, None));
+        let following = &call.process().following;
+        let follows = matches!(&plan, Plan::Read(found, _) if found.state == State::Growing
+            && found.shape.declared_bytes.is_none() && !self.access.may_write());
+        if follows {
+            following.learn();
+        }
+        let is_seated = self.is_retry || follows && following.has_reserved(self.node_id);
         let node = match (self.detour_for(&plan, link), self.node) {
             (None, Some(node)) => node,
-            _ if self.is_retry && self.is_unused() => self.node.unwrap_or(&unbound),
+            _ if is_seated && self.is_unused() => self.node.unwrap_or(&unbound),
             _ if self.is_retry => return self.reopen().ok_or(Why::Gone.at(&place.path)).map(Some),
             (want, _) => {
                 if let (Some(Want::Read), Plan::Read(generation, _)) = (want, &plan) {
@@ -364,7 +371,7 @@ impl Opening<'_> {
             pace,
             wait_limit: rule.and_then(|rule| rule.wait_limit),
             size_asked: false.into(),
-            is_oversized: self.node.is_some_and(|node| node.role == Role::Private),
+            is_oversized: self.node.is_none_or(|node| node.role == Role::Private),
             misstated: None.into(),
             reached: counts.then(|| call.process().task.begin_read(id, size)).flatten(),
             broke: OnceLock::new(),

@@ -97,7 +97,7 @@ impl Call {
         if link.unlinked.load(Relaxed) {
             apply(&mut entry.meta, change);
         } else if self.entry_of(link).await?.is_none() {
-            return Err(Error::plain(libc::ESTALE));
+            return Err(Why::Stale("another node has moved or removed it").at(&place.path));
         } else {
             let set = ShardOp::SetMeta { dir: place.dir, name: place.name.clone(), change };
             if let Outcome::Entry(changed) = self.change(&place, set).await? {

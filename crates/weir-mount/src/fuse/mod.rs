@@ -2,8 +2,10 @@
 
 mod pruning;
 mod requests;
+mod turns;
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -14,6 +16,7 @@ use fuser::{
 };
 
 pub(crate) use self::pruning::Pruning;
+use self::turns::{Turn, Turns};
 use crate::Options;
 use crate::call::{Call, Fs};
 use crate::calls::{Attributes, BLOCK_BYTES, FileKind, Opened};
@@ -24,7 +27,7 @@ const NO_CACHING: &Duration = &Duration::ZERO;
 /// The most that a kernel with default settings puts in one request.
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 
-struct Edge(Arc<Fs>);
+struct Edge(Arc<Fs>, Arc<Turns>);
 
 pub(crate) fn mount(fs: Arc<Fs>, path: &Path, options: &Options) -> io::Result<BackgroundSession> {
     let mut config = Config::default();
@@ -36,7 +39,10 @@ pub(crate) fn mount(fs: Arc<Fs>, path: &Path, options: &Options) -> io::Result<B
     config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
     config.n_threads = Some(options.threads.max(1));
     config.clone_fd = true;
-    Session::new(Edge(fs), path, &config)?.spawn()
+    let turns = Arc::new(Turns::new(options.threads.max(1)));
+    let session = Session::new(Edge(fs, turns.clone()), path, &config)?;
+    drop(turns.device.set(session.as_fd().try_clone_to_owned()?));
+    session.spawn()
 }
 
 fn negotiate(config: &mut KernelConfig, memory_bytes: u64) -> io::Result<()> {
@@ -83,7 +89,12 @@ impl Edge {
 
     /// Runs a handler on this thread as far as it goes without waiting, and the rest elsewhere.
     fn run(&self, handler: impl Future<Output = ()> + Send + 'static) {
-        crate::eager::start(&self.0.runtime, handler);
+        self.0.errands.start(handler);
+    }
+
+    /// Counts this thread as busy with a request that moves `bytes`.
+    fn turn(&self, bytes: usize) -> Option<Turn<'_>> {
+        self.1.take(&self.0.errands, bytes)
     }
 }
 

@@ -26,6 +26,7 @@ use crate::waits::{Awaited, Patience};
 /// Runs `$body` with `$call` bound to the request.
 macro_rules! serve {
     ($edge:ident, $request:ident, |$call:pat_param| $body:expr) => {{
+        let _turn = $edge.turn(0);
         let call = $edge.call($request);
         $edge.run(async move {
             let $call = call;
@@ -94,6 +95,7 @@ impl Filesystem for Edge {
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
+        let _turn = self.turn(0);
         self.0.inodes.forget(ino.0, lookups);
     }
 
@@ -227,6 +229,7 @@ impl Filesystem for Edge {
         &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64, len: u32, _: OpenFlags,
         owner: Option<LockOwner>, reply: ReplyData,
     ) {
+        let _turn = self.turn(len as usize);
         let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let read = ReadRequest { offset, len: len as usize, for_cache: owner.is_none() };
         if let Some(reader) = handle.direct_reader(&self.0, read) {
@@ -247,6 +250,7 @@ impl Filesystem for Edge {
         &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64, bytes: &[u8],
         how: WriteFlags, flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
     ) {
+        let _turn = self.turn(bytes.len());
         let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let from_cache = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         // The kernel's idea of where the file ends may be out of date.
@@ -311,6 +315,7 @@ impl Filesystem for Edge {
         &self, _: &Request, _: INodeNo, fh: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
+        let _turn = self.turn(0);
         self.0.release(fh.0);
         reply.ok();
     }

@@ -1,6 +1,8 @@
 //! How a process is ending. The kernel closes a killed process's files just as `close` would.
 
+use std::fs::File;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
@@ -15,11 +17,27 @@ const PF_EXITING: u64 = 4;
 /// A thread that is gone, or that `/proc` does not show.
 pub struct Unseen;
 
+/// A thread's `statm`. It takes several times longer to open than to read.
+pub struct Memory(File);
+
+impl Memory {
+    pub fn of(tid: u32) -> Option<Self> {
+        File::open(format!("/proc/{tid}/task/{tid}/statm")).ok().map(Self)
+    }
+
+    /// False once the thread is on its way out.
+    pub fn is_there(&self) -> Result<bool, Unseen> {
+        let mut start = [0; 2];
+        self.0.read_exact_at(&mut start, 0).map_err(|_| Unseen)?;
+        Ok(start != *b"0 ")
+    }
+}
+
 /// The status that this thread is exiting with, or `None` if it is running.
 pub fn exiting(tid: u32) -> Result<Option<ExitStatus>, Unseen> {
     // A thread gives up its memory before its files. One without memory cannot be in `exec`,
     // which makes `stat` safe to read.
-    if !proc_file(tid, "statm").ok_or(Unseen)?.starts_with("0 ") {
+    if Memory::of(tid).ok_or(Unseen)?.is_there()? {
         return Ok(None);
     }
     let (flags, status) = proc_file(tid, "stat").as_deref().and_then(parse_stat).ok_or(Unseen)?;

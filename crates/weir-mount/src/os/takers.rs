@@ -5,10 +5,32 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 use super::proc_file;
 
 /// Far more processor time than any one request takes, in clock ticks.
 const AMPLE_TICKS: u64 = 2;
+
+/// The threads that have finished their last request, and are not yet waiting for another.
+static ASIDE: Mutex<Vec<u32>> = Mutex::new(Vec::new());
+
+/// While it lives, the thread that made it holds no request.
+pub struct Aside(u32);
+
+impl Aside {
+    pub fn new() -> Self {
+        let tid = rustix::thread::gettid().as_raw_pid().cast_unsigned();
+        ASIDE.lock().push(tid);
+        Self(tid)
+    }
+}
+
+impl Drop for Aside {
+    fn drop(&mut self) {
+        ASIDE.lock().retain(|&tid| tid != self.0);
+    }
+}
 
 /// Returns once every request that had been taken before this call has reached its handler.
 pub async fn caught_up() {
@@ -33,5 +55,5 @@ fn busy_taker(tid: u32) -> Option<u64> {
     let ticks = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
     let is_reading = |call: String| call.starts_with(&format!("{} ", libc::SYS_read));
     let is_idle = fields[0] == "S" && proc_file(tid, "syscall").is_none_or(is_reading);
-    Some(ticks(14)? + ticks(15)?).filter(|_| !is_idle)
+    Some(ticks(14)? + ticks(15)?).filter(|_| !is_idle && !ASIDE.lock().contains(&tid))
 }

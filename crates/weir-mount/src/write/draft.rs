@@ -101,7 +101,7 @@ impl Draft {
             state: watch::Sender::new(state),
         });
         fs.drafts.insert(draft.id, draft.clone());
-        crate::eager::start(&fs.runtime, draft.clone().follow(fs.clone()));
+        fs.errands.start(draft.clone().follow(fs.clone()));
         Hold(draft)
     }
 

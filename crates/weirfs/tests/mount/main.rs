@@ -8,6 +8,7 @@ mod kernel;
 mod races;
 mod readers;
 mod rules;
+mod series;
 mod waits;
 
 use weir_testkit::{Cluster, Running, wait_until};
