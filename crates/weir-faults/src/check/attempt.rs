@@ -169,6 +169,15 @@ impl<'a> Attempts<'a> {
         changes.iter().filter_map(Change::attempt).map(|id| self.get(id)).collect()
     }
 
+    /// Whether this attempt may have been deleted or replaced by then, under whichever name it had.
+    pub fn may_be_nameless(&self, history: &History, id: u64, at_ns: i64) -> bool {
+        !self.by_path.values().any(|changes| {
+            let begun =
+                changes.iter().filter(|c| history.may_precede(self.cause(c).began_ns, at_ns));
+            begun.max_by_key(|c| self.cause(c).began_ns).and_then(Change::attempt) == Some(id)
+        })
+    }
+
     /// Whether a call has to find something under its handle's name.
     pub fn must_exist(&self, history: &History, handle: &Handle, call: &Call) -> bool {
         let changes = self.last_changes(history, &handle.path, handle, call);
@@ -185,10 +194,7 @@ impl<'a> Attempts<'a> {
         call: &Call,
     ) -> Vec<Change<'a>> {
         let changes = self.by_path.get(path).map_or(&[][..], Vec::as_slice);
-        let cause = |change: &Change<'a>| match change {
-            Change::Created(id) => self.get(*id).create,
-            Change::Arrived(_, moved) | Change::Left(moved) => moved.call,
-        };
+        let cause = |change: &Change<'a>| self.cause(change);
         let is_overtaken = |old: &Change<'a>| {
             changes.iter().any(|new| {
                 history.surely_precedes(cause(old).ended_ns, cause(new).began_ns)
@@ -197,6 +203,13 @@ impl<'a> Attempts<'a> {
         };
         let is_begun = |change| history.may_precede(cause(change).began_ns, call.ended_ns);
         changes.iter().filter(|change| is_begun(change) && !is_overtaken(change)).copied().collect()
+    }
+
+    fn cause(&self, change: &Change<'a>) -> &'a Call {
+        match change {
+            Change::Created(id) => self.get(*id).create,
+            Change::Arrived(_, moved) | Change::Left(moved) => moved.call,
+        }
     }
 
     fn is_known(&self, history: &History, change: &Change, handle: &Handle, call: &Call) -> bool {

@@ -8,7 +8,7 @@ use super::attempt::{Attempt, Attempts};
 use super::history::{Call, Handle, History, NEVER};
 use super::{Promise, Verdict};
 use crate::pattern::{self, Content};
-use crate::record::{Op, Outcome};
+use crate::record::{Fault, Op, Outcome};
 use crate::rules::{DECLARED_BYTES, Rule, Step};
 
 /// A read of this size may not fit in one of the kernel's requests.
@@ -147,7 +147,17 @@ pub fn check_error(
     if call.errno() == Some(ENOENT) && history.task_of(handle).step == Step::Watch {
         return verdict.require(Promise::Fresh, !attempts.must_exist(history, handle, call), tell);
     }
-    let has_cause = met.iter().any(|attempt| attempt.may_be_unreadable(history, call.ended_ns));
+    // A file that has lost its name is not repaired, so its open handles outlast only one loss.
+    let lost_nodes: BTreeSet<_> = (history
+        .troubles_during(handle.calls[0].began_ns, call.ended_ns))
+    .filter(|trouble| trouble.fault != Fault::Harmless)
+    .map(|trouble| &trouble.node)
+    .collect();
+    let may_be_lost = matches!(call.op, Op::Read { .. }) && lost_nodes.len() > 1;
+    let has_cause = met.iter().any(|attempt| {
+        attempt.may_be_unreadable(history, call.ended_ns)
+            || may_be_lost && attempts.may_be_nameless(history, attempt.handle.id, call.ended_ns)
+    });
     let all_committed = !met.is_empty() && met.iter().all(|attempt| attempt.proved_ns != NEVER);
     let promise = if all_committed { Promise::CommitsSurvive } else { Promise::ErrorsHaveCause };
     verdict.require(promise, has_cause, tell);

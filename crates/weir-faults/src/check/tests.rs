@@ -371,5 +371,11 @@ fn a_delete_fails_the_readers_of_a_growing_file_only() {
     let deleted = delete(following(FILE).close(1).end(1, 0));
     assert_eq!(deleted.clone().read(2, 1, 100, 100).broken(), []);
     assert_eq!(deleted.clone().call(2, read, FAILED).broken(), [CommitsSurvive]);
+    let mut one_loss = deleted.clone().fault(Fault::Crash, "n8").clone();
+    assert_eq!(one_loss.clone().call(2, read, FAILED).broken(), [CommitsSurvive]);
+    assert_eq!(one_loss.fault(Fault::Crash, "n9").call(2, read, FAILED).broken(), []);
+    let mut named = following(FILE);
+    named.close(1).end(1, 0).fault(Fault::Crash, "n8").fault(Fault::Crash, "n9");
+    assert_eq!(named.call(2, read, FAILED).broken(), [CommitsSurvive], "it is repaired");
     assert_eq!(deleted.clone().reader(4, Step::Watch, FILE).read(4, 1, 0, 100).broken(), [Fresh]);
 }

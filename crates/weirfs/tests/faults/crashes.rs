@@ -92,10 +92,7 @@ fn open_files_are_rewritten_renamed_and_deleted_while_nodes_crash() {
         (0..2).for_each(|_| trial.progress());
         trial.crash(node);
         trial.progress();
-        // A copy that is lost after its name has gone is not made again, so let those handles end.
-        trial.end_night();
         trial.revive(node);
-        trial.start_night(Plan { churn: 100, ..Plan::endless(&format!("after-{node}"), 17) });
     }
     conclude(trial);
 }
