@@ -2,10 +2,10 @@
 
 There were two readings, each by someone who had not written the code. The first took the data plane, store, mount, node shell,
 preloaded library and the commands that stop a cluster. The second took the manual's caveats, the mount again, the core, the
-network, the matching of rules, launching and the report, and read them against what they rely on. Each fault marked *seen* was
+network, the rules, launching and the report, and read them against what they rely on. Each fault marked *seen* was
 reproduced on the code as it stood, and that reproduction is now the test named.
 
-Not read: the rules' parsers, lints and CAPIO-CL translation, which are fuzzed; the commands that only look; the benchmarks and the simulator.
+Not read: the commands that only look, the benchmarks and the simulator.
 
 ## Faults found by the first reading
 
@@ -96,6 +96,14 @@ It is needed: FUSE refuses the kernel's restart code, and `/proc` does not show 
 Ctrl-Z is either `EINTR` or ignored. It is safe as used. The tracer is a thread that ends straight away, and the kernel lets go when it or the
 server dies. One register is changed, only from `-EINTR`, and only in a system call. One gap was narrowed: a thread whose call had just been
 answered was stopped all the same, which can interrupt its next call. The server now looks again after attaching. A few microseconds remain, and it has no test.
+
+## Rules were checked again by every server
+
+The core parsed the pipeline with all of `weir check`'s comparisons, under its mutex, once for each seat and once for the roster. With 1,000 rules such as
+`*/beam7/*.vis` one parse took 2.7 s, and with the 10,000 that are allowed it had not ended after 100 s. Servers now only read the rules (`Pipeline::reread`),
+so a later release's new check cannot refuse a stored catalog either. The comparison itself first tries a pattern's own shortest path, which is nearly
+always free (`many_rules_that_start_alike_…`). On a loaded host, `weir apply` of the 1,000 gave up after 19 s, and now takes 1 s. The 10,000 take 12 s and
+140 MB a server; that was 530 MB until a node's seats shared one compiled copy.
 
 ## Mismatches with what weir relies on
 

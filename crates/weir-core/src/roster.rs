@@ -1,7 +1,7 @@
 //! What every node knows about the cluster: members, shards, rules and steps.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
@@ -75,13 +75,14 @@ impl TryFrom<(u64, Arc<str>)> for Rules {
     type Error = String;
 
     fn try_from((version, text): (u64, Arc<str>)) -> Result<Self, String> {
-        let pipeline = match &*text {
-            "" => Pipeline::default(),
-            text => {
-                Pipeline::parse("pipeline.toml", text).map_err(|invalid| invalid.to_string())?
-            }
-        };
-        Ok(Self { version, text, pipeline: Arc::new(pipeline) })
+        // A node's seats and its roster all get the same text, and a rule compiles to kilobytes.
+        static LAST: Mutex<Option<(Arc<str>, Weak<Pipeline>)>> = Mutex::new(None);
+        let mut last = LAST.lock().unwrap_or_else(PoisonError::into_inner);
+        let shared = last.as_ref().filter(|last| last.0 == text).and_then(|last| last.1.upgrade());
+        let read = || Pipeline::reread(&text).map(Arc::new).map_err(|invalid| invalid.to_string());
+        let pipeline = shared.map_or_else(read, Ok)?;
+        *last = Some((text.clone(), Arc::downgrade(&pipeline)));
+        Ok(Self { version, text, pipeline })
     }
 }
 

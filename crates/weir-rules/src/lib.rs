@@ -32,12 +32,15 @@ impl Pipeline {
         Self::check(file_name, text).map(|(pipeline, _)| pipeline)
     }
 
+    /// Reads what has passed [`Pipeline::parse`], without comparing its rules again. That can
+    /// take seconds, and a later release's checks must not refuse what a cluster already goes by.
+    pub fn reread(text: &str) -> Result<Pipeline, Invalid> {
+        read("pipeline.toml", text).map(|(_, draft)| draft.pipeline)
+    }
+
     /// Like [`Pipeline::parse`], and also returns what is legal but probably not meant.
     pub fn check(file_name: &str, text: &str) -> Result<(Pipeline, Vec<Warning>), Invalid> {
-        let text = text.trim_start_matches('\u{feff}');
-        let source = Source::new(file_name, text);
-        let read = if is_json(file_name, text) { capio::read } else { read_toml::read };
-        let mut draft = read(text).map_err(|fault| source.invalid(fault, Vec::new()))?;
+        let (source, mut draft) = read(file_name, text)?;
         let findings = lint::examine(&draft);
         let mut errors = findings.errors.into_iter();
         if let Some(first) = errors.next() {
@@ -57,6 +60,14 @@ struct Draft {
     file_spans: Vec<Span>,
     dir_spans: Vec<Span>,
     warnings: Vec<Fault>,
+}
+
+fn read(file_name: &str, text: &str) -> Result<(Source, Draft), Invalid> {
+    let text = text.trim_start_matches('\u{feff}');
+    let source = Source::new(file_name, text);
+    let read = if is_json(file_name, text) { capio::read } else { read_toml::read };
+    let draft = read(text).map_err(|fault| source.invalid(fault, Vec::new()))?;
+    Ok((source, draft))
 }
 
 /// No TOML starts with a brace or a slash. The name decides only which syntax error to give.

@@ -117,6 +117,16 @@ impl Pipeline {
         files.chain(directories).collect()
     }
 
+    /// Whether some rule for what is in `dir` names a writer other than `step`.
+    pub fn has_other_writer_below(&self, step: Option<&str>, dir: &[u8]) -> bool {
+        let is_other = |writer: &Option<String>| writer.is_some() && writer.as_deref() != step;
+        self.dir_rule(dir).is_some_and(|rule| is_other(&rule.writer))
+            || self
+                .files
+                .iter()
+                .any(|rule| is_other(&rule.writer) && rule.path.can_match_below(dir))
+    }
+
     /// Every step that is named anywhere.
     pub fn step_names(&self) -> BTreeSet<&str> {
         let files = (self.files.iter()).flat_map(|rule| rule.writer.iter().chain(&rule.readers));

@@ -192,3 +192,14 @@ fn a_finding_in_an_empty_file_can_be_shown() {
     GraphicalReportHandler::new().render_report(&mut report, &warnings[0]).unwrap();
     assert!(report.contains("no rules") && !report.contains("OutOfBounds"), "{report}");
 }
+
+/// Searched abreast, each of these would be followed through all the rules above it.
+#[test]
+fn many_rules_that_start_alike_are_still_compared() {
+    let rule = |number| format!("[[files]]\npath = '*/beam{number}/*.vis'\n");
+    let endless = "[[files]]\npath = '*/last/*'\ncommit = { after = '{1}/last/{2}' }\n";
+    let text = (0..3000).map(rule).collect::<String>() + endless;
+    let refusal = Pipeline::parse("night.toml", &text).unwrap_err().to_string();
+    assert!(refusal.contains("could never commit"), "{refusal}");
+    assert_eq!(Pipeline::reread(&text).unwrap().files.len(), 3001);
+}

@@ -57,12 +57,16 @@ impl Call {
     }
 
     /// Refuses a link or a folder that the readers of a fired directory would have listed. The
-    /// catalog does that for files. A folder is no part of a count of files.
+    /// catalog does that for files. A folder is no part of a count of files, and one that the rules
+    /// give to another step is that step's output.
     async fn check_unfired(&self, place: &Place, kind: FileKind) -> Result<()> {
         let pipeline = self.fs.node.pipeline();
         let is_member = pipeline.dir_rule(place.path.split().0).is_some_and(|rule| {
-            let is_counted = matches!(rule.commit, DirCommit::Files { .. });
-            rule.counts(&place.name) && (kind == FileKind::Symlink || !is_counted)
+            let is_apart = || {
+                matches!(rule.commit, DirCommit::Files { .. })
+                    || pipeline.has_other_writer_below(rule.writer.as_deref(), &place.path)
+            };
+            rule.counts(&place.name) && (kind == FileKind::Symlink || !is_apart())
         });
         if kind == FileKind::File || !is_member {
             return Ok(());

@@ -27,7 +27,13 @@ impl Pattern {
     /// A short path that matches this pattern and none of `rivals`.
     pub(crate) fn example(&self, rivals: &[&Pattern]) -> Example {
         let Some(path) = &self.0.literal else {
-            return self.search(rivals);
+            // The pattern's own shortest path is nearly always free, and costs each rival one match.
+            return match self.search(&[]) {
+                Example::Found(path) if !rivals.iter().any(|rival| rival.matches(&path)) => {
+                    Example::Found(path)
+                }
+                _ => self.search(rivals),
+            };
         };
         match rivals.iter().position(|rival| rival.matches(path)) {
             Some(rival) => Example::Taken(vec![rival]),

@@ -105,5 +105,5 @@ fn a_fired_directory_takes_no_link_or_folder_that_its_readers_would_have_listed(
     ] {
         cluster.task(2, "w", late).fails_with("Operation not permitted");
     }
-    cluster.task(2, "w", "mkdir -p batch/early/more sets/a/uncounted.dat").succeeds();
+    cluster.task(2, "w", "mkdir -p batch/early/more sets/a/uncounted.dat batch/results").succeeds();
 }

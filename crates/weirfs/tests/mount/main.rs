@@ -84,6 +84,10 @@ path = "deep/*/in"
 writer = "w"
 readers = ["r"]
 
+[[files]]
+path = "batch/results/*"
+writer = "r"
+
 [[directories]]
 path = "sets/*"
 writer = "w"
