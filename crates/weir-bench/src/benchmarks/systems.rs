@@ -17,7 +17,7 @@ const ADIOS2_LIBRARY: &str = "peers/adios2/libadios2_c.so";
 const MOOSEFS_SCRIPT: &str = "peers/moosefs.sh";
 
 /// The rules for all drills. Each run of one works in a directory of its own.
-const PIPELINE: &str = r#"
+pub const PIPELINE: &str = r#"
 [[files]]
 path        = "*/records.dat"
 writer      = "write"

@@ -34,6 +34,8 @@ struct Node {
     sent_bytes: u64,
     #[serde(default)]
     disk_written_bytes: u64,
+    #[serde(default)]
+    spill_bytes: u64,
 }
 
 #[derive(Deserialize)]
@@ -207,6 +209,11 @@ impl<'a> Site<'a> {
     /// What weir's servers have spilled to disk so far.
     pub fn spilled_bytes(&self) -> Result<u64> {
         self.total(|node| node.disk_written_bytes)
+    }
+
+    /// What they hold there now.
+    pub fn bytes_on_disk(&self) -> Result<u64> {
+        self.total(|node| node.spill_bytes)
     }
 
     fn total(&self, counter: fn(&Node) -> u64) -> Result<u64> {

@@ -37,6 +37,9 @@ pub struct Args {
     /// What the writer writes in a second; 0 is flat out
     #[arg(long, default_value = "0", value_parser = parse_bytes, value_name = "SIZE")]
     pub pace: u64,
+    /// The most that the reader reads in a second; 0 is no limit
+    #[arg(long, default_value = "0", value_parser = parse_bytes, value_name = "SIZE")]
+    pub read_pace: u64,
     /// Put all tasks' files in one directory, instead of one directory for each task
     #[arg(long)]
     pub one_directory: bool,
@@ -119,6 +122,7 @@ pub fn write_to(args: &Args, outlet: &mut impl Outlet) -> Result<()> {
 pub fn read_from(args: &Args, passes: u32, inlet: &mut impl Inlet) -> Result<()> {
     let (noise, mut buffer) = (Noise::new(args.task.seed), CallBuffer::new(args.call));
     let mut task = args.task.start("read")?;
+    let (pace, mut total_bytes) = (task.pace(args.read_pace), 0);
     for file in (0..passes).flat_map(|_| 0..args.files) {
         let size = args.size_bytes(file);
         let mut read = || -> Result<FileTiming> {
@@ -127,6 +131,8 @@ pub fn read_from(args: &Args, passes: u32, inlet: &mut impl Inlet) -> Result<()>
             let (mut contents, buffer) = (noise.file(timing.series, file, size), buffer.get());
             while let count @ 1.. = open.read(buffer)? {
                 contents.check(&buffer[..count])?;
+                total_bytes += count as u64;
+                pace.wait_for(total_bytes);
             }
             timing.ended_ns = now_ns();
             contents.check_end()?;
