@@ -184,7 +184,10 @@ impl State {
             self.unused_since = None;
             return;
         }
+        // A node holds hundreds of thousands of files that nobody is using.
         self.parked.shrink_to_fit();
+        self.pushes.shrink_to_fit();
+        self.serves.shrink_to_fit();
         let is_discarded = self.copy.as_ref().is_some_and(|copy| copy.discarded);
         if is_discarded && self.spared_until.is_some_and(|until| Instant::now() < until) {
             return self.set_timer(file, Timer::Tick);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Incarnation, Progress, Shape, Sum};
-use weir_store::{Blob, Class, MAX_CALL_BYTES};
+use weir_store::{Blob, Class, Held, MAX_CALL_BYTES};
 
 use crate::engine::{Engine, Report};
 use crate::file::{Copy, File, Role, State};
@@ -113,21 +113,41 @@ impl Writing {
         Ok(())
     }
 
+    /// As [`write`](Self::write), of bytes that are read back only once there is room for them.
+    pub async fn write_held(&self, offset: u64, held: &Held) -> Result<(), WriteError> {
+        if let Some(bytes) = held.in_memory() {
+            return self.write(offset, bytes).await;
+        }
+        loop {
+            self.admit(offset.saturating_add(held.len() as u64))?;
+            self.room(offset, held.len()).await?;
+            match held.with(|bytes| self.try_write(offset, bytes)).await {
+                Ok(Err(WriteError::Full)) => {}
+                result => return result.unwrap_or(Err(WriteError::Damaged)),
+            }
+        }
+    }
+
     async fn when_room(
         &self,
         offset: u64,
         len: usize,
         attempt: impl Fn() -> Result<(), WriteError>,
     ) -> Result<(), WriteError> {
-        let is_over = |state: &mut State| state.progress().is_none().then_some(());
         loop {
             match attempt() {
-                Err(WriteError::Full) => tokio::select! {
-                    room = self.0.blob.room(offset, len) => room.map_err(|_| WriteError::Damaged)?,
-                    () = self.0.file.wait(is_over) => {}
-                },
+                Err(WriteError::Full) => self.room(offset, len).await?,
                 result => return result,
             }
+        }
+    }
+
+    /// Waits until there is room for a write, or the file has been abandoned.
+    async fn room(&self, offset: u64, len: usize) -> Result<(), WriteError> {
+        let is_over = |state: &mut State| state.progress().is_none().then_some(());
+        tokio::select! {
+            room = self.0.blob.room(offset, len) => room.map_err(|_| WriteError::Damaged),
+            () = self.0.file.wait(is_over) => Ok(()),
         }
     }
 

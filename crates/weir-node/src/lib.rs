@@ -26,4 +26,4 @@ pub use node::{Node, discard};
 pub use rank::rank;
 pub use views::{Changes, Missing, Observer};
 pub use weir_data::{Folder, Parked, ReadError, Reading, WriteError, Writing};
-pub use weir_store::{Loan, Usage};
+pub use weir_store::{Held, Loan, Usage};

@@ -206,6 +206,11 @@ impl Node {
         self.0.store.lend(bytes)
     }
 
+    /// Copies the bytes of a write that may have to wait, without exceeding the node's cap.
+    pub fn hold(&self, bytes: &[u8]) -> crate::Held {
+        self.0.store.hold(bytes)
+    }
+
     /// How many files are growing with their home here.
     pub fn growing_files(&self) -> usize {
         self.0.data.growing().len()

@@ -71,9 +71,9 @@ impl Arena {
     ) -> Result<SmallVec<[Blank; 4]>, Shortage> {
         let sizes = || lens.iter().map(|len| len.next_multiple_of(GRAIN_BYTES));
         let mut free = self.free.lock();
-        self.budget.admit(claim, sizes().sum())?;
+        self.budget.admit(claim, sizes().sum(), &free)?;
         let starts: SmallVec<[usize; 4]> =
-            sizes().map_while(|size| free.take(size, claim.floor_pieces())).collect();
+            sizes().map_while(|size| free.take(size, claim.floor_pieces(), claim.pool())).collect();
         if starts.len() < lens.len() {
             starts.into_iter().zip(sizes()).for_each(|(start, size)| free.give(start, size));
             if claim != Claim::Overhead {

@@ -196,9 +196,7 @@ impl Segment {
     }
 
     pub fn punch(&self, range: Range<u64>) {
-        // Where holes cannot be punched, the space returns with the whole segment.
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        let _ = fallocate(&self.file, flags, range.start, range.end.saturating_sub(range.start));
+        punch(&self.file, range);
     }
 }
 
@@ -278,6 +276,12 @@ impl Scratch {
         self.idle.lock().push(map);
         result
     }
+}
+
+/// Where holes cannot be punched, the space returns with the whole file.
+pub fn punch(file: &File, range: Range<u64>) {
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    let _ = fallocate(file, flags, range.start, range.end.saturating_sub(range.start));
 }
 
 pub fn is_aligned(bytes: &[u8]) -> bool {

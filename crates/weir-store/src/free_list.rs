@@ -2,6 +2,8 @@
 //!
 //! The arena is a row of pieces. A small block is cut from a piece, and when all of a piece's
 //! blocks are back it is whole again, so memory moves freely between large and small files.
+//! A piece that is cut serves one pool. Otherwise small files that stay would settle in the ends of
+//! large ones that go, and soon no piece would be whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -12,6 +14,8 @@ use crate::PIECE_BYTES;
 pub const GRAIN_BYTES: usize = 128;
 const MAX_LEAD_PIECES: usize = (64 << 20) / PIECE_BYTES;
 
+pub type Pool = u8;
+
 #[derive(Default)]
 pub struct FreeList {
     pieces: usize,
@@ -20,7 +24,9 @@ pub struct FreeList {
     /// Taken from the end, where they may still be in the cache.
     recycled: Vec<usize>,
     scraps_by_start: BTreeMap<usize, usize>,
-    scraps_by_len: BTreeSet<(usize, usize)>,
+    scraps_by_len: BTreeSet<(Pool, usize, usize)>,
+    /// The last pool of each piece that has been handed out.
+    pools: Vec<Pool>,
     scrap_bytes: usize,
 }
 
@@ -59,17 +65,30 @@ impl FreeList {
     ///
     /// Below the floor even scraps are refused: a block that stays would keep a piece which was
     /// borrowed from the reserve from ever becoming whole again.
-    pub fn take(&mut self, len: usize, floor: usize) -> Option<usize> {
-        let (found_len, start) = match self.scraps_by_len.range((len, 0)..).next() {
-            Some(&(found_len, start)) if self.whole_pieces() >= floor => {
+    pub fn take(&mut self, len: usize, floor: usize, pool: Pool) -> Option<usize> {
+        let is_last_resort = self.whole_pieces() == floor;
+        let scrap = (self.best_scrap(len, pool))
+            .or_else(|| is_last_resort.then(|| self.any_scrap(len)).flatten());
+        let (found_len, start) = match scrap {
+            Some((found_len, start)) if self.whole_pieces() >= floor => {
                 self.remove_scrap(start, found_len);
                 (found_len, start)
             }
-            _ if self.whole_pieces() > floor => (PIECE_BYTES, self.take_piece()),
+            _ if self.whole_pieces() > floor => (PIECE_BYTES, self.take_piece(pool)),
             _ => return None,
         };
         self.give(start + len, found_len - len);
         Some(start)
+    }
+
+    /// The length and start of the pool's smallest scrap that has `len` bytes.
+    fn best_scrap(&self, len: usize, pool: Pool) -> Option<(usize, usize)> {
+        let found = self.scraps_by_len.range((pool, len, 0)..(pool, PIECE_BYTES, 0)).next();
+        found.map(|&(_, len, start)| (len, start))
+    }
+
+    fn any_scrap(&self, len: usize) -> Option<(usize, usize)> {
+        (0..=self.scraps_by_len.last()?.0).filter_map(|pool| self.best_scrap(len, pool)).min()
     }
 
     pub fn give(&mut self, mut start: usize, mut len: usize) {
@@ -93,21 +112,24 @@ impl FreeList {
             self.recycled.push(start);
         } else {
             self.scraps_by_start.insert(start, len);
-            self.scraps_by_len.insert((len, start));
+            self.scraps_by_len.insert((self.pools[start / PIECE_BYTES], len, start));
             self.scrap_bytes += len;
         }
     }
 
-    fn take_piece(&mut self) -> usize {
-        self.recycled.pop().unwrap_or_else(|| {
+    fn take_piece(&mut self, pool: Pool) -> usize {
+        let start = self.recycled.pop().unwrap_or_else(|| {
             self.untouched += 1;
             (self.untouched - 1) * PIECE_BYTES
-        })
+        });
+        self.pools.resize(self.untouched, 0);
+        self.pools[start / PIECE_BYTES] = pool;
+        start
     }
 
     fn remove_scrap(&mut self, start: usize, len: usize) {
         self.scraps_by_start.remove(&start);
-        self.scraps_by_len.remove(&(len, start));
+        self.scraps_by_len.remove(&(self.pools[start / PIECE_BYTES], len, start));
         self.scrap_bytes -= len;
     }
 }
@@ -117,6 +139,18 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn small_blocks_that_stay_do_not_keep_the_pieces_of_large_ones_that_go() {
+        let mut list = FreeList::new(64);
+        let mut large = Vec::new();
+        for _ in 0..20 {
+            large.push(list.take(PIECE_BYTES - 4096, 0, 0).unwrap());
+            list.take(4096, 0, 1).unwrap();
+        }
+        large.into_iter().for_each(|start| list.give(start, PIECE_BYTES - 4096));
+        assert_eq!(list.whole_pieces(), 63);
+    }
 
     proptest! {
         #[test]
@@ -130,7 +164,7 @@ mod tests {
                 if !takes && !held.is_empty() {
                     let (start, len) = held.swap_remove(grains % held.len());
                     list.give(start, len);
-                } else if let Some(start) = list.take(len, 2) {
+                } else if let Some(start) = list.take(len, 2, (grains % 3) as Pool) {
                     prop_assert!(list.whole_pieces() >= 2 && start + len <= 8 * PIECE_BYTES);
                     prop_assert!(held.iter().all(|&(s, l)| s + l <= start || start + len <= s));
                     held.push((start, len));

@@ -1,20 +1,20 @@
 //! The thread that keeps free memory ahead of the writers. It sleeps until it is rung.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::Mutex;
 
-use crate::PIECE_BYTES;
 use crate::budget::RESERVED_PIECES;
 use crate::disk::MAX_BATCH_BYTES;
 use crate::overhead::{self, Overhead};
 use crate::spill::Batch;
 use crate::store::Shared;
 use crate::victims::Victims;
+use crate::{Blob, PIECE_BYTES};
 
 /// How many batches are written at once.
 pub const SPILLERS: usize = 4;
@@ -23,10 +23,12 @@ const TRUST: Duration = Duration::from_millis(100);
 /// How long a failing disk is left alone.
 const RETRY: Duration = Duration::from_secs(1);
 
+/// How long a file that was spilled before its time shows that readers lag, unless it is freed.
+const LAG: Duration = Duration::from_secs(1);
+
 /// The disk work that is under way.
 #[derive(Default)]
 pub struct Errands {
-    batches: AtomicUsize,
     memory_bytes: AtomicUsize,
     disk_bytes: AtomicUsize,
     is_reclaiming: AtomicBool,
@@ -44,6 +46,9 @@ struct Keeper {
     /// What the allowance and the file system let the folder hold.
     disk_limit_bytes: u64,
     overhead: Overhead,
+    /// The last file to be spilled though its kind gets freed, and when.
+    laggard: (Weak<Blob>, Instant),
+    urgent_until: Instant,
 }
 
 pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
@@ -56,6 +61,8 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
         measured_at: now,
         disk_limit_bytes: 0,
         overhead: Overhead::default(),
+        laggard: (Weak::new(), now),
+        urgent_until: now,
     };
     keeper.measure_disk();
     let thread = thread::Builder::new().name("weir-keeper".into()).spawn(move || keeper.run())?;
@@ -81,8 +88,8 @@ impl Keeper {
                 thread::park_timeout(Duration::from_millis(1));
             } else if budget.anyone_waits() {
                 thread::park_timeout(TRUST);
-            } else if self.overhead.is_over() {
-                thread::park_timeout(overhead::TRIM_EVERY);
+            } else if self.overhead.is_watched(&self.shared) {
+                thread::park_timeout(overhead::MEASURE_EVERY);
             } else {
                 thread::park();
             }
@@ -125,8 +132,11 @@ impl Keeper {
         if deficit_bytes == 0 && !is_probe {
             return false;
         }
-        let max_batches = if failed_at.is_some() { usize::from(is_probe) } else { SPILLERS };
-        let may_spill = errands.batches.load(SeqCst) < max_batches
+        let max_batches = match failed_at {
+            Some(_) => usize::from(is_probe),
+            None => self.spillers(),
+        };
+        let may_spill = budget.batches.load(SeqCst) < max_batches
             && (is_probe || errands.memory_bytes.load(SeqCst) < deficit_bytes + self.batch_bytes());
         if self.chosen_at.elapsed() < TRUST && self.use_victims(may_spill) {
             return true;
@@ -135,13 +145,29 @@ impl Keeper {
         if started < self.rest_until {
             return false;
         }
-        self.victims = Victims::choose(&shared, deficit_bytes);
+        // While readers keep up, what they will free may have all of memory.
+        let spares_transient =
+            !(is_probe || self.readers_lag() || budget.is_pressed(&arena.free.lock()));
+        self.victims = Victims::choose(&shared, deficit_bytes, spares_transient);
         self.chosen_at = Instant::now();
         let progressed = self.use_victims(may_spill) || self.drop_wanted();
         if !progressed {
             self.rest_until = self.chosen_at + 4 * (self.chosen_at - started);
         }
         progressed
+    }
+
+    /// How many batches to write at once. Nodes may share a disk, and one whose first step is not
+    /// waiting leaves most of it to the others.
+    fn spillers(&mut self) -> usize {
+        if self.shared.budget.precedence.first_has_waited.swap(false, Relaxed) {
+            self.urgent_until = Instant::now() + Duration::from_millis(20);
+        }
+        if Instant::now() < self.urgent_until { SPILLERS } else { 1 }
+    }
+
+    fn readers_lag(&self) -> bool {
+        self.laggard.0.strong_count() > 0 && self.laggard.1.elapsed() < LAG
     }
 
     fn use_victims(&mut self, may_spill: bool) -> bool {
@@ -154,8 +180,8 @@ impl Keeper {
 
     /// The last resort, when calls wait and no spill will help them in time.
     fn drop_wanted(&mut self) -> bool {
-        let Shared { arena, budget, errands, .. } = &*self.shared;
-        let is_stuck = budget.writers_wait_for_memory() && errands.batches.load(SeqCst) == 0;
+        let Shared { arena, budget, .. } = &*self.shared;
+        let is_stuck = budget.writers_wait_for_memory() && budget.batches.load(SeqCst) == 0;
         let goal_pieces = match (is_stuck, budget.readers_wait()) {
             (true, _) => RESERVED_PIECES + 5,
             (false, true) => RESERVED_PIECES + 2,
@@ -188,12 +214,15 @@ impl Keeper {
             if let Some(blob) = victim.blob.upgrade() {
                 batch.add(&blob, victim.start, room_bytes);
             }
+            if victim.is_transient {
+                self.laggard = (victim.blob, Instant::now());
+            }
         }
         if batch.is_empty() {
             return false;
         }
         let (memory_bytes, disk_bytes) = (batch.memory_bytes, batch.disk_bytes());
-        errands.batches.fetch_add(1, SeqCst);
+        budget.batches.fetch_add(1, SeqCst);
         errands.memory_bytes.fetch_add(memory_bytes, SeqCst);
         errands.disk_bytes.fetch_add(disk_bytes, SeqCst);
         let shared = self.shared.clone();
@@ -202,7 +231,8 @@ impl Keeper {
             errands.note(batch.write(disk));
             errands.disk_bytes.fetch_sub(disk_bytes, SeqCst);
             errands.memory_bytes.fetch_sub(memory_bytes, SeqCst);
-            errands.batches.fetch_sub(1, SeqCst);
+            budget.batches.fetch_sub(1, SeqCst);
+            budget.freed();
             budget.keeper.ring();
         });
         true

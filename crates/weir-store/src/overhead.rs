@@ -22,7 +22,9 @@ const FREE_BURST_BYTES: usize = 12 << 20;
 /// The heap's free pages go back to the kernel each time that the excess has grown by this.
 const TRIM_STEP_BYTES: usize = 4 << 20;
 /// And this often while there is any excess, since a heap that has shrunk looks no smaller.
-pub const TRIM_EVERY: Duration = Duration::from_secs(2);
+const TRIM_EVERY: Duration = Duration::from_secs(2);
+/// The catalog can grow while nothing happens in the store.
+pub const MEASURE_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Overhead {
@@ -56,7 +58,12 @@ impl Overhead {
         self.trimmed_bytes = self.trimmed_bytes.min(self.excess_bytes);
     }
 
-    pub fn is_over(&self) -> bool {
+    /// Whether there are pages that the heap's growth could call for.
+    pub fn is_watched(&self, shared: &Shared) -> bool {
+        shared.caps_process.load(Relaxed) && shared.arena.free.lock().touched_bytes() > 0
+    }
+
+    fn is_over(&self) -> bool {
         self.excess_bytes > 0
     }
 

@@ -17,6 +17,7 @@ use weir_core::{GenId, Sum};
 use crate::arena::{Arena, fix_heap_thresholds};
 use crate::budget::Budget;
 use crate::disk::{Disk, about};
+use crate::held::{Held, WaitingRoom};
 use crate::keeper::{self, Errands, SPILLERS};
 use crate::lifetimes::Lifetimes;
 use crate::victims::window_for;
@@ -44,6 +45,7 @@ pub(crate) struct Shared {
     pub spillers: Arc<Workers>,
     pub errands: Errands,
     pub lifetimes: Lifetimes,
+    pub waiting_room: WaitingRoom,
     /// The blobs that may have bytes in memory, by serial. Locked after a blob, never before.
     pub resident: Mutex<HashMap<u64, Weak<Blob>>>,
     pub unsealed: AtomicUsize,
@@ -105,6 +107,7 @@ impl Store {
             spillers: Workers::new(SPILLERS + 1),
             errands: Errands::default(),
             lifetimes: Lifetimes::default(),
+            waiting_room: WaitingRoom::default(),
             resident: Mutex::default(),
             unsealed: AtomicUsize::new(0),
             window_bytes: AtomicU64::new(window_for(budget.memory_bytes, 1)),
@@ -165,6 +168,11 @@ impl Store {
     /// Counts `bytes` of other memory against the cap, if they can be spared now.
     pub fn lend(&self, bytes: usize) -> Option<crate::Loan> {
         crate::Loan::take(&self.0.shared, bytes)
+    }
+
+    /// Copies the bytes of a write that may have to wait, without exceeding the cap.
+    pub fn hold(&self, bytes: &[u8]) -> Held {
+        Held::new(&self.0.shared, bytes)
     }
 
     /// Says how deep the pipeline is. Each rank leaves room for those after it, up to this one.

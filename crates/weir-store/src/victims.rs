@@ -67,6 +67,8 @@ pub struct Victim {
     pub blob: Weak<Blob>,
     pub start: u64,
     bytes: usize,
+    /// Files like its own get freed.
+    pub is_transient: bool,
 }
 
 /// Pieces in memory, with the one that should leave first at the end of each list.
@@ -81,7 +83,7 @@ pub struct Victims {
 
 impl Victims {
     /// Looks over everything in memory, for enough to make up the deficit and some more.
-    pub fn choose(shared: &Shared, deficit_bytes: usize) -> Self {
+    pub fn choose(shared: &Shared, deficit_bytes: usize, spares_transient: bool) -> Self {
         let blobs: Vec<Weak<Blob>> = shared.resident.lock().values().cloned().collect();
         let (now_ms, window_bytes) = (shared.now_ms(), shared.window_bytes.load(Relaxed));
         let mut victims = Self::default();
@@ -89,12 +91,14 @@ impl Victims {
         for blob in blobs.iter().filter_map(Weak::upgrade) {
             let mut state = blob.state.lock();
             readers += state.cursors.active(now_ms).filter(|&at| at < state.len).count();
+            let age_ms = (now_ms.wrapping_sub(blob.born_ms) as i32).max(0) as u32;
+            let life_ms = shared.lifetimes.remaining_ms(state.class, age_ms);
             let mut is_resident = false;
             for piece in state.extents.pieces() {
                 if piece.iter().any(|extent| extent.memory.is_some()) {
                     is_resident = true;
-                    let order = order(&blob, &state, piece, now_ms, window_bytes);
-                    victims.add(&blob, state.class, piece, order);
+                    let order = order(&blob, &state, piece, life_ms, now_ms, window_bytes);
+                    victims.add(&blob, state.class, piece, order, life_ms.is_some());
                 }
             }
             if !is_resident {
@@ -107,6 +111,7 @@ impl Victims {
         {
             victims.to_spill.clear();
         }
+        victims.to_spill.retain(|victim| !(spares_transient && victim.is_transient));
         let bytes = deficit_bytes.max(shared.budget.memory_bytes / 16);
         for list in [&mut victims.to_drop, &mut victims.to_spill, &mut victims.wanted] {
             list.sort_unstable_by_key(|victim| victim.order);
@@ -121,7 +126,14 @@ impl Victims {
         victims
     }
 
-    fn add(&mut self, blob: &Arc<Blob>, class: Class, piece: &Piece, order: (Outlook, u64, u64)) {
+    fn add(
+        &mut self,
+        blob: &Arc<Blob>,
+        class: Class,
+        piece: &Piece,
+        order: (Outlook, u64, u64),
+        is_transient: bool,
+    ) {
         let (mut spare_bytes, mut only_bytes) = (0, 0);
         for extent in piece {
             if can_drop(class, extent) {
@@ -135,7 +147,7 @@ impl Victims {
         for (list, bytes) in [(droppable, spare_bytes), (&mut self.to_spill, only_bytes)] {
             if bytes > 0 {
                 let start = piece[0].start / PIECE * PIECE;
-                list.push(Victim { order, blob: Arc::downgrade(blob), start, bytes });
+                list.push(Victim { order, blob: Arc::downgrade(blob), start, bytes, is_transient });
             }
         }
     }
@@ -150,13 +162,12 @@ fn order(
     blob: &Blob,
     state: &State,
     piece: &Piece,
+    life_ms: Option<u64>,
     now_ms: u32,
     window: u64,
 ) -> (Outlook, u64, u64) {
     let (start, end) = (piece[0].start, piece[piece.len() - 1].end());
     let (serial, is_passed) = (blob.serial, end <= state.cursors.read_to);
-    let age_ms = (now_ms.wrapping_sub(blob.born_ms) as i32).max(0) as u32;
-    let life_ms = blob.shared.lifetimes.remaining_ms(state.class, age_ms);
     let behind = state.cursors.active(now_ms).filter(|&at| at < end);
     match behind.map(|at| start.saturating_sub(at)).min() {
         Some(gap) if gap <= window => (Outlook::Wanted, !gap, 0),

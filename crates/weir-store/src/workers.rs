@@ -24,8 +24,8 @@ impl Bell {
 
 type Work = Box<dyn FnOnce() + Send>;
 
-/// Runs blocking work, a limited number at a time. Each piece of work holds arena memory or is the
-/// only one of its kind, which bounds the queue.
+/// Runs blocking work, a limited number at a time. Each piece of work holds arena memory, ends a
+/// stalled write or is the only one of its kind, which bounds the queue.
 pub struct Workers {
     limit: usize,
     state: Mutex<(usize, VecDeque<Work>)>,

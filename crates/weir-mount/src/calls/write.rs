@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::Topic;
-use weir_node::WriteError;
+use weir_node::{Held, WriteError};
 
 use crate::call::{Call, Fs};
 use crate::error::{Error, Result, Why};
@@ -46,13 +46,13 @@ impl Fs {
             draft.set_flushed(pen, false);
         }
         let is_written = draft.writer.try_write(write.offset.unwrap_or_else(|| draft.len()), bytes);
-        is_written.map(|()| handle.wrote(draft, bytes)).is_ok()
+        is_written.map(|()| handle.wrote(draft, bytes.len())).is_ok()
     }
 }
 
 impl Handle {
-    pub fn wrote(&self, draft: &Draft, bytes: &[u8]) {
-        self.opener.task.totals.bytes_written.fetch_add(bytes.len() as u64, Relaxed);
+    pub fn wrote(&self, draft: &Draft, len: usize) {
+        self.opener.task.totals.bytes_written.fetch_add(len as u64, Relaxed);
         draft.wrote();
     }
 }
@@ -76,7 +76,7 @@ impl Draft {
 }
 
 impl Call {
-    pub async fn write(&self, handle: &Handle, write: WriteRequest, bytes: &[u8]) -> Result<()> {
+    pub async fn write(&self, handle: &Handle, write: WriteRequest, bytes: &Held) -> Result<()> {
         let len = bytes.len() as u64;
         let pen = self.pen(handle, Edit::Write { offset: write.offset, len }).await?;
         let (draft, path) = (&pen.draft, handle.file.link.path());
@@ -93,14 +93,14 @@ impl Call {
             };
             let offset = write.offset.unwrap_or_else(|| draft.len());
             draft.check_open(offset.saturating_add(len))?;
-            draft.writer.write(offset, bytes).await.map_err(|error| draft.refuse(error.into()))
+            draft.writer.write_held(offset, bytes).await.map_err(|error| draft.refuse(error.into()))
         };
         self.wait(&path, Awaited::Room, written).await??;
         // A dying process gives up its mappings after its last `close`, so this is the only sign.
         if write.from_cache && !handle.opener.is_running() {
             self.fs.blame_mapping(handle, pen);
         }
-        handle.wrote(draft, bytes);
+        handle.wrote(draft, bytes.len());
         Ok(())
     }
 

@@ -261,7 +261,7 @@ impl Filesystem for Edge {
         if !syncs && self.0.try_write(request.pid(), &handle, write, bytes) {
             return reply.written(len);
         }
-        let bytes = bytes.to_vec();
+        let bytes = self.0.node.hold(bytes);
         serve!(self, request, |mut call| {
             call.patience = if from_cache { Patience::Full } else { Patience::None };
             let mut written = Ok(());

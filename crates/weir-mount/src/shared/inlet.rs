@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_node::WriteError;
+use weir_node::{Held, WriteError};
 
 use super::flow::{Flow, MAX_OFFSET, Space};
 use crate::call::{Call, Fs};
@@ -75,7 +75,7 @@ impl Inlet {
             match draft.writer.try_write(self.drained, bytes) {
                 Ok(()) if bytes.is_empty() => {}
                 Ok(()) => {
-                    self.handle.wrote(draft, bytes);
+                    self.handle.wrote(draft, bytes.len());
                     self.drained += bytes.len() as u64;
                     self.make_room();
                 }
@@ -102,10 +102,10 @@ impl Inlet {
         [first, ring.peek(self.drained + first.len() as u64, len - first.len())].concat()
     }
 
-    pub async fn write_rest(&self, rest: &[u8]) {
+    pub async fn write_rest(&self, rest: &Held) {
         let draft = self.hold.draft();
-        match draft.writer.write(self.drained, rest).await {
-            Ok(()) => self.handle.wrote(draft, rest),
+        match draft.writer.write_held(self.drained, rest).await {
+            Ok(()) => self.handle.wrote(draft, rest.len()),
             Err(error) => drop(draft.refuse(error.into())),
         }
     }

@@ -133,7 +133,7 @@ fn serve(fs: &Fs, memory: &Memory, loan: Loan) {
             Some(Job::Out(outlet)) => memory.tend(|| outlet.run(fs)),
             Some(Job::In(mut inlet)) => match memory.tend(|| inlet.run(fs)) {
                 rest if rest.is_empty() => inlet.finish(),
-                rest => break Some((inlet, rest)),
+                rest => break Some((inlet, fs.node.hold(&rest))),
             },
             None => {
                 thread::park_timeout(IDLE_LIMIT);

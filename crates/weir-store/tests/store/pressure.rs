@@ -229,3 +229,32 @@ async fn files_that_stay_are_spilled_before_those_of_a_step_whose_files_get_free
     assert!((0..30).all(|at| chunk.try_read(at * MIB, MIB as usize).is_ok()));
     assert!(store.usage().disk_written_bytes > 0);
 }
+
+#[tokio::test]
+async fn files_that_get_freed_may_fill_memory_before_any_is_spilled() {
+    let (store, _dir) = open(64, 1024);
+    let first = store.create(id(0), HOME);
+    first.seal();
+    // Files of this step now count as short-lived for several seconds.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    store.discard(id(0));
+
+    let (chunk, bytes) = (store.create(id(1), HOME), pattern(1, 0, 57 * MIB));
+    chunk.write_all(0, &bytes).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert_eq!(store.usage().disk_written_bytes, 0);
+    append(&chunk, 20 * MIB).await;
+    assert_holds_pattern(&chunk, 77 * MIB).await;
+}
+
+#[tokio::test]
+async fn waiting_writes_leave_the_heap_and_come_back_whole() {
+    let (store, dir) = open(16, 0);
+    let held: Vec<_> = (0..40).map(|seed| store.hold(&pattern(seed, 0, MIB - seed))).collect();
+    assert_eq!(held.iter().filter_map(|held| held.in_memory()).count(), 8);
+    for (seed, held) in (0..).zip(held) {
+        assert!(held.with(|bytes| bytes == pattern(seed, 0, MIB - seed)).await.unwrap());
+    }
+    assert!(store.hold(&pattern(0, 0, MIB)).in_memory().is_some());
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+}

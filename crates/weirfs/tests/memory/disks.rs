@@ -64,9 +64,7 @@ fn a_rotten_disk_is_read_around_and_repaired() {
 #[test]
 fn a_disk_that_refuses_writes_is_named_and_costs_only_time() {
     let cluster = start(small("", "1GiB"));
-    let folder = spill_dir(&cluster, 0);
-    let squatters: Vec<_> = (0..999).map(|n| folder.join(format!("{n:08}.segment"))).collect();
-    squatters.iter().for_each(|path| fs::create_dir(path).unwrap());
+    let squatters = block_spilling(&cluster, 0);
     let writer = task(&cluster, 0, "ingest", WRITE);
     cluster.wait_status("a stall", |status| total(status, "stalled_writers") == 1);
     let status = cluster.weir(&["status"]).stdout;

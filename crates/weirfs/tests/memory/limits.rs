@@ -87,3 +87,32 @@ fn a_reader_that_has_stopped_holds_up_nobody() {
     slow.send_line("");
     slow.succeeds();
 }
+
+/// Makes 2,000 writes of 200 KiB at once, each to its own file, or checks the files.
+const MANY_WRITERS: &str = r#"
+import os, resource, sys, threading
+resource.setrlimit(resource.RLIMIT_NOFILE, (2_100, 2_100))
+noise = memoryview(open(os.environ["SCRATCH"] + "/noise", "rb").read(1 << 24))
+parts = [noise[n * 1001 :][: 200 << 10] for n in range(2_000)]
+if sys.argv[1] == "check":
+    sys.exit(not all(open(f"{n}.dat", "rb").read() == part for n, part in enumerate(parts)))
+files = [os.open(f"{n}.dat", os.O_WRONLY | os.O_CREAT) for n in range(len(parts))]
+threading.stack_size(256 << 10)
+threads = [threading.Thread(target=os.write, args=pair) for pair in zip(files, parts)]
+for step in (threading.Thread.start, threading.Thread.join):
+    list(map(step, threads))
+list(map(os.close, files))
+"#;
+
+#[test]
+fn two_thousand_stalled_writers_fit_under_the_smallest_cap() {
+    let cluster = start(small("", "1GiB"));
+    std::fs::write(cluster.scratch().join("many.py"), MANY_WRITERS).unwrap();
+    let squatters = block_spilling(&cluster, 0);
+    let writers = cluster.task(0, "ingest", "python3 $SCRATCH/many.py write");
+    cluster.wait_status("the stalls", |status| total(status, "stalled_writers") > 1_800);
+    squatters.iter().for_each(|path| std::fs::remove_dir(path).unwrap());
+    writers.succeeds();
+    cluster.shell(2, "python3 $SCRATCH/many.py check").succeeds();
+    assert_within_cap(&cluster, 0..3);
+}

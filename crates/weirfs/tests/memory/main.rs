@@ -47,6 +47,14 @@ fn segments(cluster: &Cluster, node: usize) -> Vec<PathBuf> {
     paths.filter(|path| path.extension().is_some_and(|end| end == "segment")).collect()
 }
 
+/// Makes folders where a node would make its segments.
+fn block_spilling(cluster: &Cluster, node: usize) -> Vec<PathBuf> {
+    let folder = spill_dir(cluster, node);
+    let squatters: Vec<_> = (0..999).map(|n| folder.join(format!("{n:08}.segment"))).collect();
+    squatters.iter().for_each(|path| std::fs::create_dir(path).unwrap());
+    squatters
+}
+
 /// What the file system says that a node's spill takes.
 fn bytes_on_disk(cluster: &Cluster, node: usize) -> u64 {
     let files = segments(cluster, node).into_iter().filter_map(|path| path.metadata().ok());

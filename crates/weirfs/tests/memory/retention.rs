@@ -81,6 +81,64 @@ fn readers_that_keep_up_leave_the_disk_alone() {
     wait_until_empty(&cluster);
 }
 
+const NIGHT: &str = r#"
+    [[files]]
+    path = "raw/*"
+    writer = "ingest"
+    readers = ["calibrate"]
+    stream = true
+    keep = { until = "cal/{1}" }
+
+    [[files]]
+    path = "cal/*"
+    writer = "calibrate"
+    readers = ["image"]
+    keep = { until = "images/{1}" }
+
+    [[files]]
+    path = "images/*"
+    writer = "image"
+    readers = ["ingest"]
+"#;
+
+/// Ingest begins a file only when the one before the last is imaged, so readers keep up on any
+/// machine. Images are empty, since no rule frees them and they would be right to spill.
+const PACED_BY_READERS: &str = r#"
+import os, sys
+from pathlib import Path
+noise = open(os.environ["SCRATCH"] + "/noise", "rb").read(1 << 22)
+total = n = 0
+while total < 100 * 3 * (32 << 20):
+    data = noise[n * 101 :][: 1_000_000 + n * 927_053 % 1_500_000]
+    if sys.argv[1] == "ingest":
+        assert n < 2 or Path(f"images/{n - 2}").read_bytes() == b""
+        Path(f"raw/{n}").write_bytes(data)
+    elif sys.argv[1] == "calibrate":
+        assert Path(f"raw/{n}").read_bytes() == data
+        Path(f"cal/{n}").write_bytes(data[1:])
+    else:
+        assert Path(f"cal/{n}").read_bytes() == data[1:]
+        Path(f"images/{n}").write_bytes(b"")
+    total, n = total + len(data), n + 1
+"#;
+
+#[test]
+fn a_night_of_a_hundred_times_memory_spills_nothing() {
+    let cluster = start(small(NIGHT, "1GiB"));
+    fs::write(cluster.scratch().join("night.py"), PACED_BY_READERS).unwrap();
+    cluster.shell(0, "mkdir raw cal images").succeeds();
+    let steps = [(0, "ingest"), (1, "calibrate"), (2, "image")];
+    let run = |(node, step)| cluster.task(node, step, &format!("python3 $SCRATCH/night.py {step}"));
+    let tasks = steps.map(run);
+    // Each wait has its own time limit, so a slow machine passes for as long as the night moves on.
+    for image in (0..5_700).step_by(100) {
+        cluster.task(0, "ingest", &format!("cat images/{image} > /dev/null")).succeeds();
+    }
+    tasks.into_iter().for_each(|task| drop(task.succeeds()));
+    assert_eq!(total(&cluster.status(), "disk_written_bytes"), 0);
+    assert_within_cap(&cluster, 0..3);
+}
+
 #[test]
 fn a_file_is_saved_whole_before_it_is_freed_even_if_a_holder_dies() {
     let results = tempfile::tempdir().unwrap();

@@ -1,0 +1,163 @@
+//! The bytes of writes that are waiting.
+//!
+//! The kernel hands over a write's bytes with its request, and they cannot be handed back. Any
+//! number of programs may be stalled, so all but a few MiB of them wait in a file that has no name.
+//! It goes through the page cache: most waits end before anything has reached the disk.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::disk::{about, punch};
+use crate::store::Shared;
+use crate::{Damaged, MAX_CALL_BYTES, crc};
+
+const HEAP_BYTES: usize = 8 << 20;
+/// How many writes may be back on the heap from the file at once.
+const LOADS: usize = 2;
+
+pub struct WaitingRoom {
+    heap_bytes: AtomicUsize,
+    seats: Mutex<Seats>,
+    loads: Semaphore,
+}
+
+/// Places of [`MAX_CALL_BYTES`] in a sparse file.
+#[derive(Default)]
+struct Seats {
+    /// Open while any seat is taken.
+    file: Option<Arc<File>>,
+    count: u64,
+    free: Vec<u64>,
+}
+
+struct Seat {
+    shared: Arc<Shared>,
+    file: Arc<File>,
+    number: u64,
+}
+
+/// A copy of one write's bytes.
+pub struct Held {
+    shared: Arc<Shared>,
+    place: Place,
+}
+
+enum Place {
+    Heap(Vec<u8>),
+    File { seat: Arc<Seat>, len: usize, crc: u32 },
+}
+
+impl Default for WaitingRoom {
+    fn default() -> Self {
+        Self { heap_bytes: 0.into(), seats: Mutex::default(), loads: Semaphore::new(LOADS) }
+    }
+}
+
+impl Held {
+    pub(crate) fn new(shared: &Arc<Shared>, bytes: &[u8]) -> Self {
+        let (heap_bytes, len) = (&shared.waiting_room.heap_bytes, bytes.len());
+        let is_crowded = heap_bytes.load(Relaxed) + len > HEAP_BYTES && len <= MAX_CALL_BYTES;
+        // If the disk will not have them, exceeding the cap is better than failing the file.
+        let place = match is_crowded.then(|| Seat::fill(shared, bytes)) {
+            Some(Ok(seat)) => Place::File { seat: Arc::new(seat), len, crc: crc(bytes) },
+            Some(Err(_)) | None => {
+                heap_bytes.fetch_add(len, Relaxed);
+                Place::Heap(bytes.to_vec())
+            }
+        };
+        Self { shared: shared.clone(), place }
+    }
+
+    pub fn len(&self) -> usize {
+        match &self.place {
+            Place::Heap(bytes) => bytes.len(),
+            Place::File { len, .. } => *len,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn in_memory(&self) -> Option<&[u8]> {
+        if let Place::Heap(bytes) = &self.place { Some(bytes) } else { None }
+    }
+
+    /// Lends the bytes to `work`, reading them back first if need be.
+    pub async fn with<T>(&self, work: impl FnOnce(&[u8]) -> T) -> Result<T, Damaged> {
+        match &self.place {
+            Place::Heap(bytes) => Ok(work(bytes)),
+            &Place::File { ref seat, len, crc } => {
+                let _turn = self.shared.waiting_room.loads.acquire().await;
+                let seat = seat.clone();
+                let bytes =
+                    blocking::unblock(move || seat.read(len, crc)).await.map_err(|error| {
+                        let error = about(&self.shared.disk.dir, error);
+                        tracing::warn!("cannot read a stalled write back from {error}");
+                        Damaged(error.to_string().into())
+                    })?;
+                Ok(work(&bytes))
+            }
+        }
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        let len = self.in_memory().map_or(0, <[u8]>::len);
+        self.shared.waiting_room.heap_bytes.fetch_sub(len, Relaxed);
+    }
+}
+
+impl Seat {
+    fn fill(shared: &Arc<Shared>, bytes: &[u8]) -> io::Result<Self> {
+        if shared.disk.free_bytes()? < bytes.len() as u64 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let mut seats = shared.waiting_room.seats.lock();
+        let file = match &seats.file {
+            Some(file) => file.clone(),
+            None => seats.file.insert(tempfile::tempfile_in(&shared.disk.dir)?.into()).clone(),
+        };
+        let number = seats.free.pop().unwrap_or(seats.count);
+        seats.count = seats.count.max(number + 1);
+        drop(seats);
+        let seat = Self { shared: shared.clone(), file, number };
+        seat.file.write_all_at(bytes, seat.start()).map(|()| seat)
+    }
+
+    fn start(&self) -> u64 {
+        self.number * MAX_CALL_BYTES as u64
+    }
+
+    fn read(&self, len: usize, expected_crc: u32) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; len];
+        self.file.read_exact_at(&mut bytes, self.start())?;
+        if crc(&bytes) != expected_crc {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "it fails its checksum"));
+        }
+        Ok(bytes)
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        let (shared, file, number) = (self.shared.clone(), self.file.clone(), self.number);
+        let pages = self.start()..self.start() + MAX_CALL_BYTES as u64;
+        self.shared.loaders.run(false, move || {
+            punch(&file, pages);
+            let mut seats = shared.waiting_room.seats.lock();
+            seats.free.push(number);
+            if seats.free.len() as u64 == seats.count {
+                *seats = Seats::default();
+            }
+        });
+    }
+}
