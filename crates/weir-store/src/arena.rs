@@ -71,7 +71,7 @@ impl Arena {
     ) -> Result<SmallVec<[Blank; 4]>, Shortage> {
         let sizes = || lens.iter().map(|len| len.next_multiple_of(GRAIN_BYTES));
         let mut free = self.free.lock();
-        self.budget.admit(claim, sizes().sum(), &free)?;
+        self.budget.admit(claim, sizes().sum())?;
         let starts: SmallVec<[usize; 4]> =
             sizes().map_while(|size| free.take(size, claim.floor_pieces(), claim.pool())).collect();
         if starts.len() < lens.len() {

@@ -17,7 +17,6 @@ use weir_core::GenId;
 
 use crate::PIECE_BYTES;
 use crate::free_list::{FreeList, Pool};
-use crate::precedence::{Precedence, is_first};
 use crate::workers::Bell;
 
 /// Later steps than this share its rank.
@@ -113,12 +112,9 @@ pub struct Budget {
     pub slots: AtomicUsize,
     /// What may be spilled in all: the allowance, or less while the disk is full or failing.
     pub spill_limit_bytes: AtomicU64,
-    /// How many writes to disk are under way.
-    pub batches: AtomicUsize,
     pub repair_bytes: AtomicU64,
     pub last_rank: AtomicU8,
     pub keeper: Bell,
-    pub precedence: Precedence,
     queues: [Queue<()>; QUEUES],
     queued: [AtomicUsize; QUEUES],
     /// Where the heads of the writers' queues take turns while the disk sets the pace.
@@ -160,33 +156,17 @@ impl Budget {
         }
     }
 
-    /// A claim that is refused here waits among its own kind, and holds up no other.
-    pub fn admit(&self, claim: Claim, bytes: usize, free: &FreeList) -> Result<(), Shortage> {
-        let is_held_back = matches!(claim, Claim::Write(class) if self.precedence.holds_back(class))
-            && self.disk_is_behind(free);
-        if is_held_back || !self.has_room(claim, bytes) { Err(Shortage::Room) } else { Ok(()) }
-    }
-
-    fn disk_is_behind(&self, free: &FreeList) -> bool {
-        self.batches.load(SeqCst) > 0 && self.deficit_bytes(free) > self.headroom_bytes() / 2
-    }
-
-    fn has_room(&self, claim: Claim, bytes: usize) -> bool {
+    pub fn admit(&self, claim: Claim, bytes: usize) -> Result<(), Shortage> {
         match claim {
-            Claim::Write(class) => self.room_bytes(class) >= bytes as u64,
-            Claim::Overhead => self.has_room(Claim::Write(Class::Home { rank: 0 }), bytes),
-            Claim::Load | Claim::ReadAhead => true,
+            Claim::Write(class) if self.room_bytes(class) < bytes as u64 => Err(Shortage::Room),
+            Claim::Overhead => self.admit(Claim::Write(Class::Home { rank: 0 }), bytes),
+            _ => Ok(()),
         }
     }
 
     pub fn taken(&self, claim: Claim, bytes: usize, free: &FreeList) {
         if claim.is_kept() {
             self.kept_memory_bytes.fetch_add(bytes as u64, Relaxed);
-        }
-        if let Claim::Write(class) = claim
-            && self.disk_is_behind(free)
-        {
-            self.precedence.taken(class, bytes);
         }
         if self.deficit_bytes(free) > 0 || free.wants_faulting() {
             self.keeper.ring();
@@ -197,14 +177,10 @@ impl Budget {
         self.freed.notify_waiters();
     }
 
-    fn headroom_bytes(&self) -> usize {
-        (self.memory_bytes / 8).min(512 << 20)
-    }
-
     /// How much the keeper should free, so that writers need not wait for it.
     pub fn deficit_bytes(&self, free: &FreeList) -> usize {
-        let goal_bytes = RESERVED_PIECES * PIECE_BYTES + self.headroom_bytes();
-        let bytes = goal_bytes.saturating_sub(free.free_bytes());
+        let headroom = (self.memory_bytes / 8).min(512 << 20);
+        let bytes = (RESERVED_PIECES * PIECE_BYTES + headroom).saturating_sub(free.free_bytes());
         bytes.max((RESERVED_PIECES + 5).saturating_sub(free.whole_pieces()) * PIECE_BYTES)
     }
 
@@ -257,9 +233,6 @@ impl Budget {
             match outcome {
                 Ok(value) => return value,
                 Err(Shortage::Memory) if must_queue => {
-                    if matches!(claim, Claim::Write(class) if is_first(class)) {
-                        self.precedence.first_has_waited.store(true, Relaxed);
-                    }
                     let queued = Counted::new(&self.memory_queued);
                     memory_turn = Some((queued, self.memory_queue.lock().await));
                     continue;
@@ -277,7 +250,7 @@ impl Budget {
         let stalls = self.stalls.lock();
         let describe = |&(generation, claim, since): &(GenId, Claim, Instant)| {
             let class = if let Claim::Write(class) = claim { class } else { Class::Cache };
-            let fits = self.has_room(claim, crate::MAX_CALL_BYTES);
+            let fits = self.admit(claim, crate::MAX_CALL_BYTES).is_ok();
             let lacks = if fits { Shortage::Memory } else { Shortage::Room };
             Stall { generation, class, lacks, waited: since.elapsed() }
         };

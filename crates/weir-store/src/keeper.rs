@@ -29,6 +29,7 @@ const LAG: Duration = Duration::from_secs(1);
 /// The disk work that is under way.
 #[derive(Default)]
 pub struct Errands {
+    batches: AtomicUsize,
     memory_bytes: AtomicUsize,
     disk_bytes: AtomicUsize,
     is_reclaiming: AtomicBool,
@@ -48,7 +49,6 @@ struct Keeper {
     overhead: Overhead,
     /// The last file to be spilled though its kind gets freed, and when.
     laggard: (Weak<Blob>, Instant),
-    urgent_until: Instant,
 }
 
 pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
@@ -62,7 +62,6 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
         disk_limit_bytes: 0,
         overhead: Overhead::default(),
         laggard: (Weak::new(), now),
-        urgent_until: now,
     };
     keeper.measure_disk();
     let thread = thread::Builder::new().name("weir-keeper".into()).spawn(move || keeper.run())?;
@@ -132,11 +131,8 @@ impl Keeper {
         if deficit_bytes == 0 && !is_probe {
             return false;
         }
-        let max_batches = match failed_at {
-            Some(_) => usize::from(is_probe),
-            None => self.spillers(),
-        };
-        let may_spill = budget.batches.load(SeqCst) < max_batches
+        let max_batches = if failed_at.is_some() { usize::from(is_probe) } else { SPILLERS };
+        let may_spill = errands.batches.load(SeqCst) < max_batches
             && (is_probe || errands.memory_bytes.load(SeqCst) < deficit_bytes + self.batch_bytes());
         if self.chosen_at.elapsed() < TRUST && self.use_victims(may_spill) {
             return true;
@@ -157,15 +153,6 @@ impl Keeper {
         progressed
     }
 
-    /// How many batches to write at once. Nodes may share a disk, and one whose first step is not
-    /// waiting leaves most of it to the others.
-    fn spillers(&mut self) -> usize {
-        if self.shared.budget.precedence.first_has_waited.swap(false, Relaxed) {
-            self.urgent_until = Instant::now() + Duration::from_millis(20);
-        }
-        if Instant::now() < self.urgent_until { SPILLERS } else { 1 }
-    }
-
     fn readers_lag(&self) -> bool {
         self.laggard.0.strong_count() > 0 && self.laggard.1.elapsed() < LAG
     }
@@ -180,8 +167,8 @@ impl Keeper {
 
     /// The last resort, when calls wait and no spill will help them in time.
     fn drop_wanted(&mut self) -> bool {
-        let Shared { arena, budget, .. } = &*self.shared;
-        let is_stuck = budget.writers_wait_for_memory() && budget.batches.load(SeqCst) == 0;
+        let Shared { arena, budget, errands, .. } = &*self.shared;
+        let is_stuck = budget.writers_wait_for_memory() && errands.batches.load(SeqCst) == 0;
         let goal_pieces = match (is_stuck, budget.readers_wait()) {
             (true, _) => RESERVED_PIECES + 5,
             (false, true) => RESERVED_PIECES + 2,
@@ -222,7 +209,7 @@ impl Keeper {
             return false;
         }
         let (memory_bytes, disk_bytes) = (batch.memory_bytes, batch.disk_bytes());
-        budget.batches.fetch_add(1, SeqCst);
+        errands.batches.fetch_add(1, SeqCst);
         errands.memory_bytes.fetch_add(memory_bytes, SeqCst);
         errands.disk_bytes.fetch_add(disk_bytes, SeqCst);
         let shared = self.shared.clone();
@@ -231,8 +218,7 @@ impl Keeper {
             errands.note(batch.write(disk));
             errands.disk_bytes.fetch_sub(disk_bytes, SeqCst);
             errands.memory_bytes.fetch_sub(memory_bytes, SeqCst);
-            budget.batches.fetch_sub(1, SeqCst);
-            budget.freed();
+            errands.batches.fetch_sub(1, SeqCst);
             budget.keeper.ring();
         });
         true

@@ -18,7 +18,6 @@ mod keeper;
 mod lifetimes;
 mod loan;
 mod overhead;
-mod precedence;
 mod saved;
 mod spill;
 mod store;
