@@ -24,7 +24,9 @@ use crate::second::Home;
 use crate::serve::{Askers, Serve};
 use crate::wire::Bytes;
 
-/// The store caps cached bytes, but not the records of many tiny files.
+/// The store caps cached bytes, but not the records of many tiny files. One may linger for
+/// each of these bytes of the node's memory, up to a limit.
+const BYTES_PER_LINGERING: u64 = 16 << 10;
 const MAX_LINGERING: u64 = 32_000;
 
 pub struct File {
@@ -194,8 +196,9 @@ impl State {
         }
         self.copy.take_if(|_| is_discarded);
         if self.fetch.is_some() || self.askers.is_some() {
+            let places = file.engine.net.settings().memory_bytes / BYTES_PER_LINGERING;
             let has_place = self.timers_set[Timer::Linger as usize]
-                || file.engine.counts.lingering.load(Relaxed) < MAX_LINGERING;
+                || file.engine.counts.lingering.load(Relaxed) < places.min(MAX_LINGERING);
             if has_place && self.unused_since.get_or_insert_with(Instant::now).elapsed() < LINGER {
                 return self.set_timer(file, Timer::Linger);
             }

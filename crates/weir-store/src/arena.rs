@@ -97,26 +97,6 @@ impl Arena {
     }
 }
 
-/// Returns the heap's free pages to the kernel. glibc keeps them, and for each thread apart.
-pub fn trim_heap() {
-    // SAFETY: it has no preconditions.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::malloc_trim(0);
-    }
-}
-
-/// Has large buffers go back to the kernel as they are freed. Left alone, glibc raises both sizes to
-/// suit the largest that it has seen, and then each thread keeps a snapshot's worth for good.
-pub fn fix_heap_thresholds() {
-    // SAFETY: it has no preconditions.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
-    }
-}
-
 struct Block {
     arena: Arc<Arena>,
     start: usize,

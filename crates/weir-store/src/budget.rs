@@ -159,7 +159,6 @@ impl Budget {
     pub fn admit(&self, claim: Claim, bytes: usize) -> Result<(), Shortage> {
         match claim {
             Claim::Write(class) if self.room_bytes(class) < bytes as u64 => Err(Shortage::Room),
-            Claim::Overhead => self.admit(Claim::Write(Class::Home { rank: 0 }), bytes),
             _ => Ok(()),
         }
     }

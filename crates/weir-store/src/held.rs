@@ -15,15 +15,19 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::disk::{about, punch};
+use crate::process::LARGE_BLOCK_BYTES;
 use crate::store::Shared;
 use crate::{Damaged, MAX_CALL_BYTES, crc};
 
 const HEAP_BYTES: usize = 8 << 20;
 /// How many writes may be back on the heap from the file at once.
 const LOADS: usize = 2;
+/// Each file's first write is held for a moment, and new pages would double its cost.
+const SPARES: usize = 4;
 
 pub struct WaitingRoom {
     heap_bytes: AtomicUsize,
+    spares: Mutex<Vec<Vec<u8>>>,
     seats: Mutex<Seats>,
     loads: Semaphore,
 }
@@ -56,20 +60,29 @@ enum Place {
 
 impl Default for WaitingRoom {
     fn default() -> Self {
-        Self { heap_bytes: 0.into(), seats: Mutex::default(), loads: Semaphore::new(LOADS) }
+        Self {
+            heap_bytes: 0.into(),
+            spares: Mutex::default(),
+            seats: Mutex::default(),
+            loads: Semaphore::new(LOADS),
+        }
     }
 }
 
 impl Held {
     pub(crate) fn new(shared: &Arc<Shared>, bytes: &[u8]) -> Self {
-        let (heap_bytes, len) = (&shared.waiting_room.heap_bytes, bytes.len());
+        let (WaitingRoom { heap_bytes, spares, .. }, len) = (&shared.waiting_room, bytes.len());
         let is_crowded = heap_bytes.load(Relaxed) + len > HEAP_BYTES && len <= MAX_CALL_BYTES;
         // If the disk will not have them, exceeding the cap is better than failing the file.
         let place = match is_crowded.then(|| Seat::fill(shared, bytes)) {
             Some(Ok(seat)) => Place::File { seat: Arc::new(seat), len, crc: crc(bytes) },
             Some(Err(_)) | None => {
-                heap_bytes.fetch_add(len, Relaxed);
-                Place::Heap(bytes.to_vec())
+                let spare = (len >= LARGE_BLOCK_BYTES).then(|| spares.lock().pop()).flatten();
+                let mut copy = spare.unwrap_or_default();
+                copy.reserve_exact(len);
+                copy.extend_from_slice(bytes);
+                heap_bytes.fetch_add(copy.capacity(), Relaxed);
+                Place::Heap(copy)
             }
         };
         Self { shared: shared.clone(), place }
@@ -111,8 +124,16 @@ impl Held {
 
 impl Drop for Held {
     fn drop(&mut self) {
-        let len = self.in_memory().map_or(0, <[u8]>::len);
-        self.shared.waiting_room.heap_bytes.fetch_sub(len, Relaxed);
+        let Place::Heap(copy) = &mut self.place else { return };
+        let WaitingRoom { heap_bytes, spares, .. } = &self.shared.waiting_room;
+        heap_bytes.fetch_sub(copy.capacity(), Relaxed);
+        if copy.capacity() >= LARGE_BLOCK_BYTES
+            && let mut spares = spares.lock()
+            && spares.len() < SPARES
+        {
+            copy.clear();
+            spares.push(std::mem::take(copy));
+        }
     }
 }
 

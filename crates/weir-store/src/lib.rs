@@ -18,6 +18,7 @@ mod keeper;
 mod lifetimes;
 mod loan;
 mod overhead;
+mod process;
 mod saved;
 mod spill;
 mod store;
@@ -31,6 +32,7 @@ pub use crc::{crc, crc_join};
 pub use defaults::{Limits, default_limits, host_memory_bytes};
 pub use held::Held;
 pub use loan::Loan;
+pub use process::keep_heap_tight;
 pub use store::{Store, Usage};
 
 /// The grid on which blobs are cut. No [`Slice`] or [`Buffer`] crosses it.

@@ -1,15 +1,16 @@
 //! Making the cap hold for what is outside the arena, by leaving as much of the arena empty.
 //!
-//! Open files, the catalog and the records of spilled extents all live on the heap, and grow with
-//! the load. Up to a point they fit in the allowance beside the cap.
+//! Open files, the catalog and the records of spilled extents live on the heap, and sockets' queues
+//! in the kernel. They all grow with the load. Up to a point they fit in the allowance beside the cap.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crate::arena::{Blank, trim_heap};
+use crate::arena::Blank;
 use crate::budget::{Budget, Claim};
+use crate::process::{resident_bytes, socket_bytes, trim_heap};
 use crate::store::Shared;
-use crate::{OVERHEAD_BYTES, PIECE_BYTES};
+use crate::{Class, OVERHEAD_BYTES, PIECE_BYTES};
 
 /// What the record of one spilled extent takes on the heap, with its list's spare room.
 const RECORD_BYTES: usize = 160;
@@ -35,6 +36,8 @@ pub struct Overhead {
     /// What was left of that after the heap was last trimmed.
     trimmed_bytes: usize,
     trimmed_at: Option<Instant>,
+    /// What was in the sockets' queues, and when. It takes a call for each to find out.
+    sockets: Option<(usize, Instant)>,
 }
 
 impl Overhead {
@@ -42,11 +45,15 @@ impl Overhead {
         if !shared.caps_process.load(Relaxed) {
             return;
         }
+        self.sockets.take_if(|(_, at)| at.elapsed() >= MEASURE_EVERY);
+        let (queued_bytes, _) =
+            *self.sockets.get_or_insert_with(|| (socket_bytes(), Instant::now()));
         let touched_bytes = shared.arena.free.lock().touched_bytes();
         let allowed_bytes = touched_bytes - self.withheld.len() * PIECE_BYTES + ALLOWED_BYTES;
         let burst_bytes = shared.burst_bytes.load(Relaxed).saturating_sub(FREE_BURST_BYTES);
+        let unseen_bytes = queued_bytes + burst_bytes;
         let excess_bytes =
-            || (resident_bytes().unwrap_or(0) + burst_bytes).saturating_sub(allowed_bytes);
+            || (resident_bytes().unwrap_or(0) + unseen_bytes).saturating_sub(allowed_bytes);
         self.excess_bytes = excess_bytes();
         let is_due = self.is_over() && self.trimmed_at.is_none_or(|at| at.elapsed() >= TRIM_EVERY);
         if is_due || self.excess_bytes > self.trimmed_bytes + TRIM_STEP_BYTES {
@@ -77,7 +84,13 @@ impl Overhead {
             // Measuring takes every piece that is not withheld to be resident.
             piece.fill(0);
         }
+        // On a full node it may take only a little of the room that later steps need to drain it.
+        let has_room = |withheld: usize| {
+            (withheld * PIECE_BYTES) as u64 <= capacity / 64
+                || budget.room_bytes(Class::Home { rank: 0 }) >= PIECE_BYTES as u64
+        };
         while self.withheld.len() < pieces
+            && has_room(self.withheld.len() + 1)
             && let Ok(mut blanks) = arena.take(&[PIECE_BYTES], Claim::Overhead)
         {
             blanks.iter_mut().for_each(Blank::release_pages);
@@ -93,9 +106,4 @@ pub fn can_record_more(budget: &Budget) -> bool {
 
 fn record_bytes(budget: &Budget) -> usize {
     (budget.slots.load(Relaxed) * RECORD_BYTES).saturating_sub(FREE_RECORD_BYTES)
-}
-
-fn resident_bytes() -> Option<usize> {
-    let figures = std::fs::read_to_string("/proc/self/statm").ok()?;
-    Some(figures.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
 }

@@ -14,7 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use weir_core::{GenId, Sum};
 
-use crate::arena::{Arena, fix_heap_thresholds};
+use crate::arena::Arena;
 use crate::budget::Budget;
 use crate::disk::{Disk, about};
 use crate::held::{Held, WaitingRoom};
@@ -184,7 +184,6 @@ impl Store {
     /// Shrinks the arena, by up to half, whenever the rest of this process would take it more than
     /// [`OVERHEAD_BYTES`](crate::OVERHEAD_BYTES) over the cap. For a process with one store.
     pub fn cap_process(&self) {
-        fix_heap_thresholds();
         self.0.shared.caps_process.store(true, Relaxed);
     }
 

@@ -54,6 +54,7 @@ struct Server {
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {
+    weir_store::keep_heap_tight();
     kernel::check()?;
     let mut cluster = Cluster::load(dir)?;
     cluster.settings.memory_bytes = folder::memory_here(&cluster);

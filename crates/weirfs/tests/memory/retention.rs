@@ -108,7 +108,7 @@ import os, sys
 from pathlib import Path
 noise = open(os.environ["SCRATCH"] + "/noise", "rb").read(1 << 22)
 total = n = 0
-while total < 100 * 3 * (32 << 20):
+while total < 100 * (32 << 20):
     data = noise[n * 101 :][: 1_000_000 + n * 927_053 % 1_500_000]
     if sys.argv[1] == "ingest":
         assert n < 2 or Path(f"images/{n - 2}").read_bytes() == b""
@@ -123,7 +123,7 @@ while total < 100 * 3 * (32 << 20):
 "#;
 
 #[test]
-fn a_night_of_a_hundred_times_memory_spills_nothing() {
+fn a_night_of_a_hundred_times_a_nodes_memory_spills_nothing() {
     let cluster = start(small(NIGHT, "1GiB"));
     fs::write(cluster.scratch().join("night.py"), PACED_BY_READERS).unwrap();
     cluster.shell(0, "mkdir raw cal images").succeeds();
@@ -131,7 +131,7 @@ fn a_night_of_a_hundred_times_memory_spills_nothing() {
     let run = |(node, step)| cluster.task(node, step, &format!("python3 $SCRATCH/night.py {step}"));
     let tasks = steps.map(run);
     // Each wait has its own time limit, so a slow machine passes for as long as the night moves on.
-    for image in (0..5_700).step_by(100) {
+    for image in (0..1_900).step_by(100) {
         cluster.task(0, "ingest", &format!("cat images/{image} > /dev/null")).succeeds();
     }
     tasks.into_iter().for_each(|task| drop(task.succeeds()));

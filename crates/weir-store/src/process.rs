@@ -1,0 +1,78 @@
+//! What the process uses beside the arena, and the allocator's habits.
+
+use std::fs;
+
+/// Has glibc return large blocks and the ends of its heaps to the kernel at once. Call it first.
+///
+/// Left alone, it raises both thresholds to the largest block that was ever freed, and then each
+/// thread's heap keeps its own peak, out of the reach of `malloc_trim`.
+pub fn keep_heap_tight() {
+    #[cfg(target_env = "gnu")]
+    for threshold in [libc::M_MMAP_THRESHOLD, libc::M_TRIM_THRESHOLD] {
+        // SAFETY: it has no preconditions.
+        unsafe { libc::mallopt(threshold, LARGE_BLOCK_BYTES as i32) };
+    }
+}
+
+/// Anything as large as this is mapped afresh each time that it is allocated.
+pub const LARGE_BLOCK_BYTES: usize = 128 << 10;
+
+/// Returns the heap's free pages to the kernel. glibc keeps them, and for each thread apart.
+pub fn trim_heap() {
+    // SAFETY: it has no preconditions.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
+pub fn resident_bytes() -> Option<usize> {
+    let figures = fs::read_to_string("/proc/self/statm").ok()?;
+    Some(figures.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
+}
+
+/// What the kernel holds in the queues of all of the process's sockets.
+pub fn socket_bytes() -> usize {
+    let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    entries.filter_map(|entry| queued_bytes(entry.file_name().to_str()?.parse().ok()?)).sum()
+}
+
+fn queued_bytes(fd: i32) -> Option<usize> {
+    const RECEIVED: usize = libc::SK_MEMINFO_RMEM_ALLOC as usize;
+    const UNACKNOWLEDGED: usize = libc::SK_MEMINFO_WMEM_QUEUED as usize;
+    let mut figures = [0u32; UNACKNOWLEDGED + 1];
+    let mut len = size_of_val(&figures) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `len` bytes. The call changes nothing, so it does no harm if
+    // the descriptor has been closed or reused.
+    let status = unsafe {
+        libc::getsockopt(
+            fd,
+            libc::SOL_SOCKET,
+            libc::SO_MEMINFO,
+            figures.as_mut_ptr().cast(),
+            &mut len,
+        )
+    };
+    (status == 0).then(|| figures[RECEIVED] as usize + figures[UNACKNOWLEDGED] as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn bytes_that_a_peer_has_not_read_are_counted() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let receiver = listener.accept().unwrap();
+        sender.set_nonblocking(true).unwrap();
+        let sent_bytes: usize = std::iter::from_fn(|| sender.write(&[1; 1 << 16]).ok()).sum();
+        // Some may be between one queue and the other.
+        assert!(socket_bytes() >= sent_bytes / 2);
+        drop((sender, receiver));
+        assert!(socket_bytes() < sent_bytes / 2);
+    }
+}
