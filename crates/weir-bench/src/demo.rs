@@ -22,6 +22,7 @@ const NIGHT: Night = Night {
     call: 256 * 1024,
     pace: 20_000_000,
     calibrate_pace: 0,
+    backlog: 0,
     calibrate_work: 256,
     image_work: 48,
 };

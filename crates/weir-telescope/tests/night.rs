@@ -17,6 +17,7 @@ const NIGHT: Night = Night {
     call: 4096,
     pace: 0,
     calibrate_pace: 0,
+    backlog: 0,
     calibrate_work: 3,
     image_work: 2,
 };

@@ -32,6 +32,7 @@ const CYCLE: Night = Night {
     call: 1 << 20,
     pace: 0,
     calibrate_pace: 0,
+    backlog: 0,
     calibrate_work: 1,
     image_work: 1,
 };
@@ -190,11 +191,16 @@ pub struct RetentionArgs {
     /// What each of the four writers writes in a second
     #[arg(long, default_value = "125MB", value_parser = parse_bytes, value_name = "SIZE")]
     pace: u64,
+    /// Writers pause while this much has yet to be imaged, so that readers keep up on any machine;
+    /// 0 is no limit [default: half of --memory]
+    #[arg(long, value_parser = parse_bytes, value_name = "SIZE")]
+    backlog: Option<u64>,
 }
 
 pub fn retention(args: &RetentionArgs, lab: &Lab) -> Result<Table> {
     let bytes = args.memory.saturating_mul(u64::from(NODES) * u64::from(args.times));
-    let night = night_of(Night { pace: args.pace, chunk: 800_000, ..CYCLE }, bytes)?;
+    let backlog = args.backlog.unwrap_or(args.memory / 2);
+    let night = night_of(Night { pace: args.pace, backlog, chunk: 800_000, ..CYCLE }, bytes)?;
     say(format_args!("Retention: a night of {} scans", night.scans));
     // Enough to show spilling if it happens, and too little to fill the disk if readers fall behind.
     let site = cluster(lab, args.memory, 1 << 30, &night)?;

@@ -46,6 +46,9 @@ pub struct Night {
     /// The most that each calibration task reads in a second; 0 is no limit
     #[arg(long, default_value = "0", value_parser = parse_bytes, value_name = "SIZE")]
     pub calibrate_pace: u64,
+    /// Ingest begins no scan that would leave more than this without an image; 0 is no limit
+    #[arg(long, default_value = "0", value_parser = parse_bytes, value_name = "SIZE")]
+    pub backlog: u64,
     /// Calibration's cost: how many gains it applies to each sample
     #[arg(long, default_value_t = 64, value_name = "PASSES")]
     pub calibrate_work: u32,
@@ -73,6 +76,7 @@ impl Night {
             format!("--call={}", self.call),
             format!("--pace={}", self.pace),
             format!("--calibrate-pace={}", self.calibrate_pace),
+            format!("--backlog={}", self.backlog),
             format!("--calibrate-work={}", self.calibrate_work),
             format!("--image-work={}", self.image_work),
         ]
@@ -88,7 +92,11 @@ impl Night {
 
     /// About how many bytes ingest writes in all.
     pub fn raw_bytes(&self) -> u64 {
-        (0..self.scans).map(|scan| self.mean_chunk_bytes(scan) * u64::from(self.writers)).sum()
+        self.bytes_of(0..self.scans)
+    }
+
+    fn bytes_of(&self, scans: std::ops::Range<u32>) -> u64 {
+        scans.map(|scan| self.mean_chunk_bytes(scan) * u64::from(self.writers)).sum()
     }
 
     pub fn chunk_bytes(&self, seed: u64, scan: u32, chunk: u32) -> u64 {

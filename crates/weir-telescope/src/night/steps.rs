@@ -1,10 +1,11 @@
 //! The three programs of a night. None of them waits, polls or retries: where its input is not
-//! there yet, it relies on the file system to block it.
+//! there yet, it relies on the file system to block it. Only a limit on the backlog makes one poll.
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::mem::ManuallyDrop;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
@@ -19,14 +20,30 @@ use crate::task::{Task, TaskArgs};
 /// Writes this antenna's chunk of every scan, as the sky's clock delivers it.
 pub fn ingest(night: &Night, args: &TaskArgs) -> Result<()> {
     let mut step = Step::start(night, args, "ingest", night.writers)?;
-    let mut sky_bytes = 0;
+    let (mut sky_bytes, mut unimaged) = (0, 0);
     for scan in 0..night.scans {
+        while night.backlog > 0
+            && unimaged < scan
+            && night.bytes_of(unimaged..scan + 1) > night.backlog
+        {
+            let path = args.root.join(image_path(unimaged));
+            await_image(&path).with_context(|| format!("cannot read {path:?}"))?;
+            unimaged += 1;
+        }
         let path = args.root.join(chunk_path("raw", scan, args.task));
         let timing = step.record_chunk(&path, scan, sky_bytes);
         step.log(timing.with_context(|| format!("cannot write {path:?}"))?)?;
         sky_bytes += night.mean_chunk_bytes(scan);
     }
     Ok(())
+}
+
+fn await_image(path: &Path) -> std::io::Result<()> {
+    while !fs::exists(path)? {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    // On weir, this waits for its commit.
+    fs::read(path).map(drop)
 }
 
 /// Follows this task's share of the raw chunks, and writes a calibrated copy of each.
