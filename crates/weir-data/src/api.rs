@@ -10,8 +10,8 @@ use weir_net::{Conn, Net};
 use weir_store::Store;
 
 use crate::engine::Engine;
-use crate::file::{Copy, Role};
 use crate::link::Link;
+use crate::table::Resting;
 use crate::wire::Message;
 use crate::{Folder, Reading, Writing, repair};
 
@@ -104,8 +104,9 @@ impl Data {
     ) -> Self {
         let engine = Engine::start(store, net, catalog);
         for &(id, sum) in copies {
-            let found = engine.store.get(id).map(|blob| Copy::new(blob, Role::Whole(sum)));
-            engine.update(id, |state, _| state.copy = found);
+            if let Some(blob) = engine.store.get(id) {
+                engine.files.add_resting(id, Resting { blob, sum, series: None });
+            }
         }
         Self(engine)
     }

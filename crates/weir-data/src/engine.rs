@@ -16,12 +16,15 @@ use weir_store::Store;
 use crate::file::{File, State};
 use crate::link::{Links, Loans};
 use crate::placement::Placement;
+use crate::table::Table;
 use crate::{Catalog, ReadError, repair};
 
 /// How soon something that could not be done is tried again.
 pub const TICK: Duration = Duration::from_millis(100);
 /// How long a cache outlives its last reader, unless its memory is needed first.
 pub const LINGER: Duration = Duration::from_secs(60);
+/// How long a copy goes unused before it rests.
+const REST: Duration = Duration::from_secs(1);
 
 pub struct Engine {
     pub store: Store,
@@ -34,11 +37,11 @@ pub struct Engine {
     pub started_at: Instant,
     pub repairs_in: Semaphore,
     pub repairs_out: Arc<Semaphore>,
-    files: Mutex<HashMap<GenId, Arc<File>>>,
+    pub files: Table,
     /// The files that have a writer here.
     pub growing: Mutex<HashMap<GenId, Arc<File>>>,
     /// A file is in each of these at most once.
-    timers: [mpsc::UnboundedSender<(Instant, GenId)>; 2],
+    timers: [mpsc::UnboundedSender<(Instant, GenId)>; 3],
     reports: mpsc::UnboundedSender<(GenId, Report)>,
     runtime: Handle,
     stopped: watch::Sender<bool>,
@@ -60,6 +63,7 @@ pub struct Counts {
 pub enum Timer {
     Tick,
     Linger,
+    Rest,
 }
 
 /// News for the catalog. It is decided under a file's lock, and passed on in order outside it.
@@ -72,6 +76,7 @@ impl Engine {
     pub fn start(store: Store, net: Net, catalog: Arc<dyn Catalog>) -> Arc<Self> {
         let (ticks, ticks_due) = mpsc::unbounded_channel();
         let (lingers, lingers_due) = mpsc::unbounded_channel();
+        let (rests, rests_due) = mpsc::unbounded_channel();
         let (reports, mut reported) = mpsc::unbounded_channel();
         let engine = Arc::new(Self {
             store,
@@ -84,9 +89,9 @@ impl Engine {
             started_at: Instant::now(),
             repairs_in: Semaphore::new(repair::PERMITS as usize),
             repairs_out: Arc::new(Semaphore::new(repair::PERMITS as usize)),
-            files: Mutex::default(),
+            files: Table::default(),
             growing: Mutex::default(),
-            timers: [ticks, lingers],
+            timers: [ticks, lingers, rests],
             reports,
             runtime: Handle::current(),
             stopped: watch::Sender::new(false),
@@ -94,6 +99,7 @@ impl Engine {
         });
         engine.spawn(engine.clone().run_timer(Timer::Tick, ticks_due));
         engine.spawn(engine.clone().run_timer(Timer::Linger, lingers_due));
+        engine.spawn(engine.clone().run_timer(Timer::Rest, rests_due));
         engine.spawn(async move {
             while let Some((id, report)) = reported.recv().await {
                 match report {
@@ -121,8 +127,7 @@ impl Engine {
         self.stopped.send_replace(true);
         self.links.all().iter().for_each(|link| link.close());
         self.growing.lock().clear();
-        let files = std::mem::take(&mut *self.files.lock());
-        for file in files.into_values() {
+        for file in self.files.clear() {
             file.update(|state| state.fail_reads(ReadError::Lost));
         }
     }
@@ -136,8 +141,8 @@ impl Engine {
         let _ = self.reports.send((id, report));
     }
 
-    pub fn file(&self, id: GenId) -> Option<Arc<File>> {
-        self.files.lock().get(&id).cloned()
+    pub fn file(self: &Arc<Self>, id: GenId) -> Option<Arc<File>> {
+        self.files.get(self, id)
     }
 
     pub fn growing_files(&self) -> Vec<Arc<File>> {
@@ -151,7 +156,7 @@ impl Engine {
         change: impl FnOnce(&mut State, &Arc<File>) -> R,
     ) -> R {
         loop {
-            let file = self.files.lock().entry(id).or_insert_with(|| File::new(self, id)).clone();
+            let file = self.files.get_or_new(self, id);
             let mut state = file.lock();
             if !state.forgotten {
                 let result = change(&mut state, &file);
@@ -161,18 +166,13 @@ impl Engine {
         }
     }
 
-    /// Call it under the file's lock, so that nobody can see it forgotten and find it again.
-    pub fn forget(&self, id: GenId) {
-        let _dropped_outside_the_lock = self.files.lock().remove(&id);
-    }
-
     /// Has these files look again at their links and peers.
-    pub fn tend_all(&self, ids: Vec<GenId>) {
+    pub fn tend_all(self: &Arc<Self>, ids: Vec<GenId>) {
         ids.into_iter().filter_map(|id| self.file(id)).for_each(|file| file.update(|_| ()));
     }
 
     pub fn set_timer(&self, timer: Timer, id: GenId) {
-        let delay = [TICK, LINGER][timer as usize];
+        let delay = [TICK, LINGER, REST][timer as usize];
         self.counts.lingering.fetch_add(u64::from(timer == Timer::Linger), Relaxed);
         let _ = self.timers[timer as usize].send((Instant::now() + delay, id));
     }
@@ -187,6 +187,9 @@ impl Engine {
                 sleep_until(due).await;
             }
             self.counts.lingering.fetch_sub(u64::from(timer == Timer::Linger), Relaxed);
+            if timer == Timer::Rest && self.files.lay_to_rest(id) {
+                continue;
+            }
             if let Some(file) = self.file(id) {
                 file.update(|state| state.timer_rang(timer));
             }

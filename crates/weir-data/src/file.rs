@@ -22,6 +22,7 @@ use crate::push::Push;
 use crate::repair::Repair;
 use crate::second::Home;
 use crate::serve::{Askers, Serve};
+use crate::table::Resting;
 use crate::wire::Bytes;
 
 /// The store caps cached bytes, but not the records of many tiny files. One may linger for
@@ -57,7 +58,7 @@ pub struct State {
     pub parked: Vec<ParkedRead>,
     /// A reader's link has broken. It has until then to come back, even if the file is deleted.
     pub spared_until: Option<Instant>,
-    timers_set: [bool; 2],
+    timers_set: [bool; 3],
     unused_since: Option<Instant>,
 }
 
@@ -109,6 +110,16 @@ impl File {
             state: Mutex::default(),
             changed: Notify::new(),
         })
+    }
+
+    pub fn woken(engine: &Arc<Engine>, id: GenId, resting: &Resting) -> Arc<Self> {
+        let file = Self::new(engine, id);
+        let mut state = file.lock();
+        state.copy = Some(Copy::new(resting.blob.clone(), Role::Whole(resting.sum)));
+        state.series = resting.series;
+        state.set_timer(&file, Timer::Rest);
+        drop(state);
+        file
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
@@ -206,8 +217,23 @@ impl State {
         }
         if self.copy.is_none() && self.pushes.is_empty() {
             self.forgotten = true;
-            file.engine.forget(file.id);
+            file.engine.files.forget(file.id);
+        } else if self.kept_sum().is_some() && self.copy.iter().all(|copy| copy.mended.is_empty()) {
+            self.set_timer(file, Timer::Rest);
         }
+    }
+
+    /// All that need be remembered, if it is a whole copy and nothing is being done with it.
+    pub fn resting(&self) -> Option<Resting> {
+        let is_busy = self.is_read()
+            || self.home.is_some()
+            || self.repair.is_some()
+            || self.fetch.is_some()
+            || self.askers.is_some()
+            || !self.pushes.is_empty()
+            || self.spared_until.is_some_and(|until| Instant::now() < until);
+        let copy = self.copy.as_ref().filter(|copy| !is_busy && copy.mended.is_empty())?;
+        Some(Resting { blob: copy.blob.clone(), sum: self.kept_sum()?, series: self.series })
     }
 
     /// Whether a program here, or another node, has it open.

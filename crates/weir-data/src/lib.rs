@@ -33,6 +33,7 @@ mod repair;
 mod salvage;
 mod second;
 mod serve;
+mod table;
 mod wire;
 mod writing;
 

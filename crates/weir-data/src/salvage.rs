@@ -69,7 +69,7 @@ async fn ask(
 }
 
 /// What this node has of a generation, up to the first byte that it cannot vouch for.
-pub async fn remains(engine: &Engine, id: GenId, offset: u64, len: u32) -> Option<Remains> {
+pub async fn remains(engine: &Arc<Engine>, id: GenId, offset: u64, len: u32) -> Option<Remains> {
     let (blob, extent_bytes) = {
         let file = engine.file(id)?;
         let state = file.lock();

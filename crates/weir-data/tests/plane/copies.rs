@@ -137,3 +137,19 @@ async fn a_node_confirms_only_under_the_incarnation_that_was_asked() {
     writing.replace_second(reborn);
     assert_eq!(soon(writing.seal()).await.unwrap().1, again);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn copies_that_have_long_been_unused_can_be_read_and_discarded() {
+    let rig = Rig::new(3).await;
+    let bytes = noise(3 * MIB);
+    let (read, second) = rig.put(0, &bytes).await;
+    let (unread, _) = rig.put(0, &bytes).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    for node in [rig.bystander(second), second, 0] {
+        verify(&rig.open(node, read), 0, &bytes).await.unwrap();
+    }
+    for node in &rig.nodes {
+        [read, unread].into_iter().for_each(|id| node.data.discard(id));
+        until(|| node.store.usage().kept_memory_bytes == 0).await;
+    }
+}
