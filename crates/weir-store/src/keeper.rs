@@ -141,10 +141,18 @@ impl Keeper {
         if started < self.rest_until {
             return false;
         }
-        // While readers keep up, what they will free may have all of memory.
-        let spares_transient =
-            !(is_probe || self.readers_lag() || budget.is_pressed(&arena.free.lock()));
+        // While readers keep up, what they will free leaves memory last, and at the last moment.
+        let spares_transient = !(is_probe || self.readers_lag());
+        let is_idle = errands.batches.load(SeqCst) == 0;
         self.victims = Victims::choose(&shared, deficit_bytes, spares_transient);
+        if spares_transient
+            && is_idle
+            && self.victims.to_drop.is_empty()
+            && self.victims.to_spill.is_empty()
+            && budget.is_pressed(&arena.free.lock())
+        {
+            self.victims = Victims::choose(&shared, deficit_bytes, false);
+        }
         self.chosen_at = Instant::now();
         let progressed = self.use_victims(may_spill) || self.drop_wanted();
         if !progressed {
