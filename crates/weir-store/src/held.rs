@@ -19,7 +19,8 @@ use crate::process::LARGE_BLOCK_BYTES;
 use crate::store::Shared;
 use crate::{Damaged, MAX_CALL_BYTES, crc};
 
-const HEAP_BYTES: usize = 8 << 20;
+/// A sixteenth of the cap may be on the heap, within these bounds.
+const HEAP_BYTES: (usize, usize) = (4 << 20, 32 << 20);
 /// How many writes may be back on the heap from the file at once.
 const LOADS: usize = 2;
 /// Each file's first write is held for a moment, and new pages would double its cost.
@@ -72,7 +73,8 @@ impl Default for WaitingRoom {
 impl Held {
     pub(crate) fn new(shared: &Arc<Shared>, bytes: &[u8]) -> Self {
         let (WaitingRoom { heap_bytes, spares, .. }, len) = (&shared.waiting_room, bytes.len());
-        let is_crowded = heap_bytes.load(Relaxed) + len > HEAP_BYTES && len <= MAX_CALL_BYTES;
+        let limit_bytes = (shared.budget.memory_bytes / 16).clamp(HEAP_BYTES.0, HEAP_BYTES.1);
+        let is_crowded = heap_bytes.load(Relaxed) + len > limit_bytes && len <= MAX_CALL_BYTES;
         // If the disk will not have them, exceeding the cap is better than failing the file.
         let place = match is_crowded.then(|| Seat::fill(shared, bytes)) {
             Some(Ok(seat)) => Place::File { seat: Arc::new(seat), len, crc: crc(bytes) },

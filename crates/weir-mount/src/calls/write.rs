@@ -166,11 +166,16 @@ impl Call {
     }
 
     async fn pen<'a>(&self, handle: &'a Handle, edit: Edit) -> Result<&'a Pen> {
-        let (file, path) = (&handle.file, handle.file.link.path());
-        self.serving(&path).await?;
-        if let Some(pen) = handle.pen.get() {
-            return Ok(pen);
+        self.serving(&handle.file.link.path()).await?;
+        match handle.pen.get() {
+            Some(pen) => Ok(pen),
+            // Boxed, or each of thousands of stalled writes would have room for it.
+            None => Box::pin(self.first_pen(handle, edit)).await,
         }
+    }
+
+    async fn first_pen<'a>(&self, handle: &'a Handle, edit: Edit) -> Result<&'a Pen> {
+        let (file, path) = (&handle.file, handle.file.link.path());
         let _starting = self.wait(&path, Awaited::Room, file.link.starting.lock()).await?;
         if let Some(pen) = handle.pen.get() {
             return Ok(pen);

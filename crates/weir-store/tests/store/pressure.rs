@@ -251,7 +251,7 @@ async fn files_that_get_freed_may_fill_memory_before_any_is_spilled() {
 async fn waiting_writes_leave_the_heap_and_come_back_whole() {
     let (store, dir) = open(16, 0);
     let held: Vec<_> = (0..40).map(|seed| store.hold(&pattern(seed, 0, MIB - seed))).collect();
-    assert_eq!(held.iter().filter_map(|held| held.in_memory()).count(), 8);
+    assert_eq!(held.iter().filter_map(|held| held.in_memory()).count(), 4);
     for (seed, held) in (0..).zip(held) {
         assert!(held.with(|bytes| bytes == pattern(seed, 0, MIB - seed)).await.unwrap());
     }
