@@ -5,7 +5,7 @@
 Four pairs made 1.1 to 1.5 times SST's speed without encryption, where the goal is 2, and fell behind SST with it. All 8 cores
 are busy, so speed is CPU time: twice SST needs about 0.52 CPU-s/GB, and weir spent 0.8.
 
-**The goal is still missed.** The changes below gain a tenth at 64 KiB and 1 MiB, and a fifth or more at 4 KiB or with encryption.
+**The goal is still missed.** The changes below gain a fifth at 4 KiB or with encryption, and less otherwise.
 
 Runs of one build varied from 4 to 9 GB/s, with the other work on the host and the first touch of memory. So each option had a
 cluster of its own, all stayed up, and the four pairs ran on them in turn, 5 to 9 times, with the catalog on tmpfs. A gain is the median
@@ -25,8 +25,8 @@ of the ratios. Anything under 4% is within the noise. The machine was a VM on AM
 | The catalog, first touches, and all the rest | 0.16 |
 
 The first guess was that copies dominate. They are about a third. A wake-up costs about 10 µs on this VM, and every copy either
-writes to cold memory or reads from another core, at 15 GB/s where a core's own cache gives 110. Two cores spend 0.68 CPU-s/GB too, so
-little of it is contention.
+writes to cold memory or reads from another core, at 15 GB/s where a core's own cache gives 110. At 1 MiB two cores spent 0.68 CPU-s/GB
+and eight spent 0.87, so about a fifth is contention.
 
 ## Kept
 
@@ -53,6 +53,25 @@ with no message. Keeping TLS's format would have needed rustls's unbuffered hand
 offload. A connection that is idle now holds 16 KiB, where it held 80 and rustls's buffers.
 
 The receiver still checksums what it has decrypted. That costs 2%, and nothing else would notice damage to the home's memory between the write and the send.
+
+## The result
+
+| GB/s (CPU-s/GB), da61ac0 and then 2df2deb | 4 KiB | 64 KiB | 1 MiB |
+|---|---|---|---|
+| Plain | 6.5 (1.04), 7.8 (0.88) | 8.1 (0.78), 8.0 (0.76) | 7.1 (0.91), 8.1 (0.76) |
+| Encrypted | 4.3 (1.44), 5.5 (1.14) | 4.8 (1.18), 5.8 (0.98) | 4.7 (1.30), 5.7 (1.04) |
+| Plain, on 2 cores | 1.8 (1.12), 2.6 (0.77) | | 2.9 (0.68), 2.9 (0.69) |
+| Encrypted, on 2 cores | 1.7 (1.18), 2.2 (0.89) | | 1.9 (1.01), 2.5 (0.79) |
+
+The gains do not add up: plain at 64 KiB, where each was measured, ended 1 to 9% faster, by the series. In two runs of `weir bench pairs`, weir made 1.8 to 1.9, 1.5 to 1.7
+and 1.5 to 1.6 times SST's speed plain, and 1.4 to 1.5, 1.2 to 1.4 and 1.1 to 1.2 times encrypted. That flatters it, as the busy host slowed SST more: da61ac0 made 1.4 to 1.9 times
+plain in the same series.
+
+On a crowded VM of family 25, three runs gave medians of 1.2 times SST plain and **0.6 to 0.8 encrypted**, with 7 to 17% less CPU than before. There
+encryption adds 1.2 CPU-s/GB, against 0.25 on family 26. The likely cause, not profiled: aws-lc has wide AES-GCM only for AVX-512, which family 25 lacks.
+The `ring` crate has it for AVX2, and was not tried.
+
+Nothing new polls, and each thread that sends or receives keeps up to 528 KiB more. `weir bench latency` showed no change beyond its noise, which was large.
 
 ## Tried and dropped
 
