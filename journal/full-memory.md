@@ -67,7 +67,7 @@ With 10,000 files open under 32 MiB a server peaked at 157 MiB, where 128 is all
 `MALLOC_ARENA_MAX=2` also took the 147 to 124. It was not used, because every thread would then share two locks.
 
 A stalled write could be answered short in place of holding its bytes. Programs that ignore the count would lose data silently,
-so it holds them.
+so it holds them; [later, in a file](spilling-nothing.md#stalled-writes).
 
 ## A hundred times memory: a miss
 

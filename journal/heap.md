@@ -57,3 +57,5 @@ five rounds and levels off near 136 MiB, where trimming begins: the cap of 64, a
 
 The guess that glibc's growing thresholds were holding memory was wrong. Fewer arenas do help, but some 30 threads would share four
 locks. That cost was not measured, so the setting was not adopted.
+
+[Spilling nothing](spilling-nothing.md#the-heap) has what came of this: lower thresholds did help.
