@@ -100,6 +100,19 @@ impl<V: Pack> Packed<V> {
         pairs.filter_map(|(key, value)| Some((key[..].into(), V::unpack(&value)?)))
     }
 
+    /// Faster than [`Self::iter`], for scans that need no keys.
+    pub fn values(&self) -> impl Iterator<Item = V> {
+        self.blocks.iter().flat_map(|block| {
+            let (base, mut buffer) = (first(block).body, Vec::with_capacity(VALUE_BYTES));
+            let rest = records(block).skip(1);
+            V::unpack(base).into_iter().chain(
+                rest.filter_map(move |(_, record)| {
+                    V::unpack(patched(base, record.body, &mut buffer))
+                }),
+            )
+        })
+    }
+
     /// Inserts or, with `None`, removes. Returns what was there.
     pub fn set(&mut self, key: &[u8], value: Option<&V>) -> Option<V> {
         let spot = self.find(key);
@@ -181,7 +194,7 @@ impl Spot<'_> {
         let body = self.found?.body;
         match self.bytes.start {
             0 => V::unpack(body),
-            _ => V::unpack(&patched(self.first.body, body)),
+            _ => V::unpack(patched(self.first.body, body, &mut Vec::with_capacity(VALUE_BYTES))),
         }
     }
 }
@@ -230,10 +243,11 @@ fn first(block: &[u8]) -> Record<'_> {
 }
 
 fn pairs(block: &[u8]) -> impl Iterator<Item = Pair> {
-    let first = first(block);
+    let (first, mut buffer) = (first(block), Vec::with_capacity(VALUE_BYTES));
     records(block).enumerate().map(move |(nth, (_, record))| {
-        let value = if nth == 0 { record.body.to_vec() } else { patched(first.body, record.body) };
-        (record.key(&first), value)
+        let value =
+            if nth == 0 { record.body } else { patched(first.body, record.body, &mut buffer) };
+        (record.key(&first), value.to_vec())
     })
 }
 
@@ -283,8 +297,10 @@ fn patch(base: &[u8], value: &[u8]) -> Vec<u8> {
     patch
 }
 
-fn patched(base: &[u8], patch: &[u8]) -> Vec<u8> {
-    let (mut value, mut patch) = (Vec::with_capacity(VALUE_BYTES), patch.iter().copied());
+/// Builds it in `value`.
+fn patched<'a>(base: &[u8], patch: &[u8], value: &'a mut Vec<u8>) -> &'a [u8] {
+    let mut patch = patch.iter().copied();
+    value.clear();
     while let Some(mut mask) = patch.next() {
         let mut bytes = word(base, value.len() / 8);
         while mask != 0 {
@@ -368,6 +384,7 @@ mod tests {
             }
             let pairs: Vec<_> = packed.iter().map(|(key, value)| (key.to_vec(), value)).collect();
             assert_eq!(pairs, Vec::from_iter(plain.clone()));
+            assert!(packed.values().eq(plain.values().cloned()));
             assert_eq!(postcard::from_bytes(&crate::encode(&packed)), Ok(packed.clone()));
         }
         assert_eq!(packed, Packed::default());

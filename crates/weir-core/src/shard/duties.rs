@@ -57,7 +57,7 @@ impl Duties {
     pub fn contents(&self, shard: &Shard, dir: DirId) -> Vec<Change> {
         let gone = Dir::default();
         let dir = shard.dir(dir).unwrap_or(&gone);
-        let sizes = dir.entries.iter().filter_map(|(_, entry)| self.size_of(&entry));
+        let sizes = dir.entries.values().filter_map(|entry| self.size_of(&entry));
         crate::view::contents(&dir.info, &dir.entries, sizes)
     }
 

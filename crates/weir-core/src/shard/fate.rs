@@ -137,15 +137,17 @@ impl Shard {
     /// Fails the growing files of retired incarnations, and strikes those from all holders.
     fn retire(&mut self, output: &mut Output) {
         self.edit_all(output, |shard, old| {
-            let mut new = old.clone();
+            let is_orphan = old.state == State::Growing && shard.is_retired(old.id.home);
+            let is_hit = is_orphan || old.holders.iter().any(|&holder| shard.is_retired(holder));
+            let mut new = is_hit.then(|| old.clone())?;
             new.holders.retain(|&holder| !shard.is_retired(holder));
-            if old.state == State::Growing && shard.is_retired(old.id.home) {
+            if is_orphan {
                 let (name, _) = shard.following.floors.get(&old.id.home.node())?;
                 let cause = format!("its writer's node {name} was lost");
                 let at_ns = shard.following.at_ns;
                 new.state = State::Failed(Arc::new(Failure { cause, at_ns, safe_bytes: 0 }));
             }
-            (new != *old).then_some(new)
+            Some(new)
         });
     }
 

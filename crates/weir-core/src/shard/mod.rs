@@ -288,7 +288,7 @@ impl Shard {
         for id in self.dirs.keys().copied().collect::<Vec<_>>() {
             let (entries, first_change) = (self.dirs[&id].entries.clone(), output.changes.len());
             let most_changes = first_change + most_single_changes(&entries) + 1;
-            for (_, entry) in entries.iter() {
+            for entry in entries.values() {
                 for generation in entry.generations() {
                     if let Some(changed) = change(self, generation) {
                         self.edit(changed.id, output, |generation| *generation = changed);

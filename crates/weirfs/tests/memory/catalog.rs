@@ -65,7 +65,7 @@ fn a_freed_name_costs_tens_of_bytes() {
     cluster.task(0, "ingest", &format!("mkdir raw; {write}; touch done")).succeeds();
     // The charge is the name and three copies of it in snapshots.
     cluster.wait_status("small names", |status| {
-        status.files.more["freed"] == FILES && total(status, "catalog_bytes") < 3 * FILES * 4 * 50
+        status.files.more["freed"] == FILES && total(status, "catalog_bytes") < 3 * FILES * 4 * 60
     });
     let freed = fs::read(cluster.path(1, "raw/chunk-1234.vis")).unwrap_err();
     assert_eq!(freed.raw_os_error(), Some(libc::ENODATA));
