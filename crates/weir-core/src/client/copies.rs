@@ -18,6 +18,9 @@ use crate::{
 /// The most copies in one audit.
 const BATCH: usize = 2048;
 
+/// How long a node that has joined puts off serving for claims that are getting nowhere.
+const CLAIM_LIMIT: Duration = Duration::from_secs(5);
+
 /// How often a batch is audited for no reason, in case a release was lost.
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
@@ -41,6 +44,8 @@ pub(crate) struct Copies {
     floors: u64,
     /// The retired homes whose files have been audited since.
     retired_homes: BTreeSet<Incarnation>,
+    /// The fewest that have been left to audit since all were, and when that was reached.
+    fewest_left: Option<(usize, Duration)>,
     cursor: Option<GenId>,
     swept_at: Duration,
     retried_at: Duration,
@@ -65,9 +70,19 @@ impl Copies {
         self.urgent.is_empty()
     }
 
+    /// Whether they are, or that has got no further for a while. Until then, readers could be told
+    /// that a file here is lost.
+    pub fn is_done_claiming(&mut self, out: &Outbox) -> bool {
+        let left = self.urgent.values().map(BTreeSet::len).sum();
+        self.fewest_left.take_if(|(fewest, _)| left < *fewest);
+        let (_, since) = *self.fewest_left.get_or_insert((left, out.now));
+        self.are_claimed() || out.since(since) >= CLAIM_LIMIT
+    }
+
     /// A new incarnation is listed for nothing.
     pub fn audit_all(&mut self) {
         self.disowning.clear();
+        self.fewest_left = None;
         self.audit(self.held.keys().copied().collect::<Vec<_>>());
     }
 
@@ -250,4 +265,25 @@ fn disown(id: GenId, client: &mut Client) {
         Asker::Disown(id),
         Request::Shard(id.shard(), ShardOp::Upkeep(Upkeep::Disown(id))),
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{NodeId, Now};
+
+    #[test]
+    fn claiming_is_waited_for_as_long_as_it_gets_further() {
+        let copy =
+            |nth| (GenId { home: Incarnation(1), serial: nth << 16 }, Sum { bytes: 1, crc: 1 });
+        let mut copies = Copies::new((0..10 * BATCH as u64).map(copy).collect());
+        let mut out = Outbox::new(NodeId(0), 0, Now::default());
+        for _ in 0..5 {
+            out.now += CLAIM_LIMIT / 2;
+            copies.advance(&mut Client::new(&mut out));
+            assert!(!copies.is_done_claiming(&out));
+        }
+        out.now += CLAIM_LIMIT;
+        assert!(copies.is_done_claiming(&out));
+    }
 }

@@ -15,7 +15,6 @@ const HEARTBEATS: u32 = 10;
 pub(crate) struct Membership {
     pub incarnation: Option<Incarnation>,
     pub lease_until: Duration,
-    pub joined_at: Duration,
     /// The operator has taken this node out, so this process does not join again.
     pub is_removed: bool,
     join_after: Duration,
@@ -30,12 +29,8 @@ impl Membership {
         match answer {
             Ok(Outcome::Joined(incarnation)) => {
                 tracing::info!(%incarnation, "joined the cluster");
-                *self = Self {
-                    incarnation: Some(incarnation),
-                    joined_at: out.now,
-                    heard_at: out.now,
-                    ..Self::default()
-                };
+                *self =
+                    Self { incarnation: Some(incarnation), heard_at: out.now, ..Self::default() };
             }
             Err(Refusal::Busy { home }) => self.last = Some(home),
             Err(refusal) => {

@@ -21,9 +21,6 @@ use crate::{
     TaskId, Topic,
 };
 
-/// How long after joining a node puts off serving, to claim the copies that it has.
-const CLAIM_LIMIT: Duration = Duration::from_secs(5);
-
 /// Stored in place of the root group's log on a member that has no seat in it. Without this, a
 /// cluster whose nodes mostly hold nothing could be founded a second time.
 const MEMBER_MARK: &[u8] = b"member";
@@ -276,8 +273,7 @@ impl Core {
         {
             let is_listed =
                 roster.members.get(&me.node()).is_some_and(|member| member.incarnation == me);
-            let has_claimed = self.copies.are_claimed()
-                || self.out.since(self.membership.joined_at) >= CLAIM_LIMIT;
+            let has_claimed = self.copies.is_done_claiming(&self.out);
             self.is_ready = is_listed && !roster.founders.is_empty() && has_claimed;
         }
     }
