@@ -9,6 +9,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Raft library, and who may vote after a restart](consensus-and-seats.md) |  |
 | [How the catalog names directories](directories-and-shards.md) |  |
 | [Shards or one group; a push tree or cached pulls](shards-and-views.md) | Cached pulls: 86c930e. One group: `--shards 1` |
+| [Packing the catalog, and where it stops](packed-catalog.md) | Plain maps: da61ac0 |
 | [The Raft log: sync before acknowledging, or write behind](raft-log.md) | Write behind: e23daaf |
 | [Creates: wait for the log, or return under a lease](creates.md) | Creates under a lease: 8ccc029 |
 | [A group whose majority is gone for good](lost-majorities.md) |  |

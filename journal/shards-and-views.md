@@ -56,7 +56,7 @@ as much as the owner does, four copies of the stream.
 
 An entry was 410 bytes on a voter and 396 in a view, since it sat whole in half-empty tree nodes and was copied into each change.
 Behind a shared pointer it is 347 and 289, and a leader's own view shares its entries. Most of the rest is `Generation` itself:
-two vectors and a shape that are nearly always small or empty.
+two vectors and a shape that are nearly always small or empty. Entries were later [packed](packed-catalog.md).
 
 ## A view can skip a commit
 
@@ -66,5 +66,5 @@ generation, and the node took it for deleted while growing. The first guess, a m
 across both commits failed at its first run.
 
 A shard now remembers the sum and holders of the last 4,096 committed, streamed generations that lost their names. Asking the home
-was considered and not built: it needs no bound, but the home has forgotten the file if the reader's node holds the second copy. The
-list is not in snapshots. Past its end, or on a leader that has just loaded a snapshot, the reader still gets `EIO`, never wrong bytes.
+was considered and not built: it needs no bound, but the home has forgotten the file if the reader's node holds the second copy. Past
+the list's end, the reader still gets `EIO`, never wrong bytes.
