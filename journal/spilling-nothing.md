@@ -15,7 +15,7 @@ The keeper was made to print what was in memory each time that it began to spill
 | The heap | The arena gave way by up to 20 MiB | [Below](#the-heap), and the packed catalog |
 | Results | No rule frees images, and they come to 180 MB on 192 MiB of nodes | The benchmark counts them apart |
 
-Wrong guesses: caches were under 2 MiB at every look, the two readers' nodes were evenly loaded, and chunks were freed within 60 ms.
+Wrong guesses: caches were under 2 MiB at every look, the two readers' nodes were evenly loaded, and most chunks were freed within 60 ms.
 
 | With the scratch folder on tmpfs | Chunks spilled, % of the night |
 |---|---|
