@@ -1,6 +1,6 @@
 # Reading the finished code against its promises
 
-There were two readings, each by someone who had not written the code. The first took the data plane, store, mount, node shell,
+There were two readings, each made without having written the code. The first took the data plane, store, mount, node shell,
 preloaded library and the commands that stop a cluster. The second took the manual's caveats, the mount again, the core, the
 network, the rules, launching and the report, and read them against what they rely on. Each fault marked *seen* was
 reproduced on the code as it stood, and that reproduction is now the test named.
