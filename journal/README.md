@@ -26,7 +26,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Full memory: what is spilled, who stalls, and what the cap covers](full-memory.md) | Slowing writers early: 1eb1057 |
 | [Spilling nothing while readers keep up, and what a disk allows](spilling-nothing.md) | Precedence for the first step: 0cd72da |
 | [Where a server's heap goes](heap.md) |  |
-| [The cost of a byte: copies, wake-ups and encryption](the-cost-of-a-byte.md) | TLS's own records for files' bytes: da61ac0 |
+| [The cost of a byte: copies, wake-ups and encryption](the-cost-of-a-byte.md) | Encrypted records of weir's own: bfb9304 |
 | [Small calls: busy-polling or a preloaded library](small-calls.md) | Busy-polling: 9e099a3 |
 
 ## The mount

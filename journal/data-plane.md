@@ -106,5 +106,5 @@ asks for as little as 4 KiB a call. Medians of three, CPU-s/GB:
 
 The last is not worth four times the memory for each connection. What remains is three copies inside rustls.
 Records of weir's own, sealed straight from the arena, would avoid them, but home-made cryptographic framing
-is a poor trade for a tenth of the CPU. The kernel here has no TLS offload. That verdict was
-[later reversed](the-cost-of-a-byte.md#kept).
+is a poor trade for a tenth of the CPU. The kernel here has no TLS offload. They were
+[later built and measured](the-cost-of-a-byte.md#records-of-weirs-own), and the verdict stands.

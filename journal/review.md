@@ -138,8 +138,7 @@ These agree with their documentation:
   drains without waiting. Counters by step are never dropped, so a new step name for each task would leak about 100 bytes.
 - **The core, the network and the report.** Every `expect` is on a value that the code has just made. Queues of requests, reads, handshakes and
   events are bounded. The `unsafe` in `launch/local.rs` and in the SST peer is sound.
-- **The record cipher, the streaming copy and the ring's robust futex.** Each direction has its own keys, a nonce never repeats, and nothing is published
-  before its tag is checked. The copy is fenced before anyone sees it. Skipping the check of a descriptor depends on FLUSH for every `close`,
+- **The streaming copy and the ring's robust futex.** The copy is fenced before anyone sees it. Skipping the check of a descriptor depends on FLUSH for every `close`,
   so a handle with a ring must never get `FOPEN_NOFLUSH`.
 - **`FileEvent` and the record's `Event`** look alike, but one is the mount's and the other is a stored format. Locking a `data_dir` and writing a
   small file durably were each written twice, and are now shared.

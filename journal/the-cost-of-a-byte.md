@@ -5,7 +5,7 @@
 Four pairs made 1.1 to 1.5 times SST's speed without encryption, where the goal is 2, and fell behind SST with it. All 8 cores
 are busy, so speed is CPU time: twice SST needs about 0.52 CPU-s/GB, and weir spent 0.8.
 
-**The goal is still missed.** The changes below gain a fifth at 4 KiB or with encryption, and less otherwise.
+**The goal is still missed.** The changes below gain a fifth at 4 KiB, and less otherwise.
 
 Runs of one build varied from 4 to 9 GB/s, with the other work on the host and the first touch of memory. So each option had a
 cluster of its own, all stayed up, and the four pairs ran on them in turn, 5 to 9 times, with the catalog on tmpfs. A gain is the median
@@ -38,7 +38,6 @@ and eight spent 0.87, so about a fifth is contention.
 | A frame's last bytes share a packet with the next frame | 2% of CPU |
 | A ring copies 256 KiB at a time | 4% of CPU at 1 MiB, where the programs' copies had cost twice as much as at 64 KiB |
 | No `fcntl` on each call of a program with one thread | About 12% at 4 KiB |
-| Records of weir's own under encryption | 10% |
 
 **The `fcntl`** proved that a descriptor still meant the ring's file. A live server closes the ring before `close` returns, so that leaves
 two cases: another thread takes the number while `close` is running, or the server is dead. glibc has a flag for the first. For the second,
@@ -46,15 +45,20 @@ the ring's thread holds a robust futex, which the kernel marks before it lets go
 server. A robust `pthread_mutex` would have kept its pointers where a program can scribble. `pread` and `pwrite` keep the check, as they have
 no `lseek` whose result would be a second witness.
 
-**Encryption.** [An earlier verdict](data-plane.md#what-encryption-cost) was that home-made framing is a poor trade for a tenth of the CPU. With
-a goal hanging on that tenth it was reversed, and TLS's own records are in commit da61ac0. TLS still authenticates the peers and makes the keys.
-The records differ from TLS 1.3's in their size, so that one can be opened where its bytes will stay, and in changing keys by a count,
-with no message. Keeping TLS's format would have needed rustls's unbuffered handshake to get at its key updates. The kernel has no TLS
-offload. A connection that is idle now holds 16 KiB, where it held 80 and rustls's buffers.
-
 The receiver still checksums what it has decrypted. That costs 2%, and nothing else would notice damage to the home's memory between the write and the send.
 
+## Records of weir's own
+
+TLS's records of 16 KiB pass through three buffers in rustls. Commit bfb9304 left TLS after the greeting, took keys from its exporter, and
+sealed AES-GCM records of 256 KiB straight from the arena. That was 10% faster, and an idle connection held 16 KiB where it holds 80 and rustls's buffers.
+
+It was taken out again. Two readings found no flaw in it, but it made weir the keeper of a security protocol, with its own nonces and changes of key,
+that nobody else has examined, in the default configuration. A tenth does not pay for that, and would not have reached the goal of twice SST. Keeping TLS's
+format without the copies needs rustls's unbuffered interface, or a kernel with TLS offload, which this one lacks.
+
 ## The result
+
+The encrypted figures in this section include those records, so they are about a tenth better than what was kept.
 
 | GB/s (CPU-s/GB), da61ac0 and then 2df2deb | 4 KiB | 64 KiB | 1 MiB |
 |---|---|---|---|

@@ -7,11 +7,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
-
-use crate::{Opener, Sealer};
 
 /// What a connection is for. Lanes never share one, so heartbeats never queue behind data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,28 +60,6 @@ impl Conn {
         Ok(())
     }
 
-    /// Makes a new connection on [`Lane::Data`] ready for files' bytes. Both ends must do this first.
-    /// If it is encrypted, every byte must then pass through the two that are returned with it.
-    pub async fn into_bulk(self) -> io::Result<(TcpStream, Option<(Sealer, Opener)>)> {
-        let tls = match self {
-            Self::Plain(tcp) => return Ok((tcp, None)),
-            Self::Tls(tls) => *tls,
-        };
-        let (mut secrets, label) = ([[0; 32]; 2], b"EXPORTER-weir-records");
-        let exported = match &tls {
-            TlsStream::Client(tls) => {
-                tls.get_ref().1.export_keying_material(secrets.as_flattened_mut(), label, None)
-            }
-            TlsStream::Server(tls) => {
-                tls.get_ref().1.export_keying_material(secrets.as_flattened_mut(), label, None)
-            }
-        };
-        exported.map_err(io::Error::other)?;
-        let ours = usize::from(matches!(tls, TlsStream::Server(_)));
-        let cipher = (Sealer::new(&secrets[ours]), Opener::new(&secrets[1 - ours]));
-        Ok((leave_tls(tls).await?, Some(cipher)))
-    }
-
     pub(crate) fn encrypted(mut tls: TlsStream<BufReader<TcpStream>>) -> Self {
         match &mut tls {
             TlsStream::Client(tls) => tls.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BYTES)),
@@ -101,21 +77,6 @@ impl Conn {
             .with_time(Duration::from_secs(15))
             .with_interval(Duration::from_secs(3));
         socket.set_tcp_keepalive(&probes)
-    }
-}
-
-/// Goes on with the bare socket, straight after the greeting. The listener is silent until the
-/// dialler's one byte, so TLS cannot have read ahead into what follows.
-pub(crate) async fn leave_tls(tls: TlsStream<BufReader<TcpStream>>) -> io::Result<TcpStream> {
-    match tls {
-        TlsStream::Client(tls) => {
-            let mut tcp = tls.into_inner().0.into_inner();
-            tcp.write_u8(0).await.map(|()| tcp)
-        }
-        TlsStream::Server(tls) => {
-            let mut tcp = tls.into_inner().0.into_inner();
-            tcp.read_u8().await.map(|_| tcp)
-        }
     }
 }
 

@@ -11,7 +11,6 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use weir_core::{NodeId, PROTOCOL_VERSION};
 
-use crate::conn::leave_tls;
 use crate::{Conn, Lane, encode_frame, read_frame, write_frame};
 
 const LIMIT_BYTES: usize = 1024;
@@ -40,7 +39,12 @@ pub(crate) async fn offer(
     tls.flush().await?;
     let verdict: Verdict = read_frame(&mut tls, LIMIT_BYTES).await?;
     verdict.map_err(|cause| refusal(cause.escape_debug().to_string()))?;
-    unwrap_if(hello.plain, tls).await
+    let mut conn = unwrap_if(hello.plain, tls);
+    if hello.plain {
+        // Until this byte the other end is silent, so TLS cannot have read ahead into plain bytes.
+        conn.write_u8(0).await?;
+    }
+    Ok(conn)
 }
 
 /// The listener's side.
@@ -59,7 +63,11 @@ pub(crate) async fn answer(
     let verdict: Verdict = hello.clone().map(drop);
     write_frame(&mut tls, &verdict).await?;
     let hello = hello.map_err(refusal)?;
-    Ok((hello, unwrap_if(hello.plain, tls).await?))
+    let mut conn = unwrap_if(hello.plain, tls);
+    if hello.plain {
+        conn.read_u8().await?;
+    }
+    Ok((hello, conn))
 }
 
 pub(crate) fn is_plain(lane: Lane, encryption: bool) -> bool {
@@ -82,6 +90,10 @@ fn refusal(cause: String) -> io::Error {
     io::Error::new(ErrorKind::PermissionDenied, cause)
 }
 
-async fn unwrap_if(plain: bool, tls: TlsStream<BufReader<TcpStream>>) -> io::Result<Conn> {
-    Ok(if plain { Conn::Plain(leave_tls(tls).await?) } else { Conn::encrypted(tls) })
+fn unwrap_if(plain: bool, tls: TlsStream<BufReader<TcpStream>>) -> Conn {
+    match tls {
+        TlsStream::Client(tls) if plain => Conn::Plain(tls.into_inner().0.into_inner()),
+        TlsStream::Server(tls) if plain => Conn::Plain(tls.into_inner().0.into_inner()),
+        tls => Conn::encrypted(tls),
+    }
 }

@@ -6,7 +6,6 @@ mod dial;
 mod frame;
 mod greeting;
 mod listen;
-mod records;
 mod secret;
 mod tls;
 
@@ -15,4 +14,3 @@ pub use conn::{Conn, Lane};
 pub use dial::{DialError, Net};
 pub use frame::{encode_frame, read_frame, write_frame};
 pub use listen::Listener;
-pub use records::{Opener, Sealer};

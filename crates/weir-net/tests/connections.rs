@@ -75,28 +75,6 @@ async fn only_data_goes_in_plain_and_only_when_asked() {
 }
 
 #[tokio::test]
-async fn each_direction_of_each_data_connection_has_its_own_keys() {
-    let cluster = cluster(true);
-    let mut server = Server::start(&cluster).await;
-    let (net, mut seen) = (server.caller(&cluster, Some(CALLER)), Vec::new());
-    for _ in 0..2 {
-        let near = net.dial(SERVER, Lane::Data).await.unwrap().into_bulk().await.unwrap();
-        let far = server.accepted.recv().await.unwrap().2.into_bulk().await.unwrap();
-        let (near, far) = (near.1.unwrap(), far.1.unwrap());
-        for (mut sealer, mut opener) in [(near.0, far.1), (far.0, near.1)] {
-            let (mut wire, parts) = (Vec::new(), [std::io::IoSlice::new(b"the same words")]);
-            std::future::poll_fn(|cx| sealer.poll_write(&mut wire, cx, &parts)).await.unwrap();
-            std::future::poll_fn(|cx| sealer.poll_flush(&mut wire, cx)).await.unwrap();
-            let mut words = [0; 14];
-            opener.read_exact(&mut &wire[..], &mut words).await.unwrap();
-            assert_eq!(&words, b"the same words");
-            assert!(!seen.contains(&wire));
-            seen.push(wire);
-        }
-    }
-}
-
-#[tokio::test]
 async fn mistaken_callers_are_told_why() {
     let ours = cluster(true);
     let mut server = Server::start(&ours).await;

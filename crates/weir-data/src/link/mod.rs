@@ -138,13 +138,18 @@ impl Link {
         };
         self.heard.store(true, Relaxed);
         self.engine.links.acquit(self.peer);
-        let (tcp, cipher) = conn.into_bulk().await?;
-        let ((from, to), (sealer, opener)) = (tcp.into_split(), cipher.unzip());
-        self.start_sending(match sealer {
-            Some(sealer) => Socket::Encrypted(to, sealer),
-            None => Socket::Plain(to, None),
-        });
-        self.receive(from, opener).await
+        match conn {
+            Conn::Plain(tcp) => {
+                let (from, to) = tcp.into_split();
+                self.start_sending(Socket::Plain(to, None));
+                self.receive(from).await
+            }
+            encrypted => {
+                let (from, to) = tokio::io::split(encrypted);
+                self.start_sending(Socket::Encrypted(to));
+                self.receive(from).await
+            }
+        }
     }
 
     /// Pings a quiet peer while the link is in use. Ends when it is given up or no longer needed.

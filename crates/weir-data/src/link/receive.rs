@@ -1,18 +1,14 @@
 //! A link's incoming half. Bytes go into the arena, or are skipped if there is no room.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
-use tokio::io::{AsyncRead, AsyncReadExt, BufReader, ReadBuf};
-use tokio::net::tcp::OwnedReadHalf;
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
-use weir_net::Opener;
 use weir_store::{Blob, Buffer, crc_join};
 
 use super::Link;
@@ -29,36 +25,28 @@ const IMPATIENCE: Duration = Duration::from_millis(200);
 /// Other tasks get this thread after so many bytes.
 const TURN_BYTES: usize = 1 << 20;
 
-struct Incoming<'a> {
-    /// Large reads pass its buffer by.
-    socket: BufReader<Counted<'a>>,
-    opener: Option<Opener>,
+struct Incoming<'a, R> {
+    link: &'a Link,
+    socket: R,
+    buffer: Box<[u8]>,
+    unread: Range<usize>,
     waited_in_vain_at: Option<Instant>,
 }
 
-/// Tells the link of each byte as it arrives, so that a slow peer is not taken for a silent one.
-struct Counted<'a>(OwnedReadHalf, &'a Link);
-
-impl AsyncRead for Counted<'_> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        out: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let (Self(socket, link), before) = (&mut *self, out.filled().len());
-        ready!(Pin::new(socket).poll_read(cx, out))?;
-        link.heard.store(true, Relaxed);
-        link.engine.counts.received_bytes.fetch_add((out.filled().len() - before) as u64, Relaxed);
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl Incoming<'_> {
-    async fn read(&mut self, out: &mut [u8]) -> io::Result<()> {
-        match &mut self.opener {
-            Some(opener) => opener.read_exact(&mut self.socket, out).await,
-            None => self.socket.read_exact(out).await.map(drop),
+impl<R: AsyncRead + Unpin> Incoming<'_, R> {
+    /// Fills `out`, without the buffer where that saves a copy of any size.
+    async fn read(&mut self, mut out: &mut [u8]) -> io::Result<()> {
+        while !out.is_empty() {
+            let count = if self.unread.is_empty() && out.len() >= BUFFER_BYTES {
+                self.link.count(self.socket.read(out).await?)?
+            } else {
+                let taken = self.take(out.len()).await?;
+                out[..taken.len()].copy_from_slice(taken);
+                taken.len()
+            };
+            out = &mut out[count..];
         }
+        Ok(())
     }
 
     async fn fill(&mut self, buffer: &mut Buffer, stage: Option<&mut Stage>) -> io::Result<()> {
@@ -68,10 +56,19 @@ impl Incoming<'_> {
         }
     }
 
-    async fn skip(&mut self, len: usize) -> io::Result<()> {
-        let mut ignored = vec![0; len.min(BUFFER_BYTES)];
-        for start in (0..len).step_by(BUFFER_BYTES) {
-            self.read(&mut ignored[..BUFFER_BYTES.min(len - start)]).await?;
+    /// Between one and `most` bytes.
+    async fn take(&mut self, most: usize) -> io::Result<&[u8]> {
+        if self.unread.is_empty() {
+            self.unread = 0..self.link.count(self.socket.read(&mut self.buffer).await?)?;
+        }
+        let start = self.unread.start;
+        self.unread.start += most.min(self.unread.len());
+        Ok(&self.buffer[start..self.unread.start])
+    }
+
+    async fn skip(&mut self, mut len: usize) -> io::Result<()> {
+        while len > 0 {
+            len -= self.take(len).await?.len();
         }
         Ok(())
     }
@@ -87,13 +84,19 @@ impl Incoming<'_> {
 }
 
 impl Link {
+    fn count(&self, received: usize) -> io::Result<usize> {
+        self.heard.store(true, Relaxed);
+        self.engine.counts.received_bytes.fetch_add(received as u64, Relaxed);
+        if received == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(received) }
+    }
+
     pub(super) async fn receive(
         self: &Arc<Self>,
-        socket: OwnedReadHalf,
-        opener: Option<Opener>,
+        socket: impl AsyncRead + Unpin,
     ) -> io::Result<()> {
-        let socket = BufReader::with_capacity(BUFFER_BYTES, Counted(socket, self));
-        let mut incoming = Incoming { socket, opener, waited_in_vain_at: None };
+        let buffer = vec![0; BUFFER_BYTES].into();
+        let mut incoming =
+            Incoming { link: self, socket, buffer, unread: 0..0, waited_in_vain_at: None };
         let mut turn_bytes = 0;
         loop {
             match incoming.message().await? {
@@ -147,7 +150,11 @@ impl Link {
         }
     }
 
-    async fn land(self: &Arc<Self>, incoming: &mut Incoming<'_>, head: Bytes) -> io::Result<()> {
+    async fn land(
+        self: &Arc<Self>,
+        incoming: &mut Incoming<'_, impl AsyncRead + Unpin>,
+        head: Bytes,
+    ) -> io::Result<()> {
         let file = self.engine.file(head.id);
         let place = file.as_ref().and_then(|file| file.lock().landing_place(self, &head));
         let (Some(file), Some((blob, may_wait))) = (file, place) else {

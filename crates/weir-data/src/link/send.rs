@@ -11,9 +11,9 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
-use tokio::io::AsyncWrite;
+use tokio::io::{AsyncWrite, WriteHalf};
 use tokio::net::tcp::OwnedWriteHalf;
-use weir_net::Sealer;
+use weir_net::Conn;
 use weir_store::Slice;
 
 use super::Link;
@@ -30,7 +30,7 @@ const LONE_GAP: Duration = Duration::from_micros(100);
 
 pub(super) enum Socket {
     Plain(OwnedWriteHalf, Option<Piped>),
-    Encrypted(OwnedWriteHalf, Sealer),
+    Encrypted(WriteHalf<Conn>),
 }
 
 pub(super) struct Outgoing {
@@ -193,8 +193,8 @@ impl Link {
             self.spoke.store(true, Relaxed);
             self.engine.counts.sent_bytes.fetch_add(written as u64, Relaxed);
         }
-        if let Socket::Encrypted(tcp, sealer) = socket {
-            ready!(sealer.poll_flush(tcp, cx))?;
+        if let Socket::Encrypted(tls) = socket {
+            ready!(Pin::new(tls).poll_flush(cx))?;
         }
         self.sending.store(false, Relaxed);
         Poll::Ready(Ok(()))
@@ -209,8 +209,8 @@ impl Link {
     ) -> Poll<io::Result<usize>> {
         let (tcp, piped) = match socket {
             Socket::Plain(tcp, piped) => (tcp, piped),
-            Socket::Encrypted(tcp, sealer) => {
-                return sealer.poll_write(tcp, cx, &batch.unwritten());
+            Socket::Encrypted(tls) => {
+                return Pin::new(tls).poll_write_vectored(cx, &batch.unwritten());
             }
         };
         match (batch.parts.front(), batch.parts.get(1)) {

@@ -1,8 +1,7 @@
 //! Callers that do not belong, and members that talk nonsense.
 
 use std::fs;
-use std::future::poll_fn;
-use std::io::{IoSlice, Read, Write};
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::ops::Range;
 use std::time::Duration;
@@ -114,17 +113,6 @@ fn a_peer_that_sends_nonsense_is_dropped_in_bounded_memory() {
                 let _ = tokio::time::timeout(Duration::from_millis(100), send).await;
                 held.push(conn);
             }
-        }
-        // The same again inside the data lane's own records, so that it reaches the parser.
-        let mut held_bulk = Vec::new();
-        for sample in nonsense(0..12) {
-            let conn = net.dial(folder.nodes[0].id, Lane::Data).await.unwrap();
-            let (mut tcp, cipher) = conn.into_bulk().await.unwrap();
-            let (mut sealer, parts) = (cipher.unwrap().0, [IoSlice::new(&sample)]);
-            poll_fn(|cx| sealer.poll_write(&mut tcp, cx, &parts)).await.unwrap();
-            let send = poll_fn(|cx| sealer.poll_flush(&mut tcp, cx));
-            let _ = tokio::time::timeout(Duration::from_millis(100), send).await;
-            held_bulk.push(tcp);
         }
         assert!(trial.cluster.resident_bytes(0) < before + BOUNDED_BYTES);
     });
