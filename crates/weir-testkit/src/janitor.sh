@@ -6,11 +6,13 @@ overdue=$(($? > 128))
 
 # Everything that the test started has inherited this variable. Killing a server also frees
 # whatever hangs in its mount.
-for _ in {1..100}; do
-  pids=$(timeout -s KILL 5 grep -lsxzF "WEIR_SANDBOX=$root" /proc/[0-9]*/environ | cut -d/ -f3)
-  [ -z "$pids" ] && break
-  # shellcheck disable=SC2086 # One word for each.
-  kill -KILL $pids
+SECONDS=0
+while ((SECONDS < 30)); do
+  found=$(timeout -s KILL 5 grep --line-buffered -lsxzF "WEIR_SANDBOX=$root" /proc/[0-9]*/environ)
+  # A search that was cut short proves nothing.
+  (($? <= 2)) && [ -z "$found" ] && break
+  # shellcheck disable=SC2046 # One word for each.
+  kill -KILL $(cut -d/ -f3 <<<"$found")
   sleep 0.02
 done
 
