@@ -34,6 +34,7 @@ pub fn act() -> ! {
 
     let succeeded = match job {
         Job::Write(writing) => actor.write(&writing),
+        Job::WriteInTurn { paths, bytes } => actor.write_in_turn(&paths, bytes),
         Job::Read { paths, call_bytes } => actor.read_together(&paths, call_bytes),
         Job::ReadInTurn { paths, call_bytes } => {
             paths.iter().all(|path| actor.handle(path).read_to_end(call_bytes).is_some())
@@ -194,6 +195,19 @@ impl Actor {
             Ending::LeaveOpen => self.quit(0, true),
             Ending::Die { status, .. } => self.quit(status, true),
         }
+    }
+
+    fn write_in_turn(&self, paths: &[String], length: u64) -> bool {
+        if let Some((folder, _)) = paths.first().and_then(|path| path.rsplit_once('/')) {
+            self.or_quit(self.make_folder(folder));
+        }
+        for to in paths.iter().map(|path| self.handle(path)) {
+            let mut file = self.or_quit(to.plain_call(Op::Create, || File::create(&to.path)));
+            let data = pattern::bytes(to.id, 0, length as usize);
+            self.or_quit(to.plain_call(Op::Write { offset: 0, length }, || file.write_all(&data)));
+            self.or_quit(to.plain_call(Op::Close, || Ok(nix::unistd::close(file)?)));
+        }
+        true
     }
 
     /// Writes a file's next piece, or closes it if there is none.

@@ -8,6 +8,11 @@ use crate::record::Destination;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Job {
     Write(Writing),
+    /// Writes and closes one file after another, at full speed.
+    WriteInTurn {
+        paths: Vec<String>,
+        bytes: u64,
+    },
     /// Reads files to their ends, all at once.
     Read {
         paths: Vec<String>,

@@ -17,6 +17,7 @@ use crate::rules::{DECLARED_BYTES, Rule, Step, scan_files, scan_folder};
 const YOUNG: Duration = Duration::from_secs(3);
 const MOST_YOUNG_SCANS: usize = 6;
 const MOST_SCANS: usize = 24;
+const BURST_FILES: u32 = 300;
 const READER_TRIES: u32 = 6;
 const CALL_BYTES: [u64; 5] = [1021, 4096, 65_536, 100_003, 1 << 20];
 /// Exit statuses 1 and 3, and SIGHUP, SIGABRT, SIGKILL and SIGTERM.
@@ -142,6 +143,7 @@ enum Part {
     Write(Vec<String>),
     Read(Step, Job),
     Churn(Vec<String>),
+    Burst(Vec<String>),
 }
 
 impl Scan<'_> {
@@ -152,6 +154,10 @@ impl Scan<'_> {
         let mut parts = Vec::new();
         if self.plan.churn > 0 && rng.u32(0..100) < self.plan.churn {
             parts.push(Part::Churn(churn::names(&folder)));
+            if rng.u32(0..4) == 0 {
+                let path = |file| format!("{}/burst-{number}/{file}.close", self.plan.night);
+                parts.push(Part::Burst((0..BURST_FILES).map(path).collect()));
+            }
             // weir has short cuts for one thread, and for a task that takes scans in order.
             let follow = Job::ReadInTurn { paths: files.clone(), call_bytes: 4096 };
             let recent =
@@ -190,6 +196,7 @@ impl Scan<'_> {
                         match part {
                             Part::Write(paths) => _ = self.write(paths, rng),
                             _ if self.plan.take_over => {}
+                            Part::Burst(paths) => self.burst(paths, rng),
                             Part::Churn(names) => Churn::run(self, names, rng),
                             Part::Read(step, job) => self.read(step, &job, rng),
                         }
@@ -214,19 +221,41 @@ impl Scan<'_> {
         (0..READER_TRIES).any(|tries| self.attempt(step, job.clone(), tries, &mut rng));
     }
 
+    /// Small files at full speed, with a follower. What each try leaves is looked at.
+    fn burst(self, paths: Vec<String>, mut rng: Rng) {
+        let follow = Job::ReadInTurn { paths: paths.clone(), call_bytes: 4096 };
+        let (write, look) = (
+            Job::WriteInTurn { paths: paths.clone(), bytes: rng.u64(100..6000) },
+            Job::Look { paths: paths.clone() },
+        );
+        let follower_rng = rng.fork();
+        thread::scope(|scope| {
+            scope.spawn(|| self.read(Step::Calibrate, &follow, follower_rng));
+            self.persist(&paths, |tries| {
+                let done = self.attempt(Step::Ingest, write.clone(), tries, &mut rng);
+                self.attempt(Step::Watch, look.clone(), 0, &mut rng);
+                done
+            });
+        });
+    }
+
     /// Tries until the files are committed, and returns whether they are.
     pub(super) fn write(self, paths: Vec<String>, mut rng: Rng) -> bool {
         let are_committed = || Job::AreCommitted { paths: paths.clone() };
         if self.plan.take_over && self.attempt(Step::Watch, are_committed(), 0, &mut rng) {
             return true;
         }
-        let start = Instant::now();
-        let done = (0..).take_while(|_| start.elapsed() < TASK_LIMIT).any(|tries| {
+        self.persist(&paths, |tries| {
             let job = Job::Write(self.draw_writing(&paths, &mut rng));
             self.attempt(Step::Ingest, job, tries, &mut rng)
-        });
+        })
+    }
+
+    fn persist(self, paths: &[String], write: impl FnMut(u32) -> bool) -> bool {
+        let start = Instant::now();
+        let done = (0..).take_while(|_| start.elapsed() < TASK_LIMIT).any(write);
         if !done {
-            self.launcher.note(Event::GaveUp { paths });
+            self.launcher.note(Event::GaveUp { paths: paths.to_vec() });
         }
         done
     }
