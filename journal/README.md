@@ -12,6 +12,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Packing the catalog, and where it stops](packed-catalog.md) | Plain maps: da61ac0 |
 | [The Raft log: sync before acknowledging, or write behind](raft-log.md) | Write behind: e23daaf |
 | [Creates: wait for the log, or return under a lease](creates.md) | Creates under a lease: 8ccc029 |
+| [What a small file costs](small-files.md) |  |
 | [A group whose majority is gone for good](lost-majorities.md) |  |
 | [Connections between nodes](links.md) |  |
 

@@ -35,7 +35,7 @@ types, so the protobuf parser never sees a peer's or a disk's bytes. Three thing
    and plain Raft takes over.
 
 Option 4 is option 2 whenever that is possible, and option 1 only when nothing else could make progress. It costs 1.5 s on a
-whole-cluster start. What it cannot cover is an old disk together with the loss of the rest of that quorum: no protocol can
+start of most of a cluster, and [less when all voters start](small-files.md#commands). What it cannot cover is an old disk together with the loss of the rest of that quorum: no protocol can
 tell that from a good disk, other than by waiting for ever.
 
 ## Leases

@@ -71,7 +71,8 @@ These are from `perf stat` over `weir bench directory --files 8000`, on the load
 
 Commit `0f16214` sends appends at once only to the followers that make a quorum, and to the others
 every 2 ms. On the idle machine it gave 5,200, 4,420 and 2,040 for the three rows above: up to 10%
-more, but inside the ranges. It gives up the fastest three of five, so it was taken out.
+more, but inside the ranges. It gives up the fastest three of five, so it was taken out. A later form of it
+[was kept](small-files.md).
 
 A first version used up its placeholder on the first LOOKUP. When another thread had just looked up
 the same name, the kernel asked twice, and the program got `ESTALE`. The test with eight racing
