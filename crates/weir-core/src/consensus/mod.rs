@@ -7,7 +7,7 @@ mod wire;
 use std::collections::VecDeque;
 
 use raft::eraftpb::{self as pb, MessageType};
-use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole, Storage};
+use raft::{INVALID_ID, ProgressState, RawNode, SnapshotStatus, StateRole, Storage};
 use serde::{Deserialize, Serialize};
 
 use self::log::{Log, Record};
@@ -73,6 +73,8 @@ pub(crate) struct Replica {
     /// Messages to send.
     outgoing: Vec<RaftMessage>,
     spares: spares::Spares,
+    /// The seats whose answer to a heartbeat has earned them a probe since the last tick.
+    probed: Vec<Seat>,
     /// Reads that a quorum has confirmed: their tag, and the index that must be applied first.
     pub confirmed_reads: Vec<(u64, u64)>,
 }
@@ -183,6 +185,7 @@ impl Replica {
             appended_bytes: 0,
             outgoing: Vec::new(),
             spares: Default::default(),
+            probed: Vec::new(),
             confirmed_reads: Vec::new(),
         })
     }
@@ -242,6 +245,7 @@ impl Replica {
         }
         self.raft.raft.set_randomized_election_timeout(self.election_ticks);
         self.raft.tick();
+        self.probed.clear();
     }
 
     /// False if the message proves that this seat has forgotten entries that it acknowledged.
@@ -260,10 +264,28 @@ impl Replica {
             _ => false,
         };
         if !is_nonsense && message.from != INVALID_ID {
+            let (is_repeat, sent) = (self.repeats_probe(&message), self.raft.raft.msgs.len());
             // It refuses only answers from seats that have been removed.
             self.raft.step(message).ok();
+            if is_repeat {
+                let is_probe = |sent: &mut pb::Message| sent.msg_type == MessageType::MsgAppend;
+                self.raft.raft.msgs.extract_if(sent.., is_probe).for_each(drop);
+            }
         }
         true
+    }
+
+    /// While it probes a seat, the library sends the same entries again for each heartbeat that is
+    /// answered. A seat that wakes from a pause answers hundreds at once, and needs only one copy.
+    fn repeats_probe(&mut self, message: &pb::Message) -> bool {
+        let progress = self.raft.raft.prs().get(message.from);
+        let is_probed = message.msg_type == MessageType::MsgHeartbeatResponse
+            && progress.is_some_and(|progress| progress.state == ProgressState::Probe);
+        let is_repeat = is_probed && self.probed.contains(&Seat(message.from));
+        if is_probed && !is_repeat {
+            self.probed.push(Seat(message.from));
+        }
+        is_repeat
     }
 
     /// Stops waiting for a leader that is known to be dead, so that this seat will vote at once.
