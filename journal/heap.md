@@ -59,3 +59,15 @@ The guess that glibc's growing thresholds were holding memory was wrong. Fewer a
 locks. That cost was not measured, so the setting was not adopted.
 
 [Spilling nothing](spilling-nothing.md#the-heap) has what came of this: lower thresholds did help.
+
+## The 170 MiB, found
+
+A later soak of 40 minutes was flat at 136 MiB, but for ten seconds in which one server had 190. It was no leak, and not the allocator.
+Pausing a follower for 7 s under 800 creates a second showed the jump each time, on the leader, and at the *resume*. The follower answers
+every heartbeat of its pause at once. While the Raft library is probing a seat, it meets each such answer with the same MiB of entries again.
+
+| Option | |
+|---|---|
+| Smaller appends | Divides the spike, which still grows with the pause (reasoned) |
+| Ignoring repeated answers | They also confirm reads and leases (reasoned) |
+| **Dropping all but one probe a tick (chosen)** | To Raft that is a lost message. The largest server peaked at 30 MiB, against 59 |

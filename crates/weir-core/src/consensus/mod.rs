@@ -2,6 +2,8 @@
 
 mod log;
 mod spares;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use std::collections::VecDeque;
