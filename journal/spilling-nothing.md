@@ -30,7 +30,8 @@ is enough to begin. Spilling then slows every sync, each calibration task needs 
 readers never catch up (the backlog was seen; the cause is reasoned). That run says nothing about readers that keep up.
 
 So its writers now pause while more than half of a node's memory has yet to be imaged. **This changes the workload.** A pause shows as
-a GB/s below the pace of 0.5, and `--backlog 0` gives the old night. With it, on the same disk, nothing spilled, at 0.41 GB/s. The
+a GB/s below the pace of 0.5, and `--backlog 0` gives the old night. With it nothing spilled in four runs on a disk, two of
+them on an idle VM, at 0.37 to 0.49 GB/s. Without it, that VM still spilled 183%: **the old night remains a miss on such a disk.** The
 test `a_night_of_a_hundred_times_a_nodes_memory_spills_nothing` is paced in the same way.
 
 Having weir itself hold writers for a moment was considered and not built. Calibration must write before anything is freed, so it
@@ -58,7 +59,8 @@ was not tried.
 The benchmark now has a row whose readers check and delete each file and write nothing, so that the disk takes the two copies for
 which the limit allows. Seven runs on the idle VM gave 0.88 to 1.30, with readers at 0.38 to 0.57 of the writers' speed. Figures
 above 1 show how much the disk wanders, so it is now measured before and after each run. The night stays as a second row. Its ingest
-and calibration together wrote 0.95 to 1.5 times the limit.
+and calibration together wrote 0.95 to 1.5 times the limit. Three runs of the final code on an idle VM gave 1.04 to 1.20 in the first
+row. In the second, ingest had **0.57 to 0.65**, and 0.96 to 1.07 with calibration's writes.
 
 ## Stalled writes
 
@@ -79,14 +81,19 @@ full, a node of 64 MiB peaked at 163 MiB before that and 157 after; one of 32 Mi
 ## The heap
 
 With 17 to 21 MiB live, glibc's heaps held about 40. Freeing one large block raises its thresholds to that size. After that each
-thread's heap keeps its own peak, and `malloc_trim` does not shorten any but the first. That is the likely cause of a soak's 170 MiB,
-which never came back. Another is that a keeper with nothing to do never measured; it now looks twice a second.
+thread's heap keeps its own peak, and `malloc_trim` does not shorten any but the first. A keeper with nothing to do never measured, either; it
+now looks twice a second. Both were suspected of a soak's 170 MiB. The likelier cause was found later: a burst of Raft appends to a
+follower that resumes, too sudden for the arena to give way.
 
 | Thresholds for `mmap` and trimming | Resident in each third of a night of 30 times memory, MiB |
 |---|---|
 | glibc's own | 115, 124, 130 |
 | 4 MB and 1.5 MB | 114, 126, 129 |
-| **128 KiB (kept)** | 103, 111, 118 |
+| 128 KiB for both | 103, 111, 118 |
+| **128 KiB and 1 MiB (kept)** | 108, 118, 123 |
+
+Trimming at 128 KiB was landed first, and cost encrypted pairs a quarter of their speed (2.9 to 3.4 GB/s through the mount, against 4.2
+to 4.5), probably because TLS's buffers went back to the kernel after each write. At 1 MiB there is no difference.
 
 Four arenas with 4 MB thresholds saved less, and creates were 22 to 30% slower in one pair of runs.
 
