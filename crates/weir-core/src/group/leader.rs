@@ -207,10 +207,9 @@ impl Leader {
 
     fn send(&mut self, output: Output, machine: &Machine, out: &mut Outbox) {
         for (topic, change) in output.changes {
-            // A growing file that is renamed into another directory takes its size along.
-            let size = match (&change, &self.role) {
-                (Change::Entry(_, Some(entry)), Role::Shard(duties)) => duties.size_of(entry),
-                _ => None,
+            let size = match &mut self.role {
+                Role::Shard(duties) => duties.changed(&change),
+                Role::Root(_) => None,
             };
             self.publisher.add(topic, change);
             size.into_iter().for_each(|size| self.publisher.add(topic, size));

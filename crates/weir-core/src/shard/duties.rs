@@ -23,7 +23,7 @@ const REST_PER_ITEM: Duration = Duration::from_micros(5);
 #[derive(Default)]
 pub(crate) struct Duties {
     pub repairs: Repairs,
-    sizes: FxHashMap<GenId, Progress>,
+    sizes: FxHashMap<GenId, Size>,
     /// The roster's version that was last compared with the shard.
     followed: u64,
     /// Whether something has changed since the last look for work.
@@ -36,21 +36,51 @@ pub(crate) struct Duties {
     tidied_at: Duration,
 }
 
+struct Size {
+    progress: Progress,
+    /// Where it grows, unless its entry has changed since that was looked up. Entries are packed,
+    /// and a lookup for every report would be most of the work of a busy directory's leader.
+    grows_in: Option<DirId>,
+}
+
 impl Duties {
     /// Notes a growing file's size, and returns its directory if that is news.
     pub fn grew(&mut self, shard: &Shard, id: GenId, progress: Progress) -> Option<DirId> {
-        if self.sizes.get(&id) == Some(&progress) {
+        let known = self.sizes.get(&id);
+        if known.is_some_and(|size| size.progress == progress) {
             return None;
         }
-        let (dir, _, entry) = shard.place(id)?;
-        entry.generation(id).filter(|generation| generation.state == State::Growing)?;
-        self.sizes.insert(id, progress);
+        let dir = known.and_then(|size| size.grows_in).or_else(|| {
+            let (dir, _, entry) = shard.place(id)?;
+            (entry.generation(id)?.state == State::Growing).then_some(dir)
+        })?;
+        self.sizes.insert(id, Size { progress, grows_in: Some(dir) });
         Some(dir)
     }
 
-    pub fn size_of(&self, entry: &Entry) -> Option<Change> {
+    /// Notes a logged change. A growing file that is renamed takes its size along, so that is
+    /// returned, to be published after it.
+    pub fn changed(&mut self, change: &Change) -> Option<Change> {
+        match change {
+            Change::Entry(_, Some(entry)) => {
+                let current = &entry.file()?.current;
+                match current.state.sum() {
+                    Some(_) => drop(self.sizes.remove(&current.id)),
+                    None => self.sizes.get_mut(&current.id)?.grows_in = None,
+                }
+                self.size_of(entry)
+            }
+            Change::Entries(_) => {
+                self.sizes.values_mut().for_each(|size| size.grows_in = None);
+                None
+            }
+            _ => None,
+        }
+    }
+
+    fn size_of(&self, entry: &Entry) -> Option<Change> {
         let current = &entry.file().filter(|file| file.current.state.sum().is_none())?.current;
-        Some(Change::Progress(current.id, *self.sizes.get(&current.id)?))
+        Some(Change::Progress(current.id, self.sizes.get(&current.id)?.progress))
     }
 
     /// The changes that build a view of `dir` from nothing.
@@ -64,9 +94,13 @@ impl Duties {
     pub fn tick(&mut self, shard: &Shard, out: &Outbox) {
         self.is_stale = true;
         if out.every(TICK * 10, &mut self.tidied_at) {
-            self.sizes.retain(|&id, _| {
-                shard.generation(id).is_some_and(|generation| generation.state.sum().is_none())
-            });
+            // The sizes of files that went unfinished are swept up once they are the greater part.
+            let counts = shard.index.counts();
+            if self.sizes.len() as u64 > 2 * (counts.growing + counts.failed) {
+                self.sizes.retain(|&id, _| {
+                    shard.generation(id).is_some_and(|generation| generation.state.sum().is_none())
+                });
+            }
             self.followed = 0;
             self.freeing.clear();
             self.firing.clear();
