@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use weir_core::{GroupId, NodeId, Outcome, Query, Request, ShardId};
+use weir_core::{DirId, GroupId, NodeId, Outcome, Over, Query, Request, ShardId};
 use weir_sim::ms;
 use weir_sim::night::{self, Fault, Night};
 use weir_sim::world::{Disk, Setup, Sim, Stop, Weather};
@@ -89,6 +89,29 @@ fn a_founder_that_dies_before_it_is_seated_does_not_make_one_wipe_a_majority() {
         wipe(night, &[NodeId(1)]);
         stop(night, &[NodeId(2)], Stop::Crash);
         night.start_all().await;
+    });
+}
+
+/// The one log that is left holds the removal of a seat, but may not say that it was committed.
+#[test]
+fn a_removed_seat_outlasts_the_doubt_about_its_removal() {
+    scenario(3, 0, async |night| {
+        let seats = seats(night, GroupId::Shard(ShardId(0)));
+        let [leader, follower, restarted] = seats[..] else { panic!("{seats:?}") };
+        stop(night, &[restarted], Stop::Crash);
+        night.start(restarted);
+        let removal_is_due = night.sim.now() + ms(400);
+        let writer = night.sim.server(night.sim.with(|world| world.pid(restarted)).unwrap());
+        let file = writer.create(DirId::ROOT, "a".into(), Over::Nothing, None).await.unwrap();
+        night.sim.sleep(removal_is_due.saturating_sub(night.sim.now())).await;
+        night.sim.sleep_up_to(ms(300)).await;
+        stop(night, &[follower], Stop::PowerCut);
+        night.sim.sleep(ms(5000)).await;
+        wipe(night, &[leader]);
+        night.start_all().await;
+        night.recover().await;
+        // A writer that has lost its own membership meanwhile may be refused.
+        writer.commit(file, None).await.ok();
     });
 }
 

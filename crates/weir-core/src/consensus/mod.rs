@@ -77,6 +77,8 @@ pub(crate) struct Replica {
     spares: spares::Spares,
     /// The seats whose answer to a heartbeat has earned them a probe since the last tick.
     probed: Vec<Seat>,
+    /// The entry that it proposed, as leader, after the last change of seats.
+    seats_told_at: u64,
     /// Reads that a quorum has confirmed: their tag, and the index that must be applied first.
     pub confirmed_reads: Vec<(u64, u64)>,
 }
@@ -188,6 +190,7 @@ impl Replica {
             outgoing: Vec::new(),
             spares: Default::default(),
             probed: Vec::new(),
+            seats_told_at: 0,
             confirmed_reads: Vec::new(),
         })
     }
@@ -234,6 +237,12 @@ impl Replica {
     /// On a leader: whether `seat` has the log up to `index`.
     pub fn has_reached(&self, seat: Seat, index: u64) -> bool {
         self.raft.raft.prs().get(seat.0).is_some_and(|progress| progress.matched >= index)
+    }
+
+    /// Whether it leads, and a majority has stored that the last change of seats is committed.
+    /// A follower stores what is committed only along with a later entry.
+    pub fn has_told_of_seats(&self) -> bool {
+        self.leads() && self.applied() >= self.seats_told_at
     }
 
     pub fn is_changing_seats(&self) -> bool {
@@ -438,6 +447,8 @@ impl Replica {
             if !self.raft.raft.promotable() && self.raft.raft.state != StateRole::Follower {
                 self.forget_leader();
             }
+            let is_telling = self.raft.raft.state == StateRole::Leader && self.propose(Vec::new());
+            self.seats_told_at = if is_telling { self.last().1 } else { 0 };
         } else if !entry.data.is_empty() {
             state.apply(&entry.data);
         }

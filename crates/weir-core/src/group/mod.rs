@@ -175,7 +175,10 @@ impl Group {
                 // It was seated at `applied`, so if it is not seated later it has been removed.
                 let seated = self.replica.voters().contains(&seat)
                     || self.replica.learners().contains(&seat);
-                if !seated && applied > 0 && self.replica.applied() >= applied {
+                // Its log is erased on this word. Until the others know that they are the whole
+                // group, that and one wipe would look to them like the loss of a majority.
+                let is_known = self.replica.has_told_of_seats();
+                if !seated && is_known && applied > 0 && self.replica.applied() >= applied {
                     out.send(from, Body::Voter(self.id, ToVoter::Unseated(seat)));
                 }
             }
