@@ -40,7 +40,7 @@ file is committed, replaced and dropped. The soak's logs were lost, because a re
 for the moment of the `open` showed it every time, and is now a test that passes.
 
 A 40-minute soak at df6d760 failed its memory check: one server went from 144 to 170 MiB in six rounds, and was
-then killed by the next fault. The cause is not known. The soak now prints each node's memory.
+then killed by the next fault. The [third check](#the-third-check) found the likely cause.
 
 No run has shown a wrong byte or a splice without a planted bug.
 
@@ -48,7 +48,7 @@ No run has shown a wrong byte or a splice without a planted bug.
 
 At cfb1b3a, a soak with a new seed [passed](../docs/testing.md#the-soak) at its first run. It was too short to clear the growth to 170 MiB.
 Every cell of [who sees what](../docs/file-calls.md#who-sees-what) was then tried by hand on four nodes, and held. So did the 10-minute
-limit: `ETIMEDOUT` came after 600 s, and after 606 s to a program with a timer. These may surprise a user:
+limit: `ETIMEDOUT` came after 600 s, and after 606 s to a program with a timer. These were surprises, and all but the fourth have since been changed:
 
 | Tried | Result |
 |---|---|
@@ -58,15 +58,50 @@ limit: `ETIMEDOUT` came after 600 s, and after 606 s to a program with a timer. 
 | The second close of `closes = 2` from another node | `EBUSY`, though nobody has the file open |
 | A symbolic link or a folder is made in a directory that has fired | It is allowed, and listed |
 
-Changes to tests were read too. Two of [the simulator's narrowed checks](simulator.md#where-the-simulator-was-wrong) excuse more than they need to:
+Changes to tests were read too. Two of [the simulator's narrowed checks](simulator.md#where-the-simulator-was-wrong) excused more than they
+needed to. Both have since been tightened, and read again:
 
 - **A file that is gone.** A request on any name that it ever had now excuses it, even one made after its rename had succeeded.
   Only the names of refused or unanswered renames are in doubt. The check on views still catches it where a node watches.
 - **A wipe during founding.** The excuse goes to any storm that began before founding was known to be over, however late its wipe,
   and then to all of the catalog. On real servers, nine wipes straight after `weir up` and a first commit lost nothing.
 
+## The third check
+
+Comparing the promises with the load showed that no name ever changed under a fault, that no node was filled, and that memory was
+read only while the cluster was idle. Closing each of those gaps, and using default settings on separate machines, found three faults:
+
+| Finding | Seen by | Fixed in |
+|---|---|---|
+| An open handle on a rewritten file got `EIO` when one other node was lost. Only the copy being read was kept. The manual admitted this for `unlink` | Churn, after 80 s, and then three times in ten minutes | 62f97ac |
+| `weir init` gave every node half of the memory of the host that ran it: a cap of 63 GiB on hosts of 8 | Reading `weir status` on separate machines | 62f97ac |
+| A server went from 136 to 190 MiB and back within seconds, 30 over its cap | The kernel's high-water mark, once in 192 faults | a911b2f |
+
+The last showed in no sample, at ten seconds apart. The logs placed it in a minute with a pause and two partitions, and Raft was the
+guess: a follower that wakes answers all its heartbeats at once, and each answer has the leader queue the same MiB again. With 800 creates
+and deletes a second, pausing a follower for 7 s took a leader from 26 to 51 MiB at the moment that it resumed. After the fix, no server passed 29.
+
+To follow renames, the checker keeps each name's changes, and a call may meet any that it need not know to be overtaken. The other
+option, only reasoned, was a set of possible states of all four names. It is stricter, but a request from a node that died can take effect
+after its task has ended, and that would have convicted an honest server. Atomicity is checked apart: a task that finds the old name gone must find the new one.
+
+Three things in the tests were changed, and the first two were read by someone else:
+
+| What | Why | Now |
+|---|---|---|
+| A soak of da61ac0 stopped after 14 minutes: a paused node had committed a file | `kill` returns before the threads stop. The server itself answered the `close`, 2 ms later | The pause is recorded once `/proc` shows it. P14 is unchanged |
+| The soak counted the record for `weir report` as disk that must stay flat | It is meant to grow to 64 MiB, which takes an hour or more. No run had failed on it yet | It is held to that limit, and the rest of the disk must be flat without it |
+| The handles of a file with no name had to outlast any number of losses | The fix above keeps both copies, but does not repair them, and the manual says so. No run had failed on it | One loss is demanded. A file with a name must still outlast any number |
+
+The repair benchmark used to demand that status showed files to repair, and on a fast machine it panicked. A count of zero can mean that the
+death is not yet noticed as well as that repair is over, so it now also waits for the bytes, and proves the result with a second death.
+
 ## Wrong guesses
 
+- **That clocks measured at the start hold for a run.** Eight virtual machines were 3 ms apart, and 33 ms a quarter of an hour later. Judged with 10 ms,
+  a record had 240 reads that came before their writes. With the measured 33 it had none. Clocks are now set before each part, and measured after it.
+- **That Python can time 2,000 blocked reads.** On two cores its last thread saw the error after 3.3 s, while the server's log had
+  answered all within 0.4 s. The figure for separate machines comes from a C program.
 - **That a short read is always the server's doing.** With both copies damaged, reads came back with
   28,672 of 262,144 bytes, and `EIO` only next time. The kernel splits page-cache reads and those of 1 MiB,
   and returns what came before an error. No server can prevent it. The checker now passes such a read only if the
@@ -84,7 +119,8 @@ Changes to tests were read too. Two of [the simulator's narrowed checks](simulat
 
 ## Not covered
 
-- A real power cut. Killed servers leave the kernel's cache, so a missing `fsync` would pass here.
-- Renames and deletes are not part of the random load; they have only fixed tests.
+- A power cut in CI. Killed servers leave the kernel's cache, so only the runs on separate machines could show a missing `fsync`.
+- Appends to a committed file, renames to a rule that is not met, renames of directories and `keep` rules are not part of the random load; they have only fixed tests.
+- On separate machines, all the steps of one churn run on one machine, and only the audit looks from the others. A peer that holds the secret and sends nonsense is tested only on one machine.
 - Faults come one at a time in the soak. Overlapping ones are left to the simulator and a few fixed tests.
 - The steady clock is never skewed on real processes.
