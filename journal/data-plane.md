@@ -108,3 +108,20 @@ The last is not worth four times the memory for each connection. What remains is
 Records of weir's own, sealed straight from the arena, would avoid them, but home-made cryptographic framing
 is a poor trade for a tenth of the CPU. The kernel here has no TLS offload. They were
 [later built and measured](the-cost-of-a-byte.md#records-of-weirs-own), and the verdict stands.
+
+## An open file that has lost its name
+
+A holder kept a deleted or replaced file while it was serving it, and the other holder dropped its copy at once. The manual called that
+a limit. Then the random load began to rewrite and delete open files, and a reader on a healthy node got `EIO` when one other node
+was cut off for 2.6 s. That is a broken promise, whatever the manual says.
+
+| Option (reasoned) | Why not |
+|---|---|
+| Holders keep discarded copies for a while | No time is long enough, and `keep` rules exist to free memory at once |
+| The catalog counts open handles | A log entry for each open and close |
+| The serving holder pins its partner | It must learn who that is, and the pin dies with the node whose loss it is there for |
+| **The reader opens the file at both holders (chosen)** | Two small messages more for each remote open, sent side by side |
+
+A pin is an ordinary fetch that asks for no bytes, so the wire did not change, and turning to the other holder reuses it. It replaced
+a list of former servers that had done part of the job. A follower pins the second holder when it hears of the commit, so a delete within
+that moment still leaves it one. A copy that repair makes later is not pinned.

@@ -34,6 +34,8 @@ hundred milliseconds after another, which many short nights try more often than 
 | An old disk woke during a slow election and elected a voter that lagged, so **the shard lost entries** | 1 in the next, also stopped |
 | The cluster called itself settled just after a voter was wiped, and a second loss stopped it | 1 in the third 100,000 |
 | A roll call missed a node that had just been added | 1 in the same |
+| A founder died before it took its seat, so one wipe looked like a lost majority and failed healthy files | 3 in 20,000 storms that began during founding |
+| A removed seat was erased while a follower had yet to store that its removal was committed, with the same result | 1 in a later 100,000 |
 | An update went round a ring of views for ever, and kept them looking fresh | Garbled messages |
 | Absurd indexes and terms made the library panic | Garbled messages |
 | A size was lost in a rename between directories; a cluster could be founded twice | Reading |
