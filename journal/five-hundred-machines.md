@@ -55,10 +55,31 @@ clocks against one host's, and they spanned 107 ms. Told 110 ms, the checker fou
 50 ms kept, 7 were left, and in all 7 the writer was one host whose clock had not been measured. The harness now reports every
 host's offset.
 
+## The busy directory broke again
+
+We ran it all again once the catalog was packed. The tests, 10 hosts and 50 hosts showed nothing. On 500, the polled
+directory's shard elected a new leader every few seconds, from the moment that the first pollers came. No answer was wrong.
+
+| | Before packing (343755b) | Packed (d4f671b) | Packed, 496 hosts (6ce30a4) | Fixed (a208369) |
+|---|---|---|---|---|
+| Elections in about a minute | not counted | 13 | 14 | 0 |
+| Sizes trail, p99, s | 0.28 | 3.4 | 3.1 | 0.32 |
+| A poller's first `stat`, median, s | 4.8 | 5.9 | 6.9 | 2.4 |
+| Creates a second | 1,900 | 4,900 | 5,200 | 9,000 |
+
+The leader looked up a packed entry for every size that was reported, and swept all 50,000 sizes each second. Commit `ad2c96f`
+removed both. The last run is a single one, on other machines whose round trip was half as long, so the fix may not deserve all of the gain.
+
+**Wrong guess.** We first ruled out the processor, since the catalog's thread never used much over 60% of it. But the tunnel shares that core.
+The same 50,000 files on 50 hosts caused no election. Nor did 496 servers on 50 hosts, but timers patched into that run showed
+how near it was: the leader's links, which share the catalog's thread, waited up to 1.75 s, and followers reached the 10 ticks
+at which an election can start.
+
+Both nights before the fix are void. In each, the test network reported that a few hosts had lost many of their links, and the night had not ended when we stopped it.
+
 ## Still open
 
-- Creates into one directory level off at 2,000 to 2,800 a second here, from 20 hosts or from 200. The leader's one core is our guess
-  at the cause; we did not profile it.
-- The root leader spends 3% of a core on 500 heartbeats a second. Gathering them up the push tree would end that, but would put
+- A leader's heartbeats still wait behind its other work. The fix made that work smaller, and we do not know the margin that is left.
+- The root leader spends 2 to 3% of a core on 500 heartbeats a second. Gathering them up the push tree would end that, but would put
   relays between a node and its lease.
 - The top directory's shard has a connection from every node, on each of its seats that was ever asked who leads.
