@@ -5,33 +5,69 @@ staged.
 
 ## Then and now
 
-`baseline` and eb52559 ran alternately, three times each, on 8 cores of an otherwise idle virtual machine, encrypted, with
-`weir bench night --cores 8` and `weir bench pairs --cores 8 --systems tcp,weir --calls 4KiB,1MiB`.
+`baseline` and a911b2f ran alternately, three times each, on 8 cores of an otherwise idle virtual machine (AMD EPYC, family 25), encrypted.
+`baseline` ran `weir bench night --cores 8` and `weir bench pairs --cores 8 --systems tcp,weir --calls 4KiB,1MiB`, and a911b2f ran
+`weir bench all --cores 8`. Each cell has the runs in order.
 
-| | `baseline` | eb52559 |
+| | `baseline` | a911b2f |
 |---|---|---|
-| Pairs at 4 KiB, GB/s | 0.20, 0.18, 0.21 | 2.9, 2.3, 2.6 |
-| Pairs at 1 MiB, GB/s | 2.5, 2.5, 2.9 | 2.8, 2.4, 3.2 |
-| The same, as a share of plain TCP | 17%, 19%, 18% | 18%, 16%, 21% |
-| Flat-out night, GB/s | 0.56 | 1.01, 1.02, 1.05 |
-| Flat-out night, CPU-s/GB | 11.6 | 6.9, 6.9, 6.8 |
-| Flat-out night, longest writer stall, ms | 80 | 183, 118, 115 |
-| Paced night, last close to last image, s | 0.72 | 0.66, 0.80, 0.50 |
-| The same, staged | 3.1 | 2.9, 3.2, 2.9 |
+| Pairs at 4 KiB, GB/s | 0.22, 0.19, 0.21 | 2.8, 2.2, 2.4 |
+| Pairs at 1 MiB, GB/s | 3.0, 2.6, 2.5 | 3.4, 2.6, 2.6 |
+| The same, as a share of plain TCP | 21%, 21%, 16% | 18%, 14%, 13% |
+| Flat-out night, GB/s | 0.43, 0.79, 0.75 | 1.27, 0.98, 1.07 |
+| Flat-out night, CPU-s/GB | 16.3, 9.1, 9.5 | 5.7, 7.1, 6.7 |
+| Flat-out night, longest writer stall, ms | 425, 155, 94 | 71, 140, 142 |
+| Paced night, last close to last image, s | 0.55, 0.70, 0.78 | 0.47, 0.70, 0.61 |
+| The same, staged | 3.6, 2.8, 2.9 | 2.8, 3.6, 3.0 |
 
-Two of `baseline`'s three nights gave no figures. We did not keep their errors; that commit has a known panic when a voter joins by
-snapshot.
+By medians, small calls are 12 times as fast, and a flat-out night 1.4 times. **Encrypted 1 MiB pairs, the paced night and the flat-out
+stall have not moved beyond the noise.** The share of TCP fell because TCP was faster inside `bench all` (19 GB/s against 12 to 16); we do not know why.
 
-So small calls are 13 times as fast, and a flat-out night 1.8 times. **Encrypted 1 MiB pairs and the paced night have not moved
-beyond the noise, and the flat-out stall is worse.** The same pairs make about twice as much on the machines of
-[the manual's figures](../docs/performance.md); here weir was the first to touch the machine's memory.
+An earlier comparison, with eb52559, gave 13 and 1.8 times. It rested on one night of `baseline`, as two others gave no figures.
+
+## Since da61ac0
+
+The same method on the same kind of machine, with `pairs --systems tcp,sst,weir,weir-plain`, `night`, `directory --files 10000`, and
+a911b2f's `bench/capped-night.sh` for both.
+
+| | da61ac0 | a911b2f |
+|---|---|---|
+| Plain pairs at 4 KiB, GB/s | 4.7, 4.2, 4.5 | 4.6, 4.9, 5.2 |
+| At 64 KiB | 5.8, 5.5, 4.7 | 5.7, 5.5, 5.4 |
+| At 1 MiB | 5.3, 5.1, 4.3 | 5.2, 5.0, 5.3 |
+| Encrypted pairs at 4 KiB, GB/s | 2.9, 2.7, 2.4 | 2.5, 2.9, 2.6 |
+| At 64 KiB | 2.9, 2.8, 2.6 | 2.9, 3.1, 2.6 |
+| At 1 MiB | 3.1, 2.5, 2.6 | 2.9, 2.9, 3.1 |
+| SST at 4 KiB, GB/s | 3.3, 3.3, 3.2 | 3.3, 2.9, 3.2 |
+| At 64 KiB | 4.6, 3.9, 3.9 | 3.7, 3.8, 4.1 |
+| At 1 MiB | 5.2, 4.7, 4.7 | 4.9, 4.9, 4.6 |
+| Flat-out night, GB/s | 1.04, 1.09, 1.09 | 1.23, 1.20, 1.10 |
+| Flat-out night, last close to last image, s | 0.43, 0.42, 0.39 | 0.21, 0.24, 0.26 |
+| Paced night, last close to last image, s | 0.68, 0.68, 0.45 | 0.48, 0.57, 0.72 |
+| Paced night, times sooner than staged | 5.3, 4.2, 6.3 | 6.0, 5.0, 4.4 |
+| Paced night, bytes sent for each written | 1.05, 1.06, 1.05 | 1.00, 1.00, 1.00 |
+| Capped night, least time as a share of the night | 62%, 58%, 62% | 70%, **failed**, 70% |
+| Capped night, bytes sent for each written | 1.10, 1.15, 1.10 | 1.02, **failed**, 1.01 |
+| Creates a second on one node | 5,050, 5,150, 4,530 | 5,650, 5,330, 5,420 |
+| Creates a second into one directory | 4,730, 4,220, 4,010 | 4,710, 5,050, 4,630 |
+| Listing 10,000 names again, ms | 6.2, 6.1, 7.4 | **12.6, 9.2, 9.9** |
+| Listing them with `stat`, s | 0.86, 0.74, 0.91 | 0.73, 0.66, 0.67 |
+
+The flat-out tail, the capped night and the bytes sent improved clearly, and creates and `ls -l` a little. Pairs and the paced night are within
+the noise. A repeated listing is slower.
+
+## The processor matters
+
+At cfb1b3a, three faster virtual machines gave 7 to 8 GB/s plain and 5 to 6 encrypted (0.6 to 1.1 times SST), a paced night 13 to 20 times
+sooner than staged, close to EOF in 2.5 to 3.6 ms at p99, and 6,900 creates a second. The table above shows that da61ac0 gets none of those
+speeds on family 25 either. The final code was not run whole on the faster kind.
 
 ## What moved it
 
 | Change | Where it is told |
 |---|---|
 | Small calls through shared memory | [small-calls.md](small-calls.md) |
-| Second copies go to the nodes that will read them: about 1.05 sends a byte | [where-the-second-copy-goes.md](where-the-second-copy-goes.md) |
+| Second copies go to the nodes that will read them: about one send a byte | [where-the-second-copy-goes.md](where-the-second-copy-goes.md) |
 | Large readers skip the kernel's page cache | [node-ids.md](node-ids.md) |
 | Larger TLS writes; the arena's pages are lent to plain sockets | [data-plane.md](data-plane.md) |
 | Fewer thread hand-offs for a create | [creates.md](creates.md) |
