@@ -28,7 +28,8 @@ An earlier comparison, with eb52559, gave 13 and 1.8 times. It rested on one nig
 ## Since da61ac0
 
 The same method on the same kind of machine, with `pairs --systems tcp,sst,weir,weir-plain`, `night`, `directory --files 10000`, and
-a911b2f's `bench/capped-night.sh` for both.
+a911b2f's `bench/capped-night.sh` for both. The mount's rows are from a second series, with `stat` and
+`pairs --systems chain,weir-mount-plain --calls 64KiB`.
 
 | | da61ac0 | a911b2f |
 |---|---|---|
@@ -52,15 +53,22 @@ a911b2f's `bench/capped-night.sh` for both.
 | Creates a second into one directory | 4,730, 4,220, 4,010 | 4,710, 5,050, 4,630 |
 | Listing 10,000 names again, ms | 6.2, 6.1, 7.4 | **12.6, 9.2, 9.9** |
 | Listing them with `stat`, s | 0.86, 0.74, 0.91 | 0.73, 0.66, 0.67 |
+| Mount, plain pairs at 64 KiB, GB/s | 1.85, 2.08, 2.02 | **1.82, 1.81, 1.85** |
+| The same, as a share of the bare chain | 62%, 66%, 74% | 72%, 91%, 61% |
+| Mount, `stat` as a share of bare FUSE | 72%, 59%, 55% | 73%, 73%, 68% |
+| The same for missing names | 60%, 51%, 53% | 53%, 58%, 51% |
 
 The flat-out tail, the capped night and the bytes sent improved clearly, and creates and `ls -l` a little. Pairs and the paced night are within
-the noise. A repeated listing is slower.
+the noise. A repeated listing is slower, and the mount's pairs may be, by a tenth.
+
+The capped night that failed ended with a `weir run` at 125, and we kept only the end of its output. In 36 short nights on another host, two
+ended with that code, both from "node … is not running on this host": the script waits for `weir status` to answer, not for every node.
 
 ## The processor matters
 
 At cfb1b3a, three faster virtual machines gave 7 to 8 GB/s plain and 5 to 6 encrypted (0.6 to 1.1 times SST), a paced night 13 to 20 times
-sooner than staged, close to EOF in 2.5 to 3.6 ms at p99, and 6,900 creates a second. The table above shows that da61ac0 gets none of those
-speeds on family 25 either. The final code was not run whole on the faster kind.
+sooner than staged, close to EOF in 2.5 to 3.6 ms at p99, 6,900 creates a second, and a mount ahead of the bare chain and level with bare FUSE.
+On family 25 da61ac0 falls short of those too; its close to EOF was not measured there. The final code was not run whole on the faster kind.
 
 ## What moved it
 
