@@ -55,7 +55,7 @@ for ((host = 0; host < hosts; host++)); do
     on $host weir node --name "h$host" 2>"$folder/h$host.log" &
 done
 for _ in {1..100}; do
-    weir status >/dev/null 2>&1 && break
+    [[ $(weir status 2>&1) == healthy* ]] && break
     sleep 0.1
 done
 
