@@ -62,7 +62,7 @@ The flat-out tail, the capped night and the bytes sent improved clearly, and cre
 the noise. A repeated listing is slower, and the mount's pairs may be, by a tenth.
 
 The capped night that failed ended with a `weir run` at 125, and we kept only the end of its output. In 36 short nights on another host, two
-ended with that code, both from "node … is not running on this host": the script waits for `weir status` to answer, not for every node.
+ended with that code, both from "node … is not running on this host": the script waits for `weir status` to answer, not for every node. The script now waits until every node is up.
 
 ## The processor matters
 

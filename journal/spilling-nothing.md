@@ -34,6 +34,10 @@ a GB/s below the pace of 0.5, and `--backlog 0` gives the old night. With it not
 them on an idle VM, at 0.37 to 0.49 GB/s. Without it, that VM still spilled 183%: **the old night remains a miss on such a disk.** The
 test `a_night_of_a_hundred_times_a_nodes_memory_spills_nothing` is paced in the same way.
 
+Four times the memory did not cure it: at a208369, with `--memory 256MiB --backlog 0` beside other users of the disk, 94% spilled. An independent
+reading judged both changed benchmarks easier than the old ones, so their old forms are the ones that count. What has not been tried is to take the
+cause away, by having spill writes give way to the log's syncs.
+
 Having weir itself hold writers for a moment was considered and not built. Calibration must write before anything is freed, so it
 would need shares of memory by step, and one scan here is 60% of a node.
 
