@@ -73,7 +73,7 @@ read only while the cluster was idle. Closing each of those gaps, and using defa
 
 | Finding | Seen by | Fixed in |
 |---|---|---|
-| An open handle on a rewritten file got `EIO` when one other node was lost. Only the copy being read was kept. The manual admitted this for `unlink` | Churn, after 80 s, and then three times in ten minutes | 62f97ac |
+| An open handle on a rewritten file got `EIO` when one other node was lost. Only the copy being read was kept. The manual admitted this for `unlink` | Churn, after 80 s, and then three times in ten minutes | 2c16cd1 |
 | `weir init` gave every node half of the memory of the host that ran it: a cap of 63 GiB on hosts of 8 | Reading `weir status` on separate machines | 62f97ac |
 | A server went from 136 to 190 MiB and back within seconds, 30 over its cap | The kernel's high-water mark, once in 192 faults | a911b2f |
 
