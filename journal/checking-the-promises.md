@@ -96,6 +96,17 @@ Three things in the tests were changed, and the first two were read by someone e
 The repair benchmark used to demand that status showed files to repair, and on a fast machine it panicked. A count of zero can mean that the
 death is not yet noticed as well as that repair is over, so it now also waits for the bytes, and proves the result with a second death.
 
+The hour-long soaks of a911b2f and the run of a208369 on separate machines then left [three failures](../docs/testing.md#known-failures) open. No check was changed for them:
+
+| Failure | Where to start; all reasoned |
+|---|---|
+| A size shrank on the writer's node | There `stat` gives the live size. Once the node is retired it gives the last size that the catalog heard, which is smaller |
+| The disk check | Each group keeps 4 MiB of entries, and the file is rewritten at twice what is live plus 4 MiB. Bursts of small files made that cycle visible. Smaller constants would flatten it |
+| An `open` of 10.006 s | `Reader::held` waits that long for both holders' pins. A member that is fetched ahead, as this one would have been, is also held for 10 s |
+
+The last was seen by accident. A script began to delete the night while one machine's audit was still running, which spoiled the end of that record, so
+that part was run again. The audit was late because of the stall, which had begun at least 0.7 s before the first delete.
+
 ## Wrong guesses
 
 - **That clocks measured at the start hold for a run.** Eight virtual machines were 3 ms apart, and 33 ms a quarter of an hour later. Judged with 10 ms,
