@@ -219,7 +219,7 @@ impl State {
         fetch.asked.add(first.clone());
         fetch.last_holder = holder.or(fetch.last_holder);
         // A redirect would make the holder let go of a file that only this node has open.
-        let (link, route) = match holder.and_then(|holder| fetch.pins.take(holder)) {
+        let (link, route) = match fetch.pins.take(node) {
             Some(pinned) => (pinned, Route::Direct),
             None => (file.engine.link_to(node).bind(file.id), route),
         };
@@ -297,9 +297,10 @@ impl State {
         else {
             return;
         };
-        let read_from = fetch.upstream.as_ref().and_then(|upstream| upstream.holder);
+        // A relay may have become a holder. A second open on its link would replace the first.
+        let read_from = fetch.upstream.as_ref().map(|upstream| upstream.link.peer);
         let others = holders.iter().copied().filter(|&holder| is_other(file, holder));
-        if fetch.pins.tend(file, others.filter(|&holder| Some(holder) != read_from)) {
+        if fetch.pins.tend(file, others.filter(|&holder| Some(holder.node()) != read_from)) {
             self.set_timer(file, Timer::Tick);
         }
     }

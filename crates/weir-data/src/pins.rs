@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use weir_core::Incarnation;
+use weir_core::{Incarnation, NodeId};
 
 use crate::engine::TICK;
 use crate::file::File;
@@ -23,13 +23,20 @@ struct Pin {
     is_answered: bool,
 }
 
+impl Pin {
+    /// Whether it says nothing about `holder`, a later incarnation of its node.
+    fn is_spent(&self, holder: Incarnation) -> bool {
+        self.holder != holder && self.link.is_none()
+    }
+}
+
 impl Pins {
     /// Pins each of `holders` that is not pinned yet. True if one has to be tried again later.
     pub fn tend(&mut self, file: &File, holders: impl Iterator<Item = Incarnation>) -> bool {
         let is_broken = |pin: &Pin| pin.link.as_ref().is_some_and(|link| link.is_dead());
         self.0.retain(|pin| !is_broken(pin) || pin.asked_at.elapsed() < TICK);
         for holder in holders {
-            if self.0.iter().all(|pin| pin.holder != holder) {
+            if self.0.iter().all(|pin| pin.holder.node() != holder.node() || pin.is_spent(holder)) {
                 let link = file.engine.link_to(holder.node()).bind(file.id);
                 let open = Open { first: 0..0, route: Route::Direct, offer: None };
                 link.send(&Message::ToServer(file.id, ToServer::Open(open)));
@@ -45,10 +52,10 @@ impl Pins {
         self.0.push(Pin { holder, link: Some(link), asked_at: Instant::now(), is_answered });
     }
 
-    /// Gives up the link on which `holder` has the file open, to be read from.
-    pub fn take(&mut self, holder: Incarnation) -> Option<Binding> {
-        let index = self.0.iter().position(|pin| pin.holder == holder)?;
-        self.0.swap_remove(index).link.filter(|link| !link.is_dead())
+    /// Gives up the link on which `node` has the file open, to be read from.
+    pub fn take(&mut self, node: NodeId) -> Option<Binding> {
+        let taken = self.0.extract_if(.., |pin| pin.holder.node() == node);
+        taken.filter_map(|pin| pin.link).filter(|link| !link.is_dead()).last()
     }
 
     pub fn hear(&mut self, link: &Link, message: &ToFetcher) {

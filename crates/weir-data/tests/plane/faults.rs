@@ -91,6 +91,30 @@ async fn a_deleted_file_that_is_open_outlives_either_holder() {
     }
 }
 
+/// With every link to it in use, the fetch from such a relay and a pin on it would share one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_relay_that_repair_has_made_a_holder_is_not_pinned_as_well() {
+    let (rig, bytes) = (Rig::new(6).await, noise(MIB));
+    let mut readings = Vec::new();
+    for _ in 0..24 {
+        let (id, second) = rig.put(0, &bytes).await;
+        let others: Vec<_> = (1..6).filter(|&node| node != second).collect();
+        let (sum, holders) = rig.book.lock().committed[&id].clone();
+        rig.book.lock().committed.get_mut(&id).unwrap().1.truncate(1);
+        for &node in &others[..3] {
+            assert!(rig.open(node, id).held().await);
+        }
+        soon(rig[others[0]].data.fetch_copy(id, sum, holders)).await.unwrap();
+        rig.book.lock().committed.get_mut(&id).unwrap().1.push(rig[others[0]].me);
+        readings.push((others[3], id));
+    }
+    let readings: Vec<_> = readings.iter().map(|&(node, id)| rig.open(node, id)).collect();
+    assert!(join_all(readings.iter().map(|it| it.held())).await.into_iter().all(|held| held));
+    for reading in &readings {
+        verify(reading, 0, &bytes).await.unwrap();
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_reader_finds_a_repaired_copy_and_is_told_when_none_is_left() {
     let (rig, bytes) = (Rig::new(5).await, noise(5 * MIB));
