@@ -268,6 +268,7 @@ impl Call {
             (entry, view.progress(id).safe_bytes.max(here))
         });
         let (entry, safe_bytes) = seen.await?;
+        let safe_bytes = link.never_less(id, safe_bytes);
         self.fs.polled.showing(&place, id, safe_bytes);
         Ok((entry.unwrap_or_else(|| link.last_entry()), safe_bytes))
     }

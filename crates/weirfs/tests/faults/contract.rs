@@ -337,6 +337,30 @@ fn open_handles_keep_a_file_that_is_gone_through_the_loss_of_either_holder() {
     }
 }
 
+/// The writer's node shows sizes that it has not yet reported to anybody.
+#[test]
+fn a_size_does_not_shrink_on_a_writers_node_that_is_retired() {
+    let cluster = Cluster::builder(WEIR, PIPELINE).arg("--timeout=3s").start();
+    let _writer = cluster.task(0, "ingest", "while echo more; do sleep 0.002; done > a.vis");
+    cluster.wait_state(0, "a.vis", "growing");
+    let watch = r#"python3 -u -c '
+import os
+most, has_failed = 0, False
+print("watching")
+while not has_failed:
+    has_failed = os.getxattr("a.vis", "user.weir.state") == b"failed"
+    size = os.stat("a.vis").st_size
+    assert size >= most, (size, most)
+    most = size'"#;
+    let mut watcher = cluster.shell(0, watch);
+    watcher.wait_for_output("watching");
+    watcher.assert_blocked();
+    cluster.pause(0);
+    cluster.wait_state(1, "a.vis", "failed");
+    cluster.resume(0);
+    watcher.succeeds();
+}
+
 /// `tar` never opens a file whose size is 0.
 #[test]
 fn a_failed_file_is_never_taken_for_an_empty_one() {
