@@ -22,7 +22,7 @@ const HEARTBEAT_TICKS: usize = 2;
 const ELECTION_TICKS: std::ops::Range<usize> = 10..18;
 
 /// The stored records are replaced by a snapshot once they are this large, and larger than it.
-const CHECKPOINT_BYTES: usize = 4 << 20;
+const CHECKPOINT_BYTES: usize = 1 << 20;
 
 /// A voter or learner. It is named after the incarnation that was given it, and so is never given
 /// twice: a node that has lost its log can only join under a new one.
