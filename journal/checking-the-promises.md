@@ -96,7 +96,7 @@ Three things in the tests were changed, and the first two were read by someone e
 The repair benchmark used to demand that status showed files to repair, and on a fast machine it panicked. A count of zero can mean that the
 death is not yet noticed as well as that repair is over, so it now also waits for the bytes, and proves the result with a second death.
 
-The hour-long soaks of a911b2f and the run of a208369 on separate machines then left [three failures](../docs/testing.md#known-failures) open. No check was changed for them:
+The hour-long soaks of a911b2f and the run of a208369 on separate machines then found three more failures. No check was changed for them:
 
 | Failure | Where to start; all reasoned |
 |---|---|
@@ -106,6 +106,14 @@ The hour-long soaks of a911b2f and the run of a208369 on separate machines then 
 
 The last was seen by accident. A script began to delete the night while one machine's audit was still running, which spoiled the end of that record, so
 that part was run again. The audit was late because of the stall, which had begun at least 0.7 s before the first delete.
+
+| Failure | What it was, and the fix |
+|---|---|
+| The size | As reasoned, and a test met it at once (820 bytes, then 725). The mount now remembers the most that it has shown |
+| The disk | A small group's log is replaced after 1 MiB. By its constants the file then stays under 14 MiB |
+| The `open` | A relay that repair had made a holder was opened twice on one link, and the pin's answer was taken for the fetch's. A test of that waits the same 10 s. The node that is read from is no longer pinned |
+
+The pins were two hours old. Reusing the fetch's messages had spared a change to the wire, but one link can carry only one open of a file.
 
 ## Wrong guesses
 
