@@ -42,10 +42,10 @@ pub use roster::*;
 pub use view::DirView;
 
 /// Nodes talk only to nodes with the same number.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 
 /// The format of the records in a [`LogWrite`]. Those of every earlier one can still be read.
-pub const LOG_FORMAT: u32 = 2;
+pub const LOG_FORMAT: u32 = 3;
 
 /// How often a home reports the sizes of its growing files, and a leader passes them on.
 pub const PROGRESS_EVERY: Duration = Duration::from_millis(200);

@@ -23,6 +23,8 @@ pub enum Request {
     Query(Query),
 }
 
+/// Logs hold these by position, so a new one goes last. The `Former` ones are in logs of formats 1 and
+/// 2, which let a link or a folder into a fired directory. They are replayed so, and never sent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ShardOp {
     /// The first half of `mkdir`, in the new directory's shard.
@@ -34,8 +36,7 @@ pub enum ShardOp {
     DropDir {
         dir: DirId,
     },
-    /// The second half of `mkdir`, in the parent's shard.
-    LinkDir {
+    FormerLinkDir {
         dir: DirId,
         name: Name,
         meta: Meta,
@@ -52,7 +53,7 @@ pub enum ShardOp {
         dir: DirId,
         path: Name,
     },
-    Symlink {
+    FormerSymlink {
         dir: DirId,
         name: Name,
         meta: Meta,
@@ -78,7 +79,7 @@ pub enum ShardOp {
         dir: DirId,
         name: Name,
     },
-    Rename(Rename),
+    FormerRename(Rename),
     SetMeta {
         dir: DirId,
         name: Name,
@@ -107,6 +108,26 @@ pub enum ShardOp {
     },
     /// What the protocol itself asks for.
     Upkeep(Upkeep),
+    /// The second half of `mkdir`, in the parent's shard.
+    LinkDir {
+        dir: DirId,
+        name: Name,
+        meta: Meta,
+        child: DirId,
+    },
+    Symlink {
+        dir: DirId,
+        name: Name,
+        meta: Meta,
+        target: Name,
+    },
+    Rename(Rename),
+    /// How much of a generation was safe to read on its home, which did not log the failure itself.
+    /// Refused with [`Refusal::Busy`] until that is logged.
+    Reached {
+        generation: GenId,
+        safe_bytes: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,12 +9,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::Seat;
 use crate::message::{Body, Roll};
 use crate::outbox::Outbox;
-use crate::{GroupId, NodeId, Rules};
+use crate::{GroupId, NodeId, Roster, Rules};
 
 pub(crate) const QUIET_FOR: Duration = Duration::from_secs(4);
 const CALL_LIMIT: Duration = Duration::from_secs(2);
@@ -135,7 +136,11 @@ impl Rolls {
         None
     }
 
-    pub fn tick(&mut self, out: &mut Outbox) {
+    pub fn tick(&mut self, roster: &Roster, out: &mut Outbox) {
+        let name = |node: NodeId| match roster.members.get(&node) {
+            Some(member) => member.host.name.clone(),
+            None => format!("the one with id {}", node.0),
+        };
         self.calls.retain(|&group, call| {
             let is_in_time = out.since(call.started_at) < CALL_LIMIT;
             match call.heir() {
@@ -145,10 +150,12 @@ impl Rolls {
                         call.ask(group, out);
                     }
                 }
+                // Silence proves nothing: the group may be at work beyond a cut link.
                 Some(_) if call.is_wide => tracing::error!(
-                    "{group:?} has no leader, and some of its seats are gone for good. It cannot be \
-                     re-formed until these nodes are started, with any disk, or removed: {:?}",
-                    call.silent.iter().take(20).map(|node| node.0).collect::<Vec<_>>()
+                    "this node cannot reach a leader of {group:?}, or enough of its seats to elect \
+                     one. These nodes do not answer: {}. If they are cut off, mend the link. If \
+                     they are down, start them, with any disk, or remove them",
+                    call.silent.iter().take(20).map(|&node| name(node)).join(", ")
                 ),
                 Some(heir) if call.reports.values().any(|report| report.survivor.is_none()) => {
                     out.send(heir, Body::Roll(group, Roll::Urge));

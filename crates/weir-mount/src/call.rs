@@ -31,6 +31,8 @@ pub(crate) struct Fs {
     pub listings: Table<Listing>,
     /// The files that grow here, until their end is logged.
     pub drafts: DashMap<GenId, Arc<Draft>>,
+    /// The safe bytes of files that grew here and were failed from outside, until those are logged.
+    pub unlogged_sizes: DashMap<GenId, u64>,
     pub waiters: Arc<Waiters>,
     pub repeats: crate::repeats::Repeats,
     pub errors: ErrorLog,
@@ -56,6 +58,7 @@ impl Fs {
             handles: Table::default(),
             listings: Table::default(),
             drafts: DashMap::new(),
+            unlogged_sizes: DashMap::new(),
             waiters: Arc::default(),
             repeats: Default::default(),
             errors: ErrorLog::default(),

@@ -44,8 +44,6 @@ pub(crate) struct Place {
 pub(crate) struct Link {
     pub inode: u64,
     last_seen: Mutex<(Place, Entry)>,
-    /// The most bytes that have been shown as safe, and of which generation.
-    shown: Mutex<Option<(GenId, u64)>>,
     /// Removed through this mount.
     pub unlinked: AtomicBool,
     pub locks: Locks,
@@ -73,14 +71,6 @@ impl Link {
 
     pub fn saw(&self, entry: &Entry) {
         self.last_seen.lock().1 = entry.clone();
-    }
-
-    /// `safe_bytes`, unless more have been shown. A writer's node shows more than it has reported,
-    /// and its draft goes when the node is retired.
-    pub fn never_less(&self, id: GenId, safe_bytes: u64) -> u64 {
-        let mut shown = self.shown.lock();
-        let before = shown.filter(|&(of, _)| of == id).map_or(0, |(_, bytes)| bytes);
-        shown.insert((id, safe_bytes.max(before))).1
     }
 
     pub fn moved(&self, place: Place) {
@@ -316,7 +306,6 @@ impl Inodes {
         let link = Arc::new(Link {
             inode: entry.inode,
             last_seen: Mutex::new(seen),
-            shown: Mutex::default(),
             unlinked: false.into(),
             locks: Locks::default(),
             starting: tokio::sync::Mutex::default(),

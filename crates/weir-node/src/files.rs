@@ -73,6 +73,16 @@ impl Node {
         Writer { node: self.clone(), writing }
     }
 
+    /// Has the size logged of a generation that grew here and was failed from outside. Returns once
+    /// this node's view shows it, which may be in a later incarnation.
+    pub async fn log_reached(&self, generation: GenId, safe_bytes: u64) {
+        let reached = ShardOp::Reached { generation, safe_bytes };
+        let request = Request::Shard(generation.shard(), reached);
+        while self.call(request.clone()).await.is_err() {
+            tokio::time::sleep(PROGRESS_EVERY).await;
+        }
+    }
+
     /// Opens a generation that was found in `dir`.
     pub fn open(&self, dir: DirId, generation: &Generation) -> Result<Reader, ReadError> {
         let source = match &generation.state {
@@ -183,9 +193,9 @@ impl Writer {
 
     /// Has the failure logged. `cause` is a clause such as "its writer was killed by signal 9".
     pub async fn fail(&self, cause: String) -> Result<(), Refusal> {
-        let failure = Failure { cause, at_ns: wall_ns(), safe_bytes: self.progress().safe_bytes };
         let second = self.second();
         self.abandon();
+        let failure = Failure { cause, at_ns: wall_ns(), safe_bytes: self.progress().safe_bytes };
         self.log(ShardOp::Fail { generation: self.id(), failure, second }).await.map(drop)
     }
 

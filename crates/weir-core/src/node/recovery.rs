@@ -13,7 +13,7 @@ use crate::{GroupId, Incarnation, MAX_VOTERS, NodeId, Roster, Rules, Standing};
 impl Core {
     /// Calls the roll of each group whose leader this node has long been without.
     pub(super) fn tick_rolls(&mut self) {
-        self.rolls.tick(&mut self.out);
+        self.rolls.tick(self.views.roster(), &mut self.out);
         let lonely = self.groups.iter().filter(|(_, group)| group.is_quiet(&self.out));
         let sought = self.client.routes.sought_for(QUIET_FOR, &self.out);
         for id in lonely.map(|(&id, _)| id).chain(sought).collect::<Vec<_>>() {

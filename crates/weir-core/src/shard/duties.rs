@@ -64,11 +64,13 @@ impl Duties {
         match change {
             Change::Entry(_, Some(entry)) => {
                 let current = &entry.file()?.current;
-                match current.state.sum() {
-                    Some(_) => drop(self.sizes.remove(&current.id)),
-                    None => self.sizes.get_mut(&current.id)?.grows_in = None,
+                if current.state.sum().is_some() {
+                    self.sizes.remove(&current.id);
+                    return None;
                 }
-                self.size_of(entry)
+                let size = self.sizes.get_mut(&current.id)?;
+                size.grows_in = None;
+                Some(Change::Progress(current.id, size.progress))
             }
             Change::Entries(_) => {
                 self.sizes.values_mut().for_each(|size| size.grows_in = None);

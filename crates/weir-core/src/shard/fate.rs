@@ -71,6 +71,23 @@ impl Shard {
         Ok(())
     }
 
+    pub(super) fn reached(
+        &mut self,
+        id: GenId,
+        safe_bytes: u64,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        if self.generation(id).is_some_and(|generation| generation.state == State::Growing) {
+            return Err(Refusal::Busy { home: id.home });
+        }
+        self.edit(id, output, |generation| {
+            if let State::Failed(failure) = &mut generation.state {
+                Arc::make_mut(failure).safe_bytes = failure.safe_bytes.max(safe_bytes);
+            }
+        });
+        Ok(())
+    }
+
     pub(super) fn mark_read(
         &mut self,
         generations: &[GenId],

@@ -134,15 +134,20 @@ impl Shard {
         output: &mut Output,
     ) -> Answer {
         let member = sender.ok_or(Refusal::Retired);
+        self.check_unfired(&op)?;
         match op {
-            ShardOp::LinkDir { dir, name, meta, child } => {
+            ShardOp::LinkDir { dir, name, meta, child }
+            | ShardOp::FormerLinkDir { dir, name, meta, child } => {
                 return self.link(dir, name, meta, Kind::Dir(child), output);
             }
-            ShardOp::Symlink { dir, name, meta, target } => {
+            ShardOp::Symlink { dir, name, meta, target }
+            | ShardOp::FormerSymlink { dir, name, meta, target } => {
                 return self.link(dir, name, meta, Kind::Symlink(target), output);
             }
             ShardOp::Create(create) => return self.create(member?, create, output),
-            ShardOp::Rename(rename) => return self.rename(member?, rename, output),
+            ShardOp::Rename(rename) | ShardOp::FormerRename(rename) => {
+                return self.rename(member?, rename, output);
+            }
             ShardOp::SetMeta { dir, name, change } => {
                 return self.set_meta(dir, name, change, output);
             }
@@ -160,6 +165,9 @@ impl Shard {
             }
             ShardOp::Fail { generation, failure, second } => {
                 self.fail(member?, generation, failure, second, output)?
+            }
+            ShardOp::Reached { generation, safe_bytes } => {
+                self.reached(generation, safe_bytes, output)?
             }
             ShardOp::MarkRead { generations, step } => self.mark_read(&generations, &step, output),
             ShardOp::MarkSaved { generation, path } => {

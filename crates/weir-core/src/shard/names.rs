@@ -1,12 +1,14 @@
 //! The commands that make, move and remove names.
 
+use weir_rules::DirCommit;
+
 use super::index::Judged;
 use super::{Dir, Shard};
 use crate::change::Change;
 use crate::group::Output;
 use crate::{
     Answer, Create, DirId, DirInfo, Entry, File, GenId, Generation, Incarnation, Kind, Meta,
-    MetaChange, Name, Outcome, Over, Refusal, Rename, State, Topic,
+    MetaChange, Name, Outcome, Over, Refusal, Rename, ShardOp, State, Topic,
 };
 
 /// The longest name that Linux allows.
@@ -258,6 +260,34 @@ impl Shard {
         seen.contains(&wanted)
     }
 
+    /// Refuses a link or a folder that the readers of a fired directory would have listed. A folder is
+    /// no part of a count of files, and one that the rules give to another step is that step's output.
+    pub(super) fn check_unfired(&self, op: &ShardOp) -> Result<(), Refusal> {
+        let (dir, name) = match op {
+            ShardOp::LinkDir { dir, name, .. }
+            | ShardOp::Symlink { dir, name, .. }
+            | ShardOp::Rename(Rename { to_dir: dir, to: name, .. }) => (dir, name),
+            _ => return Ok(()),
+        };
+        let pipeline = &self.rules.pipeline;
+        let dir = self.dirs.get(dir).filter(|dir| dir.info.fired && !dir.entries.contains(name));
+        let rule = dir.and_then(|dir| pipeline.dir_rule(&dir.info.path));
+        let Some((dir, rule)) = dir.zip(rule.filter(|rule| rule.counts(name))) else {
+            return Ok(());
+        };
+        let is_folder = match op {
+            ShardOp::Rename(rename) => {
+                matches!(self.entry(rename.from_dir, &rename.from)?.kind, Kind::Dir(_))
+            }
+            op => matches!(op, ShardOp::LinkDir { .. }),
+        };
+        let is_apart = is_folder
+            && (matches!(rule.commit, DirCommit::Files { .. })
+                || pipeline
+                    .has_other_writer_below(rule.writer.as_deref(), &dir.info.path.join(name)));
+        if is_apart { Ok(()) } else { Err(Refusal::Fired) }
+    }
+
     /// What is under a name that is about to be given to a file, or to something else.
     fn vacancy(&self, id: DirId, name: &Name, for_file: bool) -> Result<Option<Entry>, Refusal> {
         if matches!(&name[..], b"" | b"." | b"..")
@@ -314,5 +344,69 @@ fn check_replaceable(old: &Entry, renamer: Option<Incarnation>) -> Result<(), Re
             Err(Refusal::Busy { home: current.id.home })
         }
         _ => check_kind(old, None),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Following, NodeId, ShardId, Upkeep};
+
+    const RULES: &str = "[[directories]]\npath = 'set'\nwriter = 'w'\ncommit = 'exit'";
+    const SET: DirId = DirId { serial: 1 << 16, ..DirId::ROOT };
+
+    fn apply(shard: &mut Shard, op: ShardOp) -> Result<(), Refusal> {
+        shard.apply(Some(Incarnation::new(NodeId(0), 2)), op, &mut Output::default()).map(drop)
+    }
+
+    /// A directory that fires just before each of these requests is applied.
+    fn late_names() -> (Shard, [ShardOp; 3]) {
+        let (mut shard, meta) = (Shard::new(ShardId(0)), Meta::default());
+        let rules =
+            Following { version: 1, rules_version: 1, rules: RULES.into(), ..Default::default() };
+        let link = |dir| ShardOp::Symlink { dir, name: "link".into(), meta, target: "x".into() };
+        for op in [
+            ShardOp::Upkeep(Upkeep::Follow(Box::new(rules))),
+            ShardOp::MakeDir { dir: SET, path: "set".into() },
+            link(DirId::ROOT),
+            ShardOp::Upkeep(Upkeep::Fire { dir: SET, rules_version: 1 }),
+        ] {
+            apply(&mut shard, op).unwrap();
+        }
+        let folder = ShardOp::LinkDir {
+            dir: SET,
+            name: "sub".into(),
+            meta,
+            child: DirId { serial: 2 << 16, ..SET },
+        };
+        let rename = ShardOp::Rename(Rename {
+            from_dir: DirId::ROOT,
+            from: "link".into(),
+            to_dir: SET,
+            to: "moved".into(),
+            no_replace: false,
+            replaces_dir: None,
+            shape: None,
+        });
+        (shard, [folder, link(SET), rename])
+    }
+
+    #[test]
+    fn the_log_refuses_a_link_or_folder_that_follows_the_firing() {
+        let (mut shard, late) = late_names();
+        for op in late {
+            assert_eq!(apply(&mut shard, op), Err(Refusal::Fired));
+        }
+    }
+
+    #[test]
+    fn an_older_log_keeps_the_links_and_folders_that_it_let_in() {
+        let (mut shard, late) = late_names();
+        for (op, position_in_format_2) in late.iter().zip([2, 5, 10]) {
+            let mut logged = crate::encode(op);
+            logged[0] = position_in_format_2;
+            apply(&mut shard, postcard::from_bytes(&logged).unwrap()).unwrap();
+        }
+        assert_eq!(shard.dirs[&SET].entries.iter().count(), 3);
     }
 }

@@ -261,14 +261,14 @@ impl Call {
     /// A link's entry, and how much of generation `id` is safe to read. They are taken together,
     /// because a commit ends the progress, and the size must not seem to shrink.
     pub(super) async fn measure(&self, link: &Link, id: GenId) -> Result<(Entry, u64)> {
-        let here = self.fs.drafts.get(&id).map_or(0, |draft| draft.writer.progress().safe_bytes);
+        let here = self.fs.drafts.get(&id).map(|draft| draft.writer.progress().safe_bytes);
+        let here = here.or_else(|| Some(*self.fs.unlogged_sizes.get(&id)?)).unwrap_or(0);
         let place = link.place();
         let seen = self.look(place.dir, &place.path, |view| {
             let entry = view.get(&place.name).filter(|entry| entry.inode == link.inode);
             (entry, view.progress(id).safe_bytes.max(here))
         });
         let (entry, safe_bytes) = seen.await?;
-        let safe_bytes = link.never_less(id, safe_bytes);
         self.fs.polled.showing(&place, id, safe_bytes);
         Ok((entry.unwrap_or_else(|| link.last_entry()), safe_bytes))
     }

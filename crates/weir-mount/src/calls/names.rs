@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{
-    DirId, DirView, Entry, Generation, Kind, Name, Outcome, Refusal, Rename, Shape, ShardOp, Topic,
+    DirId, Entry, Generation, Kind, Name, Outcome, Refusal, Rename, Shape, ShardOp, Topic,
 };
-use weir_rules::{DirCommit, FileCommit};
+use weir_rules::FileCommit;
 
-use super::{Access, FileKind, Found};
+use super::{Access, Found};
 use crate::awaiting::{Walk, are_committed, walk};
 use crate::call::{Call, new_meta};
 use crate::error::{Error, Result, Why};
@@ -56,32 +56,8 @@ impl Call {
         Why::from(refusal).at(&place.path)
     }
 
-    /// Refuses a link or a folder that the readers of a fired directory would have listed. The
-    /// catalog does that for files. A folder is no part of a count of files, and one that the rules
-    /// give to another step is that step's output.
-    async fn check_unfired(&self, place: &Place, kind: FileKind) -> Result<()> {
-        let pipeline = self.fs.node.pipeline();
-        let is_member = pipeline.dir_rule(place.path.split().0).is_some_and(|rule| {
-            let is_apart = || {
-                matches!(rule.commit, DirCommit::Files { .. })
-                    || pipeline.has_other_writer_below(rule.writer.as_deref(), &place.path)
-            };
-            rule.counts(&place.name) && (kind == FileKind::Symlink || !is_apart())
-        });
-        if kind == FileKind::File || !is_member {
-            return Ok(());
-        }
-        self.wait(&place.path, Awaited::Cluster, self.fs.node.sync(Topic::Dir(place.dir))).await?;
-        let is_late = |view: &DirView| view.info().fired && view.get(&place.name).is_none();
-        match self.look(place.dir, &place.path, is_late).await? {
-            true => Err(Why::from(Refusal::Fired).at(&place.path)),
-            false => Ok(()),
-        }
-    }
-
     pub async fn mkdir(&self, parent: u64, name: Name, mode: u16) -> Result<Found> {
         let place = self.new_place(parent, name).await?;
-        self.check_unfired(&place, FileKind::Dir).await?;
         let made = self.fs.node.mkdir(place.dir, place.name.clone(), new_meta(mode));
         match self.logged(&place.path, made).await? {
             Ok(entry) => Ok(self.found(place, &entry, self.inode_number(parent))),
@@ -106,7 +82,6 @@ impl Call {
 
     pub async fn symlink(&self, parent: u64, name: Name, target: Name) -> Result<Found> {
         let place = self.new_place(parent, name.clone()).await?;
-        self.check_unfired(&place, FileKind::Symlink).await?;
         let link = ShardOp::Symlink { dir: place.dir, name, meta: new_meta(0o777), target };
         match self.change(&place, link).await? {
             Outcome::Entry(entry) => Ok(self.found(place, &entry, ROOT)),
@@ -176,7 +151,6 @@ impl Call {
         }
         let (entry, hold) = self.held_entry(&from, true).await?;
         let entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
-        self.check_unfired(&to, FileKind::of(&entry)).await?;
         let (replaced, replaced_hold) = self.held_entry(&to, !no_replace).await?;
         let mut terms = self.terms(&to.path);
         let current = entry.file().map(|file| &file.current);

@@ -327,7 +327,7 @@ impl Draft {
         Box::pin(self.log(&fs, decided)).await;
     }
 
-    async fn log(self: &Arc<Self>, fs: &Fs, decided: Ending) {
+    async fn log(self: &Arc<Self>, fs: &Arc<Fs>, decided: Ending) {
         let logged = match decided {
             Ok(()) => match self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await {
                 Ok(_) | Err(Refusal::NotFound) => Ok(()),
@@ -340,7 +340,9 @@ impl Draft {
             let path = self.link.path();
             tracing::warn!("{path} ({}) has failed: {cause}", fs.describe_rule(&path));
             // A refusal means that it is deleted, or that its node's retirement has failed it.
-            drop(self.writer.fail(cause.to_string()).await);
+            if self.writer.fail(cause.to_string()).await.is_err() {
+                self.log_size(fs);
+            }
         }
         let failure = logged.as_ref().err().map(ToString::to_string);
         fs.tell(FileEvent::Ended {
@@ -353,6 +355,16 @@ impl Draft {
         let tasks = self.state.borrow().tasks.clone();
         tasks.iter().for_each(|task| task.settled(self, logged.as_ref().err()));
         self.update(|state| state.phase = Phase::Logged(logged));
+    }
+
+    /// This node has shown more of it than it has reported, and a size must not shrink.
+    fn log_size(&self, fs: &Arc<Fs>) {
+        let (fs, id, safe_bytes) = (fs.clone(), self.id, self.writer.progress().safe_bytes);
+        fs.unlogged_sizes.insert(id, safe_bytes);
+        tokio::spawn(async move {
+            fs.node.log_reached(id, safe_bytes).await;
+            fs.unlogged_sizes.remove(&id);
+        });
     }
 
     /// Returns if another node deletes it, after which it need not outlive its handles.

@@ -351,14 +351,22 @@ while not has_failed:
     has_failed = os.getxattr("a.vis", "user.weir.state") == b"failed"
     size = os.stat("a.vis").st_size
     assert size >= most, (size, most)
-    most = size'"#;
+    most = size
+print(most)'"#;
     let mut watcher = cluster.shell(0, watch);
     watcher.wait_for_output("watching");
     watcher.assert_blocked();
     cluster.pause(0);
     cluster.wait_state(1, "a.vis", "failed");
     cluster.resume(0);
-    watcher.succeeds();
+    let most: u64 = watcher.succeeds().lines().last().unwrap().parse().unwrap();
+
+    // Nothing on that node has to remember it.
+    let size = |node| fs::metadata(cluster.path(node, "a.vis")).unwrap().len();
+    wait_until("the last size, on another node", || size(1) >= most);
+    cluster.kill(0);
+    cluster.restart();
+    assert!(size(0) >= most);
 }
 
 /// `tar` never opens a file whose size is 0.

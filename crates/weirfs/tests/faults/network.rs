@@ -54,6 +54,18 @@ fn one_link_is_cut_and_both_its_ends_reach_everyone_else() {
     conclude(trial);
 }
 
+/// The last of six nodes has no seat in the root group, as if it had been wiped.
+#[test]
+fn a_node_that_is_cut_off_does_not_call_the_others_gone() {
+    let cluster = nodes(6).separate_networks().arg("--timeout=3s").start();
+    cluster.network().partition(&[5], &[0, 1, 2, 3, 4]);
+    let silent = "These nodes do not answer: n1, n2, n3, n4, n5. If they are cut off";
+    wait_until("its complaint", || cluster.logs().contains(silent));
+    cluster.network().heal();
+    cluster.wait_healthy();
+    assert!(!cluster.logs().contains("gone for good"));
+}
+
 fn damage_the_wire(settings: Builder, seed: u64) {
     let trial = busy_trial(settings.separate_networks(), seed);
     trial.inflict(Fault::Turmoil, &[0], |cluster| {
