@@ -42,6 +42,17 @@ pub struct Fetch {
     search: Search,
 }
 
+/// Whether a node knows that this one reads the file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Supply {
+    /// Nobody is being asked: it is between one holder and the next.
+    Sought,
+    /// One has been asked, and has not answered.
+    Asked,
+    /// One keeps it for this node's readers, or none has to.
+    Held,
+}
+
 struct Upstream {
     link: Binding,
     route: Route,
@@ -136,25 +147,17 @@ fn send_close(file: &File, link: &Link) {
 }
 
 impl State {
-    /// Whether a holder is keeping the file for this node's readers, or none is going to.
-    pub fn is_pinned(&self) -> bool {
-        let upstream = self.fetch.as_ref().and_then(|fetch| fetch.upstream.as_ref());
-        upstream.is_none_or(|upstream| upstream.is_open)
+    pub fn supply(&self) -> Supply {
+        match self.fetch.as_ref().map(|fetch| &fetch.upstream) {
+            Some(None) => Supply::Sought,
+            Some(Some(Upstream { is_open: false, .. })) => Supply::Asked,
+            _ => Supply::Held,
+        }
     }
 
-    /// Unlike [`Self::is_pinned`], false between one holder and the next.
-    pub fn is_held(&self) -> bool {
-        self.is_supplied() && self.is_pinned()
-    }
-
-    /// Whether the holders that are not read from have had their say too.
-    pub fn is_pinned_everywhere(&self, file: &File) -> bool {
-        self.is_pinned() && self.fetch.as_ref().is_none_or(|fetch| fetch.pins.are_answered(file))
-    }
-
-    /// Whether bytes that are missing will come without anybody's doing more than to ask.
-    pub fn is_supplied(&self) -> bool {
-        self.fetch.as_ref().is_none_or(|fetch| fetch.upstream.is_some())
+    /// The holders that are not read from.
+    pub fn pins(&self) -> Option<&Pins> {
+        self.fetch.as_ref().map(|fetch| &fetch.pins)
     }
 
     /// Asks for whatever part of `range` is neither here nor on its way.

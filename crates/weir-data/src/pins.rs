@@ -12,6 +12,7 @@ use crate::file::File;
 use crate::link::{Binding, Link, SILENT_TICKS};
 use crate::wire::{Message, Open, Route, ToFetcher, ToServer};
 
+/// At most one for each node.
 #[derive(Default)]
 pub struct Pins(Vec<Pin>);
 
@@ -23,27 +24,27 @@ struct Pin {
     is_answered: bool,
 }
 
-impl Pin {
-    /// Whether it says nothing about `holder`, a later incarnation of its node.
-    fn is_spent(&self, holder: Incarnation) -> bool {
-        self.holder != holder && self.link.is_none()
-    }
-}
-
 impl Pins {
     /// Pins each of `holders` that is not pinned yet. True if one has to be tried again later.
-    pub fn tend(&mut self, file: &File, holders: impl Iterator<Item = Incarnation>) -> bool {
-        let is_broken = |pin: &Pin| pin.link.as_ref().is_some_and(|link| link.is_dead());
-        self.0.retain(|pin| !is_broken(pin) || pin.asked_at.elapsed() < TICK);
+    pub fn tend(
+        &mut self,
+        file: &File,
+        holders: impl Iterator<Item = Incarnation> + Clone,
+    ) -> bool {
+        self.0.retain(|pin| match &pin.link {
+            Some(link) => !link.is_dead() || pin.asked_at.elapsed() < TICK,
+            // A later incarnation of its node may have a copy.
+            None => holders.clone().any(|holder| holder == pin.holder),
+        });
         for holder in holders {
-            if self.0.iter().all(|pin| pin.holder.node() != holder.node() || pin.is_spent(holder)) {
+            if self.0.iter().all(|pin| pin.holder.node() != holder.node()) {
                 let link = file.engine.link_to(holder.node()).bind(file.id);
                 let open = Open { first: 0..0, route: Route::Direct, offer: None };
                 link.send(&Message::ToServer(file.id, ToServer::Open(open)));
                 self.adopt(holder, link, false);
             }
         }
-        self.0.iter().any(is_broken)
+        self.0.iter().any(|pin| pin.link.as_ref().is_some_and(|link| link.is_dead()))
     }
 
     /// Keeps a link on which `holder` has been asked to open the file.
@@ -54,8 +55,8 @@ impl Pins {
 
     /// Gives up the link on which `node` has the file open, to be read from.
     pub fn take(&mut self, node: NodeId) -> Option<Binding> {
-        let taken = self.0.extract_if(.., |pin| pin.holder.node() == node);
-        taken.filter_map(|pin| pin.link).filter(|link| !link.is_dead()).last()
+        let position = self.0.iter().position(|pin| pin.holder.node() == node)?;
+        self.0.swap_remove(position).link.filter(|link| !link.is_dead())
     }
 
     pub fn hear(&mut self, link: &Link, message: &ToFetcher) {

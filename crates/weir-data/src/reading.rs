@@ -13,6 +13,7 @@ use weir_core::{Fate, GenId, Shape};
 use weir_store::MAX_CALL_BYTES;
 
 use crate::engine::Engine;
+use crate::fetch::Supply;
 use crate::file::File;
 use crate::parked::{Attempt, ParkedRead, Request, deliver};
 use crate::salvage::Salvage;
@@ -131,7 +132,7 @@ impl Reading {
         }
         let token = engine.token();
         state.parked.push(ParkedRead::new(token, request, Box::new(done)));
-        if matches!(attempt, Attempt::OnDisk(..)) || !state.is_supplied() {
+        if matches!(attempt, Attempt::OnDisk(..)) || state.supply() == Supply::Sought {
             file.finish(state);
         }
         Some(Parked(Some((file.clone(), token))))
@@ -174,21 +175,21 @@ impl Reading {
         self.0.file.lock().demand(&self.0.file, 0..bytes);
     }
 
-    /// Whether the file will stay readable through this handle even if it is deleted now.
-    pub fn is_ready(&self) -> bool {
-        self.0.file.lock().is_pinned()
-    }
-
-    /// Waits for [`is_ready`](Self::is_ready): one round trip, or a second if no holder answers.
+    /// Waits for the answer of the holder that has been asked: one round trip, or a second if none
+    /// comes. The file then stays readable through this handle even if it is deleted.
     pub async fn ready(&self) {
-        let pinned = self.0.file.wait(|state| state.is_pinned().then_some(()));
-        let _ = timeout(READY_LIMIT, pinned).await;
+        let answered = self.0.file.wait(|state| (state.supply() != Supply::Asked).then_some(()));
+        let _ = timeout(READY_LIMIT, answered).await;
     }
 
     /// Whether the holders have heard of this handle. Waits for as long as one may be silent and live.
     pub async fn held(&self) -> bool {
         let file = &self.0.file;
-        let answer = file.wait(|state| state.is_pinned_everywhere(file).then(|| state.is_held()));
+        let answer = file.wait(|state| match state.supply() {
+            Supply::Asked => None,
+            _ if state.pins().is_some_and(|pins| !pins.are_answered(file)) => None,
+            supply => Some(supply == Supply::Held),
+        });
         timeout(file.engine.net.settings().timeout(), answer).await.unwrap_or(false)
     }
 
@@ -197,7 +198,7 @@ impl Reading {
     pub async fn held_while_growing(&self) -> bool {
         let known = self.0.file.wait(|state| match state.fate {
             Some(_) => Some(false),
-            None => state.is_held().then_some(true),
+            None => (state.supply() == Supply::Held).then_some(true),
         });
         known.await
     }
