@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
+use tokio_util::task::LocalPoolHandle;
 use weir_core::{GenId, Sum};
 use weir_net::Net;
 use weir_store::Store;
@@ -25,6 +26,7 @@ pub const TICK: Duration = Duration::from_millis(100);
 pub const LINGER: Duration = Duration::from_secs(60);
 /// How long a copy goes unused before it rests.
 const REST: Duration = Duration::from_secs(1);
+const MAX_LINK_THREADS: usize = 8;
 
 pub struct Engine {
     pub store: Store,
@@ -44,6 +46,7 @@ pub struct Engine {
     timers: [mpsc::UnboundedSender<(Instant, GenId)>; 3],
     reports: mpsc::UnboundedSender<(GenId, Report)>,
     runtime: Handle,
+    link_threads: LocalPoolHandle,
     stopped: watch::Sender<bool>,
     tokens: AtomicU64,
 }
@@ -78,6 +81,7 @@ impl Engine {
         let (lingers, lingers_due) = mpsc::unbounded_channel();
         let (rests, rests_due) = mpsc::unbounded_channel();
         let (reports, mut reported) = mpsc::unbounded_channel();
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let engine = Arc::new(Self {
             store,
             net,
@@ -94,6 +98,7 @@ impl Engine {
             timers: [ticks, lingers, rests],
             reports,
             runtime: Handle::current(),
+            link_threads: LocalPoolHandle::new(cores.min(MAX_LINK_THREADS)),
             stopped: watch::Sender::new(false),
             tokens: AtomicU64::new(1),
         });
@@ -113,14 +118,14 @@ impl Engine {
 
     /// Runs `work` until it ends or the engine is shut down.
     pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
-        let mut stopped = self.stopped.subscribe();
-        self.runtime.spawn(async move {
-            tokio::select! {
-                biased;
-                _ = stopped.wait_for(|&stopped| stopped) => {}
-                () = work => {}
-            }
-        });
+        self.runtime.spawn(until_stopped(self.stopped.subscribe(), work));
+    }
+
+    /// The same for a link, which stays on the thread that has fewest. That thread watches the
+    /// socket itself, and keeps the link's buffers in one core's cache.
+    pub fn spawn_link(&self, work: impl Future<Output = ()> + Send + 'static) {
+        let work = until_stopped(self.stopped.subscribe(), work);
+        self.link_threads.spawn_pinned(|| work);
     }
 
     pub fn shutdown(&self) {
@@ -194,5 +199,13 @@ impl Engine {
                 file.update(|state| state.timer_rang(timer));
             }
         }
+    }
+}
+
+async fn until_stopped(mut stopped: watch::Receiver<bool>, work: impl Future<Output = ()>) {
+    tokio::select! {
+        biased;
+        _ = stopped.wait_for(|&stopped| stopped) => {}
+        () = work => {}
     }
 }

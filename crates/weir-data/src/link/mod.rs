@@ -106,7 +106,7 @@ impl Link {
     pub fn accept(engine: &Arc<Engine>, peer: NodeId, conn: Conn) {
         let link = Self::new(engine, peer, false);
         engine.links.add(link.clone());
-        engine.spawn(link.run(Some(conn)));
+        engine.spawn_link(link.run(Some(conn)));
     }
 
     async fn run(self: Arc<Self>, accepted: Option<Conn>) {
@@ -130,7 +130,7 @@ impl Link {
 
     async fn carry(self: &Arc<Self>, accepted: Option<Conn>) -> io::Result<()> {
         let conn = match accepted {
-            Some(conn) => conn,
+            Some(mut conn) => conn.move_here().map(|()| conn)?,
             None => self.engine.net.dial(self.peer, Lane::Data).await.map_err(|cause| {
                 self.engine.links.suspect(self.peer);
                 io::Error::other(cause)

@@ -79,7 +79,7 @@ impl Engine {
         }
         let link = Link::new(self, peer, true);
         links.push(link.clone());
-        self.spawn(link.clone().run(None));
+        self.spawn_link(link.clone().run(None));
         link
     }
 }

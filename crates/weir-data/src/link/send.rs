@@ -112,10 +112,10 @@ impl Batch {
 }
 
 impl Link {
-    /// Sending is a task of its own, so that a link can be busy both ways on two cores.
+    /// Starts a task on this thread, which ends when the link is closed.
     pub(super) fn start_sending(self: &Arc<Self>, socket: Socket) {
         let link = self.clone();
-        self.engine.spawn(async move {
+        tokio::spawn(async move {
             let _closer = Closer(&link);
             let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
             let (batch, last_write) = (Batch::default(), Instant::now());
