@@ -62,6 +62,8 @@ pub enum ReadError {
 pub enum WriteError {
     #[error("this node has no room for it yet")]
     Full,
+    #[error("this node has no room for it, and nowhere for it to wait")]
+    Crowded,
     #[error("the bytes of a streamed file are final once written")]
     Rewrite,
     #[error("it would be longer than its rule allows")]

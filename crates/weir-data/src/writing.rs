@@ -116,7 +116,13 @@ impl Writing {
     /// As [`write`](Self::write), of bytes that are read back only once there is room for them.
     pub async fn write_held(&self, offset: u64, held: &Held) -> Result<(), WriteError> {
         if let Some(bytes) = held.in_memory() {
-            return self.write(offset, bytes).await;
+            if held.may_stall() {
+                return self.write(offset, bytes).await;
+            }
+            return match self.try_write(offset, bytes) {
+                Err(WriteError::Full) => Err(WriteError::Crowded),
+                result => result,
+            };
         }
         loop {
             self.admit(offset.saturating_add(held.len() as u64))?;

@@ -55,6 +55,11 @@ pub(crate) enum Why {
     MemberFailed,
     #[error("it waits for {0}, and {1}")]
     Prerequisite(Name, Box<Why>),
+    #[error(
+        "this node's memory is full of files and stalled writes, \
+         and its disk is full or failing, so the write has nowhere to wait"
+    )]
+    Crowded,
     #[error("another node is writing it")]
     Busy,
     #[error(
@@ -111,7 +116,7 @@ impl Why {
             Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,
             Self::SizeUnknown => libc::ESPIPE,
-            Self::Refused(Refusal::CatalogFull) => libc::ENOSPC,
+            Self::Crowded | Self::Refused(Refusal::CatalogFull) => libc::ENOSPC,
             Self::Refused(Refusal::Fired) => libc::EPERM,
             Self::Refused(Refusal::CrossShard) => libc::EXDEV,
             Self::Refused(Refusal::Changed) => libc::EBUSY,
@@ -159,6 +164,7 @@ impl From<WriteError> for Why {
     fn from(error: WriteError) -> Self {
         match error {
             WriteError::Full => Self::Plain(libc::ENOSPC),
+            WriteError::Crowded => Self::Crowded,
             WriteError::Rewrite => Self::Rewrite,
             WriteError::TooBig => Self::TooBig,
             WriteError::Sealed => Self::Complete,

@@ -3,6 +3,7 @@
 //! The kernel hands over a write's bytes with its request, and they cannot be handed back. Any
 //! number of programs may be stalled, so all but a few MiB of them wait in a file that has no name.
 //! It goes through the page cache: most waits end before anything has reached the disk.
+//! If the disk will not have them they wait on the heap, for as long as the cap allows.
 
 use std::fs::File;
 use std::io;
@@ -17,7 +18,7 @@ use tokio::sync::Semaphore;
 use crate::disk::{about, punch};
 use crate::process::LARGE_BLOCK_BYTES;
 use crate::store::Shared;
-use crate::{Damaged, MAX_CALL_BYTES, crc};
+use crate::{Damaged, MAX_CALL_BYTES, crc, overhead};
 
 /// A sixteenth of the cap may be on the heap, within these bounds.
 const HEAP_BYTES: (usize, usize) = (4 << 20, 32 << 20);
@@ -52,6 +53,7 @@ struct Seat {
 pub struct Held {
     shared: Arc<Shared>,
     place: Place,
+    may_stall: bool,
 }
 
 enum Place {
@@ -75,8 +77,9 @@ impl Held {
         let (WaitingRoom { heap_bytes, spares, .. }, len) = (&shared.waiting_room, bytes.len());
         let limit_bytes = (shared.budget.memory_bytes / 16).clamp(HEAP_BYTES.0, HEAP_BYTES.1);
         let is_crowded = heap_bytes.load(Relaxed) + len > limit_bytes && len <= MAX_CALL_BYTES;
-        // If the disk will not have them, exceeding the cap is better than failing the file.
-        let place = match is_crowded.then(|| Seat::fill(shared, bytes)) {
+        let seat = is_crowded.then(|| Seat::fill(shared, bytes));
+        let may_stall = !matches!(seat, Some(Err(_))) || overhead::can_take(shared, len);
+        let place = match seat {
             Some(Ok(seat)) => Place::File { seat: Arc::new(seat), len, crc: crc(bytes) },
             Some(Err(_)) | None => {
                 let spare = (len >= LARGE_BLOCK_BYTES).then(|| spares.lock().pop()).flatten();
@@ -87,7 +90,13 @@ impl Held {
                 Place::Heap(copy)
             }
         };
-        Self { shared: shared.clone(), place }
+        Self { shared: shared.clone(), place, may_stall }
+    }
+
+    /// False if neither the disk nor the cap has room for it. It must then be written at once, or
+    /// refused.
+    pub fn may_stall(&self) -> bool {
+        self.may_stall
     }
 
     pub fn len(&self) -> usize {

@@ -99,6 +99,15 @@ impl Overhead {
     }
 }
 
+/// Whether the heap can take `bytes` more, though the arena may be too full to make up for them.
+pub fn can_take(shared: &Shared, bytes: usize) -> bool {
+    let Shared { arena, budget, caps_process, .. } = shared;
+    let untouched_bytes = budget.memory_bytes - arena.free.lock().touched_bytes();
+    let needed_bytes = resident_bytes().unwrap_or(0) + untouched_bytes + bytes;
+    let limit_bytes = budget.memory_bytes + ALLOWED_BYTES + FREE_BURST_BYTES;
+    !caps_process.load(Relaxed) || needed_bytes <= limit_bytes
+}
+
 /// Whether the arena could make up for the records of more spilled extents.
 pub fn can_record_more(budget: &Budget) -> bool {
     record_bytes(budget) < budget.memory_bytes / 2

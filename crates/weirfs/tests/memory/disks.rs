@@ -77,6 +77,22 @@ fn a_disk_that_refuses_writes_is_named_and_costs_only_time() {
 }
 
 #[test]
+fn a_disk_that_fills_up_stalls_writers_until_another_program_frees_it() {
+    let cluster = start(small("", "1GiB"));
+    let _disk = give_small_disk(&cluster, 0, "300M");
+    let hog = spill_dir(&cluster, 0).join("hog");
+    fs::write(&hog, vec![1; 240 << 20]).unwrap();
+    let writer = task(&cluster, 0, "ingest", WRITE);
+    stalls::wait_until_full(&cluster, 1);
+    assert!((20 * MIB..=29 * MIB).contains(&bytes_on_disk(&cluster, 0)), "32 MiB must stay free");
+    shell(&cluster, 0, "check 3 3 $((9 * 300007))").succeeds();
+
+    fs::remove_file(hog).unwrap();
+    writer.succeeds();
+    check_on(&cluster, 0..3);
+}
+
+#[test]
 fn a_node_is_added_and_another_drained_while_files_spill() {
     let cluster = start(small("", "1GiB").nodes(4));
     task(&cluster, 3, "ingest", WRITE).succeeds();

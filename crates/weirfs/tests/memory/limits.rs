@@ -116,3 +116,48 @@ fn two_thousand_stalled_writers_fit_under_the_smallest_cap() {
     cluster.shell(2, "python3 $SCRATCH/many.py check").succeeds();
     assert_within_cap(&cluster, 0..3);
 }
+
+/// As `MANY_WRITERS`, but it notes each write that gets `ENOSPC`, whose file must then have failed.
+const CROWD: &str = r#"
+import errno, os, resource, sys, threading
+resource.setrlimit(resource.RLIMIT_NOFILE, (2_100, 2_100))
+noise = memoryview(open(os.environ["SCRATCH"] + "/noise", "rb").read(1 << 24))
+parts = [noise[n * 1001 :][: 200 << 10] for n in range(2_000)]
+files = [os.open(f"{n}.dat", os.O_WRONLY | os.O_CREAT) for n in range(len(parts))]
+outcomes = {}
+def write(n):
+    try:
+        outcomes[n] = os.write(files[n], parts[n]) - len(parts[n])
+    except OSError as error:
+        outcomes[n] = error.errno
+threading.stack_size(256 << 10)
+threads = [threading.Thread(target=write, args=[n]) for n in range(len(parts))]
+list(map(threading.Thread.start, threads))
+print("started", flush=True)
+list(map(threading.Thread.join, threads))
+assert set(outcomes.values()) == {0, errno.ENOSPC}
+for n, outcome in outcomes.items():
+    try:
+        os.close(files[n])
+        assert open(f"{n}.dat", "rb").read() == parts[n] and outcome == 0
+    except OSError:
+        assert outcome == errno.ENOSPC
+print("checked", flush=True)
+"#;
+
+#[test]
+fn stalled_writes_that_fit_neither_the_disk_nor_the_cap_are_refused() {
+    let cluster = start(small("", "1GiB"));
+    std::fs::write(cluster.scratch().join("crowd.py"), CROWD).unwrap();
+    let _disk = give_small_disk(&cluster, 0, "600M");
+    let hog = spill_dir(&cluster, 0).join("hog");
+    std::fs::write(&hog, vec![1; 590 << 20]).unwrap();
+    let mut writers = cluster.task(0, "ingest", "python3 $SCRATCH/crowd.py");
+    writers.wait_for_output("started");
+    stalls::wait_until_full(&cluster, 50);
+    assert!(cluster.logs().contains("the write has nowhere to wait"));
+
+    std::fs::remove_file(hog).unwrap();
+    writers.wait_for_output("checked");
+    assert_within_cap(&cluster, 0..3);
+}

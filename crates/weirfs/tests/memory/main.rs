@@ -55,6 +55,21 @@ fn block_spilling(cluster: &Cluster, node: usize) -> Vec<PathBuf> {
     squatters
 }
 
+/// Moves a node's empty spill folder to a file system of its own, which lasts as long as the result.
+fn give_small_disk(cluster: &Cluster, node: usize, size: &str) -> Running {
+    let (folder, disk) = (spill_dir(cluster, node), cluster.scratch().join(format!("disk{node}")));
+    std::fs::create_dir(&disk).unwrap();
+    let line = format!(r#"mount -t tmpfs -o size={size} tmpfs "$0" && echo mounted && read -r _"#);
+    let mut command = cluster.command("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", &line]).arg(&disk);
+    let mut owner = cluster.spawn(command);
+    owner.wait_for_output("mounted");
+    std::fs::remove_dir_all(&folder).unwrap();
+    let inside = format!("/proc/{}/root{}", owner.pid(), disk.display());
+    std::os::unix::fs::symlink(inside, folder).unwrap();
+    owner
+}
+
 /// What the file system says that a node's spill takes.
 fn bytes_on_disk(cluster: &Cluster, node: usize) -> u64 {
     let files = segments(cluster, node).into_iter().filter_map(|path| path.metadata().ok());

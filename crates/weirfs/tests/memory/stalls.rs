@@ -7,7 +7,7 @@ use weir_testkit::{Signal, poll};
 use super::*;
 
 /// Waits until `count` or more writers have been stalled for a second with nothing moving.
-fn wait_until_full(cluster: &Cluster, count: u64) {
+pub fn wait_until_full(cluster: &Cluster, count: u64) {
     weir_testkit::wait_until("writers to stall for good", || {
         let look = || {
             let status = cluster.status();
