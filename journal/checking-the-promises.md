@@ -115,8 +115,20 @@ that part was run again. The audit was late because of the stall, which had begu
 
 The pins were two hours old. Reusing the fetch's messages had spared a change to the wire, but one link can carry only one open of a file.
 
+## The fourth check
+
+The contract and the manual were compared with the load again. `keep` and `save_to` had only fixed tests, few files were long enough to get
+a ring, and no fault met a full node. A task had two minutes, which is why the `open` of 10 s above was seen only by accident.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How to find a stall | For each call, the time since the writers had done all that it could wait for, less what a fault may hold up | A limit on each call. A follower may rightly wait for as long as its writer takes |
+| Who holds a nameless file | A task asks `weir ls` after each step of churn. The answer can only take an excuse away, so a wrong one hides nothing | Reading the servers' state, which the checker must not trust |
+| `ENODATA` at the first read after a good `open` | A broken promise | Excusing it as a race with `keep`. An open handle outlives its name everywhere else |
+
 ## Wrong guesses
 
+- **That a stalled writer is always in `write`.** With every node full, one of four waited in `close` for room for its second copy.
 - **That clocks measured at the start hold for a run.** Eight virtual machines were 3 ms apart, and 33 ms a quarter of an hour later. Judged with 10 ms,
   a record had 240 reads that came before their writes. With the measured 33 it had none. Clocks are now set before each part, and measured after it.
 - **That Python can time 2,000 blocked reads.** On two cores its last thread saw the error after 3.3 s, while the server's log had
@@ -139,7 +151,7 @@ The pins were two hours old. Reusing the fetch's messages had spared a change to
 ## Not covered
 
 - A power cut in CI. Killed servers leave the kernel's cache, so only the runs on separate machines could show a missing `fsync`.
-- Appends to a committed file, renames to a rule that is not met, renames of directories and `keep` rules are not part of the random load; they have only fixed tests.
+- Appends to a committed file, renames to a rule that is not met, and renames of directories are not part of the random load; they have only fixed tests.
 - On separate machines, all the steps of one churn run on one machine, and only the audit looks from the others. A peer that holds the secret and sends nonsense is tested only on one machine.
-- Faults come one at a time in the soak. Overlapping ones are left to the simulator and a few fixed tests.
+- Faults come one at a time in the soak, but for a crash while a node is full. Other overlapping ones are left to the simulator and a few fixed tests.
 - The steady clock is never skewed on real processes.

@@ -98,7 +98,7 @@ impl Site {
     fn launcher(self) -> Result<Arc<Launcher>> {
         let host = |name| {
             let mut weir = Command::new(&self.weir);
-            weir.env("WEIR_CLUSTER", &self.cluster);
+            weir.env("WEIR_CLUSTER", &self.cluster).env("WEIR", &self.weir);
             (name, weir)
         };
         Launcher::new(self.nodes.into_iter().map(host).collect(), actor()?, self.to)

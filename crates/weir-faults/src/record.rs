@@ -104,6 +104,12 @@ pub enum Op {
         to: u64,
     },
     Delete,
+    /// Asks `weir ls` which nodes hold the file.
+    Locate,
+    /// Reads all of the copy that `save_to` made. It is settled if `weir status` had none left to make.
+    ReadSaved {
+        settled: bool,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +123,7 @@ pub enum Outcome {
     },
     Size(u64),
     State(String),
+    Holders(Vec<String>),
     /// A listing, and the error that came in place of its end.
     Names {
         names: Vec<String>,

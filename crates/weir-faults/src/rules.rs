@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// The size of every file under the `bytes` rule.
 pub const DECLARED_BYTES: u64 = 300_007;
+/// The folder for `save_to`, beside the cluster's own.
+pub const RESULTS: &str = "results";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
@@ -39,6 +41,12 @@ pub enum Rule {
     Short,
     /// Commits on close, and is not streamed.
     Plain,
+    /// Is kept until it is read. This and the rest commit on close.
+    Once,
+    /// Is kept until [`successor`] commits.
+    Until,
+    /// Is saved to [`RESULTS`].
+    Saved,
 }
 
 /// The rules of a scan's files. Its directory fires when all of them are committed.
@@ -46,7 +54,16 @@ pub const SCAN: [Rule; 6] =
     [Rule::Close, Rule::Bytes, Rule::Plain, Rule::Exit, Rule::Short, Rule::Close];
 
 impl Rule {
-    const ALL: [Rule; 5] = [Rule::Close, Rule::Bytes, Rule::Exit, Rule::Short, Rule::Plain];
+    const ALL: [Rule; 8] = [
+        Rule::Close,
+        Rule::Bytes,
+        Rule::Exit,
+        Rule::Short,
+        Rule::Plain,
+        Rule::Once,
+        Rule::Until,
+        Rule::Saved,
+    ];
 
     fn extension(self) -> &'static str {
         match self {
@@ -55,6 +72,9 @@ impl Rule {
             Rule::Exit => "exit",
             Rule::Short => "short",
             Rule::Plain => "plain",
+            Rule::Once => "once",
+            Rule::Until => "until",
+            Rule::Saved => "saved",
         }
     }
 
@@ -78,9 +98,15 @@ pub fn scan_files(folder: &str) -> Vec<String> {
     SCAN.iter().enumerate().map(path).collect()
 }
 
+/// The file whose commit frees this one, under [`Rule::Until`].
+pub fn successor(path: &str) -> String {
+    path.replace(".until", ".close")
+}
+
 pub fn pipeline() -> String {
     let mut text = format!(
-        "[steps.watch]\n\n[[directories]]\npath = \"*/scan-*\"\nwriter = \"ingest\"\n\
+        "[steps.watch]\n\n[[files]]\npath = \"never\"\nwriter = \"doomed\"\nreaders = [\"patient\"]\n\n\
+         [[directories]]\npath = \"*/scan-*\"\nwriter = \"ingest\"\n\
          readers = [\"image\"]\ncommit = {{ files = {} }}\n",
         SCAN.len()
     );
@@ -90,12 +116,16 @@ pub fn pipeline() -> String {
             Rule::Bytes => format!("commit = {{ bytes = {DECLARED_BYTES} }}"),
             Rule::Exit => "commit = \"exit\"".to_owned(),
             Rule::Short => "short_reads = true".to_owned(),
+            Rule::Once => "keep = \"until-read\"".to_owned(),
+            Rule::Until => "keep = { until = \"{1}/{2}/{3}.close\" }".to_owned(),
+            Rule::Saved => format!("save_to = \"{RESULTS}\""),
         };
+        let image = if rule == Rule::Once { "" } else { ", \"image\"" };
         let stream = if rule.streams_to(Step::Calibrate) { "[\"calibrate\"]" } else { "false" };
         let _ = write!(
             text,
             "\n[[files]]\npath = \"*/*/*.{}\"\nwriter = \"ingest\"\n\
-             readers = [\"calibrate\", \"image\"]\nstream = {stream}\n{own}\n",
+             readers = [\"calibrate\"{image}]\nstream = {stream}\n{own}\n",
             rule.extension()
         );
     }

@@ -9,21 +9,23 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use weir_testkit::{Cluster, NodeStatus};
+use weir_testkit::{Cluster, NodeStatus, Running};
 
 use crate::Trial;
 use crate::check::{Limits, Verdict};
-use crate::record::Fault;
+use crate::record::{Event, Fault};
+use crate::rules::RESULTS;
 use crate::trial::keep_evidence;
 use crate::workload::Plan;
 
 const FAULTS_A_ROUND: usize = 3;
 const MIB: u64 = 1 << 20;
-const MEMORY_MIB: u64 = 64;
 /// What `docs/memory.md` lets a server use beyond its `--memory`.
 const OVERHEAD_MIB: u64 = 96;
 /// The record for `weir report` is meant to grow, up to the size that `docs/commands.md` gives.
 const RECORD_MIB: u64 = 64;
+/// How long a reader waits for a file whose writer failed and is not retried.
+const WAIT_LIMIT: Duration = Duration::from_secs(600);
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -49,6 +51,15 @@ pub struct Options {
     /// Give each node its own network, and cut those too; needs root
     #[arg(long)]
     partitions: bool,
+    /// Also take the whole cluster down and up, which hides leaks
+    #[arg(long)]
+    restarts: bool,
+    /// Each node's memory, in MiB
+    #[arg(long, default_value_t = 64)]
+    memory: u64,
+    /// Leave the links unencrypted
+    #[arg(long)]
+    no_encryption: bool,
 }
 
 /// What a server uses while the cluster is empty and idle.
@@ -66,25 +77,31 @@ struct Usage {
 
 pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
     let settings = Trial::cluster(&options.weir, options.nodes.into())
-        .memory(&format!("{MEMORY_MIB}MiB"))
+        .memory(&format!("{}MiB", options.memory))
         .spill("1GiB")
         .arg(&format!("--timeout={}ms", options.timeout.as_millis()))
         .lifetime(options.duration + Duration::from_secs(1800));
     let settings = if options.partitions { settings.separate_networks() } else { settings };
+    let settings = if options.no_encryption { settings.arg("--no-encryption") } else { settings };
     let mut trial = Trial::new(settings.start(), actor);
+    trial.cluster.task(0, "doomed", "false").fails();
+    let forsaken = trial.cluster.task(0, "patient", "cat never || echo $SECONDS");
     let (start, mut rng) = (Instant::now(), Rng::with_seed(options.seed));
-    let (mut total, mut usages, mut failed_rounds) = (Verdict::default(), Vec::new(), 0);
+    let (mut total, mut usages) = (Verdict::default(), Vec::new());
+    let (mut tasks, mut failed_rounds) = (0, 0);
 
     while start.elapsed() < options.duration {
         let night = format!("round-{}", usages.len());
         let Options { every, largest, .. } = *options;
-        trial.start_night(Plan { every, largest, churn: 25, ..Plan::endless(&night, rng.u64(..)) });
+        let plan = Plan::endless(&night, rng.u64(..));
+        trial.start_night(Plan { every, largest, churn: 25, kept: 25, streams: 10, ..plan });
         let mut faults = Vec::new();
         for _ in 0..FAULTS_A_ROUND {
             faults.push(inflict_one(&trial, &night, &mut rng, options));
             trial.progress();
         }
         let verdict = trial.judge(Limits { timeout: options.timeout, ..Limits::default() });
+        tasks += trial.lines().iter().filter(|l| matches!(l.event, Event::Launch { .. })).count();
         if !verdict.passed() {
             keep_evidence(trial.cluster.root())?;
             faults.push("FAILED".to_owned());
@@ -92,6 +109,7 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
         }
         total.add(verdict);
         trial.cluster.task(0, "watch", &format!("rm -r {night}")).succeeds();
+        let _ = fs::remove_dir_all(trial.cluster.root().join(RESULTS));
         trial.forget();
 
         let deleted = Instant::now();
@@ -107,18 +125,23 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
         println!("{:>5} s  {night}: {usage}; {}", start.elapsed().as_secs(), faults.join(", "));
         usages.push(usage);
     }
-    print!("{total}");
+    println!("{total}{} faults, {tasks} tasks", usages.len() * FAULTS_A_ROUND);
     let most = usages.iter().copied().fold(Usage::default(), Usage::max);
     let peak_mib = most.peak_bytes / MIB;
-    check_flat(&usages)?;
+    let (flat, limited) = (check_flat(&usages), check_wait_limit(forsaken, start, options));
+    flat.and(limited)?;
     ensure!(failed_rounds == 0, "{failed_rounds} rounds broke a promise");
     ensure!(most.record_bytes <= RECORD_MIB * MIB, "the report's record passed its limit");
-    ensure!(peak_mib < MEMORY_MIB + OVERHEAD_MIB, "a server had {peak_mib} MiB resident");
+    ensure!(peak_mib < options.memory + OVERHEAD_MIB, "a server had {peak_mib} MiB resident");
     Ok(())
 }
 
 /// Breaks one node, heals it, and says what it did.
 fn inflict_one(trial: &Trial, night: &str, rng: &mut Rng, options: &Options) -> String {
+    if options.restarts && rng.u32(..4) == 0 {
+        trial.down_and_up();
+        return "down and up".to_owned();
+    }
     let node = rng.usize(..trial.cluster.node_count());
     let (victim, others) = ([node], trial.others(&[node]));
     // Short of the timeout, about at it, or well past it.
@@ -127,12 +150,15 @@ fn inflict_one(trial: &Trial, night: &str, rng: &mut Rng, options: &Options) -> 
     let first_kind = if node == 0 { 2 } else { 0 };
     let what = match rng.u32(first_kind..if options.partitions { 8 } else { 5 }) {
         kind @ (0 | 1) => {
-            trial.inflict(Fault::Crash, &victim, |c| {
-                if kind == 0 { c.kill(node) } else { c.wipe(node) }
-            });
+            let (what, end): (_, fn(&Cluster, usize)) = match kind {
+                0 if rng.u32(..3) == 0 => ("stop", Cluster::stop),
+                0 => ("kill", Cluster::kill),
+                _ => ("wipe", Cluster::wipe),
+            };
+            trial.inflict(Fault::Crash, &victim, |cluster| end(cluster, node));
             sleep(options.timeout * rng.u32(..3000) / 10_000);
             trial.heal(&victim, |cluster| cluster.spawn_node(node, &[]));
-            if kind == 0 { "kill" } else { "wipe" }
+            what
         }
         kind @ (2 | 3) => {
             let fault = if kind == 2 { Fault::Harmless } else { Fault::Silence };
@@ -143,8 +169,9 @@ fn inflict_one(trial: &Trial, night: &str, rng: &mut Rng, options: &Options) -> 
         }
         4 => {
             let folder = format!("{night}/ballast-{}", rng.u32(..));
-            trial.fill(node, &folder, options.timeout / 5);
-            "fill"
+            let lost = rng.choice(others).filter(|&other| other > 0 && rng.bool());
+            trial.fill(node, &folder, options.timeout / 5, || _ = lost.map(|n| trial.crash(n)));
+            lost.inspect(|&lost| trial.revive(lost)).map_or("fill", |_| "kill another, and fill")
         }
         kind => {
             trial.inflict(Fault::Silence, &victim, |cluster| match kind {
@@ -159,6 +186,21 @@ fn inflict_one(trial: &Trial, night: &str, rng: &mut Rng, options: &Options) -> 
     };
     trial.wait_calm();
     format!("{what} {}", trial.cluster.name(node))
+}
+
+/// Judges the reader that has waited on the first node since the start, if it has had the time.
+fn check_wait_limit(reader: Running, start: Instant, options: &Options) -> Result<()> {
+    // Its node may be paused or cut off just when the limit comes.
+    let latest = WAIT_LIMIT + options.timeout * 2;
+    if options.restarts || start.elapsed() < latest {
+        return Ok(());
+    }
+    let ended = reader.wait();
+    let waited = Duration::from_secs(ended.stdout.trim().parse().unwrap_or(0));
+    println!("A reader of a file that nobody retried waited {waited:?}");
+    let is_right = ended.stderr.contains("timed out") && (WAIT_LIMIT..=latest).contains(&waited);
+    ensure!(is_right, "that wait did not end at its limit: {ended}");
+    Ok(())
 }
 
 /// Compares the last third of the rounds with the middle third. The first is for warming up.

@@ -147,9 +147,19 @@ impl Trial {
         self.inflict(Fault::Crash, &[node], |cluster| cluster.kill(node))
     }
 
-    /// Writes files on a node until its writers stall, and deletes them after `lasting`.
+    /// Stops the whole cluster with `weir down`, and starts it again. That excuses no loss.
     #[track_caller]
-    pub fn fill(&self, node: usize, folder: &str, lasting: Duration) {
+    pub fn down_and_up(&self) {
+        let all = self.others(&[]);
+        self.inflict(Fault::Crash, &all, |cluster| _ = cluster.weir(&["down"]).succeeds());
+        self.heal(&all, Cluster::restart);
+        self.wait_calm();
+    }
+
+    /// Writes files on a node until its writers have stalled for `lasting`, calls `when_full`, and
+    /// deletes them.
+    #[track_caller]
+    pub fn fill(&self, node: usize, folder: &str, lasting: Duration, when_full: impl Fn()) {
         const FILE_BYTES: u64 = 64 << 20;
         let path = |file: u32| format!("{folder}/{file}.plain");
         let delete = |file| {
@@ -167,6 +177,7 @@ impl Trial {
                 ended.or_else(|| (stalled() > Some(0)).then_some(true))
             });
             if is_full {
+                when_full();
                 let look = Job::Look { paths: vec![path(0)] };
                 assert!(self.run(node, Step::Watch, look), "reading from a full node");
                 (0..file).for_each(delete);

@@ -15,6 +15,14 @@ impl Cluster {
         self.kill_together(&[node]);
     }
 
+    /// Stops a server with SIGTERM, and returns once it is gone.
+    #[track_caller]
+    pub fn stop(&self, node: usize) {
+        let pid = self.pids[node].swap(0, Ordering::Relaxed);
+        assert!(signal(pid, Signal::TERM), "node {node} is not running");
+        wait_until("a server to stop", || has_ended(pid));
+    }
+
     /// Kills servers at one instant: all are stopped before any dies, so none sees another go.
     #[track_caller]
     pub fn kill_together(&self, nodes: &[usize]) {

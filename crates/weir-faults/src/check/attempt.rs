@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use super::history::{Call, Handle, History, NEVER, Task};
 use super::names::{Change, Move};
+use crate::pattern::{self, Content};
 use crate::record::{Fault, Op, Outcome};
 use crate::rules::{DECLARED_BYTES, Rule};
 
@@ -19,6 +20,10 @@ pub struct Attempt<'a> {
     pub proved_ns: i64,
     /// When it first had a reason to fail.
     doomed_ns: i64,
+    /// When a task that may have read all of it first set about exiting 0.
+    pub maybe_read_ns: i64,
+    /// When `weir run` first exited 0 for a task that had read all of it.
+    pub surely_read_ns: i64,
 }
 
 impl<'a> Attempt<'a> {
@@ -40,10 +45,10 @@ impl<'a> Attempt<'a> {
         let closed_ns = close.map_or(succeeded_ns, |call| call.began_ns);
         let full = growth.iter().find(|&&(_, size)| size == DECLARED_BYTES);
         let (met_ns, safe_ns) = match Rule::of(&handle.path) {
-            Rule::Close | Rule::Short | Rule::Plain => (closed_ns, closed_ns),
             Rule::Exit => (succeeded_ns, succeeded_ns),
             // Its writer's death, with it still open, may overtake the commit.
             Rule::Bytes => full.map_or((NEVER, NEVER), |&(at_ns, _)| (at_ns, closed_ns)),
+            _ => (closed_ns, closed_ns),
         };
         let refusal = handle.calls.iter().find(|call| call.errno().is_some());
         let doomed_ns = (if safe_ns == NEVER { died_ns } else { NEVER })
@@ -53,7 +58,18 @@ impl<'a> Attempt<'a> {
             Some((at_ns, 0)) if met_ns != NEVER => at_ns,
             _ => NEVER,
         };
-        Some(Attempt { handle, task, create, growth, met_ns, proved_ns, doomed_ns })
+        let (maybe_read_ns, surely_read_ns) = (NEVER, NEVER);
+        Some(Attempt {
+            handle,
+            task,
+            create,
+            growth,
+            met_ns,
+            proved_ns,
+            doomed_ns,
+            maybe_read_ns,
+            surely_read_ns,
+        })
     }
 
     pub fn size(&self) -> u64 {
@@ -64,6 +80,15 @@ impl<'a> Attempt<'a> {
     pub fn size_by(&self, history: &History, at_ns: i64) -> u64 {
         let begun = self.growth.partition_point(|&(began, _)| history.may_precede(began, at_ns));
         self.growth[..begun].last().map_or(0, |&(_, size)| size)
+    }
+
+    /// Whether these are its bytes at this offset.
+    pub fn wrote(&self, offset: u64, content: &Content) -> bool {
+        match content {
+            Content::Of(id) => *id == self.handle.id,
+            Content::Few(few) => *few == pattern::bytes(self.handle.id, offset, few.len()),
+            Content::Wrong(_) => false,
+        }
     }
 
     pub fn may_be_committed(&self, history: &History, at_ns: i64) -> bool {
@@ -141,6 +166,10 @@ impl<'a> Attempts<'a> {
 
     pub fn get(&self, id: u64) -> &Attempt<'a> {
         &self.by_id[&id]
+    }
+
+    pub fn get_mut(&mut self, id: u64) -> &mut Attempt<'a> {
+        self.by_id.get_mut(&id).expect("a known attempt")
     }
 
     /// The attempts that may ever have had this name.

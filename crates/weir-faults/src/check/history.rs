@@ -188,6 +188,32 @@ impl History {
         self.may_precede(self.excused_from_ns(self.task_of(handle)), call.ended_ns)
     }
 
+    /// The longest stretch between two times in which no fault may have held up this node's calls.
+    pub fn longest_calm(&self, node: &str, from_ns: i64, to_ns: i64) -> Duration {
+        let (mut longest_ns, mut calm_from_ns) = (0, from_ns);
+        let mut troubles: Vec<_> = self.troubles_during(from_ns, to_ns).collect();
+        troubles.sort_by_key(|trouble| trouble.since_ns);
+        for trouble in troubles {
+            longest_ns = longest_ns.max(trouble.since_ns.saturating_sub(calm_from_ns));
+            calm_from_ns = calm_from_ns.max(self.holds_up_until(trouble, node));
+        }
+        let longest_ns = longest_ns.max(to_ns.saturating_sub(calm_from_ns));
+        Duration::from_nanos(longest_ns as u64).saturating_sub(self.limits.skew)
+    }
+
+    /// One other node is given up at the timeout. Anything worse may last until the cluster is calm.
+    fn holds_up_until(&self, trouble: &Trouble, node: &str) -> i64 {
+        let overlapping = self.troubles_during(trouble.since_ns, trouble.calm_ns);
+        let is_alone = overlapping.filter(|other| other.fault != Fault::Harmless).count() == 1;
+        match trouble.fault {
+            Fault::Harmless => trouble.healed_ns,
+            Fault::Crash | Fault::Silence if is_alone && trouble.node != node => {
+                trouble.calm_ns.min(trouble.in_force_ns + self.limits.timeout.as_nanos() as i64)
+            }
+            _ => trouble.calm_ns,
+        }
+    }
+
     /// Whether what was made at one time may have been lost by another.
     pub fn disaster_between(&self, from_ns: i64, to_ns: i64) -> bool {
         self.troubles_during(from_ns, to_ns).any(|trouble| trouble.fault == Fault::Disaster)

@@ -6,9 +6,11 @@
 
 mod attempt;
 mod history;
+mod keeping;
 mod looks;
 mod names;
 mod reads;
+mod stalls;
 mod tasks;
 #[cfg(test)]
 mod tests;
@@ -34,12 +36,15 @@ pub struct Limits {
     /// How long the cluster lets a node be silent
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     pub timeout: Duration,
+    /// How long a call may take once it has no writer and no fault to wait for
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    pub stall: Duration,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
         let (trail, timeout) = (Duration::from_secs(1), Duration::from_secs(10));
-        Limits { skew: Duration::ZERO, trail, timeout }
+        Limits { skew: Duration::ZERO, trail, timeout, stall: Duration::from_secs(5) }
     }
 }
 
@@ -49,8 +54,11 @@ pub fn judge(lines: Vec<Line>, limits: Limits) -> anyhow::Result<Verdict> {
     let mut verdict = Verdict::default();
     // The readers' ends-of-file prove commits, which the other checks build on.
     let readings = reads::check_data(&history, &mut attempts, &mut verdict);
+    keeping::note_readings(&history, &mut attempts, &readings);
+    keeping::check(&history, &attempts, &readings, &mut verdict);
     reads::check_errors_and_age(&history, &attempts, &readings, &mut verdict);
     looks::check(&history, &attempts, &mut verdict);
     tasks::check(&history, &attempts, &mut verdict);
+    stalls::check(&history, &attempts, &mut verdict);
     Ok(verdict)
 }

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use nix::libc::{EIO, ENOENT};
+use nix::libc::{EIO, ENODATA, ENOENT};
 
 use super::attempt::{Attempt, Attempts};
 use super::history::{Call, Handle, History, NEVER};
-use super::{Promise, Verdict};
-use crate::pattern::{self, Content};
+use super::{Promise, Verdict, keeping};
 use crate::record::{Fault, Op, Outcome};
 use crate::rules::{DECLARED_BYTES, Rule, Step};
 
@@ -16,8 +15,8 @@ const SPLIT_BYTES: u64 = 1 << 20;
 
 /// One open file, and the attempts that fit everything that it returned.
 pub struct Reading<'a> {
-    handle: &'a Handle,
-    fitting: Vec<u64>,
+    pub handle: &'a Handle,
+    pub fitting: Vec<u64>,
 }
 
 /// Checks every byte and every end-of-file, and notes the commits that these prove.
@@ -58,12 +57,7 @@ impl Reading<'_> {
         let rule = Rule::of(&handle.path);
         let streams = rule.streams_to(history.task_of(handle).step);
         let is_written = |attempt: &Attempt| {
-            let matches = match content {
-                Content::Of(id) => *id == attempt.handle.id,
-                Content::Few(few) => *few == pattern::bytes(attempt.handle.id, offset, few.len()),
-                Content::Wrong(_) => false,
-            };
-            matches && end <= attempt.size_by(history, now_ns)
+            attempt.wrote(offset, content) && end <= attempt.size_by(history, now_ns)
         };
         let is_whole = |attempt: &Attempt| attempt.may_be_committed(history, now_ns);
         // The kernel splits a large read, or one through its cache, and returns the pieces that came
@@ -147,16 +141,14 @@ pub fn check_error(
     if call.errno() == Some(ENOENT) && history.task_of(handle).step == Step::Watch {
         return verdict.require(Promise::Fresh, !attempts.must_exist(history, handle, call), tell);
     }
-    // A file that has lost its name is not repaired, so its open handles outlast only one loss.
-    let lost_nodes: BTreeSet<_> = (history
-        .troubles_during(handle.calls[0].began_ns, call.ended_ns))
-    .filter(|trouble| trouble.fault != Fault::Harmless)
-    .map(|trouble| &trouble.node)
-    .collect();
-    let may_be_lost = matches!(call.op, Op::Read { .. }) && lost_nodes.len() > 1;
+    if (call.op, call.errno()) == (Op::Open, Some(ENODATA)) {
+        let may_be_freed =
+            |a: &&Attempt| keeping::may_be_freed(history, attempts, a, call.ended_ns);
+        return verdict.require(Promise::FreedByRule, met.iter().any(may_be_freed), tell);
+    }
     let has_cause = met.iter().any(|attempt| {
         attempt.may_be_unreadable(history, call.ended_ns)
-            || may_be_lost && attempts.may_be_nameless(history, attempt.handle.id, call.ended_ns)
+            || may_be_lost(history, attempts, attempt.handle.id, handle, call)
     });
     let all_committed = !met.is_empty() && met.iter().all(|attempt| attempt.proved_ns != NEVER);
     let promise = if all_committed { Promise::CommitsSurvive } else { Promise::ErrorsHaveCause };
@@ -164,4 +156,32 @@ pub fn check_error(
     if has_cause {
         verdict.require(Promise::FailureIsEio, call.errno() == Some(EIO), tell);
     }
+}
+
+/// A file that has lost its name is not repaired, so its open handles go with its two holders.
+fn may_be_lost(
+    history: &History,
+    attempts: &Attempts,
+    id: u64,
+    handle: &Handle,
+    call: &Call,
+) -> bool {
+    let lost_since = |from_ns| -> BTreeSet<_> {
+        let troubles = history.troubles_during(from_ns, call.ended_ns);
+        troubles.filter(|t| t.fault != Fault::Harmless).map(|trouble| &trouble.node).collect()
+    };
+    // A copy moves only off a node that is lost, so the holders of any earlier time are lost too.
+    let spares_a_holder = |look: &Handle| match look.calls.as_slice() {
+        [locate @ Call { outcome: Some(Outcome::Holders(nodes)), .. }] => {
+            let (met, lost) =
+                (attempts.current(history, &look.path, look, locate), lost_since(locate.began_ns));
+            matches!(met[..], [attempt] if attempt.handle.id == id)
+                && nodes.iter().filter(|node| lost.contains(node)).count() < nodes.len().min(2)
+        }
+        _ => false,
+    };
+    matches!(call.op, Op::Read { .. })
+        && lost_since(handle.calls[0].began_ns).len() > 1
+        && attempts.may_be_nameless(history, id, call.ended_ns)
+        && !history.handles.values().any(spares_a_holder)
 }

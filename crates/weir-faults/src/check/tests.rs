@@ -1,6 +1,6 @@
 //! Made-up records: each lie must be caught under its own promise, and its honest twin must pass.
 
-use nix::libc::{EBUSY, EIO, ENOENT, ENOTCONN};
+use nix::libc::{EBUSY, EIO, ENODATA, ENOENT, ENOTCONN};
 
 use super::Promise::*;
 use super::*;
@@ -378,4 +378,80 @@ fn a_delete_fails_the_readers_of_a_growing_file_only() {
     named.close(1).end(1, 0).fault(Fault::Crash, "n8").fault(Fault::Crash, "n9");
     assert_eq!(named.call(2, read, FAILED).broken(), [CommitsSurvive], "it is repaired");
     assert_eq!(deleted.clone().reader(4, Step::Watch, FILE).read(4, 1, 0, 100).broken(), [Fresh]);
+}
+
+#[test]
+fn a_nameless_file_is_lost_only_with_its_own_holders() {
+    let lost_with = |nodes: [&str; 2]| {
+        let mut story = following(FILE);
+        let holders = Outcome::Holders(vec!["n1".to_owned(), "n8".to_owned()]);
+        story.close(1).end(1, 0).launch(4, Step::Watch, FILE).call(4, Op::Locate, holders);
+        story.launch(3, Step::Ingest, FILE).call(3, Op::Delete, Outcome::Done).end(3, 0);
+        nodes.into_iter().for_each(|node| _ = story.fault(Fault::Crash, node));
+        story.call(2, Op::Read { offset: 100, length: 100 }, FAILED).broken()
+    };
+    assert_eq!(lost_with(["n1", "n8"]), []);
+    assert_eq!(lost_with(["n8", "n9"]), [CommitsSurvive]);
+}
+
+#[test]
+fn a_stall_needs_a_writer_or_a_fault_to_wait_for() {
+    let read_at = |offset, meanwhile: &dyn Fn(&mut Story) -> &mut Story| {
+        let mut story = following(FILE);
+        let op = Op::Read { offset, length: 100 };
+        let began_ns = story.note(Event::Call { handle: 2, op }).now_ns;
+        let content = Content::Of(1);
+        let outcome = Outcome::Data { length: 100, content };
+        meanwhile(&mut story).note(Event::Return { handle: 2, began_ns, outcome }).broken()
+    };
+    let more = Op::Write { offset: 200, length: 100 };
+    assert_eq!(read_at(100, &|story| story.pass(4)), []);
+    assert_eq!(read_at(100, &|story| story.pass(6)), [NoStall]);
+    assert_eq!(read_at(200, &|story| story.pass(60).call(1, more, Outcome::Done)), []);
+    assert_eq!(read_at(200, &|story| story.call(1, more, Outcome::Done).pass(6)), [NoStall]);
+    assert_eq!(read_at(100, &|story| story.fault(Fault::Silence, "n7").pass(14)), []);
+    assert_eq!(read_at(100, &|story| story.fault(Fault::Silence, "n7").pass(16)), [NoStall]);
+    assert_eq!(read_at(100, &|story| story.fault(Fault::Silence, "n2").pass(60)), []);
+    assert_eq!(read_at(100, &|story| story.pass(6).fault(Fault::Silence, "n2")), [NoStall]);
+}
+
+#[test]
+fn a_file_that_is_freed_early_or_never_is_caught() {
+    let (once, until) = ("a/b/c.once", "a/b/c.until");
+    let is_gone = |story: &mut Story, path| {
+        story.launch(9, Step::Watch, path).call(9, Op::Open, Outcome::Errno(ENODATA)).broken()
+    };
+    let is_there =
+        |story: &mut Story, path| story.reader(9, Step::Watch, path).read(9, 1, 0, 100).broken();
+    let begun = |path| following(path).close(1).end(1, 0).clone();
+    let read = || begun(once).read(2, 1, 100, 100).read(2, 1, 200, 0).clone();
+    assert_eq!(is_gone(read().end(2, 0), once), []);
+    assert_eq!(is_gone(&mut read(), once), [FreedByRule], "its reader still runs");
+    assert_eq!(is_gone(read().end(2, 1), once), [FreedByRule], "its reader failed");
+    assert_eq!(is_gone(begun(once).end(2, 0), once), [FreedByRule], "half was read");
+    assert_eq!(is_gone(read().committed(3, once, 9).end(2, 0), once), [FreedByRule], "a rewrite");
+    assert_eq!(is_there(read().end(2, 0), once), []);
+    assert_eq!(is_there(read().end(2, 0).pass(6), once), [FreedByRule]);
+
+    let next = || begun(until).writer(3, "a/b/c.close", 9).clone();
+    assert_eq!(is_gone(&mut next(), until), [FreedByRule]);
+    assert_eq!(is_gone(next().close(3), until), []);
+    assert_eq!(is_there(next().close(3).end(3, 0).pass(6), until), [FreedByRule]);
+}
+
+#[test]
+fn a_saved_copy_that_is_partial_stale_or_missing_is_caught() {
+    let path = "a/b/c.saved";
+    let look = |settled, outcome| {
+        let mut story = Story::default();
+        story.committed(1, path, 100).committed(2, path, 200).launch(3, Step::Watch, path);
+        story.call(3, Op::ReadSaved { settled }, outcome).broken()
+    };
+    let copy = |attempt, length| Outcome::Data { length, content: Content::Of(attempt) };
+    assert_eq!(look(true, copy(2, 200)), []);
+    assert_eq!(look(false, copy(2, 150)), [SavedWhole]);
+    assert_eq!(look(false, copy(1, 100)), []);
+    assert_eq!(look(true, copy(1, 100)), [SavedWhole]);
+    assert_eq!(look(false, Outcome::Errno(ENOENT)), []);
+    assert_eq!(look(true, Outcome::Errno(ENOENT)), [SavedWhole]);
 }

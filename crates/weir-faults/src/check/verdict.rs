@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 /// Numbered as in `docs/testing.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +22,9 @@ pub enum Promise {
     TrueFiring,
     CutOffCommitsNothing,
     NoEndlessWait,
+    FreedByRule = 25,
+    SavedWhole,
+    NoStall = 38,
 }
 
 impl Promise {
@@ -41,6 +45,9 @@ impl Promise {
             Self::TrueFiring => "a directory fires when all its files are committed",
             Self::CutOffCommitsNothing => "a node that is cut off commits nothing",
             Self::NoEndlessWait => "every wait ends, and a retry succeeds",
+            Self::FreedByRule => "keep frees a file once its rule is met, and not before",
+            Self::SavedWhole => "save_to leaves a whole copy of the last commit",
+            Self::NoStall => "a call with nothing to wait for returns",
         }
     }
 }
@@ -49,6 +56,7 @@ impl Promise {
 pub struct Verdict {
     checks: BTreeMap<Promise, u64>,
     violations: BTreeMap<Promise, Vec<String>>,
+    pub(super) longest_stall: Duration,
 }
 
 impl Verdict {
@@ -74,6 +82,7 @@ impl Verdict {
     }
 
     pub fn add(&mut self, other: Verdict) {
+        self.longest_stall = self.longest_stall.max(other.longest_stall);
         for (promise, count) in other.checks {
             *self.checks.entry(promise).or_default() += count;
         }
@@ -98,6 +107,11 @@ impl fmt::Display for Verdict {
                 writeln!(f, "      {violation}")?;
             }
         }
+        writeln!(
+            f,
+            "The longest that a call took with nothing to wait for: {:.2?}",
+            self.longest_stall
+        )?;
         if self.checks(Promise::TrueEnd) == 0 {
             writeln!(f, "Nobody read a file to its end, so this record proves nothing.")?;
         }

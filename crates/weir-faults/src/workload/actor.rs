@@ -8,8 +8,10 @@ use std::{env, process, thread};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, raise};
+use weir_testkit::{PATIENCE, poll};
 
 use super::job::{Ending, Job, Orders, Writing};
+use super::outside;
 use crate::pattern;
 use crate::record::{Event, Op, Outcome, Recorder, now_ns};
 
@@ -21,6 +23,7 @@ const WHOLE_FILE_CALL_BYTES: usize = 256 << 10;
 const HELD_CALL_BYTES: usize = 16 << 10;
 /// How long a file that is to be renamed or deleted may take to appear.
 const APPEARING: Duration = Duration::from_secs(3);
+const SAVING: Duration = Duration::from_millis(500);
 
 /// Carries out the orders in [`JOB_VARIABLE`], and ends the process.
 pub fn act() -> ! {
@@ -47,6 +50,27 @@ pub fn act() -> ! {
         }
         Job::Hold { path } => {
             actor.handle(&path).read_with_pause(HELD_CALL_BYTES, wait_for_end_of_input).is_some()
+        }
+        Job::Dabble { path, to_end: true } => {
+            actor.handle(&path).read_to_end(WHOLE_FILE_CALL_BYTES);
+            actor.quit(1, true)
+        }
+        Job::Dabble { path, to_end: false } => {
+            actor.handle(&path).read_with_pause(HELD_CALL_BYTES, || actor.quit(0, true)).is_some()
+        }
+        Job::Locate { paths } => {
+            paths.iter().for_each(|path| actor.locate(path));
+            true
+        }
+        Job::AwaitSaved { path } => {
+            poll(SAVING, || outside::saved_copy(&path).exists().then_some(()));
+            actor.read_saved(&path, false);
+            true
+        }
+        Job::ReadSaved { paths } => {
+            poll(PATIENCE, || outside::all_is_saved().then_some(()));
+            paths.iter().for_each(|path| actor.read_saved(path, true));
+            true
         }
         Job::Look { paths } => {
             paths.iter().for_each(|path| _ = actor.look(path));
@@ -113,23 +137,20 @@ impl Handle<'_> {
     }
 
     /// Calls `pause` after the first bytes.
-    fn read_with_pause(&self, call_bytes: usize, pause: fn()) -> Option<()> {
+    fn read_with_pause(&self, call_bytes: usize, pause: impl Fn()) -> Option<()> {
         let mut file = self.plain_call(Op::Open, || File::open(&self.path))?;
         let read = self.read_on(&mut file, call_bytes, pause);
         self.plain_call(Op::Close, || Ok(nix::unistd::close(file)?)).and(read)
     }
 
-    fn read_on(&self, file: &mut File, call_bytes: usize, pause: fn()) -> Option<()> {
+    fn read_on(&self, file: &mut File, call_bytes: usize, pause: impl Fn()) -> Option<()> {
         let (mut buffer, mut offset) = (vec![0; call_bytes], 0);
         loop {
             let (file, buffer) = (&mut *file, buffer.as_mut_slice());
             let data = self.call(
                 Op::Read { offset, length: call_bytes as u64 },
                 move || file.read(buffer).map(|length| &buffer[..length]),
-                |data| Outcome::Data {
-                    length: data.len() as u64,
-                    content: pattern::identify(offset, data),
-                },
+                |data| data_at(offset, data),
             )?;
             if data.is_empty() {
                 return Some(());
@@ -268,9 +289,19 @@ impl Actor {
         self.handle(path).read_to_end(WHOLE_FILE_CALL_BYTES).and(size)
     }
 
+    fn locate(&self, path: &str) {
+        let ask = || Ok(Outcome::Holders(outside::holders(path)));
+        self.handle(path).call(Op::Locate, ask, Clone::clone);
+    }
+
+    fn read_saved(&self, path: &str, settled: bool) {
+        let read = || fs::read(outside::saved_copy(path));
+        self.handle(path).call(Op::ReadSaved { settled }, read, |data| data_at(0, data));
+    }
+
     fn move_file(&self, path: &str, to: Option<&str>) -> Option<()> {
         let from = self.handle(path);
-        weir_testkit::poll(APPEARING, || from.path.exists().then_some(()))?;
+        poll(APPEARING, || from.path.exists().then_some(()))?;
         let Some(to) = to else {
             return from.plain_call(Op::Delete, || fs::remove_file(&from.path));
         };
@@ -301,6 +332,10 @@ impl Actor {
         }
         true
     }
+}
+
+fn data_at(offset: u64, data: &[u8]) -> Outcome {
+    Outcome::Data { length: data.len() as u64, content: pattern::identify(offset, data) }
 }
 
 fn wait_for_end_of_input() {

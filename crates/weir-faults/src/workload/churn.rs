@@ -37,6 +37,9 @@ impl Churn<'_> {
         (0..STEPS).all(|_| {
             let done = churn.step();
             churn.watch(Job::Look { paths: churn.names.clone() }).map(Task::succeeded);
+            // The step changed no other names.
+            let changed = churn.names[..2].iter().filter(|name| churn.present.contains(*name));
+            churn.watch(Job::Locate { paths: changed.cloned().collect() }).map(Task::succeeded);
             done
         });
         Task::successes(churn.holders);

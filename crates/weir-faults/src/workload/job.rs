@@ -31,6 +31,23 @@ pub enum Job {
     Hold {
         path: String,
     },
+    /// Reads all of a file and fails, or only its start and succeeds. Neither may free it.
+    Dabble {
+        path: String,
+        to_end: bool,
+    },
+    /// Notes which nodes hold each file.
+    Locate {
+        paths: Vec<String>,
+    },
+    /// Reads a file's saved copy the moment that it appears, if that is soon.
+    AwaitSaved {
+        path: String,
+    },
+    /// Reads the files' saved copies, once the cluster says that it has made them all.
+    ReadSaved {
+        paths: Vec<String>,
+    },
     /// Looks at and reads each file in turn, and succeeds whatever it finds.
     Look {
         paths: Vec<String>,

@@ -3,8 +3,10 @@
 mod actor;
 mod churn;
 mod job;
+mod keeping;
 mod launcher;
 mod night;
+mod outside;
 
 pub use actor::{JOB_VARIABLE, act};
 pub use job::{Ending, Job, Writing};

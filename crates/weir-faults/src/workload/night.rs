@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 
 use super::churn::{self, Churn};
+use super::keeping;
 use super::launcher::TASK_LIMIT;
 use super::{Ending, Job, Launcher, Task, Writing};
 use crate::record::Event;
@@ -46,6 +47,12 @@ pub struct Plan {
     /// How many scans in a hundred come with files that are rewritten, renamed and deleted
     #[arg(long, default_value_t = 25)]
     pub churn: u32,
+    /// How many come with files under `keep` and `save_to` rules
+    #[arg(long, default_value_t = 25)]
+    pub kept: u32,
+    /// How many come with a stream of up to 48 MiB
+    #[arg(long, default_value_t = 10)]
+    pub streams: u32,
     /// How many machines run this night, each with the same options but --share
     #[arg(long, default_value_t = 1)]
     pub shares: u64,
@@ -68,6 +75,8 @@ impl Plan {
             largest: 4 << 20,
             deaths: 15,
             churn: 0,
+            kept: 0,
+            streams: 0,
             shares: 1,
             share: 0,
             take_over: false,
@@ -99,12 +108,21 @@ impl Night {
     }
 }
 
-/// Lists and reads every folder, and what churn has left beside it, on every usable node.
+/// Lists and reads every folder, and what is left beside it, on every usable node.
 pub fn audit(launcher: &Arc<Launcher>, folders: &[String]) {
     for folders in folders.chunks(200) {
-        let paths = folders.iter().flat_map(|folder| churn::names(folder)).collect();
+        let beside = |folder: &String| {
+            let names = churn::names(folder).into_iter().chain(keeping::kept_names(folder));
+            names.chain(keeping::stream_names(folder))
+        };
+        let paths: Vec<_> = folders.iter().flat_map(beside).collect();
+        let saved = paths.iter().filter(|path| Rule::of(path) == Rule::Saved).cloned().collect();
         let gather = Job::Gather { folders: folders.to_vec() };
-        for (step, job) in [(Step::Image, gather), (Step::Watch, Job::Look { paths })] {
+        for (step, job) in [
+            (Step::Image, gather),
+            (Step::Watch, Job::Look { paths }),
+            (Step::Watch, Job::ReadSaved { paths: saved }),
+        ] {
             let start = |node| launcher.start(node, step, job.clone());
             Task::successes(launcher.usable_nodes().into_iter().map(start).collect());
         }
@@ -133,6 +151,11 @@ fn run(launcher: &Arc<Launcher>, plan: &Plan, stop: &AtomicBool) -> Vec<String> 
     folders
 }
 
+/// Draws nothing for what is turned off, so that it leaves the rest of a seed's night as it is.
+fn happens(percent: u32, rng: &mut Rng) -> bool {
+    percent > 0 && rng.u32(0..100) < percent
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Scan<'a> {
     pub launcher: &'a Arc<Launcher>,
@@ -144,6 +167,7 @@ enum Part {
     Read(Step, Job),
     Churn(Vec<String>),
     Burst(Vec<String>),
+    Relay(String),
 }
 
 impl Scan<'_> {
@@ -152,7 +176,7 @@ impl Scan<'_> {
         let folder = scan_folder(&self.plan.night, number);
         let files = scan_files(&folder);
         let mut parts = Vec::new();
-        if self.plan.churn > 0 && rng.u32(0..100) < self.plan.churn {
+        if happens(self.plan.churn, &mut rng) {
             parts.push(Part::Churn(churn::names(&folder)));
             if rng.u32(0..4) == 0 {
                 let path = |file| format!("{}/burst-{number}/{file}.close", self.plan.night);
@@ -164,6 +188,16 @@ impl Scan<'_> {
                 (number.saturating_sub(4)..=number).map(|n| scan_folder(&self.plan.night, n));
             parts.push(Part::Read(Step::Calibrate, follow));
             parts.push(Part::Read(Step::Image, Job::Gather { folders: recent.collect() }));
+        }
+        let stream = happens(self.plan.streams, &mut rng)
+            .then(|| rng.choice(keeping::stream_names(&folder)))
+            .flatten();
+        let kept = happens(self.plan.kept, &mut rng).then(|| keeping::kept_names(&folder));
+        for path in kept.into_iter().flatten().chain(stream.clone()) {
+            for _ in 0..rng.usize(0..=2) {
+                parts.push(Part::Read(Step::Calibrate, keeping::draw_follower(&path, &mut rng)));
+            }
+            parts.push(Part::Relay(path));
         }
         for pair in files.chunks(2) {
             parts.push(Part::Write(pair.to_vec()));
@@ -195,6 +229,7 @@ impl Scan<'_> {
                         thread::sleep(Duration::from_millis(rng.u64(..100)));
                         match part {
                             Part::Write(paths) => _ = self.write(paths, rng),
+                            Part::Relay(path) => keeping::relay(self, path, rng),
                             _ if self.plan.take_over => {}
                             Part::Burst(paths) => self.burst(paths, rng),
                             Part::Churn(names) => Churn::run(self, names, rng),
@@ -204,10 +239,14 @@ impl Scan<'_> {
                 }
             }
         });
+        // A follower on another machine may be yet to come, and would wait for a deleted file.
+        if let Some(path) = stream.filter(|p| self.plan.shares == 1 && Rule::of(p) != Rule::Once) {
+            self.attempt(Step::Ingest, Job::Move { path, to: None }, 0, &mut rng);
+        }
     }
 
     /// Runs a task on any usable node, and sleeps a little if it fails.
-    fn attempt(self, step: Step, job: Job, tries: u32, rng: &mut Rng) -> bool {
+    pub(super) fn attempt(self, step: Step, job: Job, tries: u32, rng: &mut Rng) -> bool {
         let node = rng.choice(self.launcher.usable_nodes());
         let done = self.launcher.is_cancelled()
             || node.is_some_and(|node| self.launcher.start(node, step, job).succeeded());
@@ -261,6 +300,13 @@ impl Scan<'_> {
     }
 
     pub(super) fn draw_writing(self, paths: &[String], rng: &mut Rng) -> Writing {
+        if let [path] = paths
+            && keeping::is_stream(path)
+        {
+            let stream = keeping::draw_stream(path, rng);
+            let ending = self.draw_ending(stream.files[0].1.div_ceil(stream.call_bytes) + 1, rng);
+            return Writing { ending, sync: rng.u32(0..4) == 0, ..stream };
+        }
         let mut draw_size = |path: &str| match (Rule::of(path), rng.u32(0..20)) {
             (Rule::Bytes, _) => DECLARED_BYTES,
             (_, 0) => 0,
@@ -273,15 +319,19 @@ impl Scan<'_> {
         let largest = files.iter().map(|&(_, size)| size).max().unwrap_or(0);
         let call_bytes = CALL_BYTES[rng.usize(..CALL_BYTES.len())].max(largest / 300);
         let turns = largest.div_ceil(call_bytes) + 1;
-        let ending = if rng.u32(0..100) < self.plan.deaths {
+        let ending = self.draw_ending(turns, rng);
+        let pause_us = rng.u64(..600_000) / turns;
+        Writing { call_bytes, pause_us, sync: rng.u32(0..4) == 0, ending, ..Writing::new(files) }
+    }
+
+    fn draw_ending(self, turns: u64, rng: &mut Rng) -> Ending {
+        if rng.u32(0..100) < self.plan.deaths {
             let status = DEATHS[rng.usize(..DEATHS.len())];
             Ending::Die { after_turns: rng.u64(..=turns), status }
         } else if rng.u32(0..10) == 0 {
             Ending::LeaveOpen
         } else {
             Ending::Clean
-        };
-        let pause_us = rng.u64(..600_000) / turns;
-        Writing { call_bytes, pause_us, sync: rng.u32(0..4) == 0, ending, ..Writing::new(files) }
+        }
     }
 }

@@ -2,13 +2,13 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
-use weir_faults::pattern;
 use weir_faults::record::{Fault, Op};
 use weir_faults::rules::Step;
 use weir_faults::workload::{Job, Plan, Task, Writing};
+use weir_faults::{Trial, pattern};
 use weir_testkit::Cluster;
 
 use crate::{busy_trial, commit_files, conclude, idle_trial, nodes, read_files};
@@ -162,14 +162,7 @@ fn a_full_cluster_stalls_its_writers_survives_a_crash_and_drains() {
     let writer = trial.launcher.start(0, Step::Ingest, Job::Write(Writing::new(files)));
     let follow = Job::Read { paths: vec!["full/late/file.close".to_owned()], call_bytes: 65_536 };
     let follower = trial.launcher.start(1, Step::Calibrate, follow);
-    trial.wait_calls(&writer, "a stalled write", |calls| {
-        calls.iter().any(|call| {
-            let waited_ns = weir_faults::record::now_ns() - call.began_ns;
-            matches!(call.op, Op::Write { .. })
-                && call.outcome.is_none()
-                && waited_ns > 2_000_000_000
-        })
-    });
+    wait_for_a_stall(&trial, &writer, |op| matches!(op, Op::Write { .. }));
     trial.crash(3);
     assert!((0..3).all(|node| read_files(&trial, node, &ballast)), "reads go on while it is full");
     trial.audit();
@@ -178,4 +171,48 @@ fn a_full_cluster_stalls_its_writers_survives_a_crash_and_drains() {
     assert!(writer.succeeded() && follower.succeeded());
     trial.revive(3);
     conclude(trial);
+}
+
+#[test]
+fn every_node_is_full_when_a_writers_node_crashes_and_readers_drain_the_rest() {
+    let mut trial = idle_trial(nodes(4).memory("32MiB").spill("32MiB"));
+    trial.start_night(Plan { scans: 6, ..Plan::endless("night", 38) });
+    trial.end_night();
+    let paths = |node| Vec::from_iter((0..20).map(|file| format!("full/{node}/{file}.once")));
+    let write = |node| Job::WriteInTurn { paths: paths(node), bytes: 4 << 20 };
+    let writers = (0..4).map(|node| trial.launcher.start(node, Step::Ingest, write(node)));
+    let writers: Vec<_> = writers.collect();
+    for writer in &writers {
+        // A close waits for room for the second copy.
+        wait_for_a_stall(&trial, writer, |op| matches!(op, Op::Write { .. } | Op::Close));
+    }
+    trial.crash(3);
+    trial.audit();
+
+    let read = |node, path| {
+        let job = Job::Read { paths: vec![path], call_bytes: 65_536 };
+        assert!(trial.run(node, Step::Calibrate, job), "reading from a full cluster");
+    };
+    let is_committed =
+        |path: &String| trial.run(0, Step::Watch, Job::AreCommitted { paths: vec![path.clone()] });
+    let orphans: Vec<_> = paths(3).into_iter().take_while(is_committed).collect();
+    assert!(!orphans.is_empty(), "the lost node had committed nothing");
+    thread::scope(|scope| {
+        for (node, paths) in [(1, paths(0)), (2, paths(1)), (0, paths(2)), (0, orphans)] {
+            scope.spawn(move || paths.into_iter().for_each(|path| read(node, path)));
+        }
+    });
+    assert_eq!(Task::successes(writers), 3);
+    trial.revive(3);
+    conclude(trial);
+}
+
+#[track_caller]
+fn wait_for_a_stall(trial: &Trial, writer: &Task, is_wanted: fn(Op) -> bool) {
+    trial.wait_calls(writer, "a stalled writer", |calls| {
+        calls.iter().any(|call| {
+            let waited_ns = weir_faults::record::now_ns() - call.began_ns;
+            is_wanted(call.op) && call.outcome.is_none() && waited_ns > 2_000_000_000
+        })
+    });
 }

@@ -1,8 +1,10 @@
 //! Real servers, mounts and sockets, broken under load. `docs/testing.md` maps tests to promises.
 
+mod changes;
 mod contract;
 mod crashes;
 mod disks;
+mod full_disk;
 mod network;
 mod peers;
 mod remnants;
@@ -12,10 +14,10 @@ mod strangers;
 use std::time::Duration;
 
 use weir_faults::Trial;
-use weir_faults::check::{Limits, Promise};
+use weir_faults::check::{Limits, Promise, Verdict};
 use weir_faults::rules::Step;
 use weir_faults::workload::{self, Job, Plan, Writing};
-use weir_testkit::Builder;
+use weir_testkit::{Builder, PATIENCE};
 
 const WEIR: &str = env!("CARGO_BIN_EXE_weir");
 const EIO: &str = "Input/output error";
@@ -41,19 +43,28 @@ fn busy_trial(settings: Builder, seed: u64) -> Trial {
     trial
 }
 
+/// The same, with churn, files under `keep` and `save_to` rules, and large streams.
+fn full_trial(settings: Builder, seed: u64) -> Trial {
+    let mut trial = idle_trial(settings);
+    trial.start_night(Plan { churn: 25, kept: 60, streams: 15, ..Plan::endless("night", seed) });
+    trial
+}
+
 fn nodes(count: usize) -> Builder {
     Trial::cluster(WEIR, count)
 }
 
 /// Judges the record, and makes sure that it had something to judge.
 #[track_caller]
-fn conclude(mut trial: Trial) {
-    // The 1 s that views may trail is a matter of speed, and the soak holds weir to it.
-    let verdict = trial.conclude(Limits { trail: Duration::from_secs(5), ..Limits::default() });
+fn conclude(mut trial: Trial) -> Verdict {
+    // How long views trail and calls stall is a matter of speed, and the soak holds weir to it.
+    let limits = Limits { trail: Duration::from_secs(5), stall: PATIENCE, ..Limits::default() };
+    let verdict = trial.conclude(limits);
     println!("{verdict}");
     for promise in [Promise::RightBytes, Promise::CommitsSurvive, Promise::TrueFiring] {
         assert!(verdict.checks(promise) > 0, "nothing was held against {promise:?}");
     }
+    verdict
 }
 
 /// Commits `count` files that nobody follows, and returns their paths.

@@ -1,0 +1,116 @@
+//! What `keep` frees, and what `save_to` saves.
+
+use std::collections::BTreeMap;
+
+use super::attempt::{Attempt, Attempts};
+use super::history::{Call, Handle, History, NEVER};
+use super::reads::Reading;
+use super::{Promise, Verdict};
+use crate::record::{Op, Outcome};
+use crate::rules::{Rule, Step, successor};
+
+/// Notes on each attempt when the step that frees it may have read it, and when it surely had.
+pub fn note_readings(history: &History, attempts: &mut Attempts, readings: &[Reading]) {
+    for Reading { handle, fitting } in readings {
+        let task = history.task_of(handle);
+        let (Step::Calibrate, Some((quit_ns, 0, _))) = (task.step, task.quit) else { continue };
+        let last_read = handle.calls.iter().rev().find_map(|call| match (call.op, &call.outcome) {
+            (Op::Read { offset, .. }, Some(Outcome::Data { length, .. })) => {
+                Some((offset, *length))
+            }
+            _ => None,
+        });
+        let Some((offset, length)) = last_read else { continue };
+        for &id in fitting {
+            let attempt = attempts.get_mut(id);
+            if attempt.size() == offset + length {
+                attempt.maybe_read_ns = attempt.maybe_read_ns.min(quit_ns);
+            }
+            if let (Some((exited_ns, 0)), 0, 1) = (task.exit, length, fitting.len()) {
+                attempt.surely_read_ns = attempt.surely_read_ns.min(exited_ns);
+            }
+        }
+    }
+}
+
+pub fn may_be_freed(history: &History, attempts: &Attempts, attempt: &Attempt, at_ns: i64) -> bool {
+    let path = &attempt.handle.path;
+    attempt.may_be_committed(history, at_ns)
+        && match Rule::of(path) {
+            Rule::Once => history.may_precede(attempt.maybe_read_ns, at_ns),
+            Rule::Until => {
+                attempts.at(&successor(path)).any(|next| next.may_be_committed(history, at_ns))
+            }
+            _ => false,
+        }
+}
+
+pub fn check(history: &History, attempts: &Attempts, readings: &[Reading], verdict: &mut Verdict) {
+    readings.iter().for_each(|reading| check_not_overdue(history, attempts, reading, verdict));
+    let mut settled: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for handle in history.handles.values() {
+        let [call @ Call { op: Op::ReadSaved { settled: is_settled }, .. }] = &handle.calls[..]
+        else {
+            continue;
+        };
+        if let Some(Outcome::Data { .. }) = call.outcome {
+            let is_whole = attempts.at(&handle.path).any(|attempt| is_copy(history, attempt, call));
+            verdict.require(Promise::SavedWhole, is_whole, || history.describe(handle, call));
+        }
+        if *is_settled && call.outcome.is_some() {
+            settled.entry(&handle.path).or_default().push((handle, call));
+        }
+    }
+    settled.values().for_each(|looks| check_saved(history, attempts, looks, verdict));
+}
+
+/// A file that could still be read must not have been due to be freed long before.
+fn check_not_overdue(
+    history: &History,
+    attempts: &Attempts,
+    reading: &Reading,
+    verdict: &mut Verdict,
+) {
+    let (handle, &[id]) = (reading.handle, reading.fitting.as_slice()) else { return };
+    let due_ns = match Rule::of(&handle.path) {
+        Rule::Once => attempts.get(id).surely_read_ns,
+        Rule::Until => {
+            let first = attempts.at(&successor(&handle.path)).map(|next| next.proved_ns).min();
+            first.unwrap_or(NEVER).max(attempts.get(id).proved_ns)
+        }
+        _ => return,
+    };
+    if handle.calls.iter().any(|call| matches!(call.outcome, Some(Outcome::Data { .. }))) {
+        let open = &handle.calls[0];
+        let late = history.longest_calm(&history.task_of(handle).node, due_ns, open.began_ns);
+        verdict.require(Promise::FreedByRule, late <= history.limits.stall, || {
+            format!("{}, though it was due to be freed", history.describe(handle, open))
+        });
+    }
+}
+
+/// Machines may each have a folder of their own, so one look that finds the last commit is enough.
+fn check_saved(
+    history: &History,
+    attempts: &Attempts,
+    looks: &[(&Handle, &Call)],
+    verdict: &mut Verdict,
+) {
+    let Some(&(handle, last)) = looks.iter().max_by_key(|(_, call)| call.began_ns) else { return };
+    let met = attempts.current(history, &handle.path, handle, last);
+    let is_due = |attempt: &&Attempt| {
+        history.surely_precedes(attempt.proved_ns, history.task_of(handle).launched_ns)
+            && !attempt.may_be_unreadable(history, last.ended_ns)
+    };
+    if !met.is_empty() && met.iter().all(is_due) {
+        let is_found = looks.iter().any(|(_, look)| met.iter().any(|a| is_copy(history, a, look)));
+        verdict.require(Promise::SavedWhole, is_found, || history.describe(handle, last));
+    }
+}
+
+fn is_copy(history: &History, attempt: &Attempt, look: &Call) -> bool {
+    matches!(&look.outcome, Some(Outcome::Data { length, content })
+        if *length == attempt.size()
+            && attempt.wrote(0, content)
+            && attempt.may_be_committed(history, look.ended_ns))
+}
