@@ -33,12 +33,22 @@ const CONTENTS: &str = r#"
 
 #[test]
 fn a_cluster_stored_in_format_1_comes_back_whole() {
+    comes_back_whole(1);
+}
+
+#[test]
+fn a_cluster_stored_in_format_2_comes_back_whole() {
+    comes_back_whole(2);
+}
+
+fn comes_back_whole(format: u32) {
     let cluster = Cluster::start(WEIR, "");
     cluster.weir(&["down"]).succeeds();
     fs::remove_dir_all(cluster.folder().join("data")).unwrap();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/stored/format-1.tar.gz");
+    let archive =
+        format!("{}/tests/commands/stored/format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut tar = cluster.command("tar");
-    tar.args(["--no-same-owner", "-xzf", archive, "-C"]).arg(cluster.folder());
+    tar.args(["--no-same-owner", "-xzf", &archive, "-C"]).arg(cluster.folder());
     cluster.spawn(tar).succeeds();
 
     // The second start reads what the first has written anew.
