@@ -119,6 +119,11 @@ pub enum Effect {
     /// Make this copy, then submit `MarkSaved`. It is asked again, here or elsewhere, until that is
     /// logged.
     Save(SaveJob),
+    /// Run [`finish_move`](crate::finish_move), unless that is under way: its renamer is slow or dead.
+    FinishMove {
+        dir: DirId,
+        name: Name,
+    },
 }
 
 /// A committed generation that is short of a copy, and its holders.

@@ -39,6 +39,7 @@ pub use message::Message;
 pub use node::{Core, Footprint};
 pub use request::*;
 pub use roster::*;
+pub use shard::finish_move;
 pub use view::DirView;
 
 /// Nodes talk only to nodes with the same number.

@@ -24,7 +24,8 @@ pub enum Request {
 }
 
 /// Logs hold these by position, so a new one goes last. The `Former` ones are in logs of formats 1 and
-/// 2, which let a link or a folder into a fired directory. They are replayed so, and never sent.
+/// 2, which let a link or a folder into a fired directory, and did not follow a directory's rename to
+/// its end. They are replayed so, and never sent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ShardOp {
     /// The first half of `mkdir`, in the new directory's shard.
@@ -48,8 +49,7 @@ pub enum ShardOp {
         name: Name,
         child: DirId,
     },
-    /// Records that a rename has moved this directory or one above it.
-    SetPath {
+    FormerSetPath {
         dir: DirId,
         path: Name,
     },
@@ -121,12 +121,25 @@ pub enum ShardOp {
         meta: Meta,
         target: Name,
     },
+    /// That of a directory is complete after [`finish_move`](crate::finish_move).
     Rename(Rename),
     /// How much of a generation was safe to read on its home, which did not log the failure itself.
     /// Refused with [`Refusal::Busy`] until that is logged.
     Reached {
         generation: GenId,
         safe_bytes: u64,
+    },
+    /// A rename has moved this directory or one above it. `version` is from [`Outcome::Paths`].
+    SetPath {
+        dir: DirId,
+        path: Name,
+        version: u64,
+    },
+    /// All below this name have been given their paths, by a walk that began at `version` of `dir`.
+    EndMove {
+        dir: DirId,
+        name: Name,
+        version: u64,
     },
 }
 
@@ -279,6 +292,8 @@ pub enum Query {
     Audit(ShardId, Vec<(GenId, Option<Sum>)>),
     /// Like `Locate`, but may also be answered with [`Outcome::Departed`].
     Fate(GenId),
+    /// Answered with [`Outcome::Paths`], for one name or for all.
+    Paths { dir: DirId, name: Option<Name> },
 }
 
 /// How a request ended.
@@ -307,6 +322,11 @@ pub enum Outcome {
     Departed {
         sum: Sum,
         holders: Vec<Incarnation>,
+    },
+    /// A directory's subdirectories, and the paths that they should have at this version of it.
+    Paths {
+        version: u64,
+        children: Vec<(DirId, Name)>,
     },
 }
 
@@ -348,7 +368,8 @@ pub struct FileCounts {
     /// Committed, with fewer than two copies on members that are staying.
     pub under_replicated: u64,
     pub lost: u64,
-    /// Committed, and still to be copied to `save_to`.
+    /// Committed, and still to be copied to `save_to`. A directory's rename that is half done counts
+    /// as one, since it may bring some.
     pub unsaved: u64,
     pub committed_bytes: u64,
 }
@@ -404,6 +425,7 @@ impl Request {
             }
             Self::Root(_) | Self::Query(Query::Steps | Query::RootSettled) => GroupId::Root,
             Self::Query(Query::Sync(topic)) => topic.group(),
+            Self::Query(Query::Paths { dir, .. }) => GroupId::Shard(dir.shard()),
             Self::Query(Query::Locate(generation) | Query::Fate(generation)) => {
                 GroupId::Shard(generation.shard())
             }

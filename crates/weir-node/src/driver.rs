@@ -167,6 +167,7 @@ impl Node {
                 });
             }
             Effect::Save(job) => self.save(job),
+            Effect::FinishMove { dir, name } => self.adopt_move(dir, name),
             // Dealt with under the mutex.
             Effect::Answer { .. }
             | Effect::NameChanged { .. }

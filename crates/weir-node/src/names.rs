@@ -1,10 +1,11 @@
 //! Changes of names that span two shards: a directory's entries are in one, its name in another.
 //!
-//! Each runs in a task of its own, so that a caller who leaves does not leave it half done. What a
-//! dying node leaves half done is finished by whoever next uses the directory.
+//! Each runs in a task of its own, so that a caller who leaves does not leave it half done. A
+//! rename that a dying node leaves half done is finished by the shard's leader, and anything else by
+//! whoever next uses the directory.
 
 use weir_core::{
-    DirId, Entry, Kind, Meta, Name, Outcome, Refusal, Rename, Request, ShardOp, Topic,
+    DirId, Entry, Kind, Meta, Name, Outcome, Refusal, Rename, Request, ShardOp, Topic, finish_move,
 };
 
 use crate::Node;
@@ -45,25 +46,18 @@ impl Node {
         }
         let (node, name) = (self.clone(), name.clone());
         self.to_the_end(async move {
-            // Another rename may overtake this one's paths.
-            while let Some((child, path)) = node.misfit(parent, &name, true).await {
-                match path {
-                    Some(path) => node.set_paths(child, path).await?,
-                    None => node.unlink_dir(parent, name.clone(), child).await?,
-                }
+            match node.misfit(parent, &name, true).await {
+                Some((_, true)) => node.set_paths(parent, name).await?,
+                Some((child, false)) => node.unlink_dir(parent, name, child).await?,
+                None => {}
             }
             Ok(true)
         })
         .await
     }
 
-    /// The directory under `name`, if it disagrees, and the path that it should have unless it is gone.
-    async fn misfit(
-        &self,
-        parent: DirId,
-        name: &Name,
-        sync: bool,
-    ) -> Option<(DirId, Option<Name>)> {
+    /// The directory under `name`, if it disagrees, and whether it still exists.
+    async fn misfit(&self, parent: DirId, name: &Name, sync: bool) -> Option<(DirId, bool)> {
         if sync {
             self.sync(Topic::Dir(parent)).await;
         }
@@ -74,7 +68,7 @@ impl Node {
         }
         let (exists, fits) =
             self.look(child, |view| (view.info().exists, view.info().path == path)).await;
-        (!exists || !fits).then_some((child, exists.then_some(path)))
+        (!exists || !fits).then_some((child, exists))
     }
 
     /// The second half of an `rmdir`, which [`Self::mend_dir`] may have done already.
@@ -106,34 +100,33 @@ impl Node {
                     rename.replaces_dir = Some(replaced);
                 }
             }
-            let entry = entry_of(node.alter(rename.to_dir, ShardOp::Rename(rename)).await?)?;
-            if let Kind::Dir(moved) = entry.kind {
-                node.set_paths(moved, path).await?;
+            let (dir, name) = (rename.to_dir, rename.to.clone());
+            let entry = entry_of(node.alter(dir, ShardOp::Rename(rename)).await?)?;
+            if let Kind::Dir(_) = entry.kind {
+                node.set_paths(dir, name).await?;
             }
             Ok(entry)
         })
         .await
     }
 
-    /// Tells a moved directory, and all below it, their new paths.
-    async fn set_paths(&self, top: DirId, path: Name) -> Result<(), Refusal> {
-        let mut pending = vec![(top, path)];
-        let mut seen = rustc_hash::FxHashSet::from_iter([top]);
-        while let Some((dir, path)) = pending.pop() {
-            match self.alter(dir, ShardOp::SetPath { dir, path: path.clone() }).await {
-                Err(Refusal::NotFound) => continue,
-                other => other?,
-            };
-            self.sync(Topic::Dir(dir)).await;
-            self.look(dir, |view| {
-                pending.extend(view.entries().filter_map(|(name, entry)| match entry.kind {
-                    Kind::Dir(child) if seen.insert(child) => Some((child, path.join(&name))),
-                    _ => None,
-                }));
-            })
-            .await;
+    /// Tells a moved directory, and all below it, their new paths. This node's views then show them.
+    async fn set_paths(&self, dir: DirId, name: Name) -> Result<(), Refusal> {
+        for moved in finish_move(dir, name, |request| self.call(request)).await? {
+            self.sync(Topic::Dir(moved)).await;
         }
         Ok(())
+    }
+
+    /// Finishes another node's rename. After a failure the core asks again.
+    pub(crate) fn adopt_move(&self, dir: DirId, name: Name) {
+        if self.0.adopted_moves.lock().insert((dir, name.clone())) {
+            let node = self.clone();
+            self.spawn(async move {
+                drop(finish_move(dir, name.clone(), |request| node.call(request)).await);
+                node.0.adopted_moves.lock().remove(&(dir, name));
+            });
+        }
     }
 
     /// A directory that is gone already is the first half of an `rmdir` whose node died.

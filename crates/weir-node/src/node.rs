@@ -12,8 +12,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use weir_core::{
-    Answer, Config, Core, Footprint, Host, Incarnation, Input, NodeId, Recovered, Request, Roster,
-    TaskId, Topic,
+    Answer, Config, Core, DirId, Footprint, Host, Incarnation, Input, Name, NodeId, Recovered,
+    Request, Roster, TaskId, Topic,
 };
 use weir_data::Data;
 use weir_net::{Cluster, Conn, Lane, Net, NodeSpec};
@@ -46,6 +46,8 @@ pub(crate) struct Parts {
     pub data: Data,
     pub store: Store,
     pub saves: Saves,
+    /// The renames of directories that this node is finishing for others.
+    pub adopted_moves: parking_lot::Mutex<rustc_hash::FxHashSet<(DirId, Name)>>,
     /// A file has started to grow.
     pub created: Notify,
     /// Repairs do not start before this.
@@ -97,10 +99,11 @@ impl Node {
         let log = Log::start(&log_dir, owner, records, persisted)?;
         let data = Data::start(store.clone(), &copies, net.clone(), shell.clone());
         let (saves, created) = (Saves::default(), Notify::new());
-        let repairs_from = Instant::now().into();
+        let (repairs_from, adopted_moves) = (Instant::now().into(), Default::default());
         #[rustfmt::skip]
         let node = Self(Arc::new(Parts {
-            shell, links, log, data, store, saves, created, repairs_from, tasks, net, cluster, spec, data_dir,
+            shell, links, log, data, store, saves, adopted_moves, created, repairs_from, tasks, net, cluster,
+            spec, data_dir,
         }));
 
         let served = node.clone();

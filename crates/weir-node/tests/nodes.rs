@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use common::{META, cluster, create, start};
 use futures_util::FutureExt;
-use weir_core::{DirId, Kind, Over, Refusal, Rename, Request, Shape, ShardOp, State};
+use weir_core::{
+    DirId, Kind, Outcome, Over, Query, Refusal, Rename, Request, Shape, ShardOp, State, Topic,
+};
 use weir_node::{Node, ReadError, Reader};
 
 async fn write(node: &Node, dir: DirId, name: &str, bytes: &[u8]) {
@@ -181,7 +183,45 @@ fn renaming(from_dir: DirId, from: &str, to_dir: DirId, to: &str) -> Rename {
     Rename { from_dir, from, to_dir, to, no_replace: false, replaces_dir: None, shape: None }
 }
 
-/// The first half of each is logged by hand, as by a node that then died.
+/// Nobody looks at the directory after its renamer has died.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_nodes_rename_of_a_directory_brings_the_new_rules_by_itself() {
+    let top = tempfile::tempdir().unwrap();
+    let results = top.path().join("results");
+    let rules = format!(
+        "[[files]]\npath = 'old/*/*'\nkeep = {{ until = 'done' }}\n\
+         [[files]]\npath = 'new/*/*'\nsave_to = {results:?}"
+    );
+    let nodes = start(&cluster(&top.path().join("cluster"), 4, &rules)).await;
+    let inner = mkdir(&nodes[0], mkdir(&nodes[0], DirId::ROOT, "old").await, "inner").await;
+    write(&nodes[1], inner, "a", b"image").await;
+    let rename = ShardOp::Rename(renaming(DirId::ROOT, "old", DirId::ROOT, "new"));
+    nodes[0].call(Request::Shard(DirId::ROOT.shard(), rename)).await.unwrap();
+    nodes[0].shutdown(false).await.unwrap();
+
+    let saved = nodes[1]
+        .wait_for(inner, None, |view, _| view.get(b"a")?.file()?.current.saved.then_some(()));
+    tokio::time::timeout(Duration::from_secs(60), saved).await.expect("it was never saved");
+    assert_eq!(std::fs::read(results.join("new/inner/a")).unwrap(), b"image");
+    write(&nodes[1], DirId::ROOT, "done", b"").await;
+    assert_eq!(read(&nodes[2], "new/inner/a").await, b"image");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_walk_does_not_bring_back_a_directorys_earlier_path() {
+    let top = tempfile::tempdir().unwrap();
+    let nodes = start(&cluster(top.path(), 3, "")).await;
+    let dir = mkdir(&nodes[0], DirId::ROOT, "first").await;
+    let paths = Request::Query(Query::Paths { dir: DirId::ROOT, name: None });
+    let Ok(Outcome::Paths { version, .. }) = nodes[0].call(paths).await else { panic!() };
+    nodes[1].rename(renaming(DirId::ROOT, "first", DirId::ROOT, "second")).await.unwrap();
+    let late = ShardOp::SetPath { dir, path: "first".into(), version };
+    nodes[0].call(Request::Shard(dir.shard(), late)).await.unwrap();
+    nodes[0].sync(Topic::Dir(dir)).await;
+    assert_eq!(nodes[0].look(dir, |view| view.info().path.clone()).await, "second".into());
+}
+
+/// The first half of each is logged by hand, as by a node of an earlier release that then died.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_rename_or_rmdir_that_was_cut_short_is_finished_by_the_next_user() {
     let top = tempfile::tempdir().unwrap();
@@ -191,7 +231,7 @@ async fn a_rename_or_rmdir_that_was_cut_short_is_finished_by_the_next_user() {
     let inner = mkdir(&nodes[0], moved, "inner").await;
     let removed = mkdir(&nodes[0], DirId::ROOT, "removed").await;
     let rename = renaming(DirId::ROOT, "old", DirId::ROOT, "new");
-    log(DirId::ROOT, ShardOp::Rename(rename)).await.unwrap();
+    log(DirId::ROOT, ShardOp::FormerRename(rename)).await.unwrap();
     log(removed, ShardOp::DropDir { dir: removed }).await.unwrap();
 
     nodes[1].resolve(b"new", true).await.unwrap();

@@ -309,6 +309,9 @@ impl Leader {
                 Ok(Outcome::Located(shard.locate(*id)))
             }
             (Request::Query(Query::Fate(id)), State::Shard(shard), _) => Ok(shard.fate(*id)),
+            (Request::Query(Query::Paths { dir, name }), State::Shard(shard), _) => {
+                Ok(shard.paths(*dir, name.as_ref()))
+            }
             (Request::Query(Query::Audit(_, copies)), State::Shard(shard), Some(holder)) => {
                 shard.audit(holder, copies)
             }

@@ -9,7 +9,7 @@ use crate::consensus::Replicated;
 use crate::message::{Ask, Reply};
 use crate::roll::Remains;
 use crate::root::Root;
-use crate::shard::{Shard, UnpackedShard};
+use crate::shard::{Moves, Shard, UnpackedShard};
 use crate::{
     Answer, Config, GenId, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, ShardOp,
     Topic, encode,
@@ -48,7 +48,8 @@ pub(crate) enum State {
 enum StoredState {
     Root(Box<Root>),
     UnpackedShard(Box<UnpackedShard>),
-    Shard(Box<Shard>),
+    ShardOfFormat2(Box<Shard>),
+    Shard((Box<Shard>, Moves)),
 }
 
 impl From<StoredState> for State {
@@ -56,7 +57,11 @@ impl From<StoredState> for State {
         match stored {
             StoredState::Root(root) => Self::Root(root),
             StoredState::UnpackedShard(shard) => Self::Shard(Box::new((*shard).into())),
-            StoredState::Shard(shard) => Self::Shard(shard),
+            StoredState::ShardOfFormat2(shard) => Self::Shard(shard),
+            StoredState::Shard((mut shard, moves)) => {
+                shard.moves = moves;
+                Self::Shard(shard)
+            }
         }
     }
 }
@@ -65,7 +70,9 @@ impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match self {
             Self::Root(root) => to.serialize_newtype_variant("StoredState", 0, "Root", root),
-            Self::Shard(shard) => to.serialize_newtype_variant("StoredState", 2, "Shard", shard),
+            Self::Shard(shard) => {
+                to.serialize_newtype_variant("StoredState", 3, "Shard", &(shard, &shard.moves))
+            }
         }
     }
 }
@@ -164,7 +171,10 @@ impl Machine {
             request,
             Request::Shard(
                 _,
-                ShardOp::Upkeep(_) | ShardOp::MarkRead { .. } | ShardOp::SetPath { .. }
+                ShardOp::Upkeep(_)
+                    | ShardOp::MarkRead { .. }
+                    | ShardOp::SetPath { .. }
+                    | ShardOp::FormerSetPath { .. }
             )
         );
         let first_change = self.output.changes.len();

@@ -12,7 +12,8 @@ use crate::change::Change;
 use crate::outbox::Outbox;
 use crate::view::Views;
 use crate::{
-    DirId, Entry, Following, GenId, Progress, Request, ShardOp, State, StepState, TICK, Upkeep,
+    DirId, Effect, Entry, Following, GenId, Progress, Request, ShardOp, State, StepState, TICK,
+    Upkeep,
 };
 
 /// The least rest between two looks for work, and the rest for each thing looked at. So the looks
@@ -34,6 +35,8 @@ pub(crate) struct Duties {
     freeing: BTreeSet<GenId>,
     firing: BTreeSet<DirId>,
     tidied_at: Duration,
+    /// The latest rename of a directory that was half done at the last tick.
+    last_move: u64,
 }
 
 struct Size {
@@ -93,8 +96,13 @@ impl Duties {
         crate::view::contents(&dir.info, &dir.entries, sizes)
     }
 
-    pub fn tick(&mut self, shard: &Shard, out: &Outbox) {
+    pub fn tick(&mut self, shard: &Shard, out: &mut Outbox) {
         self.is_stale = true;
+        let moves = &shard.moves.open;
+        for ((dir, name), _) in moves.iter().filter(|&(_, &version)| version <= self.last_move) {
+            out.emit(Effect::FinishMove { dir: *dir, name: name.clone() });
+        }
+        self.last_move = moves.values().copied().max().unwrap_or(0);
         if out.every(TICK * 10, &mut self.tidied_at) {
             // The sizes of files that went unfinished are swept up once they are the greater part.
             let counts = shard.index.counts();

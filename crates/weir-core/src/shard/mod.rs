@@ -4,6 +4,7 @@ mod duties;
 mod fate;
 mod format_1;
 mod index;
+mod moves;
 mod names;
 mod places;
 mod repairs;
@@ -18,6 +19,8 @@ use weir_rules::{DirCommit, Keep};
 pub(crate) use self::duties::Duties;
 pub(crate) use self::format_1::UnpackedShard;
 use self::index::{Index, Judged};
+pub(crate) use self::moves::Moves;
+pub use self::moves::finish_move;
 use self::places::Places;
 use crate::change::{Change, most_single_changes};
 use crate::group::Output;
@@ -45,6 +48,9 @@ pub(crate) struct Shard {
     /// Oldest first. A view that falls behind skips to the latest entry, so a reader's node can miss
     /// the commit of a file that it has open.
     departed: VecDeque<(GenId, Sum, Vec<Incarnation>)>,
+    /// A snapshot holds this beside the rest, which is as in log format 2.
+    #[serde(skip)]
+    pub moves: Moves,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -82,6 +88,7 @@ impl Shard {
             rules: Rules::default(),
             dropped_at: 0,
             reformed_ns: None,
+            moves: Moves::default(),
             content_bytes: 0,
             places: Places::default(),
             index: Index::default(),
@@ -145,8 +152,14 @@ impl Shard {
                 return self.link(dir, name, meta, Kind::Symlink(target), output);
             }
             ShardOp::Create(create) => return self.create(member?, create, output),
-            ShardOp::Rename(rename) | ShardOp::FormerRename(rename) => {
-                return self.rename(member?, rename, output);
+            ShardOp::FormerRename(rename) => return self.rename(member?, rename, output),
+            ShardOp::Rename(rename) => {
+                let place = (rename.to_dir, rename.to.clone());
+                let renamed = self.rename(member?, rename, output)?;
+                if let Outcome::Entry(Entry { kind: Kind::Dir(_), .. }) = renamed {
+                    self.moves.open.insert(place, output.version);
+                }
+                return Ok(renamed);
             }
             ShardOp::SetMeta { dir, name, change } => {
                 return self.set_meta(dir, name, change, output);
@@ -158,7 +171,9 @@ impl Shard {
                 self.unlink(dir, name, Some(child), output)?
             }
             ShardOp::Unlink { dir, name } => self.unlink(dir, name, None, output)?,
-            ShardOp::SetPath { dir, path } => self.set_path(dir, path, output)?,
+            ShardOp::FormerSetPath { dir, path } => self.set_path(dir, path, output)?,
+            ShardOp::SetPath { dir, path, version } => self.give_path(dir, path, version, output),
+            ShardOp::EndMove { dir, name, version } => self.end_move((dir, name), version),
             ShardOp::Expect { dir, files } => self.expect(dir, files)?,
             ShardOp::Commit { generation, sum, second, mtime_ns } => {
                 self.commit(generation, sum, [member?, second], mtime_ns, output)?;
@@ -408,8 +423,10 @@ impl Shard {
         let paths = |ids: &std::collections::BTreeSet<GenId>| {
             ids.iter().take(NAMED_IN_STATS).filter_map(|&id| self.path_of(id)).collect()
         };
+        let mut files = self.index.counts();
+        files.unsaved += self.moves.open.len() as u64;
         ShardStats {
-            files: self.index.counts(),
+            files,
             lost_paths: paths(&self.index.lost),
             failed_paths: paths(&self.index.failed),
             filling: (self.dirs.values().map(|dir| &dir.info))

@@ -36,6 +36,7 @@ impl Shard {
         if let Some(dropped) = self.dirs.remove(&dir) {
             self.content_bytes -= dropped.content_bytes();
             self.index.unfired.remove(&dir);
+            self.moves.placed_at.remove(&dir);
             self.dropped_at = output.version;
             output.changes.push((Topic::Dir(dir), Change::Info(DirInfo::default())));
         }

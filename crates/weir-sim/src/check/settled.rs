@@ -43,6 +43,7 @@ impl World {
         let mut listed = BTreeSet::new();
         for listing in tree.values() {
             self.check_rules(pids[0], listing, tree)?;
+            self.check_paths(listing, tree)?;
             for generation in listing.entries.values().flat_map(Entry::generations) {
                 self.check_holders(generation, pids)?;
                 listed.extend(generation.holders.iter().map(|it| (generation.id, it.node())));
@@ -72,6 +73,19 @@ impl World {
         let listings: Vec<_> =
             dirs.iter().map(|&&dir| Ok((dir, self.listing(pid, dir)?))).collect();
         listings.into_iter().collect()
+    }
+
+    /// Every rename of a directory has been carried through, even if its node died.
+    fn check_paths(&self, listing: &Listing, tree: &Tree) -> Unsettled {
+        for (name, entry) in listing.entries.iter().filter(|_| !self.ledger.may_forget) {
+            if let Kind::Dir(child) = entry.kind
+                && let Some(Listing { info, .. }) = tree.get(&child).filter(|it| it.info.exists)
+            {
+                let path = listing.info.path.join(name);
+                require(info.path == path, || format!("{path} is judged as {}", info.path))?;
+            }
+        }
+        Ok(())
     }
 
     fn check_holders(&self, generation: &Generation, pids: &[Pid]) -> Unsettled {

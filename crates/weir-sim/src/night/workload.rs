@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use weir_core::{
     Answer, DirId, Entry, Fate, GenId, Kind, Meta, MetaChange, Name, Over, Query, Refusal, Rename,
-    Request, RootOp, ShardOp, State, Sum, Topic,
+    Request, RootOp, ShardOp, State, Sum, Topic, finish_move,
 };
 
 use crate::check::PIPELINE;
@@ -218,8 +218,7 @@ impl Server {
         self.sim.sleep_up_to(ms(500)).await;
         let (old_name, name) = (name, self.own_name());
         self.rename(top, old_name, top, name.clone()).await.ok();
-        let path = Name::from("own").join(&name);
-        self.alter(dir.shard(), ShardOp::SetPath { dir, path }).await.ok();
+        finish_move(top, name.clone(), |request| self.call(request)).await.ok();
         let renamed = self.rename(dir, first.clone(), top, last.clone()).await;
         self.write(id).await?;
         renamed?;
@@ -237,6 +236,11 @@ impl Server {
         self.alter(top.shard(), ShardOp::Unlink { dir: top, name: last }).await?;
         self.alter(dir.shard(), ShardOp::DropDir { dir }).await?;
         self.alter(top.shard(), ShardOp::UnlinkDir { dir: top, name, child: dir }).await.map(drop)
+    }
+
+    pub async fn adopt_move(&self, dir: DirId, name: Name) {
+        finish_move(dir, name.clone(), |request| self.call(request)).await.ok();
+        self.sim.world().process_mut(self.pid).map(|own| own.adopted_moves.remove(&(dir, name)));
     }
 
     async fn run_task(&self) -> Tried {

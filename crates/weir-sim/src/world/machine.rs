@@ -6,8 +6,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use weir_core::{
-    Answer, Config, Core, Fate, GenId, Host, Incarnation, NodeId, Now, Progress, Recovered,
-    RequestId, Sum,
+    Answer, Config, Core, DirId, Fate, GenId, Host, Incarnation, Name, NodeId, Now, Progress,
+    Recovered, RequestId, Sum,
 };
 
 use super::program::ProgramId;
@@ -49,6 +49,7 @@ pub struct Process {
     pub answers: FxHashMap<RequestId, Option<Answer>>,
     pub fates: BTreeMap<GenId, Option<Fate>>,
     pub growing: BTreeMap<GenId, Progress>,
+    pub adopted_moves: BTreeSet<(DirId, Name)>,
     pub sights: Sights,
     /// The nodes that it has a connection with.
     pub(super) peers: BTreeSet<NodeId>,
@@ -171,6 +172,7 @@ impl World {
             answers: FxHashMap::default(),
             fates: BTreeMap::new(),
             growing: BTreeMap::new(),
+            adopted_moves: BTreeSet::new(),
             sights: Sights::default(),
             peers: BTreeSet::new(),
             backlog: None,

@@ -1,0 +1,79 @@
+//! The second half of a directory's rename: giving it, and all below it, their new paths.
+//!
+//! Those may be in any shard. The rename's entry therefore leaves a mark, which stays until somebody
+//! has walked the subtree: the renamer, or else the shard's leader. Walks may overlap in any order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::Shard;
+use crate::group::Output;
+use crate::{Answer, DirId, Entry, Kind, Name, Outcome, Query, Refusal, Request, ShardOp};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Moves {
+    /// The new name of each directory that is yet to be walked, and the version of its rename.
+    pub(super) open: BTreeMap<(DirId, Name), u64>,
+    /// For each directory that has moved, its parent's version when its path was read there. No rename
+    /// leaves a shard, so one clock orders these.
+    pub(super) placed_at: BTreeMap<DirId, u64>,
+}
+
+impl Shard {
+    /// The paths that the directories in `dir` should have, or only the one called `name`.
+    pub fn paths(&self, dir: DirId, name: Option<&Name>) -> Outcome {
+        let mut children = Vec::new();
+        if let Ok(parent) = self.dir(dir) {
+            let child = |(name, entry): (Name, Entry)| match entry.kind {
+                Kind::Dir(child) => Some((child, parent.info.path.join(&name))),
+                Kind::File(_) | Kind::Symlink(_) => None,
+            };
+            match name {
+                Some(name) => children
+                    .extend(parent.entries.get(name).and_then(|it| child((name.clone(), it)))),
+                None => children.extend(parent.entries.iter().filter_map(child)),
+            }
+        }
+        Outcome::Paths { version: self.version(dir), children }
+    }
+
+    /// A directory that has been removed meanwhile needs no path.
+    pub(super) fn give_path(&mut self, dir: DirId, path: Name, version: u64, output: &mut Output) {
+        let is_news = self.moves.placed_at.get(&dir).is_none_or(|&last| last < version);
+        if is_news && self.set_path(dir, path, output).is_ok() {
+            self.moves.placed_at.insert(dir, version);
+        }
+    }
+
+    pub(super) fn end_move(&mut self, place: (DirId, Name), version: u64) {
+        if self.moves.open.get(&place).is_some_and(|&renamed_at| renamed_at <= version) {
+            self.moves.open.remove(&place);
+        }
+    }
+}
+
+/// Walks the directory called `name` in `dir`, with `call` to make requests. Returns the directories
+/// that it met.
+pub async fn finish_move<F: Future<Output = Answer>>(
+    dir: DirId,
+    name: Name,
+    call: impl Fn(Request) -> F,
+) -> Result<BTreeSet<DirId>, Refusal> {
+    let (mut pending, mut met) = (vec![(dir, Some(name.clone()))], BTreeSet::new());
+    let mut began_at = None;
+    while let Some((dir, name)) = pending.pop() {
+        let Outcome::Paths { version, children } =
+            call(Request::Query(Query::Paths { dir, name })).await?
+        else {
+            return Err(Refusal::Invalid("the catalog gave no paths".into()));
+        };
+        began_at.get_or_insert(version);
+        for (dir, path) in children {
+            call(Request::Shard(dir.shard(), ShardOp::SetPath { dir, path, version })).await?;
+            pending.extend(met.insert(dir).then_some((dir, None)));
+        }
+    }
+    let end = ShardOp::EndMove { dir, name, version: began_at.unwrap_or_default() };
+    call(Request::Shard(dir.shard(), end)).await.map(|_| met)
+}
