@@ -141,6 +141,37 @@ pub enum ShardOp {
         name: Name,
         version: u64,
     },
+    /// Refused with [`Refusal::Busy`] while another node has any of `span`. `id` is random.
+    Lock {
+        id: u64,
+        span: LockSpan,
+    },
+    Unlock {
+        inode: u64,
+        id: u64,
+    },
+}
+
+/// What a lock covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockSpan {
+    pub inode: u64,
+    /// `flock` and `fcntl` locks ignore each other.
+    pub is_flock: bool,
+    pub first: u64,
+    pub last: u64,
+}
+
+impl LockSpan {
+    /// The shard that made the inode.
+    pub fn shard(&self) -> ShardId {
+        ShardId(self.inode as u16)
+    }
+
+    /// For two spans of one inode.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.is_flock == other.is_flock && self.first <= other.last && other.first <= self.last
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

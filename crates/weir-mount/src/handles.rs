@@ -45,6 +45,7 @@ impl<T> Table<T> {
 pub(crate) struct Handle {
     pub file: Arc<OpenFile>,
     pub opener: Arc<Process>,
+    pub may_write: bool,
     /// Set once it is one of a growing file's writing descriptors.
     pub pen: OnceLock<Pen>,
 }

@@ -2,14 +2,17 @@
 //!
 //! The kernel would keep them for each node id, and one file has several.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio_util::task::AbortOnDropHandle;
+use weir_core::LockSpan;
+use weir_node::NodeLock;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Lock {
-    /// `flock` and `fcntl` locks ignore each other.
     pub is_flock: bool,
     pub owner: u64,
     pub handle: u64,
@@ -20,9 +23,26 @@ pub(crate) struct Lock {
     pub exclusive: Option<bool>,
 }
 
+/// Keeps other nodes out while any part of an exclusive lock is left.
+pub(crate) struct Claim {
+    pub _taken: NodeLock,
+    /// Fails the task if the lock is lost.
+    pub _watch: AbortOnDropHandle<()>,
+}
+
+type Held = (Lock, Option<Arc<Claim>>);
+
 impl Lock {
+    pub fn span(&self, inode: u64) -> LockSpan {
+        LockSpan { inode, is_flock: self.is_flock, first: self.first, last: self.last }
+    }
+
     fn overlaps(&self, other: &Self) -> bool {
-        self.is_flock == other.is_flock && self.first <= other.last && other.first <= self.last
+        self.span(0).overlaps(&other.span(0))
+    }
+
+    fn is_like(&self, other: &Self) -> bool {
+        (self.owner, self.is_flock) == (other.owner, other.is_flock)
     }
 
     fn blocks(&self, wanted: &Self) -> bool {
@@ -33,7 +53,7 @@ impl Lock {
 
 #[derive(Default)]
 pub(crate) struct Locks {
-    held: Mutex<Vec<Lock>>,
+    held: Mutex<Vec<Held>>,
     changed: Notify,
     /// A descriptor has been closed while locks were held. If it was its handle's last, their
     /// RELEASE is on its way.
@@ -42,38 +62,51 @@ pub(crate) struct Locks {
 
 impl Locks {
     pub fn conflict(&self, wanted: &Lock) -> Option<Lock> {
-        self.held.lock().iter().find(|held| held.blocks(wanted)).copied()
+        self.held.lock().iter().map(|held| held.0).find(|held| held.blocks(wanted))
     }
 
-    pub fn try_set(&self, wanted: Lock) -> bool {
+    /// The locks of `lock`'s kind that its owner has.
+    pub fn owned_like(&self, lock: &Lock) -> Vec<Held> {
+        self.held.lock().iter().filter(|held| held.0.is_like(lock)).cloned().collect()
+    }
+
+    /// Takes back `lock`, given what [`Locks::owned_like`] said before it was set.
+    pub fn restore(&self, lock: &Lock, before: Vec<Held>) {
         let mut held = self.held.lock();
-        if held.iter().any(|held| held.blocks(&wanted)) {
+        held.retain(|held| !held.0.is_like(lock));
+        held.extend(before);
+        self.changed.notify_waiters();
+    }
+
+    fn try_set(&self, wanted: Lock, claim: &Option<Arc<Claim>>) -> bool {
+        let mut held = self.held.lock();
+        if held.iter().any(|held| held.0.blocks(&wanted)) {
             return false;
         }
-        let replaced = |held: &mut Lock| held.owner == wanted.owner && held.overlaps(&wanted);
-        for old in held.extract_if(.., replaced).collect::<Vec<_>>() {
+        let replaced = |(held, _): &mut Held| held.is_like(&wanted) && held.overlaps(&wanted);
+        for (old, claim) in held.extract_if(.., replaced).collect::<Vec<_>>() {
             if old.first < wanted.first {
-                held.push(Lock { last: wanted.first - 1, ..old });
+                held.push((Lock { last: wanted.first - 1, ..old }, claim.clone()));
             }
             if old.last > wanted.last {
-                held.push(Lock { first: wanted.last + 1, ..old });
+                held.push((Lock { first: wanted.last + 1, ..old }, claim));
             }
         }
-        held.extend(wanted.exclusive.map(|_| wanted));
+        held.extend(wanted.exclusive.map(|_| (wanted, claim.clone())));
         self.changed.notify_waiters();
         true
     }
 
     /// As [`Locks::try_set`], once any `close` that came before has taken effect.
-    pub async fn set_if_free(&self, wanted: Lock) -> bool {
+    pub async fn set_if_free(&self, wanted: Lock, claim: Option<Arc<Claim>>) -> bool {
         let may_be_leaving = self.may_be_leaving.load(Relaxed);
-        if self.try_set(wanted) {
+        if self.try_set(wanted, &claim) {
             return true;
         }
         if may_be_leaving {
             crate::os::takers::caught_up().await;
         }
-        self.try_set(wanted)
+        self.try_set(wanted, &claim)
     }
 
     /// A process has closed a descriptor, which ends its `fcntl` locks.
@@ -83,14 +116,14 @@ impl Locks {
         self.may_be_leaving.store(!held.is_empty(), Relaxed);
     }
 
-    pub async fn set(&self, wanted: Lock) {
+    pub async fn set(&self, wanted: Lock, claim: Option<Arc<Claim>>) {
         if wanted.is_flock && self.conflict(&wanted).is_some() {
             // As in Linux. Two holders that both upgrade would otherwise wait for each other.
-            self.try_set(Lock { exclusive: None, ..wanted });
+            self.try_set(Lock { exclusive: None, ..wanted }, &None);
         }
         loop {
             let changed = self.changed.notified();
-            if self.try_set(wanted) {
+            if self.try_set(wanted, &claim) {
                 return;
             }
             changed.await;
@@ -98,7 +131,7 @@ impl Locks {
     }
 
     pub fn release(&self, released: impl Fn(&Lock) -> bool) {
-        if self.held.lock().extract_if(.., |lock| released(lock)).count() > 0 {
+        if self.held.lock().extract_if(.., |held| released(&held.0)).count() > 0 {
             self.changed.notify_waiters();
         }
     }
@@ -115,19 +148,19 @@ mod tests {
     #[test]
     fn unlocking_the_middle_keeps_both_ends() {
         let locks = Locks::default();
-        assert!(locks.try_set(lock(1, 0, 99, Some(true))));
-        assert!(locks.try_set(lock(1, 40, 59, None)));
-        assert!(!locks.try_set(lock(2, 39, 59, Some(false))));
-        assert!(!locks.try_set(lock(2, 40, 60, Some(false))));
-        assert!(locks.try_set(lock(2, 40, 59, Some(true))));
+        assert!(locks.try_set(lock(1, 0, 99, Some(true)), &None));
+        assert!(locks.try_set(lock(1, 40, 59, None), &None));
+        assert!(!locks.try_set(lock(2, 39, 59, Some(false)), &None));
+        assert!(!locks.try_set(lock(2, 40, 60, Some(false)), &None));
+        assert!(locks.try_set(lock(2, 40, 59, Some(true)), &None));
     }
 
     #[test]
     fn shared_locks_and_the_two_kinds_do_not_clash() {
         let locks = Locks::default();
-        assert!(locks.try_set(lock(1, 0, 9, Some(false))));
-        assert!(locks.try_set(lock(2, 0, 9, Some(false))));
-        assert!(!locks.try_set(lock(2, 0, 9, Some(true))));
-        assert!(locks.try_set(Lock { is_flock: true, ..lock(3, 0, u64::MAX, Some(true)) }));
+        assert!(locks.try_set(lock(1, 0, 9, Some(false)), &None));
+        assert!(locks.try_set(lock(2, 0, 9, Some(false)), &None));
+        assert!(!locks.try_set(lock(2, 0, 9, Some(true)), &None));
+        assert!(locks.try_set(Lock { is_flock: true, ..lock(3, 0, u64::MAX, Some(true)) }, &None));
     }
 }

@@ -144,6 +144,12 @@ impl Work {
         self.remember(&self.synced, dir);
     }
 
+    /// Its next look at any directory is a first one again.
+    pub fn forget_synced(&self) {
+        self.synced.lock().clear();
+        self.checked.lock().clear();
+    }
+
     pub fn has_checked(&self, dir: DirId) -> bool {
         self.checked.lock().contains(&dir)
     }

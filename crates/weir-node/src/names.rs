@@ -4,11 +4,18 @@
 //! rename that a dying node leaves half done is finished by the shard's leader, and anything else by
 //! whoever next uses the directory.
 
+use std::time::Duration;
+
 use weir_core::{
-    DirId, Entry, Kind, Meta, Name, Outcome, Refusal, Rename, Request, ShardOp, Topic, finish_move,
+    DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, Request, ShardOp, Topic,
+    finish_move,
 };
 
 use crate::Node;
+
+/// Held while a directory changes its parent. Two nodes that each moved one below the other's would
+/// cut both off from the top, and no one shard need see that. No file has this inode.
+const MOVING_DIRECTORIES: LockSpan = LockSpan { inode: 0, is_flock: true, first: 0, last: 0 };
 
 impl Node {
     pub async fn mkdir(&self, parent: DirId, name: Name, meta: Meta) -> Result<Entry, Refusal> {
@@ -86,11 +93,11 @@ impl Node {
         }
         let node = self.clone();
         self.to_the_end(async move {
-            let path = node.path_of(rename.to_dir, &rename.to).await;
+            let mut turn = None;
             if let Ok(moved) = node.subdir(rename.from_dir, &rename.from).await {
-                let old_path = node.path_of(rename.from_dir, &rename.from).await;
-                if path.starts_with(&old_path.join(b"")) {
-                    return Err(Refusal::Invalid("a directory cannot move into itself".into()));
+                if ![rename.from_dir, DirId::ROOT].contains(&rename.to_dir) {
+                    turn = node.lock(MOVING_DIRECTORIES, Duration::MAX).await;
+                    node.check_outside(rename.to_dir, moved).await?;
                 }
                 if let Ok(replaced) = node.subdir(rename.to_dir, &rename.to).await
                     && replaced != moved
@@ -102,12 +109,29 @@ impl Node {
             }
             let (dir, name) = (rename.to_dir, rename.to.clone());
             let entry = entry_of(node.alter(dir, ShardOp::Rename(rename)).await?)?;
+            drop(turn);
             if let Kind::Dir(_) = entry.kind {
                 node.set_paths(dir, name).await?;
             }
             Ok(entry)
         })
         .await
+    }
+
+    /// Refuses unless the way from the top to `dir` avoids `moved`.
+    async fn check_outside(&self, dir: DirId, moved: DirId) -> Result<(), Refusal> {
+        self.sync(Topic::Dir(dir)).await;
+        let path = self.look(dir, |view| view.info().exists.then(|| view.info().path.clone()));
+        let mut reached = DirId::ROOT;
+        for name in path.await.ok_or(Refusal::NotFound)?.split_inclusive(|&byte| byte == b'/') {
+            self.sync(Topic::Dir(reached)).await;
+            let name = name.strip_suffix(b"/").unwrap_or(name);
+            reached = self.subdir(reached, name).await.map_err(|_| Refusal::Changed)?;
+            if reached == moved {
+                return Err(Refusal::Invalid("a directory cannot move into itself".into()));
+            }
+        }
+        if reached == dir { Ok(()) } else { Err(Refusal::Changed) }
     }
 
     /// Tells a moved directory, and all below it, their new paths. This node's views then show them.
@@ -153,7 +177,7 @@ impl Node {
         self.call(Request::Shard(dir.shard(), op)).await
     }
 
-    async fn to_the_end<T: Send + 'static>(
+    pub(crate) async fn to_the_end<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T, Refusal>> + Send + 'static,
     ) -> Result<T, Refusal> {

@@ -171,6 +171,12 @@ impl Node {
         self.0.shell.retirements.subscribe()
     }
 
+    /// Returns once this node's `incarnation` is over.
+    pub async fn retired(&self, incarnation: Incarnation) {
+        let mut retirements = self.retirements();
+        while self.incarnation() == Some(incarnation) && retirements.changed().await.is_ok() {}
+    }
+
     /// Marked when the roster changes, and when this node starts or stops serving.
     pub fn roster_changes(&self) -> watch::Receiver<()> {
         self.0.shell.roster_changes.subscribe()

@@ -255,3 +255,32 @@ async fn two_directories_are_never_moved_into_each_other() {
         assert!(one.is_ok() != other.is_ok(), "{one:?}, {other:?}");
     }
 }
+
+/// Each moved directory's target is in its parent's shard, and the way down to that leaves the shard.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_directories_are_never_moved_below_each_other_across_shards() {
+    let top = tempfile::tempdir().unwrap();
+    let nodes = start(&cluster(top.path(), 3, "[[files]]\npath = '*/*/*'")).await;
+    let mut number = 0;
+    let mut child = async |parent, is_home: bool| loop {
+        number += 1;
+        let dir = mkdir(&nodes[0], parent, &number.to_string()).await;
+        if (dir.shard() == DirId::ROOT.shard()) == is_home {
+            break (dir, number.to_string());
+        }
+    };
+    for _ in 0..10 {
+        let ((a, a_name), (b, b_name)) =
+            (child(DirId::ROOT, false).await, child(DirId::ROOT, false).await);
+        let (below_a, below_b) = (child(a, true).await.0, child(b, true).await.0);
+        for (node, dir) in [(&nodes[1], below_b), (&nodes[2], below_a)] {
+            node.sync(Topic::Dir(DirId::ROOT)).await;
+            node.sync(Topic::Dir(dir)).await;
+        }
+        let (one, other) = tokio::join!(
+            nodes[1].rename(renaming(DirId::ROOT, &a_name, below_b, "x")),
+            nodes[2].rename(renaming(DirId::ROOT, &b_name, below_a, "x")),
+        );
+        assert!(one.is_ok() != other.is_ok(), "{one:?}, {other:?}");
+    }
+}

@@ -9,7 +9,7 @@ use crate::consensus::Replicated;
 use crate::message::{Ask, Reply};
 use crate::roll::Remains;
 use crate::root::Root;
-use crate::shard::{Moves, Shard, UnpackedShard};
+use crate::shard::{Locks, Moves, Shard, UnpackedShard};
 use crate::{
     Answer, Config, GenId, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, ShardOp,
     Topic, encode,
@@ -49,7 +49,7 @@ enum StoredState {
     Root(Box<Root>),
     UnpackedShard(Box<UnpackedShard>),
     ShardOfFormat2(Box<Shard>),
-    Shard((Box<Shard>, Moves)),
+    Shard((Box<Shard>, Moves, Locks)),
 }
 
 impl From<StoredState> for State {
@@ -58,8 +58,8 @@ impl From<StoredState> for State {
             StoredState::Root(root) => Self::Root(root),
             StoredState::UnpackedShard(shard) => Self::Shard(Box::new((*shard).into())),
             StoredState::ShardOfFormat2(shard) => Self::Shard(shard),
-            StoredState::Shard((mut shard, moves)) => {
-                shard.moves = moves;
+            StoredState::Shard((mut shard, moves, locks)) => {
+                (shard.moves, shard.locks) = (moves, locks);
                 Self::Shard(shard)
             }
         }
@@ -70,9 +70,12 @@ impl Serialize for State {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match self {
             Self::Root(root) => to.serialize_newtype_variant("StoredState", 0, "Root", root),
-            Self::Shard(shard) => {
-                to.serialize_newtype_variant("StoredState", 3, "Shard", &(shard, &shard.moves))
-            }
+            Self::Shard(shard) => to.serialize_newtype_variant(
+                "StoredState",
+                3,
+                "Shard",
+                &(shard, &shard.moves, &shard.locks),
+            ),
         }
     }
 }
@@ -242,7 +245,7 @@ impl Replicated for Machine {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Create, DirId, Meta, Outcome, Over, Shape, ShardId, Sum};
+    use crate::{Create, DirId, LockSpan, Meta, Outcome, Over, Rename, Shape, ShardId, Sum};
 
     const GROUP: GroupId = GroupId::Shard(ShardId(0));
     const HOME: Incarnation = Incarnation::new(NodeId(0), 2);
@@ -289,6 +292,31 @@ mod tests {
         assert_eq!(new.fate(generation(1)), departed);
         assert!(new.locate(generation(2)).is_some());
         assert_eq!(new.snapshot_bytes(), old.snapshot_bytes());
+    }
+
+    #[test]
+    fn a_snapshot_keeps_locks_and_half_done_renames() {
+        let (mut machine, mut restored) = (Machine::new(GROUP), Machine::new(GROUP));
+        let span = LockSpan { inode: 1 << 16, is_flock: true, first: 0, last: 0 };
+        let (dir, child) = (DirId::ROOT, DirId { serial: 1 << 16, ..DirId::ROOT });
+        let link = ShardOp::LinkDir { dir, name: "a".into(), meta: Meta::default(), child };
+        let rename = ShardOp::Rename(Rename {
+            from_dir: dir,
+            from: "a".into(),
+            to_dir: dir,
+            to: "b".into(),
+            no_replace: false,
+            replaces_dir: None,
+            shape: None,
+        });
+        for (id, op) in (0..).zip([ShardOp::Lock { id: 1, span }, link, rename]) {
+            ask(&mut machine, id, op, false).unwrap();
+        }
+        restored.restore(&machine.snapshot()).unwrap();
+        let lock = Request::Shard(ShardId(0), ShardOp::Lock { id: 2, span });
+        assert_eq!(restored.run(Some(SECOND), lock), Err(Refusal::Busy { home: HOME }));
+        let State::Shard(shard) = &restored.state else { panic!("not a shard") };
+        assert_eq!(shard.stats(true).files.unsaved, 1);
     }
 
     #[test]

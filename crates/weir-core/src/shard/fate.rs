@@ -151,8 +151,12 @@ impl Shard {
         Ok(())
     }
 
-    /// Fails the growing files of retired incarnations, and strikes those from all holders.
+    /// Fails the growing files of retired incarnations, frees their locks, and strikes them from all
+    /// holders.
     fn retire(&mut self, output: &mut Output) {
+        let mut locks = std::mem::take(&mut self.locks);
+        locks.retire(|holder| self.is_retired(holder));
+        self.locks = locks;
         self.edit_all(output, |shard, old| {
             let is_orphan = old.state == State::Growing && shard.is_retired(old.id.home);
             let is_hit = is_orphan || old.holders.iter().any(|&holder| shard.is_retired(holder));

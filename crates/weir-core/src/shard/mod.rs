@@ -4,6 +4,7 @@ mod duties;
 mod fate;
 mod format_1;
 mod index;
+mod locks;
 mod moves;
 mod names;
 mod places;
@@ -19,6 +20,7 @@ use weir_rules::{DirCommit, Keep};
 pub(crate) use self::duties::Duties;
 pub(crate) use self::format_1::UnpackedShard;
 use self::index::{Index, Judged};
+pub(crate) use self::locks::Locks;
 pub(crate) use self::moves::Moves;
 pub use self::moves::finish_move;
 use self::places::Places;
@@ -48,9 +50,11 @@ pub(crate) struct Shard {
     /// Oldest first. A view that falls behind skips to the latest entry, so a reader's node can miss
     /// the commit of a file that it has open.
     departed: VecDeque<(GenId, Sum, Vec<Incarnation>)>,
-    /// A snapshot holds this beside the rest, which is as in log format 2.
+    /// A snapshot holds these two beside the rest, which is as in log format 2.
     #[serde(skip)]
     pub moves: Moves,
+    #[serde(skip)]
+    pub locks: Locks,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -89,6 +93,7 @@ impl Shard {
             dropped_at: 0,
             reformed_ns: None,
             moves: Moves::default(),
+            locks: Locks::default(),
             content_bytes: 0,
             places: Places::default(),
             index: Index::default(),
@@ -174,6 +179,8 @@ impl Shard {
             ShardOp::FormerSetPath { dir, path } => self.set_path(dir, path, output)?,
             ShardOp::SetPath { dir, path, version } => self.give_path(dir, path, version, output),
             ShardOp::EndMove { dir, name, version } => self.end_move((dir, name), version),
+            ShardOp::Lock { id, span } => self.locks.take(member?, id, span)?,
+            ShardOp::Unlock { inode, id } => self.locks.release(inode, id),
             ShardOp::Expect { dir, files } => self.expect(dir, files)?,
             ShardOp::Commit { generation, sum, second, mtime_ns } => {
                 self.commit(generation, sum, [member?, second], mtime_ns, output)?;

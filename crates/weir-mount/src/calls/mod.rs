@@ -6,6 +6,7 @@ mod crowding;
 mod following;
 mod habits;
 mod listing;
+mod locking;
 mod lookup;
 mod names;
 mod open;

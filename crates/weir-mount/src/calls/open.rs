@@ -163,13 +163,18 @@ impl Call {
             draft.release(&hold.pen(self.process()));
         }
         let file = node.attach(&self.fs, node_id, &hold.draft().link, Content::Draft(draft));
-        let handle = self.new_handle(file, Some(hold).filter(|_| access.may_write()));
+        let handle = self.new_handle(file, Some(hold).filter(|_| access.may_write()), access);
         Ok(Opened { handle, direct: true, keep_cache: false })
     }
 
-    pub fn new_handle(&self, file: Arc<OpenFile>, writes: Option<&Hold>) -> u64 {
+    pub fn new_handle(&self, file: Arc<OpenFile>, writes: Option<&Hold>, access: Access) -> u64 {
         let opener = self.process().clone();
         let pen = writes.map_or_else(OnceLock::new, |hold| hold.pen(&opener).into());
-        self.fs.handles.insert(Arc::new(Handle { file, opener, pen }))
+        self.fs.handles.insert(Arc::new(Handle {
+            file,
+            opener,
+            pen,
+            may_write: access.may_write(),
+        }))
     }
 }

@@ -122,7 +122,7 @@ impl Opening<'_> {
         let reader = Reader { is_direct: direct, ..reader };
         let file =
             node.attach(&self.call.fs, self.node_id, link, Content::Reader(Arc::new(reader)));
-        Opened { handle: self.call.new_handle(file, None), direct, keep_cache }
+        Opened { handle: self.call.new_handle(file, None, self.access), direct, keep_cache }
     }
 
     fn is_listed(&self, rule: Option<&FileRule>) -> bool {
@@ -159,7 +159,7 @@ impl Opening<'_> {
     }
 
     /// `None` means "wait for the commit".
-    fn plan(
+    pub fn plan(
         &self,
         entry: &Entry,
         current: &Generation,
@@ -289,7 +289,7 @@ impl Opening<'_> {
         if !Arc::ptr_eq(&file.link, link) && hold.is_some() {
             return Err(Why::Gone.at(&place.path));
         }
-        let handle = call.new_handle(file, hold.as_ref());
+        let handle = call.new_handle(file, hold.as_ref(), self.access);
         Ok(Some(Opened { handle, direct: true, keep_cache }))
     }
 
@@ -321,7 +321,7 @@ impl Opening<'_> {
     }
 
     /// Opens a generation so that it stays readable. `None` if it was replaced before that.
-    async fn fetch(
+    pub async fn fetch(
         &mut self,
         place: &Place,
         generation: &Generation,
@@ -352,7 +352,7 @@ impl Opening<'_> {
         Ok(Some(reading))
     }
 
-    fn reader(
+    pub fn reader(
         &self,
         reading: weir_node::Reader,
         (shape, size): (Shape, Option<u64>),

@@ -82,7 +82,7 @@ impl Opening<'_> {
             Content::Draft(draft) if self.access.may_write() => draft.hold(),
             _ => None,
         };
-        let handle = self.call.new_handle(file, hold.as_ref());
+        let handle = self.call.new_handle(file, hold.as_ref(), self.access);
         Some(Opened { handle, direct: true, keep_cache: true })
     }
 

@@ -122,7 +122,8 @@ impl Call {
         }
         self.permit(node.link.last_entry().meta.mode, 0o2)?;
         let file = OpenFile::new(node.link.clone(), node_id, Content::Unreadable(Why::Gone));
-        let handle = Handle { file, opener: self.process().clone(), pen: OnceLock::new() };
+        let handle =
+            Handle { file, opener: self.process().clone(), pen: OnceLock::new(), may_write: true };
         let resized = self.resize(&handle, size).await;
         if let Some(pen) = handle.pen.get() {
             pen.draft.release(pen);

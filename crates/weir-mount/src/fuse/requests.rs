@@ -19,9 +19,9 @@ use weir_preload::ring;
 use super::{Edge, NO_CACHING, Refusable, file_type, nanoseconds, negotiate, open_flags};
 use crate::call::{Call, now_ns};
 use crate::calls::{Access, Changes, Found, ReadRequest, WriteRequest};
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::locks::Lock;
-use crate::waits::{Awaited, Patience};
+use crate::waits::Patience;
 
 /// Runs `$body` with `$call` bound to the request.
 macro_rules! serve {
@@ -49,16 +49,6 @@ impl Call {
 
     fn done(&self, reply: ReplyEmpty, result: Result<()>) {
         self.answer(reply, result, |reply, ()| reply.ok());
-    }
-
-    async fn lock(&self, lock: Lock, sleep: bool) -> Result<()> {
-        let link = self.fs.handles.get(lock.handle)?.file.link.clone();
-        match sleep {
-            true => self.wait(&link.path(), Awaited::Lock, link.locks.set(lock)).await,
-            false => {
-                link.locks.set_if_free(lock).await.then_some(()).ok_or(Error::plain(libc::EAGAIN))
-            }
-        }
     }
 }
 

@@ -316,7 +316,7 @@ impl Draft {
             tokio::select! {
                 biased;
                 () = self.until(|state| state.phase != Phase::Growing || state.terms != terms) => {}
-                () = retired(&fs.node, self.id) => self.fail(&Refusal::Retired.to_string()),
+                () = fs.node.retired(self.id.home) => self.fail(&Refusal::Retired.to_string()),
                 () = self.deleted(&fs.node), if terms.commit != FileCommit::Close => {
                     self.set_terms(Terms::default());
                 }
@@ -403,11 +403,6 @@ impl Draft {
         }
         pending().await
     }
-}
-
-async fn retired(node: &Node, generation: GenId) {
-    let mut retirements = node.retirements();
-    while node.incarnation() == Some(generation.home) && retirements.changed().await.is_ok() {}
 }
 
 impl Hold {

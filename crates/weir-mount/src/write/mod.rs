@@ -6,4 +6,4 @@ mod start;
 
 pub(crate) use draft::{Draft, Hold};
 pub(crate) use progress::Terms;
-pub(crate) use start::{Origin, committed_bytes};
+pub(crate) use start::{BUSY_GRACE, Origin, committed_bytes};

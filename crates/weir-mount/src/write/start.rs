@@ -18,7 +18,7 @@ use crate::witness::FileEvent;
 
 const COPY_PIECE_BYTES: usize = 1 << 20;
 /// A commit is logged just after `close` returns, so a file that looks busy gets this long.
-const BUSY_GRACE: Duration = Duration::from_millis(500);
+pub(crate) const BUSY_GRACE: Duration = Duration::from_millis(500);
 
 /// What a new generation starts from.
 pub(crate) enum Origin<'a> {

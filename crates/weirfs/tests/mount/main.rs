@@ -5,6 +5,7 @@ mod calls;
 mod directories;
 mod foresight;
 mod kernel;
+mod locks;
 mod races;
 mod readers;
 mod rules;

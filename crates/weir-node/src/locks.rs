@@ -1,0 +1,63 @@
+//! Keeping other nodes out of a range of a file.
+
+use std::time::Duration;
+
+use weir_core::{Incarnation, LockSpan, Refusal, Request, ShardOp};
+
+use crate::Node;
+
+/// A lock that another node has is asked for again after a rest, which doubles up to the longest.
+const FIRST_REST: Duration = Duration::from_millis(1);
+const LONGEST_REST: Duration = Duration::from_millis(128);
+
+/// No other node has an overlapping one, until this is dropped or its incarnation is retired.
+pub struct NodeLock {
+    node: Node,
+    span: LockSpan,
+    id: u64,
+    holder: Option<Incarnation>,
+}
+
+impl Node {
+    /// None if another node still has it after `patience`. It is cancel-safe.
+    pub async fn lock(&self, span: LockSpan, patience: Duration) -> Option<NodeLock> {
+        let (mut rest, mut rested) = (FIRST_REST, Duration::ZERO);
+        loop {
+            match self.to_the_end(self.clone().try_lock(span)).await {
+                Ok(lock) => return Some(lock),
+                Err(Refusal::Busy { .. }) if rested >= patience => return None,
+                Err(_) => tokio::time::sleep(rest).await,
+            }
+            (rest, rested) = (LONGEST_REST.min(rest * 2), rested + rest);
+        }
+    }
+
+    async fn try_lock(self, span: LockSpan) -> Result<NodeLock, Refusal> {
+        self.serving().await;
+        let (id, holder) = (crate::node::random(), self.incarnation());
+        self.call(Request::Shard(span.shard(), ShardOp::Lock { id, span })).await?;
+        let lock = NodeLock { node: self, span, id, holder };
+        if lock.node.incarnation() == holder { Ok(lock) } else { Err(Refusal::Retired) }
+    }
+}
+
+impl NodeLock {
+    /// Returns if this node is retired, after which another may take the lock.
+    pub fn lost(&self) -> impl Future<Output = ()> + use<> {
+        let (node, holder) = (self.node.clone(), self.holder);
+        async move {
+            if let Some(holder) = holder {
+                node.retired(holder).await;
+            }
+        }
+    }
+}
+
+impl Drop for NodeLock {
+    fn drop(&mut self) {
+        let unlock = ShardOp::Unlock { inode: self.span.inode, id: self.id };
+        let (node, request) = (self.node.clone(), Request::Shard(self.span.shard(), unlock));
+        // Only a retired node is refused, and its locks go with it.
+        self.node.spawn(async move { drop(node.call(request).await) });
+    }
+}
