@@ -48,6 +48,9 @@ pub const PROTOCOL_VERSION: u32 = 3;
 /// The format of the records in a [`LogWrite`]. Those of every earlier one can still be read.
 pub const LOG_FORMAT: u32 = 3;
 
+/// How many steps that no rule names and that have no task running are remembered.
+pub const MAX_IDLE_STEPS: usize = 10_000;
+
 /// How often a home reports the sizes of its growing files, and a leader passes them on.
 pub const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 

@@ -277,6 +277,8 @@ pub enum RootOp {
     },
     /// What the protocol itself asks for.
     Membership(Membership),
+    /// Forgets the steps that no rule names and that have no task running.
+    ForgetIdleSteps,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -147,6 +147,7 @@ impl Roster {
             Change::Seats(group, nodes) => drop(self.seats.insert(*group, nodes.clone())),
             Change::Founders(founders) => self.founders = founders.clone(),
             Change::Rules(rules) => self.rules = rules.clone(),
+            Change::Step(name, StepState::Open) => drop(self.steps.remove(name)),
             Change::Step(name, state) => drop(self.steps.insert(name.clone(), *state)),
             Change::Entry(..) | Change::Entries(_) | Change::Info(_) | Change::Progress(..) => {}
         }

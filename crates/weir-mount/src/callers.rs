@@ -118,6 +118,10 @@ impl Callers {
     }
 
     pub fn totals(&self, step: &str) -> Arc<Totals> {
+        // A script may give each task a step of its own.
+        if self.totals.len() > weir_core::MAX_IDLE_STEPS {
+            self.totals.retain(|_, totals| Arc::strong_count(totals) > 1);
+        }
         self.totals.entry(step.into()).or_default().clone()
     }
 
@@ -189,5 +193,19 @@ impl Callers {
                 None => Some("ended, and only `weir run` can tell how on this kernel".into()),
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_totals_of_steps_without_a_task_do_not_pile_up() {
+        let callers = Callers::default();
+        let running = callers.totals("running");
+        (0..25_000).for_each(|step| drop(callers.totals(&step.to_string())));
+        assert!(callers.totals.len() <= weir_core::MAX_IDLE_STEPS + 1);
+        assert!(Arc::ptr_eq(&running, &callers.totals("running")));
     }
 }

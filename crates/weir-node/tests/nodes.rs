@@ -7,7 +7,8 @@ use std::time::Duration;
 use common::{META, cluster, create, start};
 use futures_util::FutureExt;
 use weir_core::{
-    DirId, Kind, Outcome, Over, Query, Refusal, Rename, Request, Shape, ShardOp, State, Topic,
+    DirId, Kind, MAX_IDLE_STEPS, Outcome, Over, Query, Refusal, Rename, Request, RootOp, Shape,
+    ShardOp, State, StepState, Topic,
 };
 use weir_node::{Node, ReadError, Reader};
 
@@ -283,4 +284,31 @@ async fn two_directories_are_never_moved_below_each_other_across_shards() {
         );
         assert!(one.is_ok() != other.is_ok(), "{one:?}, {other:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn steps_that_no_rule_names_do_not_pile_up() {
+    let top = tempfile::tempdir().unwrap();
+    let nodes = start(&cluster(top.path(), 3, "[steps.named]\ntasks = 1")).await;
+    let run = async |step: String, ends: bool| {
+        let (node, task) = (&nodes[0], nodes[0].new_task().await);
+        node.call(Request::Root(RootOp::StartTask { task, step: step.into() })).await.unwrap();
+        if ends {
+            node.call(Request::Root(RootOp::EndTask { task, succeeded: true })).await.unwrap();
+        }
+    };
+    tokio::join!(run("named".into(), true), run("running".into(), false));
+    for batch in Vec::from_iter(0..=MAX_IDLE_STEPS).chunks(500) {
+        futures_util::future::join_all(batch.iter().map(|step| run(step.to_string(), true))).await;
+    }
+    let forgotten = async {
+        loop {
+            match nodes[1].call(Request::Query(Query::Steps)).await {
+                Ok(Outcome::Steps(steps)) if steps.len() == 2 => break steps,
+                _ => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    };
+    let steps = tokio::time::timeout(Duration::from_secs(60), forgotten).await.unwrap();
+    assert_eq!((steps["named"].state, steps["running"].running), (StepState::Succeeded, 1));
 }

@@ -118,6 +118,9 @@ impl Leases {
         let held_up =
             out.since(std::mem::replace(&mut self.ticked_at, out.now)).saturating_sub(TICK * 5);
         let mut requests = Vec::from_iter(self.found(root, config, out));
+        if root.steps.are_too_many(&root.roster.rules.pipeline) {
+            requests.push(Request::Root(RootOp::ForgetIdleSteps));
+        }
         for (&node, watched) in &mut self.members {
             watched.heard_at = (watched.heard_at + held_up).min(out.now);
             let silence = out.since(watched.heard_at);

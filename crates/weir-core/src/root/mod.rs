@@ -35,8 +35,22 @@ impl Root {
             RootOp::StartTask { task, .. } if self.roster.is_retired(task.node) => {
                 return Err(Refusal::Retired);
             }
-            RootOp::StartTask { task, step } => self.steps.start(task, step),
-            RootOp::EndTask { task, succeeded } => self.steps.end(task, succeeded)?,
+            RootOp::StartTask { task, step } => {
+                self.steps.start(task, step.clone());
+                self.publish_step(step, output);
+                return Ok(outcome);
+            }
+            RootOp::EndTask { task, succeeded } => {
+                let step = self.steps.end(task, succeeded)?;
+                self.publish_step(step, output);
+                return Ok(outcome);
+            }
+            RootOp::ForgetIdleSteps => {
+                for step in self.steps.idle(&self.roster.rules.pipeline) {
+                    self.steps.forget(&step);
+                    self.publish_step(step, output);
+                }
+            }
             RootOp::Finish { step, succeeded } => self.steps.finish(step, succeeded),
             RootOp::Drain { node } => self.drain(node, output)?,
             RootOp::Remove { node } => {
@@ -72,10 +86,15 @@ impl Root {
     }
 
     fn publish_steps(&mut self, output: &mut Output) {
-        for (name, report) in self.step_reports() {
-            if self.roster.step(&name) != report.state {
-                self.change(Change::Step(name, report.state), output);
-            }
+        for name in self.step_reports().into_keys() {
+            self.publish_step(name, output);
+        }
+    }
+
+    fn publish_step(&mut self, name: Arc<str>, output: &mut Output) {
+        let state = self.steps.state(&name, &self.roster.rules.pipeline);
+        if self.roster.step(&name) != state {
+            self.change(Change::Step(name, state), output);
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
 
-use crate::{Incarnation, NodeId, Refusal, StepReport, StepState, TaskId};
+use crate::{Incarnation, MAX_IDLE_STEPS, NodeId, Refusal, StepReport, StepState, TaskId};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Steps {
@@ -35,10 +35,11 @@ impl Steps {
         }
     }
 
-    pub fn end(&mut self, task: TaskId, succeeded: bool) -> Result<(), Refusal> {
+    /// Returns its step.
+    pub fn end(&mut self, task: TaskId, succeeded: bool) -> Result<Arc<str>, Refusal> {
         let name = self.running.remove(&task).ok_or(Refusal::Retired)?;
-        self.steps.entry(name).or_default().count(succeeded);
-        Ok(())
+        self.steps.entry(name.clone()).or_default().count(succeeded);
+        Ok(name)
     }
 
     pub fn finish(&mut self, name: Arc<str>, succeeded: bool) {
@@ -54,9 +55,31 @@ impl Steps {
         }
     }
 
+    /// The steps that no rule names and that have no task running.
+    pub fn idle(&self, pipeline: &Pipeline) -> Vec<Arc<str>> {
+        let named = pipeline.step_names();
+        let idle =
+            self.steps.iter().filter(|(name, step)| step.running == 0 && !named.contains(&***name));
+        idle.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// A script may give each task a step of its own.
+    pub fn are_too_many(&self, pipeline: &Pipeline) -> bool {
+        self.steps.len() > MAX_IDLE_STEPS && self.idle(pipeline).len() > MAX_IDLE_STEPS
+    }
+
+    pub fn forget(&mut self, name: &str) {
+        self.steps.remove(name);
+    }
+
+    pub fn state(&self, name: &str, pipeline: &Pipeline) -> StepState {
+        let tasks = pipeline.steps.get(name).and_then(|declared| declared.tasks);
+        self.steps.get(name).map_or(StepState::Open, |step| step.state(tasks))
+    }
+
     pub fn reports(&self, pipeline: &Pipeline) -> BTreeMap<Arc<str>, StepReport> {
         let report = |(name, step): (&Arc<str>, &Step)| {
-            let state = step.state(pipeline.steps.get(&**name).and_then(|declared| declared.tasks));
+            let state = self.state(name, pipeline);
             (
                 name.clone(),
                 StepReport {
