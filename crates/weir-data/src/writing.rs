@@ -188,6 +188,13 @@ impl Writing {
         self.0.blob.prefix() < self.0.blob.len()
     }
 
+    /// As [`has_hole`](Self::has_hole), from `offset` on.
+    pub fn has_hole_from(&self, offset: u64) -> bool {
+        let _turn = self.0.turn.lock();
+        let rest = offset..self.0.blob.len();
+        !rest.is_empty() && self.0.blob.present(rest.clone()).first() != Some(&rest)
+    }
+
     pub fn shape(&self) -> Shape {
         self.home(|home| home.shape)
     }

@@ -193,6 +193,7 @@ impl Call {
         }
         if let Some(draft) = draft {
             self.drain(draft).await?;
+            terms.shape.streamed &= draft.zeros_end.load(Relaxed) == 0;
             draft.writer.reshape(terms.shape).map_err(|error| Why::from(error).at(&to.path))?;
             terms.shape = draft.writer.shape();
         }

@@ -38,6 +38,9 @@ pub(crate) struct Draft {
     pub appending: tokio::sync::Mutex<()>,
     /// Writes that have returned may still be in here.
     pub tap: crate::shared::Tap,
+    /// The end of the last zeros that were left as a hole when it was copied, or 0. They count as
+    /// written, but a stream could not pass them.
+    pub zeros_end: AtomicU64,
     /// Copies of parts of `state`, for the write path.
     is_decided: AtomicBool,
     declared_bytes: AtomicU64,
@@ -96,6 +99,7 @@ impl Draft {
             mtime_ns: now_ns().into(),
             appending: tokio::sync::Mutex::default(),
             tap: Default::default(),
+            zeros_end: 0.into(),
             is_decided: false.into(),
             declared_bytes,
             state: watch::Sender::new(state),
@@ -127,7 +131,11 @@ impl Draft {
     }
 
     fn extent(&self) -> Extent {
-        Extent { bytes: self.len(), has_hole: self.writer.has_hole() }
+        let has_hole = match self.zeros_end.load(Relaxed) {
+            0 => self.writer.has_hole(),
+            zeros_end => self.writer.has_hole_from(zeros_end),
+        };
+        Extent { bytes: self.len(), has_hole }
     }
 
     pub fn len(&self) -> u64 {
@@ -200,7 +208,7 @@ impl Draft {
     pub fn wrote(&self) {
         self.mtime_ns.store(now_ns(), Relaxed);
         let declared_bytes = self.declared_bytes();
-        if declared_bytes != u64::MAX && self.len() == declared_bytes && !self.writer.has_hole() {
+        if declared_bytes != u64::MAX && self.len() == declared_bytes && !self.extent().has_hole {
             self.update(|_| ());
         }
     }

@@ -1,5 +1,6 @@
 //! Starting a generation: empty, or as a copy of a committed one.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use weir_core::{Entry, Generation, Kind, Name, Over, State};
@@ -17,6 +18,8 @@ use crate::waits::Awaited;
 use crate::witness::FileEvent;
 
 const COPY_PIECE_BYTES: usize = 1 << 20;
+/// A copy leaves a hole for each block that is like this.
+static ZEROS: [u8; 64 << 10] = [0; _];
 /// A commit is logged just after `close` returns, so a file that looks busy gets this long.
 pub(crate) const BUSY_GRACE: Duration = Duration::from_millis(500);
 
@@ -148,10 +151,23 @@ impl Call {
     }
 }
 
+/// Unless the copy is streamed, a sparse file stays so.
 async fn copy(from: &Reading, to: &Draft, bytes: u64) -> std::result::Result<(), Why> {
-    for offset in (0..bytes).step_by(COPY_PIECE_BYTES) {
+    let is_streamed = to.writer.shape().streamed;
+    for mut offset in (0..bytes).step_by(COPY_PIECE_BYTES) {
         let len = (bytes - offset).min(COPY_PIECE_BYTES as u64) as usize;
-        to.writer.write(offset, &from.read_vec(offset, len, false).await?).await?;
+        let piece = from.read_vec(offset, len, false).await?;
+        for block in piece.chunks(if is_streamed { len } else { ZEROS.len() }) {
+            let end = offset + block.len() as u64;
+            match !is_streamed && *block == ZEROS {
+                true => to.zeros_end.store(end, Relaxed),
+                false => to.writer.write(offset, block).await?,
+            }
+            offset = end;
+        }
+    }
+    if to.zeros_end.load(Relaxed) > to.len() {
+        to.writer.truncate(to.zeros_end.load(Relaxed)).await?;
     }
     Ok(())
 }

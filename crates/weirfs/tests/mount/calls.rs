@@ -81,3 +81,25 @@ fn an_unlinked_file_gives_its_room_back() {
         exec 3> f.exit; rm f.exit; head -c 6M /dev/zero >&3; exec 3>&-; done";
     cluster.task(0, "w", line).succeeds();
 }
+
+#[test]
+fn appending_to_a_sparse_file_does_not_fill_its_holes() {
+    let rules = "[[files]]\npath = '*.stream'\nreaders = ['r']\nstream = true\n\
+                 [[files]]\npath = '*.sized'\ncommit = { bytes = 1048580 }";
+    let cluster =
+        Cluster::builder(env!("CARGO_BIN_EXE_weir"), rules).memory("32MiB").spill("0").start();
+    let make = "printf head > a; truncate -s 300M a; printf middle >> a; truncate -s 400M a";
+    cluster.shell(0, &format!("{make}; cd $SCRATCH; {make}; printf tail >> a")).succeeds();
+    cluster.shell(1, "printf tail >> a").succeeds();
+    cluster.shell(2, "cmp a $SCRATCH/a").succeeds();
+
+    // Zeros that were written still count as that, under a rule that takes no holes.
+    for name in ["b.stream", "b.sized"] {
+        let line = format!(
+            "head -c 1M /dev/zero > b; exec 3>> b; printf ta >&3; mv b {name}; printf il >&3"
+        );
+        cluster.task(0, "w", &line).succeeds();
+        let check = format!("{{ head -c 1M /dev/zero; printf tail; }} | cmp - {name}");
+        cluster.task(1, "r", &check).succeeds();
+    }
+}
