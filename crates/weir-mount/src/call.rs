@@ -111,12 +111,21 @@ pub(crate) struct Call {
     pub tid: u32,
     pub uid: u32,
     pub patience: Patience,
+    pub piece: OnceLock<crate::prefixes::Piece>,
     process: OnceLock<Arc<Process>>,
 }
 
 impl Call {
     pub fn new(fs: Arc<Fs>, request: u64, tid: u32, uid: u32) -> Self {
-        Self { fs, request, tid, uid, patience: Patience::None, process: OnceLock::new() }
+        Self {
+            fs,
+            request,
+            tid,
+            uid,
+            patience: Patience::None,
+            piece: OnceLock::new(),
+            process: OnceLock::new(),
+        }
     }
 
     pub fn process(&self) -> &Arc<Process> {
@@ -173,6 +182,7 @@ impl Call {
             awaited,
             since: Instant::now(),
             patience,
+            piece: self.piece.get().cloned(),
             interrupt: Box::new(move || drop(interrupt)),
         };
         self.fs.waiters.waiting.insert(self.request, waiter);

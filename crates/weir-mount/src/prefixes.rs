@@ -3,6 +3,7 @@
 //! `stat` on a growing file must answer at once, for pollers. A task whose reading then stops at a
 //! size that it was told is in *doubt*. Reading on ends the doubt, and so does a commit at that
 //! size. A task that ends in doubt has failed, with the files that it has not yet committed.
+//! It is the same with a task that stops where a signal cut a large `read` short.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -76,6 +77,27 @@ struct Doubt {
     /// Learns the file's end, once the task's own handle has gone.
     watcher: Option<AbortOnDropHandle<()>>,
     is_proven: bool,
+    /// A signal stopped it there, and not a size.
+    is_cut: bool,
+}
+
+/// One request of a `read`, which the kernel may have split.
+#[derive(Clone)]
+pub(crate) struct Piece {
+    pub prefixes: Arc<Prefixes>,
+    pub id: GenId,
+    pub offset: u64,
+}
+
+impl Piece {
+    /// A signal has ended the call here, with a count that looks like the end of the file.
+    pub fn was_cut(&self, path: &Name) {
+        self.prefixes.is_used.store(true, Relaxed);
+        let state = &mut *self.prefixes.state.lock();
+        state.remember(self.id).reached = Some(self.offset);
+        state.doubt(self.id, path.clone(), self.offset, self.offset);
+        state.doubts.entry(self.id).and_modify(|doubt| doubt.is_cut = true);
+    }
 }
 
 /// The latest sizes of one file that the node's pollers have been shown, oldest first.
@@ -118,7 +140,14 @@ impl State {
 
     fn doubt(&mut self, id: GenId, path: Name, told_bytes: u64, read_bytes: u64) {
         if self.doubts.len() < DOUBTS_REMEMBERED {
-            let doubt = Doubt { path, told_bytes, read_bytes, watcher: None, is_proven: false };
+            let doubt = Doubt {
+                path,
+                told_bytes,
+                read_bytes,
+                watcher: None,
+                is_proven: false,
+                is_cut: false,
+            };
             self.doubts.insert(id, doubt);
         }
     }
@@ -285,11 +314,17 @@ impl Prefixes {
         };
         drop(tokio::time::timeout(COMMIT_GRACE, known).await);
         self.with(|state| {
-            if let Some((_, Doubt { path, told_bytes, .. })) = state.doubts.drain().next() {
+            if let Some((_, Doubt { path, told_bytes, is_cut, .. })) = state.doubts.drain().next() {
+                let advice = match is_cut {
+                    true => "where a signal cut a `read` short; read on until a `read` returns 0,",
+                    false => {
+                        "the size that `stat` gave while it grew; read to the end, run it as a \
+                         listed reader with `stream = false`,"
+                    }
+                };
                 let cause = format!(
-                    "read only {told_bytes} bytes of {path}, the size that `stat` gave while it \
-                     grew; read to the end, run it as a listed reader with `stream = false`, or \
-                     ask for `user.weir.safe_bytes` if a part is all that it wants"
+                    "read only {told_bytes} bytes of {path}, {advice} or ask for \
+                     `user.weir.safe_bytes` if a part is all that it wants"
                 );
                 tracing::warn!("a task {cause}");
                 state.verdict.get_or_insert(cause.into());

@@ -9,6 +9,7 @@ use weir_core::Name;
 
 use crate::os::signals::{self, Pending};
 use crate::os::syscall;
+use crate::prefixes::Piece;
 
 /// The kernel reports only a request's first signal, so later ones have to be looked for.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -63,6 +64,8 @@ pub(crate) struct Waiter {
     pub awaited: Awaited,
     pub since: Instant,
     pub patience: Patience,
+    /// What it reads, if it is a read.
+    pub piece: Option<Piece>,
     /// Makes the call return `EINTR`, unless it has been answered.
     pub interrupt: Box<dyn FnOnce() + Send + Sync>,
 }
@@ -105,8 +108,11 @@ impl Waiters {
 
     /// Acts on the caller's signals. `None` once the request is not waiting.
     async fn look(self: &Arc<Self>, request: u64) -> Option<()> {
-        let waiter = self.waiting.get(&request).map(|it| (it.tid, it.patience, it.since));
-        let (tid, patience, since) = waiter?;
+        let waiter = self
+            .waiting
+            .get(&request)
+            .map(|it| (it.tid, it.patience, it.since, it.piece.clone(), it.path.clone()));
+        let (tid, patience, since, piece, path) = waiter?;
         match signals::pending(tid) {
             Pending::Fatal if patience == Patience::Change && since.elapsed() < BRIEF => {}
             Pending::Fatal => _ = self.interrupt(request),
@@ -121,9 +127,13 @@ impl Waiters {
                 };
                 let waiters = self.clone();
                 let is_waiting = move || waiters.waiting.contains_key(&request);
+                let was_cut = move || piece.into_iter().for_each(|piece| piece.was_cut(&path));
                 // A thread of its own, because a tracer's exit is what surely lets go.
                 let tracer = std::thread::Builder::new().name("weir-restart".into());
-                drop(tracer.spawn(move || signals::with_restart(tid, is_waiting, interrupt)));
+                drop(
+                    tracer
+                        .spawn(move || signals::with_restart(tid, is_waiting, interrupt, was_cut)),
+                );
                 drop(told.await);
             }
             _ => {}

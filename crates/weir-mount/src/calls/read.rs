@@ -13,7 +13,7 @@ use crate::call::{Call, Fs};
 use crate::error::{Result, Why};
 use crate::handles::{Content, Handle, Pace, Reader};
 use crate::inodes::Inode;
-use crate::prefixes::Reach;
+use crate::prefixes::{Piece, Reach};
 use crate::waits::{Awaited, Patience, Waiter};
 
 /// How long another thread may take to pass an answer on to the kernel.
@@ -87,6 +87,11 @@ impl Handle {
         }
     }
 
+    fn piece(&self, reader: &Reader, read: ReadRequest) -> Piece {
+        let prefixes = self.opener.task.prefixes.clone();
+        Piece { prefixes, id: reader.reading.id(), offset: read.offset }
+    }
+
     fn reach(&self, reader: &Reader, read: ReadRequest) -> Reach {
         // C's and Python's buffers follow an `fstat`. C++'s is known by its odd length.
         let may_be_buffer = match read.len as u32 {
@@ -158,7 +163,8 @@ impl Fs {
         });
         let (path, awaited, since) = (handle.file.link.path(), Awaited::Bytes, Instant::now());
         let patience = read.patience(Some(reader));
-        let waiter = Waiter { path, tid, awaited, since, patience, interrupt };
+        let piece = Some(handle.piece(reader, read));
+        let waiter = Waiter { path, tid, awaited, since, patience, piece, interrupt };
         if let (Some(_), waiters) = &mut *pending.lock() {
             *waiters = Some(self.waiters.clone());
             self.waiters.waiting.insert(request, waiter);
@@ -190,6 +196,7 @@ impl Call {
             }
         };
         reader.tap.close();
+        self.piece.get_or_init(|| handle.piece(&reader, read));
         let bytes = async {
             if read.is_misled(&reader) {
                 return Err(Why::SizeUnknown);

@@ -51,13 +51,15 @@ pub fn pending(tid: u32) -> Pending {
 
 /// Calls `interrupt`, which makes the thread's call return `EINTR`, and has the call restarted
 /// if the signal asks for that. `interrupt` is told whether a restart is possible, and must
-/// end the call if it is. It says whether the call was still waiting. This blocks until the call
-/// has ended.
+/// end the call if it is. It says whether the call was still waiting. `was_cut` is called, before
+/// the thread goes on, if the kernel returns a count of earlier pieces instead. This blocks until
+/// the call has ended.
 #[cfg(target_arch = "x86_64")]
 pub fn with_restart(
     tid: u32,
     is_waiting: impl FnOnce() -> bool,
     interrupt: impl FnOnce(bool) -> bool,
+    was_cut: impl FnOnce(),
 ) {
     const CALL_REGISTER: usize = libc::ORIG_RAX as usize * size_of::<usize>();
     const ERESTARTSYS: libc::c_long = 512;
@@ -89,11 +91,13 @@ pub fn with_restart(
         return;
     }
     // A thread whose call had been answered may be anywhere, with anything in its registers.
-    if was_waiting
-        && trace(libc::PTRACE_PEEKUSER, CALL_REGISTER, 0) >= 0
-        && trace(libc::PTRACE_PEEKUSER, RESULT_REGISTER, 0) == -libc::c_long::from(libc::EINTR)
-    {
-        trace(libc::PTRACE_POKEUSER, RESULT_REGISTER, -ERESTARTSYS);
+    if was_waiting && trace(libc::PTRACE_PEEKUSER, CALL_REGISTER, 0) >= 0 {
+        let result = trace(libc::PTRACE_PEEKUSER, RESULT_REGISTER, 0);
+        if result == -libc::c_long::from(libc::EINTR) {
+            trace(libc::PTRACE_POKEUSER, RESULT_REGISTER, -ERESTARTSYS);
+        } else if result > 0 {
+            was_cut();
+        }
     }
     let is_delivering = status >> 16 == 0;
     let signal = if is_delivering { libc::WSTOPSIG(status) } else { 0 };
@@ -102,6 +106,11 @@ pub fn with_restart(
 
 /// Other architectures decide on a restart before a tracer can step in.
 #[cfg(not(target_arch = "x86_64"))]
-pub fn with_restart(_tid: u32, _: impl FnOnce() -> bool, interrupt: impl FnOnce(bool) -> bool) {
+pub fn with_restart(
+    _tid: u32,
+    _: impl FnOnce() -> bool,
+    interrupt: impl FnOnce(bool) -> bool,
+    _: impl FnOnce(),
+) {
     interrupt(false);
 }

@@ -149,6 +149,33 @@ fn a_timer_does_not_cut_reads_short_while_their_bytes_keep_coming() {
     }
 }
 
+/// The writer stalls for longer than a signal is held.
+#[test]
+fn a_task_that_takes_a_read_cut_by_a_signal_for_the_end_fails() {
+    let cluster = start();
+    let line =
+        "exec 3> a.stream; head -c 3M /dev/zero >&3; echo; read -r; head -c 3M /dev/zero >&3";
+    let mut writer = cluster.task(0, "w", line);
+    writer.wait_for_output("\n");
+    let reader = |then: &str| {
+        let code = format!(
+            r#"import ctypes
+libc, buffer = ctypes.CDLL(None), ctypes.create_string_buffer(8 << 20)
+fd = os.open("a.stream", os.O_RDONLY)
+signal.signal(signal.SIGALRM, lambda *_: None); signal.siginterrupt(signal.SIGALRM, False)
+signal.setitimer(signal.ITIMER_REAL, 0.5, 0.5)
+got = libc.read(fd, buffer, 8 << 20); signal.alarm(0); print("short", 0 < got <= 3 << 20)
+{then}"#
+        );
+        cluster.task(1, "r", &python(&code))
+    };
+    let mut careful = reader("while more := os.read(fd, 1 << 22): got += len(more)\nprint(got)");
+    reader("").fails_with("where a signal cut a `read` short");
+    careful.wait_for_output("short");
+    finish(writer);
+    assert_eq!(careful.succeeds(), "short True\n6291456\n");
+}
+
 #[test]
 fn a_change_that_the_catalog_cannot_answer_can_be_killed() {
     let cluster = start();
