@@ -1,54 +1,27 @@
 //! One seat in one Raft group. Only this module knows the Raft library.
 
 mod log;
+mod probes;
+mod seat;
 mod spares;
-#[cfg(test)]
-mod tests;
+mod stored;
 mod wire;
 
 use std::collections::VecDeque;
 
 use raft::eraftpb::{self as pb, MessageType};
-use raft::{INVALID_ID, ProgressState, RawNode, SnapshotStatus, StateRole, Storage};
-use serde::{Deserialize, Serialize};
+use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole, Storage};
 
-use self::log::{Log, Record};
+use self::log::Log;
+pub(crate) use self::seat::{Seat, SeatChange};
+use self::seat::{conf_change, sorted};
 pub(crate) use self::wire::RaftMessage;
 use self::wire::Snapshot;
 use crate::outbox::Outbox;
-use crate::{GroupId, Incarnation, LogWrite, NodeId, encode};
+use crate::{GroupId, encode};
 
 const HEARTBEAT_TICKS: usize = 2;
 const ELECTION_TICKS: std::ops::Range<usize> = 10..18;
-
-/// The stored records are replaced by a snapshot once they are this large, and larger than it.
-const CHECKPOINT_BYTES: usize = 1 << 20;
-
-/// A voter or learner. It is named after the incarnation that was given it, and so is never given
-/// twice: a node that has lost its log can only join under a new one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Seat(u64);
-
-impl Seat {
-    pub fn of(incarnation: Incarnation) -> Self {
-        Self(incarnation.0)
-    }
-
-    pub fn incarnation(self) -> Incarnation {
-        Incarnation(self.0)
-    }
-
-    pub fn node(self) -> NodeId {
-        self.incarnation().node()
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum SeatChange {
-    AddLearner(Seat),
-    Promote(Seat),
-    Remove(Seat),
-}
 
 /// The state that a group's log builds.
 pub(crate) trait Replicated {
@@ -75,8 +48,7 @@ pub(crate) struct Replica {
     /// Messages to send.
     outgoing: Vec<RaftMessage>,
     spares: spares::Spares,
-    /// The seats whose answer to a heartbeat has earned them a probe since the last tick.
-    probed: Vec<Seat>,
+    probes: probes::Probes,
     /// The entry that it proposed, as leader, after the last change of seats.
     seats_told_at: u64,
     /// Reads that a quorum has confirmed: their tag, and the index that must be applied first.
@@ -112,58 +84,6 @@ impl Replica {
         replica
     }
 
-    /// Applies the rest of the log, since any of it may have been committed by seats that are gone.
-    /// True if those were never a majority, so that the best of the `survivors` has every commit.
-    pub fn dissolve(self, survivors: &[Seat], state: &mut impl Replicated) -> bool {
-        let half_survive = |voters: &[Seat]| {
-            let surviving = voters.iter().filter(|voter| survivors.contains(voter)).count();
-            surviving > 0 && surviving * 2 >= voters.len()
-        };
-        let mut voters = self.voters();
-        let mut is_whole = half_survive(&voters);
-        for entry in self.raft.store().after(self.applied()) {
-            if entry.entry_type != pb::EntryType::EntryNormal {
-                match postcard::from_bytes(&entry.context) {
-                    Ok(SeatChange::Promote(seat)) if !voters.contains(&seat) => voters.push(seat),
-                    Ok(SeatChange::Remove(seat)) => voters.retain(|&voter| voter != seat),
-                    Ok(_) | Err(_) => {}
-                }
-                is_whole &= half_survive(&voters);
-            } else if !entry.data.is_empty() {
-                state.apply(&entry.data);
-            }
-        }
-        is_whole
-    }
-
-    /// The seat that these records were written by. `state` becomes their base's.
-    pub fn recover(
-        group: GroupId,
-        records: &[Vec<u8>],
-        state: &mut impl Replicated,
-    ) -> Result<Self, String> {
-        let (mut log, mut seat) = (Log::default(), None);
-        for bytes in records {
-            let mut record: Record =
-                postcard::from_bytes(bytes).map_err(|error| error.to_string())?;
-            if let Some((owner, snapshot)) = record.base.take() {
-                if !snapshot.is_sane() {
-                    return Err("its base makes no sense".into());
-                }
-                state.restore(&snapshot.state)?;
-                log.reset(&snapshot);
-                seat = Some(owner);
-            }
-            if !log.replay(record) {
-                return Err("its records do not follow on".into());
-            }
-        }
-        let mut replica = Self::start(group, seat.ok_or("it has no base")?, log)?;
-        replica.base_bytes = records.first().map(Vec::len);
-        replica.appended_bytes = records.iter().skip(1).map(Vec::len).sum();
-        Ok(replica)
-    }
-
     fn start(group: GroupId, seat: Seat, log: Log) -> Result<Self, String> {
         let config = raft::Config {
             id: seat.0,
@@ -189,7 +109,7 @@ impl Replica {
             appended_bytes: 0,
             outgoing: Vec::new(),
             spares: Default::default(),
-            probed: Vec::new(),
+            probes: Default::default(),
             seats_told_at: 0,
             confirmed_reads: Vec::new(),
         })
@@ -256,7 +176,7 @@ impl Replica {
         }
         self.raft.raft.set_randomized_election_timeout(self.election_ticks);
         self.raft.tick();
-        self.probed.clear();
+        self.probes.tick();
     }
 
     /// False if the message proves that this seat has forgotten entries that it acknowledged.
@@ -275,28 +195,9 @@ impl Replica {
             _ => false,
         };
         if !is_nonsense && message.from != INVALID_ID {
-            let (is_repeat, sent) = (self.repeats_probe(&message), self.raft.raft.msgs.len());
-            // It refuses only answers from seats that have been removed.
-            self.raft.step(message).ok();
-            if is_repeat {
-                let is_probe = |sent: &mut pb::Message| sent.msg_type == MessageType::MsgAppend;
-                self.raft.raft.msgs.extract_if(sent.., is_probe).for_each(drop);
-            }
+            self.probes.step(&mut self.raft, message);
         }
         true
-    }
-
-    /// While it probes a seat, the library sends the same entries again for each heartbeat that is
-    /// answered. A seat that wakes from a pause answers hundreds at once, and needs only one copy.
-    fn repeats_probe(&mut self, message: &pb::Message) -> bool {
-        let progress = self.raft.raft.prs().get(message.from);
-        let is_probed = message.msg_type == MessageType::MsgHeartbeatResponse
-            && progress.is_some_and(|progress| progress.state == ProgressState::Probe);
-        let is_repeat = is_probed && self.probed.contains(&Seat(message.from));
-        if is_probed && !is_repeat {
-            self.probed.push(Seat(message.from));
-        }
-        is_repeat
     }
 
     /// Stops waiting for a leader that is known to be dead, so that this seat will vote at once.
@@ -372,9 +273,7 @@ impl Replica {
         }
         let applied = self.applied();
         self.raft.mut_store().trim(applied);
-        if self.appended_bytes > self.base_bytes.unwrap_or(0).max(CHECKPOINT_BYTES) {
-            self.checkpoint(state, out);
-        }
+        self.checkpoint_if_due(state, out);
         Ok(())
     }
 
@@ -394,45 +293,6 @@ impl Replica {
         let uncommitted = (log.committed < log.last_index()).then_some(log.committed + 1);
         self.spares.sort(&mut outgoing, uncommitted, needed, out);
         outgoing
-    }
-
-    /// Returns the batch to wait for, if anything had to be written.
-    fn store(
-        &mut self,
-        ready: &mut raft::Ready,
-        state: &mut impl Replicated,
-        out: &mut Outbox,
-    ) -> Result<Option<u64>, String> {
-        let (seat, log) = (self.seat(), self.raft.mut_store());
-        if let Some(hard) = ready.hs() {
-            log.hard = hard.clone();
-        }
-        let snapshot =
-            (!ready.snapshot().is_empty()).then(|| Snapshot::from(ready.snapshot().clone()));
-        if let Some(snapshot) = &snapshot {
-            state.restore(&snapshot.state)?;
-            log.reset(snapshot);
-        }
-        let first_new = ready.entries().first().map_or(u64::MAX, |entry| entry.index);
-        ready.take_entries().into_iter().for_each(|entry| log.append(entry));
-        let record = ready
-            .must_sync()
-            .then(|| log.record(snapshot.map(|snapshot| (seat, snapshot)), first_new));
-        // The library's own call would wait for the disk, but the state has the snapshot now.
-        let applied = &mut self.raft.raft.raft_log.applied;
-        *applied = ready.snapshot().get_metadata().index.max(*applied);
-        Ok(record.map(|record| self.write(&record, out)))
-    }
-
-    fn write(&mut self, record: &Record, out: &mut Outbox) -> u64 {
-        let bytes = encode(record);
-        if record.base.is_some() {
-            (self.base_bytes, self.appended_bytes) = (Some(bytes.len()), 0);
-            out.write(LogWrite::Replace(self.group, bytes))
-        } else {
-            self.appended_bytes += bytes.len();
-            out.write(LogWrite::Append(self.group, bytes))
-        }
     }
 
     fn apply(&mut self, entry: &pb::Entry, state: &mut impl Replicated) -> Result<(), String> {
@@ -455,23 +315,6 @@ impl Replica {
         Ok(())
     }
 
-    fn snapshot(&self, state: &impl Replicated) -> Snapshot {
-        let (log, index) = (self.raft.store(), self.applied());
-        Snapshot {
-            index,
-            term: log.term(index).expect("the last applied entry is never trimmed"),
-            voters: log.seats.voters.clone(),
-            learners: log.seats.learners.clone(),
-            state: state.snapshot(),
-        }
-    }
-
-    fn checkpoint(&mut self, state: &impl Replicated, out: &mut Outbox) {
-        let record =
-            self.raft.store().record(Some((self.seat(), self.snapshot(state))), self.applied() + 1);
-        self.write(&record, out);
-    }
-
     fn send(&mut self, messages: Vec<pb::Message>) {
         for message in messages {
             if message.msg_type == MessageType::MsgSnapshot {
@@ -481,19 +324,4 @@ impl Replica {
             self.outgoing.extend(RaftMessage::pack(message));
         }
     }
-}
-
-fn sorted(ids: &[u64]) -> Vec<Seat> {
-    let mut seats: Vec<Seat> = ids.iter().map(|&id| Seat(id)).collect();
-    seats.sort_unstable();
-    seats
-}
-
-fn conf_change(change: SeatChange) -> pb::ConfChange {
-    let (change_type, seat) = match change {
-        SeatChange::AddLearner(seat) => (pb::ConfChangeType::AddLearnerNode, seat),
-        SeatChange::Promote(seat) => (pb::ConfChangeType::AddNode, seat),
-        SeatChange::Remove(seat) => (pb::ConfChangeType::RemoveNode, seat),
-    };
-    pb::ConfChange { change_type, node_id: seat.0, ..pb::ConfChange::default() }
 }

@@ -1,0 +1,129 @@
+//! A seat's records on disk: writing them, and coming back from them.
+
+use raft::Storage;
+use raft::eraftpb as pb;
+
+use super::log::{Log, Record};
+use super::wire::Snapshot;
+use super::{Replica, Replicated, Seat, SeatChange};
+use crate::outbox::Outbox;
+use crate::{GroupId, LogWrite, encode};
+
+/// The stored records are replaced by a snapshot once they are this large, and larger than it.
+const CHECKPOINT_BYTES: usize = 1 << 20;
+
+impl Replica {
+    /// Applies the rest of the log, since any of it may have been committed by seats that are gone.
+    /// True if those were never a majority, so that the best of the `survivors` has every commit.
+    pub fn dissolve(self, survivors: &[Seat], state: &mut impl Replicated) -> bool {
+        let half_survive = |voters: &[Seat]| {
+            let surviving = voters.iter().filter(|voter| survivors.contains(voter)).count();
+            surviving > 0 && surviving * 2 >= voters.len()
+        };
+        let mut voters = self.voters();
+        let mut is_whole = half_survive(&voters);
+        for entry in self.raft.store().after(self.applied()) {
+            if entry.entry_type != pb::EntryType::EntryNormal {
+                match postcard::from_bytes(&entry.context) {
+                    Ok(SeatChange::Promote(seat)) if !voters.contains(&seat) => voters.push(seat),
+                    Ok(SeatChange::Remove(seat)) => voters.retain(|&voter| voter != seat),
+                    Ok(_) | Err(_) => {}
+                }
+                is_whole &= half_survive(&voters);
+            } else if !entry.data.is_empty() {
+                state.apply(&entry.data);
+            }
+        }
+        is_whole
+    }
+
+    /// The seat that these records were written by. `state` becomes their base's.
+    pub fn recover(
+        group: GroupId,
+        records: &[Vec<u8>],
+        state: &mut impl Replicated,
+    ) -> Result<Self, String> {
+        let (mut log, mut seat) = (Log::default(), None);
+        for bytes in records {
+            let mut record: Record =
+                postcard::from_bytes(bytes).map_err(|error| error.to_string())?;
+            if let Some((owner, snapshot)) = record.base.take() {
+                if !snapshot.is_sane() {
+                    return Err("its base makes no sense".into());
+                }
+                state.restore(&snapshot.state)?;
+                log.reset(&snapshot);
+                seat = Some(owner);
+            }
+            if !log.replay(record) {
+                return Err("its records do not follow on".into());
+            }
+        }
+        let mut replica = Self::start(group, seat.ok_or("it has no base")?, log)?;
+        replica.base_bytes = records.first().map(Vec::len);
+        replica.appended_bytes = records.iter().skip(1).map(Vec::len).sum();
+        Ok(replica)
+    }
+
+    /// Returns the batch to wait for, if anything had to be written.
+    pub(super) fn store(
+        &mut self,
+        ready: &mut raft::Ready,
+        state: &mut impl Replicated,
+        out: &mut Outbox,
+    ) -> Result<Option<u64>, String> {
+        let (seat, log) = (self.seat(), self.raft.mut_store());
+        if let Some(hard) = ready.hs() {
+            log.hard = hard.clone();
+        }
+        let snapshot =
+            (!ready.snapshot().is_empty()).then(|| Snapshot::from(ready.snapshot().clone()));
+        if let Some(snapshot) = &snapshot {
+            state.restore(&snapshot.state)?;
+            log.reset(snapshot);
+        }
+        let first_new = ready.entries().first().map_or(u64::MAX, |entry| entry.index);
+        ready.take_entries().into_iter().for_each(|entry| log.append(entry));
+        let record = ready
+            .must_sync()
+            .then(|| log.record(snapshot.map(|snapshot| (seat, snapshot)), first_new));
+        // The library's own call would wait for the disk, but the state has the snapshot now.
+        let applied = &mut self.raft.raft.raft_log.applied;
+        *applied = ready.snapshot().get_metadata().index.max(*applied);
+        Ok(record.map(|record| self.write(&record, out)))
+    }
+
+    fn write(&mut self, record: &Record, out: &mut Outbox) -> u64 {
+        let bytes = encode(record);
+        if record.base.is_some() {
+            (self.base_bytes, self.appended_bytes) = (Some(bytes.len()), 0);
+            out.write(LogWrite::Replace(self.group, bytes))
+        } else {
+            self.appended_bytes += bytes.len();
+            out.write(LogWrite::Append(self.group, bytes))
+        }
+    }
+
+    pub(super) fn snapshot(&self, state: &impl Replicated) -> Snapshot {
+        let (log, index) = (self.raft.store(), self.applied());
+        Snapshot {
+            index,
+            term: log.term(index).expect("the last applied entry is never trimmed"),
+            voters: log.seats.voters.clone(),
+            learners: log.seats.learners.clone(),
+            state: state.snapshot(),
+        }
+    }
+
+    pub(super) fn checkpoint_if_due(&mut self, state: &impl Replicated, out: &mut Outbox) {
+        if self.appended_bytes > self.base_bytes.unwrap_or(0).max(CHECKPOINT_BYTES) {
+            self.checkpoint(state, out);
+        }
+    }
+
+    pub(super) fn checkpoint(&mut self, state: &impl Replicated, out: &mut Outbox) {
+        let record =
+            self.raft.store().record(Some((self.seat(), self.snapshot(state))), self.applied() + 1);
+        self.write(&record, out);
+    }
+}
