@@ -75,6 +75,8 @@ pub enum ClusterError {
     Missing(PathBuf),
     #[error("there is already a cluster in {0:?}")]
     Exists(PathBuf),
+    #[error("a new cluster would overwrite {0:?}; give it a folder of its own with --cluster")]
+    InTheWay(PathBuf),
     #[error("{path:?}: {cause}")]
     Io { path: PathBuf, cause: io::Error },
     #[error("{path:?}: {cause}")]
@@ -95,6 +97,20 @@ impl Cluster {
         dir.join(CLUSTER_FILE).exists()
     }
 
+    /// Refuses a folder in which somebody else's files have the names of a cluster's. The secret is
+    /// written first and removed last, so it marks even a half-made folder as weir's.
+    pub fn check_unclaimed(dir: &Path) -> Result<(), ClusterError> {
+        let secret = fs::read_to_string(dir.join(SECRET_FILE));
+        if secret.is_ok_and(|text| Secret::parse(&text).is_some()) {
+            return Ok(());
+        }
+        let mut paths =
+            [SECRET_FILE, RULES_FILE, CLUSTER_FILE].map(|name| dir.join(name)).into_iter();
+        paths
+            .find(|path| path.is_symlink() || path.exists())
+            .map_or(Ok(()), |path| Err(ClusterError::InTheWay(path)))
+    }
+
     /// Makes the folder, with a new secret. Relative paths in `nodes` start from it.
     pub fn create(
         dir: &Path,
@@ -105,6 +121,7 @@ impl Cluster {
         if Self::exists(dir) {
             return Err(ClusterError::Exists(dir.into()));
         }
+        Self::check_unclaimed(dir)?;
         DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(failed(dir))?;
         let dir = fs::canonicalize(dir).map_err(failed(dir))?;
         let secret = Secret::generate().map_err(failed(&dir))?;

@@ -6,6 +6,7 @@ mod dial;
 mod frame;
 mod greeting;
 mod listen;
+mod mounts;
 mod secret;
 mod tls;
 

@@ -87,13 +87,15 @@ impl Node {
             return Err(io::Error::other("the path leads out of the folder"));
         }
         let destination = save_to.join(relative);
-        // It would count as safe, and be in memory only.
-        if self.cluster().nodes.iter().any(|node| destination.starts_with(&node.mount)) {
-            return Err(io::Error::other("that is inside a mount of this cluster"));
-        }
         let turns = sum.bytes.clamp(1, CHUNK_BYTES as u64).div_ceil(TURN_BYTES as u64);
         let turns = self.0.saves.turns.acquire_many(turns as u32).await;
-        let draft = Arc::new(blocking(move || Draft::create(destination, id)).await?);
+        let node = self.clone();
+        let draft = blocking(move || match node.cluster().mount_of(&destination) {
+            // It would count as safe, and be in memory only.
+            Some(_) => Err(io::Error::other("that is inside a mount of this cluster")),
+            None => Draft::create(destination, id),
+        });
+        let draft = Arc::new(draft.await?);
         let filled = self.fill(&draft, id, sum, path).await;
         let is_in_place = blocking(move || match filled? {
             Some(meta) => draft.install(meta),

@@ -307,7 +307,8 @@ fn is_name(name: &str) -> bool {
 /// cannot be changed, and needs no lock.
 pub fn lock(dir: &Path) -> Result<Option<File>> {
     make_private(dir)?;
-    Ok(File::create(dir.join("lock")).ok().filter(|file| file.lock().is_ok()))
+    let file = File::options().create(true).append(true).open(dir.join("lock"));
+    Ok(file.ok().filter(|file| file.lock().is_ok()))
 }
 
 /// Changes the folder under its lock.

@@ -8,6 +8,8 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use procfs::process::Process;
@@ -23,9 +25,16 @@ use crate::text;
 
 /// Nobody can make this, not even root with `mkdir -p`.
 const NOWHERE: &str = "/proc/weir-is-not-mounted";
+/// How long a mount may outlast its server's lock.
+const DYING_LIMIT: Duration = Duration::from_secs(5);
 
 /// Calls `mount` so that what it mounts ends up at `path`, in place of what the last server left.
 pub fn take_over<T>(path: &Path, mut mount: impl FnMut(&Path) -> io::Result<T>) -> Result<T> {
+    ensure!(
+        !is_served(path)?,
+        "another cluster or file system is mounted on {}; stop that, or choose a place with --mount or --mount-dir",
+        text::path(path)
+    );
     let staging = staging_path(path);
     clear(&staging)?;
     let is_dead = is_mounted(path)?;
@@ -41,6 +50,17 @@ pub fn take_over<T>(path: &Path, mut mount: impl FnMut(&Path) -> io::Result<T>) 
     }
     uncover(path)?;
     mount_on_empty(path, &mut mount)
+}
+
+/// Whether `path` is a mount whose server still runs. Once a node's own has ended, that is another's.
+pub fn is_served(path: &Path) -> Result<bool> {
+    if !is_mounted(path)? {
+        return Ok(false);
+    }
+    // A paused server never answers, and the kernel answers for a dead one at once.
+    let ((tell, told), path) = (mpsc::channel(), path.to_owned());
+    std::thread::spawn(move || tell.send(rustix::fs::statfs(path).map(drop)));
+    Ok(!matches!(told.recv_timeout(DYING_LIMIT), Ok(Err(Errno::NOTCONN | Errno::CONNABORTED))))
 }
 
 /// Unmounts `path`, whether its server is alive, paused or dead, and leaves the link in its place.
@@ -99,6 +119,7 @@ fn staging_path(path: &Path) -> PathBuf {
 
 fn mount_on_empty<T>(path: &Path, mount: impl FnOnce(&Path) -> io::Result<T>) -> Result<T> {
     let shown = text::path(path);
+    ensure!(!path.is_symlink(), "{shown} is a symbolic link; mount on the folder that it leads to");
     crate::folder::make_private(path)?;
     let folder = File::open(path)?;
     // Through the descriptor, this still sees the folder once the mount covers it.

@@ -14,15 +14,8 @@ pub fn inside(cluster: &Cluster, path: &Path) -> Result<Name> {
     let absolute =
         std::path::absolute(if path.as_os_str().is_empty() { Path::new(".") } else { path });
     let absolute = absolute.ok().and_then(|absolute| without_dots(&absolute));
-    let through_mount = |absolute: &PathBuf| {
-        cluster
-            .nodes
-            .iter()
-            .find_map(|node| absolute.strip_prefix(&node.mount).ok())
-            .map(Path::to_owned)
-    };
-    match absolute.as_ref().and_then(through_mount) {
-        Some(relative) => normalize(&relative),
+    match absolute.and_then(|absolute| cluster.mount_of(&absolute)) {
+        Some((_, relative)) => normalize(&relative),
         None => normalize(path),
     }
 }

@@ -112,7 +112,9 @@ pub async fn clear_here(nodes: &[&NodeSpec], discard: bool) -> Result<()> {
         if let Some(process) = Process::of(node) {
             process.end(Duration::ZERO).await?;
         }
-        mountpoint::remove(&node.mount)?;
+        if !mountpoint::is_served(&node.mount)? {
+            mountpoint::remove(&node.mount)?;
+        }
         if discard { data_dir::wipe(&node.data_dir).await } else { Ok(()) }
             .context(node.name.clone())
     };

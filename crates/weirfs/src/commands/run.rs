@@ -119,10 +119,8 @@ fn connect<'c>(cluster: &'c Cluster, name: Option<&str>) -> Result<(&'c NodeSpec
         };
     }
     // Relative paths go through the mount that the caller stands in, so that node comes first.
-    let here = std::env::current_dir().unwrap_or_default();
-    let mut nodes =
-        cluster.nodes.iter().filter(|node| here.starts_with(&node.mount)).chain(&cluster.nodes);
-    nodes
+    let here = cluster.mount_of(&std::env::current_dir().unwrap_or_default());
+    (here.map(|(node, _)| node).into_iter().chain(&cluster.nodes))
         .find_map(|node| Some((node, dial(node).ok()?)))
         .context("no node is running on this host; start one with `weir up`")
 }

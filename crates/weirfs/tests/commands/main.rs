@@ -3,6 +3,7 @@
 mod hosts;
 mod looking;
 mod members;
+mod mounts;
 mod report;
 mod run;
 mod servers;

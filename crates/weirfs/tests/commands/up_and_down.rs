@@ -311,3 +311,15 @@ fn a_copy_inside_a_mount_does_not_count_as_saved() {
     wait_until("a refusal", || cluster.logs().contains("inside a mount"));
     cluster.weir(&["down", "--discard"]).fails();
 }
+
+#[test]
+fn a_new_cluster_overwrites_nothing_in_its_folder() {
+    let sandbox = sandbox();
+    for name in ["pipeline.toml", "secret"] {
+        let path = sandbox.root().join(name);
+        fs::write(&path, "# mine").unwrap();
+        assert_says(&weir(&sandbox, "up --cluster .").fails(), &["would overwrite", name]);
+        assert_eq!(fs::read_to_string(&path).unwrap(), "# mine");
+        fs::remove_file(path).unwrap();
+    }
+}

@@ -116,6 +116,7 @@ fn deliver(nodes: &Nodes, files: &[(String, String)]) -> Result<()> {
         super::forget(&nodes.dir);
         server::record::delete_all(&nodes.dir);
     }
+    Cluster::check_unclaimed(&nodes.dir)?;
     folder::make_private(&nodes.dir)?;
     for (name, content) in files {
         let path = nodes.dir.join(name);
@@ -177,7 +178,9 @@ impl Keeper {
 
 /// Takes away the stopped mount's link, and the folders that weir made for the job.
 fn remove_folders(node: &NodeSpec) {
-    let _ = mountpoint::clear(&node.mount);
+    if mountpoint::is_served(&node.mount).is_ok_and(|is_served| !is_served) {
+        let _ = mountpoint::clear(&node.mount);
+    }
     for path in [&node.data_dir, &node.mount] {
         let made = path
             .ancestors()

@@ -1,0 +1,50 @@
+//! Where mounts are, and how paths lead to them.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use weir_testkit::wait_until;
+
+use crate::*;
+
+#[test]
+fn a_second_cluster_leaves_the_firsts_mounts_alone() {
+    let first = Cluster::start(WEIR, "");
+    write_files(&first, 0, "f", 2);
+    let (sandbox, mounts) = (first.sandbox(), first.mount(0).parent().unwrap().to_owned());
+    let up = format!("up --cluster second --memory 32MiB --mount-dir {}", mounts.display());
+    assert_says(&weir(sandbox, &up).fails(), &["another cluster or file system is mounted"]);
+    weir(sandbox, "down --cluster second --discard").succeeds();
+    (0..3).for_each(|node| check_files(&first, node));
+}
+
+#[test]
+fn paths_reach_a_mount_through_links_and_dots() {
+    let sandbox = sandbox();
+    let root = sandbox.root();
+    fs::create_dir_all(root.join("disk/deep")).unwrap();
+    symlink("disk/deep", root.join("scratch")).unwrap();
+    symlink("disk/mounts/n2/d", root.join("short")).unwrap();
+    symlink("loop", root.join("loop")).unwrap();
+    fs::write(root.join("rules"), "[[files]]\npath = 'kept'\nsave_to = 'short'\n").unwrap();
+    weir(&sandbox, "up --memory 32MiB --mount-dir scratch/../mounts --pipeline rules").succeeds();
+    let script = "mkdir disk/mounts/n2/d; echo 1 > short/f; export WEIR_CLUSTER=$PWD/.weir
+        $0 ls short/f; $0 ls $PWD/short/f; ! $0 ls loop/f; cd short; $0 ls f
+        $0 run --step any -- sh -c 'echo on ${WEIR_MOUNT##*/}; echo 2 > $WEIR_MOUNT/kept'";
+    let mut shell = sandbox.command("bash");
+    shell.args(["-ec", script, WEIR]);
+    let printed = Running::spawn(&sandbox, shell).succeeds();
+    assert_eq!(printed.matches(" d/f\n").count(), 3, "{printed}");
+    assert_says(&printed, &["on n2"]);
+    wait_until("a refusal", || weir(&sandbox, "status").succeeds().contains("inside a mount"));
+}
+
+#[test]
+fn a_link_in_a_mounts_place_is_refused() {
+    let sandbox = sandbox();
+    fs::create_dir_all(sandbox.root().join("mounts/elsewhere")).unwrap();
+    symlink("elsewhere", sandbox.root().join("mounts/n1")).unwrap();
+    let refusal = weir(&sandbox, "up --memory 32MiB --mount-dir mounts").fails();
+    assert_says(&refusal, &["n1 is a symbolic link"]);
+    assert!(sandbox.mounts().is_empty());
+}
