@@ -148,6 +148,11 @@ impl Node {
         full.into_iter().chain(self.0.log.problem()).chain(self.0.saves.problems()).collect()
     }
 
+    /// Whether the last copy to some `save_to` folder failed.
+    pub fn cannot_save(&self) -> bool {
+        !self.0.saves.problems().is_empty()
+    }
+
     pub fn footprint(&self) -> Footprint {
         self.0.shell.state.lock().core.footprint()
     }

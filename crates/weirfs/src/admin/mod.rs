@@ -71,6 +71,8 @@ pub struct Vitals {
     pub steps: Vec<Traffic>,
     /// Sentences on what is wrong with its disks or its catalog.
     pub problems: Vec<String>,
+    /// Whether one of them is a copy to `save_to` that failed.
+    pub cannot_save: bool,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

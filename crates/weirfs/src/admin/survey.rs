@@ -82,6 +82,14 @@ impl Survey {
         self.overview.as_ref().map(Overview::files).unwrap_or_default()
     }
 
+    /// Whether a part of the catalog that did not answer may hold files that `save_to` still lacks.
+    pub fn may_hide_unsaved(&self) -> bool {
+        self.overview.as_ref().is_some_and(|overview| {
+            !overview.is_complete()
+                && overview.rules.pipeline.files.iter().any(|rule| rule.save_to.is_some())
+        })
+    }
+
     /// Whether every node is a member under its current process, and every committed file has two
     /// copies on live nodes.
     pub fn is_healthy(&self) -> bool {

@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 use weir_net::{Cluster, NodeSpec};
 
-use crate::admin::{Ask, Client, NodeState, Refused, Seen, Survey};
+use crate::admin::{Ask, Client, NodeState, Refused, Seen, Survey, Vitals};
 use crate::launch::local::Process;
 use crate::launch::remote::Launcher;
 use crate::{data_dir, folder, mountpoint, text};
@@ -21,12 +21,12 @@ const FAILING_SAVE_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Delete every file instead of saving it
+    /// Delete every file instead of saving it, unless save_to still lacks some
     #[arg(long)]
     discard: bool,
 }
 
-pub async fn run(dir: &Path, Args { discard }: Args) -> Result<()> {
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let _lock = folder::lock(&Cluster::load(dir)?.dir)?;
     let client = Client::load(dir)?;
     let here = folder::nodes_here(&client.cluster);
@@ -35,7 +35,9 @@ pub async fn run(dir: &Path, Args { discard }: Args) -> Result<()> {
     processes.iter().for_each(|process| process.signal(Signal::CONT));
     let survey = finish_save_to(&client).await;
     let running: Vec<&NodeSpec> = survey.answering().map(|(node, _)| node).collect();
-    if !discard {
+    // A script that ends in this command must not delete its results because their disk was full.
+    let discard = args.discard && survey.files().unsaved == 0 && !survey.may_hide_unsaved();
+    if !args.discard {
         let failures = tell(&client, &running, &Ask::Persist).await;
         if let Some((node, error)) = failures.iter().find(|(_, error)| error.is::<Refused>()) {
             bail!(
@@ -84,6 +86,10 @@ pub async fn run(dir: &Path, Args { discard }: Args) -> Result<()> {
         text::some_of(left)
     );
     ensure!(
+        discard == args.discard,
+        "nothing was discarded: `weir up` goes on copying to save_to, and running this again gives those files up"
+    );
+    ensure!(
         discard || !failures.iter().any(|(_, error)| error.is::<Refused>()),
         "not every file was saved"
     );
@@ -123,19 +129,31 @@ pub async fn clear_here(nodes: &[&NodeSpec], discard: bool) -> Result<()> {
 
 async fn finish_save_to(client: &Client) -> Survey {
     let (mut fewest, mut since, mut has_said) = (u64::MAX, Instant::now(), false);
+    // When the whole catalog last answered. A shard that is electing a leader counts no files.
+    let mut heard = since;
     loop {
         let survey = Survey::take(client).await;
         let files = survey.files();
-        if files.unsaved < fewest {
+        let is_hidden = survey.may_hide_unsaved();
+        if files.unsaved < fewest && !is_hidden {
             (fewest, since) = (files.unsaved, Instant::now());
         }
-        let is_failing =
-            files.lost > 0 || survey.answering().any(|(_, vitals)| !vitals.problems.is_empty());
+        if !is_hidden {
+            heard = Instant::now();
+        }
+        let any_node = |is: fn(&Vitals) -> bool| survey.answering().any(|(_, vitals)| is(vitals));
+        let is_failing = files.unsaved <= files.lost || any_node(|vitals| vitals.cannot_save);
         let patience = if is_failing { FAILING_SAVE_PATIENCE } else { SAVE_PATIENCE };
-        if files.unsaved == 0 || since.elapsed() > patience {
+        let may_be_heard = is_hidden
+            && any_node(|vitals| vitals.serving)
+            && heard.elapsed() < client.catalog_limit();
+        if !may_be_heard && (files.unsaved == 0 || since.elapsed() > patience) {
             return survey;
         }
-        if since.elapsed() > Duration::from_secs(2) && !std::mem::replace(&mut has_said, true) {
+        if !is_hidden
+            && since.elapsed() > Duration::from_secs(2)
+            && !std::mem::replace(&mut has_said, true)
+        {
             eprintln!("Waiting for {} to be copied to save_to", text::count(files.unsaved, "file"));
         }
         sleep(Duration::from_millis(100)).await;
@@ -159,11 +177,12 @@ async fn tell<'n>(
 fn summarize(survey: &Survey, failures: &[(&NodeSpec, anyhow::Error)], discard: bool) -> bool {
     let (files, running) = (survey.files(), survey.answering().count());
     if files.unsaved > 0 {
-        let fate = if discard { "and are gone" } else { "and will be after `weir up`" };
         let unsaved = text::count(files.unsaved, "file");
         eprintln!(
-            "weir: {unsaved} could not be copied to save_to, {fate}; the nodes' logs say why"
+            "weir: {unsaved} could not be copied to save_to, and will be after `weir up`; the nodes' logs say why"
         );
+    } else if survey.may_hide_unsaved() {
+        eprintln!("weir: part of the catalog did not answer, so save_to may lack some files");
     }
     let stopped = if running == 0 {
         "No node was running".into()
@@ -172,7 +191,7 @@ fn summarize(survey: &Survey, failures: &[(&NodeSpec, anyhow::Error)], discard: 
     };
     if discard {
         println!("{stopped}. All files are discarded.");
-        return files.unsaved == 0;
+        return true;
     }
     let silent = survey.nodes.iter().filter(|node| node.vitals.is_err()).map(|node| &node.spec);
     let absent: Vec<_> =

@@ -33,7 +33,7 @@ pub struct Args {
     /// Log to this file, which is rotated, and not to standard error
     #[arg(long, value_name = "FILE")]
     log_file: Option<PathBuf>,
-    /// Do not heed SIGTERM, which Slurm sends to all of a job at once: the parent will act on it
+    /// Do not heed signals, which Slurm sends to all of a job at once: the parent will act on them
     #[arg(long, hide = true)]
     kept: bool,
     #[command(flatten)]
@@ -150,8 +150,8 @@ async fn serve(
     );
     tokio::select! {
         _ = terminate.recv(), if !is_kept => {}
-        _ = interrupt.recv() => {}
-        _ = hangup.recv() => {}
+        _ = interrupt.recv(), if !is_kept => {}
+        _ = hangup.recv(), if !is_kept => {}
         () = server.dismissed.notified() => {}
     }
     let stopped = server.stop(false).await;

@@ -63,6 +63,7 @@ impl Server {
             waits,
             steps: self.mount.steps().into_iter().map(traffic).collect(),
             problems: spill_problem.into_iter().chain(self.node.problems()).collect(),
+            cannot_save: self.node.cannot_save(),
         }
     }
 

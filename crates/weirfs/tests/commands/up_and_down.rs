@@ -285,11 +285,30 @@ fn bad_flags_are_refused_before_anything_is_made() {
 }
 
 #[test]
-fn down_fails_if_it_discards_what_save_to_never_got() {
+fn down_discards_nothing_that_save_to_lacks_unless_it_is_asked_twice() {
     let cluster = night();
     fs::write(cluster.root().join("results"), "in the way").unwrap();
     cluster.task(0, "image", "mkdir images; echo sky > images/1").succeeds();
-    assert_says(&cluster.weir(&["down", "--discard"]).fails(), &["could not be copied", "lost"]);
+    let (before, phrases) = (pids(&cluster), ["could not be copied", "nothing was discarded"]);
+    assert_says(&cluster.weir(&["down", "--discard"]).fails(), &phrases);
+    assert_nothing_is_left(&cluster, &before);
+    cluster.restart();
+    assert_eq!(cluster.shell(1, "cat images/1").succeeds(), "sky\n");
+    cluster.weir(&["down", "--discard"]).fails();
+    cluster.weir(&["down", "--discard"]).succeeds();
+    cluster.restart();
+    assert_eq!(cluster.shell(1, "ls").succeeds(), "");
+}
+
+#[test]
+fn down_does_not_take_a_silent_catalog_to_have_saved_everything() {
+    let cluster = night();
+    fs::write(cluster.root().join("results"), "in the way").unwrap();
+    cluster.task(0, "image", "mkdir images; echo sky > images/1").succeeds();
+    cluster.kill_together(&[1, 2]);
+    let phrases = ["save_to may lack", "nothing was discarded"];
+    assert_says(&cluster.weir(&["down", "--discard"]).fails(), &phrases);
+    cluster.weir(&["down", "--discard"]).succeeds();
 }
 
 #[test]

@@ -151,3 +151,18 @@ fn the_servers_step_ignores_what_a_script_has_set_for_its_own() {
     assert_says(&wait_until_ready(&site, &job), &["3 nodes up"]);
     assert_leaves_nothing(&site, &job);
 }
+
+/// `sbatch --signal` warns of the time limit in the same way: every step gets it.
+#[test]
+fn a_signal_for_the_jobs_programs_leaves_the_servers_running() {
+    let site = Site::new(3).with_slurm();
+    let script = "weir up --memory 64MiB
+         weir run --step any -- sh -c 'echo kept > $WEIR_MOUNT/f'
+         for warning in USR1 USR2 INT HUP; do scancel --signal $warning $SLURM_JOB_ID; sleep 1; done
+         weir status
+         srun weir run --step any -- sh -c 'cat $WEIR_MOUNT/f'
+         echo ready";
+    let job = submit(&site, "--nodes 3", script);
+    assert_says(&wait_until_ready(&site, &job), &["3 of 3 nodes up", "kept\nkept\nkept\n"]);
+    assert_leaves_nothing(&site, &job);
+}

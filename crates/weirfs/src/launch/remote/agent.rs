@@ -56,6 +56,7 @@ async fn obey(envelope: Envelope<Value>, host: &str, keeper: &mut Option<Keeper>
             deliver(&nodes, &files)?;
             let (cluster, here) = nodes.on(host)?;
             if is_job {
+                ignore_warnings()?;
                 let (client, job_ends) =
                     (Client::new(cluster.clone())?, signal(SignalKind::terminate())?);
                 *keeper = Some(Keeper { client, nodes: here.clone(), job_ends });
@@ -69,6 +70,16 @@ async fn obey(envelope: Envelope<Value>, host: &str, keeper: &mut Option<Keeper>
         }
     }
     Ok(Value::Null)
+}
+
+/// Slurm sends a job's `--signal` to every process of every step. The servers inherit this.
+fn ignore_warnings() -> Result<()> {
+    use nix::sys::signal::Signal::{SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGXCPU};
+    for warning in [SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGXCPU] {
+        // SAFETY: an ignored signal runs no code of ours.
+        unsafe { nix::sys::signal::signal(warning, nix::sys::signal::SigHandler::SigIgn) }?;
+    }
+    Ok(())
 }
 
 fn describe(interface: Option<&str>, data_dir: &Path) -> Result<Facts> {

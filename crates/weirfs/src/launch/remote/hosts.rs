@@ -151,14 +151,27 @@ fn read_hostfile(file: &Path) -> Result<Vec<Place>> {
     let shown = text::path(file);
     let lines = std::fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
     let (mut seen, mut places) = (BTreeSet::new(), Vec::new());
-    for (index, line) in lines.lines().enumerate() {
+    for (index, line) in lines.trim_start_matches('\u{feff}').lines().enumerate() {
         let word = line.split('#').next().and_then(|line| line.split_whitespace().next());
-        if let Some(word) = word.filter(|word| seen.insert(*word)) {
+        if let Some(word) = word.map(without_slots).filter(|word| seen.insert(*word)) {
             places.push(word.parse().with_context(|| format!("{shown}:{}", index + 1))?);
             ensure!(places.len() <= MOST_NODES, "a cluster has at most {MOST_NODES} nodes");
         }
     }
+    let hosts = text::count(places.len(), "host");
+    Recipe::check_count(places.len())
+        .with_context(|| format!("{shown} names {hosts}, one on each line"))?;
     Ok(places)
+}
+
+/// MPICH writes a host's number of processes where weir has a port. Only root may use a port so low.
+fn without_slots(word: &str) -> &str {
+    match word.split_once(':') {
+        Some((host, slots)) if !host.contains('=') && matches!(slots.parse(), Ok(..1024_u16)) => {
+            host
+        }
+        _ => word,
+    }
 }
 
 async fn job_places() -> Result<Vec<Place>> {
@@ -170,4 +183,28 @@ async fn job_places() -> Result<Vec<Place>> {
         );
     }
     hosts.iter().cycle().take(hosts.len().max(LEAST_NODES)).map(|host| host.parse()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn addresses(lines: &str) -> Result<Vec<String>> {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&file, lines)?;
+        Ok(read_hostfile(file.path())?.into_iter().map(|place| place.address).collect())
+    }
+
+    #[test]
+    fn a_count_of_processes_is_not_a_port() {
+        let found =
+            addresses("\u{feff}a:4\r\na:2\nb slots=4\nc:7000\nlow=d:700\nfd00::1\n").unwrap();
+        assert_eq!(found, ["a:7744", "b:7744", "c:7000", "d:700", "[fd00::1]:7744"]);
+        assert!(
+            addresses("a b c\n")
+                .unwrap_err()
+                .to_string()
+                .contains("names 1 host, one on each line")
+        );
+    }
 }
