@@ -51,6 +51,15 @@ impl Fs {
 }
 
 impl Handle {
+    /// The size of its file, as far as that is known without waiting.
+    pub fn size(&self) -> u64 {
+        match self.file.content() {
+            Content::Draft(draft) => draft.len(),
+            Content::Reader(reader) => reader.try_size().and_then(|size| size.ok()).unwrap_or(0),
+            Content::Unreadable(_) => 0,
+        }
+    }
+
     pub fn wrote(&self, draft: &Draft, len: usize) {
         self.opener.task.totals.bytes_written.fetch_add(len as u64, Relaxed);
         draft.wrote();
@@ -150,12 +159,7 @@ impl Call {
 
     /// No room is set aside: writes stall instead of failing when there is none.
     pub async fn fallocate(&self, handle: &Handle, end: u64) -> Result<()> {
-        let size = match handle.file.content() {
-            Content::Draft(draft) => draft.len(),
-            Content::Reader(reader) => reader.try_size().and_then(|size| size.ok()).unwrap_or(0),
-            Content::Unreadable(_) => 0,
-        };
-        if end > size { self.resize(handle, end).await } else { Ok(()) }
+        if end > handle.size() { self.resize(handle, end).await } else { Ok(()) }
     }
 
     pub fn sign(&self, pen: &Pen) {

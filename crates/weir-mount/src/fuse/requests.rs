@@ -21,6 +21,7 @@ use crate::call::{Call, now_ns};
 use crate::calls::{Access, Changes, Found, ReadRequest, WriteRequest};
 use crate::error::Result;
 use crate::locks::Lock;
+use crate::os::syscall;
 use crate::waits::Patience;
 
 /// Runs `$body` with `$call` bound to the request.
@@ -244,16 +245,20 @@ impl Filesystem for Edge {
         let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let from_cache = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         // The kernel's idea of where the file ends may be out of date.
-        let offset = (from_cache || !Access(flags.0).appends()).then_some(offset);
-        let (write, len) = (WriteRequest { offset, from_cache }, bytes.len() as u32);
+        let appends = !from_cache && Access(flags.0).appends();
+        let mut write = WriteRequest { offset: (!appends).then_some(offset), from_cache };
+        let (len, is_off_end) = (bytes.len() as u32, appends && offset != handle.size());
         // The kernel leaves `O_SYNC` and `O_DSYNC` to the server.
         let syncs = flags.0 & libc::O_DSYNC != 0;
-        if !syncs && self.0.try_write(request.pid(), &handle, write, bytes) {
+        if !syncs && !is_off_end && self.0.try_write(request.pid(), &handle, write, bytes) {
             return reply.written(len);
         }
         let bytes = self.0.node.hold(bytes);
         serve!(self, request, |mut call| {
             call.patience = if from_cache { Patience::Full } else { Patience::None };
+            if is_off_end && syscall::declines_to_append(call.tid).await == Some(true) {
+                write.offset = Some(offset);
+            }
             let mut written = Ok(());
             if how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
                 written = call.drop_set_ids(&handle.file.link).await;

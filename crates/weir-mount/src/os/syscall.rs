@@ -39,6 +39,15 @@ pub async fn read_bytes(tid: u32) -> Option<u64> {
     hexadecimal(words.nth(2).filter(|_| is_read)?)
 }
 
+/// Whether the thread's write sets `O_APPEND` aside, which its request does not show.
+pub async fn declines_to_append(tid: u32) -> Option<bool> {
+    const RWF_NOAPPEND: u64 = 0x20;
+    let line = line(tid).await?;
+    let mut words = line.split_whitespace();
+    let has_flags = words.next()?.parse() == Ok(libc::SYS_pwritev2);
+    Some(has_flags && hexadecimal(words.nth(5)?)? & RWF_NOAPPEND != 0)
+}
+
 /// A waiting thread's call number, arguments, stack pointer and program counter.
 pub(super) async fn line(tid: u32) -> Option<String> {
     for tried in 0..QUICK_TRIES + SLOW_TRIES {

@@ -60,6 +60,7 @@ originals! {
     write = c"write"(fd: c_int, buffer: *mut u8, len: usize) -> isize;
     pread = c"pread64"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
     pwrite = c"pwrite64"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
+    pwritev2 = c"pwritev64v2"(fd: c_int, parts: *const u8, count: c_int, offset: i64, flags: c_int) -> isize;
     lseek = c"lseek64"(fd: c_int, offset: i64, whence: c_int) -> i64;
     stat = c"stat64"(path: *const c_char, answer: *mut u64) -> c_int;
     lstat = c"lstat64"(path: *const c_char, answer: *mut u64) -> c_int;
@@ -99,6 +100,26 @@ transfers! {
     read false; pread false offset; pread64 false offset;
     write true; pwrite true offset; pwrite64 true offset;
 }
+
+macro_rules! flagged_writes {
+    ($($name:ident)*) => {$(
+        /// The kernel turns `RWF_APPEND` into a write at the size that it knows, which leaves out
+        /// what went through a ring.
+        #[cfg_attr(preloaded, unsafe(no_mangle))]
+        pub unsafe extern "C" fn $name(
+            fd: c_int, parts: *const u8, count: c_int, offset: i64, flags: c_int
+        ) -> isize {
+            const APPEND: c_int = 0x10;
+            if flags & APPEND != 0 && super::device().is_some() && kernel::is_marked(fd) {
+                kernel::refresh_size(fd);
+            }
+            // SAFETY: passed on to the caller.
+            unsafe { original::pwritev2(fd, parts, count, offset, flags) }
+        }
+    )*};
+}
+
+flagged_writes!(pwritev2 pwritev64v2);
 
 /// What `_FORTIFY_SOURCE` turns a `read` into.
 #[cfg_attr(preloaded, unsafe(no_mangle))]

@@ -1,5 +1,5 @@
-//! What the library asks the kernel. None of it reaches a server, except [`order_ring`] and
-//! [`watch`].
+//! What the library asks the kernel. None of it reaches a server, except [`order_ring`],
+//! [`refresh_size`] and [`watch`].
 
 use core::ffi::{CStr, c_int};
 use core::mem::MaybeUninit;
@@ -45,13 +45,20 @@ pub fn device(major: u32, minor: u32) -> u64 {
 /// What the kernel already knows about a file. An empty `path` means `fd` itself.
 pub fn identify(fd: c_int, path: &CStr) -> Option<Statx> {
     const TYPE_AND_INODE: usize = 0x101;
+    statx(fd, path, AT_STATX_DONT_SYNC, TYPE_AND_INODE)
+}
+
+/// Has the kernel ask the server for the file's size.
+pub fn refresh_size(fd: c_int) {
+    const SIZE: usize = 0x200;
+    statx(fd, c"", 0, SIZE);
+}
+
+fn statx(fd: c_int, path: &CStr, flags: usize, mask: usize) -> Option<Statx> {
     let mut found = Statx::default();
-    let (path, flags) = (path.as_ptr() as usize, AT_EMPTY_PATH | AT_STATX_DONT_SYNC);
+    let (path, flags) = (path.as_ptr() as usize, AT_EMPTY_PATH | flags);
     // SAFETY: the call reads `path` and fills in `found`.
-    unsafe {
-        call(sys::STATX, [fd as usize, path, flags, TYPE_AND_INODE, &raw mut found as usize])
-    }
-    .ok()?;
+    unsafe { call(sys::STATX, [fd as usize, path, flags, mask, &raw mut found as usize]) }.ok()?;
     Some(found)
 }
 

@@ -286,3 +286,22 @@ fn a_file_that_an_unprivileged_program_changes_stops_being_set_user_id() {
         done"#;
     assert_eq!(cluster.shell(0, line).succeeds(), "755\n".repeat(3));
 }
+
+/// The request has the flags of the `open`, and not those of the call.
+#[test]
+fn a_write_that_sets_o_append_aside_goes_to_its_offset() {
+    let code = r#"
+        def edit(path):
+            for offset in (1, 3):
+                fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+                if offset == 1:
+                    os.write(fd, b"12345")
+                try:
+                    os.pwritev(fd, [b"X"], offset, 0x20)
+                except OSError:
+                    pass  # Before Linux 6.9, on any file.
+                os.close(fd)
+            return open(path).read()
+        assert edit("a") == edit(os.environ["SCRATCH"] + "/a"), open("a").read()"#;
+    start().task(0, "w", &python(code)).succeeds();
+}

@@ -164,6 +164,7 @@ def write_as_on_disk(path: str) -> None:
         lambda fd: raw(RAW_WRITE, fd, data),
         lambda fd: by_stdio(fd, data),
         lambda fd: os.writev(fd, [data, data]),
+        lambda fd: os.pwritev(fd, [data], -1, os.RWF_APPEND),
         lambda fd: (os.write(copy := os.dup(fd), data), os.close(copy)),
         lambda fd: join(in_child(lambda: fill(fd, here(fd) + MIB))),
         lambda fd: subprocess.run(["printf", "spawned"], stdout=fd).returncode,
