@@ -37,6 +37,8 @@ pub(crate) struct Fs {
     pub repeats: crate::repeats::Repeats,
     pub errors: ErrorLog,
     pub witness: OnceLock<Witness>,
+    /// Set once the kernel has ended the session.
+    pub disconnected: tokio::sync::SetOnce<()>,
     pub rings: crate::shared::Rings,
     pub polled: Arc<crate::shared::Polled>,
     /// The top of the mount has no entry in the catalog.
@@ -63,6 +65,7 @@ impl Fs {
             repeats: Default::default(),
             errors: ErrorLog::default(),
             witness: OnceLock::new(),
+            disconnected: Default::default(),
             rings: Default::default(),
             polled: Arc::default(),
             root_meta: Mutex::new(new_meta(0o755)),

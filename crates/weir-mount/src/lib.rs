@@ -84,7 +84,10 @@ impl Mount {
         Ok(Mount { fs, _pruning: pruning, _session: session })
     }
 
-    pub fn unmount(self) {}
+    /// Returns once the mount has been unmounted or aborted, by anyone.
+    pub async fn disconnected(&self) {
+        self.fs.disconnected.wait().await;
+    }
 
     /// Starts a task of `step`, made of the descendants of `pid`, which must be a subreaper.
     pub async fn begin_task(&self, step: &str, pid: u32) -> Result<Task, Refusal> {

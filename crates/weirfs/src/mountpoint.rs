@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use procfs::process::Process;
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{AtFlags, CWD, RenameFlags, StatxAttributes, StatxFlags, renameat_with, statx};
 use rustix::io::Errno;
 use rustix::mount::{
     MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_change, move_mount,
@@ -61,6 +61,16 @@ pub fn is_served(path: &Path) -> Result<bool> {
     let ((tell, told), path) = (mpsc::channel(), path.to_owned());
     std::thread::spawn(move || tell.send(rustix::fs::statfs(path).map(drop)));
     Ok(!matches!(told.recv_timeout(DYING_LIMIT), Ok(Err(Errno::NOTCONN | Errno::CONNABORTED))))
+}
+
+/// Whether `path` is certainly no mount. It is cheap enough to ask for every task.
+pub fn is_bare(path: &Path) -> bool {
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
+    match statx(CWD, path, flags, StatxFlags::empty()) {
+        Ok(found) => (found.stx_attributes_mask & !found.stx_attributes)
+            .contains(StatxAttributes::MOUNT_ROOT),
+        Err(error) => error == Errno::NOENT,
+    }
 }
 
 /// Unmounts `path`, whether its server is alive, paused or dead, and leaves the link in its place.
@@ -147,7 +157,7 @@ fn slide_beneath(from: &Path, onto: &Path) -> io::Result<()> {
 }
 
 /// Asks the kernel's table and never the mount itself, which may hang.
-pub fn is_mounted(path: &Path) -> Result<bool> {
+fn is_mounted(path: &Path) -> Result<bool> {
     let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(false) };
     let path = match parent.canonicalize() {
         Ok(parent) => parent.join(name),

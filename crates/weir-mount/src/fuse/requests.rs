@@ -73,6 +73,10 @@ impl Filesystem for Edge {
         negotiate(config, self.0.node.usage().memory_cap_bytes)
     }
 
+    fn destroy(&self) {
+        drop(self.0.disconnected.set(()));
+    }
+
     fn interrupt(&self, _: &Request, request: RequestId) -> std::result::Result<(), Errno> {
         let _runtime = self.0.runtime.enter();
         self.0.waiters.signalled(request.0);

@@ -13,7 +13,7 @@ use weir_rules::DirCommit;
 
 use super::{Server, record};
 use crate::admin::{Ask, FRAME_BYTES, Facts, Listed, Salvaged};
-use crate::{mountpoint, paths, text};
+use crate::{paths, text};
 
 const PAGE_ENTRIES: usize = 1024;
 const PIECE_BYTES: usize = 1 << 20;
@@ -87,12 +87,7 @@ impl Server {
 
     async fn ready(&self) -> Result<()> {
         self.node.serving().await;
-        let pid = std::process::id();
-        ensure!(
-            mountpoint::is_mounted(&self.node.spec().mount)?,
-            "its mount was removed; run `kill {pid}`, which saves its files, and then `weir up`"
-        );
-        Ok(())
+        self.check_mount().await
     }
 
     async fn change(&self, change: RootOp) -> Result<()> {

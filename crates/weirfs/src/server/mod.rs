@@ -24,6 +24,7 @@ pub use options::Options;
 use record::{Event, Record};
 
 const MOST_WORKERS: usize = 8;
+const MOUNT_IS_GONE: &str = "the mount was removed, so its server stops; `weir up` starts it again";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -49,7 +50,7 @@ struct Server {
     is_leaving: AtomicBool,
     /// How stopping went.
     stopped: OnceCell<Result<(), String>>,
-    /// A command has stopped the server, and has been told how that went.
+    /// A command has stopped the server and has been told how that went, or the mount is gone.
     dismissed: Notify,
 }
 
@@ -153,6 +154,7 @@ async fn serve(
         _ = interrupt.recv(), if !is_kept => {}
         _ = hangup.recv(), if !is_kept => {}
         () = server.dismissed.notified() => {}
+        () = server.mount_is_lost() => {}
     }
     let stopped = server.stop(false).await;
     // Programs may still hold files open. The end of the process is what gives them their errors.
@@ -182,6 +184,28 @@ impl Server {
             .get_or_init(async || stop().await.map_err(|error| format!("{error:#}")))
             .await;
         stopped.clone().map_err(anyhow::Error::msg)
+    }
+
+    /// Without its mount, the server would show as healthy while tasks wrote to the bare folder.
+    async fn mount_is_lost(&self) {
+        self.mount.disconnected().await;
+        if self.is_leaving.load(Ordering::SeqCst) {
+            std::future::pending().await
+        }
+        tracing::warn!("{MOUNT_IS_GONE}");
+    }
+
+    /// A mount that is detached while in use stays connected, so it is looked for too.
+    async fn check_mount(&self) -> Result<()> {
+        let path = self.node.spec().mount.clone();
+        if !tokio::task::spawn_blocking(move || mountpoint::is_bare(&path)).await? {
+            return Ok(());
+        }
+        if !self.is_leaving.load(Ordering::SeqCst) {
+            tracing::warn!("{MOUNT_IS_GONE}");
+            self.dismissed.notify_one();
+        }
+        bail!(MOUNT_IS_GONE)
     }
 
     async fn unmount(&self) -> Result<()> {

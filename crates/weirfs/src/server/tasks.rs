@@ -102,6 +102,7 @@ async fn begin(server: &Server, step: &str, socket: &UnixStream) -> Result<Task,
     if server.is_leaving.load(Ordering::SeqCst) {
         return Err(format!("node {} is stopping", spec.name));
     }
+    server.check_mount().await.map_err(|error| format!("node {}: {error:#}", spec.name))?;
     server
         .mount
         .begin_task(step, pid as u32)

@@ -48,3 +48,25 @@ fn a_link_in_a_mounts_place_is_refused() {
     assert_says(&refusal, &["n1 is a symbolic link"]);
     assert!(sandbox.mounts().is_empty());
 }
+
+#[test]
+fn a_node_whose_mount_is_removed_stops_and_takes_no_task() {
+    let cluster = Cluster::start(WEIR, "");
+    write_files(&cluster, 0, "f", 2);
+    for is_in_use in [false, true] {
+        let user = is_in_use.then(|| fs::File::open(cluster.mount(0)).unwrap());
+        let mut unmount = cluster.command("fusermount3");
+        unmount.arg("-uz").arg(cluster.mount(0));
+        cluster.spawn(unmount).succeeds();
+        if is_in_use {
+            let task = ["run", "--node=n1", "--step=any", "sh", "-c", "echo > $WEIR_MOUNT/lost"];
+            cluster.weir(&task).fails();
+        }
+        let pid = cluster.pid(0);
+        wait_until("the server's end", || !is_alive(pid));
+        assert!(fs::write(cluster.path(0, "lost"), "").is_err());
+        drop(user);
+        cluster.restart();
+        check_files(&cluster, 0);
+    }
+}
