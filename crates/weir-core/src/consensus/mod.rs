@@ -249,7 +249,7 @@ impl Replica {
         }
         while self.raft.has_ready() {
             let mut ready = self.raft.ready();
-            self.send(ready.take_messages());
+            let mut prompt = ready.take_messages();
             let batch = self.store(&mut ready, state, out)?;
             for read in ready.take_read_states() {
                 let tag = read.request_ctx.try_into().map_or(0, u64::from_le_bytes);
@@ -258,11 +258,13 @@ impl Replica {
             // A heartbeat's answer promises nothing, and must not wait for a slow disk.
             let (heartbeats, messages) = (ready.take_persisted_messages().into_iter())
                 .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
-            self.send(heartbeats);
+            prompt.extend::<Vec<_>>(heartbeats);
             let batch = batch.or(self.unsynced.back().map(|unsynced| unsynced.batch)).unwrap_or(0);
             self.unsynced.push_back(Unsynced { batch, ready: ready.number(), messages });
             let committed = ready.take_committed_entries();
             self.raft.advance_append_async(ready);
+            // Sending a snapshot steps the library, which it forbids until it has its `Ready` back.
+            self.send(prompt);
             self.persisted(0);
             for entry in &committed {
                 self.apply(entry, state)?;
