@@ -1,5 +1,11 @@
 //! The `weir` program: a node's server, and the commands that start, use and watch a cluster.
 
+/// Stands in for the standard one throughout the program. That makes a write for each part of its
+/// line, so tasks that share a log would garble each other's messages.
+macro_rules! eprintln {
+    ($($parts:tt)*) => { eprint!("{}", format!($($parts)*) + "\n") };
+}
+
 mod admin;
 mod commands;
 mod data_dir;

@@ -236,6 +236,11 @@ impl Overview {
         self.is_complete() && self.is_root_settled && self.answered().all(|shard| shard.settled)
     }
 
+    /// Whether a group that did not answer may hold files that `save_to` still lacks.
+    pub fn may_hide_unsaved(&self) -> bool {
+        !self.is_complete() && self.rules.pipeline.files.iter().any(|rule| rule.save_to.is_some())
+    }
+
     /// The sum over the shards that answered.
     pub fn files(&self) -> FileCounts {
         self.answered().map(|shard| shard.files).fold(FileCounts::default(), |sum, shard| {

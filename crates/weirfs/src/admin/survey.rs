@@ -10,7 +10,7 @@ use futures_util::{FutureExt, StreamExt};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 use weir_core::{FileCounts, Member, NodeId, Standing};
-use weir_net::NodeSpec;
+use weir_net::{DialError, NodeSpec};
 
 use super::{Ask, Client, Overview, Vitals};
 use crate::data_dir;
@@ -82,12 +82,8 @@ impl Survey {
         self.overview.as_ref().map(Overview::files).unwrap_or_default()
     }
 
-    /// Whether a part of the catalog that did not answer may hold files that `save_to` still lacks.
     pub fn may_hide_unsaved(&self) -> bool {
-        self.overview.as_ref().is_some_and(|overview| {
-            !overview.is_complete()
-                && overview.rules.pipeline.files.iter().any(|rule| rule.save_to.is_some())
-        })
+        self.overview.as_ref().is_some_and(Overview::may_hide_unsaved)
     }
 
     /// Whether every node is a member under its current process, and every committed file has two
@@ -113,6 +109,12 @@ impl Survey {
 }
 
 impl Seen {
+    /// Why its server turned the call away: it has another release, or another secret.
+    pub fn rejection(&self) -> Option<&DialError> {
+        let error = self.vitals.as_ref().err()?.downcast_ref();
+        error.filter(|error| matches!(error, DialError::Rejected { .. }))
+    }
+
     pub fn pid(&self) -> Option<u32> {
         match (&self.vitals, self.state) {
             (Ok(vitals), _) => Some(vitals.pid),

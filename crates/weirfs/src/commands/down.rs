@@ -18,6 +18,8 @@ use crate::{data_dir, folder, mountpoint, text};
 const SAVE_PATIENCE: Duration = Duration::from_secs(600);
 /// The same, when copies are known to be failing or to have no source.
 const FAILING_SAVE_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a server that does not answer has to save its files. It may only be overloaded.
+const SILENCE_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,6 +37,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     processes.iter().for_each(|process| process.signal(Signal::CONT));
     let survey = finish_save_to(&client).await;
     let running: Vec<&NodeSpec> = survey.answering().map(|(node, _)| node).collect();
+    let unheard = unheard(&survey, &here)?;
     // A script that ends in this command must not delete its results because their disk was full.
     let discard = args.discard && survey.files().unsaved == 0 && !survey.may_hide_unsaved();
     if !args.discard {
@@ -48,12 +51,17 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         }
     }
     let failures = tell(&client, &running, &Ask::Stop { discard }).await;
-    join_all(processes.iter().map(|process| process.end(Duration::from_secs(3)))).await;
+    if !discard && !unheard.is_empty() {
+        eprintln!("Waiting for {} to obey SIGTERM", text::count(unheard.len(), "silent server"));
+        unheard.iter().for_each(|process| process.signal(Signal::TERM));
+    }
+    let grace = if discard { Duration::from_secs(3) } else { SILENCE_PATIENCE };
+    join_all(processes.iter().map(|process| process.end(grace))).await;
     clear_here(&here, discard).await?;
     for (node, error) in &failures {
         eprintln!("weir: {} did not stop cleanly: {error:#}", node.name);
     }
-    let is_whole = summarize(&survey, &failures, discard);
+    let is_whole = summarize(&survey, running.len() + unheard.len(), &failures, discard);
     let cleared = [clear_dead(&client.cluster, &survey, &here, discard).await?, here].concat();
     let elsewhere =
         || survey.nodes.iter().filter(|node| cleared.iter().all(|gone| gone.id != node.spec.id));
@@ -95,6 +103,24 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     );
     ensure!(is_whole, "files were lost, or may have been");
     Ok(())
+}
+
+/// This host's servers that run and have not answered. One that has refused to is well, and is
+/// not to be killed with its files.
+fn unheard(survey: &Survey, here: &[&NodeSpec]) -> Result<Vec<Process>> {
+    let nodes =
+        survey.nodes.iter().filter(|node| node.vitals.is_err() && here.contains(&&node.spec));
+    let running: Vec<_> = nodes.filter_map(|node| Some((node, Process::of(&node.spec)?))).collect();
+    if let Some(error) = running.iter().find_map(|(node, _)| node.rejection()) {
+        let pids: Vec<_> =
+            running.iter().filter_map(|(node, _)| Some(node.pid()?.to_string())).collect();
+        bail!(
+            "{error}. Nothing was stopped: use the release that started the servers, or `kill {}`, \
+             on which they save their files",
+            pids.join(" ")
+        );
+    }
+    Ok(running.into_iter().map(|(_, process)| process).collect())
 }
 
 /// Removes what dead servers have left on hosts that ssh or Slurm can reach, and returns their nodes.
@@ -174,8 +200,13 @@ async fn tell<'n>(
 }
 
 /// Returns false if a committed file may be gone that was not meant to go.
-fn summarize(survey: &Survey, failures: &[(&NodeSpec, anyhow::Error)], discard: bool) -> bool {
-    let (files, running) = (survey.files(), survey.answering().count());
+fn summarize(
+    survey: &Survey,
+    running: usize,
+    failures: &[(&NodeSpec, anyhow::Error)],
+    discard: bool,
+) -> bool {
+    let files = survey.files();
     if files.unsaved > 0 {
         let unsaved = text::count(files.unsaved, "file");
         eprintln!(
@@ -200,7 +231,7 @@ fn summarize(survey: &Survey, failures: &[(&NodeSpec, anyhow::Error)], discard: 
     let is_doubtful = absent.len() > 1 && !was_clean;
     if is_doubtful {
         eprintln!(
-            "weir: {} saved nothing, so files that only they held in memory are lost",
+            "weir: {} confirmed no save, so files that only they held in memory may be lost",
             text::some_of(absent)
         );
     }

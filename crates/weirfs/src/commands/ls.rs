@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
 use weir_core::{Kind, Name, State};
 
-use crate::admin::{Ask, Client, Facts, Listed, Overview};
+use crate::admin::{Ask, Client, Facts, Listed, Overview, Refused};
 use crate::{paths, text};
 
 /// Each waits for a few round trips, to bring the server's view up to date.
@@ -49,11 +49,15 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let (mut rows, mut dirs) = (Vec::new(), Vec::new());
     match client.ask_catalog(node, &Ask::Inspect(top.clone())).await? {
         Facts::Missing => bail!("{top} does not exist; `weir why` says whether it is expected"),
-        Facts::Leaf(listed) => rows.push(row(top, &listed, &overview)),
-        Facts::Dir(_) => dirs.push(top),
+        Facts::Leaf(listed) => rows.push(row(top.clone(), &listed, &overview)),
+        Facts::Dir(_) => dirs.push(top.clone()),
     }
     let mut listings = FuturesUnordered::new();
-    let list = async |dir: Name| client.list(node, &dir).await.map(|entries| (dir, entries));
+    let list = async |dir: Name| match client.list(node, &dir).await {
+        // It has been removed or renamed since its parent was listed.
+        Err(error) if error.is::<Refused>() && dir != top => Ok((dir, Vec::new())),
+        listed => listed.map(|entries| (dir, entries)),
+    };
     loop {
         let room = LISTINGS_AT_ONCE - listings.len();
         listings.extend(std::iter::from_fn(|| dirs.pop()).take(room).map(&list));

@@ -93,14 +93,15 @@ fn tell(report: &Report) -> bool {
         eprintln!("weir: {}", text::printable(problem));
     }
     if !report.succeeded && report.committed_count > 0 {
-        eprintln!(
-            "weir: the task failed after it had committed {}:",
-            text::count(report.committed_count, "file")
-        );
-        report.committed.iter().for_each(|path| eprintln!("  {path}"));
-        if let more @ 1.. = report.committed_count.saturating_sub(report.committed.len() as u64) {
-            eprintln!("  and {more} more");
+        let mut lines = report.committed.clone();
+        if let more @ 1.. = report.committed_count.saturating_sub(lines.len() as u64) {
+            lines.push(format!("and {more} more"));
         }
+        let files = text::count(report.committed_count, "file");
+        eprintln!(
+            "weir: the task failed after it had committed {files}:\n  {}",
+            lines.join("\n  ")
+        );
     }
     report.succeeded
 }

@@ -95,12 +95,7 @@ pub fn problems(survey: &Survey) -> Vec<String> {
             .collect();
         problems.extend((!names.is_empty()).then(|| format!("{}: {advice}", text::some_of(names))));
     }
-    let rejection = |node: &Seen| match node.vitals.as_ref().err()?.downcast_ref()? {
-        error @ weir_net::DialError::Rejected { .. } => {
-            Some(format!("{}: {error}", node.spec.name))
-        }
-        _ => None,
-    };
+    let rejection = |node: &Seen| Some(format!("{}: {}", node.spec.name, node.rejection()?));
     problems.extend(survey.nodes.iter().filter_map(rejection).take(3));
     problems.extend(survey.overview.iter().flat_map(catalog_problems));
     let of_disks = survey

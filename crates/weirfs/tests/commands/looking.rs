@@ -212,3 +212,14 @@ fn doctor_times_peers_and_fails_for_one_that_is_silent() {
     assert_says(&doctor.stdout, &["FAIL  peer n3", "firewalls"]);
     doctor.fails();
 }
+
+#[test]
+fn ls_outlasts_directories_that_are_removed_meanwhile() {
+    let cluster = Cluster::start(WEIR, "");
+    let churn = "mkdir -p kept/{1..40}; echo started; while :; do mkdir d{1..9}; rmdir d?; done";
+    let mut churn = cluster.shell(0, churn);
+    churn.wait_for_output("started");
+    for _ in 0..40 {
+        assert_eq!(cluster.weir(&["ls"]).succeeds().matches(" kept/").count(), 40);
+    }
+}

@@ -125,3 +125,21 @@ fn a_mistyped_step_is_pointed_out() {
     assert_says(&cluster.task(0, "calibarte", "true").wait().stderr, &["did you mean calibrate?"]);
     assert_eq!(cluster.task(0, "archive", "true").wait().stderr, "");
 }
+
+/// A datagram socket shows where each write ends.
+#[test]
+fn each_message_is_one_write_so_that_tasks_can_share_a_log() {
+    let cluster = night();
+    let (log, stderr) = std::os::unix::net::UnixDatagram::pair().unwrap();
+    let mut task = cluster.task_command(0, "s");
+    task.args(["sh", "-c", "cd $WEIR_MOUNT; : > a; : > b; exec 3> c; echo >&3; exit 1"]);
+    assert!(!task.stderr(std::os::fd::OwnedFd::from(stderr)).status().unwrap().success());
+    log.set_nonblocking(true).unwrap();
+    let (mut write, mut all) = ([0; 4096], String::new());
+    while let Ok(len) = log.recv(&mut write) {
+        let message = str::from_utf8(&write[..len]).unwrap();
+        assert!(message.starts_with("weir: ") && message.ends_with('\n'), "{message:?}");
+        all += message;
+    }
+    assert_says(&all, &["c failed", "committed 2 files:\n  "]);
+}

@@ -69,7 +69,7 @@ fn down_says_so_when_dead_nodes_may_have_taken_files() {
     write_files(&cluster, 0, "f", 3);
     let before = pids(&cluster);
     cluster.kill_together(&[0, 1]);
-    assert_says(&cluster.weir(&["down"]).fails(), &["n1, n2 saved nothing"]);
+    assert_says(&cluster.weir(&["down"]).fails(), &["n1, n2 confirmed no save"]);
     assert_nothing_is_left(&cluster, &before);
 }
 
@@ -341,4 +341,25 @@ fn a_new_cluster_overwrites_nothing_in_its_folder() {
         assert_eq!(fs::read_to_string(&path).unwrap(), "# mine");
         fs::remove_file(path).unwrap();
     }
+}
+
+/// Another secret stands in for a release that was installed while the servers ran.
+#[test]
+fn down_kills_no_server_that_it_only_fails_to_talk_to() {
+    let cluster = night();
+    write_files(&cluster, 0, "f", 3);
+    let edited = |name: &str, edit: &dyn Fn(&str) -> String| {
+        let path = cluster.folder().join(name);
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, edit(&text)).unwrap();
+        let printed = cluster.weir(&["down"]).fails();
+        fs::write(&path, text).unwrap();
+        printed
+    };
+    assert_says(&edited("secret", &|_| "0".repeat(64)), &["Nothing was stopped", "`kill "]);
+    assert!(pids(&cluster).into_iter().all(is_alive));
+    let elsewhere = |text: &str| text.replace("127.0.0.1:", "127.0.0.2:");
+    assert_says(&edited("cluster.toml", &elsewhere), &["3 silent servers"]);
+    cluster.restart();
+    check_files(&cluster, 1);
 }

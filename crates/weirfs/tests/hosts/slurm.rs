@@ -146,6 +146,7 @@ fn the_servers_step_ignores_what_a_script_has_set_for_its_own() {
     let script =
         "export SRUN_CPUS_PER_TASK=1 SLURM_EXACT=1 SLURM_EXCLUSIVE=user SLURM_HINT=nomultithread
          export SLURM_STDINMODE=none SLURM_STDOUTMODE=none SLURM_STDERRMODE=none
+         export SLURM_GRES=gpu:1 SLURM_THREADS_PER_CORE=2 SLURM_SRUN_MULTI=1 SLURM_TASK_PROLOG=/bin/false
          weir up --memory 64MiB; weir down --discard; echo ready";
     let job = submit(&site, "--nodes 3", script);
     assert_says(&wait_until_ready(&site, &job), &["3 nodes up"]);

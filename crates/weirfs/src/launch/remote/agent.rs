@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use weir_net::{Cluster, NodeSpec};
 
 use super::{Envelope, Facts, Nodes, Order, Reply, release};
-use crate::admin::Client;
+use crate::admin::{Ask, Client, Vitals};
 use crate::commands::down;
 use crate::folder::{self, LEAST_NODES};
 use crate::launch::{self, local, ports};
@@ -175,12 +175,17 @@ impl Keeper {
         Ok(())
     }
 
-    /// The catalog stops answering once other hosts have seen that nothing is left to save.
+    /// A silent shard may be electing a leader. But the whole catalog falls silent once other hosts
+    /// have seen that nothing is left to save, and then this node's lease lapses.
     async fn finish_save_to(&self) {
+        let serves = async |id| {
+            self.client.ask_soon(id, &Ask::Vitals).await.is_ok_and(|vitals: Vitals| vitals.serving)
+        };
         while let Some(node) =
             self.nodes.iter().find(|node| data_dir::holder(&node.data_dir).is_some())
             && let Ok(overview) = self.client.overview(node.id).await
-            && overview.files().unsaved > 0
+            && (overview.files().unsaved > 0
+                || overview.may_hide_unsaved() && serves(node.id).await)
         {
             sleep(Duration::from_millis(200)).await;
         }

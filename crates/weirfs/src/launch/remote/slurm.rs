@@ -33,26 +33,18 @@ const STEP_OPTIONS: [&str; 12] = [
     "--chdir=/",
 ];
 
-/// `srun` takes options from these too. A script sets them for its own steps.
-const OTHERS_OPTIONS: [&str; 18] = [
-    "SLURM_CPUS_PER_TASK",
-    "SLURM_DISTRIBUTION",
-    "SLURM_EXACT",
-    "SLURM_EXCLUSIVE",
-    "SLURM_HINT",
-    "SLURM_NTASKS_PER_CORE",
-    "SLURM_NTASKS_PER_GPU",
-    "SLURM_NTASKS_PER_SOCKET",
-    "SLURM_STDERRMODE",
-    "SLURM_STDINMODE",
-    "SLURM_STDOUTMODE",
-    "SLURM_TIMELIMIT",
-    "SLURM_TRES_PER_TASK",
-    "SRUN_CONTAINER",
-    "SRUN_CPUS_PER_TASK",
-    "SRUN_ERROR",
-    "SRUN_INPUT",
-    "SRUN_OUTPUT",
+/// `srun` takes over a hundred options from variables, which a script sets for its own steps. It is
+/// left only those that start like these, which say how to reach Slurm or are a plugin's.
+const KEPT_VARIABLES: [&str; 9] = [
+    "SLURM_CLUSTERS",
+    "SLURM_CLUSTER_NAME",
+    "SLURM_CONF",
+    "SLURM_JWT",
+    "SLURM_NETWORK",
+    "SLURM_SACK",
+    "SLURM_SPANK",
+    "SLURM_STEPMGR",
+    "SLURM_WORKING_CLUSTER",
 ];
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -93,7 +85,12 @@ impl Job {
         input.write_all(&order.to_line(None)?)?;
         input.rewind()?;
         let mut srun = Command::new("srun");
-        OTHERS_OPTIONS.iter().for_each(|variable| _ = srun.env_remove(variable));
+        for (name, _) in env::vars_os() {
+            let starts = |prefix: &&str| name.as_encoded_bytes().starts_with(prefix.as_bytes());
+            if ["SLURM_", "SRUN_"].iter().any(starts) && !KEPT_VARIABLES.iter().any(starts) {
+                srun.env_remove(&name);
+            }
+        }
         srun.args(STEP_OPTIONS).arg(format!("--jobid={}", self.id));
         srun.args(["--nodes", "--ntasks"].map(|option| format!("{option}={}", hosts.len())));
         srun.arg("--nodelist").arg(Vec::from_iter(hosts.iter().map(String::as_str)).join(","));
