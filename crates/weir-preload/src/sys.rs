@@ -9,6 +9,7 @@ unsafe extern "C" {
     pub fn syscall(number: c_long, ...) -> c_long;
     pub fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
     pub fn getenv(name: *const c_char) -> *const c_char;
+    pub safe fn getpagesize() -> c_int;
     pub safe fn pthread_testcancel();
     #[cfg(preloaded)]
     pub safe fn abort() -> !;
@@ -26,11 +27,14 @@ numbers! {
     CLOSE 3 57  LSEEK 8 62  MMAP 9 222  MUNMAP 11 215  IOCTL 16 29  MADVISE 28 233  FCNTL 72 25
     GETRLIMIT 97 163  FUTEX 202 98  CLOCK_GETTIME 228 113  OPENAT 257 56
     GETCWD 79 17  LGETXATTR 192 9  STATX 332 291  FUTEX_WAITV 449 449
-    SET_ROBUST_LIST 273 99
+    SET_ROBUST_LIST 273 99  MPROTECT 10 226
 }
 
+/// Has `dlsym` look in the libraries after this one.
+pub const NEXT: *mut c_void = usize::MAX as *mut c_void;
 pub const EINTR: c_int = 4;
 pub const EAGAIN: c_int = 11;
+pub const EFAULT: c_int = 14;
 const CLOCK_MONOTONIC: usize = 1;
 const CLOCK_MONOTONIC_COARSE: c_int = 6;
 const NS_PER_S: u64 = 1_000_000_000;

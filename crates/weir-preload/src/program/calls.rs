@@ -9,8 +9,9 @@ use core::sync::atomic::{AtomicBool, AtomicPtr};
 
 use super::kernel::{self, AT_FDCWD};
 use super::polls::{Question, STAT, STATX};
-use super::slots::Stream;
-use super::transfer::Transfer;
+use super::slots::{self, Stream};
+use super::stdio::File;
+use super::transfer::{Part, Transfer};
 use crate::sys;
 
 /// The next definition of a function: the C library's, or another preloaded library's.
@@ -19,10 +20,9 @@ pub struct Original(&'static CStr, AtomicPtr<c_void>);
 impl Original {
     /// Libraries that start before this one may already call it, hence the late look-up.
     pub fn address(&self) -> *mut c_void {
-        const NEXT: *mut c_void = usize::MAX as *mut c_void;
         if self.1.load(Relaxed).is_null() {
             // SAFETY: the name is a C string.
-            self.1.store(unsafe { sys::dlsym(NEXT, self.0.as_ptr()) }, Relaxed);
+            self.1.store(unsafe { sys::dlsym(sys::NEXT, self.0.as_ptr()) }, Relaxed);
         }
         self.1.load(Relaxed)
     }
@@ -60,7 +60,12 @@ originals! {
     write = c"write"(fd: c_int, buffer: *mut u8, len: usize) -> isize;
     pread = c"pread64"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
     pwrite = c"pwrite64"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
-    pwritev2 = c"pwritev64v2"(fd: c_int, parts: *const u8, count: c_int, offset: i64, flags: c_int) -> isize;
+    pwritev2 = c"pwritev64v2"(fd: c_int, parts: *const Part, count: c_int, offset: i64, flags: c_int) -> isize;
+    readv = c"readv"(fd: c_int, parts: *const Part, count: c_int) -> isize;
+    writev = c"writev"(fd: c_int, parts: *const Part, count: c_int) -> isize;
+    file_read = c"_IO_file_read"(file: *mut File, buffer: *mut u8, len: isize) -> isize;
+    file_write = c"_IO_file_write"(file: *mut File, buffer: *mut u8, len: isize) -> isize;
+    file_seek = c"_IO_file_seek"(file: *mut File, offset: i64, whence: c_int) -> i64;
     lseek = c"lseek64"(fd: c_int, offset: i64, whence: c_int) -> i64;
     stat = c"stat64"(path: *const c_char, answer: *mut u64) -> c_int;
     lstat = c"lstat64"(path: *const c_char, answer: *mut u64) -> c_int;
@@ -71,35 +76,44 @@ originals! {
     prctl = c"prctl"(option: c_int, a: usize, b: usize, c: usize, d: usize) -> c_int;
 }
 
-pub unsafe fn real_next(Transfer { stream, buffer, len, .. }: Transfer) -> isize {
-    let function = if stream.writes { original::write } else { original::read };
-    // SAFETY: passed on to the caller.
-    unsafe { function(stream.fd, buffer, len) }
-}
-
-pub unsafe fn real_at(Transfer { stream, buffer, len, .. }: Transfer, offset: i64) -> isize {
-    let function = if stream.writes { original::pwrite } else { original::pread };
-    // SAFETY: passed on to the caller.
-    unsafe { function(stream.fd, buffer, len, offset) }
-}
-
 macro_rules! transfers {
-    ($($name:ident $writes:literal $($offset:ident)?;)*) => {$(
+    ($($name:ident $original:ident $writes:literal $($offset:ident)?;)*) => {$(
         #[cfg_attr(preloaded, unsafe(no_mangle))]
         pub unsafe extern "C" fn $name(
-            fd: c_int, buffer: *mut u8, len: usize, $($offset: i64)?
+            fd: c_int, start: *mut u8, len: usize, $($offset: i64)?
         ) -> isize {
             let (stream, offset) = (Stream { fd, writes: $writes }, None $(.or(Some($offset)))?);
+            let parts = &[Part { start, len }];
             // SAFETY: passed on to the caller.
-            unsafe { Transfer { stream, buffer, len, offset }.run() }
+            unsafe {
+                Transfer { stream, parts, offset }
+                    .run(|| original::$original(fd, start, len $(, $offset)?))
+            }
         }
     )*};
 }
 
 transfers! {
-    read false; pread false offset; pread64 false offset;
-    write true; pwrite true offset; pwrite64 true offset;
+    read read false; pread pread false at; pread64 pread false at;
+    write write true; pwrite pwrite true at; pwrite64 pwrite true at;
 }
+
+macro_rules! vectors {
+    ($($name:ident $writes:literal;)*) => {$(
+        #[cfg_attr(preloaded, unsafe(no_mangle))]
+        pub unsafe extern "C" fn $name(fd: c_int, first: *const Part, count: c_int) -> isize {
+            let stream = Stream { fd, writes: $writes };
+            let parts = core::ptr::slice_from_raw_parts(first, count as usize);
+            // SAFETY: passed on to the caller.
+            unsafe {
+                Transfer { stream, parts, offset: None }.run(|| original::$name(fd, first, count))
+            }
+        }
+    )*};
+}
+
+// C++'s streams call `writev` for anything of 1 KiB or more.
+vectors! { readv false; writev true; }
 
 macro_rules! flagged_writes {
     ($($name:ident)*) => {$(
@@ -107,7 +121,7 @@ macro_rules! flagged_writes {
         /// what went through a ring.
         #[cfg_attr(preloaded, unsafe(no_mangle))]
         pub unsafe extern "C" fn $name(
-            fd: c_int, parts: *const u8, count: c_int, offset: i64, flags: c_int
+            fd: c_int, parts: *const Part, count: c_int, offset: i64, flags: c_int
         ) -> isize {
             const APPEND: c_int = 0x10;
             if flags & APPEND != 0 && super::device().is_some() && kernel::is_marked(fd) {
@@ -131,15 +145,11 @@ pub unsafe extern "C" fn __read_chk(fd: c_int, buffer: *mut u8, len: usize, room
     if len > room { __chk_fail() } else { unsafe { read(fd, buffer, len) } }
 }
 
-/// The next call would find out by itself, but only after it had claimed its range.
 #[cfg_attr(preloaded, unsafe(no_mangle))]
 pub unsafe extern "C" fn lseek(fd: c_int, offset: i64, whence: c_int) -> i64 {
     // SAFETY: the call takes no pointer.
     let moved = unsafe { original::lseek(fd, offset, whence) };
-    for writes in [false, true] {
-        let is_in_step = |position| (moved as u64 == position).then_some(());
-        Stream { fd, writes }.with_ring(|ring| is_in_step(ring.header.position().0));
-    }
+    slots::close_rings_unless_at(fd, moved as u64);
     moved
 }
 

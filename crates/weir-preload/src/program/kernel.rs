@@ -1,8 +1,10 @@
 //! What the library asks the kernel. None of it reaches a server, except [`order_ring`],
 //! [`refresh_size`] and [`watch`].
 
-use core::ffi::{CStr, c_int};
+use core::ffi::{CStr, c_int, c_void};
 use core::mem::MaybeUninit;
+use core::sync::atomic::AtomicPtr;
+use core::sync::atomic::Ordering::Relaxed;
 
 use crate::Address;
 use crate::board::{WATCH, Watch};
@@ -178,6 +180,24 @@ fn map(arguments: [usize; 6], advice: usize) -> Option<*mut u8> {
 pub unsafe fn unmap(base: *mut u8, bytes: usize) {
     // SAFETY: passed on to the caller.
     let _ = unsafe { call(sys::MUNMAP, [base as usize, bytes]) };
+}
+
+/// Changes a pointer in a library's data, and leaves its page as writable as it was. That differs
+/// between releases of glibc. If the kernel refuses, the pointer stays.
+pub fn overwrite(place: &AtomicPtr<c_void>, value: *mut c_void) {
+    const PRIVATE_WAKE_OP: usize = 128 | 5;
+    const ADD_ZERO: usize = 1 << 28;
+    let (at, page_bytes) = (place.as_ptr() as usize, sys::getpagesize() as usize);
+    // SAFETY: adding zero changes nothing, and only tells whether the word can be written.
+    let probe = unsafe { call(sys::FUTEX, [at, PRIVATE_WAKE_OP, 0, 0, at, ADD_ZERO]) };
+    // SAFETY: the page holds data, and stays readable.
+    let allow = |access| unsafe { call(sys::MPROTECT, [at & !(page_bytes - 1), 1, access]) };
+    if probe.is_ok() {
+        place.store(value, Relaxed);
+    } else if probe == Err(sys::EFAULT) && allow(READ_WRITE).is_ok() {
+        place.store(value, Relaxed);
+        let _ = allow(READ);
+    }
 }
 
 fn digits(number: u64) -> impl Iterator<Item = u8> {

@@ -9,6 +9,7 @@ mod guarded;
 mod kernel;
 mod polls;
 mod slots;
+mod stdio;
 mod transfer;
 
 use core::ffi::CStr;
@@ -29,7 +30,7 @@ static SINGLE_THREADED: AtomicPtr<AtomicU8> = AtomicPtr::new(null_mut());
 #[unsafe(link_section = ".init_array")]
 static START: extern "C" fn() = start;
 
-/// Runs when the library is loaded, and makes no system call.
+/// Runs when the library is loaded.
 extern "C" fn start() {
     calls::find_originals();
     // SAFETY: the name is a C string.
@@ -43,6 +44,9 @@ extern "C" fn start() {
     };
     polls::set_mount(variable(c"WEIR_MOUNT").unwrap_or_default());
     DEVICE.store(variable(DEVICE_VARIABLE).and_then(parse).unwrap_or(0), Relaxed);
+    if device().is_some() {
+        stdio::divert();
+    }
 }
 
 fn variable(name: &CStr) -> Option<&'static [u8]> {

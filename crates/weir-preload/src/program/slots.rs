@@ -142,3 +142,10 @@ impl Stream {
         lease.ring().map(drop)
     }
 }
+
+/// For after a seek. The next call would find out by itself, but only once it had claimed its range.
+pub fn close_rings_unless_at(fd: c_int, offset: u64) {
+    for writes in [false, true] {
+        Stream { fd, writes }.with_ring(|ring| (ring.header.position().0 == offset).then_some(()));
+    }
+}

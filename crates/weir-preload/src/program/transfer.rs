@@ -1,13 +1,14 @@
 //! One read or write, through a ring if it can be.
 //!
-//! The kernel owns a file's offset, and calls that the library never sees depend on it: stdio's, raw
-//! ones, and those of other processes. So each call moves it with `lseek`, which never leaves the
+//! The kernel owns a file's offset, and calls that the library never sees depend on it: raw ones,
+//! and those of other processes. So each call moves it with `lseek`, which never leaves the
 //! kernel. That both claims the call's range and tells whether anyone else has moved it.
 
 use core::ffi::c_int;
+use core::ops::Range;
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use super::calls::{real_at, real_next};
+use super::calls::original::{pread, pwrite};
 use super::kernel;
 use super::slots::Stream;
 use crate::ring::Ring;
@@ -16,11 +17,19 @@ use crate::sys;
 /// A longer wait is handed to the mount, where `weir status` shows it and `wait_limit` ends it.
 const WAIT_NS: u64 = 20_000_000;
 
+/// A `struct iovec`.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Part {
+    pub start: *mut u8,
+    pub len: usize,
+}
+
 #[derive(Clone, Copy)]
 pub struct Transfer {
     pub stream: Stream,
-    pub buffer: *mut u8,
-    pub len: usize,
+    /// Not looked at unless the stream has a ring.
+    pub parts: *const [Part],
     /// Given by `pread` and `pwrite`.
     pub offset: Option<i64>,
 }
@@ -31,30 +40,27 @@ enum Outcome {
 }
 
 impl Transfer {
+    /// `ask_kernel` makes the program's own call.
+    ///
     /// # Safety
-    /// The buffer must be valid for the call.
-    pub unsafe fn run(self) -> isize {
+    /// The parts must be valid for that call.
+    pub unsafe fn run(self, ask_kernel: impl FnOnce() -> isize) -> isize {
         // Set if the file's offset has been moved past a range that the ring then could not serve.
         let mut claimed = None;
-        if self.len > 0 && !self.buffer.is_null() {
-            sys::pthread_testcancel();
-            // SAFETY: passed on to the caller.
-            match self.stream.with_ring(|ring| unsafe { self.through(ring, &mut claimed) }) {
-                Some(Outcome::Done(len)) => return len as isize,
-                Some(Outcome::Interrupted) => {
-                    sys::set_errno(sys::EINTR);
-                    return -1;
-                }
-                None => {}
-            }
-        }
+        sys::pthread_testcancel();
         // SAFETY: passed on to the caller.
-        let result = unsafe {
-            match (claimed, self.offset) {
-                (Some((offset, len)), _) => Self { len, ..self }.finish_claimed(offset),
-                (None, Some(offset)) => real_at(self, offset),
-                (None, None) => real_next(self),
+        match self.stream.with_ring(|ring| unsafe { self.through(ring, &mut claimed) }) {
+            Some(Outcome::Done(len)) => return len as isize,
+            Some(Outcome::Interrupted) => {
+                sys::set_errno(sys::EINTR);
+                return -1;
             }
+            None => {}
+        }
+        let result = match claimed {
+            // SAFETY: passed on to the caller.
+            Some((offset, len)) => unsafe { self.finish_claimed(offset, len) },
+            None => ask_kernel(),
         };
         if result > 0 {
             let end = self.offset.map(|offset| offset as u64 + result as u64);
@@ -63,14 +69,40 @@ impl Transfer {
         result
     }
 
+    /// How many bytes the call asks for. `None` if it asks for none, or the kernel would refuse it.
+    unsafe fn len(self) -> Option<usize> {
+        const MAX_PARTS: usize = 1024;
+        (self.parts.len() <= MAX_PARTS).then_some(())?;
+        // SAFETY: passed on to the caller.
+        let sum = unsafe { self.parts.as_ref() }?.iter().try_fold(0usize, |sum, part| {
+            sum.checked_add(part.len).filter(|_| part.len == 0 || !part.start.is_null())
+        });
+        sum.filter(|&sum| sum > 0)
+    }
+
+    /// The memory for the call's bytes in `range`, with each piece's place among them.
+    unsafe fn pieces(self, range: Range<usize>) -> impl Iterator<Item = (u64, Part)> {
+        let mut end = 0;
+        // SAFETY: passed on to the caller.
+        unsafe { &*self.parts }.iter().filter_map(move |part| {
+            let start = end;
+            end += part.len;
+            let (from, to) = (start.max(range.start), end.min(range.end));
+            let piece = || Part { start: part.start.wrapping_add(from - start), len: to - from };
+            (from < to).then(|| (from as u64, piece()))
+        })
+    }
+
     unsafe fn through(self, ring: Ring<'_>, claimed: &mut Option<(u64, usize)>) -> Option<Outcome> {
         let (fd, (position, _)) = (self.stream.fd, ring.header.position());
-        if self.len as u64 > ring.capacity() / 2
+        // SAFETY: passed on to the caller.
+        let len = unsafe { self.len() }?;
+        if len as u64 > ring.capacity() / 2
             || self.offset.is_some_and(|offset| offset as u64 != position)
         {
             return None;
         }
-        let len = match self.await_bound(ring, position) {
+        let len = match self.await_bound(ring, position, len) {
             Ok(len) => len,
             Err(errno) => return (errno == sys::EINTR).then_some(Outcome::Interrupted),
         };
@@ -78,8 +110,12 @@ impl Transfer {
             return None;
         }
         if self.stream.writes {
-            // SAFETY: the buffer has at least `len` bytes.
-            ring.put(position, unsafe { core::slice::from_raw_parts(self.buffer, len) });
+            // SAFETY: each piece is memory of the caller's.
+            unsafe {
+                for (at, Part { start, len }) in self.pieces(0..len) {
+                    ring.put(position + at, core::slice::from_raw_parts(start, len));
+                }
+            }
         }
         if self.offset.is_none() {
             let offset = kernel::move_offset(fd, len as isize)?.wrapping_sub(len as u64);
@@ -87,8 +123,10 @@ impl Transfer {
             (offset == position).then_some(())?;
         }
         if !self.stream.writes {
-            // SAFETY: the buffer has room for `len` bytes.
-            unsafe { ring.get(position, self.buffer, len) };
+            // SAFETY: as above.
+            unsafe {
+                self.pieces(0..len).for_each(|(at, to)| ring.get(position + at, to.start, to.len));
+            }
         }
         ring.header.advance(position, position + len as u64).then_some(Outcome::Done(len))
     }
@@ -102,9 +140,9 @@ impl Transfer {
     }
 
     /// Waits until the ring has the bytes or the room, and returns how many to move.
-    fn await_bound(self, ring: Ring<'_>, position: u64) -> Result<usize, c_int> {
+    fn await_bound(self, ring: Ring<'_>, position: u64, len: usize) -> Result<usize, c_int> {
         let header = ring.header;
-        let least = if header.short_reads.load(Relaxed) != 0 { 1 } else { self.len as u64 };
+        let least = if header.short_reads.load(Relaxed) != 0 { 1 } else { len as u64 };
         let (wanted, mut until_ns) = (position + least, None);
         let is_hopeless = || header.position().1 || wanted > header.end.load(SeqCst);
         loop {
@@ -113,9 +151,9 @@ impl Transfer {
                 // A reader's ring ends only where a committed file does, so a short read is certain.
                 let is_last = !self.stream.writes && !header.position().1 && end == bound;
                 let rest = end.checked_sub(position).filter(|&rest| is_last && rest > 0);
-                return rest.map(|rest| self.len.min(rest as usize)).ok_or(sys::EAGAIN);
+                return rest.map(|rest| len.min(rest as usize)).ok_or(sys::EAGAIN);
             } else if bound >= wanted {
-                return Ok(self.len.min((bound - position) as usize));
+                return Ok(len.min((bound - position) as usize));
             }
             let until_ns = *until_ns.get_or_insert_with(|| sys::steady_ns() + WAIT_NS);
             let is_over = || header.bound.load(SeqCst) >= wanted || is_hopeless();
@@ -124,25 +162,26 @@ impl Transfer {
     }
 
     /// Has the mount serve a range that is already claimed, and gives back what it leaves over.
-    unsafe fn finish_claimed(self, offset: u64) -> isize {
+    unsafe fn finish_claimed(self, offset: u64, len: usize) -> isize {
         let (fd, mut done) = (self.stream.fd, 0);
-        loop {
-            let rest =
-                Self { buffer: self.buffer.wrapping_add(done), len: self.len - done, ..self };
-            // SAFETY: that is the rest of the caller's buffer.
-            let result = unsafe { real_at(rest, (offset + done as u64) as i64) };
+        let call = if self.stream.writes { pwrite } else { pread };
+        // SAFETY: passed on to the caller.
+        while let Some((at, piece)) = unsafe { self.pieces(done..len) }.next() {
+            // SAFETY: the piece is memory of the caller's.
+            let result = unsafe { call(fd, piece.start, piece.len, (offset + at) as i64) };
             done += result.max(0) as usize;
-            if done >= self.len {
-                return done as isize;
+            if result == piece.len as isize {
+                continue;
             }
             // If someone has carried on from the end of the range, it has to be filled.
-            let is_last = kernel::move_offset(fd, 0) == Some(offset + self.len as u64);
+            let is_last = kernel::move_offset(fd, 0) == Some(offset + len as u64);
             if is_last {
-                kernel::move_offset(fd, done as isize - self.len as isize);
+                kernel::move_offset(fd, done as isize - len as isize);
             }
             if is_last || result == 0 || result < 0 && sys::errno() != sys::EINTR {
                 return if done > 0 { done as isize } else { result };
             }
         }
+        done as isize
     }
 }

@@ -6,6 +6,7 @@ mod faults;
 mod launching;
 mod polling;
 mod sameness;
+mod stdio;
 
 use weir_testkit::{Builder, Cluster, Running};
 

@@ -17,7 +17,9 @@ MIB = 1 << 20
 PAGE = 4096
 NOISE = random.Random(0).randbytes(MIB + 7) * 3
 LIBC = ctypes.CDLL(None, use_errno=True)
-RAW_READ, RAW_WRITE, RAW_CLOSE = (0, 1, 3) if platform.machine() == "x86_64" else (63, 64, 57)
+RAW_READ, RAW_WRITE, RAW_CLOSE, RAW_SEEK = (
+    (0, 1, 3, 8) if platform.machine() == "x86_64" else (63, 64, 57, 62)
+)
 CREATE = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
 
 
@@ -68,6 +70,55 @@ def reading(path: str) -> int:
     fd = os.open(path, os.O_RDONLY)
     until_in_ring("syscr", lambda: take(fd))
     return fd
+
+
+def pieces(chance: random.Random) -> list[int]:
+    return [chance.choice([0, 1, chance.randrange(9000)]) for _ in range(chance.randrange(4))] + [7]
+
+
+def write_vectors(path: str, size: int) -> None:
+    """Now and then a raw seek makes the ring claim a range that the mount has to fill."""
+    fd, chance = os.open(path, CREATE), random.Random(4)
+
+    def put() -> None:
+        at, parts = os.lseek(fd, 0, os.SEEK_CUR), []
+        for count in pieces(chance):
+            parts.append(pattern(at, count))
+            at += count
+        assert os.writev(fd, parts) == sum(map(len, parts)) and os.lseek(fd, 0, os.SEEK_CUR) == at
+
+    while os.lseek(fd, 0, os.SEEK_CUR) < size - 2 * MIB:
+        until_in_ring("syscw", put)
+        for _ in range(20):
+            put()
+        at = LIBC.syscall(RAW_SEEK, fd, ctypes.c_long(-10), os.SEEK_CUR)
+        assert os.writev(fd, [pattern(at, 3), b"", pattern(at + 3, 997)]) == 1000
+    until_in_ring("syscw", put)
+    assert refusal(lambda: os.writev(fd, [b"x"] * 1025)) == "EINVAL"
+    fill(fd, size)
+    os.close(fd)
+
+
+def read_vectors(path: str) -> None:
+    fd, chance = os.open(path, os.O_RDONLY), random.Random(5)
+
+    def get() -> int:
+        at = LIBC.syscall(RAW_SEEK, fd, 0, os.SEEK_CUR)
+        parts = [bytearray(count) for count in pieces(chance)]
+        got = os.readv(fd, parts)
+        assert b"".join(parts)[:got] == pattern(at, got)
+        assert os.lseek(fd, 0, os.SEEK_CUR) == at + got
+        return got
+
+    for _ in range(5):
+        until_in_ring("syscr", get)
+        for _ in range(20):
+            get()
+        LIBC.syscall(RAW_SEEK, fd, ctypes.c_long(-10), os.SEEK_CUR)
+    print("reading")
+    while get():
+        pass
+    print(os.lseek(fd, 0, os.SEEK_CUR))
 
 
 def fill(fd: int, size: int, count: int = PAGE) -> None:
@@ -127,6 +178,67 @@ def join(pid: int) -> None:
 
 def raw(number: int, fd: int, buffer: bytes | ctypes.Array[ctypes.c_char]) -> int:
     return int(LIBC.syscall(number, fd, buffer, ctypes.c_size_t(len(buffer))))
+
+
+class Stdio:
+    """A `FILE` that holds the pattern."""
+
+    def __init__(self, path: str, mode: bytes) -> None:
+        LIBC.fopen.restype = ctypes.c_void_p
+        self.file = ctypes.c_void_p(LIBC.fopen(path.encode(), mode))
+
+    def tell(self) -> int:
+        return int(LIBC.ftell(self.file))
+
+    def seek(self, offset: int) -> None:
+        assert LIBC.fseek(self.file, ctypes.c_long(offset), os.SEEK_SET) == 0
+        assert self.tell() == offset
+
+    def put(self, count: int = 2 * PAGE) -> bool:
+        at = self.tell()
+        done = LIBC.fwrite(pattern(at, count), 1, count, self.file) == count
+        assert not done or self.tell() == at + count
+        return bool(done)
+
+    def get(self, count: int = 2 * PAGE) -> int:
+        at, buffer = self.tell(), ctypes.create_string_buffer(count)
+        got = int(LIBC.fread(buffer, 1, count, self.file))
+        assert buffer.raw[:got] == pattern(at, got) and self.tell() == at + got
+        return got
+
+    def error(self) -> str:
+        return errno.errorcode[ctypes.get_errno()] if LIBC.ferror(self.file) else "none"
+
+
+def write_by_stdio(path: str, size: int, goes_back: bool = False, pauses: bool = False) -> None:
+    """Prints the stream's error. The seek makes stdio keep the offset itself."""
+    stream, chance = Stdio(path, b"w"), random.Random(3)
+    stream.seek(0)
+    for _ in range(5):
+        until_in_ring("syscw", stream.put)
+        for _ in range(20):
+            stream.put(chance.randrange(1, 20000))
+        if goes_back:
+            stream.seek(stream.tell() - 50000)
+            stream.put(60000)
+    while (left := size - stream.tell()) and stream.put(min(left, 1000)):
+        pass
+    print(stream.error())
+    if pauses:
+        pause()
+    LIBC.fclose(stream.file)
+
+
+def read_by_stdio(path: str) -> None:
+    """Prints the stream's error, and its offset if it has none."""
+    stream = Stdio(path, b"r")
+    for step in [-30000, 30000, -1, 0]:
+        until_in_ring("syscr", stream.get)
+        stream.seek(stream.tell() + step)
+    print("reading")
+    while stream.get(777) == 777:
+        pass
+    print(stream.error(), stream.tell() if LIBC.feof(stream.file) else "")
 
 
 def by_stdio(fd: int, data: bytes) -> None:

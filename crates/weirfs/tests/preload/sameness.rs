@@ -14,6 +14,19 @@ fn a_pair_agrees_at_any_sizes_of_call() {
 }
 
 #[test]
+fn vectors_are_gathered_and_scattered_in_order() {
+    let cluster = cluster();
+    let mut reader = python(&cluster, 1, "r", "read_vectors('a.stream')");
+    let mut writer = python(&cluster, 0, "w", "write_all('a.stream', 9_000_001, PAGE, True)");
+    reader.wait_for_output("reading");
+    writer.send_line("");
+    assert_eq!(reader.succeeds(), "reading\n9000001\n");
+
+    python(&cluster, 0, "w", "write_vectors('b', 9_000_001)").succeeds();
+    assert_eq!(python(&cluster, 1, "r", "read_all('b')").succeeds(), "9000001\n");
+}
+
+#[test]
 fn writes_mixed_with_other_calls_match_a_local_disk() {
     python(&cluster(), 0, "w", "write_as_on_disk('a')").succeeds();
 }
