@@ -17,7 +17,7 @@ use crate::{Folder, Reading, Writing, repair};
 
 /// The node's knowledge of the cluster.
 ///
-/// The first three methods are called under locks, so they must not call into [`Data`].
+/// All methods but the last are called under locks, so they must not wait, or call into [`Data`].
 pub trait Catalog: Send + Sync + 'static {
     /// None while this node is not a member.
     fn me(&self) -> Option<Incarnation>;

@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::LocalPoolHandle;
-use weir_core::{GenId, Sum};
+use weir_core::GenId;
 use weir_net::Net;
 use weir_store::Store;
 
@@ -26,6 +26,8 @@ pub const TICK: Duration = Duration::from_millis(100);
 pub const LINGER: Duration = Duration::from_secs(60);
 /// How long a copy goes unused before it rests.
 const REST: Duration = Duration::from_secs(1);
+/// Timers that are due close together ring together, so that a run of files wakes no thread for each.
+const RING_GAP: Duration = Duration::from_millis(10);
 const MAX_LINK_THREADS: usize = 8;
 
 pub struct Engine {
@@ -44,7 +46,6 @@ pub struct Engine {
     pub growing: Mutex<HashMap<GenId, Arc<File>>>,
     /// A file is in each of these at most once.
     timers: [mpsc::UnboundedSender<(Instant, GenId)>; 3],
-    reports: mpsc::UnboundedSender<(GenId, Report)>,
     runtime: Handle,
     link_threads: LocalPoolHandle,
     stopped: watch::Sender<bool>,
@@ -69,23 +70,16 @@ pub enum Timer {
     Rest,
 }
 
-/// News for the catalog. It is decided under a file's lock, and passed on in order outside it.
-pub enum Report {
-    Holding(Option<Sum>),
-    Dropped,
-}
-
 impl Engine {
     pub fn start(store: Store, net: Net, catalog: Arc<dyn Catalog>) -> Arc<Self> {
         let (ticks, ticks_due) = mpsc::unbounded_channel();
         let (lingers, lingers_due) = mpsc::unbounded_channel();
         let (rests, rests_due) = mpsc::unbounded_channel();
-        let (reports, mut reported) = mpsc::unbounded_channel();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let engine = Arc::new(Self {
             store,
             net,
-            catalog: catalog.clone(),
+            catalog,
             links: Links::default(),
             loans: Loans::default(),
             placement: Placement::default(),
@@ -96,7 +90,6 @@ impl Engine {
             files: Table::default(),
             growing: Mutex::default(),
             timers: [ticks, lingers, rests],
-            reports,
             runtime: Handle::current(),
             link_threads: LocalPoolHandle::new(cores.min(MAX_LINK_THREADS)),
             stopped: watch::Sender::new(false),
@@ -105,14 +98,6 @@ impl Engine {
         engine.spawn(engine.clone().run_timer(Timer::Tick, ticks_due));
         engine.spawn(engine.clone().run_timer(Timer::Linger, lingers_due));
         engine.spawn(engine.clone().run_timer(Timer::Rest, rests_due));
-        engine.spawn(async move {
-            while let Some((id, report)) = reported.recv().await {
-                match report {
-                    Report::Holding(sum) => catalog.holding(id, sum),
-                    Report::Dropped => catalog.dropped(id),
-                }
-            }
-        });
         engine
     }
 
@@ -140,10 +125,6 @@ impl Engine {
     /// A number that this node has not used before, and greater than all that it has.
     pub fn token(&self) -> u64 {
         self.tokens.fetch_add(1, Relaxed)
-    }
-
-    pub fn report(&self, id: GenId, report: Report) {
-        let _ = self.reports.send((id, report));
     }
 
     pub fn file(self: &Arc<Self>, id: GenId) -> Option<Arc<File>> {
@@ -187,9 +168,11 @@ impl Engine {
         timer: Timer,
         mut queue: mpsc::UnboundedReceiver<(Instant, GenId)>,
     ) {
+        let mut woken_at = Instant::now();
         while let Some((due, id)) = queue.recv().await {
             if due > Instant::now() {
-                sleep_until(due).await;
+                woken_at = due.max(woken_at + RING_GAP);
+                sleep_until(woken_at).await;
             }
             self.counts.lingering.fetch_sub(u64::from(timer == Timer::Linger), Relaxed);
             if timer == Timer::Rest && self.files.lay_to_rest(id) {

@@ -13,7 +13,7 @@ use weir_core::{Fate, GenId, Sum};
 use weir_store::{Blob, Buffer};
 
 use crate::ReadError;
-use crate::engine::{Engine, LINGER, Report, Timer};
+use crate::engine::{Engine, LINGER, Timer};
 use crate::fetch::Fetch;
 use crate::keep::Keeping;
 use crate::link::{Batch, Link};
@@ -304,7 +304,7 @@ impl State {
     pub fn drop_copy(&mut self, file: &File) {
         if self.copy.take().is_some_and(|copy| !copy.discarded) {
             file.engine.store.discard(file.id);
-            file.engine.report(file.id, Report::Dropped);
+            file.engine.catalog.dropped(file.id);
         }
     }
 

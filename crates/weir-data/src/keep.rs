@@ -7,7 +7,7 @@ use std::time::Instant;
 use weir_core::Sum;
 use weir_store::{Blob, Class, PIECE_BYTES};
 
-use crate::engine::{Report, TICK, Timer};
+use crate::engine::{TICK, Timer};
 use crate::file::{Copy, File, Role, State};
 use crate::link::{Binding, Link};
 use crate::wire::{Keep, Message, ToKeeper, ToPusher};
@@ -84,7 +84,7 @@ impl State {
             }
             ToKeeper::Check { token, sum, .. } => match self.kept_sum() {
                 Some(kept) => {
-                    file.engine.report(file.id, Report::Holding(Some(kept)));
+                    file.engine.catalog.holding(file.id, Some(kept));
                     ToPusher::Checked { token, matches: sum.is_none_or(|sum| sum == kept) }
                 }
                 None if is_current => {
@@ -139,7 +139,7 @@ impl State {
         let role = Role::Keeping(Box::new(fresh()));
         self.copy = Some(Copy::new(engine.store.create(file.id, class), role));
         if !is_repair {
-            engine.report(file.id, Report::Holding(None));
+            engine.catalog.holding(file.id, None);
         }
         ToPusher::Kept { prefix_bytes: 0 }
     }
@@ -151,7 +151,7 @@ impl State {
             return false;
         }
         copy.role = Role::Whole(sum);
-        file.engine.report(file.id, Report::Holding(Some(sum)));
+        file.engine.catalog.holding(file.id, Some(sum));
         true
     }
 

@@ -7,7 +7,7 @@ use tokio::time::timeout;
 use weir_core::{GenId, Incarnation, Sum};
 
 use crate::ReadError;
-use crate::engine::{Engine, Report};
+use crate::engine::Engine;
 use crate::file::{File, State};
 use crate::link::{Binding, Link};
 use crate::push::{Check, Push};
@@ -67,7 +67,7 @@ pub async fn fetch_copy(
 ) -> Result<(), ReadError> {
     let _permits = engine.repairs_in.acquire_many(weight(sum)).await;
     if engine.file(id).is_some_and(|file| file.lock().kept_sum() == Some(sum)) {
-        engine.report(id, Report::Holding(Some(sum)));
+        engine.catalog.holding(id, Some(sum));
         return Ok(());
     }
     from.retain(|holder| Some(holder.node()) != engine.net.me());

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use weir_core::{GenId, Incarnation, Progress, Shape, Sum};
 use weir_store::{Blob, Class, Held, MAX_CALL_BYTES};
 
-use crate::engine::{Engine, Report};
+use crate::engine::Engine;
 use crate::file::{Copy, File, Role, State};
 use crate::push::Check;
 use crate::second::Home;
@@ -242,7 +242,7 @@ impl Writing {
             if let Some(copy) = state.copy.as_mut().filter(|_| !was_sealed) {
                 copy.role = Role::Whole(sum);
                 if !copy.discarded {
-                    file.engine.report(file.id, Report::Holding(Some(sum)));
+                    file.engine.catalog.holding(file.id, Some(sum));
                 }
             }
             sum

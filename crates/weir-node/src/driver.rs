@@ -82,6 +82,7 @@ impl Node {
         state.observer.iter().for_each(|observer| observer.behind(false));
         self.0.store.expect_burst(state.core.footprint().burst_bytes);
         let shell = &self.0.shell;
+        shell.awaits_copies.store(state.core.awaits_copies(), Ordering::Release);
         let is_serving = state.core.is_serving(now);
         chores.roster_changed |= is_serving && !shell.is_serving();
         if chores.roster_changed {

@@ -1,7 +1,7 @@
 //! The core under its mutex: inputs, requests, and what may be known without the mutex.
 
 use std::collections::hash_map::Entry;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use futures_util::future::BoxFuture;
@@ -21,6 +21,11 @@ pub(crate) struct Shell {
     pub state: Mutex<State>,
     /// Asks the driver for a poll.
     pub poll_due: Notify,
+    /// What has become of copies here, in order. It goes in ahead of the core's next input or poll,
+    /// so that whoever adds to it need neither take the core's mutex nor wake a thread.
+    copy_news: Mutex<Vec<Input>>,
+    /// As of the last poll. Only then is a new copy a reason for another.
+    pub awaits_copies: AtomicBool,
     pub known: RwLock<Known>,
     /// On the steady clock, or 0 while this node is not serving.
     pub serving_until_ns: AtomicU64,
@@ -81,6 +86,8 @@ impl Shell {
                 tracked: FxHashMap::default(),
             }),
             poll_due: Notify::new(),
+            copy_news: Mutex::default(),
+            awaits_copies: false.into(),
             serving_until_ns: AtomicU64::new(0),
             roster_changes: watch::Sender::new(()),
             retirements: watch::Sender::new(0),
@@ -90,7 +97,14 @@ impl Shell {
     /// The clock is read under the mutex, so that the core never sees it go back.
     pub fn with<R>(&self, work: impl FnOnce(&mut State, Now) -> R) -> R {
         let mut state = self.state.lock();
-        work(&mut state, clock::now())
+        let (now, copy_news) = (clock::now(), std::mem::take(&mut *self.copy_news.lock()));
+        for input in copy_news {
+            match input {
+                Input::Holding { generation, sum } => state.core.holding(generation, sum),
+                input => state.core.handle(now, input),
+            }
+        }
+        work(&mut state, now)
     }
 
     /// Like [`Self::with`], for work that may give the core something to do.
@@ -206,13 +220,15 @@ impl weir_data::Catalog for Shell {
     }
 
     fn holding(&self, generation: GenId, sum: Option<Sum>) {
-        if self.state.lock().core.holding(generation, sum) {
+        self.copy_news.lock().push(Input::Holding { generation, sum });
+        if self.awaits_copies.load(Ordering::Acquire) {
             self.poll_due.notify_one();
         }
     }
 
     fn dropped(&self, generation: GenId) {
-        self.input(Input::Dropped(generation));
+        self.copy_news.lock().push(Input::Dropped(generation));
+        self.poll_due.notify_one();
     }
 
     fn locate(&self, generation: GenId) -> BoxFuture<'_, Option<Generation>> {

@@ -109,6 +109,10 @@ impl Copies {
         }
     }
 
+    pub fn awaits_any(&self) -> bool {
+        !(self.fetching.is_empty() && self.disowning.is_empty())
+    }
+
     pub fn dropped(&mut self, id: GenId, client: &mut Client) {
         if self.held.remove(&id) != Some(None) {
             self.disowning.insert(id);

@@ -172,10 +172,14 @@ impl Core {
         self.client.ask(Asker::Shell, request)
     }
 
-    /// [`Input::Holding`], which seldom needs a poll. True if it does.
-    pub fn holding(&mut self, generation: GenId, sum: Option<crate::Sum>) -> bool {
+    /// [`Input::Holding`]. It needs a poll only if the core [awaits copies](Self::awaits_copies).
+    pub fn holding(&mut self, generation: GenId, sum: Option<crate::Sum>) {
         self.copies.holding(generation, sum);
-        !self.copies.are_claimed()
+    }
+
+    /// Whether there are copies that it would claim as soon as they were here.
+    pub fn awaits_copies(&self) -> bool {
+        self.copies.awaits_any()
     }
 
     /// Stops retrying a query. A change runs to its end.
