@@ -1,12 +1,14 @@
 //! Faults that once broke the core, and that random nights meet only rarely.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use rayon::prelude::*;
 use weir_core::{DirId, GroupId, NodeId, Outcome, Over, Query, Request, ShardId};
 use weir_sim::ms;
 use weir_sim::night::{self, Fault, Night};
-use weir_sim::world::{Disk, Setup, Sim, Stop, Weather};
+use weir_sim::world::{Disk, Server, Setup, Sim, Stop, Weather};
 
 /// Runs `script` on a healthy, working cluster under many seeds, then demands that it comes to rest.
 fn scenario(nodes: u16, workers: usize, script: impl AsyncFn(&Night) + Copy + Sync + 'static) {
@@ -257,4 +259,48 @@ fn a_roll_call_reaches_a_node_that_the_heir_has_never_heard_of() {
         assert!(is_waiting, "it went on without the node that has the latest log");
         night.sim.world().resume(NodeId(3));
     });
+}
+
+/// Has a follower of the one shard make files as fast as it can. Gives the leader and that node
+/// once it is about to earn the lead.
+async fn start_a_run(night: &Night) -> [NodeId; 2] {
+    let seats = seats(night, GroupId::Shard(ShardId(0)));
+    let pid = night.sim.with(|world| world.pid(seats[1])).unwrap();
+    let made = Rc::new(Cell::new(0));
+    let counted = made.clone();
+    night.sim.world().spawn(pid, async move |writer| {
+        let mut files = Vec::new();
+        for nth in 1..=200 {
+            let name = nth.to_string()[..].into();
+            files.extend(writer.create(DirId::ROOT, name, Over::Nothing, None).await);
+            counted.set(nth);
+        }
+        for file in files {
+            let commit = async move |writer: Server| drop(writer.commit(file, None).await);
+            writer.sim.world().spawn(pid, commit);
+        }
+    });
+    while made.get() < 128 {
+        night.sim.sleep(ms(1)).await;
+    }
+    [seats[0], seats[1]]
+}
+
+#[test]
+fn a_shards_lead_goes_to_its_busy_writer_whatever_befalls_either_node() {
+    scenario(3, 0, async |night| {
+        let [_, writer] = start_a_run(night).await;
+        night.sim.sleep(ms(3000)).await;
+        assert_eq!(seats(night, GroupId::Shard(ShardId(0)))[0], writer);
+    });
+    use Fault::*;
+    for fault in [Crash, PowerCut, Wipe, Pause, Isolate, Deafen, Mute, ResetLinks, SlowDisk] {
+        for victim in 0..2 {
+            scenario(3, 0, async move |night| {
+                let nodes = start_a_run(night).await;
+                night.sim.sleep_up_to(ms(150)).await;
+                night.inflict(fault, nodes[victim]).await;
+            });
+        }
+    }
 }

@@ -282,6 +282,11 @@ impl Replica {
     /// The messages to send now.
     pub fn take_outgoing(&mut self, out: &mut Outbox) -> Vec<RaftMessage> {
         let (mut outgoing, raft) = (std::mem::take(&mut self.outgoing), &self.raft);
+        if raft.raft.lead_transferee.is_some() {
+            // Nothing more is logged until the heir has it all.
+            self.spares.release(&mut outgoing);
+            return outgoing;
+        }
         let needed = || {
             let mut voters = sorted(&raft.store().seats.voters);
             let count = voters.len() / 2;

@@ -25,6 +25,11 @@ pub(super) struct Spares {
 }
 
 impl Spares {
+    /// Puts all that has waited ahead of `outgoing`.
+    pub fn release(&mut self, outgoing: &mut Vec<RaftMessage>) {
+        outgoing.splice(..0, self.held.drain(..));
+    }
+
     /// Moves the appends that can wait out of `outgoing`, and those that have waited into it.
     pub fn sort(
         &mut self,

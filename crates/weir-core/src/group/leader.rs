@@ -8,6 +8,7 @@ use rustc_hash::FxHashSet;
 use super::Around;
 use super::company::Company;
 use super::machine::{Command, Machine, Output, State};
+use super::patron::Patron;
 use super::publisher::Publisher;
 use super::seats::Seats;
 use crate::change::Change;
@@ -15,9 +16,10 @@ use crate::consensus::Replica;
 use crate::message::{Ask, Body, Heartbeat, Reply, ToHolder, ToLeader};
 use crate::outbox::Outbox;
 use crate::root::Leases;
-use crate::shard::Duties;
+use crate::shard::{Duties, Shard};
 use crate::{
-    Answer, GenId, GroupId, NodeId, Outcome, Query, Refusal, Request, RequestId, Topic, encode,
+    Answer, FileCounts, GenId, GroupId, MAX_VOTERS, NodeId, Outcome, Query, Refusal, Request,
+    RequestId, Topic, encode,
 };
 
 /// The most requests that may be in progress. Senders repeat those that are dropped.
@@ -48,6 +50,7 @@ pub(super) struct Leader {
     publisher: Publisher,
     commands: Vec<Command>,
     company: Company,
+    patron: Patron,
     /// Requests that are logged or waiting, so that a repeat costs nothing.
     in_progress: FxHashSet<(NodeId, RequestId)>,
     /// Reads for the next round of confirmation, and whether anyone is in a hurry for it.
@@ -75,6 +78,7 @@ impl Leader {
             publisher: Publisher::default(),
             commands: Vec::new(),
             company: Company::default(),
+            patron: Patron::default(),
             in_progress: FxHashSet::default(),
             reads: Vec::new(),
             reads_are_urgent: false,
@@ -139,8 +143,10 @@ impl Leader {
         }
         if matches!(ask.request, Request::Query(_)) {
             self.reads_are_urgent = true;
-            self.reads.push(Read::Query(from, ask));
-        } else if out.now < self.full_until {
+            return self.reads.push(Read::Query(from, ask));
+        }
+        self.patron.asked(from, out);
+        if out.now < self.full_until {
             self.commands.push(Command::AskedWhileFull(from, ask));
         } else {
             self.commands.push(Command::Asked(from, ask));
@@ -172,8 +178,29 @@ impl Leader {
                 let requests = leases.tick(root, around.config, around.out);
                 self.commands.extend(requests.into_iter().map(Command::Own));
             }
-            (Role::Shard(duties), State::Shard(shard)) => duties.tick(shard, around.out),
+            (Role::Shard(duties), State::Shard(shard)) => {
+                duties.tick(shard, around.out);
+                self.follow_patron(replica, shard, around);
+            }
             _ => {}
+        }
+    }
+
+    /// Only where every member has a seat, since only seats are told of a new leader.
+    fn follow_patron(&mut self, replica: &mut Replica, shard: &Shard, around: &Around<'_>) {
+        let FileCounts { growing, committed, failed, freed, .. } = shard.counts();
+        let Some(patron) = self.patron.take(growing + committed + failed + freed, around.out)
+        else {
+            return;
+        };
+        let roster = around.views.roster();
+        let is_small = roster.members.values().filter(|it| it.is_live()).count() <= MAX_VOTERS;
+        if let Some(seat) = replica.voters().into_iter().find(|seat| seat.node() == patron)
+            && is_small
+            && self.seats.are_settled(replica, roster)
+            && roster.staying().any(|member| member.node() == patron)
+        {
+            replica.hand_over(seat);
         }
     }
 

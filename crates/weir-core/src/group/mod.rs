@@ -4,6 +4,7 @@ mod company;
 mod dormancy;
 mod leader;
 mod machine;
+mod patron;
 mod publisher;
 mod seats;
 
@@ -350,6 +351,13 @@ impl Group {
         if self.leader.as_ref().map(|leader| leader.term) != term {
             self.leader = term.map(|term| Leader::new(self.id, term, &self.machine, around));
             self.replica.confirmed_reads.clear();
+            // After a hand-over no link breaks, and their views would notice only from the silence.
+            if let (Some(term), GroupId::Shard(_)) = (term, self.id) {
+                let (me, group) = (around.out.me, self.id);
+                for node in self.peers().into_iter().filter(|&node| node != me) {
+                    around.out.send(node, Body::Leads { group, term });
+                }
+            }
         }
     }
 }

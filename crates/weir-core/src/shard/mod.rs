@@ -426,6 +426,10 @@ impl Shard {
         }
     }
 
+    pub fn counts(&self) -> crate::FileCounts {
+        self.index.counts()
+    }
+
     pub fn stats(&self, settled: bool) -> ShardStats {
         let paths = |ids: &std::collections::BTreeSet<GenId>| {
             ids.iter().take(NAMED_IN_STATS).filter_map(|&id| self.path_of(id)).collect()
