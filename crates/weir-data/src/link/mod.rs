@@ -2,11 +2,13 @@
 //!
 //! A link never resends. When it breaks, each file bound to it is told, and starts over on another.
 
+mod intake;
 mod lend;
 mod pool;
 mod receive;
 mod send;
 mod staging;
+mod window;
 
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, ErrorKind};
@@ -27,6 +29,7 @@ pub use self::lend::Loans;
 pub use self::pool::Links;
 pub use self::send::Batch;
 use self::send::{Outgoing, Socket};
+use self::window::Window;
 use crate::engine::{Engine, TICK, Timer};
 use crate::file::File;
 use crate::wire::{Message, Remains};
@@ -138,16 +141,17 @@ impl Link {
         };
         self.heard.store(true, Relaxed);
         self.engine.links.acquit(self.peer);
+        let window = Window::of(conn.tcp());
         match conn {
             Conn::Plain(tcp) => {
                 let (from, to) = tcp.into_split();
                 self.start_sending(Socket::Plain(to, None));
-                self.receive(from).await
+                self.receive(from, window).await
             }
             encrypted => {
                 let (from, to) = tokio::io::split(encrypted);
                 self.start_sending(Socket::Encrypted(to));
-                self.receive(from).await
+                self.receive(from, window).await
             }
         }
     }

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use weir_core::NodeId;
 
 use super::Link;
+use super::intake::Intake;
 use crate::engine::Engine;
 
 /// Each end of a connection is worked by one core at a time, which limits its speed.
@@ -20,6 +21,7 @@ pub struct Links {
     open: Mutex<HashMap<NodeId, Vec<Arc<Link>>>>,
     /// When each peer last refused a call or was found silent, unless it has been heard since.
     suspects: Mutex<HashMap<NodeId, Instant>>,
+    pub(super) intake: Intake,
 }
 
 impl Links {

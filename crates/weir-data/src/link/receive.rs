@@ -13,6 +13,7 @@ use weir_store::{Blob, Buffer, crc_join};
 
 use super::Link;
 use super::staging::{STAGE_BYTES, Stage};
+use super::window::Window;
 use crate::salvage;
 use crate::wire::{self, Bytes, FRAME_BYTES, HEAD_BYTES, Message};
 
@@ -28,6 +29,7 @@ const TURN_BYTES: usize = 1 << 20;
 struct Incoming<'a, R> {
     link: &'a Link,
     socket: R,
+    window: Window,
     buffer: Box<[u8]>,
     unread: Range<usize>,
     waited_in_vain_at: Option<Instant>,
@@ -93,10 +95,11 @@ impl Link {
     pub(super) async fn receive(
         self: &Arc<Self>,
         socket: impl AsyncRead + Unpin,
+        window: Window,
     ) -> io::Result<()> {
         let buffer = vec![0; BUFFER_BYTES].into();
         let mut incoming =
-            Incoming { link: self, socket, buffer, unread: 0..0, waited_in_vain_at: None };
+            Incoming { link: self, socket, window, buffer, unread: 0..0, waited_in_vain_at: None };
         let mut turn_bytes = 0;
         loop {
             match incoming.message().await? {
@@ -176,12 +179,15 @@ impl Link {
             file.update(|state| state.missed(&file, &blob, &head));
             return incoming.skip(head.len as usize).await;
         };
+        let arriving =
+            self.engine.links.intake.admit(self.peer, blob.class(), head.len, &mut incoming.window);
         let mut crc = None;
         for buffer in &mut buffers {
             incoming.fill(buffer, stage.as_mut()).await?;
             let (right, len) = (buffer.crc(), buffer.len() as u64);
             crc = Some(crc.map_or(right, |left| crc_join(left, right, len)));
         }
+        drop(arriving);
         if crc != Some(head.crc) {
             return Err(wire::nonsense("bytes with a wrong checksum"));
         }
