@@ -5,7 +5,7 @@ preloaded library and the commands that stop a cluster. The second took the manu
 network, the rules, launching and the report, and read them against what they rely on. Each fault marked *seen* was
 reproduced on the code as it stood, and that reproduction is now the test named.
 
-Not read: the commands that only look, the benchmarks and the simulator.
+Not read: the benchmarks and the simulator. [A third reading](reading-the-sources.md) took the libraries' sources and the commands that only look.
 
 ## Faults found by the first reading
 
@@ -21,7 +21,7 @@ Not read: the commands that only look, the benchmarks and the simulator.
 | `save_to` inside a mount counted as saved | Read; `weir apply` from within a mount is enough | The save is refused, and the file is kept | `a_copy_inside_a_mount_does_not_count_as_saved` |
 | A node that died between the two halves of a directory's rename left the subtree under its old rules. Within `rmdir`, it left a name that nothing could be made in | Read; the test logs the first half alone | Whoever next uses the directory compares its path with its name, and finishes the change | `a_rename_or_rmdir_that_was_cut_short_…` |
 | Two nodes could move two directories into each other, which cut both off | Read: the check was outside the log | The shard walks the moved subtree | `two_directories_are_never_moved_into_each_other` |
-| `weir down` exited 0 after it had said that files were lost, or had discarded files that `save_to` never got | Read | The status is 1 | `down_says_so_…`, `down_fails_if_it_discards_…` |
+| `weir down` exited 0 after it had said that files were lost, or had discarded files that `save_to` never got | Read | The status is 1 | `down_says_so_…`, `down_discards_nothing_…` |
 | A spill index with a damaged header kept its node from starting | Read | Its records are read anyway, each under its own checksum | `a_damaged_or_empty_index_…` |
 | To restart a call, the server rewrote a stopped thread's result register if it held `-EINTR`, even if the call had been answered and the thread was elsewhere | Read; the window is too short to hit on purpose | Only if that very wait was ended, and the thread is in a system call | None |
 

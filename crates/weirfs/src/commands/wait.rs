@@ -10,6 +10,9 @@ use weir_core::Name;
 use crate::admin::{Ask, Client, NoQuorum, Refused};
 use crate::{folder, paths, text};
 
+/// Time to ask at all, so that `--timeout 0` does not deny a file that is committed.
+const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Files to wait for until they are committed, and ruled directories until they fire
@@ -22,7 +25,7 @@ pub struct Args {
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let client = Client::load(dir)?;
-    let deadline = args.timeout.map(|limit| (limit, std::time::Instant::now()));
+    let deadline = args.timeout.map(|limit| (limit.max(LEAST_TIMEOUT), std::time::Instant::now()));
     for path in &args.paths {
         let path = paths::inside(&client.cluster, path)?;
         let left =

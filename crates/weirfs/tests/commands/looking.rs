@@ -223,3 +223,11 @@ fn ls_outlasts_directories_that_are_removed_meanwhile() {
         assert_eq!(cluster.weir(&["ls"]).succeeds().matches(" kept/").count(), 40);
     }
 }
+
+#[test]
+fn a_wait_of_no_time_says_whether_a_file_is_committed_now() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "any", "echo > a").succeeds();
+    cluster.weir(&["wait", "--timeout=0", "a"]).succeeds();
+    cluster.weir(&["wait", "--timeout=0", "b"]).fails();
+}
