@@ -1,5 +1,6 @@
 //! The program inside a task: ordinary file calls, each one recorded.
 
+use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
@@ -10,8 +11,9 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, raise};
 use weir_testkit::{PATIENCE, poll};
 
+use super::channel::Channel;
 use super::job::{Ending, Job, Orders, Writing};
-use super::outside;
+use super::{keeping, outside};
 use crate::pattern;
 use crate::record::{Event, Op, Outcome, Recorder, now_ns};
 
@@ -138,12 +140,17 @@ impl Handle<'_> {
 
     /// Calls `pause` after the first bytes.
     fn read_with_pause(&self, call_bytes: usize, pause: impl Fn()) -> Option<()> {
-        let mut file = self.plain_call(Op::Open, || File::open(&self.path))?;
+        let mut file = self.channel(self.plain_call(Op::Open, || File::open(&self.path))?, c"r");
         let read = self.read_on(&mut file, call_bytes, pause);
-        self.plain_call(Op::Close, || Ok(nix::unistd::close(file)?)).and(read)
+        self.plain_call(Op::Close, || file.close()).and(read)
     }
 
-    fn read_on(&self, file: &mut File, call_bytes: usize, pause: impl Fn()) -> Option<()> {
+    fn channel(&self, file: File, mode: &CStr) -> Channel {
+        let is_long = keeping::is_stream(&self.path.to_string_lossy());
+        if is_long { Channel::any(file, mode) } else { Channel::plain(file) }
+    }
+
+    fn read_on(&self, file: &mut impl Read, call_bytes: usize, pause: impl Fn()) -> Option<()> {
         let (mut buffer, mut offset) = (vec![0; call_bytes], 0);
         loop {
             let (file, buffer) = (&mut *file, buffer.as_mut_slice());
@@ -194,6 +201,7 @@ impl Actor {
         let create = |(path, size): &(String, u64)| {
             let handle = self.handle(path);
             let file = self.or_quit(handle.plain_call(Op::Create, || File::create(&handle.path)));
+            let file = handle.channel(file, c"w");
             (handle, Some(file), *size)
         };
         let mut files: Vec<_> = job.files.iter().map(create).collect();
@@ -236,7 +244,7 @@ impl Actor {
         &self,
         job: &Writing,
         to: &Handle,
-        slot: &mut Option<File>,
+        slot: &mut Option<Channel>,
         offset: u64,
         size: u64,
     ) {
@@ -245,10 +253,10 @@ impl Actor {
             let data = pattern::bytes(to.id, offset, length as usize);
             self.or_quit(to.plain_call(Op::Write { offset, length }, || file.write_all(&data)));
             if job.sync && (offset..offset + length).contains(&(size / 2)) {
-                self.or_quit(to.plain_call(Op::Sync, || file.sync_all()));
+                self.or_quit(to.plain_call(Op::Sync, || file.sync()));
             }
         } else if let Some(file) = slot.take_if(|_| job.ending != Ending::LeaveOpen) {
-            self.or_quit(to.plain_call(Op::Close, || Ok(nix::unistd::close(file)?)));
+            self.or_quit(to.plain_call(Op::Close, || file.close()));
         }
     }
 

@@ -1,6 +1,7 @@
 //! Programs that use a mount and record what they get, and a night made of them.
 
 mod actor;
+mod channel;
 mod churn;
 mod job;
 mod keeping;
