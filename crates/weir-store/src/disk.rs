@@ -1,7 +1,8 @@
-//! The spill folder: segment files that are appended to with direct I/O and never overwritten.
+//! The spill folder: segment files that are written with direct I/O.
 //!
-//! No address is used twice, so whatever a stale reference finds there is its own bytes or a hole,
-//! and a hole fails its checksum. Space returns by punching holes, or by deleting a whole segment.
+//! Space returns by punching holes, or by deleting a whole segment, unless another write takes it
+//! first. No address that an index has named is used again, so whatever a stale index finds there
+//! is its own bytes or a hole, and a hole fails its checksum.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, IoSlice};
@@ -18,6 +19,7 @@ use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl, statvfs};
 use weir_core::GenId;
 
 use crate::budget::Budget;
+use crate::vacancies::Vacancies;
 use crate::{Damaged, PIECE_BYTES, SPILL_FORMAT, crc};
 
 /// What direct I/O is aligned to.
@@ -47,7 +49,9 @@ pub struct Disk {
 #[derive(Default)]
 pub struct Released {
     pub copies: Vec<GenId>,
+    /// In segments that an index has named.
     pub ranges: Vec<(Arc<Segment>, Range<u64>)>,
+    pub vacancies: Vacancies,
 }
 
 impl Disk {
@@ -71,29 +75,28 @@ impl Disk {
     }
 
     /// Writes page-aligned buffers one after another, and says where they start.
-    pub fn append(self: &Arc<Self>, mut pages: &mut [IoSlice]) -> io::Result<(Arc<Segment>, u64)> {
+    pub fn write(self: &Arc<Self>, pages: &mut [IoSlice]) -> io::Result<(Arc<Segment>, u64)> {
+        let len = pages.iter().map(|page| page.len() as u64).sum();
+        let vacancy = self.released.lock().vacancies.take(len);
+        let (segment, start) = match vacancy {
+            Some((segment, start)) => {
+                let written = segment.write(start..start + len, pages);
+                // The caller's slots count it again.
+                self.budget.spilled_bytes.fetch_sub(len, Relaxed);
+                written.map(|()| (segment, start))?
+            }
+            None => self.append(len, pages)?,
+        };
+        self.written_bytes.fetch_add(len, Relaxed);
+        Ok((segment, start))
+    }
+
+    fn append(self: &Arc<Self>, len: u64, pages: &mut [IoSlice]) -> io::Result<(Arc<Segment>, u64)> {
         let head = std::iter::from_fn(|| self.heads.lock().pop()).find_map(|head| head.upgrade());
         let segment = head.map_or_else(|| self.create_segment(), Ok)?;
-        let len = pages.iter().map(|page| page.len() as u64).sum();
         let start = segment.end.fetch_add(len, Relaxed);
-        let mut next = start;
-        while !pages.is_empty() {
-            let written =
-                rustix::io::retry_on_intr(|| rustix::io::pwritev(&segment.file, pages, next));
-            match written.map_err(io::Error::from) {
-                Ok(written @ 1..) => {
-                    IoSlice::advance_slices(&mut pages, written);
-                    next += written as u64;
-                }
-                failed => {
-                    segment.punch(start..start + len);
-                    let error = failed.err().unwrap_or(io::ErrorKind::WriteZero.into());
-                    return Err(about(&segment.path(), error));
-                }
-            }
-        }
-        self.written_bytes.fetch_add(len, Relaxed);
-        if next < (self.allowance_bytes / 16).clamp(16 << 20, 1 << 30) {
+        segment.write(start..start + len, pages)?;
+        if start + len < (self.allowance_bytes / 16).clamp(16 << 20, 1 << 30) {
             self.heads.lock().push(Arc::downgrade(&segment));
         }
         Ok((segment, start))
@@ -117,7 +120,7 @@ impl Disk {
         // A file system without direct I/O refuses this, and goes through the page cache.
         let _ = fcntl_setfl(&file, OFlags::DIRECT);
         let end = AtomicU64::new(PAGE_BYTES as u64);
-        Arc::new(Segment { disk: self.clone(), number, file, end })
+        Arc::new(Segment { disk: self.clone(), number, file, end, is_indexed: false.into() })
     }
 
     pub fn segment_path(&self, number: u64) -> PathBuf {
@@ -140,6 +143,10 @@ impl Disk {
     pub fn has_released(&self) -> bool {
         let released = self.released.lock();
         !released.copies.is_empty() || !released.ranges.is_empty()
+    }
+
+    pub fn has_vacancies(&self) -> bool {
+        !self.released.lock().vacancies.is_empty()
     }
 
     pub fn take_released(&self) -> Released {
@@ -181,6 +188,8 @@ pub struct Segment {
     pub number: u64,
     pub file: File,
     end: AtomicU64,
+    /// Whether an index has named any of it.
+    pub is_indexed: AtomicBool,
 }
 
 impl Segment {
@@ -193,6 +202,26 @@ impl Segment {
         self.disk.budget.spilled_bytes.fetch_add(pages.end - pages.start, Relaxed);
         self.disk.budget.slots.fetch_add(1, Relaxed);
         Arc::new(Slot { segment: self.clone(), pages })
+    }
+
+    /// Fills `range`, or leaves it a hole.
+    fn write(&self, range: Range<u64>, mut pages: &mut [IoSlice]) -> io::Result<()> {
+        let mut next = range.start;
+        while !pages.is_empty() {
+            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, pages, next));
+            match written.map_err(io::Error::from) {
+                Ok(written @ 1..) => {
+                    IoSlice::advance_slices(&mut pages, written);
+                    next += written as u64;
+                }
+                failed => {
+                    self.punch(range);
+                    let error = failed.err().unwrap_or(io::ErrorKind::WriteZero.into());
+                    return Err(about(&self.path(), error));
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn punch(&self, range: Range<u64>) {
@@ -219,8 +248,11 @@ pub struct Slot {
 impl Drop for Slot {
     fn drop(&mut self) {
         self.segment.disk.budget.slots.fetch_sub(1, Relaxed);
-        let range = (self.segment.clone(), self.pages.clone());
-        self.segment.disk.release(|released| released.ranges.push(range));
+        let (segment, pages) = (self.segment.clone(), self.pages.clone());
+        self.segment.disk.release(|released| match segment.is_indexed.load(Relaxed) {
+            true => released.ranges.push((segment, pages)),
+            false => released.vacancies.add(segment, pages),
+        });
     }
 }
 

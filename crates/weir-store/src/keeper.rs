@@ -14,7 +14,7 @@ use crate::overhead::{self, Overhead};
 use crate::spill::Batch;
 use crate::store::Shared;
 use crate::victims::Victims;
-use crate::{Blob, PIECE_BYTES};
+use crate::{Blob, Class, PIECE_BYTES};
 
 /// How many batches are written at once.
 pub const SPILLERS: usize = 4;
@@ -25,6 +25,11 @@ const RETRY: Duration = Duration::from_secs(1);
 
 /// How long a file that was spilled before its time shows that readers lag, unless it is freed.
 const LAG: Duration = Duration::from_secs(1);
+
+/// How often space that no write has taken over goes back to the file system.
+const RECLAIM_EVERY: Duration = Duration::from_secs(1);
+/// With less room than this it goes back at once, since it counts against the allowance.
+const AMPLE_BYTES: u64 = 2 * (SPILLERS * MAX_BATCH_BYTES) as u64;
 
 /// The disk work that is under way.
 #[derive(Default)]
@@ -44,6 +49,7 @@ struct Keeper {
     /// When it may look over memory again, which is costly if it finds nothing.
     rest_until: Instant,
     measured_at: Instant,
+    reclaimed_at: Instant,
     /// What the allowance and the file system let the folder hold.
     disk_limit_bytes: u64,
     overhead: Overhead,
@@ -59,6 +65,7 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
         chosen_at: now,
         rest_until: now,
         measured_at: now,
+        reclaimed_at: now,
         disk_limit_bytes: 0,
         overhead: Overhead::default(),
         laggard: (Weak::new(), now),
@@ -85,7 +92,7 @@ impl Keeper {
             let budget = &self.shared.budget;
             if budget.readers_wait() || budget.writers_wait_for_memory() {
                 thread::park_timeout(Duration::from_millis(1));
-            } else if budget.anyone_waits() {
+            } else if budget.anyone_waits() || self.shared.disk.has_vacancies() {
                 thread::park_timeout(TRUST);
             } else if self.overhead.is_watched(&self.shared) {
                 thread::park_timeout(overhead::MEASURE_EVERY);
@@ -109,9 +116,14 @@ impl Keeper {
         }
     }
 
-    fn reclaim(&self) {
-        if self.shared.disk.has_released() && !self.shared.errands.is_reclaiming.swap(true, SeqCst)
-        {
+    fn reclaim(&mut self) {
+        let Shared { budget, disk, errands, .. } = &*self.shared;
+        let disk_room_bytes = self.disk_limit_bytes.saturating_sub(budget.spilled_bytes.load(Relaxed));
+        let room_bytes = budget.room_bytes(Class::Home { rank: 0 }).min(disk_room_bytes);
+        let can_wait = room_bytes >= AMPLE_BYTES && self.reclaimed_at.elapsed() < RECLAIM_EVERY;
+        let is_due = disk.has_released() || !can_wait && disk.has_vacancies();
+        if is_due && !errands.is_reclaiming.swap(true, SeqCst) {
+            self.reclaimed_at = Instant::now();
             let shared = self.shared.clone();
             self.shared.spillers.run(true, move || {
                 shared.reclaim();

@@ -134,6 +134,7 @@ fn describe(blob: &Blob, segments: &mut HashMap<u64, Arc<Segment>>) -> Option<Re
     let locate = |extent: &Extent| {
         let Place { slot, skip } = extent.disk.as_ref()?;
         let (segment, address) = (slot.segment.number, slot.pages.start + u64::from(*skip));
+        slot.segment.is_indexed.store(true, Relaxed);
         segments.entry(segment).or_insert_with(|| slot.segment.clone());
         Some(Located { start: extent.start, len: extent.len, crc: extent.crc, segment, address })
     };

@@ -108,7 +108,7 @@ impl Batch {
         if self.is_empty() {
             return Ok(());
         }
-        let written = SCRATCH.with(|scratch| disk.append(&mut self.gather(scratch)?));
+        let written = SCRATCH.with(|scratch| disk.write(&mut self.gather(scratch)?));
         let mut slot = None;
         for run in self.runs {
             let skip = run.at % PAGE_BYTES;

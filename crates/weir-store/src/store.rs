@@ -253,12 +253,13 @@ impl Shared {
 
     /// As [`reclaim`](Self::reclaim), for a caller that has locked the index.
     pub fn strike_and_reclaim(&self) {
-        let released = self.disk.take_released();
+        let mut released = self.disk.take_released();
         if !released.copies.is_empty()
             && let Err(error) = saved::strike(&self.disk, &released.copies)
         {
             tracing::warn!("cannot update the index in {:?}: {error}", self.disk.dir);
         }
+        released.ranges.extend(released.vacancies.into_runs());
         self.disk.reclaim(released.ranges);
     }
 }
