@@ -176,10 +176,15 @@ impl Budget {
         self.freed.notify_waiters();
     }
 
+    /// How much the keeper tries to keep free for writers.
+    pub fn headroom_bytes(&self) -> usize {
+        (self.memory_bytes / 8).min(512 << 20)
+    }
+
     /// How much the keeper should free, so that writers need not wait for it.
     pub fn deficit_bytes(&self, free: &FreeList) -> usize {
-        let headroom = (self.memory_bytes / 8).min(512 << 20);
-        let bytes = (RESERVED_PIECES * PIECE_BYTES + headroom).saturating_sub(free.free_bytes());
+        let goal_bytes = RESERVED_PIECES * PIECE_BYTES + self.headroom_bytes();
+        let bytes = goal_bytes.saturating_sub(free.free_bytes());
         bytes.max((RESERVED_PIECES + 5).saturating_sub(free.whole_pieces()) * PIECE_BYTES)
     }
 

@@ -91,7 +91,11 @@ impl Disk {
         Ok((segment, start))
     }
 
-    fn append(self: &Arc<Self>, len: u64, pages: &mut [IoSlice]) -> io::Result<(Arc<Segment>, u64)> {
+    fn append(
+        self: &Arc<Self>,
+        len: u64,
+        pages: &mut [IoSlice],
+    ) -> io::Result<(Arc<Segment>, u64)> {
         let head = std::iter::from_fn(|| self.heads.lock().pop()).find_map(|head| head.upgrade());
         let segment = head.map_or_else(|| self.create_segment(), Ok)?;
         let start = segment.end.fetch_add(len, Relaxed);
@@ -208,7 +212,8 @@ impl Segment {
     fn write(&self, range: Range<u64>, mut pages: &mut [IoSlice]) -> io::Result<()> {
         let mut next = range.start;
         while !pages.is_empty() {
-            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, pages, next));
+            let written =
+                rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, pages, next));
             match written.map_err(io::Error::from) {
                 Ok(written @ 1..) => {
                     IoSlice::advance_slices(&mut pages, written);

@@ -52,6 +52,9 @@ struct Keeper {
     reclaimed_at: Instant,
     /// What the allowance and the file system let the folder hold.
     disk_limit_bytes: u64,
+    /// Whether one piece at a time has proved too slow. The catalog's log shares the disk, and each
+    /// of its syncs waits for all that is on its way there.
+    hurries: bool,
     overhead: Overhead,
     /// The last file to be spilled though its kind gets freed, and when.
     laggard: (Weak<Blob>, Instant),
@@ -67,6 +70,7 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
         measured_at: now,
         reclaimed_at: now,
         disk_limit_bytes: 0,
+        hurries: false,
         overhead: Overhead::default(),
         laggard: (Weak::new(), now),
     };
@@ -118,7 +122,8 @@ impl Keeper {
 
     fn reclaim(&mut self) {
         let Shared { budget, disk, errands, .. } = &*self.shared;
-        let disk_room_bytes = self.disk_limit_bytes.saturating_sub(budget.spilled_bytes.load(Relaxed));
+        let disk_room_bytes =
+            self.disk_limit_bytes.saturating_sub(budget.spilled_bytes.load(Relaxed));
         let room_bytes = budget.room_bytes(Class::Home { rank: 0 }).min(disk_room_bytes);
         let can_wait = room_bytes >= AMPLE_BYTES && self.reclaimed_at.elapsed() < RECLAIM_EVERY;
         let is_due = disk.has_released() || !can_wait && disk.has_vacancies();
@@ -143,7 +148,13 @@ impl Keeper {
         if deficit_bytes == 0 && !is_probe {
             return false;
         }
-        let max_batches = if failed_at.is_some() { usize::from(is_probe) } else { SPILLERS };
+        self.hurries =
+            budget.is_pressed(&arena.free.lock()) || deficit_bytes > budget.headroom_bytes() / 2;
+        let max_batches = match failed_at {
+            Some(_) => usize::from(is_probe),
+            None if self.hurries => SPILLERS,
+            None => 1,
+        };
         let may_spill = errands.batches.load(SeqCst) < max_batches
             && (is_probe || errands.memory_bytes.load(SeqCst) < deficit_bytes + self.batch_bytes());
         if self.chosen_at.elapsed() < TRUST && self.use_victims(may_spill) {
@@ -205,7 +216,8 @@ impl Keeper {
     }
 
     fn batch_bytes(&self) -> usize {
-        (self.shared.budget.memory_bytes / 32).min(MAX_BATCH_BYTES)
+        let most_bytes = if self.hurries { MAX_BATCH_BYTES } else { PIECE_BYTES };
+        (self.shared.budget.memory_bytes / 32).min(most_bytes)
     }
 
     fn spill(&mut self) -> bool {

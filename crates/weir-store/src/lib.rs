@@ -22,6 +22,7 @@ mod process;
 mod saved;
 mod spill;
 mod store;
+mod unread;
 mod vacancies;
 mod victims;
 mod workers;

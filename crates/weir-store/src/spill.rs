@@ -4,6 +4,7 @@ use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::budget::Claim;
 use crate::disk::{Disk, MAX_BATCH_BYTES, PAGE_BYTES, Place, Scratch, is_aligned};
 use crate::extents::{Extent, PIECE};
 use crate::{Blob, PIECE_BYTES, Slice, crc_join};
@@ -170,7 +171,7 @@ impl Run {
     /// Points the blob at the disk, unless the write failed or the bytes have changed since.
     fn finish(self, place: Option<Place>) {
         let mut state = self.blob.state.lock();
-        let mut unchanged_bytes = 0;
+        let (class, mut unchanged_bytes) = (state.class, 0);
         for extent in state.extents.within_mut(self.range.clone()) {
             if extent.ticket == self.ticket {
                 extent.ticket = 0;
@@ -181,6 +182,10 @@ impl Run {
             state.extents.put(Extent::on_disk(self.range.start, unchanged_bytes, self.crc, place));
             state.extents.shrink(self.range.start);
             state.has_spilled = true;
+            if self.range.start == 0 && state.unread_in.is_none() {
+                let pool = *state.unread_in.insert(Claim::Write(class).pool());
+                self.blob.shared.unread.add(pool, self.blob.serial, Arc::downgrade(&self.blob));
+            }
         }
     }
 }

@@ -20,6 +20,7 @@ use crate::disk::{Disk, about};
 use crate::held::{Held, WaitingRoom};
 use crate::keeper::{self, Errands, SPILLERS};
 use crate::lifetimes::Lifetimes;
+use crate::unread::Unread;
 use crate::victims::window_for;
 use crate::workers::Workers;
 use crate::{Blob, Class, MIN_MEMORY_BYTES, Stall, saved};
@@ -48,6 +49,7 @@ pub(crate) struct Shared {
     pub waiting_room: WaitingRoom,
     /// The blobs that may have bytes in memory, by serial. Locked after a blob, never before.
     pub resident: Mutex<HashMap<u64, Weak<Blob>>>,
+    pub unread: Unread,
     pub unsealed: AtomicUsize,
     /// How far ahead of each reader bytes are loaded and kept.
     pub window_bytes: AtomicU64,
@@ -109,6 +111,7 @@ impl Store {
             lifetimes: Lifetimes::default(),
             waiting_room: WaitingRoom::default(),
             resident: Mutex::default(),
+            unread: Unread::default(),
             unsealed: AtomicUsize::new(0),
             window_bytes: AtomicU64::new(window_for(budget.memory_bytes, 1)),
             caps_process: AtomicBool::new(false),

@@ -15,6 +15,7 @@ pub use self::read::Slices;
 pub use self::write::Buffer;
 use crate::Class;
 use crate::extents::{Extents, PIECE};
+use crate::free_list::Pool;
 use crate::store::Shared;
 use crate::victims::Cursors;
 
@@ -47,6 +48,8 @@ pub(crate) struct State {
     pub is_saved: bool,
     pub is_discarded: bool,
     pub has_spilled: bool,
+    /// The pool under which it is among the store's unread blobs, if it is.
+    pub unread_in: Option<Pool>,
     pub is_damaged: bool,
 }
 
@@ -65,6 +68,7 @@ impl Blob {
             is_saved: false,
             is_discarded: false,
             has_spilled: false,
+            unread_in: None,
             is_damaged: false,
         };
         shared.unsealed.fetch_add(1, Relaxed);
@@ -186,6 +190,9 @@ impl Drop for Blob {
         let state = self.state.get_mut();
         if state.is_resident {
             self.shared.resident.lock().remove(&self.serial);
+        }
+        if let Some(pool) = state.unread_in {
+            self.shared.unread.remove(pool, self.serial);
         }
         if state.crc.is_none() {
             self.shared.unsealed.fetch_sub(1, Relaxed);

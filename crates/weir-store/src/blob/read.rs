@@ -1,14 +1,18 @@
 //! Reading a blob, and loading its spilled bytes ahead of the reader.
 
 use std::ops::Range;
+use std::sync::Weak;
 use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::MutexGuard;
 use smallvec::SmallVec;
 
 use super::{Blob, State};
 use crate::arena::Blank;
 use crate::budget::Claim;
 use crate::extents::{Extent, Load, PIECE};
+use crate::store::Shared;
+use crate::unread::FILES_AHEAD;
 use crate::{Class, Damaged, MAX_CALL_BYTES, OnDisk, PIECE_BYTES, Shortage, Slice};
 
 /// Consecutive bytes of a blob.
@@ -31,6 +35,7 @@ impl Blob {
         if self.moved_on(&mut state, &range) && range.start / PIECE != range.end / PIECE {
             self.read_ahead(&mut state, range.end);
         }
+        self.foresee(state);
         Ok(slices)
     }
 
@@ -49,6 +54,7 @@ impl Blob {
             if self.moved_on(&mut state, &range) {
                 self.read_ahead(&mut state, range.end);
             }
+            self.foresee(state);
             Ok(parts)
         };
         let mut slices = Slices::new();
@@ -64,6 +70,23 @@ impl Blob {
     /// Notes a read, and says whether its reader seems to be going through in order.
     fn moved_on(&self, state: &mut State, range: &Range<u64>) -> bool {
         state.cursors.advance(range, self.shared.now_ms()) || range.start == 0
+    }
+
+    /// On the first read since it was spilled, loads the beginnings of the files that came next.
+    fn foresee(&self, mut state: MutexGuard<State>) {
+        let Some(pool) = state.unread_in.take() else { return };
+        let Shared { unread, window_bytes, .. } = &*self.shared;
+        unread.remove(pool, self.serial);
+        drop(state);
+        let head_bytes = (window_bytes.load(Relaxed) / FILES_AHEAD as u64).clamp(1, 2 * PIECE);
+        for next in unread.after(pool, self.serial).iter().filter_map(Weak::upgrade) {
+            let mut state = next.state.lock();
+            if next.start_loads(&mut state, 0..head_bytes, Claim::ReadAhead).is_err() {
+                break;
+            }
+            // Or its bytes would be the first to be dropped.
+            state.cursors.advance(&(0..0), self.shared.now_ms());
+        }
     }
 
     fn read_ahead(&self, state: &mut State, from: u64) {
