@@ -9,6 +9,7 @@ use std::{io, thread};
 use parking_lot::Mutex;
 
 use crate::budget::RESERVED_PIECES;
+use crate::depth::{Depth, SPILLERS};
 use crate::disk::MAX_BATCH_BYTES;
 use crate::overhead::{self, Overhead};
 use crate::spill::Batch;
@@ -16,8 +17,6 @@ use crate::store::Shared;
 use crate::victims::Victims;
 use crate::{Blob, Class, PIECE_BYTES};
 
-/// How many batches are written at once.
-pub const SPILLERS: usize = 4;
 /// How long a choice of victims, or a figure for the disk's free space, is trusted.
 const TRUST: Duration = Duration::from_millis(100);
 /// How long a failing disk is left alone.
@@ -27,7 +26,7 @@ const RETRY: Duration = Duration::from_secs(1);
 const LAG: Duration = Duration::from_secs(1);
 
 /// How often space that no write has taken over goes back to the file system.
-const RECLAIM_EVERY: Duration = Duration::from_secs(1);
+const RECLAIM_EVERY: Duration = Duration::from_millis(500);
 /// With less room than this it goes back at once, since it counts against the allowance.
 const AMPLE_BYTES: u64 = 2 * (SPILLERS * MAX_BATCH_BYTES) as u64;
 
@@ -52,9 +51,7 @@ struct Keeper {
     reclaimed_at: Instant,
     /// What the allowance and the file system let the folder hold.
     disk_limit_bytes: u64,
-    /// Whether one piece at a time has proved too slow. The catalog's log shares the disk, and each
-    /// of its syncs waits for all that is on its way there.
-    hurries: bool,
+    depth: Depth,
     overhead: Overhead,
     /// The last file to be spilled though its kind gets freed, and when.
     laggard: (Weak<Blob>, Instant),
@@ -70,7 +67,7 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
         measured_at: now,
         reclaimed_at: now,
         disk_limit_bytes: 0,
-        hurries: false,
+        depth: Depth::default(),
         overhead: Overhead::default(),
         laggard: (Weak::new(), now),
     };
@@ -148,13 +145,7 @@ impl Keeper {
         if deficit_bytes == 0 && !is_probe {
             return false;
         }
-        self.hurries =
-            budget.is_pressed(&arena.free.lock()) || deficit_bytes > budget.headroom_bytes() / 2;
-        let max_batches = match failed_at {
-            Some(_) => usize::from(is_probe),
-            None if self.hurries => SPILLERS,
-            None => 1,
-        };
+        let max_batches = failed_at.map_or(self.depth.batches(), |_| usize::from(is_probe));
         let may_spill = errands.batches.load(SeqCst) < max_batches
             && (is_probe || errands.memory_bytes.load(SeqCst) < deficit_bytes + self.batch_bytes());
         if self.chosen_at.elapsed() < TRUST && self.use_victims(may_spill) {
@@ -216,12 +207,11 @@ impl Keeper {
     }
 
     fn batch_bytes(&self) -> usize {
-        let most_bytes = if self.hurries { MAX_BATCH_BYTES } else { PIECE_BYTES };
-        (self.shared.budget.memory_bytes / 32).min(most_bytes)
+        (self.shared.budget.memory_bytes / 32).min(self.depth.batch_bytes())
     }
 
     fn spill(&mut self) -> bool {
-        let Shared { budget, errands, spillers, .. } = &*self.shared;
+        let Shared { arena, budget, errands, spillers, .. } = &*self.shared;
         let promised = errands.disk_bytes.load(SeqCst) as u64;
         let room_bytes =
             self.disk_limit_bytes.saturating_sub(promised + budget.spilled_bytes.load(SeqCst));
@@ -240,6 +230,7 @@ impl Keeper {
         if batch.is_empty() {
             return false;
         }
+        self.depth.follow(budget, &arena.free.lock());
         let (memory_bytes, disk_bytes) = (batch.memory_bytes, batch.disk_bytes());
         errands.batches.fetch_add(1, SeqCst);
         errands.memory_bytes.fetch_add(memory_bytes, SeqCst);

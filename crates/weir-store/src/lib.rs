@@ -10,6 +10,7 @@ mod blob;
 mod budget;
 mod crc;
 mod defaults;
+mod depth;
 mod disk;
 mod extents;
 mod free_list;

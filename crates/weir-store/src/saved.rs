@@ -15,12 +15,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use weir_core::{GenId, Sum};
 
+use crate::depth::SPILLERS;
 use crate::disk::{
     Disk, HEADER_BYTES, MAX_BATCH_BYTES, PAGE_BYTES, Place, Segment, Slot, about, has_header,
     header, private,
 };
 use crate::extents::Extent;
-use crate::keeper::SPILLERS;
 use crate::spill::Batch;
 use crate::store::Shared;
 use crate::{Blob, Class, crc};
@@ -226,7 +226,11 @@ fn open_segments(disk: &Arc<Disk>) -> io::Result<HashMap<u64, (Arc<Segment>, u64
         files.push(open().map_err(|error| about(&path, error))?);
         disk.next_segment.fetch_max(u64::from(number) + 1, Relaxed);
     }
-    let adopt = |(number, len, file)| (number, (disk.segment(number, file), len));
+    let adopt = |(number, len, file)| {
+        let segment = disk.segment(number, file);
+        segment.is_indexed.store(true, Relaxed);
+        (number, (segment, len))
+    };
     Ok(files.into_iter().map(adopt).collect())
 }
 

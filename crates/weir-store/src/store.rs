@@ -16,9 +16,10 @@ use weir_core::{GenId, Sum};
 
 use crate::arena::Arena;
 use crate::budget::Budget;
+use crate::depth::SPILLERS;
 use crate::disk::{Disk, about};
 use crate::held::{Held, WaitingRoom};
-use crate::keeper::{self, Errands, SPILLERS};
+use crate::keeper::{self, Errands};
 use crate::lifetimes::Lifetimes;
 use crate::unread::Unread;
 use crate::victims::window_for;

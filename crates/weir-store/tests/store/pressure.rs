@@ -119,6 +119,41 @@ async fn a_reader_in_order_finds_its_next_bytes_loaded() {
     eventually("read-ahead", || blob.try_read(4 * MIB, 1).is_ok()).await;
 }
 
+#[tokio::test]
+async fn a_reader_that_is_behind_finds_its_next_files_loaded() {
+    let (store, _dir) = open(64, 1024);
+    let blobs: Vec<_> = (0..10).map(|serial| store.create(id(serial), HOME)).collect();
+    for blob in &blobs {
+        append(blob, MIB / 2).await;
+        blob.seal();
+    }
+    store.persist_all().await.unwrap();
+    assert_holds_pattern(&blobs[2], MIB / 2).await;
+    eventually("three more files", || store.usage().disk_read_bytes >= 2 * MIB).await;
+    assert!(blobs[1].try_read(0, 1).is_err() && blobs[6].try_read(0, 1).is_err());
+    eventually("the third", || blobs[5].try_read(0, 1).is_ok()).await;
+}
+
+#[tokio::test]
+async fn freed_disk_space_is_written_again_and_the_rest_is_given_back() {
+    let (store, dir) = open(16, 4096);
+    let (mut live, mut longest_bytes) = (std::collections::VecDeque::new(), 0);
+    for serial in 0..200 {
+        live.push_back(store.create(id(serial), HOME));
+        append(&live[live.len() - 1], MIB).await;
+        if live.len() > 40 {
+            assert_holds_pattern(&live.pop_front().unwrap(), MIB).await;
+            store.discard(id(serial - 40));
+        }
+        let files = dir.path().read_dir().unwrap().filter_map(|file| file.ok()?.metadata().ok());
+        longest_bytes = longest_bytes.max(files.map(|file| file.len()).sum());
+    }
+    assert!(longest_bytes < store.usage().disk_written_bytes * 3 / 4, "{longest_bytes}");
+    live.into_iter().for_each(|blob| store.discard(blob.id()));
+    eventually("an empty disk", || bytes_on_disk(dir.path()) == 0).await;
+    eventually("the allowance to be whole", || store.usage().spill_bytes == 0).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn stalled_writers_are_listed_and_resume_in_order() {
     let (store, _dir) = open(16, 20);
