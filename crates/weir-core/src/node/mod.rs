@@ -235,7 +235,7 @@ impl Core {
             self.next_tick = self.out.now + TICK;
             self.founding.tick(&self.config, &mut self.out);
             self.client.tick(&self.out);
-            self.views.tick(&mut self.client, &mut self.out);
+            self.views.tick(self.config.timeout, &mut self.client, &mut self.out);
             let has_lease = self.out.now < self.membership.lease_until;
             self.copies.tick(has_lease, &mut self.client, &self.out);
             self.tick_rolls();

@@ -38,6 +38,10 @@ impl DirView {
         }
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     /// In the order of their names.
     pub fn entries(&self) -> impl Iterator<Item = (Name, Entry)> {
         let both = self.entries.iter().merge_join_by(&self.ahead, |(a, _), (b, _)| a.cmp(b));

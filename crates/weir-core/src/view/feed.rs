@@ -20,7 +20,7 @@ const KEEPALIVE_AFTER: Duration = Duration::from_millis(800);
 const SILENT_AFTER: Duration = Duration::from_millis(1400);
 
 /// A view that the leader has not vouched for in this long answers nobody.
-const STALE_AFTER: Duration = Duration::from_secs(3);
+pub(super) const STALE_AFTER: Duration = Duration::from_secs(3);
 
 /// How long the answer to a watch may take.
 const WATCH_LIMIT: Duration = Duration::from_secs(1);

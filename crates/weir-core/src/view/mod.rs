@@ -13,8 +13,8 @@ use std::time::Duration;
 
 pub use self::dir::DirView;
 pub(crate) use self::dir::contents;
-use self::feed::Feed;
 pub(crate) use self::feed::PULSE_EVERY;
+use self::feed::{Feed, STALE_AFTER};
 use self::tracker::Tracker;
 use crate::change::Change;
 use crate::client::Client;
@@ -27,6 +27,10 @@ use crate::{
 
 /// A view that nobody uses is dropped after this long.
 const UNUSED_FOR: Duration = Duration::from_secs(30);
+/// A night passes through hundreds of directories a second, and each view costs memory and pulses.
+/// So among more than this many, a small one goes sooner.
+const MANY_VIEWS: usize = 256;
+const SMALL_ENTRIES: usize = 64;
 
 /// The most sizes that are remembered from dropped views.
 const MAX_OLD_SIZES: usize = 1 << 16;
@@ -315,22 +319,26 @@ impl Views {
         }
     }
 
-    pub fn tick(&mut self, client: &mut Client, out: &mut Outbox) {
+    pub fn tick(&mut self, timeout: Duration, client: &mut Client, out: &mut Outbox) {
         for dir in self.tracker.tick(
             |dir, id| self.views.get(&Topic::Dir(dir)).is_some_and(|view| view.dir.is_growing(id)),
             out,
         ) {
             self.prepare(Topic::Dir(dir), out);
         }
+        // Any sooner, and it could come back older, from a relay that had been cut off.
+        let briefly = UNUSED_FOR.min(timeout.saturating_add(STALE_AFTER));
+        let are_many = self.views.len() > MANY_VIEWS;
         self.views.retain(|&topic, view| {
             view.feed.children.retain(|child| {
                 self.roster.members.get(child).is_none_or(|member| member.is_live())
                     || topic == Topic::Roster
             });
+            let is_small = are_many && view.dir.len() <= SMALL_ENTRIES;
             let is_used = view.pins > 0
                 || !view.held.is_empty()
                 || !view.feed.children.is_empty()
-                || out.since(view.used_at) < UNUSED_FOR;
+                || out.since(view.used_at) < if is_small { briefly } else { UNUSED_FOR };
             if let (false, Topic::Dir(dir)) = (is_used, topic) {
                 self.old_sizes.retain(|(of, ..)| *of != dir || view.feed.version.is_none());
                 self.old_sizes.extend(view.dir.sizes().map(|(id, progress)| (dir, id, progress)));
@@ -365,5 +373,28 @@ impl View {
         if self.held.is_empty() {
             self.held = Vec::new();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Now;
+
+    #[test]
+    fn small_views_go_early_only_when_there_are_many() {
+        let left_after = |dirs: u64, seconds| {
+            let mut out = Outbox::new(NodeId(1), 0, Now::default());
+            let (mut views, mut client) = (Views::new(&out), Client::new(&mut out));
+            (0..dirs).for_each(|serial| {
+                views.prepare(Topic::Dir(DirId { serial, ..DirId::ROOT }), &out)
+            });
+            views.pin(DirId::ROOT, &out);
+            out.now = Duration::from_secs(seconds);
+            views.tick(Duration::from_secs(10), &mut client, &mut out);
+            views.views.len() - 1
+        };
+        assert_eq!([left_after(1000, 12), left_after(1000, 13)], [1000, 1]);
+        assert_eq!([left_after(100, 29), left_after(100, 30)], [100, 1]);
     }
 }
