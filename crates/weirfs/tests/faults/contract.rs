@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use weir_testkit::{Cluster, Signal, wait_until};
+use weir_testkit::{Cluster, Running, Signal, wait_until};
 
 use crate::{EIO, WEIR};
 
@@ -391,6 +391,41 @@ fn a_task_that_outlives_weir_down_gets_errors_and_no_local_folder() {
         late.send_line("");
     }
     assert_eq!(late.wait().stdout, "ready\n");
+}
+
+/// A task's child first uses the mount once `fault` has failed the task. It may be refused or killed.
+fn a_late_child_commits_nothing(fault: fn(&Cluster, &Running)) {
+    let cluster = start();
+    let wait = r#"until [ -e "$SCRATCH/go" ]; do sleep 0.05; done"#;
+    let write = r#"sh -c 'echo half > "$WEIR_MOUNT/a.exit"'"#;
+    let line = format!("cd /; ({wait}; {write}) > /dev/null 2>&1 & echo $! ready; wait");
+    let mut task = cluster.task(0, "ingest", &line);
+    let child = task.wait_for_output("ready").split(' ').next().unwrap().to_owned();
+    fault(&cluster, &task);
+    fs::write(cluster.scratch().join("go"), "").unwrap();
+    wait_until("the child to end", || {
+        fs::read(format!("/proc/{child}/cmdline")).unwrap_or_default().is_empty()
+    });
+    task.fails();
+    wait_until("its file to settle", || cluster.state(0, "a.exit").as_deref() != Some("growing"));
+    assert_ne!(cluster.state(0, "a.exit").as_deref(), Some("committed"));
+}
+
+#[test]
+fn a_task_that_outlives_its_server_commits_nothing_on_the_next() {
+    a_late_child_commits_nothing(|cluster, _| {
+        cluster.kill(0);
+        cluster.restart();
+    });
+    a_late_child_commits_nothing(|cluster, _| {
+        cluster.weir(&["down"]).succeeds();
+        cluster.restart();
+    });
+}
+
+#[test]
+fn a_task_that_outlives_weir_run_commits_nothing() {
+    a_late_child_commits_nothing(|_, task| task.signal(Signal::KILL));
 }
 
 /// The reader's node hears nothing between its open and the replacement of what it opened.
