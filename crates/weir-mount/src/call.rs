@@ -1,5 +1,6 @@
 //! The mount's state, and one request's view of it.
 
+use std::path::Path;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -50,12 +51,12 @@ pub(crate) struct Fs {
 }
 
 impl Fs {
-    pub fn new(node: Node) -> Arc<Self> {
+    pub fn new(node: Node, mountpoint: &Path) -> Arc<Self> {
         Arc::new(Self {
             node,
             runtime: tokio::runtime::Handle::current(),
             errands: crate::eager::Errands::new(tokio::runtime::Handle::current()),
-            callers: Arc::default(),
+            callers: Arc::new(Callers::new(mountpoint)),
             inodes: Inodes::new(),
             handles: Table::default(),
             listings: Table::default(),
@@ -204,6 +205,14 @@ impl Call {
         self.wait(path, Awaited::Cluster, self.fs.node.serving()).await
     }
 
+    /// Every use of a name passes here.
+    async fn admit(&self, path: &Name) -> Result<()> {
+        if self.process().is_remnant {
+            return Err(Why::Remnant.at(path));
+        }
+        self.serving(path).await
+    }
+
     /// Looks at a directory. The task's first look brings this node's view of it up to date.
     pub async fn look<R>(
         &self,
@@ -212,7 +221,7 @@ impl Call {
         mut look: impl FnMut(&DirView) -> R + Send,
     ) -> Result<R> {
         let (node, task) = (&self.fs.node, &self.process().task);
-        self.serving(path).await?;
+        self.admit(path).await?;
         if !task.has_synced(dir) {
             self.wait(path, Awaited::Cluster, node.sync(Topic::Dir(dir))).await?;
             task.note_synced(dir);
@@ -239,7 +248,7 @@ impl Call {
 
     /// Logs a change in a place's directory. Once sent, it runs to its end.
     pub async fn change(&self, place: &Place, change: ShardOp) -> Result<Outcome> {
-        self.serving(&place.path).await?;
+        self.admit(&place.path).await?;
         let request = self.fs.node.call(Request::Shard(place.dir.shard(), change));
         let answer = self.logged(&place.path, request).await?;
         answer.map_err(|refusal| Why::from(refusal).at(&place.path))

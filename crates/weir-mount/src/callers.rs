@@ -1,6 +1,7 @@
 //! Who is calling: from a request's thread to its process, and from there to its task.
 
 use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
 use std::process::ExitStatus;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -13,6 +14,7 @@ use tokio::io::unix::AsyncFd;
 use crate::inodes::Detour;
 use crate::os;
 use crate::os::exit::Memory;
+use crate::remnants::Remnants;
 use crate::task::{Totals, Work};
 
 const THREADS_REMEMBERED: usize = 1024;
@@ -24,6 +26,7 @@ pub(crate) struct Process {
     /// 0 if the server cannot see it.
     pub pid: u32,
     pub task: Arc<Work>,
+    pub is_remnant: bool,
     pidfd: Option<AsyncFd<OwnedFd>>,
     /// Seen while it closed files on its way out. Kernels before 6.15 keep no record of it.
     status: OnceLock<ExitStatus>,
@@ -85,7 +88,6 @@ impl Process {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Callers {
     /// By thread id. A process's own id is among its threads'.
     threads: DashMap<u32, Arc<Process>>,
@@ -95,9 +97,15 @@ pub(crate) struct Callers {
     pub tasks: DashMap<u32, Arc<Work>>,
     /// By step. Processes outside `weir run` count under the empty name.
     pub totals: DashMap<Arc<str>, Arc<Totals>>,
+    pub remnants: Remnants,
 }
 
 impl Callers {
+    pub fn new(mountpoint: &Path) -> Self {
+        let (threads, stranger, tasks, totals) = Default::default();
+        Self { threads, stranger, tasks, totals, remnants: Remnants::new(mountpoint) }
+    }
+
     pub fn process(self: &Arc<Self>, tid: u32) -> Arc<Process> {
         if let Some(process) = self.known(tid) {
             return process;
@@ -137,10 +145,12 @@ impl Callers {
     fn new_process(&self, pid: u32, task: Option<Arc<Work>>) -> Arc<Process> {
         let pidfd = os::exit::watch(pid);
         let is_watched = pidfd.is_some();
+        let is_remnant =
+            task.is_none() && !self.tasks.contains_key(&pid) && self.remnants.contains(pid);
         let task = task.unwrap_or_else(|| Work::lone(self.totals(""), is_watched));
         let (status, memory, threads, program, is_tar, following, detours) = Default::default();
         #[rustfmt::skip]
-        let process = Process { pid, task, pidfd, status, memory, threads, program, is_tar, following, detours };
+        let process = Process { pid, task, is_remnant, pidfd, status, memory, threads, program, is_tar, following, detours };
         Arc::new(process)
     }
 
@@ -202,7 +212,7 @@ mod tests {
 
     #[test]
     fn the_totals_of_steps_without_a_task_do_not_pile_up() {
-        let callers = Callers::default();
+        let callers = Callers::new(Path::new("/"));
         let running = callers.totals("running");
         (0..25_000).for_each(|step| drop(callers.totals(&step.to_string())));
         assert!(callers.totals.len() <= weir_core::MAX_IDLE_STEPS + 1);

@@ -60,6 +60,10 @@ pub(crate) enum Why {
          and its disk is full or failing, so the write has nowhere to wait"
     )]
     Crowded,
+    #[error(
+        "the caller is left of a task that has failed or has lost its server; run the task again"
+    )]
+    Remnant,
     #[error("another node is writing it")]
     Busy,
     #[error(
@@ -112,6 +116,7 @@ impl Why {
             Self::NeverWritten(_) | Self::LeftOut => libc::ENOENT,
             Self::StepTroubled(_) | Self::WaitLimit(_) => libc::ETIMEDOUT,
             Self::Stale(_) => libc::ESTALE,
+            Self::Remnant => libc::ENOTCONN,
             Self::Busy => libc::EBUSY,
             Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,

@@ -19,6 +19,7 @@ mod inodes;
 mod locks;
 mod os;
 mod prefixes;
+mod remnants;
 mod repeats;
 mod shared;
 mod shortcuts;
@@ -75,11 +76,12 @@ pub struct Mount {
 }
 
 impl Mount {
-    /// Must be called inside the node's runtime. Calls wait until the node is serving.
-    pub fn start(node: Node, mountpoint: &Path, options: Options) -> io::Result<Mount> {
-        let fs = Fs::new(node);
+    /// Must be called inside the node's runtime. Calls wait until the node is serving. It is
+    /// mounted `at` one path, from which the caller may move it to `mountpoint`.
+    pub fn start(node: Node, at: &Path, mountpoint: &Path, options: Options) -> io::Result<Mount> {
+        let fs = Fs::new(node, mountpoint);
         fs.node.observe(fs.polled.clone());
-        let session = fuse::mount(fs.clone(), mountpoint, &options)?;
+        let session = fuse::mount(fs.clone(), at, &options)?;
         let pruning = fuse::Pruning::start(fs.clone(), session.notifier());
         Ok(Mount { fs, _pruning: pruning, _session: session })
     }

@@ -228,6 +228,7 @@ pub struct Task {
     fs: Arc<Fs>,
     id: TaskId,
     pid: u32,
+    tag: u64,
     step: Arc<str>,
     work: Arc<Work>,
 }
@@ -240,7 +241,8 @@ impl Task {
         let rank = weir_node::rank(&fs.node.pipeline(), &step);
         let work = Work::new(Some(step.clone()), rank, fs.callers.totals(&step), true);
         fs.callers.tasks.insert(pid, work.clone());
-        Ok(Self { fs, id, pid, step, work })
+        let tag = fs.callers.remnants.tag(pid);
+        Ok(Self { fs, id, pid, tag, step, work })
     }
 
     /// Tells it from the mount's other tasks.
@@ -266,6 +268,9 @@ impl Task {
         if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {
             report.ok = false;
             report.cause = Some(format!("it was counted as lost: {refusal}"));
+        }
+        if report.ok {
+            self.fs.callers.remnants.succeeded(self.tag);
         }
         report
     }

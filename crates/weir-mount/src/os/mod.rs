@@ -5,6 +5,7 @@ pub mod exit;
 pub mod signals;
 pub mod site;
 pub mod syscall;
+pub mod tag;
 pub mod takers;
 
 use std::fs::File;

@@ -123,7 +123,7 @@ async fn serve(
     let mount_options =
         || weir_mount::Options { allow_other: options.allow_other, ..Default::default() };
     let mount = mountpoint::take_over(&spec.mount, |path| {
-        Mount::start(node.clone(), path, mount_options())
+        Mount::start(node.clone(), path, &spec.mount, mount_options())
     })?;
     let witness = record.clone();
     mount.set_witness(move |event| witness.add_file_event(event));

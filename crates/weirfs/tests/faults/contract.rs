@@ -224,7 +224,8 @@ fn a_refused_write_or_a_gap_fails_a_file() {
         ("a.vis", python("os.write(f, b'abc'); os.pwrite(f, b'x', 1)")),
         ("a.vis", python("os.write(f, b'abc'); os.pwrite(f, b'x', 9); os.close(f)")),
     ] {
-        cluster.task(0, "ingest", &line).wait();
+        let mut task = cluster.task(0, "ingest", &line);
+        wait_until("the task to end", || !task.is_running());
         cluster.task(1, "calibrate", &format!("cat {path}")).fails_with(EIO);
     }
 }
@@ -426,6 +427,22 @@ fn a_task_that_outlives_its_server_commits_nothing_on_the_next() {
 #[test]
 fn a_task_that_outlives_weir_run_commits_nothing() {
     a_late_child_commits_nothing(|_, task| task.signal(Signal::KILL));
+}
+
+#[test]
+fn only_what_is_left_of_a_failed_task_is_refused() {
+    let cluster = start();
+    for (status, answer) in [(0, "0\n"), (1, "2\n")] {
+        let (go, result) = (format!("go{status}"), cluster.scratch().join(format!("end{status}")));
+        let wait = format!(r#"until [ -e "$SCRATCH/{go}" ]; do sleep 0.05; done"#);
+        let list = format!(r#"set +e; env -i ls "$WEIR_MOUNT"; echo $? > {result:?}"#);
+        let line = format!("cd /; ({wait}; {list}) > /dev/null 2>&1 & exit {status}");
+        cluster.task(0, "ingest", &line).wait();
+        fs::write(cluster.scratch().join(go), "").unwrap();
+        let read = || fs::read_to_string(&result).unwrap_or_default();
+        wait_until("the child to end", || !read().is_empty());
+        assert_eq!(read(), answer);
+    }
 }
 
 /// The reader's node hears nothing between its open and the replacement of what it opened.
