@@ -131,11 +131,34 @@ the mount raises the board's size before it shows a larger one.
 Four pollers make 18 million calls a second, against 25,000 through the mount, and sizes lag no more (p99 275 ms against 297).
 Missing names still go to the mount, at 36,000 a second.
 
+## Programs that never call `write`
+
+The benchmark's programs call `read` and `write`. Timing ordinary tools showed that `head`, `tr`, `seq` and `tee` wrote at 0.35 GB/s, where `dd` at 4 KiB made 2.7.
+We had believed, and the manual said, that stdio takes its buffer's size from `st_blksize`. `strace` showed 8 KiB: glibc only ever lowers it. And it calls the kernel from
+within, past any preloaded `write`. C++'s streams were worse, as they pass anything of 1 KiB or more straight to `writev`.
+
+| Option | Verdict |
+|---|---|
+| `setvbuf` with a larger buffer, from hooks on `fopen` | Reasoned. A follower would block for the whole buffer, and a slow writer's bytes would show later, so programs would behave differently with the library |
+| `fopencookie` | Reasoned. Such a stream has no descriptor, and `stdout` cannot become one |
+| A table of our own for each stream | glibc refuses a table that is not its own |
+| Replace the read, write and seek entries of glibc's exported table | Chosen. Buffering is unchanged. It costs three pairs of `mprotect` at the start, which did not show in 1,000 starts of `/bin/true` (0.81 to 0.91 ms, against 0.77 to 0.93) |
+
+| One pair, records of 2,880 bytes, plain, GB/s in three alternate runs | Before | After |
+|---|---|---|
+| `fwrite` and `fread` | 0.36, 0.38, 0.38 | 1.5, 5.3, 5.4 |
+| `ofstream` and `ifstream` | 0.15, 0.14, 0.14 | 4.4, 4.5, 4.4 |
+
+The 1.5 was the first large file on that cluster.
+
+Writers that open `O_RDWR` or `O_APPEND` still make 0.2 GB/s at 4 KiB, and cfitsio is one. The kernel's size could be raised ahead of the ring with
+`FUSE_NOTIFY_STORE`, so that a mapping never ends early. That was not built: it would have to be right for `mmap`, `sendfile` and io_uring on every kernel.
+
 ## Shipping it
 
 The library is `no_std` and 27 KB, with no destructors, so that a cancelled thread can unwind through it. `build.rs` compiles it
 with `rustc`, and it is embedded in `weir`. It is served from a file, not from `/proc/PID/fd` of `weir run`: a daemon that outlived
 its task would load whatever a later process with that id had open.
 
-It makes no system call at start-up, and the CPU time of starting `/bin/true` did not change measurably (1.3 to 1.9 ms either
+The CPU time of starting `/bin/true` did not change measurably (1.3 to 1.9 ms either
 way, on a busy machine). Three million one-byte reads and writes on `/dev/zero` took 5 to 25 ns a call longer.

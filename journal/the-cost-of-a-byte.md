@@ -98,6 +98,38 @@ These were switches in a scratch build, and are in no commit.
 Pacing was the best hope, since plain TCP between the programs is fast by being hot. It did halve the cost of the receiver's copy. But stages in
 lockstep sleep at every step, and the wake-ups cost more than the cold memory had.
 
+## A thread for each link
+
+One pair on one core cost 0.35 CPU-s/GB, and on two cores 0.41, where four pairs on eight cost 0.55. So the rest of the gap was traffic between cores: on this
+VM a cache line takes about 370 ns there and back. The links ran on tokio's pool, where one worker watches the sockets and wakes another, and a task moves with each wake-up.
+
+Each link now stays on one of up to eight single-threaded runtimes (efb144a). A thread for every link was the first version, and is as fast, but 500 peers
+may have four links each. The price is that a link's two directions share a core, and that two busy links may share one. These are five alternate runs on a loaded host:
+
+| GB/s, before and after | 4 KiB | 64 KiB | 1 MiB |
+|---|---|---|---|
+| Plain | 10.1, 10.7 | 11.5, 12.2 | 10.5, 11.7 |
+| Encrypted | 7.1, 8.3 | 7.8, 9.2 | 7.2, 8.5 |
+| SST | 5.8 | 7.2 | 8.9 |
+
+These were tried on top of that, as switches in a scratch build, and are in no commit:
+
+| Option | Against the build without it |
+|---|---|
+| The server's threads move to the core of the program that they serve | 0.97 to 1.08 |
+| The same, and a waiting program yields for 0.5 ms before it sleeps, so that it stays there | 1.08 at 64 KiB, 0.96 at 1 MiB |
+| The same moves, with each program bound to a core from outside | 1.23 to 1.28 at 64 KiB, which is twice SST; 0.89 in one series at 1 MiB |
+| The ring's thread sends; ordinary stores; no hot buffer | 0.93 to 1.02 |
+| An encrypter for rustls that seals records from the arena, without its first copy | 0.95, then 1.01 |
+| TLS writes of 520 KiB, reads of 256 KiB, or both | 0.99, 1.01, 1.03 |
+| At 4 KiB, prefetching the next call's part of the ring: readers, writers | 1.03, 0.91 |
+
+Only binding the programs reached the goal, and weir must not bind them: their threads and children would inherit it, and the benchmark would then
+flatter us against peers that run unbound.
+
+The encrypter was a wrong guess. The copy was 5% of all CPU, and we expected the cipher to hide the wait for memory behind its own work. In the profile the cipher
+grew by just what the copy had cost.
+
 ## Not built (reasoned)
 
 **Readers copying from a mapping of the arena** would save the copy into the ring and the thread that makes it, about a tenth. Huge pages are
