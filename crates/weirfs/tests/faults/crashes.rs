@@ -7,6 +7,7 @@ use std::time::Duration;
 use weir_faults::record::{Event, Fault, Op, Outcome};
 use weir_faults::rules::{DECLARED_BYTES, Step, scan_files, scan_folder};
 use weir_faults::workload::{Ending, Job, Plan, Task, Writing};
+use weir_testkit::wait_until;
 
 use crate::{busy_trial, commit_files, conclude, idle_trial, nodes, read_files};
 
@@ -219,5 +220,30 @@ fn a_dead_servers_mount_gives_errors_and_never_looks_empty() {
     assert!(fs::read_dir(trial.cluster.mount(0)).is_err());
     assert!(fs::write(trial.cluster.path(0, "stray"), "bytes").is_err());
     trial.revive(0);
+    conclude(trial);
+}
+
+/// On a quiet cluster, a shard's lead goes to a node after about 128 changes of its own.
+#[test]
+fn nodes_crash_as_a_shards_lead_goes_to_a_busy_writer() {
+    let mut trial = idle_trial(nodes(3));
+    trial.start_night(Plan { scans: 12, ..Plan::endless("night", 19) });
+    trial.end_night();
+    for (writing, lost) in (0..9).map(|round| (round % 3, round / 3)) {
+        let path = |file| format!("run/{writing}-{lost}/{file}.close");
+        let paths: Vec<_> = (0..600).map(path).collect();
+        let follow = Job::ReadInTurn { paths: paths.clone(), call_bytes: 4096 };
+        let write = Job::WriteInTurn { paths: paths.clone(), bytes: 1000 };
+        let follower = trial.launcher.start((writing + 1) % 3, Step::Calibrate, follow);
+        let writer = trial.launcher.start(writing, Step::Ingest, write.clone());
+        let reached = trial.cluster.path(writing, &paths[60 + 20 * lost]);
+        wait_until("the run to be under way", || reached.exists());
+        trial.crash(lost);
+        let is_written = writer.succeeded();
+        trial.revive(lost);
+        assert!(is_written || trial.run(writing, Step::Ingest, write));
+        follower.succeeded();
+        assert!(trial.run(lost, Step::Watch, Job::Look { paths }));
+    }
     conclude(trial);
 }

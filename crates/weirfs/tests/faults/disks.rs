@@ -176,7 +176,7 @@ fn a_full_cluster_stalls_its_writers_survives_a_crash_and_drains() {
 #[test]
 fn every_node_is_full_when_a_writers_node_crashes_and_readers_drain_the_rest() {
     let mut trial = idle_trial(nodes(4).memory("32MiB").spill("32MiB"));
-    trial.start_night(Plan { scans: 6, ..Plan::endless("night", 38) });
+    trial.start_night(Plan { scans: 12, ..Plan::endless("night", 38) });
     trial.end_night();
     let paths = |node| Vec::from_iter((0..20).map(|file| format!("full/{node}/{file}.once")));
     let write = |node| Job::WriteInTurn { paths: paths(node), bytes: 4 << 20 };
