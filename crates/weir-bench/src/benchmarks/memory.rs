@@ -191,16 +191,15 @@ pub struct RetentionArgs {
     /// What each of the four writers writes in a second
     #[arg(long, default_value = "125MB", value_parser = parse_bytes, value_name = "SIZE")]
     pace: u64,
-    /// Writers pause while this much has yet to be imaged, so that readers keep up on any machine;
-    /// 0 is no limit [default: half of --memory]
-    #[arg(long, value_parser = parse_bytes, value_name = "SIZE")]
-    backlog: Option<u64>,
+    /// Writers pause while this much has yet to be imaged; 0 is no limit
+    #[arg(long, default_value = "0", value_parser = parse_bytes, value_name = "SIZE")]
+    backlog: u64,
 }
 
 pub fn retention(args: &RetentionArgs, lab: &Lab) -> Result<Table> {
     let bytes = args.memory.saturating_mul(u64::from(NODES) * u64::from(args.times));
-    let backlog = args.backlog.unwrap_or(args.memory / 2);
-    let night = night_of(Night { pace: args.pace, backlog, chunk: 800_000, ..CYCLE }, bytes)?;
+    let RetentionArgs { pace, backlog, .. } = *args;
+    let night = night_of(Night { pace, backlog, chunk: 800_000, ..CYCLE }, bytes)?;
     say(format_args!("Retention: a night of {} scans", night.scans));
     // Enough to show spilling if it happens, and too little to fill the disk if readers fall behind.
     let site = cluster(lab, args.memory, 1 << 30, &night)?;
