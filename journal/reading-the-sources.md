@@ -87,5 +87,8 @@ carriage returns is refused as naming no hosts.
 - A search for repeated runs of six lines found 86 pairs. All but seven are tests' pipeline files or boilerplate, and those seven are tables, constants, or the two
   kinds of event that the second reading kept apart. Two rules had been written twice in too few lines to show: which mount a path is in, and a handle's size.
 - No public item is unused. `Blob::make_home` serves only the store's model test.
-- Between the second reading and this one, the product gained `unsafe` for `mallopt` and `getsockopt`, both sound; one unbounded queue, of timers like the two
+- The library's new hold on C's stdio was read too. Its layout of `FILE` is right. But a signal ended a ring's wait for room with `EINTR`, on which stdio
+  drops its buffer: under a 1 ms timer without `SA_RESTART`, three files of 400 MB were committed 30 to 107 kB short, and reads of committed files failed. Such waits now go on, as
+  the mount's do (`a_timer_interrupts_no_call_…`). A signal in their first 20 ms therefore does not end a stall that follows.
+- Otherwise, between the second reading and this one, the product gained `unsafe` for `mallopt` and `getsockopt`, both sound; one unbounded queue, of timers like the two
   beside it; and one assertion, on a length inside the store.

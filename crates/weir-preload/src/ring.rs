@@ -102,6 +102,8 @@ pub struct Header {
     pub capacity: AtomicU64,
     /// Not 0 if a read may return fewer bytes than it asked for.
     pub short_reads: AtomicU32,
+    /// Not 0 once a reader's file is committed, so that its bytes are only on their way.
+    pub is_committed: AtomicU32,
     /// The server's thread. The kernel changes it if that dies, before the mount goes.
     pub(crate) tender: AtomicU32,
 }
@@ -170,6 +172,7 @@ impl<'a> Ring<'a> {
         self.header.bound.store(range.start, Relaxed);
         self.header.end.store(range.end, Relaxed);
         self.header.short_reads.store(short_reads.into(), Relaxed);
+        self.header.is_committed.store(0, Relaxed);
         self.header.position.0.store(range.start, SeqCst);
     }
 

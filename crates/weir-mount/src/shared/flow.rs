@@ -95,6 +95,14 @@ impl Flow {
         self.observe(false)
     }
 
+    /// Once this use is closed, the ring may be another file's.
+    pub fn tell_committed(&self) {
+        let state = self.state.lock();
+        if !state.is_closed {
+            self.ring().header.is_committed.store(1, Relaxed);
+        }
+    }
+
     pub fn close(&self) -> Position {
         self.observe(true)
     }

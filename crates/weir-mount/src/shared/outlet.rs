@@ -56,6 +56,9 @@ impl Outlet {
         let is_short = reader.pace == Pace::Short && reader.try_size().is_none();
         let count = move |end| on.note_read(&by, read, Ok((end - start) as usize));
         let flow = Flow::open(space, start..u64::MAX, is_short, count);
+        if reader.try_size().is_some() {
+            flow.tell_committed();
+        }
         if !reader.tap.attach(&flow) {
             flow.close();
             return None;
@@ -70,8 +73,9 @@ impl Outlet {
     pub fn run(self: &Arc<Self>, fs: &Fs) {
         let outlet = self.clone();
         let watch = fs.runtime.spawn(async move {
-            if !matches!(outlet.reader.reading.fate().await, Fate::Committed { .. }) {
-                outlet.flow.close();
+            match outlet.reader.reading.fate().await {
+                Fate::Committed { .. } => outlet.flow.tell_committed(),
+                _ => _ = outlet.flow.close(),
             }
         });
         while !self.flow.position().is_final {

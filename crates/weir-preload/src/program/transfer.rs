@@ -157,7 +157,12 @@ impl Transfer {
             }
             let until_ns = *until_ns.get_or_insert_with(|| sys::steady_ns() + WAIT_NS);
             let is_over = || header.bound.load(SeqCst) >= wanted || is_hopeless();
-            header.program_bell.wait(wanted, until_ns, is_over)?;
+            match header.program_bell.wait(wanted, until_ns, is_over) {
+                // Programs expect no `EINTR` from a disk, and stdio drops its buffer on one.
+                Err(sys::EINTR) if self.stream.writes || header.is_committed.load(Relaxed) != 0 => {
+                }
+                waited => waited?,
+            }
         }
     }
 

@@ -128,3 +128,14 @@ fn handlers_may_write_and_restart_reads_and_threads_may_be_cancelled() {
     writer.send_line("");
     reader.succeeds();
 }
+
+#[test]
+fn a_timer_interrupts_no_call_that_waits_only_as_for_a_disk() {
+    let cluster = cluster();
+    std::fs::write(cluster.scratch().join("signals.c"), include_str!("signals.c")).unwrap();
+    cluster.shell(0, "cc -O1 -pthread $SCRATCH/signals.c -o $SCRATCH/signals").succeeds();
+    for reader in 0..3 {
+        cluster.task(0, "w", "$SCRATCH/signals write").succeeds();
+        cluster.task(reader, "r", "$SCRATCH/signals read").succeeds();
+    }
+}

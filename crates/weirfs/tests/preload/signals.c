@@ -9,7 +9,7 @@
 #include <sys/time.h>
 #include <unistd.h>
 
-enum { RECORD = 64, RECORDS = 200000, SIZE = 4 << 20 };
+enum { RECORD = 64, RECORDS = 200000, SIZE = 4 << 20, BLOCKS = 12000 };
 static int fd, cleaned;
 static volatile int alarms;
 
@@ -57,7 +57,32 @@ static void a_handler_writes_to_the_same_file(void) {
     assert(own == RECORDS && handlers == alarms);
 }
 
+// Without SA_RESTART, as on a disk. stdio would drop a buffer for each EINTR.
+static void a_timer_costs_stdio_no_bytes(void) {
+    static char block[4000];
+    struct sigaction action = {.sa_handler = ignore};
+    FILE *file = fopen("timed.once", "w");
+    every_us(200, ignore);
+    assert(sigaction(SIGALRM, &action, NULL) == 0);
+    for (int i = 0; i < BLOCKS; i++) assert(fwrite(block, sizeof block, 1, file) == 1);
+    assert(fclose(file) == 0);
+    every_us(0, ignore);
+}
+
+static void a_timer_fails_no_read_of_a_committed_file(void) {
+    static char block[4000];
+    struct sigaction action = {.sa_handler = ignore};
+    FILE *file = fopen("timed.once", "r");
+    long blocks = 0;
+    every_us(200, ignore);
+    assert(sigaction(SIGALRM, &action, NULL) == 0);
+    while (fread(block, sizeof block, 1, file)) blocks++;
+    assert(!ferror(file) && blocks == BLOCKS);
+}
+
 int main(int count, char **arguments) {
+    if (strcmp(arguments[1], "write") == 0) return a_timer_costs_stdio_no_bytes(), 0;
+    if (strcmp(arguments[1], "read") == 0) return a_timer_fails_no_read_of_a_committed_file(), 0;
     a_handler_writes_to_the_same_file();
 
     pthread_t thread;
