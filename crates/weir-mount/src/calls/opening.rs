@@ -287,7 +287,7 @@ impl Opening<'_> {
         let link = hold.as_ref().map_or(link, |hold| &hold.draft().link);
         let file = seat.unwrap_or_else(|| node.attach(&call.fs, self.node_id, link, content));
         if !Arc::ptr_eq(&file.link, link) && hold.is_some() {
-            return Err(Why::Gone.at(&place.path));
+            return Err(self.again(&place.path, self.access.want()));
         }
         let handle = call.new_handle(file, hold.as_ref(), self.access);
         Ok(Some(Opened { handle, direct: true, keep_cache }))

@@ -54,7 +54,8 @@ impl Opening<'_> {
             (Role::Private, _) => match node.open_file().map(|file| file.content().generation()) {
                 Some(_) if self.is_retry && !matches!(plan, Plan::Read(..)) => true,
                 Some(open) => open == generation && !matches!(plan, Plan::Empty),
-                None => self.is_retry || matches!(plan, Plan::Join(_) | Plan::Empty),
+                // A first id may be shared, and be taken while an empty generation is logged.
+                None => self.is_retry || matches!(plan, Plan::Join(_)),
             },
         };
         (!suits).then_some(want)
