@@ -46,6 +46,7 @@ pub(crate) struct Handle {
     pub file: Arc<OpenFile>,
     pub opener: Arc<Process>,
     pub may_write: bool,
+    pub uring: crate::uring::Uring,
     /// Set once it is one of a growing file's writing descriptors.
     pub pen: OnceLock<Pen>,
 }
@@ -107,6 +108,12 @@ pub(crate) struct Pen {
     pub mapped: AtomicBool,
     /// How the process that last closed a descriptor ended, if badly.
     pub last_mishap: Mutex<Option<String>>,
+}
+
+impl Handle {
+    pub fn new(file: Arc<OpenFile>, opener: Arc<Process>, may_write: bool) -> Self {
+        Self { file, opener, may_write, uring: Default::default(), pen: OnceLock::new() }
+    }
 }
 
 impl OpenFile {

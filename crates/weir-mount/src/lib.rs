@@ -24,6 +24,7 @@ mod repeats;
 mod shared;
 mod shortcuts;
 mod task;
+mod uring;
 mod waits;
 mod witness;
 mod write;

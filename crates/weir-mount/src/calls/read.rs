@@ -14,6 +14,7 @@ use crate::error::{Result, Why};
 use crate::handles::{Content, Handle, Pace, Reader};
 use crate::inodes::Inode;
 use crate::prefixes::{Piece, Reach};
+use crate::uring::Part;
 use crate::waits::{Awaited, Patience, Waiter};
 
 /// How long another thread may take to pass an answer on to the kernel.
@@ -27,6 +28,7 @@ pub(crate) struct ReadRequest {
     pub len: usize,
     /// The kernel is filling its page cache, and takes a short answer for the end of the file.
     pub for_cache: bool,
+    pub is_nonblocking: bool,
 }
 
 impl ReadRequest {
@@ -37,6 +39,11 @@ impl ReadRequest {
             Some(_) => Patience::Brief,
             None => Patience::Read(self.len),
         }
+    }
+
+    pub fn part(self, tid: u32) -> Option<Part> {
+        let Self { offset, len, for_cache, is_nonblocking } = self;
+        (!for_cache).then_some(Part { tid, offset, len, is_read: true, is_nonblocking })
     }
 
     fn may_be_short(self, reader: &Reader) -> bool {
@@ -85,6 +92,10 @@ impl Handle {
                 self.note_failure(why);
             }
         }
+    }
+
+    pub fn answering(&self, tid: u32, read: ReadRequest, got: usize) {
+        read.part(tid).inspect(|&part| self.uring.answering(part, got));
     }
 
     fn piece(&self, reader: &Reader, read: ReadRequest) -> Piece {
@@ -146,6 +157,7 @@ impl Fs {
             let bytes = bytes.map_err(Why::from);
             let len = bytes.as_ref().map(|bytes| bytes.iter().map(|slice| slice.len()).sum());
             on.note_read(&by, read, len);
+            on.answering(tid, read, len.unwrap_or(0));
             if let Some(answer) = answer {
                 answer(bytes.map_err(|why| why.at(&on.file.link.path())));
             }
@@ -153,11 +165,12 @@ impl Fs {
         };
         let short = read.may_be_short(reader);
         let Some(parked) = reader.reading.read(read.offset, read.len, short, done) else { return };
-        let for_signal = pending.clone();
+        let (for_signal, on) = (pending.clone(), handle.clone());
         let interrupt = Box::new(move || {
             if parked.cancel()
                 && let Some(answer) = for_signal.lock().0.take()
             {
+                on.answering(tid, read, 0);
                 answer(Err(Why::Interrupted.at(&weir_core::Name::default())));
             }
         });

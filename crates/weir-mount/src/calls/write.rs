@@ -1,6 +1,5 @@
 //! WRITE, `truncate` and `fallocate`. A handle's first write makes it one of the file's writers.
 
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::Topic;
@@ -57,6 +56,14 @@ impl Handle {
             Content::Draft(draft) => draft.len(),
             Content::Reader(reader) => reader.try_size().and_then(|size| size.ok()).unwrap_or(0),
             Content::Unreadable(_) => 0,
+        }
+    }
+
+    /// It fails the file, unless it is only an interruption.
+    pub fn refuse_write(&self, why: Why) -> Error {
+        match self.pen.get().filter(|_| why.is_logged()) {
+            Some(pen) => pen.draft.refuse(why),
+            None => why.at(&self.file.link.path()),
         }
     }
 
@@ -131,8 +138,7 @@ impl Call {
         }
         self.permit(node.link.last_entry().meta.mode, 0o2)?;
         let file = OpenFile::new(node.link.clone(), node_id, Content::Unreadable(Why::Gone));
-        let handle =
-            Handle { file, opener: self.process().clone(), pen: OnceLock::new(), may_write: true };
+        let handle = Handle::new(file, self.process().clone(), true);
         let resized = self.resize(&handle, size).await;
         if let Some(pen) = handle.pen.get() {
             pen.draft.release(pen);

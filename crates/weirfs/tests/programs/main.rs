@@ -7,6 +7,7 @@ mod prefixes;
 mod readers;
 mod small_things;
 mod suites;
+mod uring;
 mod writers;
 
 use std::path::{Path, PathBuf};

@@ -2,8 +2,12 @@
 VPATH := $(dir $(MAKEFILE_LIST))
 CFLAGS := -O1 -Wall -Werror
 
-all: read-c read-static read-cpp read-go read-rust Read.class fortran cfitsio inputs/image.fits
+all: uring uring-position read-c read-static read-cpp read-go read-rust Read.class fortran cfitsio inputs/image.fits
 
+uring: uring.c
+	$(CC) $(CFLAGS) -o $@ $< -luring
+uring-position: uring-position.c
+	$(CC) $(CFLAGS) -o $@ $< -luring
 read-c: read.c
 	$(CC) $(CFLAGS) -o $@ $< -luring
 read-static: read.c

@@ -1,0 +1,42 @@
+//! io_uring asks for the rest of a short read by itself.
+
+use crate::PRELUDE;
+
+#[test]
+fn reads_of_any_size_and_depth_end_where_the_file_does() {
+    let rules = "[[files]]\npath = '*'\nreaders = ['r']\nstream = true";
+    let cluster = crate::cluster(rules).start();
+    let shapes = ["4096 1", "100000 8", "1048576 1", "4194304 1", "3000000 4", "65536 2 nonblock"];
+    for size in [100, 1 << 21, 5_000_001] {
+        let write = format!(
+            "head -c {size} /dev/urandom > $SCRATCH/{size}; exec 3> {size}; echo; read -r; cat $SCRATCH/{size} >&3"
+        );
+        let mut writer = cluster.task(0, "w", &write);
+        writer.wait_for_output("\n");
+        let read = |shape| {
+            let line = format!("uring {size} {shape} | cmp - <(cat $SCRATCH/{size}{{,}})");
+            cluster.task(1, "r", &format!("{PRELUDE} {line}"))
+        };
+        let mut followers = shapes.map(read);
+        followers[5].assert_blocked();
+        writer.send_line("");
+        writer.succeeds();
+        followers.into_iter().chain(shapes.map(read)).for_each(|reader| drop(reader.succeeds()));
+    }
+}
+
+/// Whether these work depends on the kernel.
+#[test]
+fn calls_at_the_files_position_are_right_or_refused() {
+    let cluster = crate::cluster("").start();
+    cluster.shell(0, "printf aabbcc > in").succeeds();
+    let run = |words| cluster.task(0, "w", &format!("{PRELUDE} uring-position {words}")).wait();
+    let (read, written) = (run("read 0<> in"), run("write > out"));
+    assert_eq!(read.stdout, if read.status.success() { "aabbcc" } else { "aa" });
+    if written.status.success() {
+        assert_eq!(cluster.shell(1, "cat out").succeeds(), "aabbcc");
+    } else {
+        cluster.wait_state(1, "out", "failed");
+        assert!(written.stderr.contains("give each call an offset"), "{}", written.stderr);
+    }
+}
