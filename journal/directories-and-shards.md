@@ -18,6 +18,24 @@ third, firing happens inside the same log entry as the last commit.
 The price is that `mkdir` and `rmdir` touch two shards. They are ordered so that a crash between the halves leaves nothing
 wrong: an empty directory that no name leads to, or a name that another `rmdir` removes.
 
+## A rename whose node dies
+
+At first, whoever next used the directory finished its rename. But a job's last act is often to rename its results into place, and
+then nobody does. Its files were never saved, `weir down --discard` did not count them, and the old path's `keep` could free them.
+
+| Option | Against it |
+|---|---|
+| Check a directory's path before freeing its files | It does nothing for files that only the new path saves |
+| Walk the whole tree after each retirement | Its cost grows with the catalog, at the worst moment |
+| The rename's entry leaves a mark, and the leader finishes it (chosen) | A third log entry for each rename |
+
+The renamer and the leader may walk at once, and a later rename may overtake both. So each path carries the version of the parent in which it
+was read. A directory never changes its parent's shard, so those versions are in one order. Until the walk arrives, `keep` still goes by the old
+path. The rename has not returned by then, so that is an order in which the two could have happened anyway.
+
+Two nodes could also move two directories below each other, if the way between them left the shard. A move to another parent now takes a
+[lock](locks.md) that the whole cluster shares, and checks the way from the top. Such moves are therefore made one at a time.
+
 ## Which shard
 
 Hashing every directory spreads load best, but makes almost every rename between directories `EXDEV`, also inside one

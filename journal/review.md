@@ -135,7 +135,7 @@ These agree with their documentation:
 - **Panics.** Extreme times, sizes, offsets, locks and directory positions, a path of 76 kB and 144 absurd ring orders were sent
   through a real mount. No server stopped. Every length from a peer is bounded where it is decoded.
 - **Queues.** The data plane's unbounded channels hold timers, which are deduplicated by file, and reports, which one task
-  drains without waiting. Counters by step are never dropped, so a new step name for each task would leak about 100 bytes.
+  drains without waiting.
 - **The core, the network and the report.** Every `expect` is on a value that the code has just made. Queues of requests, reads, handshakes and
   events are bounded. The `unsafe` in `launch/local.rs` and in the SST peer is sound.
 - **The streaming copy and the ring's robust futex.** The copy is fenced before anyone sees it. Skipping the check of a descriptor depends on FLUSH for every `close`,
@@ -143,20 +143,50 @@ These agree with their documentation:
 - **`FileEvent` and the record's `Event`** look alike, but one is the mount's and the other is a stored format. Locking a `data_dir` and writing a
   small file durably were each written twice, and are now shared.
 
+## Caveats that were faults
+
+A third reading took each caveat of the manual, and the table below, and asked whether it could give a wrong result, lose data or leak.
+
+| Fault | Fix | Test |
+|---|---|---|
+| Updates were lost under `flock`, even on one node. Seen | [Locks](locks.md) | `mount locks::*` |
+| io_uring read wrong bytes at the end of a file, and its writes at the file's position overwrote each other. Seen | [io_uring](io-uring.md) | `programs uring::*` |
+| A dead node's rename of a directory left its files unsaved, or freed by the old rule. Read | [The leader finishes it](directories-and-shards.md#a-rename-whose-node-dies) | `a_dead_nodes_rename_…`, and the simulator |
+| Two directories could be moved below each other across shards. Read | The same page | `…_below_each_other_across_shards` |
+| A task could take a read that a signal had cut short for the end, and exit 0. Read | The tracer sees the count, and the task fails unless it reads on | `a_task_that_takes_a_read_cut_…` |
+| Appending to a sparse file filled its holes, which could fill the cluster. Read | A copy that is not streamed skips blocks of zeros, and counts them as written | `appending_to_a_sparse_file_…` |
+| Each new step name cost memory for ever, and time at every task's start. Read | Idle steps that no rule names go beyond 10,000 | `steps_that_no_rule_names_…`, `the_totals_of_steps_…` |
+| A link or folder got into a directory in the instant in which it fired. Read | The log checks it. Older logs keep the unchecked requests under their old numbers, so they replay as they did | `the_log_refuses_a_link_…`, `an_older_log_keeps_…` |
+| A retired node's size shrank once its kernel had forgotten the name. Read | The node logs the size that it had shown | The `faults contract::*` test of a retired writer's size |
+| A node that was cut off logged that the others were gone for good. Seen | It names those that do not answer | `a_node_that_is_cut_off_does_not_…` |
+| An `open` with `O_TRUNC` got `EIO` when another writer took its node id. Seen, in 4 runs of 48, and in none of 100 since | It always asks for an id of its own | `a_name_that_keeps_being_removed_…` |
+
+These made the catalog's log format 3. Clusters that da61ac0 and 3a4dabe stored are opened by `commands upgrade::*`.
+
 ## Left as it is
+
+These give an error or cost time. None gives a wrong result, loses a named file or leaks.
 
 | What | Why |
 |---|---|
 | Under `closes = N`, a second node gets `EBUSY` between closes | The file is still growing, and one node writes it. Moving it would start a new generation, which its followers could not go on with |
 | A task that polls with `stat` and then reads only a header can be failed | Its calls are exactly those of one that takes the size for the whole. A loud error with a remedy beats a silent half |
-| A link or folder that is made in the instant in which its directory fires gets in | A check in the log would refuse, on replay, names that older logs hold |
-| Programs other than `tar` can take a size of 0 on trust | So does `ls -l`, which must not wait |
-| Locks hold within one node | Only one node writes a file. A lock file shared by nodes should use `mkdir` or `O_EXCL` |
 | A write through a handle whose file another node has renamed or removed gets `EIO` | This node cannot tell which, and dropping the bytes would be silent |
 | A firewall that rejects connections looks like a crash | The node is retired at once and commits nothing, but may show old names for up to 3 s |
 | A shard's snapshot cannot pass 1 GiB | It is one message. That is millions of files in one shard |
-| A half-done rename of a directory heals on use, and the check for rings sees one shard | Until then `save_to` and `keep` go by the old path |
-| Before Linux 6.15, a writer that is killed with a file only mapped, and no dirty page, can commit it | The kernel keeps no status |
 | With the library, a bad pointer can raise `SIGSEGV` where the kernel would say `EFAULT` | Checking would cost the call that it saves |
-| Appending to a committed sparse file copies its holes as zeros | Skipping zeros would make holes of real ones, which a streamed name refuses |
 | In CAPIO-CL patterns, `?` and `[…]` do not match `/`, although `*` does | Names in one directory are what they are used for |
+| A deleted file that is open is not repaired | It outlasts the loss of any one node, as promised. After a second, its handles get `EIO` |
+| A signal can cut a large read short | The bytes and the count are right, as on a pipe, and a task that stops there fails |
+
+These can still mislead a program, or leak.
+
+| What | Why |
+|---|---|
+| Programs other than `tar` can take a size of 0 on trust | So does `ls -l`, which must not wait |
+| Before Linux 6.15, a writer that is killed with a file only mapped, and no dirty page, can commit it | The kernel keeps no status |
+| A shared lock does not keep out another node's exclusive one | [Its cost](locks.md#options). The holder reads whole generations, but of several files it may get some old and some new |
+| io_uring at the file's position, under `O_NONBLOCK` or after calls with offsets, and its large reads under `O_NONBLOCK` | [The server cannot see them](io-uring.md) |
+| Where the server may not trace a program, a read that a signal cut short is not noticed | Only a tracer sees the count |
+| In a renamed directory, committed files and those that grow on other nodes are not judged by their new `commit` rule | The first would be a copy of the whole tree. The others could have been closed just before |
+| A node that dies within a `mkdir` leaves about 500 bytes in the catalog | No name leads to the directory. It is one for each `mkdir` that a crash interrupts |

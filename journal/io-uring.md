@@ -1,0 +1,23 @@
+# io_uring and the kernel's offset
+
+## The problem
+
+The `io_uring` reader of the programs suite got 1,441,792 bytes of a file of 1,399,196, and exited 0. 3a4dabe did the same. A trace of
+the mount's requests showed the cause: after a short answer of 88,476 bytes, a second READ asked for the other 42,596 at the *same*
+offset. io_uring completes short reads by itself. FUSE sends every asynchronous call on a direct handle through `fuse_direct_IO`, which
+works on a copy of the offset. Calls at offset -1 suffer too: three writes of two bytes left a file of two.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse reads from io_uring's worker threads after a short answer | Built first, and it changed nothing. The guess was wrong: the remainder comes from the submitting thread |
+| Know the remainder by its offset and length | A call of over 1 MiB comes in pieces, and its remainder looks like an honest second reading. It is used only under `O_NONBLOCK` |
+| Turn on `FUSE_ASYNC_DIO` | Reasoned. A process with a blocked `io_submit` could not be killed, and the pieces of a large append could pass each other |
+| Answer POLL, which io_uring sends before each call, and so learn where calls start (chosen) | `poll` and `epoll_ctl` on a file now cost a round trip |
+
+The remainder gets `EINTR`, which io_uring drops in favour of the short count.
+
+The server cannot move the offset, or see that a call asked for -1. So it refuses a handle whose second call repeats its first. That
+also refuses a program that means to, with an error that names the cause. It misses one that mixes -1 with real offsets, or has
+`O_NONBLOCK`.
