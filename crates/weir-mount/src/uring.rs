@@ -2,51 +2,38 @@
 //!
 //! Since Linux 6.14, FUSE does not move the offset of a direct call that comes through io_uring.
 //!
-//! - After a short count, io_uring asks for the remainder, and so gets the same bytes again. If that
+//! - After a short count, io_uring asks for the remainder, and so reads the same bytes again. If that
 //!   request gets an error, the program gets the short count.
 //! - Calls at the descriptor's own position all go to one offset. They are refused once a handle's
 //!   second call repeats its first.
 //!
-//! io_uring is known by the poll that it makes before each call. That also marks the call's first
-//! piece. It makes none under `O_NONBLOCK`, so there only a remainder's exact length gives it away.
+//! Requests are picked out by their shape. Only then is their thread looked at.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
 use crate::error::Why;
+use crate::os::{self, syscall};
 
-/// The most threads and remainders that one handle remembers.
-const REMEMBERED: usize = 1024;
-
+/// The kernel splits a call into pieces of no less than this.
+const PIECE_BYTES: usize = 252 << 10;
+const REMAINDERS_REMEMBERED: usize = 64;
 const NO_POSITION: &str =
     "file position for io_uring, since the kernel does not move it; give each call an offset";
 
 /// One handle's.
 #[derive(Default)]
-pub(crate) struct Uring {
-    /// Spares the lock to all other handles.
-    is_used: AtomicBool,
-    state: Mutex<State>,
-}
+pub(crate) struct Uring(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// Each thread's call, and where it starts, once its first piece has come.
-    calls: VecDeque<(u32, Option<u64>)>,
-    owed: VecDeque<Owed>,
-    /// The first call's offset, and its length if it was a read.
-    first: Option<(u64, Option<usize>)>,
+    /// The short reads whose remainders have not been asked for, with their counts.
+    short: VecDeque<(Part, usize)>,
+    /// The end of the last read, if it may not have been its call's last piece.
+    piece_end: Option<u64>,
+    first: Option<Part>,
     has_moved: bool,
-}
-
-struct Owed {
-    tid: u32,
-    start: u64,
-    /// Where the remainder belongs.
-    end: u64,
-    len: Option<usize>,
 }
 
 /// One request.
@@ -56,69 +43,69 @@ pub(crate) struct Part {
     pub offset: u64,
     pub len: usize,
     pub is_read: bool,
-    pub is_nonblocking: bool,
 }
 
-fn push<T>(queue: &mut VecDeque<T>, item: T) {
-    queue.truncate(REMEMBERED);
-    queue.push_front(item);
+#[derive(Clone, Copy)]
+pub(crate) enum Suspicion {
+    Remainder,
+    AtPosition,
 }
 
 impl Uring {
-    /// Thread `tid` is about to make a call through io_uring.
-    pub fn expect_call(&self, tid: u32) {
-        self.is_used.store(true, Relaxed);
-        let calls = &mut self.state.lock().calls;
-        calls.retain(|call| call.0 != tid);
-        push(calls, (tid, None));
+    pub fn suspect(&self, part: Part) -> Option<Suspicion> {
+        let state = &mut *self.0.lock();
+        let end = |&(short, got): &(Part, usize)| short.offset + got as u64;
+        let is_remainder = |it @ &(short, got): &(Part, usize)| {
+            let rest = short.len - got;
+            let fits = part.len == rest || part.len > rest && short.len >= PIECE_BYTES;
+            part.is_read
+                && short.tid == part.tid
+                && (part.offset == end(it) || fits && part.offset <= short.offset)
+        };
+        let found = state.short.iter().rposition(is_remainder);
+        if found.and_then(|at| state.short.remove(at)).is_some_and(|it| part.offset != end(&it)) {
+            return Some(Suspicion::Remainder);
+        }
+        let key = |part: Part| (part.offset, part.is_read.then_some(part.len));
+        match state.first.replace(part) {
+            Some(first) if !state.has_moved && key(first) == key(part) => {
+                return Some(Suspicion::AtPosition);
+            }
+            first => state.has_moved |= first.is_some(),
+        }
+        None
     }
 
-    /// Refuses a request whose offset is not the one that its program meant.
-    pub fn check(&self, part: Part) -> Result<(), Why> {
-        if !self.is_used.load(Relaxed) {
-            return Ok(());
-        }
-        let State { calls, owed, first, has_moved } = &mut *self.state.lock();
-        let call = calls.iter_mut().find(|call| **call == (part.tid, None));
-        let is_first = call.map(|call| call.1 = Some(part.offset)).is_some();
-        let is_it = |owed: &Owed| {
-            owed.tid == part.tid
-                && [owed.start, owed.end].contains(&part.offset)
-                && owed.len.map_or(is_first, |len| len == part.len)
-        };
-        let found = owed.iter().rposition(is_it).and_then(|position| owed.remove(position));
-        if found.is_some_and(|owed| owed.start == part.offset) {
-            return Err(Why::Plain(libc::EINTR));
-        }
-        if is_first && !*has_moved {
-            let this = (part.offset, part.is_read.then_some(part.len));
-            match first.replace(this) {
-                Some(first) if first == this => return Err(Why::Unsupported(NO_POSITION)),
-                first => *has_moved = first.is_some(),
+    /// Must be called before a read is answered. An error counts as no bytes.
+    pub fn answering(&self, part: Part, got: usize) {
+        let state = &mut *self.0.lock();
+        let end = (got == part.len && got >= PIECE_BYTES).then_some(part.offset + got as u64);
+        let follows_piece = std::mem::replace(&mut state.piece_end, end) == Some(part.offset);
+        if got < part.len {
+            // Many programs read a small file over and over.
+            state.has_moved = true;
+            if got > 0 || follows_piece {
+                state.short.truncate(REMAINDERS_REMEMBERED);
+                state.short.push_front((part, got));
             }
         }
-        Ok(())
     }
 
-    /// Must be called before the answer is sent. An error counts as no bytes.
-    pub fn answering(&self, part: Part, got: usize) {
-        if got == part.len || !part.is_nonblocking && !self.is_used.load(Relaxed) {
-            return;
-        }
-        self.is_used.store(true, Relaxed);
-        let State { calls, owed, first, .. } = &mut *self.state.lock();
-        let (Part { tid, offset, .. }, end) = (part, part.offset + got as u64);
-        let call = calls.iter().position(|call| call.0 == tid).and_then(|at| calls.remove(at)?.1);
-        let (start, len) = match call {
-            Some(start) => (start, None),
-            None if part.is_nonblocking => (offset, Some(part.len - got)),
-            None => return,
-        };
-        if start < end {
-            push(owed, Owed { tid, start, end, len });
-        } else {
-            // A call that moved nothing may be repeated.
-            *first = None;
+    /// Refuses a suspected request if it comes from io_uring.
+    pub async fn judge(&self, tid: u32, suspicion: Option<Suspicion>) -> Result<(), Why> {
+        let Some(suspicion) = suspicion else { return Ok(()) };
+        let name = os::program(tid);
+        let is_uring = name.starts_with("iou-") || syscall::is_in_uring(tid).await;
+        match suspicion {
+            // A worker does not ask for remainders.
+            Suspicion::Remainder if is_uring && !name.starts_with("iou-wrk") => {
+                Err(Why::Plain(libc::EINTR))
+            }
+            Suspicion::AtPosition if is_uring => Err(Why::Unsupported(NO_POSITION)),
+            _ => {
+                self.0.lock().has_moved = true;
+                Ok(())
+            }
         }
     }
 }

@@ -28,7 +28,6 @@ pub(crate) struct ReadRequest {
     pub len: usize,
     /// The kernel is filling its page cache, and takes a short answer for the end of the file.
     pub for_cache: bool,
-    pub is_nonblocking: bool,
 }
 
 impl ReadRequest {
@@ -42,8 +41,8 @@ impl ReadRequest {
     }
 
     pub fn part(self, tid: u32) -> Option<Part> {
-        let Self { offset, len, for_cache, is_nonblocking } = self;
-        (!for_cache).then_some(Part { tid, offset, len, is_read: true, is_nonblocking })
+        let Self { offset, len, for_cache } = self;
+        (!for_cache).then_some(Part { tid, offset, len, is_read: true })
     }
 
     fn may_be_short(self, reader: &Reader) -> bool {

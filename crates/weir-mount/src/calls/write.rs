@@ -59,9 +59,8 @@ impl Handle {
         }
     }
 
-    /// It fails the file, unless it is only an interruption.
     pub fn refuse_write(&self, why: Why) -> Error {
-        match self.pen.get().filter(|_| why.is_logged()) {
+        match self.pen.get() {
             Some(pen) => pen.draft.refuse(why),
             None => why.at(&self.file.link.path()),
         }

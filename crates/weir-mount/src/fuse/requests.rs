@@ -222,18 +222,15 @@ impl Filesystem for Edge {
     }
 
     fn read(
-        &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64, len: u32,
-        flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyData,
+        &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64, len: u32, _: OpenFlags,
+        owner: Option<LockOwner>, reply: ReplyData,
     ) {
         let _turn = self.turn(len as usize);
         let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let (tid, len, for_cache) = (request.pid(), len as usize, owner.is_none());
-        let is_nonblocking = flags.0 & libc::O_NONBLOCK != 0;
-        let read = ReadRequest { offset, len, for_cache, is_nonblocking };
-        if let Some(Err(why)) = read.part(tid).map(|part| handle.uring.check(part)) {
-            return reply.refuse(self.0.report(tid, &why.at(&handle.file.link.path())));
-        }
-        if let Some(reader) = handle.direct_reader(&self.0, read) {
+        let read = ReadRequest { offset, len, for_cache };
+        let suspicion = read.part(tid).and_then(|part| handle.uring.suspect(part));
+        if let (None, Some(reader)) = (suspicion, handle.direct_reader(&self.0, read)) {
             let fs = self.0.clone();
             let caller = (request.request_id().0, tid);
             return self.0.read_direct(caller, &handle, &reader, read, move |bytes| match bytes {
@@ -242,6 +239,9 @@ impl Filesystem for Edge {
             });
         }
         serve!(self, request, |mut call| {
+            if let Err(why) = handle.uring.judge(tid, suspicion).await {
+                return reply.refuse(call.fs.report(tid, &why.at(&handle.file.link.path())));
+            }
             call.patience = read.patience(handle.file.reader().as_deref());
             let bytes = call.read(&handle, read).await;
             handle.answering(tid, read, bytes.as_ref().map_or(0, Vec::len));
@@ -261,19 +261,20 @@ impl Filesystem for Edge {
         let mut write = WriteRequest { offset: (!appends).then_some(offset), from_cache };
         let (len, is_off_end) = (bytes.len() as u32, appends && offset != handle.size());
         let tid = request.pid();
-        let part = write.offset.filter(|_| !from_cache).map(|offset| {
-            Part { tid, offset, len: bytes.len(), is_read: false, is_nonblocking: false }
-        });
-        if let Some(Err(why)) = part.map(|part| handle.uring.check(part)) {
-            return reply.refuse(self.0.report(tid, &handle.refuse_write(why)));
-        }
+        let part = |offset| Part { tid, offset, len: bytes.len(), is_read: false };
+        let direct = write.offset.filter(|_| !from_cache);
+        let suspicion = direct.and_then(|offset| handle.uring.suspect(part(offset)));
         // The kernel leaves `O_SYNC` and `O_DSYNC` to the server.
         let syncs = flags.0 & libc::O_DSYNC != 0;
-        if !syncs && !is_off_end && self.0.try_write(tid, &handle, write, bytes) {
+        let is_plain = !syncs && !is_off_end && suspicion.is_none();
+        if is_plain && self.0.try_write(tid, &handle, write, bytes) {
             return reply.written(len);
         }
         let bytes = self.0.node.hold(bytes);
         serve!(self, request, |mut call| {
+            if let Err(why) = handle.uring.judge(tid, suspicion).await {
+                return reply.refuse(call.fs.report(tid, &handle.refuse_write(why)));
+            }
             call.patience = if from_cache { Patience::Full } else { Patience::None };
             if is_off_end && syscall::declines_to_append(call.tid).await == Some(true) {
                 write.offset = Some(offset);
@@ -288,9 +289,6 @@ impl Filesystem for Edge {
             if written.is_ok() && syncs {
                 call.patience = Patience::Full;
                 written = call.fsync(&handle).await;
-            }
-            if let (Some(part), Err(_)) = (part, &written) {
-                handle.uring.answering(part, 0);
             }
             call.answer(reply, written, |reply, ()| reply.written(len));
         });
@@ -427,17 +425,10 @@ impl Filesystem for Edge {
 
     /// The kernel then reports every file as ready, as for a disk.
     fn poll(
-        &self, request: &Request, _: INodeNo, fh: FileHandle, events: PollEvents,
-        _: Option<PollNotifier>, reply: ReplyPoll,
+        &self, _: &Request, _: INodeNo, _: FileHandle, _: PollEvents, _: Option<PollNotifier>,
+        reply: ReplyPoll,
     ) {
-        // `poll`, `select` and `epoll` always ask about errors too.
-        if [PollEvents::POLLIN, PollEvents::POLLOUT].contains(&events)
-            && let Ok(handle) = self.0.handles.get(fh.0)
-        {
-            handle.uring.expect_call(request.pid());
-        }
-        let normal = PollEvents::POLLRDNORM | PollEvents::POLLWRNORM;
-        reply.poll(PollEvents::POLLIN | PollEvents::POLLOUT | normal);
+        reply.error(Errno::ENOSYS);
     }
 
     fn tmpfile(

@@ -48,6 +48,17 @@ pub async fn declines_to_append(tid: u32) -> Option<bool> {
     Some(has_flags && hexadecimal(words.nth(5)?)? & RWF_NOAPPEND != 0)
 }
 
+/// Whether the thread is in `io_uring_enter`. Where that is hidden, whether its process has a ring.
+pub async fn is_in_uring(tid: u32) -> bool {
+    let has_ring = move || {
+        Some(std::fs::read_to_string(format!("/proc/{tid}/maps")).ok()?.contains("[io_uring]"))
+    };
+    match line(tid).await {
+        Some(line) => line.starts_with(&format!("{} ", libc::SYS_io_uring_enter)),
+        None => in_memory(has_ring).await.unwrap_or(false),
+    }
+}
+
 /// A waiting thread's call number, arguments, stack pointer and program counter.
 pub(super) async fn line(tid: u32) -> Option<String> {
     for tried in 0..QUICK_TRIES + SLOW_TRIES {

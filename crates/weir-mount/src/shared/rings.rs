@@ -63,7 +63,7 @@ impl Call {
             flow.close();
             tokio::time::timeout(IDLE_LIMIT, flow.finished.wait()).await.ok()?;
         }
-        let read = ReadRequest { offset, len, for_cache: false, is_nonblocking: false };
+        let read = ReadRequest { offset, len, for_cache: false };
         let reader = match order.writes {
             0 => Some(Outlet::admit(fs, handle)?),
             _ => Inlet::admits(fs, handle, offset).then_some(None)?,

@@ -6,8 +6,9 @@ use crate::PRELUDE;
 fn reads_of_any_size_and_depth_end_where_the_file_does() {
     let rules = "[[files]]\npath = '*'\nreaders = ['r']\nstream = true";
     let cluster = crate::cluster(rules).start();
-    let shapes = ["4096 1", "100000 8", "1048576 1", "4194304 1", "3000000 4", "65536 2 nonblock"];
-    for size in [100, 1 << 21, 5_000_001] {
+    let shapes =
+        ["4096 1", "100000 8", "1048576 1", "4194304 1", "3000000 4", "2000000 2 nonblock"];
+    for size in [100, 300_000, 1 << 21, 5_000_001] {
         let write = format!(
             "head -c {size} /dev/urandom > $SCRATCH/{size}; exec 3> {size}; echo; read -r; cat $SCRATCH/{size} >&3"
         );
