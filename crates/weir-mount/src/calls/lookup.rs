@@ -76,14 +76,18 @@ impl Call {
                     _ => self.placeholder(path.clone()).await,
                 };
                 is_retry = detour.leads_to(&path);
+                // The file may have had another name by its first OPEN.
+                let is_beside = detour.path.split().0 == path.split().0;
                 // The kernel's one retry is used up, and the name may be back by its next question.
                 drop(match detour.want {
                     Want::Read | Want::Follow
-                        if is_retry && (placeholder.is_some() || detour.path == path) =>
+                        if is_retry && (placeholder.is_some() || is_beside) =>
                     {
                         self.detour(Detour { path, want: Want::Follow, fetched: None })
                     }
-                    Want::Write | Want::Rewrite if detour.path == path => self.detour(detour),
+                    Want::Write | Want::Rewrite if is_beside => {
+                        self.detour(Detour { path, ..detour })
+                    }
                     _ => self.detour_anywhere(Want::Read),
                 });
                 placeholder

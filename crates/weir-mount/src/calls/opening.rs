@@ -248,7 +248,12 @@ impl Opening<'_> {
                 if let (Some(Want::Read), Plan::Read(generation, _)) = (want, &plan) {
                     self.fetched = self.fetch(place, generation).await?;
                 }
-                return Err(self.again(&place.path, want.unwrap_or(Want::Read)));
+                // Without a generation in hand, `Want::Read` would not outlast a rename.
+                let want = match want.unwrap_or(Want::Read) {
+                    Want::Read if self.fetched.is_none() && self.node.is_some() => Want::Follow,
+                    want => want,
+                };
+                return Err(self.again(&place.path, want));
             }
         };
         let keep_cache = node.open_file().is_some();
