@@ -40,7 +40,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [What size to tell a reader of a growing file](sizes-of-growing-files.md) |  |
 | [Crashes that look like a clean close](crashes-that-close.md) |  |
 | [What a lock protects](locks.md) |  |
-| [io_uring and the kernel's offset](io-uring.md) |  |
+| [io_uring and the kernel's offset](io-uring.md) | Answering POLL: e49c5cb |
 
 ## Rules and commands
 

@@ -12,12 +12,12 @@ works on a copy of the offset. Calls at offset -1 suffer too: three writes of tw
 | Option | Verdict |
 |---|---|
 | Refuse reads from io_uring's worker threads after a short answer | Built first, and it changed nothing. The guess was wrong: the remainder comes from the submitting thread |
-| Know the remainder by its offset and length | A call of over 1 MiB comes in pieces, and its remainder looks like an honest second reading. It is used only under `O_NONBLOCK` |
 | Turn on `FUSE_ASYNC_DIO` | Reasoned. A process with a blocked `io_submit` could not be killed, and the pieces of a large append could pass each other |
-| Answer POLL, which io_uring sends before each call, and so learn where calls start (chosen) | `poll` and `epoll_ctl` on a file now cost a round trip |
+| Answer POLL, which io_uring sends before each call, and so learn where calls start | Built: e49c5cb. Reads were right, but 1,000 writes of 4 KiB took 2.9 to 7.1 s in place of 0.16 to 0.19 (three runs each, on a loaded host). io_uring seems to poll over and over before it gives a write to a worker |
+| Pick out a remainder by its offset and length, and then ask whether its thread is in io_uring (chosen) | A call that ends exactly at a piece's end looks like an honest second reading, which then gets one `EINTR` |
 
 The remainder gets `EINTR`, which io_uring drops in favour of the short count.
 
 The server cannot move the offset, or see that a call asked for -1. So it refuses a handle whose second call repeats its first. That
-also refuses a program that means to, with an error that names the cause. It misses one that mixes -1 with real offsets, or has
-`O_NONBLOCK`.
+also refuses a program that means to, with an error that names the cause. The first version refused one that read a small file twice,
+because the kernel answers the read at the end by itself. A short read therefore ends the check.

@@ -157,9 +157,10 @@ A third reading took each caveat of the manual, and the table below, and asked w
 | Appending to a sparse file filled its holes, which could fill the cluster. Read | A copy that is not streamed skips blocks of zeros, and counts them as written | `appending_to_a_sparse_file_…` |
 | Each new step name cost memory for ever, and time at every task's start. Read | Idle steps that no rule names go beyond 10,000 | `steps_that_no_rule_names_…`, `the_totals_of_steps_…` |
 | A link or folder got into a directory in the instant in which it fired. Read | The log checks it. Older logs keep the unchecked requests under their old numbers, so they replay as they did | `the_log_refuses_a_link_…`, `an_older_log_keeps_…` |
-| A retired node's size shrank once its kernel had forgotten the name. Read | The node logs the size that it had shown | The `faults contract::*` test of a retired writer's size |
+| A retired node's size shrank once its kernel had forgotten the name. Read | The node logs the size that it had shown | `a_size_does_not_shrink_on_a_writers_node_…` |
 | A node that was cut off logged that the others were gone for good. Seen | It names those that do not answer | `a_node_that_is_cut_off_does_not_…` |
 | An `open` with `O_TRUNC` got `EIO` when another writer took its node id. Seen, in 4 runs of 48, and in none of 100 since | It always asks for an id of its own | `a_name_that_keeps_being_removed_…` |
+| An `open` got `ESTALE` when its file was renamed twice meanwhile. Seen, in 5 runs of 48, and in none of 80 since | The note of the kernel's one retry holds for any name in the directory | `a_name_that_comes_and_goes_…` |
 
 These made the catalog's log format 3. Clusters that da61ac0 and 3a4dabe stored are opened by `commands upgrade::*`.
 
@@ -177,6 +178,7 @@ These give an error or cost time. None gives a wrong result, loses a named file 
 | With the library, a bad pointer can raise `SIGSEGV` where the kernel would say `EFAULT` | Checking would cost the call that it saves |
 | In CAPIO-CL patterns, `?` and `[…]` do not match `/`, although `*` does | Names in one directory are what they are used for |
 | A deleted file that is open is not repaired | It outlasts the loss of any one node, as promised. After a second, its handles get `EIO` |
+| An `open` may still get `ESTALE` if its file moves between directories twice during the call | The kernel retries once. Reasoned, and not seen |
 | A signal can cut a large read short | The bytes and the count are right, as on a pipe, and a task that stops there fails |
 
 These can still mislead a program, or leak.
@@ -186,7 +188,7 @@ These can still mislead a program, or leak.
 | Programs other than `tar` can take a size of 0 on trust | So does `ls -l`, which must not wait |
 | Before Linux 6.15, a writer that is killed with a file only mapped, and no dirty page, can commit it | The kernel keeps no status |
 | A shared lock does not keep out another node's exclusive one | [Its cost](locks.md#options). The holder reads whole generations, but of several files it may get some old and some new |
-| io_uring at the file's position, under `O_NONBLOCK` or after calls with offsets, and its large reads under `O_NONBLOCK` | [The server cannot see them](io-uring.md) |
+| io_uring at the file's position, after other calls, after a short read or in split calls | [The server cannot see them](io-uring.md) |
 | Where the server may not trace a program, a read that a signal cut short is not noticed | Only a tracer sees the count |
 | In a renamed directory, committed files and those that grow on other nodes are not judged by their new `commit` rule | The first would be a copy of the whole tree. The others could have been closed just before |
 | A node that dies within a `mkdir` leaves about 500 bytes in the catalog | No name leads to the directory. It is one for each `mkdir` that a crash interrupts |
