@@ -88,6 +88,26 @@ from `open`, and a shell ignores that. [The lease](creates.md) was measured at 6
 Creates on one node are limited by CPU, about 0.9 ms for each over eight servers. They were already batched, at two or three
 to an entry. A quarter of it is the empty file's second copy.
 
+[Moving the leader](who-leads-a-shard.md) to the writer's node later saved two of a create's hops.
+
+## Larger calls through the mount
+
+Four pairs at 64 KiB make 0.54 to 0.69 of the bare chain on family 26, against a goal of 0.8. The chain has a mount and a thread for each
+program. weir's programs share a queue, whose sleepers the kernel wakes in turn: a WRITE waits 21 µs to be taken and copied, and is handled in 10.
+These are medians of 5 to 15 runs in turn, on a shared machine. None was kept.
+
+| Option | Change in GB/s |
+|---|---|
+| One thread lingers for these calls too | 26% less |
+| Up to three linger, and take turns | Less still, in four runs beside other work |
+| Four threads, or two, and not eight | 3% less, and 15% less |
+| Answer the writer before waking the link | 2.5% more, within the noise |
+| Gather 256 KiB even for a waiting reader | 5% more than that, and a reader could wait 100 ms |
+
+Reading 512 MB again through the mount made 0.5 to 0.9 of tmpfs. In one run the passes went at 8.7 GB/s past the page cache, 2.6 to fill it, 6.9, and then 12,
+against 7.1 for tmpfs. Filling it at the eleventh open and not the third gave about a fifth more over the benchmark's eight passes, and nothing or less over 32.
+That suits only the benchmark, and was not kept.
+
 ## Commands
 
 `weir bench commands` times these. The figures before and after are from a script, two runs before and one after, on the busy host.
