@@ -3,9 +3,9 @@
 //! Left to TCP, the first step runs ahead and takes most of it. The later steps then have the end of
 //! the night to themselves, and they cannot fill it, because each of their files waits for one node.
 //!
-//! So while the copies of several steps arrive, the earliest step's connections are held to a window
-//! of what the node can take in a little over a round trip, and the others to a few times that. Any
-//! of them can still fill a network that is free. In a queue, their shares go with their windows.
+//! So while a step is ahead of its readers and a later step's copies arrive too, its connections are
+//! held to a window of what the node can take in two round trips, and the others to a few times that.
+//! Any of them can still fill a network that is free. In a queue, their shares go with their windows.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
@@ -38,6 +38,8 @@ pub struct Intake(Mutex<Ledger>);
 struct Ledger {
     /// When each rank's latest large frame began.
     ranks: BTreeMap<u8, Instant>,
+    /// The same for files that nobody is reading yet.
+    unread_ranks: BTreeMap<u8, Instant>,
     /// The least on any link with each peer. A link that is made in a queue may never see it.
     round_trips: HashMap<NodeId, (Duration, Instant)>,
     arriving: u32,
@@ -59,12 +61,13 @@ impl Intake {
         &self,
         peer: NodeId,
         class: Class,
+        is_read: bool,
         bytes: u32,
         window: &mut Window,
     ) -> Arriving<'_> {
         let rank = if let Class::Second { rank } = class { Some(rank) } else { None };
         let now = Instant::now();
-        let weight = self.0.lock().begin(rank, bytes, now);
+        let weight = self.0.lock().begin(rank, is_read, bytes, now);
         let size = |weight| {
             let path = window.path()?;
             Some(self.0.lock().window_bytes(peer, path, now)?.saturating_mul(weight))
@@ -82,13 +85,17 @@ impl Drop for Arriving<'_> {
 
 impl Ledger {
     /// Returns the weight of the frame's window, if it is to be held.
-    fn begin(&mut self, rank: Option<u8>, bytes: u32, now: Instant) -> Option<u32> {
+    fn begin(&mut self, rank: Option<u8>, is_read: bool, bytes: u32, now: Instant) -> Option<u32> {
         self.count(now);
         self.arriving += 1;
         self.ranks.retain(|_, seen| now - *seen < STEP_MEMORY);
-        self.ranks.extend(rank.filter(|_| bytes >= LARGE_BYTES).map(|rank| (rank, now)));
-        let earliest = self.ranks.keys().next().filter(|_| self.ranks.len() > 1)?;
-        Some(if rank == Some(*earliest) { 1 } else { LATER_WEIGHT })
+        self.unread_ranks.retain(|_, seen| now - *seen < STEP_MEMORY);
+        let seen = rank.filter(|_| bytes >= LARGE_BYTES).map(|rank| (rank, now));
+        self.ranks.extend(seen);
+        self.unread_ranks.extend(seen.filter(|_| !is_read));
+        let latest = self.ranks.keys().next_back()?;
+        let earliest = self.unread_ranks.keys().next().filter(|&rank| rank < latest)?;
+        Some(if rank == Some(*earliest) && !is_read { 1 } else { LATER_WEIGHT })
     }
 
     fn end(&mut self, bytes: u32, now: Instant) {
@@ -128,7 +135,7 @@ mod tests {
     /// Has 200 frames of 1 MB arrive, each in `takes` and one in `every`. Returns the time after.
     fn receive(ledger: &mut Ledger, mut now: Instant, takes: Duration, every: Duration) -> Instant {
         for _ in 0..200 {
-            ledger.begin(Some(0), 1_000_000, now);
+            ledger.begin(Some(0), false, 1_000_000, now);
             ledger.end(1_000_000, now + takes);
             now += every;
         }
@@ -143,13 +150,22 @@ mod tests {
     #[test]
     fn a_step_yields_only_while_a_later_one_brings_large_frames() {
         let (mut ledger, now) = (Ledger::default(), Instant::now());
-        assert_eq!(ledger.begin(Some(0), LARGE_BYTES, now), None);
-        assert_eq!(ledger.begin(None, LARGE_BYTES, now), None);
-        assert_eq!(ledger.begin(Some(2), 4096, now), None);
-        assert_eq!(ledger.begin(Some(1), LARGE_BYTES, now), Some(LATER_WEIGHT));
-        assert_eq!(ledger.begin(None, LARGE_BYTES, now), Some(LATER_WEIGHT));
-        assert_eq!(ledger.begin(Some(0), LARGE_BYTES, now + STEP_MEMORY / 2), Some(1));
-        assert_eq!(ledger.begin(Some(0), LARGE_BYTES, now + STEP_MEMORY), None);
+        assert_eq!(ledger.begin(Some(0), false, LARGE_BYTES, now), None);
+        assert_eq!(ledger.begin(None, false, LARGE_BYTES, now), None);
+        assert_eq!(ledger.begin(Some(2), false, 4096, now), None);
+        assert_eq!(ledger.begin(Some(1), false, LARGE_BYTES, now), Some(LATER_WEIGHT));
+        assert_eq!(ledger.begin(None, false, LARGE_BYTES, now), Some(LATER_WEIGHT));
+        assert_eq!(ledger.begin(Some(0), false, LARGE_BYTES, now + STEP_MEMORY / 2), Some(1));
+        assert_eq!(ledger.begin(Some(0), false, LARGE_BYTES, now + STEP_MEMORY), None);
+    }
+
+    #[test]
+    fn a_file_that_is_being_read_never_yields() {
+        let (mut ledger, now) = (Ledger::default(), Instant::now());
+        assert_eq!(ledger.begin(Some(1), false, LARGE_BYTES, now), None);
+        assert_eq!(ledger.begin(Some(0), true, LARGE_BYTES, now), None);
+        assert_eq!(ledger.begin(Some(0), false, LARGE_BYTES, now), Some(1));
+        assert_eq!(ledger.begin(Some(0), true, LARGE_BYTES, now), Some(LATER_WEIGHT));
     }
 
     #[test]

@@ -179,8 +179,14 @@ impl Link {
             file.update(|state| state.missed(&file, &blob, &head));
             return incoming.skip(head.len as usize).await;
         };
-        let arriving =
-            self.engine.links.intake.admit(self.peer, blob.class(), head.len, &mut incoming.window);
+        let is_read = file.lock().is_read();
+        let arriving = self.engine.links.intake.admit(
+            self.peer,
+            blob.class(),
+            is_read,
+            head.len,
+            &mut incoming.window,
+        );
         let mut crc = None;
         for buffer in &mut buffers {
             incoming.fill(buffer, stage.as_mut()).await?;
