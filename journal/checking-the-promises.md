@@ -126,6 +126,11 @@ a ring, and no fault met a full node. A task had two minutes, which is why the `
 | Who holds a nameless file | A task asks `weir ls` after each step of churn. The answer can only take an excuse away, so a wrong one hides nothing | Reading the servers' state, which the checker must not trust |
 | `ENODATA` at the first read after a good `open` | A broken promise | Excusing it as a race with `keep`. An open handle outlives its name everywhere else |
 
+A soak of 8facff0 on three nodes then broke P11 once in 117,080 sizes: a reader that does not stream got 0 from `stat`. Its task had outlived
+a server that was restarted within half a second, and the new server took it for a program outside any step. Done on purpose, that was worse: the task listed
+an unfired directory to its end, and committed an image of half the data under `"exit"`. A child that outlived a killed `weir run` could commit too.
+3a4dabe has the fault, and 017c382 mends it. Earlier soaks probably missed it because most tasks make a call while their server is dead, and end at that error.
+
 ## Wrong guesses
 
 - **That a stalled writer is always in `write`.** With every node full, one of four waited in `close` for room for its second copy.
@@ -154,4 +159,5 @@ a ring, and no fault met a full node. A task had two minutes, which is why the `
 - Appends to a committed file, renames to a rule that is not met, and renames of directories are not part of the random load; they have only fixed tests.
 - On separate machines, all the steps of one churn run on one machine, and only the audit looks from the others. A peer that holds the secret and sends nonsense is tested only on one machine.
 - Faults come one at a time in the soak, but for a crash while a node is full. Other overlapping ones are left to the simulator and a few fixed tests.
+- The load has one writing step, so only fixed tests meet the steps' shares of memory. None meets their shares of the network under a fault.
 - The steady clock is never skewed on real processes.
