@@ -38,6 +38,22 @@ the backlog there was long. The goal of 1.1 is still missed, by about 6 ms for a
 | A ring after one call of 1 MiB in place of two | Writes 0.5 to 0.1 ms, but closes 0.6 to 0.8, and imaging's wait the same | No |
 | The loser of a race to `mkdir` does not wait for its clean-up | One log entry fewer to wait for, of three (reasoned) | Yes |
 
+### The goal of 1.1 depends on the processor
+
+The ten scans after scan 37 last 790 ms, and its task has 188/16 of the last scan's work *w* to do from that scan's close. So on any file
+system the last image comes no sooner than 11.75 *w* − 790 ms after the last close. That is over 1.1 *w* whenever *w* is over 74 ms. At
+100 ms it is 3.85 *w*, and a staged tail of 3.2 s can then be beaten only 8.3 times.
+
+| Commit `3a4dabe`, one run each | *w*, ms | Tail, ms | That bound, ms | Times sooner | Times *w* |
+|---|---|---|---|---|---|
+| A fast processor, family 26 | 60 | 77 | 60 | 32 | 1.27 |
+| A slower one | 96 | 339 | 339 | 9.8 | 3.5 |
+| The same | 102 | 501 | 409 | 6.2 | 4.9 |
+
+With no backlog, 1.1 leaves 6 ms. Calibration's arithmetic on its last call needs a part of that, and three log entries follow one another:
+the raw file's commit, the calibrated one's, and the image's create. A trace of the last scan showed no call that stood out: each open
+took 0.4 to 0.6 ms, and the create 1.6. Nothing was changed.
+
 ## The flat-out night: first touch is the hypervisor's
 
 A third of the CPU is the kernel clearing new pages. The clearing is not the cost. This VM gives free memory back to its host, which
@@ -75,3 +91,13 @@ None of these was kept. Placing copies better and cheaper encryption took the ni
 (commit `da61ac0`) to 0.98 to 1.17 at 5.8 to 7.1 (`2df2deb`), in three alternating runs on a slower machine. What else slows this
 night is each file's `mkdir`, create and close, one after another. Beside a busy disk a `mkdir` took 13 ms and a create 8, which was
 half of calibration's time.
+
+On family 26 a profile of the night's first second had 20% of eight cores in first touches, of which the keeper makes over half, 10% in the
+catalog's threads, 10% in the programs, 4% in the cipher and 14% idle. Making a file with its directory was 35 to 50% of each task's time, so the
+guess was that the catalog's threads wait for cores. If they do, the night does not gain by their going first. Three runs each, on a busy host:
+
+| Threads given a time slice of 0.1 ms by `sched_setattr` | A calibrator's creates, s | GB/s |
+|---|---|---|
+| None (kept) | 0.34 to 0.78 | 1.06 to 1.58 |
+| The catalog's and the log's | 0.31 to 0.68 | 0.98 to 1.52 |
+| Those, the mount's and the runtime's | 0.23 to 0.87 | 0.74 to 1.46 |

@@ -74,7 +74,7 @@ an offer: a reader that is really waiting still takes the copy. A task whose str
 **Why 72%.** A `close` waits for its second copy. With as many calibration tasks as writers they all work on one scan, so they all wait
 for one imaging node's link while the other two idle. With three scans under way the links fill. Sending the copies elsewhere frees the
 closes and is 15% sooner here, but sends a third more, and that gain needs ingest nodes with idle links and spare memory. It was not
-kept. Making raw bytes yield to calibrated ones would also do it, by stalling the telescope, and was not built.
+kept. Making raw bytes yield to calibrated ones does it with no more bytes: see [sharing a full network](sharing-a-full-network.md).
 
 ## Fetching ahead
 
