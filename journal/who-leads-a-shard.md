@@ -16,7 +16,7 @@ and FLUSH 215. A sync was 200 µs. The rest of CREATE was hops: to the leader, t
 | Times MooseFS, without the library | 1.46, 1.43, 1.51 | 1.76, 1.57, 1.54 |
 | Times MooseFS, three more runs while other work shared the disk | 0.80 to 1.60 | 0.78 to 1.22 |
 
-MooseFS is on tmpfs, so a busy disk costs it nothing. Creates on eight nodes did not change, nor did `cp -r` and `rm -r` beyond the noise.
+On 2 cores it was 1,090 to 1,440 files a second before, and 1,130 to 1,440 after. MooseFS is on tmpfs, so a busy disk costs it nothing. Creates on eight nodes did not change, nor did `cp -r` and `rm -r` beyond the noise.
 
 ## The options
 
@@ -47,7 +47,8 @@ faster for a quarter more CPU, and did nothing for four pairs. It was not kept.
 - **Views are loaded again**, so a run must be longer by one change for every 32 files in the shard (reasoned).
 - **The busiest node is now also the leader**, so its death always needs an election.
 
-Three runs of 30 on the shared disk took half a second longer. None of 48 on tmpfs did, and the cause was not found.
+Three runs of 30 on the shared disk took half a second longer. The cause was not found. No file took over 100 ms in 48 runs on tmpfs,
+20 beside six busy loops, or 30 more on the disk.
 
 With the run cut to one change, 1,500 simulated nights kept every promise. A scenario gives either node nine kinds of fault around the move.
 
