@@ -17,7 +17,10 @@ impl World {
         if let (Act::Moves(id) | Act::Regrows { source: id, .. }, Ok(Outcome::Entry(entry))) =
             (ask.act, answer)
         {
-            ask.has_moved = entry.generation(id).is_some();
+            // A rewrite that overtook the rename has moved along with it, and may yet replace it.
+            let is_rewritten =
+                ask.act == Act::Moves(id) && entry.file().is_some_and(|file| file.current.id != id);
+            ask.has_moved = entry.generation(id).is_some() && !is_rewritten;
         }
         match (request, answer) {
             (Request::Shard(_, op), _) => self.check_change(op, answer),
