@@ -185,6 +185,7 @@ impl State {
             return;
         }
         self.tend_keeping(file);
+        self.tend_repair();
         self.tend_second(file);
         self.tend_pushes(file);
         self.tend_fetch(file);

@@ -21,7 +21,8 @@ const STALL_LIMIT: Duration = Duration::from_secs(10);
 
 pub struct Repair {
     link: Binding,
-    error: Option<ReadError>,
+    sum: Sum,
+    outcome: Option<Result<(), ReadError>>,
 }
 
 impl State {
@@ -31,7 +32,16 @@ impl State {
 
     pub fn repair_refused(&mut self, link: &Link, damaged: bool) {
         if let Some(repair) = self.repair.as_mut().filter(|repair| repair.link.is(link)) {
-            repair.error.get_or_insert(if damaged { ReadError::Damaged } else { ReadError::Lost });
+            let error = if damaged { ReadError::Damaged } else { ReadError::Lost };
+            repair.outcome.get_or_insert(Err(error));
+        }
+    }
+
+    /// Success is noted at once, as the copy may be discarded before the repair's task next runs.
+    pub fn tend_repair(&mut self) {
+        let kept = self.kept_sum();
+        if let Some(repair) = self.repair.as_mut().filter(|repair| kept == Some(repair.sum)) {
+            repair.outcome = Some(Ok(()));
         }
     }
 }
@@ -97,14 +107,13 @@ async fn fetch_from(
         }
         let link = engine.link_to(holder.node()).bind(id);
         link.send(&Message::ToServer(id, ToServer::Repair { to, sum }));
-        state.repair = Some(Box::new(Repair { link, error: None }));
+        state.repair = Some(Box::new(Repair { link, sum, outcome: None }));
         Some(Attempt(file.clone()))
     });
     let attempt = started.ok_or(ReadError::Lost)?;
     let outcome = |state: &mut State| match state.repair.as_deref() {
-        _ if state.kept_sum() == Some(sum) => Some(Ok(())),
-        Some(Repair { link, error: None }) if !link.is_dead() => None,
-        repair => Some(Err(repair.and_then(|r| r.error.clone()).unwrap_or(ReadError::Lost))),
+        Some(Repair { link, outcome: None, .. }) if !link.is_dead() => None,
+        repair => Some(repair.and_then(|r| r.outcome.clone()).unwrap_or(Err(ReadError::Lost))),
     };
     let mut had_bytes = None;
     loop {

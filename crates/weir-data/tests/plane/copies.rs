@@ -86,6 +86,19 @@ async fn a_huge_hole_is_not_sent_to_a_second_or_in_a_repair() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_repair_ends_though_its_copy_is_discarded_before_its_task_runs() {
+    let rig = Rig::new(3).await;
+    let (id, second) = rig.put(0, &noise(MIB)).await;
+    let (third, sum) = (&rig[rig.bystander(second)], rig.book.lock().committed[&id].0);
+    let mut repair = std::pin::pin!(third.data.fetch_copy(id, sum, vec![rig[second].me]));
+    let _ = futures_util::future::poll_immediate(&mut repair).await;
+    until(|| rig.book.lock().holdings.get(&(id, third.me)) == Some(&Some(sum))).await;
+    third.data.discard(id);
+    soon(repair).await.unwrap();
+    until(|| third.store.usage().kept_memory_bytes == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_rename_to_a_streamed_name_never_shows_old_bytes() {
     let rig = Rig::new(3).await;
     let writing = rig.create(0, PLAIN);
