@@ -36,6 +36,8 @@ two copies (one run each). At 64 MiB it saves little, since one large scan does 
 | One file with an allocator | Overwriting needs no block allocation | Reused space can hold another file's valid bytes behind a stale index |
 | **Append-only segments, with holes punched (chosen)** | Any mix of extents makes one large write; no address is used twice | The file system allocates on every write |
 
+Space that has just been freed [is now written again](readers-that-fall-behind.md#writing-over-freed-space), but never where an index has pointed.
+
 Alone, four writers spill at 2.9 to 5.6 GB/s beside 2.5 to 6.0 for plain direct writes (`--example speed`). 400,000 small files
 are saved in 0.5 s and 41 MB, and found again in 0.5 s.
 

@@ -29,14 +29,14 @@ On the shared disk the same build spilled 130%. A node holds a tenth of a second
 is enough to begin. Spilling then slows every sync, each calibration task needs several for each of its 110 files a second, and the
 readers never catch up (the backlog was seen; the cause is reasoned). That run says nothing about readers that keep up.
 
-So its writers now pause while more than half of a node's memory has yet to be imaged. **This changes the workload.** A pause shows as
+So its writers were made to pause while more than half of a node's memory has yet to be imaged. **This changes the workload.** A pause shows as
 a GB/s below the pace of 0.5, and `--backlog 0` gives the old night. With it nothing spilled in four runs on a disk, two of
 them on an idle VM, at 0.37 to 0.49 GB/s. Without it, that VM still spilled 183%: **the old night remains a miss on such a disk.** The
 test `a_night_of_a_hundred_times_a_nodes_memory_spills_nothing` is paced in the same way.
 
 Four times the memory did not cure it: at a208369, with `--memory 256MiB --backlog 0` beside other users of the disk, 94% spilled. An independent
-reading judged both changed benchmarks easier than the old ones, so their old forms are the ones that count. What has not been tried is to take the
-cause away, by having spill writes give way to the log's syncs.
+reading judged both changed benchmarks easier than the old ones, so their old forms are the ones that count, and the pause is no longer the default.
+[Readers that fall behind](readers-that-fall-behind.md) proves the cause and goes on from here.
 
 Having weir itself hold writers for a moment was considered and not built. Calibration must write before anything is freed, so it
 would need shares of memory by step, and one scan here is 60% of a node.
@@ -77,6 +77,9 @@ FUSE delivers a write's bytes with its request, so 2,000 stalled writers held 40
 | `FUSE_NOTIFY_RESEND` | It resends every request in hand, blocked reads included |
 | Direct writes to the spill | They block the mount's threads, and would treble the disk's work when stalls are short |
 | **An unnamed file, through the page cache (chosen)** | |
+
+If the disk refuses that file too, the bytes stay on the heap while the cap allows, and then the write gets `ENOSPC`. At first they passed the cap
+instead, where the kernel could kill the server and fail all of its files.
 
 The first three were only reasoned. With the last, those 2,000 writers take a node of 32 MiB to 84. Each also had 5.4 KB of future,
 most of it for a first write's opening of the file, which is now boxed. With 10,000 files open, 3,000 writes stalled and the spill
