@@ -71,3 +71,9 @@ machines that load collapsed in reloads and retries. Counts of messages say noth
 So servers can now be given one processor, with a cost for each message and byte. At 100 µs and 20 ns, 50,000 creates under 100
 watchers took 20.4 s on the core that had collapsed, and 12.0 s once requests shared log entries. At 50 µs and 40 ns, sizes trailed by
 1.5 s, and by 6 s after the owner's crash. That is strain, but not the collapse itself, which this model has not reproduced.
+
+## A rewrite that overtakes a rename
+
+Seed 11861 reported a needed copy as discarded. The log had taken a create before a rename that was asked earlier, so the rename moved both
+generations, and the new one's commit rightly dropped the old. The checker was wrong: it forgot a file's former name once a rename's answer
+showed the file, even as the previous generation. It now keeps that name's requests in this one case (548a12f).
