@@ -15,7 +15,7 @@ The model also gave the ceiling. Packets' headers take 4.4%, and the busiest nod
 
 ## Options
 
-Six network namespaces at 1,000 Mbit/s, on a busy host, where one build ranged over five points. All but the last two were scratch builds.
+Six network namespaces at 1,000 Mbit/s, on a busy host, where one build could range over 17 points. All but the last two were scratch builds.
 
 | Option | The least time, as a share of the night |
 |---|---|
@@ -24,8 +24,11 @@ Six network namespaces at 1,000 Mbit/s, on a busy host, where one build ranged o
 | Windows of 64 KiB for all | 75% |
 | The receiver puts off reading raw frames while calibrated ones arrive | 76 to 82% |
 | Fixed windows of 16 to 64 KiB for raw bytes, and 64 to 256 for calibrated ones | 85 to 88%; 78 to 80% on crowded cores |
-| Windows from the measured speed and round trip (commit `edc1391`) | 78 to 83% |
-| That, and a file that is being read never yields (commit `35b2f57`, kept) | 73 to 86% |
+| Windows from the measured speed and round trip (commit `edc1391`) | 72 to 83% |
+| That, and a file that is being read never yields (commit `35b2f57`, kept) | 69 to 86% |
+
+On an idle machine, three alternating runs gave 68 to 69% at `3a4dabe`, and 80 to 82% at `35b2f57`. The last image came 4.2 to 4.6 s after the
+last close, and then 0.2 to 1.4 s. The longest stall was 0.9 to 1.5 s, and then 1.4 to 1.7 s.
 
 Fixed windows suit one network, and would throttle a faster or longer one. A window of the speed times two round trips cannot: it fills a free
 link, and loses only in a queue. The speed counts only the time in which frames arrive, so a paced night does not pass for a slow network.
@@ -52,7 +55,7 @@ Three first guesses were wrong:
 | Last close to last image, s | 0.50 to 0.79 | 0.13 to 0.19 | 0.22 to 0.29 |
 | Longest writer stall, s | 0.82 to 0.92 | 1.6 to 2.5 | 0.65 to 1.2 |
 
-The first form held back a telescope whose readers kept up, which only the paced night showed. In the kept one, such a night has no window held.
+The first form held back a telescope whose readers kept up, which only the paced night showed. The kept one holds no window while readers keep up.
 
 A dozen other weights and rules gave 66 to 81%, in one or two runs each. With less for raw bytes the calibrators starve, and with more the old
 end comes back. The extra bytes came back with it, so they are probably copies that a node full of raw files refused. That was not confirmed.

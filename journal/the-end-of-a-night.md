@@ -50,6 +50,9 @@ system the last image comes no sooner than 11.75 *w* − 790 ms after the last c
 | A slower one | 96 | 339 | 339 | 9.8 | 3.5 |
 | The same | 102 | 501 | 409 | 6.2 | 4.9 |
 
+Here *w* is from the staged run, and a host's speed moves between the two runs, so the bound is only a guide. Against the work left, which is from
+the same run, three runs at `35b2f57` on family 25 gave 1.07 to 1.16. Three on a busy host of family 26 gave 1.2 to 1.6, and were 15 to 27 times sooner.
+
 With no backlog, 1.1 leaves 6 ms. Calibration's arithmetic on its last call needs a part of that, and three log entries follow one another:
 the raw file's commit, the calibrated one's, and the image's create. A trace of the last scan showed no call that stood out: each open
 took 0.4 to 0.6 ms, and the create 1.6. Nothing was changed.
