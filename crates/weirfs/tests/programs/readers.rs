@@ -134,8 +134,10 @@ impl Case {
     fn finishing_writer(&self) {
         let (cluster, ends) = self.run("finish");
         let ways = ways();
+        // `copy_file_range` needs its input and its output on one file system.
+        cluster.shell(0, "cp -a $BIN/inputs $SCRATCH/inputs").succeeds();
         let on_disk = |(index, way)| {
-            cluster.shell(0, &format!("cd $BIN/inputs; {}", script(way, index, "right")))
+            cluster.shell(0, &format!("cd $SCRATCH/inputs; {}", script(way, index, "right")))
         };
         for reader in Vec::from_iter(ways.iter().enumerate().map(on_disk)) {
             reader.succeeds();
