@@ -13,6 +13,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [The Raft log: sync before acknowledging, or write behind](raft-log.md) | Write behind: e23daaf |
 | [Creates: wait for the log, or return under a lease](creates.md) | Creates under a lease: 8ccc029 |
 | [What a small file costs](small-files.md) |  |
+| [Who leads a shard](who-leads-a-shard.md) |  |
 | [A group whose majority is gone for good](lost-majorities.md) |  |
 | [Connections between nodes](links.md) |  |
 
@@ -23,6 +24,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [The arena, and checksums that do not depend on how a file was written](arena-and-checksums.md) |  |
 | [How bytes move between nodes](data-plane.md) |  |
 | [Where the second copy goes](where-the-second-copy-goes.md) | Chosen at create: 845d3d3 |
+| [Sharing a full network among steps](sharing-a-full-network.md) |  |
 | [Where a night's time goes](the-end-of-a-night.md) |  |
 | [Full memory: what is spilled, who stalls, and what the cap covers](full-memory.md) | Slowing writers early: 1eb1057 |
 | [Spilling nothing while readers keep up, and what a disk allows](spilling-nothing.md) | Precedence for the first step: 0cd72da |
@@ -40,6 +42,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Knowing what a caller is doing](callers-and-signals.md) |  |
 | [What size to tell a reader of a growing file](sizes-of-growing-files.md) |  |
 | [Crashes that look like a clean close](crashes-that-close.md) |  |
+| [What is left of a failed task](remnants.md) |  |
 | [What a lock protects](locks.md) |  |
 | [io_uring and the kernel's offset](io-uring.md) | Answering POLL: e49c5cb |
 
@@ -63,3 +66,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [Benchmarks that do not flatter weir](benchmark-design.md) |  |
 | [The road from `baseline`](from-the-baseline.md) |  |
 | [Reading the finished code against its promises](review.md) |  |
+| [Reading it against the sources of what it relies on](reading-the-sources.md) |  |

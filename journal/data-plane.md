@@ -125,3 +125,10 @@ was cut off for 2.6 s. That is a broken promise, whatever the manual says.
 A pin is an ordinary fetch that asks for no bytes, so the wire did not change, and turning to the other holder reuses it. It replaced
 a list of former servers that had done part of the job. A follower pins the second holder when it hears of the commit, so a delete within
 that moment still leaves it one. A copy that repair makes later is not pinned.
+
+## A repair that never ended
+
+One run in four of a loaded test kept a whole copy of a freed file. A dump of the files' states showed a discarded copy with a repair still waiting for it. The
+repair's task learned of success by finding the copy, and the catalog could discard that before the task next ran. It then held its permits for good, so two of them
+would have stopped the node's repairs of large files. We first suspected the new spill code and the pins, and read both in vain. The outcome is now noted under the lock
+in which the copy becomes whole (edbcb10). No soak had shown it: it needs a file to be freed within the moment in which its repair ends.

@@ -3,7 +3,42 @@
 `baseline` is 897602e, the first commit that ran a night. Its demo took 0.06 s from the last close to the last image, against 1.85 s
 staged.
 
-## Then and now
+## At c19926b
+
+`baseline` and c19926b ran alternately, three times each, by the method of the next section, on an idle VM of family 25. Each cell has the runs in order.
+
+| Encrypted | `baseline` | c19926b |
+|---|---|---|
+| Pairs at 4 KiB, GB/s | 0.17, 0.20, 0.19 | 2.5, 2.1, 2.7 |
+| Pairs at 1 MiB, GB/s | 2.2, 2.6, 2.8 | 2.7, 2.5, 2.6 |
+| Flat-out night, GB/s | 0.43, 0.75, 0.74 | 1.01, 0.88, 1.00 |
+| Flat-out night, last close to last image, s | 2.5, 0.76, 0.83 | 0.30, 0.41, 0.29 |
+| Flat-out night, longest writer stall, ms | 244, 84, 84 | **130, 149, 192** |
+| Paced night, last close to last image, s | 0.57, 0.79, 1.14 | 1.00, 0.62, 0.65 |
+
+Small calls are 13 times as fast and a flat-out night 1.35 times, with a longer stall. **Encrypted pairs at 1 MiB and the paced night have still not moved** on this processor.
+
+The same against 3a4dabe, with `pairs`, `small-files` and `directory --files 15000`. The mount's rows are from a second series, of four runs on a busier host.
+
+| GB/s, unless said | 3a4dabe | c19926b |
+|---|---|---|
+| Plain pairs at 4 KiB | 4.0, 4.8, 4.6 | 4.7, 4.6, 5.4 |
+| At 64 KiB | 4.6, 5.4, 5.4 | 5.5, 5.3, 6.3 |
+| At 1 MiB | 5.0, 5.2, 5.1 | 5.3, 4.9, 5.6 |
+| Encrypted pairs at 4 KiB | 2.2, 2.8, 2.6 | 2.7, 2.9, 2.8 |
+| At 64 KiB | 2.8, 2.5, 2.6 | 2.8, 2.9, 3.4 |
+| At 1 MiB | 2.6, 2.6, 2.7 | 2.7, 2.8, 3.1 |
+| At 64 KiB on 2 cores: plain; encrypted | 2.0, 1.9, 2.3; 1.1, 0.9, 1.2 | 2.3, 1.8, 2.3; 1.2, 1.1, 1.2 |
+| Small files a second | 2,250, 2,210, 2,460 | 2,190, 2,340, 2,290 |
+| Creates a second on one node | 4,640, 5,080, 4,880 | 4,970, 4,890, 5,330 |
+| Mount, encrypted, at 1 MiB | 1.6, 1.9, 2.1, 1.8 | 2.1, 2.3, 2.7, 2.3 |
+| Mount, plain, at 64 KiB | 1.9, 1.5, 1.7, 1.8 | **1.2, 1.2, 1.5, 1.5** |
+
+Encrypted pairs gained 7 to 10% here, half of what [link threads](the-cost-of-a-byte.md#a-thread-for-each-link) gave on family 26. Plain pairs and small files are within the noise,
+although small files had gained a fifth on family 26. **The plain mount at 64 KiB lost 15% or more** in that series, and 1.66, 1.81, 2.36 against 1.80, 1.80, 1.77 in
+the first. The likely cause, not traced: a link's one thread now answers a waiting `read` and takes the next frame in turn, where the pool could overlap them.
+
+## Earlier, at a911b2f
 
 `baseline` and a911b2f ran alternately, three times each, on 8 cores of an otherwise idle virtual machine (AMD EPYC, family 25), encrypted.
 `baseline` ran `weir bench night --cores 8` and `weir bench pairs --cores 8 --systems tcp,weir --calls 4KiB,1MiB`, and a911b2f ran
