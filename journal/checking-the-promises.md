@@ -131,6 +131,24 @@ a server that was restarted within half a second, and the new server took it for
 an unfired directory to its end, and committed an image of half the data under `"exit"`. A child that outlived a killed `weir run` could commit too.
 3a4dabe has the fault, and 017c382 mends it. Earlier soaks probably missed it because most tasks make a call while their server is dead, and end at that error.
 
+## The check of c19926b
+
+After the last fix, the soaks, the nights on separate machines, the fault and memory tests and both sets of planted bugs were run again, with seeds
+drawn beforehand. All [passed](../docs/testing.md#the-soak) at the first run. The changes to the checks since 3a4dabe were read apart from their writing:
+
+| Change | As strict as before? |
+|---|---|
+| f3673dc, the checker | Stricter. `ENODATA` passes only at an `open`, under a `keep` rule that may have been met. A nameless file's excuse gained a condition and lost none. Older tests' seeds draw the same nights |
+| 11a921e, stdio and vectors | Yes, since it touches only the long streams, which are new. `fread` repeats a short read and the load drops bytes that come with an error, so neither is judged on those |
+| 6ef08db, twelve scans for six | Yes. It lengthens the night before the fault, in a test that f3673dc added |
+| 548a12f, the simulator | No. After a rewrite overtakes a rename, any request on the old name excuses the file's loss, even a delete after the rename's answer |
+
+The last needs to excuse only a create that was asked before that answer. A checker narrowed to that passes seeds 0 to 99,999 too, and they meet the case
+once, so the slack hid nothing in them. That checker is not in the tree.
+
+The load has one writing step, so two telescope nights were added to put a crash under the window limits of `link/intake.rs`. In the second, a healthy writer's `close`
+took 5.0 s, where files as large otherwise took up to 2.1 s. The likely cause is that its capped link also carried repair and the retried tasks' reads; that was not measured.
+
 ## Wrong guesses
 
 - **That a stalled writer is always in `write`.** With every node full, one of four waited in `close` for room for its second copy.
@@ -159,5 +177,5 @@ an unfired directory to its end, and committed an image of half the data under `
 - Appends to a committed file, renames to a rule that is not met, and renames of directories are not part of the random load; they have only fixed tests.
 - On separate machines, all the steps of one churn run on one machine, and only the audit looks from the others. A peer that holds the secret and sends nonsense is tested only on one machine.
 - Faults come one at a time in the soak, but for a crash while a node is full. Other overlapping ones are left to the simulator and a few fixed tests.
-- The load has one writing step, so only fixed tests meet the steps' shares of memory. None meets their shares of the network under a fault.
+- The load has one writing step, so only fixed tests meet the steps' shares of memory. Their shares of the network have met two crashes, and no pause or partition.
 - The steady clock is never skewed on real processes.
