@@ -85,3 +85,10 @@ is to make a freed name, an idle directory and the mount's record of them smalle
 A night on cold servers spends about a third of its CPU on the first touch of the arena on this VM. Touching the whole cap at
 start would move that cost before the night, but would make `weir up` slow and idle servers large. A real night pays it once, in
 its first seconds.
+
+## A slow disk and a cgroup, on real machines
+
+One run each at c19926b, with three nodes on one host, and every byte compared by a reader on another node.
+
+- With the disk held to 40 MiB/s and 64 MiB of memory a node, 800 MB took 34 s, which is the disk's speed for the 1,409 MiB that spilled. No node was retired.
+- In a cgroup (version 1) of 1,500 MiB, `weir up` chose 154 MiB a node by itself. 2 GB went through, and the kernel killed nothing.
