@@ -20,7 +20,8 @@ impl World {
             // A rewrite that overtook the rename has moved along with it, and may yet replace it.
             let is_rewritten =
                 ask.act == Act::Moves(id) && entry.file().is_some_and(|file| file.current.id != id);
-            ask.has_moved = entry.generation(id).is_some() && !is_rewritten;
+            ask.has_moved = entry.generation(id).is_some();
+            ask.is_rewritten = ask.has_moved && is_rewritten;
         }
         match (request, answer) {
             (Request::Shard(_, op), _) => self.check_change(op, answer),

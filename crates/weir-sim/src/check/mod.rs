@@ -55,6 +55,8 @@ struct Ask {
     is_refused: bool,
     /// Whether its answer showed the generation that it was to move, under the new name.
     has_moved: bool,
+    /// Whether a rewrite under the old name overtook it, and was moved too.
+    is_rewritten: bool,
     act: Act,
 }
 
@@ -231,6 +233,22 @@ impl Ledger {
         let first = record.names.iter().rposition(|(by, _)| self.asks[by.0].has_moved).unwrap_or(0);
         (record.names[first..].iter().filter(|(by, _)| !self.asks[by.0].is_refused))
             .flat_map(|(by, slot)| self.acts_since(slot, *by))
+            .chain(self.overtaking_rewrites(record, first))
+    }
+
+    /// The creates under its old name that the rename to `names[moved]` may have taken along.
+    fn overtaking_rewrites<'a>(
+        &'a self,
+        record: &'a Record,
+        moved: usize,
+    ) -> impl Iterator<Item = Act> + 'a {
+        let rename = &self.asks[record.names[moved].0.0];
+        (record.names[..moved].iter().filter(|_| rename.is_rewritten))
+            .flat_map(|(_, slot)| &self.slots[slot].asks)
+            .filter(|&&ticket| ticket != record.created && Some(ticket) < rename.answered)
+            .map(|ticket| &self.asks[ticket.0])
+            .filter(|ask| !ask.is_refused && matches!(ask.act, Act::Creates(_)))
+            .map(|ask| ask.act)
     }
 
     /// Whether some request may have taken `id` from under this name.
