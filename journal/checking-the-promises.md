@@ -144,7 +144,7 @@ drawn beforehand. All [passed](../docs/testing.md#the-soak) at the first run. Th
 | 548a12f, the simulator | No. After a rewrite overtakes a rename, any request on the old name excuses the file's loss, even a delete after the rename's answer |
 
 The last needs to excuse only a create that was asked before that answer. A checker narrowed to that passes seeds 0 to 99,999 too, and they meet the case
-once, so the slack hid nothing in them. That checker is not in the tree.
+once, so the slack hid nothing in them. That checker is 2fb85c0, and had a second reading.
 
 The load has one writing step, so two telescope nights were added to put a crash under the window limits of `link/intake.rs`. In the second, a healthy writer's `close`
 took 5.0 s, where files as large otherwise took up to 2.1 s. The likely cause is that its capped link also carried repair and the retried tasks' reads; that was not measured.

@@ -191,4 +191,5 @@ These can still mislead a program, or leak.
 | io_uring at the file's position, after other calls, after a short read or in split calls | [The server cannot see them](io-uring.md) |
 | Where the server may not trace a program, a read that a signal cut short is not noticed | Only a tracer sees the count |
 | In a renamed directory, committed files and those that grow on other nodes are not judged by their new `commit` rule | The first would be a copy of the whole tree. The others could have been closed just before |
+| `RWF_APPEND` by a raw call or io_uring, after a ring | The kernel places it at the size that it knows, and the request does not show the flag |
 | A node that dies within a `mkdir` leaves about 500 bytes in the catalog | No name leads to the directory. It is one for each `mkdir` that a crash interrupts |
