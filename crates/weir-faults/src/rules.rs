@@ -111,10 +111,13 @@ pub fn pipeline() -> String {
         SCAN.len()
     );
     for rule in Rule::ALL {
+        let commit = match rule {
+            Rule::Bytes => format!("{{ bytes = {DECLARED_BYTES} }}"),
+            Rule::Exit => "\"exit\"".to_owned(),
+            _ => "\"close\"".to_owned(),
+        };
         let own = match rule {
-            Rule::Close | Rule::Plain => "commit = \"close\"".to_owned(),
-            Rule::Bytes => format!("commit = {{ bytes = {DECLARED_BYTES} }}"),
-            Rule::Exit => "commit = \"exit\"".to_owned(),
+            Rule::Close | Rule::Plain | Rule::Bytes | Rule::Exit => String::new(),
             Rule::Short => "short_reads = true".to_owned(),
             Rule::Once => "keep = \"until-read\"".to_owned(),
             Rule::Until => "keep = { until = \"{1}/{2}/{3}.close\" }".to_owned(),
@@ -125,7 +128,7 @@ pub fn pipeline() -> String {
         let _ = write!(
             text,
             "\n[[files]]\npath = \"*/*/*.{}\"\nwriter = \"ingest\"\n\
-             readers = [\"calibrate\"{image}]\nstream = {stream}\n{own}\n",
+             readers = [\"calibrate\"{image}]\ncommit = {commit}\nstream = {stream}\n{own}\n",
             rule.extension()
         );
     }

@@ -10,6 +10,9 @@ impl Display for FileRule {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "{}: commits {}", self.path, self.commit)?;
         steps(f, &self.writer, &self.readers, &self.stream)?;
+        if !self.poll.is_empty() {
+            write!(f, "; polled by {}", printable(&self.poll.join(", ")))?;
+        }
         if self.short_reads {
             f.write_str("; short reads")?;
         }

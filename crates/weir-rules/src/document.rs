@@ -38,6 +38,8 @@ const SYNONYMS: &[(&str, &str)] = &[
     ("glob", "path"),
     ("name", "path"),
     ("streaming", "stream"),
+    ("pollers", "poll"),
+    ("signals", "interrupts"),
     ("committed", "commit"),
     ("timeout", "wait_limit"),
     ("wait", "wait_limit"),
@@ -67,10 +69,30 @@ pub(crate) fn suggest(word: &str, known: &[&str]) -> String {
     }
 }
 
+/// Names a character that looks like a space, a quote or a dash, if the line has one before any
+/// comment. Text that was pasted from a page often does, and the parser's own message hides it.
+fn syntax_fault(text: &str, span: Span, message: &str) -> Fault {
+    let start = text[..text.floor_char_boundary(span.start)].rfind('\n').map_or(0, |end| end + 1);
+    let mut line = text[start..].char_indices().take_while(|(_, char)| !matches!(char, '\n' | '#'));
+    let lookalike = line.find_map(|(offset, char)| {
+        let (name, plain) = match char {
+            '\u{a0}' | '\u{2007}' | '\u{202f}' => ("a no-break space", "a plain space"),
+            '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}' => ("an invisible mark", "nothing"),
+            '\u{2018}'..='\u{201f}' => ("a curly quote", "a straight one"),
+            '\u{2010}'..='\u{2015}' => ("a typographic dash", "a plain -"),
+            _ if char.is_whitespace() && !char.is_ascii() => ("a special space", "a plain space"),
+            _ => return None,
+        };
+        let message = format!("this is {name} (U+{:04X}); type {plain} in its place", char as u32);
+        Some(Fault::new(&(start + offset..start + offset + char.len_utf8()), message))
+    });
+    lookalike.unwrap_or_else(|| Fault::new(&span, message))
+}
+
 impl Node {
     pub fn from_toml(text: &str) -> Result<Node, Fault> {
         let table = DeTable::parse(text)
-            .map_err(|error| Fault::new(&error.span().unwrap_or(0..0), error.message()))?;
+            .map_err(|error| syntax_fault(text, error.span().unwrap_or(0..0), error.message()))?;
         Ok(Node::convert_toml(0..0, DeValue::Table(table.into_inner())))
     }
 
@@ -102,7 +124,11 @@ impl Node {
             jsonc_parser::ParseOptions { allow_missing_commas: false, ..Default::default() };
         let parsed =
             jsonc_parser::parse_to_ast(text, &Default::default(), &options).map_err(|error| {
-                Fault::new(&(error.range().start..error.range().end), error.kind().to_string())
+                syntax_fault(
+                    text,
+                    error.range().start..error.range().end,
+                    &error.kind().to_string(),
+                )
             })?;
         parsed.value.map(Node::convert_json).ok_or_else(|| Fault::new(&(0..0), "the file is empty"))
     }

@@ -17,6 +17,7 @@ mod template;
 mod write_toml;
 
 pub use finding::{Invalid, Warning};
+pub use nix::sys::signal::Signal;
 pub use pattern::{Pattern, PatternError};
 pub use pipeline::{DirCommit, DirRule, FileCommit, FileRule, Keep, Pipeline, Step, Stream};
 pub use size::{SizeError, parse_size};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::{Pattern, Template};
+use crate::{Pattern, Signal, Template};
 
 /// Of each kind. A lookup tries them in turn.
 pub(crate) const MAX_RULES: usize = 10_000;
@@ -22,6 +22,10 @@ pub struct Pipeline {
 pub struct Step {
     /// The step succeeds when this many tasks have exited 0. Never zero.
     pub tasks: Option<u64>,
+    /// Its programs deal with errors on their inputs, so meeting one does not fail a task.
+    pub handles_errors: bool,
+    /// The signals that may end its waits, beside those that ask any program to end.
+    pub interrupts: Vec<Signal>,
 }
 
 /// A `[[files]]` entry.
@@ -32,6 +36,8 @@ pub struct FileRule {
     pub readers: Vec<String>,
     pub commit: FileCommit,
     pub stream: Stream,
+    /// The steps whose `stat` gets the size so far. They need not be readers.
+    pub poll: Vec<String>,
     /// A streaming `read` returns what has arrived, without waiting for its full count.
     pub short_reads: bool,
     pub keep: Keep,
@@ -43,10 +49,10 @@ pub struct FileRule {
 /// When a file is complete. Counts and lists are never zero or empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum FileCommit {
-    #[default]
     Close,
     Closes(u32),
     Bytes(u64),
+    #[default]
     Exit,
     After(Vec<Template>),
 }
@@ -129,7 +135,8 @@ impl Pipeline {
 
     /// Every step that is named anywhere.
     pub fn step_names(&self) -> BTreeSet<&str> {
-        let files = (self.files.iter()).flat_map(|rule| rule.writer.iter().chain(&rule.readers));
+        let files = (self.files.iter())
+            .flat_map(|rule| rule.writer.iter().chain(&rule.readers).chain(&rule.poll));
         let directories =
             (self.directories.iter()).flat_map(|rule| rule.writer.iter().chain(&rule.readers));
         let names = self.steps.keys().chain(files).chain(directories);
@@ -146,6 +153,11 @@ impl FileRule {
     /// Whether `step` is a listed reader that follows the file as it grows.
     pub fn streams_to(&self, step: &str) -> bool {
         self.stream.covers(step) && self.is_reader(step)
+    }
+
+    /// Whether `step` is told the size so far of a growing file.
+    pub fn is_polled_by(&self, step: &str) -> bool {
+        self.poll.iter().any(|poller| poller == step)
     }
 
     /// Whether the file is streamed to anybody.

@@ -7,7 +7,7 @@ use crate::finding::Fault;
 use crate::pipeline::MAX_RULES;
 use crate::size::parse_exact_size;
 use crate::{
-    DirCommit, DirRule, Draft, FileCommit, FileRule, Keep, Pattern, Step, Stream, Template,
+    DirCommit, DirRule, Draft, FileCommit, FileRule, Keep, Pattern, Signal, Step, Stream, Template,
 };
 
 const FILE_KEYS: &[&str] = &[
@@ -16,12 +16,14 @@ const FILE_KEYS: &[&str] = &[
     "readers",
     "commit",
     "stream",
+    "poll",
     "short_reads",
     "keep",
     "save_to",
     "wait_limit",
 ];
 const DIR_KEYS: &[&str] = &["path", "writer", "readers", "commit", "stream", "wait_limit"];
+const QUOTED_FLAGS: &[&str] = &["true", "false", "yes", "no"];
 const MAX_STEP_NAME_BYTES: usize = 255;
 /// Far longer than any run, and short enough to add to any clock's reading.
 const MAX_WAIT_LIMIT: Duration = Duration::from_secs(3650 * 24 * 3600);
@@ -32,8 +34,7 @@ pub(crate) fn read(text: &str) -> Result<Draft, Fault> {
     let mut draft = Draft::default();
     for entry in root.read("steps", Node::entries)?.unwrap_or_default() {
         check_step_name(&entry.key).map_err(|why| Fault::new(&entry.key_span, why))?;
-        let tasks = entry.node.table("a step", &["tasks"])?.read("tasks", Node::count)?;
-        draft.pipeline.steps.insert(entry.key.clone(), Step { tasks });
+        draft.pipeline.steps.insert(entry.key.clone(), step(&entry.node)?);
         draft.step_spans.insert(entry.key.clone(), entry.key_span.clone());
     }
     for node in rules(&root, "files")? {
@@ -47,6 +48,29 @@ pub(crate) fn read(text: &str) -> Result<Draft, Fault> {
         draft.dir_spans.push(table.require("path")?.span.clone());
     }
     Ok(draft)
+}
+
+fn step(node: &Node) -> Result<Step, Fault> {
+    let table = node.table("a step", &["tasks", "handles_errors", "interrupts"])?;
+    let signals = |node: &Node| node.one_or_many().iter().map(signal).collect();
+    Ok(Step {
+        tasks: table.read("tasks", Node::count)?,
+        handles_errors: table.read("handles_errors", Node::flag)?.unwrap_or_default(),
+        interrupts: table.read("interrupts", signals)?.unwrap_or_default(),
+    })
+}
+
+/// Numbers differ between processors, so only names are taken.
+fn signal(node: &Node) -> Result<Signal, Fault> {
+    let Value::Text(text) = &node.value else {
+        return Err(node.expected("a signal's name in quotes, such as \"ALRM\""));
+    };
+    let name = text.trim().to_uppercase();
+    let name = name.trim_start_matches("SIG");
+    format!("SIG{name}").parse().map_err(|_| {
+        let known: Vec<_> = Signal::iterator().map(|signal| &signal.as_str()[3..]).collect();
+        node.fault(format!("{text:?} is not a signal; {}", suggest(name, &known)))
+    })
 }
 
 fn rules<'n>(root: &Table<'n>, key: &str) -> Result<&'n [Node], Fault> {
@@ -77,6 +101,7 @@ fn file_rule(table: &Table) -> Result<FileRule, Fault> {
         writer: table.read("writer", step_name)?,
         commit: table.read("commit", |node| file_commit(node, &path))?.unwrap_or_default(),
         stream: table.read("stream", |node| stream(node, &readers))?.unwrap_or_default(),
+        poll: table.read("poll", |node| poll(node, &readers))?.unwrap_or_default(),
         short_reads: table.read("short_reads", Node::flag)?.unwrap_or_default(),
         keep: table.read("keep", |node| keep(node, &path, &readers))?.unwrap_or_default(),
         save_to: table.read("save_to", save_to)?,
@@ -259,7 +284,7 @@ fn stream(node: &Node, readers: &[String]) -> Result<Stream, Fault> {
     for item in node.one_or_many() {
         match &item.value {
             Value::Text(name) if readers.contains(name) => {}
-            Value::Text(name) if !matches!(name.as_str(), "true" | "false" | "yes" | "no") => {
+            Value::Text(name) if !QUOTED_FLAGS.contains(&name.as_str()) => {
                 let known: Vec<&str> = readers.iter().map(String::as_str).collect();
                 let fix =
                     if known.is_empty() { "it has none".into() } else { suggest(name, &known) };
@@ -272,6 +297,20 @@ fn stream(node: &Node, readers: &[String]) -> Result<Stream, Fault> {
     }
     let steps = step_names(node)?;
     Ok(if steps.is_empty() { Stream::Off } else { Stream::Only(steps) })
+}
+
+fn poll(node: &Node, readers: &[String]) -> Result<Vec<String>, Fault> {
+    match &node.value {
+        Value::Bool(false) => Ok(Vec::new()),
+        Value::Bool(true) if readers.is_empty() => {
+            Err(node.fault("true stands for this rule's readers, and it has none; name the steps"))
+        }
+        Value::Bool(true) => Ok(readers.into()),
+        Value::Text(word) if QUOTED_FLAGS.contains(&word.as_str()) => {
+            Err(node.expected("true or false without quotes, or a list of steps"))
+        }
+        _ => step_names(node),
+    }
 }
 
 fn keep(node: &Node, path: &Pattern, readers: &[String]) -> Result<Keep, Fault> {

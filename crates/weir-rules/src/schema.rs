@@ -11,13 +11,23 @@ impl Pipeline {
             &[],
             json!({
                 "tasks": count("The step succeeds when this many tasks have exited 0."),
+                "handles_errors": {
+                    "description": "A task that meets a failed input may still succeed.",
+                    "type": "boolean",
+                    "default": false,
+                },
+                "interrupts": {
+                    "description": "More signals that may end its waits, such as \"ALRM\".",
+                    "type": ["array", "string"],
+                    "items": { "type": "string" },
+                },
             }),
         );
         let mut schema = table(
             &[],
             json!({
                 "steps": {
-                    "description": "Steps by name. A step needs an entry only to set tasks.",
+                    "description": "Steps by name. A step needs an entry only to set these keys.",
                     "type": "object",
                     "additionalProperties": step,
                 },
@@ -36,7 +46,7 @@ fn file_rule() -> Value {
     let mut keys = shared_keys();
     keys["commit"] = json!({
         "description": "When the file is complete.",
-        "default": "close",
+        "default": "exit",
         "oneOf": [
             word("close", "When the last descriptor open for writing is closed."),
             word("exit", "When the writing task exits 0."),
@@ -48,6 +58,12 @@ fn file_rule() -> Value {
             }})),
             after(),
         ],
+    });
+    keys["poll"] = json!({
+        "description": "The steps whose stat gets the size so far, or true for all readers.",
+        "type": ["boolean", "array", "string"],
+        "items": { "type": "string" },
+        "default": false,
     });
     keys["short_reads"] = json!({
         "description": "A streaming read returns what has arrived, not its full count.",

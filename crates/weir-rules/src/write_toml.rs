@@ -1,8 +1,11 @@
-//! Prints a pipeline in weir's own format, leaving out what is the default.
+//! Prints a pipeline in weir's own format, leaving out what is the default. `commit` is always
+//! written, so that stored rules do not depend on its default.
 
 use std::time::Duration;
 
-use crate::{DirCommit, DirRule, FileCommit, FileRule, Keep, Pattern, Pipeline, Stream, Template};
+use crate::{
+    DirCommit, DirRule, FileCommit, FileRule, Keep, Pattern, Pipeline, Step, Stream, Template,
+};
 
 /// A key, and its value as TOML unless that is the default.
 type Line = (&'static str, Option<String>);
@@ -10,10 +13,10 @@ type Line = (&'static str, Option<String>);
 impl Pipeline {
     /// This pipeline as TOML, which [`Pipeline::parse`] reads back to an equal one.
     pub fn to_toml(&self) -> String {
-        let steps = self.steps.iter().map(|(name, step)| {
-            let tasks = step.tasks.map(|tasks| tasks.to_string());
-            section(&format!("[steps.{}]", key(name)), vec![("tasks", tasks)])
-        });
+        let steps = self
+            .steps
+            .iter()
+            .map(|(name, step)| section(&format!("[steps.{}]", key(name)), step_lines(step)));
         let files = self.files.iter().map(|rule| section("[[files]]", file_lines(rule)));
         let directories =
             self.directories.iter().map(|rule| section("[[directories]]", dir_lines(rule)));
@@ -24,6 +27,15 @@ impl Pipeline {
 fn section(header: &str, lines: Vec<Line>) -> String {
     let lines = lines.into_iter().filter_map(|(key, value)| Some(format!("{key} = {}\n", value?)));
     format!("{header}\n{}", lines.collect::<String>())
+}
+
+fn step_lines(step: &Step) -> Vec<Line> {
+    let signals = step.interrupts.iter().map(|signal| signal.as_str());
+    vec![
+        ("tasks", step.tasks.map(|tasks| tasks.to_string())),
+        ("handles_errors", step.handles_errors.then(|| "true".into())),
+        ("interrupts", (!step.interrupts.is_empty()).then(|| list(signals))),
+    ]
 }
 
 fn file_lines(rule: &FileRule) -> Vec<Line> {
@@ -41,6 +53,7 @@ fn file_lines(rule: &FileRule) -> Vec<Line> {
     };
     let mut lines = shared_lines(&rule.path, &rule.writer, &rule.readers, commit, &rule.stream);
     lines.extend([
+        ("poll", (!rule.poll.is_empty()).then(|| list(&rule.poll))),
         ("short_reads", rule.short_reads.then(|| "true".into())),
         ("keep", keep),
         ("save_to", rule.save_to.as_deref().map(string)),

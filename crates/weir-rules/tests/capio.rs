@@ -31,7 +31,7 @@ fn each_path_gets_all_that_is_said_of_it() {
         ("index.db", "commits once closed, after wind.csv; written by simulate"),
         ("frames/x/1.png", "commits on close; written by simulate; read by render"),
         ("frames/notes", "commits when its task exits 0; written by simulate; read by render"),
-        ("frames/1.tmp", "commits on close"),
+        ("frames/1.tmp", "commits when its task exits 0"),
         (
             "film.mp4",
             "commits when its task exits 0; written by render; read by publish; saved to .",

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use miette::{GraphicalReportHandler, GraphicalTheme};
-use weir_rules::Pipeline;
+use weir_rules::{FileCommit, Pipeline, Signal};
 
 const NIGHT: &str = include_str!("samples/night.toml");
 
@@ -202,4 +202,35 @@ fn many_rules_that_start_alike_are_still_compared() {
     let refusal = Pipeline::parse("night.toml", &text).unwrap_err().to_string();
     assert!(refusal.contains("could never commit"), "{refusal}");
     assert_eq!(Pipeline::reread(&text).unwrap().files.len(), 3001);
+}
+
+#[test]
+fn a_file_commits_on_exit_and_nobody_polls_unless_its_rule_says_so() {
+    let rule = |keys: &str| parse(&format!("[[files]]\npath = 'f'\nreaders = 'r'\n{keys}"));
+    let plain = &rule("").files[0];
+    assert_eq!((&plain.commit, plain.is_polled_by("r")), (&FileCommit::Exit, false));
+    assert!(rule("poll = true").files[0].is_polled_by("r"));
+    let named = rule("poll = ['monitor']");
+    assert!(named.files[0].is_polled_by("monitor") && !named.files[0].is_polled_by("r"));
+    assert_eq!(parse(&named.to_toml()), named);
+    assert_refused("[[files]]\npath = 'f'\npoll = true", "name the steps");
+    assert_refused("[[files]]\npath = 'f'\npoll = 'true'", "without quotes");
+}
+
+#[test]
+fn a_step_names_its_signals_in_any_usual_spelling() {
+    let pipeline = parse("[steps.s]\nhandles_errors = true\ninterrupts = ['ALRM', 'sigusr1']");
+    let step = &pipeline.steps["s"];
+    assert!(step.handles_errors);
+    assert_eq!(step.interrupts, [Signal::SIGALRM, Signal::SIGUSR1]);
+    assert_eq!(parse(&pipeline.to_toml()), pipeline);
+    assert_refused("[steps.s]\ninterrupts = ['ALARM']", "did you mean \"ALRM\"?");
+    assert_refused("[steps.s]\ninterrupts = [14]", "a signal's name");
+}
+
+#[test]
+fn a_pasted_lookalike_is_named() {
+    assert_refused("[steps.s]\ntasks =\u{a0} 16", ":2: this is a no-break space (U+00A0)");
+    assert_refused("[[files]]\npath = \u{201c}f\u{201d}", ":2: this is a curly quote");
+    assert_refused("{\"name\": \u{201c}w\u{201d}}", ":1: this is a curly quote");
 }

@@ -36,7 +36,7 @@ fn the_first_rule_that_matches_wins() {
     let text = "files = [{ path = 'a/x*', commit = 'exit' }, { path = 'a/*' }]";
     let pipeline = Pipeline::parse("p.toml", text).unwrap();
     assert_eq!(pipeline.file_rule(b"a/x1").unwrap().commit, FileCommit::Exit);
-    assert_eq!(pipeline.file_rule(b"a/y1").unwrap().commit, FileCommit::Close);
+    assert_eq!(pipeline.file_rule(b"a/y1").unwrap().commit, FileCommit::Exit);
 }
 
 #[test]

@@ -12,6 +12,7 @@
 //!     path = "*.vis"
 //!     writer = "ingest"
 //!     readers = ["calibrate"]
+//!     commit= "close"
 //!     stream = true
 //! "#;
 //! let cluster = Cluster::start("target/debug/weir", pipeline);

@@ -22,6 +22,7 @@ pub const PIPELINE: &str = r#"
 path        = "*/records.dat"
 writer      = "write"
 readers     = ["read"]
+commit      = "close"
 stream      = true
 short_reads = true
 
@@ -29,12 +30,14 @@ short_reads = true
 path    = "*/*.dat"
 writer  = "write"
 readers = ["read"]
+commit  = "close"
 stream  = true
 
 [[files]]
 path    = "*/*/*.dat"
 writer  = "write"
 readers = ["read"]
+commit  = "close"
 stream  = true
 "#;
 

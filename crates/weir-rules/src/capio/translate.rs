@@ -102,15 +102,15 @@ fn dir_regions(statements: &[Statement], directories: &BTreeSet<&Glob>) -> Resul
     Ok(regions)
 }
 
-/// An excluded path that a later rule would match gets a rule that says what having none does.
+/// An excluded path that a later rule would match gets a rule with no steps.
 fn file_rule(path: Pattern, facts: &Facts) -> FileRule {
-    let default = if facts.excluded { FileCommit::Close } else { FileCommit::Exit };
     FileRule {
         path,
         writer: facts.sole_writer(),
         readers: facts.readers.iter().cloned().collect(),
-        commit: facts.streaming.as_ref().map_or(default, |rule| rule.commit.clone()),
+        commit: facts.streaming.as_ref().map(|rule| rule.commit.clone()).unwrap_or_default(),
         stream: facts.stream(),
+        poll: Vec::new(),
         short_reads: false,
         keep: Keep::UntilDeleted,
         save_to: facts.permanent.then(|| PERMANENT_DIR.into()),

@@ -125,7 +125,9 @@ fn misspelt_names(draft: &Draft, graph: &Graph, findings: &mut Findings) {
         writers.extend(writer.iter().map(|name| (name.as_str(), span)));
         readers.extend(listed.iter().map(|name| (name.as_str(), span)));
     }
-    let in_rules: BTreeSet<&str> = writers.keys().chain(readers.keys()).copied().collect();
+    let pollers = pipeline.files.iter().flat_map(|rule| &rule.poll).map(String::as_str);
+    let in_rules: BTreeSet<&str> =
+        writers.keys().chain(readers.keys()).copied().chain(pollers).collect();
     for (name, span) in &draft.step_spans {
         if !in_rules.contains(name.as_str()) {
             let fix = closest(name, in_rules.iter().copied())

@@ -12,6 +12,7 @@ tasks = 12
 path = "raw/*/*.vis"
 writer = "ingest"
 readers = ["calibrate", "flag"]
+commit= "close"
 stream = true
 keep = "until-read"
 
@@ -19,6 +20,7 @@ keep = "until-read"
 path = "mid/*/*.vis"
 writer = "calibrate"
 readers = ["image"]
+commit= "close"
 keep = { until = "cal/{1}/{2}.vis" }
 save_to = "results"
 

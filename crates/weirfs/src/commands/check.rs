@@ -48,7 +48,7 @@ pub fn run(args: Args) -> Result<()> {
         match &rules[..] {
             [] if is_dir => println!("{inside}: no rule; an ordinary directory"),
             [] => println!(
-                "{inside}: no rule; commits on close, is not streamed, and nobody waits for it to appear"
+                "{inside}: no rule; commits when its task exits 0 or another task opens it closed, is not streamed, and nobody waits for it to appear"
             ),
             rules => rules.iter().for_each(|rule| println!("{inside}: {rule}")),
         }

@@ -21,6 +21,7 @@ const NIGHT: &str = r#"
 path    = "raw/*/*.vis"
 writer  = "ingest"
 readers = ["calibrate"]
+commit  = "close"
 stream  = true
 
 [[files]]
@@ -38,6 +39,7 @@ commit  = { files = 3 }
 [[files]]
 path    = "images/*"
 writer  = "image"
+commit  = "close"
 save_to = "results"
 "#;
 

@@ -14,12 +14,14 @@ tasks = 2
 path = "*.vis"
 writer = "ingest"
 readers = ["calibrate"]
+commit= "close"
 stream = true
 
 [[files]]
 path = "*.counted"
 writer = "counted"
 readers = ["calibrate"]
+commit= "close"
 
 [[files]]
 path = "*.twice"
@@ -51,12 +53,14 @@ commit = { after = ["{1}.vis"] }
 path = "*.once"
 writer = "ingest"
 readers = ["calibrate"]
+commit= "close"
 keep = "until-read"
 
 [[files]]
 path = "*.soon"
 writer = "ingest"
 readers = ["calibrate"]
+commit= "close"
 wait_limit = "1s"
 
 [[directories]]

@@ -11,6 +11,7 @@ const PIPELINE: &str = r#"
 path = "*.vis"
 writer = "ingest"
 readers = ["calibrate"]
+commit= "close"
 stream = true
 "#;
 

@@ -82,7 +82,10 @@ fn delay_requests(cluster: &Cluster) -> Running {
 
 #[test]
 fn a_close_takes_effect_before_the_next_call_however_late_it_is_served() {
-    let cluster = Cluster::start(WEIR, "[[files]]\npath = 'f'\nreaders = ['r']\nstream = true");
+    let cluster = Cluster::start(
+        WEIR,
+        "[[files]]\npath = 'f'\nreaders = ['r']\nstream = true\ncommit = 'close'",
+    );
     let tracer = delay_requests(&cluster);
     let rewrite = "for i in $(seq 12); do echo $i > f; done";
     cluster.task(0, "w", rewrite).succeeds();

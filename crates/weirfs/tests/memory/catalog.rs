@@ -58,6 +58,7 @@ fn a_freed_name_costs_tens_of_bytes() {
         path = "raw/*"
         writer = "ingest"
         readers = ["calibrate"]
+        commit= "close"
         keep = { until = "done" }
     "#;
     let cluster = small(pipeline, "0").start();

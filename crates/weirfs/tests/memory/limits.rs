@@ -9,6 +9,7 @@ const STREAMED: &str = r#"
     path = "*.vis"
     writer = "ingest"
     readers = ["calibrate"]
+    commit= "close"
     stream = true
 "#;
 

@@ -23,6 +23,7 @@ fn until_read_needs_a_whole_read_and_a_success_from_every_step() {
         path = "*.vis"
         writer = "ingest"
         readers = ["calibrate", "flag"]
+        commit= "close"
         keep = "until-read"
     "#;
     let cluster = start(small(pipeline, "1GiB"));
@@ -46,6 +47,7 @@ const UNTIL: &str = r#"
     path = "raw/*.vis"
     writer = "ingest"
     readers = ["calibrate"]
+    commit= "close"
     stream = true
     keep = { until = "cal/{1}.sum" }
 
@@ -53,6 +55,7 @@ const UNTIL: &str = r#"
     path = "cal/*.sum"
     writer = "calibrate"
     readers = ["ingest"]
+    commit= "close"
 "#;
 
 #[test]
@@ -86,6 +89,7 @@ const NIGHT: &str = r#"
     path = "raw/*"
     writer = "ingest"
     readers = ["calibrate"]
+    commit= "close"
     stream = true
     keep = { until = "cal/{1}" }
 
@@ -93,12 +97,14 @@ const NIGHT: &str = r#"
     path = "cal/*"
     writer = "calibrate"
     readers = ["image"]
+    commit= "close"
     keep = { until = "images/{1}" }
 
     [[files]]
     path = "images/*"
     writer = "image"
     readers = ["ingest"]
+    commit= "close"
 "#;
 
 /// Ingest begins a file only when the one before the last is imaged, so readers keep up on any
@@ -149,6 +155,7 @@ fn a_file_is_saved_whole_before_it_is_freed_even_if_a_holder_dies() {
         path = "*.fits"
         writer = "image"
         readers = ["publish"]
+        commit= "close"
         keep = "until-read"
         save_to = {folder:?}
         "#

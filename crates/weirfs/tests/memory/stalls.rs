@@ -65,6 +65,7 @@ const NIGHT: &str = r#"
     path = "*.raw"
     writer = "ingest"
     readers = ["calibrate"]
+    commit= "close"
     stream = true
     keep = { until = "{1}.cal" }
 
@@ -72,12 +73,14 @@ const NIGHT: &str = r#"
     path = "*.cal"
     writer = "calibrate"
     readers = ["image"]
+    commit= "close"
     stream = true
     keep = { until = "{1}.sum" }
 
     [[files]]
     path = "*.sum"
     writer = "image"
+    commit= "close"
 "#;
 
 /// One task on each of nodes 0 to 2, which between them do `action` for 90 files.

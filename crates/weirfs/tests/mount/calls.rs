@@ -84,7 +84,7 @@ fn an_unlinked_file_gives_its_room_back() {
 
 #[test]
 fn appending_to_a_sparse_file_does_not_fill_its_holes() {
-    let rules = "[[files]]\npath = '*.stream'\nreaders = ['r']\nstream = true\n\
+    let rules = "[[files]]\npath = '*.stream'\nreaders = ['r']\nstream = true\ncommit = 'close'\n\
                  [[files]]\npath = '*.sized'\ncommit = { bytes = 1048580 }";
     let cluster =
         Cluster::builder(env!("CARGO_BIN_EXE_weir"), rules).memory("32MiB").spill("0").start();

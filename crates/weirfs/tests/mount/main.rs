@@ -23,12 +23,14 @@ tasks = 1
 path = "*.stream"
 writer = "w"
 readers = ["r"]
+commit= "close"
 stream = true
 
 [[files]]
 path = "*.short"
 writer = "w"
 readers = ["r"]
+commit= "close"
 stream = true
 short_reads = true
 
@@ -36,6 +38,7 @@ short_reads = true
 path = "*.whole"
 writer = "w"
 readers = ["r"]
+commit= "close"
 
 [[files]]
 path = "*.ten"
@@ -66,12 +69,14 @@ commit = { after = ["{1}.whole"] }
 path = "*.kept"
 writer = "w"
 readers = ["r"]
+commit= "close"
 keep = "until-read"
 
 [[files]]
 path = "*.limited"
 writer = "w"
 readers = ["r"]
+commit= "close"
 stream = true
 wait_limit = "1s"
 
@@ -79,15 +84,18 @@ wait_limit = "1s"
 path = "*.once"
 writer = "once"
 readers = ["r"]
+commit= "close"
 
 [[files]]
 path = "deep/*/in"
 writer = "w"
 readers = ["r"]
+commit= "close"
 
 [[files]]
 path = "batch/results/*"
 writer = "r"
+commit= "close"
 
 [[directories]]
 path = "sets/*"

@@ -16,12 +16,14 @@ const PIPELINE: &str = r#"
 path = "**/*.stream"
 writer = "w"
 readers = ["r"]
+commit= "close"
 stream = true
 
 [[files]]
 path = "*.short"
 writer = "w"
 readers = ["r"]
+commit= "close"
 stream = true
 short_reads = true
 
@@ -36,6 +38,7 @@ commit = { bytes = "4MiB" }
 path = "*.once"
 writer = "w"
 readers = ["r"]
+commit= "close"
 stream = true
 keep = "until-read"
 
@@ -43,6 +46,7 @@ keep = "until-read"
 path = "*.whole"
 writer = "w"
 readers = ["r"]
+commit= "close"
 "#;
 
 /// These tests are about the library, even in a run of the suite that has it off.

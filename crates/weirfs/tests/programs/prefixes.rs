@@ -9,6 +9,7 @@ const PIPELINE: &str = r#"
 path = "*.in"
 writer = "w"
 readers = ["r"]
+commit= "close"
 stream = true
 
 [[files]]

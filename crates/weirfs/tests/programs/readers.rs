@@ -80,11 +80,11 @@ fn programs_inputs() -> std::path::PathBuf {
 impl Case {
     fn rule(&self, input: &str) -> String {
         let terms = match self.kind {
-            Kind::UnknownSize => "stream = true".into(),
+            Kind::UnknownSize => "stream = true\ncommit = 'close'".into(),
             Kind::DeclaredSize => {
                 format!("stream = true\ncommit = {{ bytes = {} }}", input_bytes(input))
             }
-            Kind::NotStreamed => String::new(),
+            Kind::NotStreamed => "commit = 'close'".into(),
         };
         format!("[[files]]\npath = '{input}'\nwriter = 'w'\nreaders = ['r']\n{terms}\n")
     }

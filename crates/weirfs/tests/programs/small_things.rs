@@ -7,6 +7,7 @@ const PIPELINE: &str = r#"
 path = "in/*"
 writer = "w"
 readers = ["r"]
+commit= "close"
 stream = true
 
 [[directories]]

@@ -13,6 +13,7 @@ commit = "exit"
 path = "follow.*"
 writer = "w"
 readers = ["r"]
+commit= "close"
 stream = true
 "#;
 

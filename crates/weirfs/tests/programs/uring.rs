@@ -4,7 +4,7 @@ use crate::PRELUDE;
 
 #[test]
 fn reads_of_any_size_and_depth_end_where_the_file_does() {
-    let rules = "[[files]]\npath = '*'\nreaders = ['r']\nstream = true";
+    let rules = "[[files]]\npath = '*'\nreaders = ['r']\nstream = true\ncommit = 'close'";
     let cluster = crate::cluster(rules).start();
     let shapes =
         ["4096 1", "100000 8", "1048576 1", "4194304 1", "3000000 4", "2000000 2 nonblock"];

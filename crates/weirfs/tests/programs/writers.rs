@@ -6,8 +6,8 @@ use crate::PRELUDE;
 
 /// The first name of a path chooses its rule.
 const RULES: &[(&str, &str)] = &[
-    ("stream", "stream = true"),
-    ("close", ""),
+    ("stream", "stream = true\ncommit = 'close'"),
+    ("close", "commit = 'close'"),
     ("exit", "commit = 'exit'"),
     ("stream-exit", "stream = true\ncommit = 'exit'"),
     ("bytes", "commit = { bytes = 1400000 }"),
