@@ -29,7 +29,7 @@ one rule a name. A property test draws six overlapping patterns and checks every
 - **A missing `mode`** is `update` in the manual and `no_update` in its parser. weir follows the manual: not streaming is
   slower, but cannot refuse a writer that seeks back.
 - **Absolute names** are valid there, and relative to a `CAPIO_DIR` that the file does not give. Guessing the prefix could
-  put a rule on the wrong file, so they are ignored with a warning.
+  put a rule on the wrong file, so they were at first ignored with a warning. See the last section.
 - **`*/x` is not `**/x`**, since weir's form also matches `x`. It becomes `*/**/x`.
 - **`exclude` and `n_files`.** The first draft only gave excluded files no rule. An excluded `*.tmp` would then still
   count towards its directory's `n_files`, and fire it before the real files were there. That is why `matching` takes a `!`.
@@ -37,3 +37,22 @@ one rule a name. A property test draws six overlapping patterns and checks every
   `chr*-freq.tar.gz` made rules for directories called `chr1n-freq.tar.gz`, with two writers. Under `on_termination` that
   refuses the whole file. A pattern with a dot in its last name is now taken for files, unless it contains a directory's
   pattern or lies within one.
+
+## Reading CAPIO's own matching
+
+A `dirname` of `night/*` with a count left `night` with no rule, so its reader listed one of six files and exited 0. That sent us to
+CAPIO-CL's `Engine.cpp` and `parsers/v1.cpp`, and to a list of differences.
+
+| CAPIO-CL | weir had | Now |
+|---|---|---|
+| People write `d/*` as a `dirname` for the files of `d`, and `fnmatch` also lets it mean the folders in `d` | The folders only | Both. If the guess is wrong, a listing of `d` waits and ends in an error. A name below the folders, or a last slash, settles it |
+| Absolute names are ordinary | Ignored with a warning, so a reader did not wait | Cut at the mount, which the command knows even before the cluster exists |
+| The longest pattern that matches gives the commit rule | The one with most fixed characters | The longest |
+| `[[:digit:]]` | Read as a set and a `]` | The six usual classes |
+| `?` and `[!a]` match `/` | They do not | Left. Every `?` would need a second rule for paths that nobody means |
+| A longer pattern beats `exclude` | `exclude` always wins | Left: its manual says so, and `frames/*` would otherwise count `*.tmp` |
+| Names that start with a dot count towards `n_files` | They do not | Left: weir then waits where CAPIO would fire |
+
+**Ten readers of `*beam000*` to `*beam009*`** were refused: a path can hold any subset of the ten in any order. Exact regions cannot
+be written down, but they need not be. Listing a reader for too many files only makes it wait for a missing one that it had not
+named. So when the exact cut fails, a region with two readers, or failing that one, takes each further reader whole.

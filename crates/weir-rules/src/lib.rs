@@ -27,6 +27,9 @@ use std::collections::BTreeMap;
 
 use finding::{Fault, Source, Span};
 
+/// Gives the part of an absolute path that lies below a mount, if it leads into one.
+pub type BelowMount<'a> = &'a dyn Fn(&str) -> Option<String>;
+
 impl Pipeline {
     /// Reads a pipeline from TOML or CAPIO-CL JSON. `file_name` is used in messages.
     pub fn parse(file_name: &str, text: &str) -> Result<Pipeline, Invalid> {
@@ -36,12 +39,21 @@ impl Pipeline {
     /// Reads what has passed [`Pipeline::parse`], without comparing its rules again. That can
     /// take seconds, and a later release's checks must not refuse what a cluster already goes by.
     pub fn reread(text: &str) -> Result<Pipeline, Invalid> {
-        read("pipeline.toml", text).map(|(_, draft)| draft.pipeline)
+        read("pipeline.toml", text, &|_| None).map(|(_, draft)| draft.pipeline)
     }
 
     /// Like [`Pipeline::parse`], and also returns what is legal but probably not meant.
     pub fn check(file_name: &str, text: &str) -> Result<(Pipeline, Vec<Warning>), Invalid> {
-        let (source, mut draft) = read(file_name, text)?;
+        Self::check_for(file_name, text, &|_| None)
+    }
+
+    /// Like [`Pipeline::check`], for a cluster whose mounts CAPIO-CL's absolute names may lie in.
+    pub fn check_for(
+        file_name: &str,
+        text: &str,
+        below_mount: BelowMount,
+    ) -> Result<(Pipeline, Vec<Warning>), Invalid> {
+        let (source, mut draft) = read(file_name, text, below_mount)?;
         let findings = lint::examine(&draft);
         let mut errors = findings.errors.into_iter();
         if let Some(first) = errors.next() {
@@ -63,11 +75,14 @@ struct Draft {
     warnings: Vec<Fault>,
 }
 
-fn read(file_name: &str, text: &str) -> Result<(Source, Draft), Invalid> {
+fn read(file_name: &str, text: &str, below_mount: BelowMount) -> Result<(Source, Draft), Invalid> {
     let text = text.trim_start_matches('\u{feff}');
     let source = Source::new(file_name, text);
-    let read = if is_json(file_name, text) { capio::read } else { read_toml::read };
-    let draft = read(text).map_err(|fault| source.invalid(fault, Vec::new()))?;
+    let draft = match is_json(file_name, text) {
+        true => capio::read(text, below_mount),
+        false => read_toml::read(text),
+    };
+    let draft = draft.map_err(|fault| source.invalid(fault, Vec::new()))?;
     Ok((source, draft))
 }
 

@@ -138,3 +138,54 @@ fn a_pattern_for_files_does_not_make_a_second_writer_of_directories() {
     let listing = pipeline.dir_rule(b"run1").unwrap().to_string();
     assert_eq!(listing, "run**/: fires when its writer step succeeds; written by a; read by b");
 }
+
+#[test]
+fn a_dirname_that_ends_in_a_star_counts_the_files_of_its_folder() {
+    for (pattern, folder) in [("./top/day*/*", "top/day1"), ("top/night/*", "top/night")] {
+        let pipeline = parse(&json!({ "name": "w", "IO_Graph": [
+            { "name": "a", "output_stream": [pattern],
+              "streaming": [{ "dirname": [pattern], "committed": "n_files:6" }] },
+            { "name": "b", "input_stream": [pattern] },
+        ]}));
+        let listing = pipeline.dir_rule(folder.as_bytes()).unwrap().to_string();
+        assert!(listing.ends_with("at 6 committed files; written by a; read by b"), "{listing}");
+    }
+}
+
+#[test]
+fn a_dirname_with_names_below_it_is_each_folder() {
+    let pipeline = parse(&json!({ "name": "w", "IO_Graph": [
+        { "name": "a", "output_stream": ["scans/*/*.vis"],
+          "streaming": [{ "dirname": ["scans/*"], "committed": "n_files:6" }] },
+        { "name": "b", "input_stream": ["scans/*"] },
+    ]}));
+    assert!(pipeline.dir_rule(b"scans/1").is_some() && pipeline.dir_rule(b"scans").is_none());
+}
+
+#[test]
+fn the_longest_pattern_decides_and_named_classes_match() {
+    let pipeline = parse(&with_streaming(json!([
+        { "name": ["d/[[:digit:]]*"], "committed": "on_close:2" },
+        { "name": ["d/*.dat"], "committed": "on_close" },
+    ])));
+    assert!(described(&pipeline, "d/1.dat").starts_with("commits after 2 closes"));
+    assert!(described(&pipeline, "d/x.dat").starts_with("commits on close"));
+}
+
+#[test]
+fn many_overlapping_inputs_each_keep_their_reader() {
+    for count in [10, 40] {
+        let reader =
+            |n| json!({ "name": format!("r{n}"), "input_stream": [format!("*beam{n:03}*")] });
+        let writer = json!({ "name": "w", "output_stream": ["*.dat"] });
+        let modules: Vec<_> = std::iter::once(writer).chain((0..count).map(reader)).collect();
+        let pipeline = parse(&json!({ "name": "x", "IO_Graph": modules }));
+        for n in 0..count {
+            let path = format!("beam{n:03}-beam007-beam002.dat");
+            let rule = pipeline.file_rule(path.as_bytes()).unwrap();
+            assert_eq!(rule.writer.as_deref(), Some("w"));
+            assert!([n, 7, 2].iter().all(|n| rule.is_reader(&format!("r{n}"))), "{rule}");
+        }
+        assert!(pipeline.file_rule(b"other.dat").unwrap().readers.is_empty());
+    }
+}

@@ -33,9 +33,9 @@ fn directories_know_what_can_come_below_them() {
 
 #[test]
 fn the_first_rule_that_matches_wins() {
-    let text = "files = [{ path = 'a/x*', commit = 'exit' }, { path = 'a/*' }]";
+    let text = "files = [{ path = 'a/x*', commit = 'close' }, { path = 'a/*' }]";
     let pipeline = Pipeline::parse("p.toml", text).unwrap();
-    assert_eq!(pipeline.file_rule(b"a/x1").unwrap().commit, FileCommit::Exit);
+    assert_eq!(pipeline.file_rule(b"a/x1").unwrap().commit, FileCommit::Close);
     assert_eq!(pipeline.file_rule(b"a/y1").unwrap().commit, FileCommit::Exit);
 }
 

@@ -14,6 +14,7 @@ use weir_net::{Cluster, NodeSpec, Settings};
 use weir_store::Limits;
 
 use crate::commands::check::rules_for_servers;
+use crate::paths::Mounts;
 use crate::{host, text};
 
 pub const LEAST_NODES: usize = 3;
@@ -28,7 +29,7 @@ const LOCAL_DISK: &str = "/var/tmp";
 /// What `weir up` and `weir init` make a cluster from.
 #[derive(clap::Args)]
 pub struct Recipe {
-    /// The pipeline file. Without one, files commit on close and nothing is streamed
+    /// The pipeline file. Without one, nothing is streamed and nobody waits for a missing file
     #[arg(long, value_name = "FILE")]
     pub pipeline: Option<PathBuf>,
     /// Memory for each node, 32MiB at least [default: half of the host's, shared by its nodes]
@@ -72,8 +73,10 @@ pub struct Place {
 }
 
 impl Recipe {
-    pub fn rules(&self) -> Result<Option<String>> {
-        self.pipeline.as_deref().map(rules_for_servers).transpose()
+    pub fn rules(&self, dir: &Path) -> Result<Option<String>> {
+        let given = self.mount.clone().map(Mounts::At).or(self.mount_dir.clone().map(Mounts::In));
+        let mounts = given.unwrap_or_else(|| Mounts::of(dir));
+        self.pipeline.as_deref().map(|file| rules_for_servers(file, &mounts)).transpose()
     }
 
     pub fn check_count(nodes: usize) -> Result<()> {

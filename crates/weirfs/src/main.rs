@@ -123,7 +123,7 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Up(args) => client(up::run(dir, args)),
         Command::Status(args) => client(status::run(dir, args)),
         Command::Down(args) => client(down::run(dir, args)),
-        Command::Check(args) => client(async { check::run(args) }),
+        Command::Check(args) => client(async { check::run(dir, args) }),
         Command::Ls(args) => client(ls::run(dir, args)),
         Command::Why(args) => client(why::run(dir, args)),
         Command::Wait(args) => client(wait::run(dir, args)),

@@ -49,3 +49,34 @@ fn without_dots(path: &Path) -> Option<PathBuf> {
     }
     Some(plain)
 }
+
+/// Where a cluster's nodes are mounted, or will be once it is made.
+pub enum Mounts {
+    Made(Box<Cluster>),
+    /// Each under its own name in this folder.
+    In(PathBuf),
+    /// All at this path.
+    At(PathBuf),
+}
+
+impl Mounts {
+    /// Those of the cluster in `dir`, or else where a new one there has them by default.
+    pub fn of(dir: &Path) -> Self {
+        Cluster::load(dir)
+            .map_or_else(|_| Self::In(dir.join("mnt")), |made| Self::Made(made.into()))
+    }
+
+    /// The part of the absolute `path` that lies below a mount.
+    pub fn below(&self, path: &str) -> Option<String> {
+        let skip = |folder: &Path, names: usize| {
+            let folder = without_dots(&std::path::absolute(folder).ok()?)?;
+            Some(Path::new(path).strip_prefix(folder).ok()?.iter().skip(names).collect())
+        };
+        let rest: PathBuf = match self {
+            Self::Made(cluster) => cluster.mount_of(path.as_ref())?.1,
+            Self::In(folder) => skip(folder, 1)?,
+            Self::At(mount) => skip(mount, 0)?,
+        };
+        rest.into_os_string().into_string().ok()
+    }
+}

@@ -22,6 +22,14 @@ enum Token {
 /// The overlap of two patterns cannot be written in a few rules.
 pub(super) struct TooTangled;
 
+const NAMED_CLASSES: [(&str, &str); 6] = [
+    ("[:digit:]", "0-9"),
+    ("[:lower:]", "a-z"),
+    ("[:upper:]", "A-Z"),
+    ("[:alpha:]", "a-zA-Z"),
+    ("[:alnum:]", "a-zA-Z0-9"),
+    ("[:xdigit:]", "a-fA-F0-9"),
+];
 const SLASH: Token = Token::Char('/');
 const ANY_ASCII: u128 = !(1 | 1 << b'/');
 
@@ -52,7 +60,9 @@ impl Token {
 
 impl Glob {
     pub fn new(text: &str) -> Result<Glob, PatternError> {
-        let text = normalize(text)?;
+        let spell_out =
+            |text: String, (class, members): &(&str, &str)| text.replace(class, members);
+        let text = NAMED_CLASSES.iter().fold(normalize(text)?, spell_out);
         let mut tokens = Vec::new();
         let mut rest = text.as_str();
         while let Some(char) = rest.chars().next() {
@@ -89,9 +99,9 @@ impl Glob {
             || directory.covers(self)
     }
 
-    /// Greater for a pattern that says more about its paths.
-    pub fn specificity(&self) -> (bool, usize) {
-        (self.is_literal(), self.0.iter().filter(|token| **token != Token::Star).count())
+    /// Whether its last name is just `*`.
+    pub fn is_all_of_a_folder(&self) -> bool {
+        self.name().0 == [Token::Star]
     }
 
     /// Everything below the directories that this matches.

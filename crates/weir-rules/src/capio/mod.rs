@@ -9,10 +9,10 @@ mod regions;
 mod translate;
 mod workflow;
 
-use crate::Draft;
 use crate::document::Node;
 use crate::finding::Fault;
+use crate::{BelowMount, Draft};
 
-pub(crate) fn read(text: &str) -> Result<Draft, Fault> {
-    translate::translate(workflow::read(&Node::from_json(text)?)?)
+pub(crate) fn read(text: &str, below_mount: BelowMount) -> Result<Draft, Fault> {
+    translate::translate(workflow::read(&Node::from_json(text)?, below_mount)?)
 }

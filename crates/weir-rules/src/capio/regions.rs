@@ -53,14 +53,20 @@ pub(super) struct Region {
 }
 
 /// The facts of a path are those of the first region that matches it.
-#[derive(Default)]
 pub(super) struct Regions {
     /// Regions of one path each, which come before all others.
     names: BTreeMap<Glob, Region>,
     patterns: Vec<Region>,
+    /// A region with this many readers is not split for one more: all of it gets that reader, who
+    /// then waits for more files than it asked to, and never for fewer.
+    exact_readers: usize,
 }
 
 impl Regions {
+    pub fn new(exact_readers: usize) -> Self {
+        Self { names: BTreeMap::new(), patterns: Vec::new(), exact_readers }
+    }
+
     /// Adds `claim` to the facts of `glob`'s paths.
     pub fn add(&mut self, glob: &Glob, span: &Span, claim: &Claim) -> Result<(), Fault> {
         self.include(glob, span);
@@ -94,10 +100,16 @@ impl Regions {
                 region.facts = region.facts.with(claim);
             }
         }
-        for region in std::mem::take(&mut self.patterns) {
+        for mut region in std::mem::take(&mut self.patterns) {
             let facts = region.facts.with(claim);
             if facts != region.facts {
-                for piece in overlap(glob, &region.glob, span)? {
+                let mut pieces = overlap(glob, &region.glob, span)?;
+                let is_crowded = region.facts.readers.len() >= self.exact_readers;
+                if matches!(claim, Claim::ReadBy(_)) && is_crowded && !pieces.is_empty() {
+                    region.facts = facts.clone();
+                    pieces.clear();
+                }
+                for piece in pieces {
                     let span = if piece == region.glob { &region.span } else { span };
                     self.push(Region { glob: piece, span: span.clone(), facts: facts.clone() });
                 }

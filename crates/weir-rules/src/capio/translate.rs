@@ -14,12 +14,18 @@ const PERMANENT_DIR: &str = ".";
 pub(super) fn translate(workflow: Workflow) -> Result<Draft, Fault> {
     let Workflow { mut statements, warnings } = workflow;
     let mut draft = Draft { warnings, ..Draft::default() };
+    statements.extend(folders_above(&statements));
     // A later streaming rule replaces an earlier, so the most particular goes last.
     statements.sort_by_cached_key(|Statement { mention, claim }| {
-        (matches!(claim, Claim::File(_)), mention.glob.specificity())
+        (matches!(claim, Claim::File(_)), mention.glob.is_literal(), mention.length)
     });
     let directories = directories(&statements);
-    for (path, region) in file_regions(&statements, &directories)?.finish()? {
+    let cut = |exact_readers| file_regions(&statements, &directories, exact_readers)?.finish();
+    let files = cut(usize::MAX).or_else(|tangle| {
+        draft.warnings.push(Fault::new(&tangle.span, "the input patterns overlap in too many ways to keep apart, so a module may also wait for a missing file that only others read"));
+        cut(2).or_else(|_| cut(1))
+    });
+    for (path, region) in files? {
         if region.facts.writers.len() > 1 {
             draft.warnings.push(Fault::new(&region.span, format!("several modules write \"{path}\", so a wait for a missing file does not end when they do")));
         }
@@ -38,11 +44,30 @@ pub(super) fn translate(workflow: Workflow) -> Result<Draft, Fault> {
     Ok(draft)
 }
 
+/// A `dirname` of `d/*` speaks of `d` and the files in it, unless other names lie below it. It is
+/// kept for the folders in `d` too, which it also matches.
+fn folders_above(statements: &[Statement]) -> Vec<Statement> {
+    let parents = parents(statements);
+    let folders = statements.iter().filter(|Statement { mention, claim }| {
+        matches!(claim, Claim::Directory(_))
+            && mention.glob.is_all_of_a_folder()
+            && !(mention.trailing_slash || parents.contains(&mention.glob))
+    });
+    let above = |Statement { mention, claim }: &Statement| Statement {
+        mention: Mention { glob: mention.glob.parent(), ..mention.clone() },
+        claim: claim.clone(),
+    };
+    folders.map(above).collect()
+}
+
+fn parents(statements: &[Statement]) -> BTreeSet<Glob> {
+    statements.iter().map(|each| each.mention.glob.parent()).collect()
+}
+
 /// The names that are directories: a `dirname`, a name with a trailing slash, or one that other
 /// names lie in.
 fn directories(statements: &[Statement]) -> BTreeSet<&Glob> {
-    let parents: BTreeSet<Glob> =
-        statements.iter().map(|each| each.mention.glob.parent()).collect();
+    let parents = parents(statements);
     let directories = statements.iter().filter(|Statement { mention, claim }| {
         matches!(claim, Claim::Directory(_))
             || mention.trailing_slash
@@ -52,8 +77,12 @@ fn directories(statements: &[Statement]) -> BTreeSet<&Glob> {
     directories.map(|each| &each.mention.glob).collect()
 }
 
-fn file_regions(statements: &[Statement], directories: &BTreeSet<&Glob>) -> Result<Regions, Fault> {
-    let mut regions = Regions::default();
+fn file_regions(
+    statements: &[Statement],
+    directories: &BTreeSet<&Glob>,
+    exact_readers: usize,
+) -> Result<Regions, Fault> {
+    let mut regions = Regions::new(exact_readers);
     for Statement { mention: Mention { glob, span, .. }, claim } in statements {
         if let Claim::Directory(rule) = claim {
             // `on_file` is about the directory, and the file that it waits for may be inside.
@@ -78,7 +107,7 @@ fn file_regions(statements: &[Statement], directories: &BTreeSet<&Glob>) -> Resu
 }
 
 fn dir_regions(statements: &[Statement], directories: &BTreeSet<&Glob>) -> Result<Regions, Fault> {
-    let mut regions = Regions::default();
+    let mut regions = Regions::new(usize::MAX);
     for Statement { mention: Mention { glob, span, .. }, claim } in statements {
         if directories.contains(glob) && !matches!(claim, Claim::Permanent | Claim::Excluded) {
             regions.include(glob, span);
@@ -93,7 +122,7 @@ fn dir_regions(statements: &[Statement], directories: &BTreeSet<&Glob>) -> Resul
                     regions.amend(glob, span, claim)?;
                 }
                 // Whoever writes or reads `dir/*` fills or lists `dir`.
-                if !directories.contains(glob) {
+                if !directories.contains(glob) || glob.is_all_of_a_folder() {
                     regions.amend(&glob.parent(), span, claim)?;
                 }
             }

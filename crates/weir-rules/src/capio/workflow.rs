@@ -7,7 +7,7 @@ use crate::document::{Node, Table, Value, suggest};
 use crate::finding::{Fault, Span};
 use crate::pipeline::MAX_RULES;
 use crate::read_toml::step_name;
-use crate::{FileCommit, Template};
+use crate::{BelowMount, FileCommit, Template};
 
 /// The manual spells `home_node_policy` and `files_deps`; the schema has the other spellings.
 const ROOT_KEYS: &[&str] = &[
@@ -44,6 +44,8 @@ pub(super) struct Mention {
     pub glob: Glob,
     pub span: Span,
     pub trailing_slash: bool,
+    /// How long it is, as written below the mount. The longest that matches a path decides.
+    pub length: usize,
 }
 
 #[derive(Clone)]
@@ -65,18 +67,23 @@ pub(super) struct Streaming {
     pub no_update: bool,
 }
 
-#[derive(Default)]
 struct Reader<'n> {
+    below_mount: BelowMount<'n>,
     aliases: BTreeMap<&'n str, &'n [Node]>,
     mentions: usize,
     workflow: Workflow,
 }
 
-pub(super) fn read(root: &Node) -> Result<Workflow, Fault> {
+pub(super) fn read(root: &Node, below_mount: BelowMount) -> Result<Workflow, Fault> {
     let table = root.table("a CAPIO-CL file", ROOT_KEYS)?;
     table.read("version", version)?;
     table.require("name")?.text()?;
-    let mut reader = Reader::default();
+    let mut reader = Reader {
+        below_mount,
+        aliases: BTreeMap::new(),
+        mentions: 0,
+        workflow: Workflow::default(),
+    };
     for node in table.list("aliases")? {
         let alias = node.table("an alias", &["group_name", "files"])?;
         let name = alias.require("group_name")?;
@@ -155,15 +162,24 @@ impl<'n> Reader<'n> {
         Ok(names)
     }
 
+    /// `name` from the top of the mount, unless it lies elsewhere.
+    fn inside(&self, name: &str) -> Option<String> {
+        if !name.starts_with('/') {
+            return Some(name.into());
+        }
+        (self.below_mount)(name).map(|rest| format!("./{rest}"))
+    }
+
     fn state(&mut self, items: &[Node], claim: &Claim) -> Result<(), Fault> {
         for item in items {
             for (name, node) in self.expand(item.text()?, item)? {
-                if name.starts_with('/') {
-                    self.warn(node, format!("{name:?} is absolute, so it gets no rule and nobody waits for it; write it relative to the mount"));
+                let Some(inside) = self.inside(name) else {
+                    self.warn(node, format!("{name:?} is outside the cluster's mounts, so it gets no rule and nobody waits for it; write it relative to the mount"));
                     continue;
-                }
+                };
                 let mention = Mention {
-                    glob: glob(name, node)?,
+                    glob: glob(&inside, node)?,
+                    length: inside.trim_start_matches("./").len(),
                     span: node.span.clone(),
                     trailing_slash: name.ends_with('/'),
                 };
@@ -275,7 +291,8 @@ impl<'n> Reader<'n> {
             return Err(node.fault("\"on_file\" needs \"file_deps\", with at least one file"));
         }
         let templates = names.into_iter().map(|(name, node)| {
-            let glob = glob(name, node)?;
+            let inside = self.inside(name).ok_or_else(|| node.expected("a file in the mount"))?;
+            let glob = glob(&inside, node)?;
             (Template::new(&glob.to_weir()).ok())
                 .filter(|_| glob.is_literal())
                 .ok_or_else(|| node.expected("the name of one file, without wildcards"))

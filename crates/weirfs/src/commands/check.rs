@@ -7,7 +7,8 @@ use anyhow::{Context, Result, bail};
 use miette::Report;
 use weir_rules::Pipeline;
 
-use crate::{paths, text};
+use crate::paths::{self, Mounts};
+use crate::text;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,12 +25,12 @@ pub struct Args {
     schema: bool,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(dir: &Path, args: Args) -> Result<()> {
     let Some(file) = args.file else {
         println!("{}", Pipeline::json_schema());
         return Ok(());
     };
-    let pipeline = read(&file)?;
+    let pipeline = read(&file, &Mounts::of(dir))?;
     if args.to_toml {
         print!("{}", pipeline.to_toml());
     } else if args.paths.is_empty() {
@@ -57,8 +58,8 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// The rules in `file` as servers take them: TOML, with each `save_to` made absolute.
-pub fn rules_for_servers(file: &Path) -> Result<String> {
-    let mut pipeline = read(file)?;
+pub fn rules_for_servers(file: &Path, mounts: &Mounts) -> Result<String> {
+    let mut pipeline = read(file, mounts)?;
     for save_to in pipeline.files.iter_mut().filter_map(|rule| rule.save_to.as_mut()) {
         let absolute = std::path::absolute(&save_to).context("cannot tell where save_to is")?;
         *save_to = absolute.to_str().context("the path of save_to must be UTF-8")?.to_owned();
@@ -67,7 +68,7 @@ pub fn rules_for_servers(file: &Path) -> Result<String> {
 }
 
 /// Reads a pipeline file, and shows its mistakes and warnings with their lines.
-fn read(file: &Path) -> Result<Pipeline> {
+fn read(file: &Path, mounts: &Mounts) -> Result<Pipeline> {
     let shown = text::path(file);
     let contents = std::fs::read_to_string(file)
         .with_context(|| format!("cannot read the pipeline file {shown}"))?;
@@ -75,7 +76,7 @@ fn read(file: &Path) -> Result<Pipeline> {
     let _ = miette::set_hook(Box::new(|_| {
         Box::new(miette::MietteHandlerOpts::new().wrap_lines(false).build())
     }));
-    match Pipeline::check(&file.to_string_lossy(), &contents) {
+    match Pipeline::check_for(&file.to_string_lossy(), &contents, &|path| mounts.below(path)) {
         Ok((pipeline, warnings)) => {
             warnings.into_iter().for_each(|warning| eprintln!("{:?}", Report::new(warning)));
             Ok(pipeline)

@@ -26,7 +26,7 @@ pub struct Args {
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {
-    let cluster = args.recipe.create(dir, args.hosts, args.recipe.rules()?, None)?;
+    let cluster = args.recipe.create(dir, args.hosts, args.recipe.rules(dir)?, None)?;
     args.server.remember(&cluster.dir)?;
     let (nodes, dir) = (text::count(cluster.nodes.len(), "node"), text::path(&cluster.dir));
     println!("Made a cluster of {nodes} in {dir}.");

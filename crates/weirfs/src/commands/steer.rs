@@ -36,7 +36,7 @@ pub struct FinishArgs {
 }
 
 pub async fn apply(dir: &Path, args: ApplyArgs) -> Result<()> {
-    let rules = check::rules_for_servers(&args.file)?;
+    let rules = check::rules_for_servers(&args.file, &paths::Mounts::of(dir))?;
     if !put_in_force(&Client::load(dir)?, rules.clone()).await? {
         println!("These rules are already in force.");
     }

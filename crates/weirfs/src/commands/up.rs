@@ -33,7 +33,7 @@ pub struct Args {
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
-    let rules = args.recipe.rules()?;
+    let rules = args.recipe.rules(dir)?;
     let lock = folder::lock(dir)?;
     forget_if_its_job_is_over(dir).await?;
     let mut ports = Ports::default();

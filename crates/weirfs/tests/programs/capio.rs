@@ -78,3 +78,23 @@ fn apply_takes_version_1_0_and_its_translation() {
         run_the_workflow(&cluster);
     }
 }
+
+#[test]
+fn absolute_names_and_a_dirname_with_a_star_make_a_reader_wait() {
+    let cluster = crate::cluster("").start();
+    let all = cluster.mount(0).join("night/*");
+    let rules = serde_json::json!({ "name": "w", "IO_Graph": [
+        { "name": "w", "output_stream": [all],
+          "streaming": [{ "dirname": [all], "committed": "on_close", "n_files": 2 }] },
+        { "name": "r", "input_stream": [all] },
+    ]});
+    std::fs::write(cluster.root().join("capio.json"), rules.to_string()).unwrap();
+    cluster.weir(&["apply", "capio.json"]).succeeds();
+    cluster.task(0, "w", "mkdir night; echo 1 > night/a").succeeds();
+    let [mut listing, mut missing] =
+        ["ls night", "cat night/b"].map(|line| cluster.task(1, "r", line));
+    listing.assert_blocked();
+    missing.assert_blocked();
+    cluster.task(0, "w", "echo 2 > night/b").succeeds();
+    assert_eq!((listing.succeeds(), missing.succeeds()), ("a\nb\n".into(), "2\n".into()));
+}
