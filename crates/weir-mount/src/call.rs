@@ -4,7 +4,7 @@ use std::path::Path;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use dashmap::DashMap;
 use futures_util::future::poll_immediate;
@@ -15,7 +15,7 @@ pub(crate) use weir_node::wall_ns as now_ns;
 
 use crate::callers::{Callers, Process};
 use crate::calls::Listing;
-use crate::error::{Error, ErrorLog, Logged, Result, Why};
+use crate::error::{Error, ErrorLog, Result, Why};
 use crate::handles::{Handle, Table};
 use crate::inodes::{Detour, Inodes, Link, Place, Want};
 use crate::waits::{Awaited, Patience, Waiter, Waiters};
@@ -80,24 +80,6 @@ impl Fs {
         self.drafts.get(&entry.file()?.current.id).map(|draft| draft.clone())
     }
 
-    /// Logs an error that thread `tid` is about to get, and returns its errno.
-    pub fn report(&self, tid: u32, error: &Error) -> i32 {
-        if error.why.is_logged() {
-            let _runtime = self.runtime.enter();
-            let process = self.callers.process(tid);
-            self.errors.record(Logged {
-                at: SystemTime::now(),
-                errno: error.errno(),
-                path: error.path.clone(),
-                rule: self.describe_rule(&error.path),
-                cause: error.to_string(),
-                step: process.task.step.clone(),
-                pid: process.pid,
-            });
-        }
-        error.errno()
-    }
-
     pub fn describe_rule(&self, path: &Name) -> String {
         let pipeline = self.node.pipeline();
         let dir_rule = |path| pipeline.dir_rule(path).map(ToString::to_string);
@@ -115,21 +97,12 @@ pub(crate) struct Call {
     pub tid: u32,
     pub uid: u32,
     pub patience: Patience,
-    pub piece: OnceLock<crate::prefixes::Piece>,
     process: OnceLock<Arc<Process>>,
 }
 
 impl Call {
     pub fn new(fs: Arc<Fs>, request: u64, tid: u32, uid: u32) -> Self {
-        Self {
-            fs,
-            request,
-            tid,
-            uid,
-            patience: Patience::None,
-            piece: OnceLock::new(),
-            process: OnceLock::new(),
-        }
+        Self { fs, request, tid, uid, patience: Patience::None, process: OnceLock::new() }
     }
 
     pub fn process(&self) -> &Arc<Process> {
@@ -151,6 +124,7 @@ impl Call {
         let patience = match (self.patience, awaited) {
             // Cutting a copy short would fail its file.
             (Patience::Full, _) | (_, Awaited::Copy) => Patience::Full,
+            (_, Awaited::Lock) => Patience::Lock,
             (_, Awaited::Cluster | Awaited::Room) => Patience::Brief,
             (patience, _) => patience,
         };
@@ -179,22 +153,21 @@ impl Call {
         if let Some(value) = poll_immediate(&mut future).await {
             return Ok(value);
         }
-        let (interrupt, interrupted) = tokio::sync::oneshot::channel::<()>();
+        let (interrupt, interrupted) = tokio::sync::oneshot::channel();
         let waiter = Waiter {
             path: path.clone(),
             tid: self.tid,
             awaited,
             since: Instant::now(),
             patience,
-            piece: self.piece.get().cloned(),
-            interrupt: Box::new(move || drop(interrupt)),
+            interrupt: Box::new(move |why| drop(interrupt.send(why))),
         };
         self.fs.waiters.waiting.insert(self.request, waiter);
         let _leave = Leave(self);
         tokio::select! {
             biased;
             value = future => Ok(value),
-            _ = interrupted => Err(Why::Interrupted.at(path)),
+            why = interrupted => Err(why.unwrap_or(Why::Interrupted).at(path)),
         }
     }
 

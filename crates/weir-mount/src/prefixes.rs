@@ -81,25 +81,6 @@ struct Doubt {
     is_cut: bool,
 }
 
-/// One request of a `read`, which the kernel may have split.
-#[derive(Clone)]
-pub(crate) struct Piece {
-    pub prefixes: Arc<Prefixes>,
-    pub id: GenId,
-    pub offset: u64,
-}
-
-impl Piece {
-    /// A signal has ended the call here, with a count that looks like the end of the file.
-    pub fn was_cut(&self, path: &Name) {
-        self.prefixes.is_used.store(true, Relaxed);
-        let state = &mut *self.prefixes.state.lock();
-        state.remember(self.id).reached = Some(self.offset);
-        state.doubt(self.id, path.clone(), self.offset, self.offset);
-        state.doubts.entry(self.id).and_modify(|doubt| doubt.is_cut = true);
-    }
-}
-
 /// The latest sizes of one file that the node's pollers have been shown, oldest first.
 pub(crate) struct Shown(Mutex<[u64; SIZES_REMEMBERED]>);
 

@@ -1,8 +1,8 @@
 //! Tasks: one `weir run` with its descendants, or one process outside any.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -95,6 +95,8 @@ pub(crate) struct Work {
     pub totals: Arc<Totals>,
     pub prefixes: Arc<Prefixes>,
     pub foresight: crate::foresight::Foresight,
+    /// The first path whose error failed it.
+    pub failed_input: OnceLock<Name>,
     /// False where many processes may hide behind it, so that every look is a first one.
     remembers: bool,
     synced: Mutex<HashSet<DirId>>,
@@ -110,6 +112,10 @@ struct Ledger {
     failures: Vec<(Arc<Link>, GenId, Arc<str>)>,
     /// How far it has read each `until-read` file, and the size if it was committed when opened.
     reads: HashMap<GenId, (Arc<AtomicU64>, Option<u64>)>,
+    /// Files that another task opened, and that it writes through an inherited descriptor.
+    borrowed: HashMap<GenId, Arc<Draft>>,
+    /// Completes "it …".
+    failure: Option<Arc<str>>,
     ended: bool,
 }
 
@@ -125,6 +131,7 @@ impl Work {
             totals,
             prefixes,
             foresight,
+            failed_input: OnceLock::new(),
             remembers,
             synced,
             checked,
@@ -190,10 +197,38 @@ impl Work {
         is_running
     }
 
+    /// Has `draft` fail with this task, which writes it without having opened it.
+    pub fn borrow(&self, draft: &Arc<Draft>) {
+        self.ledger.lock().borrowed.insert(draft.id, draft.clone());
+    }
+
+    /// Fails the task, whatever its status: it commits nothing more. `cause` completes "it …".
+    ///
+    /// Outside `weir run` only the files that it is writing now fail. A shell or a notebook has no
+    /// step to say that it handles errors, and could never write again.
+    pub fn fail(&self, cause: &str) {
+        let mut ledger = self.ledger.lock();
+        if self.step.is_some() {
+            ledger.failure.get_or_insert_with(|| cause.into());
+        }
+        let drafts: Vec<_> =
+            ledger.drafts.values().chain(ledger.borrowed.values()).cloned().collect();
+        drop(ledger);
+        let cause = format!("its task {cause}");
+        drafts.iter().for_each(|draft| draft.fail(&cause));
+    }
+
+    /// Why it has failed, if [`Work::fail`] has been called.
+    pub fn failure(&self) -> Option<Arc<str>> {
+        self.ledger.lock().failure.clone()
+    }
+
     /// Records that a draft's end is in the log.
     pub fn settled(&self, draft: &Draft, failure: Option<&Arc<str>>) {
         let mut ledger = self.ledger.lock();
-        ledger.drafts.remove(&draft.id);
+        if ledger.borrowed.remove(&draft.id).is_some() & ledger.drafts.remove(&draft.id).is_none() {
+            return;
+        }
         match failure {
             _ if self.step.is_none() || draft.link.unlinked.load(Relaxed) => {}
             Some(cause) if ledger.failures.len() < FAILURES_REMEMBERED => {
@@ -252,7 +287,7 @@ impl Task {
 
     /// Settles the task's files, waits until that is logged, and then logs the task's end.
     pub async fn end(self, end: TaskEnd) -> TaskReport {
-        let misled = self.work.prefixes.judge().await;
+        let misled = self.work.prefixes.judge().await.or_else(|| self.work.failure());
         let drafts = self.work.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
         self.settle(drafts).await;
         let mut report = self.report().await;

@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use dashmap::DashMap;
 use weir_core::Name;
+use weir_tasks::Pending;
 
-use crate::os::signals::{self, Pending};
-use crate::os::syscall;
-use crate::prefixes::Piece;
+use crate::call::Fs;
+use crate::error::Why;
+use crate::os::signals;
 
 /// The kernel reports only a request's first signal, so later ones have to be looked for.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -43,18 +44,17 @@ pub struct Wait {
     pub waited: Duration,
 }
 
-/// How soon a signal that is not fatal may end a wait.
+/// How soon a signal may end a wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Patience {
+    /// At once, and any signal may, as on a disk. The kernel restarts the call if it should.
+    Lock,
     None,
-    /// A read of this many bytes. It is brief if the kernel has cut it from a larger one, which an
-    /// interruption would leave short.
-    Read(usize),
     /// After [`BRIEF`].
     Brief,
-    /// Never: `close` and page faults cannot be repeated.
+    /// Only if it kills: `close` and page faults cannot be repeated.
     Full,
-    /// A change that has been sent. Even a fatal signal lets it have [`BRIEF`] to finish.
+    /// A change that has been sent. Only if it kills, and after [`BRIEF`].
     Change,
 }
 
@@ -64,10 +64,8 @@ pub(crate) struct Waiter {
     pub awaited: Awaited,
     pub since: Instant,
     pub patience: Patience,
-    /// What it reads, if it is a read.
-    pub piece: Option<Piece>,
-    /// Makes the call return `EINTR`, unless it has been answered.
-    pub interrupt: Box<dyn FnOnce() + Send + Sync>,
+    /// Makes the call return this error, unless it has been answered.
+    pub interrupt: Box<dyn FnOnce(Why) + Send + Sync>,
 }
 
 /// By request id.
@@ -78,72 +76,55 @@ pub(crate) struct Waiters {
 }
 
 impl Patience {
-    async fn is_over(self, tid: u32, since: Instant) -> bool {
-        match self {
-            Self::None => true,
-            Self::Full | Self::Change => false,
-            _ if since.elapsed() >= BRIEF => true,
-            Self::Brief => false,
-            Self::Read(bytes) => {
-                syscall::read_bytes(tid).await.is_none_or(|all| all <= bytes as u64)
-            }
+    fn gives_way_to(self, signal: Pending, waited: Duration) -> bool {
+        match (self, signal) {
+            (_, Pending::Nothing) => false,
+            (Self::Lock, _) => true,
+            (_, Pending::Deferred) | (Self::Full | Self::Change, Pending::Interrupting) => false,
+            (Self::Brief | Self::Change, _) => waited >= BRIEF,
+            (Self::None | Self::Full, _) => true,
         }
     }
 }
 
 impl Waiters {
+    /// False if it was no longer waiting.
+    pub fn end(&self, request: u64, why: Why) -> bool {
+        self.waiting.remove(&request).map(|(_, waiter)| (waiter.interrupt)(why)).is_some()
+    }
+}
+
+impl Fs {
     /// Watches the request's caller for signals, for as long as this wait lasts.
     pub fn signalled(self: &Arc<Self>, request: u64) {
-        if !self.waiting.contains_key(&request) || !self.signalled.insert(request) {
+        if !self.waiters.waiting.contains_key(&request) || !self.waiters.signalled.insert(request) {
             return;
         }
-        let waiters = self.clone();
-        tokio::spawn(async move {
-            while waiters.look(request).await.is_some() {
+        let fs = self.clone();
+        self.runtime.spawn(async move {
+            let Waiters { waiting, signalled } = &*fs.waiters;
+            let look = || waiting.get(&request).map(|it| (it.tid, it.patience, it.since));
+            while let Some((tid, patience, since)) = look() {
+                if patience.gives_way_to(fs.pending_signal(tid), since.elapsed()) {
+                    fs.waiters.end(
+                        request,
+                        match patience {
+                            Patience::Lock => Why::Plain(libc::EINTR),
+                            _ => Why::Interrupted,
+                        },
+                    );
+                    break;
+                }
                 tokio::time::sleep(LOOK_EVERY).await;
             }
-            waiters.signalled.remove(&request);
+            signalled.remove(&request);
         });
     }
 
-    /// Acts on the caller's signals. `None` once the request is not waiting.
-    async fn look(self: &Arc<Self>, request: u64) -> Option<()> {
-        let waiter = self
-            .waiting
-            .get(&request)
-            .map(|it| (it.tid, it.patience, it.since, it.piece.clone(), it.path.clone()));
-        let (tid, patience, since, piece, path) = waiter?;
-        match signals::pending(tid) {
-            Pending::Fatal if patience == Patience::Change && since.elapsed() < BRIEF => {}
-            Pending::Fatal => _ = self.interrupt(request),
-            signal @ (Pending::Handled | Pending::Stop) if patience.is_over(tid, since).await => {
-                let waiters = self.clone();
-                let (tell, told) = tokio::sync::oneshot::channel::<()>();
-                let interrupt = move |restarts| {
-                    let was_waiting =
-                        (restarts || signal == Pending::Handled) && waiters.interrupt(request);
-                    drop(tell);
-                    was_waiting
-                };
-                let waiters = self.clone();
-                let is_waiting = move || waiters.waiting.contains_key(&request);
-                let was_cut = move || piece.into_iter().for_each(|piece| piece.was_cut(&path));
-                // A thread of its own, because a tracer's exit is what surely lets go.
-                let tracer = std::thread::Builder::new().name("weir-restart".into());
-                drop(
-                    tracer
-                        .spawn(move || signals::with_restart(tid, is_waiting, interrupt, was_cut)),
-                );
-                drop(told.await);
-            }
-            _ => {}
-        }
-        self.waiting.contains_key(&request).then_some(())
-    }
-
-    /// False if it was no longer waiting.
-    fn interrupt(&self, request: u64) -> bool {
-        self.waiting.remove(&request).map(|(_, waiter)| (waiter.interrupt)()).is_some()
+    /// A caller that cannot be seen must still be killable.
+    pub fn pending_signal(&self, tid: u32) -> Pending {
+        let policy = self.policy(&self.callers.process(tid).task);
+        signals::of(tid).map_or(Pending::Fatal, |sets| sets.pending(policy))
     }
 }
 

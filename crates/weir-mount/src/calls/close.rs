@@ -23,7 +23,7 @@ impl Call {
                         reader.broke.get().filter(|why| !matches!(why, Why::WaitLimit(_))).cloned()
                     }
                 },
-                Content::Draft(draft) => draft.failure(),
+                Content::Draft(draft) => draft.failure().map(|why| Why::Output(why.into())),
                 Content::Unreadable(_) => None,
             };
             return failure.map_or(Ok(()), |why| Err(why.at(&link.path())));
@@ -61,7 +61,7 @@ impl Call {
             self.serving(&path).await?;
             synced = self.wait(&path, Awaited::SecondCopy, draft.writer.sync()).await?;
         }
-        draft.failure().map_or(synced.map_err(Why::from), Err).map_err(|why| why.at(&path))
+        draft.failure().map_or(synced.map_err(Why::from), Err).map_err(|why| why.at_output(&path))
     }
 }
 

@@ -73,7 +73,7 @@ impl Call {
 
     /// Keeps other nodes out. None if one has the range, and the caller will not wait.
     async fn claim(&self, handle: &Handle, lock: &Lock, sleep: bool) -> Result<Option<Arc<Claim>>> {
-        let (link, prefixes) = (&handle.file.link, self.process().task.prefixes.clone());
+        let (link, task) = (&handle.file.link, self.process().task.clone());
         let (awaited, patience) = match sleep {
             true => (Awaited::Lock, Duration::MAX),
             // Another node's unlock is logged just after it returns.
@@ -85,7 +85,7 @@ impl Call {
             let lost = taken.lost();
             let watch = AbortOnDropHandle::new(tokio::spawn(async move {
                 lost.await;
-                prefixes.misled(|| format!("lost its lock on {path} while its node was cut off"));
+                task.fail(&format!("lost its lock on {path} while its node was cut off"));
             }));
             Arc::new(Claim { _taken: taken, _watch: watch })
         }))

@@ -13,7 +13,7 @@ use crate::call::{Call, Fs};
 use crate::error::{Result, Why};
 use crate::handles::{Content, Handle, Pace, Reader};
 use crate::inodes::Inode;
-use crate::prefixes::{Piece, Reach};
+use crate::prefixes::Reach;
 use crate::uring::Part;
 use crate::waits::{Awaited, Patience, Waiter};
 
@@ -36,7 +36,7 @@ impl ReadRequest {
         match reader.and_then(Reader::try_size) {
             _ if self.for_cache => Patience::Full,
             Some(_) => Patience::Brief,
-            None => Patience::Read(self.len),
+            None => Patience::None,
         }
     }
 
@@ -95,11 +95,6 @@ impl Handle {
 
     pub fn answering(&self, tid: u32, read: ReadRequest, got: usize) {
         read.part(tid).inspect(|&part| self.uring.answering(part, got));
-    }
-
-    fn piece(&self, reader: &Reader, read: ReadRequest) -> Piece {
-        let prefixes = self.opener.task.prefixes.clone();
-        Piece { prefixes, id: reader.reading.id(), offset: read.offset }
     }
 
     fn reach(&self, reader: &Reader, read: ReadRequest) -> Reach {
@@ -165,18 +160,17 @@ impl Fs {
         let short = read.may_be_short(reader);
         let Some(parked) = reader.reading.read(read.offset, read.len, short, done) else { return };
         let (for_signal, on) = (pending.clone(), handle.clone());
-        let interrupt = Box::new(move || {
+        let interrupt = Box::new(move |why: Why| {
             if parked.cancel()
                 && let Some(answer) = for_signal.lock().0.take()
             {
                 on.answering(tid, read, 0);
-                answer(Err(Why::Interrupted.at(&weir_core::Name::default())));
+                answer(Err(why.at(&on.file.link.path())));
             }
         });
         let (path, awaited, since) = (handle.file.link.path(), Awaited::Bytes, Instant::now());
         let patience = read.patience(Some(reader));
-        let piece = Some(handle.piece(reader, read));
-        let waiter = Waiter { path, tid, awaited, since, patience, piece, interrupt };
+        let waiter = Waiter { path, tid, awaited, since, patience, interrupt };
         if let (Some(_), waiters) = &mut *pending.lock() {
             *waiters = Some(self.waiters.clone());
             self.waiters.waiting.insert(request, waiter);
@@ -208,7 +202,6 @@ impl Call {
             }
         };
         reader.tap.close();
-        self.piece.get_or_init(|| handle.piece(&reader, read));
         let bytes = async {
             if read.is_misled(&reader) {
                 return Err(Why::SizeUnknown);

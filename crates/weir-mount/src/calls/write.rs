@@ -62,7 +62,7 @@ impl Handle {
     pub fn refuse_write(&self, why: Why) -> Error {
         match self.pen.get() {
             Some(pen) => pen.draft.refuse(why),
-            None => why.at(&self.file.link.path()),
+            None => why.at_output(&self.file.link.path()),
         }
     }
 
@@ -77,7 +77,7 @@ impl Draft {
     pub fn refuse(&self, why: Why) -> Error {
         let why = self.failure().unwrap_or(why);
         self.fail(&format!("a write was refused: {why}"));
-        why.at(&self.link.path())
+        why.at_output(&self.link.path())
     }
 
     /// Refuses a change, reaching to `end`, to a file whose end has been decided.

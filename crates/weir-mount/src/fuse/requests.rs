@@ -79,8 +79,7 @@ impl Filesystem for Edge {
     }
 
     fn interrupt(&self, _: &Request, request: RequestId) -> std::result::Result<(), Errno> {
-        let _runtime = self.0.runtime.enter();
-        self.0.waiters.signalled(request.0);
+        self.0.signalled(request.0);
         // This has fuser repeat it until the request is answered, in case it waits again.
         Err(Errno::EAGAIN)
     }
@@ -235,17 +234,20 @@ impl Filesystem for Edge {
             let caller = (request.request_id().0, tid);
             return self.0.read_direct(caller, &handle, &reader, read, move |bytes| match bytes {
                 Ok(bytes) => reply.data_vectored(bytes),
-                Err(error) => reply.refuse(fs.report(tid, &error)),
+                Err(error) => reply.refuse(fs.report_read(tid, &error)),
             });
         }
         serve!(self, request, |mut call| {
             if let Err(why) = handle.uring.judge(tid, suspicion).await {
-                return reply.refuse(call.fs.report(tid, &why.at(&handle.file.link.path())));
+                return reply.refuse(call.fs.report_read(tid, &why.at(&handle.file.link.path())));
             }
             call.patience = read.patience(handle.file.reader().as_deref());
             let bytes = call.read(&handle, read).await;
             handle.answering(tid, read, bytes.as_ref().map_or(0, Vec::len));
-            call.answer(reply, bytes, |reply, bytes| reply.data(&bytes));
+            match bytes {
+                Ok(bytes) => reply.data(&bytes),
+                Err(error) => reply.refuse(call.fs.report_read(tid, &error)),
+            }
         });
     }
 

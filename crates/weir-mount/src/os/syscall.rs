@@ -31,14 +31,6 @@ pub async fn current(tid: u32) -> Syscall {
     line(tid).await.as_deref().and_then(parse).unwrap_or(Syscall::Unknown)
 }
 
-/// How many bytes the thread's `read` or `pread` asks for.
-pub async fn read_bytes(tid: u32) -> Option<u64> {
-    let line = line(tid).await?;
-    let mut words = line.split_whitespace();
-    let is_read = matches!(words.next()?.parse(), Ok(libc::SYS_read | libc::SYS_pread64));
-    hexadecimal(words.nth(2).filter(|_| is_read)?)
-}
-
 /// Whether the thread's write sets `O_APPEND` aside, which its request does not show.
 pub async fn declines_to_append(tid: u32) -> Option<bool> {
     const RWF_NOAPPEND: u64 = 0x20;

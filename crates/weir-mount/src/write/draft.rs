@@ -58,6 +58,8 @@ struct State {
     /// The processes that opened it for writing or wrote to it.
     authors: Vec<Arc<Process>>,
     tasks: Vec<Arc<Work>>,
+    /// Other tasks, which have written through an inherited descriptor.
+    borrowers: Vec<Arc<Work>>,
 }
 
 type Ending = Result<(), Arc<str>>;
@@ -88,10 +90,19 @@ impl Draft {
         facts: Facts,
     ) -> Hold {
         let declared_bytes = terms.shape.declared_bytes.unwrap_or(u64::MAX).into();
-        let (phase, flushed_at, (authors, tasks)) =
+        let (phase, flushed_at, (authors, tasks, borrowers)) =
             (Phase::Growing, Instant::now(), Default::default());
-        let state =
-            State { terms, facts, phase, holds: 1, flushed_pens: 0, flushed_at, authors, tasks };
+        let state = State {
+            terms,
+            facts,
+            phase,
+            holds: 1,
+            flushed_pens: 0,
+            flushed_at,
+            authors,
+            tasks,
+            borrowers,
+        };
         let draft = Arc::new(Self {
             id: writer.id(),
             writer,
@@ -198,9 +209,17 @@ impl Draft {
         })
     }
 
-    pub fn add_author(&self, process: &Arc<Process>) {
+    pub fn add_author(self: &Arc<Self>, process: &Arc<Process>) {
         if !self.has_author(process) {
-            self.update(|state| state.add_author(process));
+            self.update(|state| {
+                state.add_author(process);
+                let mut tasks = state.tasks.iter().chain(&state.borrowers);
+                if state.phase == Phase::Growing && !tasks.any(|it| it.key == process.task.key) {
+                    state.borrowers.push(process.task.clone());
+                    process.task.borrow(self);
+                }
+                state.heed(&process.task);
+            });
         }
     }
 
@@ -360,7 +379,13 @@ impl Draft {
             failure,
         });
         fs.drafts.remove(&self.id);
-        let tasks = self.state.borrow().tasks.clone();
+        let tasks = {
+            let state = self.state.borrow();
+            let is_other = |it: &&Arc<Work>| state.tasks.iter().all(|task| task.key != it.key);
+            Vec::from_iter(
+                state.tasks.iter().chain(state.borrowers.iter().filter(is_other)).cloned(),
+            )
+        };
         tasks.iter().for_each(|task| task.settled(self, logged.as_ref().err()));
         self.update(|state| state.phase = Phase::Logged(logged));
     }
@@ -430,6 +455,7 @@ impl Hold {
                     state.facts.task_mishap = Some("is over, or cannot be seen from here".into());
                 }
             }
+            state.heed(&process.task);
         });
     }
 
@@ -443,6 +469,13 @@ impl Hold {
 }
 
 impl State {
+    /// A task that has failed commits nothing more.
+    fn heed(&mut self, task: &Work) {
+        if let Some(cause) = task.failure().filter(|_| self.phase == Phase::Growing) {
+            self.phase = Phase::Decided(Err(format!("its task {cause}").into()));
+        }
+    }
+
     /// False while every handle's last act was a `close`, any of which may have been its last.
     fn is_past_close(&self) -> bool {
         self.phase != Phase::Growing || self.flushed_pens < self.facts.pens.max(1)
