@@ -154,21 +154,33 @@ impl Entry {
     }
 }
 
-/// An inode holds the version that made it, and a file's three times are close. So only the gaps are
-/// kept.
+/// An entry in a block. An inode holds the version that made it, and a file's three times are close.
+/// So only the gaps are kept.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PackedEntry<K> {
+    mtime_ns: i64,
+    mode: u16,
+    inode: u64,
+    kind: K,
+    age: u64,
+    gaps_ns: [i64; 2],
+}
+
 impl Pack for Entry {
-    fn packed(&self) -> impl Serialize {
-        let Self { inode, version, meta, kind } = self;
-        let gaps_ns = [meta.ctime_ns, meta.atime_ns].map(|ns| meta.mtime_ns.wrapping_sub(ns));
-        (meta.mtime_ns, meta.mode, inode, kind, version.wrapping_sub(inode >> 16), gaps_ns)
+    type Form = PackedEntry<Kind>;
+
+    fn pack(&self) -> impl Serialize {
+        let Self { inode, version, meta: Meta { mode, atime_ns, mtime_ns, ctime_ns }, ref kind } =
+            *self;
+        let gaps_ns = [ctime_ns, atime_ns].map(|ns| mtime_ns.wrapping_sub(ns));
+        PackedEntry { mtime_ns, mode, inode, kind, age: version.wrapping_sub(inode >> 16), gaps_ns }
     }
 
-    fn unpack(bytes: &[u8]) -> Option<Self> {
-        let (mtime_ns, mode, inode, kind, age, gaps_ns): (i64, _, u64, _, u64, [i64; 2]) =
-            postcard::from_bytes(bytes).ok()?;
+    fn from_form(form: Self::Form) -> Self {
+        let PackedEntry { mtime_ns, mode, inode, kind, age, gaps_ns } = form;
         let [ctime_ns, atime_ns] = gaps_ns.map(|gap_ns| mtime_ns.wrapping_sub(gap_ns));
         let meta = Meta { mode, atime_ns, mtime_ns, ctime_ns };
-        Some(Self { inode, version: age.wrapping_add(inode >> 16), meta, kind })
+        Self { inode, version: age.wrapping_add(inode >> 16), meta, kind }
     }
 }
 

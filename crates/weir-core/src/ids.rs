@@ -1,11 +1,11 @@
 //! The names of things: nodes, incarnations, groups, directories, generations and tasks.
 
-use std::borrow::Borrow;
+use std::borrow::{Borrow, Cow};
 use std::fmt::{self, Write as _};
 use std::ops::Deref;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 macro_rules! id {
     ($($item:item)*) => {$(
@@ -126,8 +126,20 @@ impl fmt::Display for GenId {
 
 /// A file name, a link's target, or a path from the top of the mount without a leading slash.
 /// It may hold any bytes, and prints with the unsafe ones escaped.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Name(Arc<[u8]>);
+
+impl Serialize for Name {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Name {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        serde_bytes::deserialize::<Cow<[u8]>, _>(from).map(|bytes| Self::from(&*bytes))
+    }
+}
 
 impl Name {
     /// The path of `child` inside the directory at this path.

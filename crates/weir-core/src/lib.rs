@@ -8,6 +8,7 @@
 //! | `group` | What a voter does: apply the log, and as leader serve requests and replace voters |
 //! | `root` | The root group's state (members, rules, steps) and its leader's duties |
 //! | `shard` | A shard's state (names, commits, holders) and its leader's duties |
+//! | `encoding` | How messages and stored values become bytes, and how their types may grow |
 //! | `packed` | The sorted map in which shards and views keep their entries |
 //! | `roll` | The proof that a group has lost its majority for good |
 //! | `consensus` | The Raft library, and nothing else knows of it |
@@ -15,6 +16,7 @@
 mod change;
 mod client;
 mod consensus;
+mod encoding;
 mod entry;
 mod group;
 mod ids;
@@ -32,6 +34,8 @@ mod view;
 
 use std::time::Duration;
 
+pub(crate) use encoding::added;
+pub use encoding::{decode, encode};
 pub use entry::*;
 pub use ids::*;
 pub use io::*;
@@ -43,10 +47,10 @@ pub use shard::finish_move;
 pub use view::DirView;
 
 /// Nodes talk only to nodes with the same number.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 
 /// The format of the records in a [`LogWrite`]. Those of every earlier one can still be read.
-pub const LOG_FORMAT: u32 = 3;
+pub const LOG_FORMAT: u32 = 4;
 
 /// How many steps that no rule names and that have no task running are remembered.
 pub const MAX_IDLE_STEPS: usize = 10_000;
@@ -62,7 +66,3 @@ const MAX_VOTERS: usize = 5;
 
 /// The fewest nodes that can keep two copies and a quorum through the loss of one.
 const MIN_NODES: usize = 3;
-
-fn encode<T: serde::Serialize>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("protocol types always serialise")
-}

@@ -9,18 +9,19 @@
 //! |---|---|
 //! | `u8` | How many bytes its key shares with the block's first: as many as it can, and 0 in that one |
 //! | bytes | The rest of its key |
-//! | bytes | Its value in postcard, padded with zeros to a multiple of 8. After the first record, each 8 are a mask of those that differ from the first value's, and then those |
+//! | bytes | Its value, encoded and padded with zeros to a multiple of 8. After the first record, each 8 are a mask of those that differ from the first value's, and then those |
 
 use std::cmp::Ordering;
 use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::Arc;
 
-use serde::de::Error;
+use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
 
 use crate::Name;
+use crate::encoding::{decode, decode_postcard, encode, is_postcard};
 
 /// A lookup reads through half a block, and each block costs about two records more than it holds.
 const MAX_RECORDS: usize = 32;
@@ -30,13 +31,19 @@ const MIN_RECORDS: usize = 6;
 const BLOCK_BYTES: usize = 56;
 
 /// Room for most values.
-const VALUE_BYTES: usize = 128;
+const VALUE_BYTES: usize = 160;
 
-/// A value's form in postcard. Fields of varying length are best put last.
+/// A value's form in a block. Fields of varying length are best put last.
 pub(crate) trait Pack: Sized {
-    fn packed(&self) -> impl Serialize;
+    type Form: DeserializeOwned;
+
+    fn pack(&self) -> impl Serialize;
+    fn from_form(form: Self::Form) -> Self;
+
     /// Zeros may follow the value.
-    fn unpack(bytes: &[u8]) -> Option<Self>;
+    fn unpack(bytes: &[u8]) -> Option<Self> {
+        decode(bytes).ok().map(Self::from_form)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -273,8 +280,8 @@ fn shared_bytes(first: &[u8], key: &[u8]) -> usize {
 }
 
 fn padded(value: &impl Pack) -> Vec<u8> {
-    let mut bytes = postcard::to_extend(&value.packed(), Vec::with_capacity(VALUE_BYTES))
-        .expect("protocol types always serialise");
+    let mut bytes = Vec::with_capacity(VALUE_BYTES);
+    encode(&value.pack(), &mut bytes).expect("stored types always serialise");
     bytes.resize(bytes.len().next_multiple_of(8), 0);
     bytes
 }
@@ -318,11 +325,20 @@ impl<V> Serialize for Packed<V> {
     }
 }
 
-/// Accepts only whole blocks, with keys in order and values that can be read.
+/// Accepts only whole blocks, with keys in order and values that can be read. Those of log
+/// formats 2 and 3 hold postcard, and are packed again.
 impl<'de, V: Pack> Deserialize<'de> for Packed<V> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (mut packed, mut last) = (Self::default(), None);
+        let is_postcard = is_postcard(&deserializer);
         let blocks = Vec::<&[u8]>::deserialize(deserializer)?;
+        if is_postcard {
+            for (key, value) in blocks.into_iter().flat_map(pairs) {
+                let form = decode_postcard(&value).map_err(D::Error::custom)?;
+                packed.set(&key, Some(&V::from_form(form)));
+            }
+            return Ok(packed);
+        }
         for block in &blocks {
             let first = first(block);
             let shares_most = |(_, record): (_, Record<'_>)| {
@@ -351,16 +367,19 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+    use crate::encoding::{load, store};
 
     type Value = (u64, Vec<u8>);
 
     impl Pack for Value {
-        fn packed(&self) -> impl Serialize {
+        type Form = Self;
+
+        fn pack(&self) -> impl Serialize {
             self
         }
 
-        fn unpack(bytes: &[u8]) -> Option<Self> {
-            postcard::from_bytes(bytes).ok()
+        fn from_form(form: Self) -> Self {
+            form
         }
     }
 
@@ -385,7 +404,7 @@ mod tests {
             let pairs: Vec<_> = packed.iter().map(|(key, value)| (key.to_vec(), value)).collect();
             assert_eq!(pairs, Vec::from_iter(plain.clone()));
             assert!(packed.values().eq(plain.values().cloned()));
-            assert_eq!(postcard::from_bytes(&crate::encode(&packed)), Ok(packed.clone()));
+            assert_eq!(load(&store(&packed)), Ok(packed.clone()));
         }
         assert_eq!(packed, Packed::default());
     }
@@ -398,10 +417,10 @@ mod tests {
         }
         let mut accepted = 0;
         for _ in 0..5000 {
-            let mut bytes = crate::encode(&packed);
+            let mut bytes = store(&packed);
             let at = rng.usize(..bytes.len());
             bytes[at] = rng.u8(..);
-            let Ok(mut damaged) = postcard::from_bytes::<Packed<Value>>(&bytes) else { continue };
+            let Ok(mut damaged) = load::<Packed<Value>>(&bytes) else { continue };
             accepted += 1;
             for (key, value) in damaged.clone().iter() {
                 assert_eq!(damaged.set(&key, None), Some(value));

@@ -23,7 +23,7 @@ pub enum Request {
     Query(Query),
 }
 
-/// Logs hold these by position, so a new one goes last. The `Former` ones are in logs of formats 1 and
+/// Older logs hold these by position, so a new one goes last. The `Former` ones are in logs of formats 1 and
 /// 2, which let a link or a folder into a fired directory, and did not follow a directory's rename to
 /// its end. They are replayed so, and never sent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

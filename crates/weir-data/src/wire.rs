@@ -15,7 +15,7 @@ pub const HEAD_BYTES: usize = 12;
 pub const FRAME_BYTES: usize = 512 << 10;
 /// No file reaches past this.
 pub const MAX_FILE_BYTES: u64 = i64::MAX as u64;
-const MAX_MESSAGE_BYTES: u32 = FRAME_BYTES as u32 + 64;
+const MAX_MESSAGE_BYTES: u32 = FRAME_BYTES as u32 + 128;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -182,7 +182,7 @@ impl Message {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let start = out.len();
         out.extend([0; HEAD_BYTES]);
-        postcard::to_io(self, &mut *out).expect("a vector takes any message");
+        weir_core::encode(self, out).expect("a vector takes any message");
         let (head, message) = out[start..].split_at_mut(HEAD_BYTES);
         let len = message.len() as u32;
         head.copy_from_slice([len, !len, crc(message)].map(u32::to_le_bytes).as_flattened());
@@ -192,7 +192,7 @@ impl Message {
         if crc(bytes) != expected_crc {
             return Err(nonsense("a message with a wrong checksum"));
         }
-        let message: Self = postcard::from_bytes(bytes).map_err(|_| nonsense("a bad message"))?;
+        let message: Self = weir_core::decode(bytes).map_err(|_| nonsense("a bad message"))?;
         if message.is_in_bounds() { Ok(message) } else { Err(nonsense("an absurd length")) }
     }
 

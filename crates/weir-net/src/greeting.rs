@@ -11,7 +11,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use weir_core::{NodeId, PROTOCOL_VERSION};
 
-use crate::{Conn, Lane, encode_frame, read_frame, write_frame};
+use crate::frame::{read_body, undecodable};
+use crate::{Conn, Lane, encode_frame, read_frame};
 
 const LIMIT_BYTES: usize = 1024;
 
@@ -25,6 +26,7 @@ pub(crate) struct Hello {
     pub plain: bool,
 }
 
+/// In postcard.
 type Verdict = Result<(), String>;
 
 /// The dialler's side.
@@ -37,7 +39,8 @@ pub(crate) async fn offer(
     encode_frame(&mut opening, &hello)?;
     tls.write_all(&opening).await?;
     tls.flush().await?;
-    let verdict: Verdict = read_frame(&mut tls, LIMIT_BYTES).await?;
+    let verdict: Verdict =
+        postcard::from_bytes(&read_body(&mut tls, LIMIT_BYTES).await?).map_err(undecodable)?;
     verdict.map_err(|cause| refusal(cause.escape_debug().to_string()))?;
     let mut conn = unwrap_if(hello.plain, tls);
     if hello.plain {
@@ -61,7 +64,9 @@ pub(crate) async fn answer(
         )),
     };
     let verdict: Verdict = hello.clone().map(drop);
-    write_frame(&mut tls, &verdict).await?;
+    let body = postcard::to_stdvec(&verdict).map_err(io::Error::other)?;
+    tls.write_all(&[&(body.len() as u32).to_le_bytes(), &body[..]].concat()).await?;
+    tls.flush().await?;
     let hello = hello.map_err(refusal)?;
     let mut conn = unwrap_if(hello.plain, tls);
     if hello.plain {

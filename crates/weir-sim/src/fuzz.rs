@@ -15,7 +15,8 @@ use crate::{measure, ms};
 /// Each edit takes this much of the script: how many messages to pass, a place, a kind, a value.
 const EDIT_BYTES: usize = 5;
 
-const HUGE_VARINT: [u8; 10] = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1];
+/// `u64::MAX`, encoded.
+const HUGE_NUMBER: [u8; 9] = [0xcf, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff];
 
 #[derive(Default)]
 pub struct Garbler {
@@ -44,7 +45,7 @@ impl Garbler {
             2 => bytes[place] = bytes[place].wrapping_add(1),
             3 => bytes[place] = bytes[place].wrapping_sub(1),
             4 => bytes[place] = value % 10,
-            5 => _ = bytes.splice(place..=place, HUGE_VARINT),
+            5 => _ = bytes.splice(place..=place, HUGE_NUMBER),
             6 => bytes.insert(place, value),
             _ => _ = bytes.remove(place),
         }

@@ -17,15 +17,17 @@ pub(crate) use self::seat::{Seat, SeatChange};
 use self::seat::{conf_change, sorted};
 pub(crate) use self::wire::RaftMessage;
 use self::wire::Snapshot;
+use crate::GroupId;
+use crate::encoding::{load, store};
 use crate::outbox::Outbox;
-use crate::{GroupId, encode};
 
 const HEARTBEAT_TICKS: usize = 2;
 const ELECTION_TICKS: std::ops::Range<usize> = 10..18;
 
 /// The state that a group's log builds.
 pub(crate) trait Replicated {
-    fn apply(&mut self, entry: &[u8]);
+    /// Fails, and changes nothing, if the entry cannot be read.
+    fn apply(&mut self, entry: &[u8]) -> Result<(), String>;
     fn snapshot(&self) -> Vec<u8>;
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), String>;
 }
@@ -226,7 +228,7 @@ impl Replica {
 
     pub fn change_seats(&mut self, change: SeatChange) {
         // The caller looks at the seats again on its next tick.
-        self.raft.propose_conf_change(encode(&change), conf_change(change)).ok();
+        self.raft.propose_conf_change(store(&change), conf_change(change)).ok();
     }
 
     /// Asks a quorum whether this seat still leads. `tag` comes back in `confirmed_reads`.
@@ -241,7 +243,7 @@ impl Replica {
         }
     }
 
-    /// Stores, sends and applies whatever is ready.
+    /// Stores, sends and applies whatever is ready. After an error it must not be used again.
     pub fn advance(&mut self, state: &mut impl Replicated, out: &mut Outbox) -> Result<(), String> {
         if self.raft.store().wants_snapshot.take() {
             self.raft.store().snapshot.replace(Some(self.snapshot(state)));
@@ -267,7 +269,8 @@ impl Replica {
             self.send(prompt);
             self.persisted(0);
             for entry in &committed {
-                self.apply(entry, state)?;
+                self.apply(entry, state)
+                    .map_err(|cause| format!("it cannot read entry {}: {cause}", entry.index))?;
             }
             if let Some(last) = committed.last() {
                 self.raft.advance_apply_to(last.index);
@@ -304,7 +307,7 @@ impl Replica {
 
     fn apply(&mut self, entry: &pb::Entry, state: &mut impl Replicated) -> Result<(), String> {
         if entry.entry_type != pb::EntryType::EntryNormal {
-            let change = postcard::from_bytes(&entry.context).map_err(|error| error.to_string())?;
+            let change = load(&entry.context)?;
             let seats = self
                 .raft
                 .apply_conf_change(&conf_change(change))
@@ -317,7 +320,7 @@ impl Replica {
             let is_telling = self.raft.raft.state == StateRole::Leader && self.propose(Vec::new());
             self.seats_told_at = if is_telling { self.last().1 } else { 0 };
         } else if !entry.data.is_empty() {
-            state.apply(&entry.data);
+            state.apply(&entry.data)?;
         }
         Ok(())
     }

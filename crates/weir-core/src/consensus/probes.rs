@@ -45,7 +45,9 @@ mod tests {
     struct Nothing;
 
     impl Replicated for Nothing {
-        fn apply(&mut self, _: &[u8]) {}
+        fn apply(&mut self, _: &[u8]) -> Result<(), String> {
+            Ok(())
+        }
 
         fn snapshot(&self) -> Vec<u8> {
             Vec::new()

@@ -6,8 +6,9 @@ use raft::eraftpb as pb;
 use super::log::{Log, Record};
 use super::wire::Snapshot;
 use super::{Replica, Replicated, Seat, SeatChange};
+use crate::encoding::{load, store};
 use crate::outbox::Outbox;
-use crate::{GroupId, LogWrite, encode};
+use crate::{GroupId, LogWrite};
 
 /// The stored records are replaced by a snapshot once they are this large, and larger than it.
 const CHECKPOINT_BYTES: usize = 1 << 20;
@@ -24,14 +25,14 @@ impl Replica {
         let mut is_whole = half_survive(&voters);
         for entry in self.raft.store().after(self.applied()) {
             if entry.entry_type != pb::EntryType::EntryNormal {
-                match postcard::from_bytes(&entry.context) {
+                match load(&entry.context) {
                     Ok(SeatChange::Promote(seat)) if !voters.contains(&seat) => voters.push(seat),
                     Ok(SeatChange::Remove(seat)) => voters.retain(|&voter| voter != seat),
                     Ok(_) | Err(_) => {}
                 }
                 is_whole &= half_survive(&voters);
-            } else if !entry.data.is_empty() {
-                state.apply(&entry.data);
+            } else if !entry.data.is_empty() && state.apply(&entry.data).is_err() {
+                return false;
             }
         }
         is_whole
@@ -45,8 +46,7 @@ impl Replica {
     ) -> Result<Self, String> {
         let (mut log, mut seat) = (Log::default(), None);
         for bytes in records {
-            let mut record: Record =
-                postcard::from_bytes(bytes).map_err(|error| error.to_string())?;
+            let mut record: Record = load(bytes)?;
             if let Some((owner, snapshot)) = record.base.take() {
                 if !snapshot.is_sane() {
                     return Err("its base makes no sense".into());
@@ -94,7 +94,7 @@ impl Replica {
     }
 
     fn write(&mut self, record: &Record, out: &mut Outbox) -> u64 {
-        let bytes = encode(record);
+        let bytes = store(record);
         if record.base.is_some() {
             (self.base_bytes, self.appended_bytes) = (Some(bytes.len()), 0);
             out.write(LogWrite::Replace(self.group, bytes))

@@ -20,6 +20,7 @@ pub(crate) struct RaftMessage {
     commit_term: u64,
     reject: bool,
     reject_hint: u64,
+    #[serde(with = "serde_bytes")]
     context: Vec<u8>,
     entries: Vec<LogEntry>,
     snapshot: Option<Snapshot>,

@@ -13,13 +13,14 @@ use super::publisher::Publisher;
 use super::seats::Seats;
 use crate::change::Change;
 use crate::consensus::Replica;
+use crate::encoding::store;
 use crate::message::{Ask, Body, Heartbeat, Reply, ToHolder, ToLeader};
 use crate::outbox::Outbox;
 use crate::root::Leases;
 use crate::shard::{Duties, Shard};
 use crate::{
     Answer, FileCounts, GenId, GroupId, MAX_VOTERS, NodeId, Outcome, Query, Refusal, Request,
-    RequestId, Topic, encode,
+    RequestId, Topic,
 };
 
 /// The most requests that may be in progress. Senders repeat those that are dropped.
@@ -265,7 +266,7 @@ impl Leader {
             return false;
         }
         let commands = std::mem::take(&mut self.commands);
-        if !commands.is_empty() && !replica.propose(encode(&commands)) {
+        if !commands.is_empty() && !replica.propose(store(&commands)) {
             self.in_progress.clear();
         }
         !commands.is_empty()

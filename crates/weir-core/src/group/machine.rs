@@ -2,17 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::change::Change;
 use crate::consensus::Replicated;
+use crate::encoding::{load, store};
 use crate::message::{Ask, Reply};
 use crate::roll::Remains;
 use crate::root::Root;
 use crate::shard::{Locks, Moves, Shard, UnpackedShard};
 use crate::{
     Answer, Config, GenId, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, ShardOp,
-    Topic, encode,
+    Topic,
 };
 
 /// One log entry is a list of these.
@@ -36,7 +37,7 @@ pub(crate) struct Machine {
     pub output: Output,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(from = "StoredState")]
 pub(crate) enum State {
     Root(Box<Root>),
@@ -49,7 +50,8 @@ enum StoredState {
     Root(Box<Root>),
     UnpackedShard(Box<UnpackedShard>),
     ShardOfFormat2(Box<Shard>),
-    Shard((Box<Shard>, Moves, Locks)),
+    ShardOfFormat3((Box<Shard>, Moves, Locks)),
+    Shard(Box<Shard>),
 }
 
 impl From<StoredState> for State {
@@ -57,25 +59,11 @@ impl From<StoredState> for State {
         match stored {
             StoredState::Root(root) => Self::Root(root),
             StoredState::UnpackedShard(shard) => Self::Shard(Box::new((*shard).into())),
-            StoredState::ShardOfFormat2(shard) => Self::Shard(shard),
-            StoredState::Shard((mut shard, moves, locks)) => {
+            StoredState::ShardOfFormat2(shard) | StoredState::Shard(shard) => Self::Shard(shard),
+            StoredState::ShardOfFormat3((mut shard, moves, locks)) => {
                 (shard.moves, shard.locks) = (moves, locks);
                 Self::Shard(shard)
             }
-        }
-    }
-}
-
-impl Serialize for State {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        match self {
-            Self::Root(root) => to.serialize_newtype_variant("StoredState", 0, "Root", root),
-            Self::Shard(shard) => to.serialize_newtype_variant(
-                "StoredState",
-                3,
-                "Shard",
-                &(shard, &shard.moves, &shard.locks),
-            ),
         }
     }
 }
@@ -215,9 +203,8 @@ impl State {
 }
 
 impl Replicated for Machine {
-    fn apply(&mut self, entry: &[u8]) {
-        // Every voter skips an entry that cannot be read, so they still agree.
-        for command in postcard::from_bytes::<Vec<Command>>(entry).unwrap_or_default() {
+    fn apply(&mut self, entry: &[u8]) -> Result<(), String> {
+        for command in load::<Vec<Command>>(entry)? {
             let is_full = matches!(command, Command::AskedWhileFull(..));
             match command {
                 Command::Own(request) => drop(self.run(None, request)),
@@ -227,14 +214,15 @@ impl Replicated for Machine {
                 }
             }
         }
+        Ok(())
     }
 
     fn snapshot(&self) -> Vec<u8> {
-        encode(self)
+        store(self)
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), String> {
-        *self = postcard::from_bytes(snapshot).map_err(|error| error.to_string())?;
+        *self = load(snapshot)?;
         if let State::Shard(shard) = &mut self.state {
             shard.derive();
         }

@@ -51,6 +51,9 @@ pub(crate) struct Group {
     stirred_at: Duration,
     /// Set when this seat must be given up, to the reason.
     pub ended: Option<String>,
+    /// Why it has stopped, if it met something in its log that it cannot apply. It then says nothing
+    /// and keeps its records, for a release that can read them.
+    pub stopped: Option<String>,
 }
 
 impl Group {
@@ -111,6 +114,7 @@ impl Group {
             led_at: out.now,
             stirred_at: out.now,
             ended: None,
+            stopped: None,
         }
     }
 
@@ -158,7 +162,9 @@ impl Group {
     }
 
     pub fn is_quiet(&self, out: &Outbox) -> bool {
-        self.replica.leader() != Some(self.seat()) && out.since(self.stirred_at) >= QUIET_FOR
+        self.stopped.is_none()
+            && self.replica.leader() != Some(self.seat())
+            && out.since(self.stirred_at) >= QUIET_FOR
     }
 
     pub fn survivor(&self) -> Survivor {
@@ -166,11 +172,12 @@ impl Group {
     }
 
     pub fn leader_hint(&self) -> Option<NodeId> {
-        self.replica.leader().map(Seat::node)
+        self.replica.leader().map(Seat::node).filter(|_| self.stopped.is_none())
     }
 
     pub fn on_voter_message(&mut self, from: NodeId, message: ToVoter, out: &mut Outbox) {
         match message {
+            _ if self.stopped.is_some() => {}
             ToVoter::Raft { speaker, message } => self.on_raft(speaker, *message, out),
             ToVoter::Seated { seat, applied } => {
                 // It was seated at `applied`, so if it is not seated later it has been removed.
@@ -284,6 +291,9 @@ impl Group {
     }
 
     pub fn tick(&mut self, around: &mut Around<'_>) {
+        if self.stopped.is_some() {
+            return;
+        }
         let out = &mut *around.out;
         if self.dormancy.take_if(|dormancy| dormancy.is_over(out)).is_some() {
             self.campaign = Some((out.now + CAMPAIGN_GAP * out.rng.u32(0..8), self.replica.term()));
@@ -315,10 +325,18 @@ impl Group {
 
     /// Does all that can be done now.
     pub fn advance(&mut self, around: &mut Around<'_>) {
+        if self.stopped.is_some() {
+            return;
+        }
         self.campaign_if_due(around.out);
         loop {
             if let Err(cause) = self.replica.advance(&mut self.machine, around.out) {
-                self.ended = Some(cause);
+                tracing::error!(
+                    "this node's part of {:?} has stopped, because {cause}. Run one release of weir \
+                     everywhere, and start this node again",
+                    self.id
+                );
+                (self.stopped, self.leader) = (Some(cause), None);
                 return;
             }
             self.follow_role(around);
@@ -359,5 +377,52 @@ impl Group {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encoding::store;
+    use crate::{Effect, Host, LogWrite, Now};
+
+    #[test]
+    fn a_voter_stops_at_an_entry_that_it_cannot_read_and_keeps_its_log() {
+        let config = &Config {
+            node: NodeId(0),
+            host: Host::default(),
+            nodes: vec![NodeId(0)],
+            rules: "".into(),
+            shards: 1,
+            timeout: Duration::from_secs(10),
+            catalog_bytes: usize::MAX,
+            seed: 0,
+        };
+        let out = &mut Outbox::new(config.node, 0, Now::default());
+        let (client, views) = (&mut Client::new(out), &mut Views::new(out));
+        let around = &mut Around { config, incarnation: None, client, views, out };
+        let seat = Seat::of(Incarnation::new(config.node, 1));
+        let mut group = Group::new(GroupId::Root, seat, &[seat], around.out);
+        let mut settle = |group: &mut Group| {
+            for _ in 0..4 {
+                group.advance(around);
+                group.persisted(u64::MAX);
+            }
+            around.out.take()
+        };
+        settle(&mut group);
+        assert!(group.leader.is_some());
+
+        let clock = group.clock();
+        let request = crate::Request::Root(crate::RootOp::ForgetIdleSteps);
+        assert!(group.replica.propose(store(&["FromALaterRelease"].as_slice())));
+        assert!(group.replica.propose(store(&vec![machine::Command::Own(request)])));
+        for effect in settle(&mut group) {
+            let Effect::Persist { writes, .. } = effect else { continue };
+            assert!(writes.iter().all(|write| matches!(write, LogWrite::Append(..))));
+        }
+        assert!(group.stopped.as_ref().unwrap().contains("FromALaterRelease"));
+        assert!(group.leader.is_none() && group.ended.is_none());
+        assert_eq!(group.clock(), clock);
     }
 }

@@ -50,10 +50,9 @@ pub(crate) struct Shard {
     /// Oldest first. A view that falls behind skips to the latest entry, so a reader's node can miss
     /// the commit of a file that it has open.
     departed: VecDeque<(GenId, Sum, Vec<Incarnation>)>,
-    /// A snapshot holds these two beside the rest, which is as in log format 2.
-    #[serde(skip)]
+    #[serde(default, deserialize_with = "crate::added")]
     pub moves: Moves,
-    #[serde(skip)]
+    #[serde(default, deserialize_with = "crate::added")]
     pub locks: Locks,
     /// The sum of its directories'.
     #[serde(skip)]

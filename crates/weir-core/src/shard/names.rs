@@ -404,9 +404,9 @@ mod tests {
     fn an_older_log_keeps_the_links_and_folders_that_it_let_in() {
         let (mut shard, late) = late_names();
         for (op, position_in_format_2) in late.iter().zip([2, 5, 10]) {
-            let mut logged = crate::encode(op);
+            let mut logged = postcard::to_stdvec(op).unwrap();
             logged[0] = position_in_format_2;
-            apply(&mut shard, postcard::from_bytes(&logged).unwrap()).unwrap();
+            apply(&mut shard, crate::encoding::load(&logged).unwrap()).unwrap();
         }
         assert_eq!(shard.dirs[&SET].entries.iter().count(), 3);
     }

@@ -32,13 +32,14 @@ impl Places {
 }
 
 impl Pack for (DirId, Name) {
-    fn packed(&self) -> impl serde::Serialize {
+    type Form = Self;
+
+    fn pack(&self) -> impl serde::Serialize {
         self
     }
 
-    fn unpack(bytes: &[u8]) -> Option<Self> {
-        let (dir, name): (_, &[u8]) = postcard::from_bytes(bytes).ok()?;
-        Some((dir, name.into()))
+    fn from_form(form: Self) -> Self {
+        form
     }
 }
 

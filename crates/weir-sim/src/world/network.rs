@@ -120,7 +120,8 @@ impl World {
         to: NodeId,
         message: Message,
     ) -> Option<(Message, u32)> {
-        let mut bytes = postcard::to_stdvec(&message).expect("a message encodes");
+        let mut bytes = Vec::new();
+        weir_core::encode(&message, &mut bytes).expect("a message encodes");
         for node in [from, to] {
             let traffic = self.network.traffic.entry(node).or_default();
             traffic.messages += 1;
@@ -129,7 +130,7 @@ impl World {
         self.network.garbler.pass(&mut bytes);
         // In a large cluster, the receivers share one message's memory.
         let decoded =
-            if self.machines.len() < 20 { postcard::from_bytes(&bytes).ok()? } else { message };
+            if self.machines.len() < 20 { weir_core::decode(&bytes).ok()? } else { message };
         Some((decoded, bytes.len() as u32))
     }
 

@@ -41,6 +41,11 @@ fn a_cluster_stored_in_format_2_comes_back_whole() {
     comes_back_whole(2);
 }
 
+#[test]
+fn a_cluster_stored_in_format_3_comes_back_whole() {
+    comes_back_whole(3);
+}
+
 fn comes_back_whole(format: u32) {
     let cluster = Cluster::start(WEIR, "");
     cluster.weir(&["down"]).succeeds();
@@ -63,7 +68,9 @@ fn comes_back_whole(format: u32) {
 
     // The rules go on from where they were, and count the freed files.
     cluster.restart();
-    cluster.task(0, "ingest", "echo last > raw/201.vis; echo 2 > cal/2.sum").succeeds();
+    // The rule was written when a file committed at its close unless told otherwise.
+    let last = r#"echo last > raw/201.vis; "$WEIR" wait raw/201.vis; echo 2 > cal/2.sum"#;
+    cluster.task(0, "ingest", last).succeeds();
     cluster.task(1, "calibrate", "test $(ls raw | wc -l) = 201").succeeds();
     weir_testkit::wait_until("a file to be freed", || {
         fs::read(cluster.path(2, "raw/2.vis")).is_err()
