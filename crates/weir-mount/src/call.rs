@@ -37,6 +37,8 @@ pub(crate) struct Fs {
     pub waiters: Arc<Waiters>,
     pub repeats: crate::repeats::Repeats,
     pub errors: ErrorLog,
+    pub lost_holders: crate::locks::LostHolders,
+    pub kernel: OnceLock<fuser::Notifier>,
     pub witness: OnceLock<Witness>,
     /// Set once the kernel has ended the session.
     pub disconnected: tokio::sync::SetOnce<()>,
@@ -65,6 +67,8 @@ impl Fs {
             waiters: Arc::default(),
             repeats: Default::default(),
             errors: ErrorLog::default(),
+            lost_holders: Default::default(),
+            kernel: OnceLock::new(),
             witness: OnceLock::new(),
             disconnected: Default::default(),
             rings: Default::default(),
@@ -78,6 +82,13 @@ impl Fs {
     /// The draft of an entry's current generation, if that grows here.
     pub fn draft_of(&self, entry: &Entry) -> Option<Arc<Draft>> {
         self.drafts.get(&entry.file()?.current.id).map(|draft| draft.clone())
+    }
+
+    /// Has the kernel forget what it has cached under a node id.
+    pub async fn drop_pages(&self, node_id: u64) {
+        let Some(kernel) = self.kernel.get().cloned() else { return };
+        let drop_all = move || kernel.inval_inode(fuser::INodeNo(node_id), 0, 0);
+        drop(tokio::task::spawn_blocking(drop_all).await);
     }
 
     pub fn describe_rule(&self, path: &Name) -> String {
@@ -183,7 +194,8 @@ impl Call {
         if self.process().is_remnant {
             return Err(Why::Remnant.at(path));
         }
-        self.serving(path).await
+        self.serving(path).await?;
+        self.check_locks(path)
     }
 
     /// Looks at a directory. The task's first look brings this node's view of it up to date.

@@ -71,6 +71,10 @@ pub(crate) enum Why {
         "the caller is left of a task that has failed or has lost its server; run the task again"
     )]
     Remnant,
+    #[error("the caller lost its lock on {0} while its node was cut off; run the task again")]
+    LockLost(Name),
+    #[error("it has been written since this handle saw it; take a lock first, or open it again")]
+    Outdated,
     #[error("another node is writing it")]
     Busy,
     #[error(
@@ -126,7 +130,7 @@ impl Why {
             Self::Freed => libc::ENODATA,
             Self::NeverWritten(_) | Self::LeftOut => libc::ENOENT,
             Self::StepTroubled(_) | Self::WaitLimit(_) => libc::ETIMEDOUT,
-            Self::Stale(_) => libc::ESTALE,
+            Self::Stale(_) | Self::Outdated => libc::ESTALE,
             Self::Remnant => libc::ENOTCONN,
             Self::Busy => libc::EBUSY,
             Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
@@ -140,6 +144,7 @@ impl Why {
             Self::Failed(_)
             | Self::Gone
             | Self::Lost
+            | Self::LockLost(_)
             | Self::Damaged
             | Self::NeverFired(_)
             | Self::StepFailed(_)

@@ -58,6 +58,7 @@ pub(crate) struct OpenFile {
     pub content: RwLock<Content>,
     /// Its program may take a failed read for the end of the file.
     pub hides_errors: AtomicBool,
+    pub seen: crate::locks::Seen,
 }
 
 #[derive(Clone)]
@@ -118,7 +119,8 @@ impl Handle {
 
 impl OpenFile {
     pub fn new(link: Arc<Link>, node_id: u64, content: Content) -> Arc<Self> {
-        Arc::new(Self { link, node_id, content: content.into(), hides_errors: false.into() })
+        let (hides_errors, seen) = Default::default();
+        Arc::new(Self { link, node_id, content: content.into(), hides_errors, seen })
     }
 
     pub fn reader(&self) -> Option<Arc<Reader>> {

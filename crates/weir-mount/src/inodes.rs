@@ -47,6 +47,7 @@ pub(crate) struct Link {
     /// Removed through this mount.
     pub unlinked: AtomicBool,
     pub locks: Locks,
+    pub sharers: crate::locks::Sharers,
     /// Held while a new generation is started, so that this node starts only one.
     pub starting: tokio::sync::Mutex<()>,
     table: Weak<DashMap<u64, Weak<Link>>>,
@@ -150,10 +151,11 @@ pub(crate) enum Key {
     Entry(u64),
     Committed(GenId),
     Growing(GenId),
-    /// The writers of a generation that grows here.
+    /// The writers of a generation that grows here, or those who share it under locks.
     Draft(GenId),
     /// One task's handles that could write to this generation's file, and have not yet.
     Writable(GenId, u64),
+    WritableByStep(GenId, Arc<str>),
     Placeholder(Placeholder),
 }
 
@@ -308,6 +310,7 @@ impl Inodes {
             last_seen: Mutex::new(seen),
             unlinked: false.into(),
             locks: Locks::default(),
+            sharers: Default::default(),
             starting: tokio::sync::Mutex::default(),
             table: Arc::downgrade(&self.links),
         });

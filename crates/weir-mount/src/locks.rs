@@ -2,14 +2,18 @@
 //!
 //! The kernel would keep them for each node id, and one file has several.
 
+mod sharing;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
-use weir_core::LockSpan;
+use weir_core::{DirId, LockSpan, Name};
 use weir_node::NodeLock;
+
+pub(crate) use self::sharing::{LostHolders, Seen, Sharers, TaskLocks};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Lock {
@@ -23,11 +27,23 @@ pub(crate) struct Lock {
     pub exclusive: Option<bool>,
 }
 
-/// Keeps other nodes out while any part of an exclusive lock is left.
+/// Keeps other nodes out while any part of a lock is left.
 pub(crate) struct Claim {
-    pub _taken: NodeLock,
+    pub taken: NodeLock,
+    pub inode: u64,
+    pub dir: DirId,
+    pub path: Name,
+    pub is_flock: bool,
+    pub is_exclusive: bool,
     /// Fails the task if the lock is lost.
     pub _watch: AbortOnDropHandle<()>,
+}
+
+impl Claim {
+    /// Whether it is an `fcntl` lock on a file in `dir`.
+    pub fn is_record_in(&self, dir: DirId) -> bool {
+        !self.is_flock && self.dir == dir
+    }
 }
 
 type Held = (Lock, Option<Arc<Claim>>);
@@ -78,7 +94,7 @@ impl Locks {
         self.changed.notify_waiters();
     }
 
-    fn try_set(&self, wanted: Lock, claim: &Option<Arc<Claim>>) -> bool {
+    pub fn try_set(&self, wanted: Lock, claim: &Option<Arc<Claim>>) -> bool {
         let mut held = self.held.lock();
         if held.iter().any(|held| held.0.blocks(&wanted)) {
             return false;
@@ -97,16 +113,17 @@ impl Locks {
         true
     }
 
-    /// As [`Locks::try_set`], once any `close` that came before has taken effect.
-    pub async fn set_if_free(&self, wanted: Lock, claim: Option<Arc<Claim>>) -> bool {
+    pub fn unlock(&self, lock: Lock) {
+        self.try_set(Lock { exclusive: None, ..lock }, &None);
+    }
+
+    /// Whether nothing is in its way, once any `close` that came before has taken effect.
+    pub async fn is_free(&self, wanted: &Lock) -> bool {
         let may_be_leaving = self.may_be_leaving.load(Relaxed);
-        if self.try_set(wanted, &claim) {
-            return true;
-        }
-        if may_be_leaving {
+        if may_be_leaving && self.conflict(wanted).is_some() {
             crate::os::takers::caught_up().await;
         }
-        self.try_set(wanted, &claim)
+        self.conflict(wanted).is_none()
     }
 
     /// A process has closed a descriptor, which ends its `fcntl` locks.
@@ -116,14 +133,10 @@ impl Locks {
         self.may_be_leaving.store(!held.is_empty(), Relaxed);
     }
 
-    pub async fn set(&self, wanted: Lock, claim: Option<Arc<Claim>>) {
-        if wanted.is_flock && self.conflict(&wanted).is_some() {
-            // As in Linux. Two holders that both upgrade would otherwise wait for each other.
-            self.try_set(Lock { exclusive: None, ..wanted }, &None);
-        }
+    pub async fn until_free(&self, wanted: &Lock) {
         loop {
             let changed = self.changed.notified();
-            if self.try_set(wanted, &claim) {
+            if self.conflict(wanted).is_none() {
                 return;
             }
             changed.await;

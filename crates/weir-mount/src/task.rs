@@ -95,6 +95,7 @@ pub(crate) struct Work {
     pub totals: Arc<Totals>,
     pub prefixes: Arc<Prefixes>,
     pub foresight: crate::foresight::Foresight,
+    pub locks: crate::locks::TaskLocks,
     /// The first path whose error failed it.
     pub failed_input: OnceLock<Name>,
     /// False where many processes may hide behind it, so that every look is a first one.
@@ -131,6 +132,7 @@ impl Work {
             totals,
             prefixes,
             foresight,
+            locks: Default::default(),
             failed_input: OnceLock::new(),
             remembers,
             synced,

@@ -16,6 +16,7 @@ pub struct NodeLock {
     span: LockSpan,
     id: u64,
     holder: Option<Incarnation>,
+    was_held: bool,
 }
 
 impl Node {
@@ -24,7 +25,10 @@ impl Node {
         let (mut rest, mut rested) = (FIRST_REST, Duration::ZERO);
         loop {
             match self.to_the_end(self.clone().try_lock(span)).await {
-                Ok(lock) => return Some(lock),
+                Ok(mut lock) => {
+                    lock.was_held = !rested.is_zero();
+                    return Some(lock);
+                }
                 Err(Refusal::Busy { .. }) if rested >= patience => return None,
                 Err(_) => tokio::time::sleep(rest).await,
             }
@@ -32,16 +36,31 @@ impl Node {
         }
     }
 
+    /// A shared lock, which the catalog does not record.
+    pub fn lock_here(&self, span: LockSpan) -> NodeLock {
+        let (id, holder) = (crate::node::random(), self.incarnation());
+        NodeLock { node: self.clone(), span, id, holder, was_held: false }
+    }
+
     async fn try_lock(self, span: LockSpan) -> Result<NodeLock, Refusal> {
         self.serving().await;
         let (id, holder) = (crate::node::random(), self.incarnation());
         self.call(Request::Shard(span.shard(), ShardOp::Lock { id, span })).await?;
-        let lock = NodeLock { node: self, span, id, holder };
+        let lock = NodeLock { node: self, span, id, holder, was_held: false };
         if lock.node.incarnation() == holder { Ok(lock) } else { Err(Refusal::Retired) }
     }
 }
 
 impl NodeLock {
+    /// Whether it had to be asked for more than once.
+    pub fn was_held(&self) -> bool {
+        self.was_held
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.node.incarnation() != self.holder
+    }
+
     /// Returns if this node is retired, after which another may take the lock.
     pub fn lost(&self) -> impl Future<Output = ()> + use<> {
         let (node, holder) = (self.node.clone(), self.holder);

@@ -1,133 +1,211 @@
 //! Taking a `flock` or `fcntl` lock.
 //!
-//! A program locks a file in order to see what the last holder did. So an exclusive lock brings the
-//! task's views up to date, and a handle that may write moves on to the latest generation.
+//! A program locks a file in order to see what the last holder did. So a lock brings the task's
+//! views and open files up to date, and is not granted while another node still writes one of those.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::GenId;
+use weir_node::NodeLock;
 
 use super::Access;
-use super::opening::{Opening, Plan};
+use super::opening::Opening;
 use crate::awaiting::await_settled;
 use crate::call::Call;
 use crate::error::{Error, Result, Why};
-use crate::handles::{Content, Handle};
+use crate::handles::{Content, Handle, Pace};
+use crate::inodes::{Inode, Place, Role};
 use crate::locks::{Claim, Lock};
 use crate::waits::Awaited;
-use crate::write::BUSY_GRACE;
+use crate::write::{BUSY_GRACE, committed_bytes};
+
+/// How long a lock that is free waits for another node's commit. That node's task may in turn be
+/// waiting for this one, in a way that weir cannot see.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// What a lock has done for an open file.
+enum Renewal {
+    Current,
+    Moved,
+    /// It must wait for this generation's commit.
+    Behind(Place, GenId),
+}
 
 impl Call {
     pub async fn lock(&self, lock: Lock, sleep: bool) -> Result<()> {
         let handle = self.fs.handles.get(lock.handle)?;
         let (link, busy) = (&handle.file.link, || Error::plain(libc::EAGAIN));
-        let (path, is_exclusive) = (link.path(), lock.exclusive == Some(true));
+        let Some(is_exclusive) = lock.exclusive else {
+            link.locks.unlock(lock);
+            return Ok(());
+        };
+        let path = link.path();
+        let is_shared = |held: &(Lock, _)| held.0.exclusive == Some(false);
+        if lock.is_flock && is_exclusive && link.locks.owned_like(&lock).iter().any(is_shared) {
+            // As in Linux. Two holders that both upgrade would otherwise wait for each other.
+            link.locks.unlock(lock);
+        }
         loop {
-            let before = link.locks.owned_like(&lock);
-            let claim = match is_exclusive {
-                true => Some(self.claim(&handle, &lock, sleep).await?.ok_or_else(busy)?),
-                false => None,
-            };
             if sleep {
-                self.wait(&path, Awaited::Lock, link.locks.set(lock, claim)).await?;
-            } else if !link.locks.set_if_free(lock, claim).await {
+                self.wait(&path, Awaited::Lock, link.locks.until_free(&lock)).await?;
+            } else if !link.locks.is_free(&lock).await {
                 return Err(busy());
             }
-            if is_exclusive {
-                self.process().task.forget_synced();
+            let taken = self.claim(&handle, &lock, sleep).await?.ok_or_else(busy)?;
+            self.check_locks(&path)?;
+            let (was_held, claim) = (taken.was_held(), self.guard(&handle, &lock, taken));
+            let before = link.locks.owned_like(&lock);
+            if !link.locks.try_set(lock, &Some(claim.clone())) {
+                continue;
             }
-            // What it has read under an earlier lock must not be mixed with a newer generation.
-            let is_first = before.is_empty();
-            if !handle.may_write || handle.pen.get().is_some() || !is_exclusive && !is_first {
-                return Ok(());
-            }
-            let newer = match lock.exclusive {
-                Some(_) => self.renew(&handle, is_first).await,
-                None => Ok(None),
-            };
-            if newer.as_ref().is_ok_and(|newer| newer.is_none() || !is_exclusive) {
-                return Ok(());
+            link.sharers.locked(&claim);
+            handle.opener.task.locks.took(&claim);
+            drop(claim);
+            let renewal = self.renew_all(&handle).await;
+            match renewal {
+                // It came while the lock was held, by one who went on to write.
+                Ok(Renewal::Moved) if was_held && !sleep => {}
+                Ok(Renewal::Current | Renewal::Moved) => return Ok(()),
+                _ => {}
             }
             link.locks.restore(&lock, before);
-            match newer? {
-                Some(growing) if sleep && is_first => {
-                    let place = link.place();
-                    self.wait(
-                        &path,
-                        Awaited::Commit,
-                        await_settled(&self.fs.node, &place, growing),
-                    )
-                    .await?;
-                }
-                _ if sleep => {
-                    return Err(
-                        Why::Stale("it was rewritten since this handle's first lock").at(&path)
-                    );
-                }
-                _ => return Err(busy()),
+            let Renewal::Behind(place, growing) = renewal? else { return Err(busy()) };
+            let patience = if sleep { COMMIT_PATIENCE } else { BUSY_GRACE };
+            let settled = await_settled(&self.fs.node, &place, growing);
+            let settled = tokio::time::timeout(patience, settled);
+            let awaited = if sleep { Awaited::Commit } else { Awaited::Cluster };
+            match (self.wait(&place.path, awaited, settled).await?, sleep) {
+                (Ok(_), _) if sleep || !was_held => {}
+                (_, true) => return Err(Why::Busy.at(&place.path)),
+                (_, false) => return Err(busy()),
             }
         }
     }
 
+    /// `F_GETLK`. Of another node's lock, only its kind is known.
+    pub async fn lock_in_the_way(&self, wanted: Lock) -> Result<Option<Lock>> {
+        let handle = self.fs.handles.get(wanted.handle)?;
+        if let Some(held) = handle.file.link.locks.conflict(&wanted) {
+            return Ok(Some(held));
+        }
+        if self.claim(&handle, &wanted, false).await?.is_some() {
+            return Ok(None);
+        }
+        let shared = Lock { exclusive: Some(false), ..wanted };
+        let is_exclusive = wanted == shared || self.claim(&handle, &shared, false).await?.is_none();
+        Ok(Some(Lock { exclusive: Some(is_exclusive), pid: 0, ..wanted }))
+    }
+
     /// Keeps other nodes out. None if one has the range, and the caller will not wait.
-    async fn claim(&self, handle: &Handle, lock: &Lock, sleep: bool) -> Result<Option<Arc<Claim>>> {
-        let (link, task) = (&handle.file.link, self.process().task.clone());
+    async fn claim(&self, handle: &Handle, lock: &Lock, sleep: bool) -> Result<Option<NodeLock>> {
+        let link = &handle.file.link;
+        if lock.exclusive == Some(false) {
+            return Ok(Some(self.fs.node.lock_here(lock.span(link.inode))));
+        }
         let (awaited, patience) = match sleep {
             true => (Awaited::Lock, Duration::MAX),
             // Another node's unlock is logged just after it returns.
             false => (Awaited::Cluster, BUSY_GRACE),
         };
-        let path = link.path();
-        let taken = self.wait(&path, awaited, self.fs.node.lock(lock.span(link.inode), patience));
-        Ok(taken.await?.map(|taken| {
-            let lost = taken.lost();
-            let watch = AbortOnDropHandle::new(tokio::spawn(async move {
-                lost.await;
-                task.fail(&format!("lost its lock on {path} while its node was cut off"));
-            }));
-            Arc::new(Claim { _taken: taken, _watch: watch })
-        }))
+        self.wait(&link.path(), awaited, self.fs.node.lock(lock.span(link.inode), patience)).await
     }
 
-    /// Moves a handle to its name's current generation. Returns that if it has been left behind.
-    async fn renew(&self, handle: &Handle, may_move: bool) -> Result<Option<GenId>> {
-        let (file, pipeline) = (&handle.file, self.fs.node.pipeline());
-        let mut opening = Opening {
-            call: self,
-            access: Access(libc::O_RDWR),
-            node_id: file.node_id,
-            node: None,
-            is_retry: true,
-            in_create: false,
-            fetched: None,
-        };
-        let place = file.link.place();
-        let rule = pipeline.file_rule(&place.path);
-        let _starting = self.wait(&place.path, Awaited::Room, file.link.starting.lock()).await?;
+    /// A lock belongs to whoever opened the file: `flock 9` leaves it to its shell.
+    fn guard(&self, handle: &Handle, lock: &Lock, taken: NodeLock) -> Arc<Claim> {
+        let (link, lost) = (&handle.file.link, taken.lost());
+        let (fs, holder, path) = (self.fs.clone(), handle.opener.clone(), link.path());
+        let watch = tokio::spawn(async move {
+            lost.await;
+            fs.lost_holders.add(&holder, &path);
+        });
+        Arc::new(Claim {
+            taken,
+            inode: link.inode,
+            dir: link.dir(),
+            path: link.path(),
+            is_flock: lock.is_flock,
+            is_exclusive: lock.exclusive == Some(true),
+            _watch: AbortOnDropHandle::new(watch),
+        })
+    }
+
+    /// Brings up to date the locked file, and the others that the lock may guard.
+    async fn renew_all(&self, locked: &Arc<Handle>) -> Result<Renewal> {
+        self.process().task.forget_synced();
+        let own = self.renew(locked, true).await?;
+        for handle in locked.opener.task.locks.guarded_from(locked.file.link.dir()) {
+            if !Arc::ptr_eq(&handle.file, &locked.file)
+                && let behind @ Renewal::Behind(..) = self.renew(&handle, false).await?
+            {
+                return Ok(behind);
+            }
+        }
+        Ok(own)
+    }
+
+    /// Moves a handle to its name's current generation.
+    async fn renew(&self, handle: &Handle, is_locked: bool) -> Result<Renewal> {
+        let (file, link) = (&handle.file, &handle.file.link);
+        let is_listed = self.is_listed_for(link);
+        if is_listed && !(is_locked && handle.may_write) || file.is_left_behind() {
+            return Ok(Renewal::Current);
+        }
+        // A shared node id's pages and size are those of one generation.
+        let can_move = matches!(self.fs.inodes.get(file.node_id).as_deref(),
+            Ok(Inode::File(node)) if node.role == Role::Private);
+        if can_move && !is_listed {
+            handle.track();
+        }
+        if matches!(file.content(), Content::Draft(draft) if !draft.is_decided() && !is_locked) {
+            return Ok(Renewal::Current);
+        }
+        let place = link.place();
+        let _starting = self.wait(&place.path, Awaited::Room, link.starting.lock()).await?;
         loop {
-            let entry = self.settled_entry(&place).await?.filter(|it| it.inode == file.link.inode);
-            let current = entry.as_ref().and_then(|entry| Some((entry, &entry.file()?.current)));
-            let Some((entry, current)) =
-                current.filter(|(_, current)| file.content().generation() != Some(current.id))
+            let entry = self.entry_of(link).await?;
+            let Some(current) = entry.as_ref().and_then(|entry| Some(&entry.file()?.current))
             else {
-                return Ok(None);
+                return Ok(Renewal::Current);
             };
-            let content = match opening.plan(entry, current, rule) {
-                Ok(Some(Plan::Unreadable(why))) | Err(why) => Content::Unreadable(why),
-                _ if !may_move => return Ok(Some(current.id)),
-                Ok(Some(Plan::Join(draft))) => Content::Draft(draft),
-                Ok(Some(Plan::Read(generation, pace))) => {
-                    let Some(reading) = opening.fetch(&place, &generation).await? else { continue };
-                    let size = generation.state.sum().map(|sum| sum.bytes);
-                    let reader = opening.reader(reading, (generation.shape, size), pace, rule);
-                    Content::Reader(Arc::new(reader))
+            let is_current = file.content().generation() == Some(current.id);
+            if !can_move {
+                if !is_current {
+                    file.leave_behind();
+                    self.fs.drop_pages(file.node_id).await;
                 }
-                Ok(None | Some(Plan::Empty)) => return Ok(Some(current.id)),
+                return Ok(Renewal::Current);
+            }
+            let draft = self.fs.drafts.get(&current.id).map(|draft| draft.clone());
+            let draft = draft.filter(|draft| !is_listed || draft.is_written_by(self.process()));
+            let content = match (draft, committed_bytes(current)) {
+                (Some(draft), _) => Content::Draft(draft),
+                // It may have grown here, and have been committed since the look.
+                (None, Err(Why::Busy)) if self.entry_of(link).await? != entry => continue,
+                (None, Err(Why::Busy)) if !(is_current && is_listed) => {
+                    return Ok(Renewal::Behind(place, current.id));
+                }
+                _ if is_current => return Ok(Renewal::Current),
+                (None, Err(why)) => Content::Unreadable(why),
+                (None, Ok(size)) => {
+                    let mut opening = Opening {
+                        call: self,
+                        access: Access(libc::O_RDWR),
+                        node_id: file.node_id,
+                        node: None,
+                        is_retry: true,
+                        in_create: false,
+                        fetched: None,
+                    };
+                    let Some(reading) = opening.fetch(&place, current).await? else { continue };
+                    let (pipeline, shape) = (self.fs.node.pipeline(), (current.shape, Some(size)));
+                    let rule = pipeline.file_rule(&place.path);
+                    Content::Reader(Arc::new(opening.reader(reading, shape, Pace::FullCount, rule)))
+                }
             };
-            *file.content.write() = content;
-            return Ok(None);
+            file.move_to(content);
+            return Ok(if is_current { Renewal::Current } else { Renewal::Moved });
         }
     }
 }

@@ -213,9 +213,7 @@ impl Call {
                 *size = UNKNOWN_SIZE;
                 (Role::Private, None)
             }
-            (_, _, Some(Want::Write)) => {
-                (Role::Private, Some(Key::Writable(id, self.process().task.key)))
-            }
+            (_, _, Some(Want::Write)) => (Role::Private, Some(self.writers_key(&link, id))),
             (_, State::Committed(_), None | Some(Want::Read)) => {
                 (Role::Committed(id), Some(Key::Committed(id)))
             }

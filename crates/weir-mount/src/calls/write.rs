@@ -68,7 +68,15 @@ impl Handle {
 
     pub fn wrote(&self, draft: &Draft, len: usize) {
         self.opener.task.totals.bytes_written.fetch_add(len as u64, Relaxed);
+        self.note_change(draft);
         draft.wrote();
+    }
+
+    /// Its program may never hear of the refusal, and the file is not its own to fail.
+    fn refuse_outdated(&self) -> Error {
+        let path = self.file.link.path();
+        self.opener.task.fail(&format!("could not write {path}: {}", Why::Outdated));
+        Why::Outdated.at(&path)
     }
 }
 
@@ -93,6 +101,9 @@ impl Draft {
 impl Call {
     pub async fn write(&self, handle: &Handle, write: WriteRequest, bytes: &Held) -> Result<()> {
         let len = bytes.len() as u64;
+        if write.from_cache && handle.file.has_outdated_pages() {
+            return Err(handle.refuse_outdated());
+        }
         let pen = self.pen(handle, Edit::Write { offset: write.offset, len }).await?;
         let (draft, path) = (&pen.draft, handle.file.link.path());
         self.drain(draft).await?;
@@ -158,7 +169,7 @@ impl Call {
         let resized =
             self.wait(&draft.link.path(), Awaited::Room, draft.writer.truncate(size)).await?;
         resized.map_err(|error: WriteError| draft.refuse(error.into()))?;
-        draft.wrote();
+        handle.wrote(draft, 0);
         Ok(())
     }
 
@@ -202,7 +213,8 @@ impl Call {
             None if file.link.unlinked.load(Relaxed) => self.start_unlinked(file).await?,
             None => self.draft_for(handle, edit).await?,
         };
-        *file.content.write() = Content::Draft(hold.draft().clone());
+        file.move_to(Content::Draft(hold.draft().clone()));
+        handle.joined(hold.draft());
         Ok(handle.pen.get_or_init(|| hold.pen(&handle.opener)))
     }
 
@@ -217,6 +229,10 @@ impl Call {
             else {
                 return Err(Why::Gone.at(&place.path));
             };
+            let appends = matches!(edit, Edit::Write { offset: None, .. });
+            if !appends && handle.file.has_read_older_than(file.current.id) {
+                return Err(handle.refuse_outdated());
+            }
             if let Some(draft) = self.fs.draft_of(entry) {
                 match draft.hold() {
                     Some(hold) => return Ok(hold),

@@ -40,8 +40,9 @@ pub(crate) fn mount(fs: Arc<Fs>, path: &Path, options: &Options) -> io::Result<B
     config.n_threads = Some(options.threads.max(1));
     config.clone_fd = true;
     let turns = Arc::new(Turns::new(options.threads.max(1)));
-    let session = Session::new(Edge(fs, turns.clone()), path, &config)?;
+    let session = Session::new(Edge(fs.clone(), turns.clone()), path, &config)?;
     drop(turns.device.set(session.as_fd().try_clone_to_owned()?));
+    drop(fs.kernel.set(session.notifier()));
     session.spawn()
 }
 
@@ -79,7 +80,7 @@ macro_rules! refusable {
     )*};
 }
 
-refusable!(ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyEmpty ReplyEntry ReplyOpen ReplyWrite ReplyXattr);
+refusable!(ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyEmpty ReplyEntry ReplyLock ReplyOpen ReplyWrite ReplyXattr);
 
 impl Edge {
     fn call(&self, request: &Request) -> Call {

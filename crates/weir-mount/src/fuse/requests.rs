@@ -19,7 +19,7 @@ use weir_preload::ring;
 use super::{Edge, NO_CACHING, Refusable, file_type, nanoseconds, negotiate, open_flags};
 use crate::call::{Call, now_ns};
 use crate::calls::{Access, Changes, Found, ReadRequest, WriteRequest};
-use crate::error::Result;
+use crate::error::{Result, Why};
 use crate::locks::Lock;
 use crate::os::syscall;
 use crate::uring::Part;
@@ -95,6 +95,14 @@ impl Filesystem for Edge {
     }
 
     fn getattr(&self, request: &Request, ino: INodeNo, fh: Option<FileHandle>, reply: ReplyAttr) {
+        if let Some(handle) = fh.and_then(|fh| self.0.handles.get(fh.0).ok()) {
+            // A cached read asks this before it gives end-of-file.
+            if handle.file.is_left_behind() {
+                let error = Why::Outdated.at(&handle.file.link.path());
+                return reply.refuse(self.0.report(request.pid(), &error));
+            }
+            handle.file.note_look(false);
+        }
         serve!(self, request, |call| {
             let found = call.getattr(ino.0, fh.is_some()).await;
             call.answer(reply, found, |reply, found| {
@@ -228,6 +236,7 @@ impl Filesystem for Edge {
         let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let (tid, len, for_cache) = (request.pid(), len as usize, owner.is_none());
         let read = ReadRequest { offset, len, for_cache };
+        handle.file.note_look(for_cache);
         let suspicion = read.part(tid).and_then(|part| handle.uring.suspect(part));
         if let (None, Some(reader)) = (suspicion, handle.direct_reader(&self.0, read)) {
             let fs = self.0.clone();
@@ -449,6 +458,9 @@ impl Filesystem for Edge {
         let Some((order, handle)) = order.zip(self.0.handles.get(fh.0).ok()) else {
             return reply.error(Errno::ENOTTY);
         };
+        if order.writes == 0 {
+            handle.file.note_look(false);
+        }
         serve!(self, request, |call| match call.lend_ring(&handle, order).await {
             Some(order) => reply.ioctl(0, &order.to_bytes()),
             None => reply.error(Errno::EAGAIN),
@@ -456,18 +468,20 @@ impl Filesystem for Edge {
     }
 
     fn getlk(
-        &self, _: &Request, _: INodeNo, fh: FileHandle, owner: LockOwner, first: u64, last: u64,
-        kind: LockType, reply: ReplyLock,
+        &self, request: &Request, _: INodeNo, fh: FileHandle, owner: LockOwner, first: u64,
+        last: u64, kind: LockType, reply: ReplyLock,
     ) {
-        let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let wanted = new_lock(fh, owner, Some((first, last)), kind, 0);
-        match handle.file.link.locks.conflict(&wanted) {
-            Some(Lock { first, last, pid, exclusive: Some(true), .. }) => {
-                reply.locked(first, last, LockType::Write, pid);
-            }
-            Some(Lock { first, last, pid, .. }) => reply.locked(first, last, LockType::Read, pid),
-            None => reply.locked(first, last, LockType::Unlock, 0),
-        }
+        serve!(self, request, |call| {
+            call.answer(reply, call.lock_in_the_way(wanted).await, |reply, held| match held {
+                Some(Lock { first, last, pid, exclusive, .. }) => {
+                    let is_write = exclusive == Some(true);
+                    let kind = if is_write { LockType::Write } else { LockType::Read };
+                    reply.locked(first, last, kind, pid);
+                }
+                None => reply.locked(first, last, LockType::Unlock, 0),
+            });
+        });
     }
 
     fn setlk(
