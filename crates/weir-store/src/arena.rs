@@ -181,6 +181,15 @@ impl Span {
             arena.budget.kept_memory_bytes.fetch_add(size.load(Relaxed).into(), Relaxed);
         }
     }
+
+    /// Undoes [`keep`](Self::keep), once all of its block is on disk as well.
+    pub fn unkeep(&self) {
+        let Block { arena, kept, size, .. } = &*self.block;
+        let _free = arena.free.lock();
+        if kept.swap(false, Relaxed) {
+            arena.budget.kept_memory_bytes.fetch_sub(size.load(Relaxed).into(), Relaxed);
+        }
+    }
 }
 
 impl Deref for Span {

@@ -49,7 +49,7 @@ pub struct Disk {
 #[derive(Default)]
 pub struct Released {
     pub copies: Vec<GenId>,
-    /// In segments that an index has named.
+    /// Those that an index has named.
     pub ranges: Vec<(Arc<Segment>, Range<u64>)>,
     pub vacancies: Vacancies,
 }
@@ -124,7 +124,7 @@ impl Disk {
         // A file system without direct I/O refuses this, and goes through the page cache.
         let _ = fcntl_setfl(&file, OFlags::DIRECT);
         let end = AtomicU64::new(PAGE_BYTES as u64);
-        Arc::new(Segment { disk: self.clone(), number, file, end, is_indexed: false.into() })
+        Arc::new(Segment { disk: self.clone(), number, file, end })
     }
 
     pub fn segment_path(&self, number: u64) -> PathBuf {
@@ -192,8 +192,6 @@ pub struct Segment {
     pub number: u64,
     pub file: File,
     end: AtomicU64,
-    /// Whether an index has named any of it.
-    pub is_indexed: AtomicBool,
 }
 
 impl Segment {
@@ -205,7 +203,7 @@ impl Segment {
     pub fn slot(self: &Arc<Self>, pages: Range<u64>) -> Arc<Slot> {
         self.disk.budget.spilled_bytes.fetch_add(pages.end - pages.start, Relaxed);
         self.disk.budget.slots.fetch_add(1, Relaxed);
-        Arc::new(Slot { segment: self.clone(), pages })
+        Arc::new(Slot { segment: self.clone(), pages, is_indexed: false.into() })
     }
 
     /// Fills `range`, or leaves it a hole.
@@ -248,13 +246,15 @@ impl Drop for Segment {
 pub struct Slot {
     pub segment: Arc<Segment>,
     pub pages: Range<u64>,
+    /// Whether an index has named any of it.
+    pub is_indexed: AtomicBool,
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
         self.segment.disk.budget.slots.fetch_sub(1, Relaxed);
         let (segment, pages) = (self.segment.clone(), self.pages.clone());
-        self.segment.disk.release(|released| match segment.is_indexed.load(Relaxed) {
+        self.segment.disk.release(|released| match self.is_indexed.load(Relaxed) {
             true => released.ranges.push((segment, pages)),
             false => released.vacancies.add(segment, pages),
         });
@@ -272,7 +272,7 @@ impl Place {
     /// Fills `bytes`, which is as long as the extent, and checks them.
     pub fn read(&self, bytes: &mut [u8], expected_crc: u32) -> Result<(), Damaged> {
         static SCRATCH: Scratch = Scratch::new(PIECE_BYTES);
-        let Slot { segment, pages } = &*self.slot;
+        let Slot { segment, pages, .. } = &*self.slot;
         let read = if self.skip == 0 && is_aligned(bytes) {
             segment.file.read_exact_at(bytes, pages.start)
         } else {

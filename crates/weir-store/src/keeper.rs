@@ -35,7 +35,7 @@ const AMPLE_BYTES: u64 = 2 * (SPILLERS * MAX_BATCH_BYTES) as u64;
 pub struct Errands {
     batches: AtomicUsize,
     memory_bytes: AtomicUsize,
-    disk_bytes: AtomicUsize,
+    pub disk_bytes: AtomicUsize,
     is_reclaiming: AtomicBool,
     /// When and why the last write failed, until one succeeds.
     pub failure: Mutex<Option<(Instant, String)>>,

@@ -3,7 +3,8 @@
 //! A [`Store`] maps generations to [`Blob`]s. A blob is a sparse file cut on a grid of pieces, and
 //! a piece is a list of checksummed extents that are in memory, on disk or both. Writers take
 //! memory through the `budget`, which makes them wait when their class has had its share. The
-//! `keeper` thread frees memory ahead of them, by dropping or spilling what will be read last.
+//! `keeper` thread frees memory ahead of them, by dropping or spilling what will be read last. The
+//! `writeback` thread puts copies that are kept on disk, where a restart finds them.
 
 mod arena;
 mod blob;
@@ -27,6 +28,7 @@ mod unread;
 mod vacancies;
 mod victims;
 mod workers;
+mod writeback;
 
 pub use arena::Slice;
 pub use blob::{Blob, Buffer, Slices};

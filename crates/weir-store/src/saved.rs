@@ -1,11 +1,13 @@
 //! The index, by which whole copies are found again after a restart.
 //!
-//! It is written after the bytes that it names are durable, and replaces the last one atomically.
-//! When a copy goes, a record that says so is made durable before its space is given back.
+//! A copy's record is added after its bytes are durable. When a copy goes, a record that says so is
+//! made durable before its space is given back. Once most records are out of date, a new index
+//! replaces the old one atomically.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -20,12 +22,23 @@ use crate::disk::{
     Disk, HEADER_BYTES, MAX_BATCH_BYTES, PAGE_BYTES, Place, Segment, Slot, about, has_header,
     header, private,
 };
-use crate::extents::Extent;
+use crate::extents::{Extent, PIECE};
 use crate::spill::Batch;
 use crate::store::Shared;
-use crate::{Blob, Class, crc};
+use crate::{Blob, Class, crc, crc_join};
 
 const INDEX: &str = "index";
+/// An index may have this many records that are out of date, beside one for each copy.
+const SPARE_RECORDS: usize = 4096;
+
+/// What is known of the file.
+#[derive(Default)]
+pub struct Index {
+    /// Where its last good record ends, or 0 if there is no file.
+    len: u64,
+    records: usize,
+    copies: usize,
+}
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -56,16 +69,15 @@ pub fn save(shared: &Shared, blobs: &[Arc<Blob>]) -> io::Result<()> {
     });
     let spilled =
         spilled.and_then(|()| blobs.iter().try_for_each(|blob| finish(&shared.disk, blob)));
-    let _index = shared.index.lock();
-    shared.strike_and_reclaim();
-    let saved = write_index(&shared.disk, blobs)?;
+    add(shared, blobs)?;
+    let saved = blobs.iter().filter(|blob| blob.is_saved()).count();
     spilled.map_err(|error| {
         let (unsaved, all) = (blobs.len() - saved, blobs.len());
         io::Error::new(error.kind(), format!("cannot save {unsaved} of {all} files: {error}"))
     })
 }
 
-fn unspilled_pieces(blob: &Blob) -> Vec<u64> {
+pub fn unspilled_pieces(blob: &Blob) -> Vec<u64> {
     let state = blob.state.lock();
     let pieces = state.extents.pieces().iter().filter(|_| state.crc.is_some());
     let unspilled = pieces.filter(|piece| piece.iter().any(|extent| extent.disk.is_none()));
@@ -105,49 +117,111 @@ fn finish(disk: &Arc<Disk>, blob: &Arc<Blob>) -> io::Result<()> {
     Ok(())
 }
 
-/// Replaces the index with one of those `blobs` that are wholly on disk, and counts them.
-fn write_index(disk: &Disk, blobs: &[Arc<Blob>]) -> io::Result<usize> {
-    let (path, draft) = (disk.dir.join(INDEX), disk.dir.join("index.new"));
-    let write = || {
-        let mut file = BufWriter::new(private().create(true).truncate(true).open(&draft)?);
-        file.write_all(&header())?;
-        let mut segments = HashMap::new();
-        let mut count = 0;
-        for blob in blobs {
+/// Adds those of `blobs` that are wholly on disk, and that the index lacks.
+pub fn add(shared: &Shared, blobs: &[Arc<Blob>]) -> io::Result<()> {
+    let (disk, mut index) = (&shared.disk, shared.index.lock());
+    if blobs.is_empty() || disk.is_closed() {
+        return Ok(());
+    }
+    // An earlier copy of one of these generations must be struck first.
+    shared.strike_and_reclaim(&mut index);
+    let (mut segments, mut added, mut bytes) = (HashMap::new(), Vec::new(), Vec::new());
+    let mut write = || {
+        for blob in blobs.iter().filter(|blob| !blob.is_saved()) {
             if let Some(record) = describe(blob, &mut segments) {
-                file.write_all(&encode(&record)?)?;
-                count += 1;
+                added.push(blob);
+                bytes.extend(encode(&record)?);
             }
         }
+        if added.is_empty() {
+            return Ok(());
+        }
         segments.values().try_for_each(|segment| segment.file.sync_data())?;
-        file.into_inner()?.sync_data()?;
         File::open(&disk.dir)?.sync_all()?;
-        fs::rename(&draft, &path)?;
-        File::open(&disk.dir)?.sync_all().map(|()| count)
+        index.append(disk, &bytes, added.len())
     };
-    write().map_err(|error| about(&path, error))
+    if let Err(error) = write() {
+        added.iter().for_each(|blob| blob.save_failed());
+        return Err(about(&disk.dir.join(INDEX), error));
+    }
+    index.copies += added.len();
+    Ok(())
 }
 
+/// Its record, if it is whole and on disk. It counts as saved from now on.
 fn describe(blob: &Blob, segments: &mut HashMap<u64, Arc<Segment>>) -> Option<Record> {
     let mut state = blob.state.lock();
     let sum = state.sum().filter(|_| !state.is_discarded)?;
-    let locate = |extent: &Extent| {
-        let Place { slot, skip } = extent.disk.as_ref()?;
+    let (mut located, mut last_slot) = (Vec::<Located>::new(), None);
+    for &Extent { start, len, crc, ref disk, .. } in state.extents.pieces().iter().flatten() {
+        let Place { slot, skip } = disk.as_ref()?;
         let (segment, address) = (slot.segment.number, slot.pages.start + u64::from(*skip));
-        slot.segment.is_indexed.store(true, Relaxed);
+        slot.is_indexed.store(true, Relaxed);
         segments.entry(segment).or_insert_with(|| slot.segment.clone());
-        Some(Located { start: extent.start, len: extent.len, crc: extent.crc, segment, address })
-    };
-    let extents = state.extents.pieces().iter().flatten().map(locate).collect::<Option<_>>()?;
-    state.is_saved = true;
-    Some(Record::Copy(blob.id(), sum, extents))
+        let shares_slot = last_slot.replace(slot).is_some_and(|last| Arc::ptr_eq(last, slot));
+        match located.last_mut() {
+            // Extents that were written together while they stayed in memory come back as one.
+            Some(last)
+                if shares_slot
+                    && [last.start, last.address].map(|at| at + u64::from(last.len))
+                        == [start, address]
+                    && last.start / PIECE == start / PIECE =>
+            {
+                (last.len, last.crc) = (last.len + len, crc_join(last.crc, crc, len.into()));
+            }
+            _ => located.push(Located { start, len, crc, segment, address }),
+        }
+    }
+    blob.set_saved(&mut state);
+    Some(Record::Copy(blob.id(), sum, located))
 }
 
-/// Records that these copies are gone.
-pub fn strike(disk: &Disk, copies: &[GenId]) -> io::Result<()> {
-    let mut file = BufWriter::new(private().append(true).open(disk.dir.join(INDEX))?);
-    copies.iter().try_for_each(|&copy| file.write_all(&encode(&Record::Gone(copy))?))?;
-    file.into_inner()?.sync_data()
+impl Index {
+    /// Records that these copies are gone.
+    pub fn strike(&mut self, disk: &Disk, copies: &[GenId]) -> io::Result<()> {
+        let records = copies.iter().map(|&copy| encode(&Record::Gone(copy)));
+        self.append(disk, &records.collect::<io::Result<Vec<_>>>()?.concat(), copies.len())?;
+        self.copies = self.copies.saturating_sub(copies.len());
+        if self.records > 2 * self.copies + SPARE_RECORDS {
+            let copies = read_index(File::open(disk.dir.join(INDEX))?)?.into_iter();
+            self.replace(disk, copies.map(|(id, (sum, at))| Record::Copy(id, sum, at)))?;
+        }
+        Ok(())
+    }
+
+    /// What a failed append has left is written over by the next.
+    fn append(&mut self, disk: &Disk, bytes: &[u8], records: usize) -> io::Result<()> {
+        if self.len == 0 {
+            self.replace(disk, std::iter::empty())?;
+        }
+        let file = private().open(disk.dir.join(INDEX))?;
+        file.set_len(self.len)?;
+        file.write_all_at(bytes, self.len)?;
+        file.sync_data()?;
+        self.len += bytes.len() as u64;
+        self.records += records;
+        Ok(())
+    }
+
+    fn replace(&mut self, disk: &Disk, copies: impl Iterator<Item = Record>) -> io::Result<()> {
+        let (path, draft) = (disk.dir.join(INDEX), disk.dir.join("index.new"));
+        let write = || {
+            let mut file = BufWriter::new(private().create(true).truncate(true).open(&draft)?);
+            file.write_all(&header())?;
+            let mut count = 0;
+            for record in copies {
+                file.write_all(&encode(&record)?)?;
+                count += 1;
+            }
+            let file = file.into_inner()?;
+            file.sync_data()?;
+            let len = file.metadata()?.len();
+            fs::rename(&draft, &path)?;
+            *self = Self { len, records: count, copies: count };
+            File::open(&disk.dir)?.sync_all()
+        };
+        write().map_err(|error| about(&path, error))
+    }
 }
 
 fn encode(record: &Record) -> io::Result<Vec<u8>> {
@@ -175,7 +249,8 @@ pub fn restore(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Blob>>> {
     }
     if has_index {
         // Closing keeps the segments, which would otherwise go with the blobs.
-        write_index(disk, &blobs).inspect_err(|_| disk.close())?;
+        let records = blobs.iter().filter_map(|blob| describe(blob, &mut HashMap::new()));
+        shared.index.lock().replace(disk, records).inspect_err(|_| disk.close())?;
     }
     for (&number, (segment, len)) in &segments {
         let mut next = PAGE_BYTES as u64;
@@ -226,11 +301,7 @@ fn open_segments(disk: &Arc<Disk>) -> io::Result<HashMap<u64, (Arc<Segment>, u64
         files.push(open().map_err(|error| about(&path, error))?);
         disk.next_segment.fetch_max(u64::from(number) + 1, Relaxed);
     }
-    let adopt = |(number, len, file)| {
-        let segment = disk.segment(number, file);
-        segment.is_indexed.store(true, Relaxed);
-        (number, (segment, len))
-    };
+    let adopt = |(number, len, file)| (number, (disk.segment(number, file), len));
     Ok(files.into_iter().map(adopt).collect())
 }
 
@@ -249,6 +320,7 @@ fn rebuild(
         let pages = address - skip..(address + u64::from(len)).next_multiple_of(PAGE_BYTES as u64);
         let (segment, _) = segments.get(&number).filter(|(_, len)| pages.end <= *len)?;
         let slot = slots.entry((number, pages.start)).or_insert_with(|| segment.slot(pages));
+        slot.is_indexed.store(true, Relaxed);
         let place = Place { slot: slot.clone(), skip: skip as u32 };
         state.extents.put(Extent::on_disk(start, len, crc, place));
     }

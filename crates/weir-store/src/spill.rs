@@ -4,6 +4,7 @@ use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::arena::Span;
 use crate::budget::Claim;
 use crate::disk::{Disk, MAX_BATCH_BYTES, PAGE_BYTES, Place, Scratch, is_aligned};
 use crate::extents::{Extent, PIECE};
@@ -38,9 +39,15 @@ pub struct Batch {
     end: usize,
     /// How much memory writing it will free.
     pub memory_bytes: usize,
+    keeps_memory: bool,
 }
 
 impl Batch {
+    /// One whose bytes stay in memory, as a cache.
+    pub fn keeping_memory() -> Self {
+        Self { keeps_memory: true, ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.runs.is_empty()
     }
@@ -56,7 +63,7 @@ impl Batch {
     /// Adds what is only in memory of the piece at `start`, keeping the batch within `room_bytes`.
     pub fn add(&mut self, blob: &Arc<Blob>, start: u64, room_bytes: u64) {
         let mut state = blob.state.lock();
-        let may_merge = !state.is_damaged && room_bytes >= (self.end + 2 * PIECE_BYTES) as u64;
+        let may_merge = !(state.is_damaged || self.keeps_memory) && room_bytes >= (self.end + 2 * PIECE_BYTES) as u64;
         let is_due = |extent: &Extent| extent.disk.is_none() && extent.ticket == 0;
         let piece = state.extents.piece_mut(start);
         let (mut next, runs_before) = (0, self.runs.len());
@@ -117,7 +124,7 @@ impl Batch {
                 let end = (run.at + run.len()).next_multiple_of(PAGE_BYTES);
                 slot = Some(segment.slot(start + run.at as u64..start + end as u64));
             }
-            run.finish(slot.clone().map(|slot| Place { slot, skip: skip as u32 }));
+            run.finish(slot.clone().map(|slot| Place { slot, skip: skip as u32 }), self.keeps_memory);
         }
         written.map(drop)
     }
@@ -169,7 +176,7 @@ impl Run {
     }
 
     /// Points the blob at the disk, unless the write failed or the bytes have changed since.
-    fn finish(self, place: Option<Place>) {
+    fn finish(self, place: Option<Place>, keeps_memory: bool) {
         let mut state = self.blob.state.lock();
         let (class, mut unchanged_bytes) = (state.class, 0);
         for extent in state.extents.within_mut(self.range.clone()) {
@@ -178,14 +185,25 @@ impl Run {
                 unchanged_bytes += extent.len;
             }
         }
-        if let Some(place) = place.filter(|_| unchanged_bytes as usize == self.len()) {
-            state.extents.put(Extent::on_disk(self.range.start, unchanged_bytes, self.crc, place));
-            state.extents.shrink(self.range.start);
-            state.has_spilled = true;
-            if self.range.start == 0 && state.unread_in.is_none() {
-                let pool = *state.unread_in.insert(Claim::Write(class).pool());
-                self.blob.shared.unread.add(pool, self.blob.serial, Arc::downgrade(&self.blob));
+        let Some(place) = place.filter(|_| unchanged_bytes as usize == self.len()) else { return };
+        state.has_spilled = true;
+        if keeps_memory {
+            for extent in state.extents.within_mut(self.range.clone()) {
+                let skip = place.skip + (extent.start - self.range.start) as u32;
+                extent.disk = Some(Place { skip, ..place.clone() });
             }
+            // No block crosses a piece.
+            let piece = state.extents.piece_mut(self.range.start);
+            if piece.iter().all(|extent| extent.disk.is_some()) {
+                piece.iter().filter_map(|extent| extent.memory.as_ref()).for_each(Span::unkeep);
+            }
+            return;
+        }
+        state.extents.put(Extent::on_disk(self.range.start, unchanged_bytes, self.crc, place));
+        state.extents.shrink(self.range.start);
+        if self.range.start == 0 && state.unread_in.is_none() {
+            let pool = *state.unread_in.insert(Claim::Write(class).pool());
+            self.blob.shared.unread.add(pool, self.blob.serial, Arc::downgrade(&self.blob));
         }
     }
 }

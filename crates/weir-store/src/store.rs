@@ -24,7 +24,9 @@ use crate::lifetimes::Lifetimes;
 use crate::unread::Unread;
 use crate::victims::window_for;
 use crate::workers::Workers;
-use crate::{Blob, Class, MIN_MEMORY_BYTES, Stall, saved};
+use crate::saved::{self, Index};
+use crate::writeback::{self, Unindexed};
+use crate::{Blob, Class, MIN_MEMORY_BYTES, Stall};
 
 /// How many extents are read from disk at once.
 const LOADERS: usize = 8;
@@ -59,7 +61,8 @@ pub(crate) struct Shared {
     /// What the heap may take too suddenly to be measured.
     pub burst_bytes: AtomicUsize,
     /// Held while the index changes.
-    pub index: Mutex<()>,
+    pub index: Mutex<Index>,
+    pub unindexed: Unindexed,
     serial: AtomicU64,
     opened_at: Instant,
 }
@@ -117,7 +120,8 @@ impl Store {
             window_bytes: AtomicU64::new(window_for(budget.memory_bytes, 1)),
             caps_process: AtomicBool::new(false),
             burst_bytes: AtomicUsize::new(0),
-            index: Mutex::new(()),
+            index: Mutex::default(),
+            unindexed: Unindexed::default(),
             serial: AtomicU64::new(1),
             opened_at: Instant::now(),
             budget,
@@ -127,6 +131,7 @@ impl Store {
         let blobs = RwLock::new(blobs.into_iter().map(|blob| (blob.id(), blob)).collect());
         let store = Self(Arc::new(Owner { shared, blobs }));
         keeper::start(&store.0.shared)?;
+        writeback::start(&store.0.shared)?;
         Ok((store, copies))
     }
 
@@ -233,7 +238,8 @@ impl Store {
 
 impl Drop for Owner {
     fn drop(&mut self) {
-        self.shared.reclaim();
+        let mut index = self.shared.index.lock();
+        self.shared.strike_and_reclaim(&mut index);
         self.shared.disk.close();
         self.shared.budget.keeper.ring();
     }
@@ -251,15 +257,14 @@ impl Shared {
 
     /// Gives back the disk space of what has gone.
     pub fn reclaim(&self) {
-        let _index = self.index.lock();
-        self.strike_and_reclaim();
+        self.strike_and_reclaim(&mut self.index.lock());
     }
 
     /// As [`reclaim`](Self::reclaim), for a caller that has locked the index.
-    pub fn strike_and_reclaim(&self) {
+    pub fn strike_and_reclaim(&self, index: &mut Index) {
         let mut released = self.disk.take_released();
         if !released.copies.is_empty()
-            && let Err(error) = saved::strike(&self.disk, &released.copies)
+            && let Err(error) = index.strike(&self.disk, &released.copies)
         {
             tracing::warn!("cannot update the index in {:?}: {error}", self.disk.dir);
         }

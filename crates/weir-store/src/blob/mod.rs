@@ -3,7 +3,8 @@
 mod read;
 mod write;
 
-use std::fmt;
+use std::{fmt, io};
+use std::time::Instant;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -46,6 +47,9 @@ pub(crate) struct State {
     pub is_resident: bool,
     /// Whether the index on disk names it.
     pub is_saved: bool,
+    /// When it is due on disk, while it is whole and the index lacks it.
+    due_on_disk: Option<Instant>,
+    is_hurried: bool,
     pub is_discarded: bool,
     pub has_spilled: bool,
     /// The pool under which it is among the store's unread blobs, if it is.
@@ -66,6 +70,8 @@ impl Blob {
             repair_bytes: 0,
             is_resident: false,
             is_saved: false,
+            due_on_disk: None,
+            is_hurried: false,
             is_discarded: false,
             has_spilled: false,
             unread_in: None,
@@ -133,7 +139,47 @@ impl Blob {
             state.extents.crc(state.len)
         });
         state.crc = Some(crc);
+        if !(state.is_saved || state.is_discarded || state.class == Class::Cache) {
+            let (this, is_hurried) = (self.this.clone(), state.is_hurried);
+            let add = || self.shared.unindexed.add(self.serial, this, is_hurried);
+            state.due_on_disk.get_or_insert_with(add);
+        }
         Sum { bytes: state.len, crc }
+    }
+
+    /// Has it go to disk as soon as it is sealed, and not a minute later.
+    pub fn hurry_to_disk(&self) {
+        self.state.lock().is_hurried = true;
+    }
+
+    /// Whether a restart would find it.
+    pub fn is_saved(&self) -> bool {
+        self.state.lock().is_saved
+    }
+
+    /// Puts a sealed copy on disk now, if it fits in the allowance and `spare_bytes` beyond.
+    pub async fn save(self: Arc<Self>, spare_bytes: u64) -> io::Result<()> {
+        blocking::unblock(move || crate::writeback::write_now(&self, spare_bytes)).await
+    }
+
+    pub(crate) fn set_saved(&self, state: &mut State) {
+        state.is_saved = true;
+        self.cancel_writeback(state);
+    }
+
+    /// It is tried again shortly.
+    pub(crate) fn save_failed(&self) {
+        let mut state = self.state.lock();
+        if std::mem::take(&mut state.is_saved) {
+            let due = self.shared.unindexed.add(self.serial, self.this.clone(), true);
+            state.due_on_disk = Some(due);
+        }
+    }
+
+    fn cancel_writeback(&self, state: &mut State) {
+        if let Some(due) = state.due_on_disk.take() {
+            self.shared.unindexed.remove(self.serial, due);
+        }
     }
 
     /// Lets a copy that was found on disk be written as a home's is.
@@ -156,6 +202,7 @@ impl Blob {
     }
 
     fn unsave(&self, state: &mut State) {
+        self.cancel_writeback(state);
         if std::mem::take(&mut state.is_saved) {
             self.shared.disk.forget(self.id);
         }
@@ -193,6 +240,9 @@ impl Drop for Blob {
         }
         if let Some(pool) = state.unread_in {
             self.shared.unread.remove(pool, self.serial);
+        }
+        if let Some(due) = state.due_on_disk {
+            self.shared.unindexed.remove(self.serial, due);
         }
         if state.crc.is_none() {
             self.shared.unsealed.fetch_sub(1, Relaxed);

@@ -138,3 +138,77 @@ async fn a_damaged_or_empty_index_does_not_keep_a_node_down() {
     fs::write(dir.path().join("index"), "").unwrap();
     assert_eq!(count_intact(&dir).await, 0);
 }
+
+#[tokio::test]
+async fn what_is_whole_on_disk_is_found_after_a_crash() {
+    let (store, dir) = open(16, 100);
+    let spilled = store.create(id(0), HOME);
+    append(&spilled, 3 * MIB).await;
+    let sum = spilled.seal();
+    let growing = store.create(id(1), HOME);
+    contents(&spilled).await;
+    while !spilled.is_saved() && growing.len() < 60 * MIB {
+        append(&growing, MIB).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(spilled.is_saved(), "it is not due for a minute, but has been spilled");
+    drop(store);
+    let (store, found) = reopen(&dir).unwrap();
+    assert_eq!(found, [(id(0), sum)]);
+    assert_holds_pattern(&store.get(id(0)).unwrap(), sum.bytes).await;
+}
+
+#[tokio::test]
+async fn copies_that_go_to_disk_stay_in_memory_and_take_no_more_room() {
+    let (store, dir) = open(64, 100);
+    let (mut copies, mut blobs) = (Vec::new(), Vec::new());
+    for (serial, len) in (0..).zip(SIZES) {
+        let blob = store.create(id(serial), HOME);
+        while blob.len() < len {
+            append(&blob, (len - blob.len()).min(7000)).await;
+        }
+        blob.hurry_to_disk();
+        copies.push((blob.id(), blob.seal()));
+        blobs.push(blob);
+    }
+    let room_bytes = store.room_bytes(HOME);
+    eventually("every copy on disk", || blobs.iter().all(|blob| blob.is_saved())).await;
+    for blob in &blobs {
+        assert_holds_pattern(blob, blob.len()).await;
+    }
+    assert_eq!((store.usage().disk_read_bytes, store.usage().kept_memory_bytes), (0, 0));
+    assert!(store.room_bytes(HOME) + MIB / 8 >= room_bytes);
+    drop(store);
+    assert_eq!(reopen(&dir).unwrap().1, copies);
+    assert_eq!(count_intact(&dir).await, SIZES.len());
+}
+
+#[tokio::test]
+async fn copies_go_to_disk_only_within_the_allowance() {
+    let (store, _dir) = open(64, 4);
+    let blobs = [0, 1].map(|serial| store.create(id(serial), HOME));
+    for blob in &blobs {
+        append(blob, 3 * MIB).await;
+        blob.seal();
+        blob.clone().save(0).await.unwrap();
+    }
+    assert_eq!(blobs.each_ref().map(|blob| blob.is_saved()), [true, false]);
+    assert!(store.usage().spill_bytes <= 4 * MIB);
+}
+
+#[tokio::test]
+async fn the_index_does_not_grow_with_the_copies_that_have_gone() {
+    let (store, dir) = open(32, 100);
+    let kept = store.create(id(0), HOME);
+    append(&kept, 700).await;
+    let sum = kept.seal();
+    for round in 1..=10 {
+        let ids = (0..2000).map(|serial| id(round * 2000 + serial));
+        ids.clone().for_each(|id| _ = store.create(id, HOME).seal());
+        store.persist_all().await.unwrap();
+        ids.for_each(|id| store.discard(id));
+    }
+    drop(store);
+    assert!(dir.path().join("index").metadata().unwrap().len() < 100_000);
+    assert_eq!(reopen(&dir).unwrap().1, [(id(0), sum)]);
+}

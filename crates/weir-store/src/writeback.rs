@@ -1,0 +1,141 @@
+//! Putting whole copies on disk in the background, so that they survive a crash of every node.
+//!
+//! Most files are freed within a minute, and never cost a write. The others are copied to disk,
+//! oldest first, and stay in memory as a cache. A copy that is wholly on disk, for this reason or
+//! because it was spilled, is then added to the index.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use parking_lot::Mutex;
+
+use crate::disk::MAX_BATCH_BYTES;
+use crate::spill::Batch;
+use crate::store::Shared;
+use crate::{Blob, saved};
+
+/// How long a whole copy is kept before it goes to disk.
+const AFTER: Duration = Duration::from_secs(60);
+/// How often the copies are looked over, and the index is added to.
+const EVERY: Duration = Duration::from_secs(1);
+/// How many copies are looked over at a time, in the order in which they are due.
+const MAX_LOOKS: usize = 1 << 16;
+
+/// The whole copies that the index lacks, by when they are due and their serial. Locked after a
+/// blob, never before.
+#[derive(Default)]
+pub struct Unindexed(Mutex<BTreeMap<(Instant, u64), Weak<Blob>>>);
+
+impl Unindexed {
+    /// Returns when it is due.
+    pub fn add(&self, serial: u64, blob: Weak<Blob>, is_urgent: bool) -> Instant {
+        let due = Instant::now() + if is_urgent { EVERY } else { AFTER };
+        self.0.lock().insert((due, serial), blob);
+        due
+    }
+
+    pub fn remove(&self, serial: u64, due: Instant) {
+        self.0.lock().remove(&(due, serial));
+    }
+}
+
+pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
+    let shared = Arc::downgrade(shared);
+    let run = move || {
+        let (mut rest, mut has_warned) = (EVERY, false);
+        loop {
+            thread::sleep(rest);
+            let Some(shared) = shared.upgrade().filter(|it| !it.disk.is_closed()) else { return };
+            let is_behind = write_due(&shared);
+            if let Err(error) = &is_behind
+                && !has_warned
+            {
+                tracing::warn!("cannot put kept files on disk, so a power cut loses them: {error}");
+            }
+            has_warned = is_behind.is_err();
+            rest = if is_behind.unwrap_or(false) { Duration::ZERO } else { EVERY };
+        }
+    };
+    thread::Builder::new().name("weir-writeback".into()).spawn(run).map(drop)
+}
+
+/// Works for about a second. Says whether it had to leave copies that are due and have room.
+fn write_due(shared: &Shared) -> io::Result<bool> {
+    let began = Instant::now();
+    let waiting: Vec<_> = (shared.unindexed.0.lock().iter().take(MAX_LOOKS))
+        .map(|(&(due, _), blob)| (due, blob.clone()))
+        .collect();
+    let due = &waiting[..waiting.partition_point(|(due, _)| *due <= began)];
+    // Writers that wait for memory need the disk more.
+    let may_go_on = || began.elapsed() < EVERY && !shared.budget.writers_wait_for_memory();
+    let blobs = due.iter().filter_map(|(_, blob)| blob.upgrade());
+    let written = write(shared, blobs, 0, may_go_on);
+    let is_behind = began.elapsed() >= EVERY;
+    let blobs = waiting.iter().filter_map(|(_, blob)| blob.upgrade());
+    saved::add(shared, &blobs.filter(|blob| is_on_disk(blob)).collect::<Vec<_>>())?;
+    written.map(|()| is_behind)
+}
+
+/// Puts one whole copy on disk and in the index, if it fits in the allowance and `spare_bytes` beyond.
+pub fn write_now(blob: &Arc<Blob>, spare_bytes: u64) -> io::Result<()> {
+    let shared = &blob.shared;
+    // A piece that is being spilled is left to that spill, which may fail.
+    loop {
+        let was_spilling = is_spilling(blob);
+        write(shared, [blob.clone()].into_iter(), spare_bytes, || true)?;
+        if !was_spilling && !is_spilling(blob) {
+            break;
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
+    saved::add(shared, std::slice::from_ref(blob))
+}
+
+fn is_on_disk(blob: &Blob) -> bool {
+    let state = blob.state.lock();
+    let mut extents = state.extents.pieces().iter().flatten();
+    (state.has_spilled || state.extents.pieces().is_empty())
+        && extents.all(|extent| extent.disk.is_some())
+}
+
+fn is_spilling(blob: &Blob) -> bool {
+    blob.state.lock().extents.pieces().iter().flatten().any(|extent| extent.ticket != 0)
+}
+
+/// Copies to disk what fits of `blobs`, in order.
+fn write(
+    shared: &Shared,
+    blobs: impl Iterator<Item = Arc<Blob>>,
+    spare_bytes: u64,
+    may_go_on: impl Fn() -> bool,
+) -> io::Result<()> {
+    let Shared { budget, disk, errands, .. } = shared;
+    let pieces_of = |blob: Arc<Blob>| {
+        saved::unspilled_pieces(&blob).into_iter().map(move |start| (blob.clone(), start))
+    };
+    let mut pieces = blobs.flat_map(pieces_of).peekable();
+    while pieces.peek().is_some() && may_go_on() && !disk.is_closed() {
+        let used_bytes = errands.disk_bytes.load(SeqCst) as u64 + budget.spilled_bytes.load(SeqCst);
+        let limit_bytes = budget.spill_limit_bytes.load(Relaxed).saturating_add(spare_bytes);
+        let room_bytes = limit_bytes.saturating_sub(used_bytes).min(disk.free_bytes()?);
+        let mut batch = Batch::keeping_memory();
+        while !batch.is_full(MAX_BATCH_BYTES)
+            && room_bytes > batch.disk_bytes() as u64
+            && let Some((blob, start)) = pieces.next()
+        {
+            batch.add(&blob, start, room_bytes);
+        }
+        let disk_bytes = batch.disk_bytes();
+        if disk_bytes == 0 {
+            break;
+        }
+        errands.disk_bytes.fetch_add(disk_bytes, SeqCst);
+        let written = batch.write(disk);
+        errands.disk_bytes.fetch_sub(disk_bytes, SeqCst);
+        written?;
+    }
+    Ok(())
+}
