@@ -13,7 +13,7 @@ use crate::engine::Engine;
 use crate::link::Link;
 use crate::table::Resting;
 use crate::wire::Message;
-use crate::{Folder, Reading, Writing, repair};
+use crate::{Folder, Reading, Writing, durable, repair};
 
 /// The node's knowledge of the cluster.
 ///
@@ -168,6 +168,16 @@ impl Data {
         from: Vec<Incarnation>,
     ) -> Result<(), ReadError> {
         repair::fetch_copy(&self.0, id, sum, from).await
+    }
+
+    /// Whether a restart would find a whole generation on one of its holders.
+    pub async fn is_on_disk(&self, id: GenId, holders: &[Incarnation]) -> bool {
+        durable::is_on_disk(&self.0, id, holders).await
+    }
+
+    /// Makes it so, if a holder has room in its allowance and `spare_bytes` beyond.
+    pub async fn put_on_disk(&self, id: GenId, holders: &[Incarnation], spare_bytes: u64) -> bool {
+        durable::put_on_disk(&self.0, id, holders, spare_bytes).await
     }
 
     /// The files that are being written here.

@@ -22,9 +22,30 @@ pub struct Keeping {
     /// None once the push has ended or its link has broken.
     link: Option<Binding>,
     paused_since: Option<Instant>,
+    /// The frames that there was no room for, until they have come again.
+    missed: Vec<Range<u64>>,
+    pub synced: Option<Synced>,
+}
+
+/// What a writer may have been told is on this node. It outlives the push that brought it.
+#[derive(Clone)]
+pub struct Synced {
+    /// The home's number for the check, which is greater for a later one.
+    pub token: u64,
+    pub blob: Arc<Blob>,
+    /// What is absent below this is a hole that the writer left.
+    pub len: u64,
 }
 
 impl Keeping {
+    /// The home ignores the answer to a check that a missed frame went before, and asks again.
+    fn checked(&mut self, token: u64, blob: &Arc<Blob>) {
+        self.missed.retain(|range| blob.present(range.clone()) != [range.clone()]);
+        if self.missed.iter().all(|range| range.start >= blob.len()) {
+            self.synced = Some(Synced { token, blob: blob.clone(), len: blob.len() });
+        }
+    }
+
     fn is_on(&self, link: &Link, session: u64) -> bool {
         self.session == session && self.link.as_ref().is_some_and(|ours| ours.is(link))
     }
@@ -88,6 +109,9 @@ impl State {
                     ToPusher::Checked { token, matches: sum.is_none_or(|sum| sum == kept) }
                 }
                 None if is_current => {
+                    if let Some((keeping, blob)) = self.keeping() {
+                        keeping.checked(token, blob);
+                    }
                     let matches = sum.is_none_or(|sum| self.complete(file, sum));
                     ToPusher::Checked { token, matches }
                 }
@@ -114,12 +138,15 @@ impl State {
         if let Some(sum) = self.kept_sum() {
             return ToPusher::Kept { prefix_bytes: sum.bytes };
         }
+        let synced = self.keeping().and_then(|(keeping, _)| keeping.synced.clone());
         let fresh = || Keeping {
             streamed: keep.streamed,
             is_repair,
             session,
             link: Some(link.bind(file.id)),
             paused_since: None,
+            missed: Vec::new(),
+            synced: synced.clone(),
         };
         match self.keeping() {
             Some((keeping, _)) if !is_repair && keeping.session > session => {
@@ -156,7 +183,12 @@ impl State {
     }
 
     fn cut(&mut self, file: &Arc<File>, session: u64, len: u64) {
-        let Some((_, blob)) = self.keeping() else { return };
+        let Some((keeping, blob)) = self.keeping() else { return };
+        keeping.missed.iter_mut().for_each(|range| range.end = range.end.min(len));
+        keeping.missed.retain(|range| !range.is_empty());
+        if let Some(synced) = keeping.synced.as_mut().filter(|it| Arc::ptr_eq(&it.blob, blob)) {
+            synced.len = synced.len.min(len - len % PIECE_BYTES as u64);
+        }
         if len >= blob.len() || blob.try_truncate(len).is_ok() {
             return;
         }
@@ -169,7 +201,9 @@ impl State {
     }
 
     fn release(&mut self, file: &File, retain: bool) {
-        let Some((keeping, _)) = self.keeping() else { return };
+        let Some((keeping, blob)) = self.keeping() else { return };
+        let retain =
+            retain || keeping.synced.as_ref().is_some_and(|it| !Arc::ptr_eq(&it.blob, blob));
         if let Some(link) = keeping.link.take() {
             self.repair_refused(&link, false);
         }
@@ -191,6 +225,9 @@ impl State {
             return;
         };
         keeping.say(file, ToPusher::Missed(range.clone()));
+        if !keeping.missed.contains(&range) {
+            keeping.missed.push(range.clone());
+        }
         if keeping.paused_since.is_some() {
             return;
         }

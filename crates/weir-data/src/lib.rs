@@ -17,6 +17,7 @@
 //! a writer's turn, a link's outgoing half, a file, and then any one of the others.
 
 mod api;
+mod durable;
 mod engine;
 mod fetch;
 mod file;

@@ -9,12 +9,13 @@ use weir_store::{Blob, Damaged};
 
 use crate::ReadError;
 use crate::engine::Engine;
-use crate::file::Role;
+use crate::file::{Copy, Role};
+use crate::keep::Synced;
 use crate::wire::{FRAME_BYTES, MAX_FILE_BYTES, Remains};
 
 pub struct Salvage {
     holders: Vec<Incarnation>,
-    /// The node with the most. Two copies of a file that was rewritten in place must not be mixed.
+    /// The node with the latest. Two copies of a file that was rewritten in place must not be mixed.
     chosen: OnceCell<NodeId>,
 }
 
@@ -47,14 +48,14 @@ impl Salvage {
     async fn choose(&self, engine: &Arc<Engine>, id: GenId) -> Result<NodeId, ReadError> {
         let probes = self.holders.iter().map(|&holder| async move {
             let remains = ask(engine, holder.node(), id, 0, 0).await?;
-            Some((holder == id.home, remains.extent_bytes, holder.node()))
+            Some(((holder == id.home, remains.recency, remains.extent_bytes), holder.node()))
         });
         let best = join_all(probes).await.into_iter().flatten().max();
-        best.map(|(_, _, node)| node).ok_or(ReadError::Lost)
+        best.map(|(_, node)| node).ok_or(ReadError::Lost)
     }
 }
 
-async fn ask(
+pub async fn ask(
     engine: &Arc<Engine>,
     node: NodeId,
     id: GenId,
@@ -70,18 +71,35 @@ async fn ask(
 
 /// What this node has of a generation, up to the first byte that it cannot vouch for.
 pub async fn remains(engine: &Arc<Engine>, id: GenId, offset: u64, len: u32) -> Option<Remains> {
-    let (blob, extent_bytes) = {
+    let (blob, extent_bytes, recency) = {
         let file = engine.file(id)?;
         let state = file.lock();
-        let copy = state.copy.as_ref()?;
-        let extent_bytes = match copy.role {
-            Role::Whole(_) | Role::Written { streamed: false } => copy.blob.len(),
-            Role::Written { streamed: true } | Role::Keeping(_) => copy.blob.prefix(),
-        };
-        (copy.blob.clone(), extent_bytes)
+        let Copy { blob, role, .. } = state.copy.as_ref()?;
+        match role {
+            Role::Whole(_) | Role::Written { streamed: false } => {
+                (blob.clone(), blob.len(), u64::MAX)
+            }
+            Role::Written { streamed: true } => (blob.clone(), blob.prefix(), u64::MAX),
+            Role::Keeping(keeping) => match &keeping.synced {
+                Some(Synced { token, blob, len }) if !keeping.streamed => {
+                    let after = blob.present(*len..blob.len()).into_iter().next();
+                    let end = after.filter(|run| run.start == *len).map_or(*len, |run| run.end);
+                    (blob.clone(), end, *token)
+                }
+                // Final bytes only grow in number, so the longest copy is the latest.
+                Some(synced) if synced.blob.prefix() > blob.prefix() => {
+                    (synced.blob.clone(), synced.blob.prefix(), u64::MAX)
+                }
+                _ => (blob.clone(), blob.prefix(), if keeping.streamed { u64::MAX } else { 0 }),
+            },
+        }
     };
-    let len = extent_bytes.saturating_sub(offset).min(len.into()) as usize;
-    Some(Remains { extent_bytes, bytes: copy_out(&blob, offset, len).await.ok()? })
+    let mut bytes = vec![0; extent_bytes.saturating_sub(offset).min(len.into()) as usize];
+    for run in blob.present(offset..offset + bytes.len() as u64) {
+        let found = copy_out(&blob, run.start, (run.end - run.start) as usize).await.ok()?;
+        bytes[(run.start - offset) as usize..][..found.len()].copy_from_slice(&found);
+    }
+    Some(Remains { recency, is_on_disk: blob.is_saved(), extent_bytes, bytes })
 }
 
 /// Up to `len` bytes, as far as the blob has them.

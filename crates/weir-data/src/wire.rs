@@ -43,6 +43,12 @@ pub enum Message {
     },
     /// The sender expects to read all that is written in these folders.
     Expects(Vec<Folder>),
+    /// Answered with `Salvaged`, once this whole copy is on disk or cannot be.
+    PutOnDisk {
+        token: u64,
+        id: GenId,
+        spare_bytes: u64,
+    },
 }
 
 /// A hash of a directory's path, which can be known before the directory exists.
@@ -166,6 +172,10 @@ pub enum ToPusher {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Remains {
+    /// Orders the copies of one generation: a greater one holds what a later `fsync` covered.
+    pub recency: u64,
+    /// Whether a restart would find it.
+    pub is_on_disk: bool,
     /// How much survives.
     pub extent_bytes: u64,
     #[serde(with = "serde_bytes")]

@@ -229,6 +229,11 @@ impl Writing {
         }
     }
 
+    /// Has it go to this node's disk as soon as it is whole.
+    pub fn hurry_to_disk(&self) {
+        self.0.blob.hurry_to_disk();
+    }
+
     /// Ends the writing. Returns once another node has confirmed holding the whole file.
     pub async fn seal(&self) -> Result<(Sum, Incarnation), WriteError> {
         let Handle { file, blob, turn } = &*self.0;

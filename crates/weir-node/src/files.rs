@@ -14,6 +14,9 @@ use crate::names::entry_of;
 use crate::shell::Shell;
 use crate::{Node, wall_ns};
 
+/// For this long after a failure, a salvage asks every member what it has.
+const CLAIMS_LAST_NS: u64 = 20_000_000_000;
+
 /// A generation that grows on this node. It must be committed or failed: dropping it does neither.
 #[derive(Clone)]
 pub struct Writer {
@@ -104,6 +107,14 @@ impl Node {
         let source = match generation.state {
             State::Committed(sum) => Source::Committed { sum, holders },
             State::Growing => Source::Failed { holders: vec![generation.id.home] },
+            // Those who have a part of it claim that a moment after its home is lost.
+            State::Failed(ref failure)
+                if !holders.contains(&generation.id.home)
+                    && wall_ns().abs_diff(failure.at_ns) < CLAIMS_LAST_NS =>
+            {
+                let others = self.0.shell.candidates();
+                Source::Failed { holders: [&holders[..], &others].concat() }
+            }
             State::Failed(_) | State::Freed(_) => Source::Failed { holders },
         };
         self.0.data.open(generation.id, generation.shape, source)
@@ -143,7 +154,8 @@ impl Creating {
         self.answer = None;
         let (node, generation) = (&self.writer.node.0, self.writer.id());
         let entry = answer.unwrap_or(Err(Refusal::Retired)).and_then(entry_of);
-        if entry.is_ok() {
+        if let Ok(entry) = &entry {
+            node.replacing.note(entry);
             node.shell.holding(generation, None);
             node.created.notify_one();
         } else {
@@ -168,17 +180,37 @@ impl Drop for Creating {
 }
 
 impl Writer {
+    /// Returns once the bytes so far are on two members. A node that was cut off meanwhile may hear
+    /// from its second before it hears that it has been retired, and its files failed.
+    pub async fn sync(&self) -> Result<(), WriteError> {
+        loop {
+            self.writing.sync().await?;
+            self.node.serving().await;
+            if self.node.incarnation() != Some(self.id().home) {
+                return Err(WriteError::Abandoned);
+            }
+            match self.second().filter(|&second| self.node.0.shell.is_retired(second)) {
+                Some(retired) => self.replace_second(retired),
+                None => return Ok(()),
+            }
+        }
+    }
+
     /// Waits until a second node holds every byte, then has the commit logged.
     ///
     /// [`Refusal::NotFound`] means that the file was deleted. After [`Refusal::Retired`] only the
     /// catalog knows whether it was committed.
     pub async fn commit(&self, mtime_ns: Option<i64>) -> Result<Sum, Refusal> {
         let generation = self.id();
+        let mut replaced = self.node.0.replacing.take(generation);
         loop {
             let (sum, second) = match self.seal().await {
                 Ok(sealed) => sealed,
                 Err(cause) => return Err(self.cannot_seal(cause).await),
             };
+            if let Some(old) = replaced.take() {
+                self.node.outlast(&old, generation, &[generation.home, second]).await;
+            }
             match self.log(ShardOp::Commit { generation, sum, second, mtime_ns }).await {
                 Ok(_) => {
                     let holders = vec![generation.home, second];
@@ -194,6 +226,7 @@ impl Writer {
     /// Has the failure logged. `cause` is a clause such as "its writer was killed by signal 9".
     pub async fn fail(&self, cause: String) -> Result<(), Refusal> {
         let second = self.second();
+        self.node.0.replacing.take(self.id());
         self.abandon();
         let failure = Failure { cause, at_ns: wall_ns(), safe_bytes: self.progress().safe_bytes };
         self.log(ShardOp::Fail { generation: self.id(), failure, second }).await.map(drop)

@@ -14,6 +14,7 @@ mod log;
 mod names;
 mod node;
 mod rank;
+mod replacing;
 mod save;
 mod shell;
 mod tasks;

@@ -24,6 +24,7 @@ use crate::clock;
 use crate::links::Links;
 use crate::log::{Log, Owner};
 use crate::rank::last_rank;
+use crate::replacing::Replacing;
 use crate::save::Saves;
 use crate::shell::Shell;
 use crate::tasks::Tasks;
@@ -46,6 +47,7 @@ pub(crate) struct Parts {
     pub data: Data,
     pub store: Store,
     pub saves: Saves,
+    pub replacing: Replacing,
     /// The renames of directories that this node is finishing for others.
     pub adopted_moves: parking_lot::Mutex<rustc_hash::FxHashSet<(DirId, Name)>>,
     /// A file has started to grow.
@@ -103,7 +105,7 @@ impl Node {
         #[rustfmt::skip]
         let node = Self(Arc::new(Parts {
             shell, links, log, data, store, saves, adopted_moves, created, repairs_from, tasks, net, cluster,
-            spec, data_dir,
+            spec, data_dir, replacing: Replacing::default(),
         }));
 
         let served = node.clone();

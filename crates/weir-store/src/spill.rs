@@ -63,7 +63,8 @@ impl Batch {
     /// Adds what is only in memory of the piece at `start`, keeping the batch within `room_bytes`.
     pub fn add(&mut self, blob: &Arc<Blob>, start: u64, room_bytes: u64) {
         let mut state = blob.state.lock();
-        let may_merge = !(state.is_damaged || self.keeps_memory) && room_bytes >= (self.end + 2 * PIECE_BYTES) as u64;
+        let may_merge = !(state.is_damaged || self.keeps_memory)
+            && room_bytes >= (self.end + 2 * PIECE_BYTES) as u64;
         let is_due = |extent: &Extent| extent.disk.is_none() && extent.ticket == 0;
         let piece = state.extents.piece_mut(start);
         let (mut next, runs_before) = (0, self.runs.len());
@@ -124,7 +125,10 @@ impl Batch {
                 let end = (run.at + run.len()).next_multiple_of(PAGE_BYTES);
                 slot = Some(segment.slot(start + run.at as u64..start + end as u64));
             }
-            run.finish(slot.clone().map(|slot| Place { slot, skip: skip as u32 }), self.keeps_memory);
+            run.finish(
+                slot.clone().map(|slot| Place { slot, skip: skip as u32 }),
+                self.keeps_memory,
+            );
         }
         written.map(drop)
     }

@@ -21,10 +21,10 @@ use crate::disk::{Disk, about};
 use crate::held::{Held, WaitingRoom};
 use crate::keeper::{self, Errands};
 use crate::lifetimes::Lifetimes;
+use crate::saved::{self, Index};
 use crate::unread::Unread;
 use crate::victims::window_for;
 use crate::workers::Workers;
-use crate::saved::{self, Index};
 use crate::writeback::{self, Unindexed};
 use crate::{Blob, Class, MIN_MEMORY_BYTES, Stall};
 

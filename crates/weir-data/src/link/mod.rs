@@ -284,13 +284,18 @@ impl Link {
 
     /// Asks the peer for what it has of a failed generation.
     pub async fn salvage(&self, id: GenId, offset: u64, len: u32) -> Option<Remains> {
+        self.call(|token| Message::Salvage { token, id, offset, len }).await
+    }
+
+    /// Sends a message that is answered with [`Message::Salvaged`].
+    pub async fn call(&self, message: impl FnOnce(u64) -> Message) -> Option<Remains> {
         let (token, (reply, replied)) = (self.engine.token(), oneshot::channel());
         {
             let mut queue = self.queue.lock();
             queue.calls.insert(token, reply);
             self.rouse(&mut queue);
         }
-        self.send(&Message::Salvage { token, id, offset, len });
+        self.send(&message(token));
         replied.await.ok()?
     }
 }

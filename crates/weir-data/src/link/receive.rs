@@ -14,8 +14,8 @@ use weir_store::{Blob, Buffer, crc_join};
 use super::Link;
 use super::staging::{STAGE_BYTES, Stage};
 use super::window::Window;
-use crate::salvage;
 use crate::wire::{self, Bytes, FRAME_BYTES, HEAD_BYTES, Message};
+use crate::{durable, salvage};
 
 const BUFFER_BYTES: usize = 16 << 10;
 /// How long one frame may hold up the link while the store spills or evicts to make room for it.
@@ -142,6 +142,13 @@ impl Link {
                 let link = self.clone();
                 engine.spawn(async move {
                     let remains = salvage::remains(&link.engine, id, offset, len).await;
+                    link.send(&Message::Salvaged { token, remains });
+                });
+            }
+            Message::PutOnDisk { token, id, spare_bytes } => {
+                let link = self.clone();
+                engine.spawn(async move {
+                    let remains = durable::put_on_disk_here(&link.engine, id, spare_bytes).await;
                     link.send(&Message::Salvaged { token, remains });
                 });
             }

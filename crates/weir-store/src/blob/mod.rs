@@ -3,11 +3,11 @@
 mod read;
 mod write;
 
-use std::{fmt, io};
-use std::time::Instant;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::time::Instant;
+use std::{fmt, io};
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Sum};
