@@ -128,7 +128,8 @@ pub fn pipeline() -> String {
         let _ = write!(
             text,
             "\n[[files]]\npath = \"*/*/*.{}\"\nwriter = \"ingest\"\n\
-             readers = [\"calibrate\"{image}]\ncommit = {commit}\nstream = {stream}\n{own}\n",
+             readers = [\"calibrate\"{image}]\ncommit = {commit}\nstream = {stream}\n\
+             poll = [\"calibrate\", \"watch\"]\n{own}\n",
             rule.extension()
         );
     }

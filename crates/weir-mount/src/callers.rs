@@ -196,9 +196,7 @@ impl Callers {
         self.forget(process.pid, &process);
         process.detours.lock().clear();
         if process.task.step.is_none() {
-            let misled = process.task.prefixes.judge().await;
             process.task.conclude(|| match process.exit_status() {
-                _ if misled.is_some() => misled.as_deref().map(Into::into),
                 Some(status) => os::exit::mishap(status),
                 None => Some("ended, and only `weir run` can tell how on this kernel".into()),
             });

@@ -22,6 +22,8 @@ const BRIEF: Duration = Duration::from_secs(1);
 pub enum Awaited {
     Missing,
     Commit,
+    /// A commit, in `stat`.
+    Size,
     Bytes,
     Directory,
     Room,
@@ -133,6 +135,7 @@ impl fmt::Display for Awaited {
         f.write_str(match self {
             Self::Missing => "it to be created",
             Self::Commit => "its commit",
+            Self::Size => "its final size",
             Self::Bytes => "more bytes",
             Self::Directory => "its directory rule",
             Self::Room => "room to write",

@@ -32,6 +32,7 @@ writer  = "write"
 readers = ["read"]
 commit  = "close"
 stream  = true
+poll    = true
 
 [[files]]
 path    = "*/*/*.dat"
@@ -39,6 +40,7 @@ writer  = "write"
 readers = ["read"]
 commit  = "close"
 stream  = true
+poll    = true
 "#;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]

@@ -5,14 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use weir_core::{Entry, GenId, Generation, Kind, Meta, State};
 use weir_rules::FileRule;
 
-use super::habits::{Asker, UNKNOWN_SIZE};
+use super::habits::Asker;
 use crate::awaiting::await_settled;
 use crate::call::Call;
 use crate::error::{Error, Result, Why};
 use crate::handles::{Content, OpenFile, Pace, Reader};
-use crate::inodes::{Dir, FileNode, Inode, Link, Placeholder, Pretence, ROOT, Role};
+use crate::inodes::{Dir, FileNode, Inode, Link, Place, Placeholder, Pretence, ROOT, Role};
 use crate::waits::Awaited;
-use crate::write::{Draft, committed_bytes};
+use crate::write::Draft;
 
 /// The buffer that C's and Python's libraries will use. A follower's read waits for all of it.
 pub(crate) const BLOCK_BYTES: u32 = 64 << 10;
@@ -24,6 +24,16 @@ pub(crate) enum FileKind {
     Dir,
     File,
     Symlink,
+}
+
+/// What a caller's `stat` needs of a file that is not committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Need {
+    Final,
+    /// The bytes that are safe to read, or the size that its rule declares.
+    SoFar,
+    /// It does not look at the size.
+    Nothing,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -136,9 +146,11 @@ impl Call {
         let size = match file.content() {
             Content::Draft(draft) => return Ok(self.stat_link(&file.link).await?.of_draft(&draft)),
             Content::Reader(reader) => self.size_for_reader(file, &reader, seeks).await?,
-            Content::Unreadable(_) => {
-                file.hides_errors.fetch_or(self.asker().await == Asker::Fortran, Relaxed);
-                0
+            Content::Unreadable(why) => {
+                let path = file.link.path();
+                self.polls(self.fs.node.pipeline().file_rule(&path))
+                    .then_some(0)
+                    .ok_or(why.at(&path))?
             }
         };
         Ok(Attributes { size, ..self.stat_link(&file.link).await? })
@@ -148,16 +160,13 @@ impl Call {
     /// a buffer, so that one is answered at once. Any other wants the real size.
     async fn size_for_reader(&self, file: &OpenFile, reader: &Reader, seeks: bool) -> Result<u64> {
         let path = file.link.path();
-        let is_first = !seeks && !reader.size_asked.swap(true, Relaxed);
+        let is_first =
+            !seeks && !file.hides_errors.load(Relaxed) && !reader.size_asked.swap(true, Relaxed);
         let follows = reader.try_size().is_none() && reader.pace != Pace::AfterCommit;
         let stand_in = match is_first && follows {
             true => match self.asker().await {
                 Asker::WantsSize => None,
                 Asker::Opens(size) => Some(size),
-                Asker::Fortran => {
-                    file.hides_errors.store(true, Relaxed);
-                    Some(UNKNOWN_SIZE)
-                }
             },
             false => None,
         };
@@ -169,11 +178,7 @@ impl Call {
             return Ok(size);
         }
         let size = async { reader.size().await.map_err(|why| why.at(&path)) };
-        let size = self.wait_within(&path, Awaited::Commit, reader.wait_limit, size).await?;
-        if !is_first || follows {
-            self.process().task.prefixes.told_whole(reader.reading.id());
-        }
-        Ok(size)
+        self.wait_within(&path, Awaited::Commit, reader.wait_limit, size).await
     }
 
     /// `stat` on a path, or `fstat` where the size is final.
@@ -191,61 +196,66 @@ impl Call {
         }
         let (mut entry, mut safe_bytes) = self.measure(link, id).await?;
         let pipeline = self.fs.node.pipeline();
-        let unsettled = entry.generation(id).filter(|found| found.state == State::Growing);
-        let is_whole = entry.generation(id).is_none_or(|found| found.state.sum().is_some());
-        let only_asks = !is_whole && self.only_asks();
-        let measures = !is_whole && self.measures().await;
-        let waits = unsettled.filter(|_| !only_asks).and_then(|found| {
-            let rule = pipeline.file_rule(&place.path);
-            let is_awaiting = rule.is_some_and(|rule| {
-                let streams = |step: &str| found.shape.streamed && rule.streams_to(step);
-                self.is_step(|step| rule.is_reader(step) && !streams(step))
-            });
-            (is_awaiting || measures).then(|| rule.and_then(|rule| rule.wait_limit))
-        });
-        if let Some(limit) = waits {
-            let settled = async { Ok(await_settled(&self.fs.node, &place, id).await) };
-            self.wait_within(&place.path, Awaited::Commit, limit, settled).await?;
+        let rule = pipeline.file_rule(&place.path);
+        let need = match entry.generation(id).filter(|found| found.state.sum().is_none()) {
+            Some(unfinished) => self.size_need(unfinished, rule).await,
+            None => Need::Nothing,
+        };
+        let is_growing = entry.generation(id).is_some_and(|found| found.state == State::Growing);
+        let waits = is_growing && need == Need::Final;
+        if waits {
+            self.await_size(&place, id, rule).await?;
         } else if let Some(draft) = &draft {
             drop(tokio::time::timeout(COMMIT_LAG, draft.catch_up()).await);
         }
-        if waits.is_some() || draft.is_some() {
+        if waits || draft.is_some() {
             (entry, safe_bytes) = self.measure(link, id).await?;
         }
         let size = match entry.generation(id) {
-            Some(found) if waits.is_some() && found.state.sum().is_none() => committed_bytes(found)
-                .map_err(|why| match why {
-                    Why::Busy => stale(),
-                    why => why.at(&place.path),
-                })?,
-            Some(found @ Generation { state: State::Failed(failure), .. }) if !only_asks => {
-                let failed = || Why::Failed(failure.cause.as_str().into()).at(&place.path);
-                self.size_of_failed(found, safe_bytes, pipeline.file_rule(&place.path))
-                    // `tar` takes a size of 0 on trust, and never comes to the `open` that would fail.
-                    .filter(|&size| size > 0 || !measures)
-                    .ok_or_else(failed)?
-            }
+            Some(found) if waits && found.state == State::Growing => return Err(stale()),
+            Some(found @ Generation { state: State::Failed(failure), .. }) => self
+                .size_of_failed(found, safe_bytes, need, rule)
+                .ok_or_else(|| Why::Failed(failure.cause.as_str().into()).at(&place.path))?,
             Some(found) => size_shown(found, safe_bytes),
             // The name has left it behind, but a handle may still have it open.
-            None => node.final_size.filter(|_| waits.is_none()).ok_or_else(stale)?,
+            None => node.final_size.filter(|_| !waits).ok_or_else(stale)?,
         };
-        let process = self.process();
-        match entry.generation(id).filter(|found| found.shape.declared_bytes.is_none()) {
-            _ if only_asks => {}
-            Some(Generation { state: State::Growing, .. }) => {
-                process.task.prefixes.told(id, size, process.pid, &place.path);
-            }
-            _ => process.task.prefixes.told_whole(id),
-        }
         Ok(Attributes { size, ..Attributes::of_link(link, &entry) })
     }
 
-    /// `None` where `stat` is to fail. It must work for whoever may list, delete or rewrite the
-    /// file.
+    /// Whether the caller may be told how far an unfinished file has come.
+    pub fn polls(&self, rule: Option<&FileRule>) -> bool {
+        let Some(step) = self.process().task.step.as_deref() else { return true };
+        // Tasks of one step would otherwise wait for each other.
+        rule.is_some_and(|rule| rule.is_polled_by(step) || rule.writer.as_deref() == Some(step))
+    }
+
+    async fn size_need(&self, unfinished: &Generation, rule: Option<&FileRule>) -> Need {
+        let is_declared = unfinished.shape.declared_bytes.is_some() && unfinished.shape.streamed;
+        let follows = rule.is_some_and(|rule| self.is_step(|step| rule.streams_to(step)));
+        if self.only_asks() {
+            Need::Nothing
+        } else if (self.polls(rule) || is_declared && follows) && !self.measures().await {
+            Need::SoFar
+        } else {
+            Need::Final
+        }
+    }
+
+    /// Waits until generation `id` has committed or failed, or has lost its name.
+    async fn await_size(&self, place: &Place, id: GenId, rule: Option<&FileRule>) -> Result<()> {
+        let settled = async { Ok(await_settled(&self.fs.node, place, id).await) };
+        let limit = rule.and_then(|rule| rule.wait_limit);
+        self.wait_within(&place.path, Awaited::Size, limit, settled).await.map(drop)
+    }
+
+    /// `None` where `stat` is to fail. It must work for those who are to clear up or rewrite the
+    /// file, but a reader must not poll for ever.
     fn size_of_failed(
         &self,
         failed: &Generation,
         safe_bytes: u64,
+        need: Need,
         rule: Option<&FileRule>,
     ) -> Option<u64> {
         let size = size_shown(failed, safe_bytes);
@@ -255,7 +265,11 @@ impl Call {
         let is_writer =
             self.is_step(|step| rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)));
         let is_reader = self.is_step(|step| rule.is_some_and(|rule| rule.is_reader(step)));
-        (is_writer || !is_reader && !is_forgotten).then_some(size)
+        match need {
+            Need::Nothing => Some(size),
+            Need::SoFar => (is_writer || !is_reader && !is_forgotten).then_some(size),
+            Need::Final => None,
+        }
     }
 
     /// A link's entry, and how much of generation `id` is safe to read. They are taken together,

@@ -72,7 +72,6 @@ impl Fs {
         let (_runtime, task) = (self.runtime.enter(), &handle.opener.task);
         if let Content::Reader(reader) = handle.file.content() {
             task.end_read(&reader);
-            task.prefixes.released(reader);
         }
         let Some(pen) = handle.pen.get() else { return };
         if let Some(cause) = pen.last_mishap.lock().take() {
@@ -81,7 +80,6 @@ impl Fs {
         if pen.mapped.load(Relaxed) {
             self.blame_mapping(&handle, pen);
         }
-        task.prefixes.closing(&pen.draft);
         pen.draft.release(pen);
     }
 

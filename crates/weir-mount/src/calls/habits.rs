@@ -28,8 +28,6 @@ pub(super) enum Asker {
     WantsSize,
     /// It is opening the file, and will do with this stand-in.
     Opens(u64),
-    /// gfortran is opening it. Its formatted reads take an error for the end of the file.
-    Fortran,
 }
 
 impl Call {
@@ -48,7 +46,7 @@ impl Call {
             Site::File(name) if name.trim_start_matches("lib").starts_with("python") => {
                 Asker::Opens(UNKNOWN_TO_PYTHON)
             }
-            Site::File(name) if name.starts_with("libgfortran") => Asker::Fortran,
+            Site::File(name) if name.starts_with("libgfortran") => Asker::Opens(UNKNOWN_SIZE),
             Site::File(name) if is_streaming(&name) => Asker::Opens(UNKNOWN_SIZE),
             Site::Unknown if !SIZING_PROGRAMS.contains(&&*program) && !self.measures().await => {
                 Asker::Opens(UNKNOWN_SIZE)

@@ -112,13 +112,6 @@ impl Opening<'_> {
         let direct = !keep_cache
             || matches!(node.role, Role::Growing(_))
             || is_cold && self.reads_in_bulk(rule);
-        let (prefixes, id) = (&self.call.process().task.prefixes, reader.reading.id());
-        if node.role == Role::Private
-            && (reader.try_size().is_none() || prefixes.has_measured(id))
-            && prefixes.opened(id, &link.path())
-        {
-            self.call.fs.polled.recall(&link.place());
-        }
         let reader = Reader { is_direct: direct, ..reader };
         let file =
             node.attach(&self.call.fs, self.node_id, link, Content::Reader(Arc::new(reader)));

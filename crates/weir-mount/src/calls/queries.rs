@@ -31,12 +31,7 @@ impl Call {
         };
         match name {
             b"user.weir.state" => Ok(state.into()),
-            b"user.weir.safe_bytes" => {
-                if let Inode::File(node) = &*inode {
-                    node.generation().inspect(|&id| self.process().task.prefixes.is_aware(id));
-                }
-                Ok(safe_bytes.to_string().into())
-            }
+            b"user.weir.safe_bytes" => Ok(safe_bytes.to_string().into()),
             _ => Err(Error::plain(libc::ENODATA)),
         }
     }

@@ -7,13 +7,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::attributes::BLOCK_BYTES;
 use super::habits::UNKNOWN_SIZE;
 use crate::call::{Call, Fs};
 use crate::error::{Result, Why};
 use crate::handles::{Content, Handle, Pace, Reader};
 use crate::inodes::Inode;
-use crate::prefixes::Reach;
 use crate::uring::Part;
 use crate::waits::{Awaited, Patience, Waiter};
 
@@ -81,44 +79,14 @@ impl Handle {
                 if let Some(reached) = reader.reached.as_ref().filter(|_| len > 0) {
                     reached.fetch_max(end, Relaxed);
                 }
-                let (id, reach) = (reader.reading.id(), self.reach(reader, read));
-                let prefixes = &self.opener.task.prefixes;
-                prefixes.read(id, read.offset, end, reach, || self.file.link.path());
             }
             Err(Why::Interrupted | Why::Plain(_)) => {}
-            Err(why) => {
-                drop(reader.broke.set(why.clone()));
-                self.note_failure(why);
-            }
+            Err(why) => drop(reader.broke.set(why.clone())),
         }
     }
 
     pub fn answering(&self, tid: u32, read: ReadRequest, got: usize) {
         read.part(tid).inspect(|&part| self.uring.answering(part, got));
-    }
-
-    fn reach(&self, reader: &Reader, read: ReadRequest) -> Reach {
-        // C's and Python's buffers follow an `fstat`. C++'s is known by its odd length.
-        let may_be_buffer = match read.len as u32 {
-            BLOCK_BYTES | libc::BUFSIZ => reader.size_asked.load(Relaxed),
-            len => len == libc::BUFSIZ - 1,
-        };
-        match read.for_cache {
-            true => Reach::PageCache,
-            false if may_be_buffer => {
-                Reach::Buffer { bytes: read.len as u64, pid: self.opener.pid }
-            }
-            false => Reach::Exact,
-        }
-    }
-
-    fn note_failure(&self, why: &Why) {
-        if self.file.hides_errors.load(Relaxed) {
-            let path = self.file.link.path();
-            self.opener.task.prefixes.misled(|| {
-                format!("could not read {path} ({why}), which gfortran can take for its end")
-            });
-        }
     }
 }
 
@@ -185,10 +153,7 @@ impl Call {
         self.serving(&path).await?;
         let reader = match handle.file.content() {
             Content::Reader(reader) => reader,
-            Content::Unreadable(why) => {
-                handle.note_failure(&why);
-                return Err(why.at(&path));
-            }
+            Content::Unreadable(why) => return Err(why.at(&path)),
             Content::Draft(draft) => {
                 self.drain(&draft).await?;
                 if let Some(pen) = handle.pen.get().filter(|_| read.for_cache) {

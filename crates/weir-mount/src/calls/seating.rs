@@ -22,7 +22,6 @@ use crate::waits::Awaited;
 impl Opening<'_> {
     /// Whether a handle on this plan can live on the node id that the kernel has, or which it needs.
     pub fn detour_for(&self, plan: &Plan, link: &Arc<Link>) -> Option<Want> {
-        let prefixes = &self.call.process().task.prefixes;
         let (generation, want) = match plan {
             Plan::Join(draft) if self.access.truncates() => (Some(draft.id), Want::Rewrite),
             Plan::Join(draft) => (Some(draft.id), Want::Write),
@@ -30,10 +29,6 @@ impl Opening<'_> {
             Plan::Unreadable(_) => (None, Want::Write),
             Plan::Read(found, _) if found.state == State::Growing => (Some(found.id), Want::Follow),
             Plan::Read(found, _) if self.access.may_write() => (Some(found.id), Want::Write),
-            // The task knows a size that is too small, so every read of its must be seen.
-            Plan::Read(found, _) if !self.is_retry && prefixes.has_measured(found.id) => {
-                (Some(found.id), Want::Follow)
-            }
             Plan::Read(found, _) => (Some(found.id), Want::Read),
         };
         let Some(node) = self.node.filter(|node| Arc::ptr_eq(&node.link, link)) else {

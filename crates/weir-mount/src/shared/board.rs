@@ -17,7 +17,6 @@ use weir_preload::{Memory, steady_ns};
 use crate::call::{Call, Fs};
 use crate::calls::size_shown;
 use crate::inodes::{FileNode, Place};
-use crate::prefixes::Shown;
 
 const MAX_SLOTS: usize = 1 << 17;
 /// A slot with its records here takes about 256 bytes, and they are borrowed this many at a time.
@@ -53,7 +52,6 @@ struct File {
     slot: usize,
     /// Set if its size follows the progress of this generation.
     growing: Option<GenId>,
-    shown: Arc<Shown>,
 }
 
 impl Call {
@@ -73,6 +71,7 @@ impl Call {
             });
             dir = step.await.ok()??;
         }
+        let polls = self.polls(fs.node.pipeline().file_rule(&place.path));
         let watch = self.look(dir, &place.path, |view| {
             let entry = view.get(&place.name).filter(|entry| entry.inode == node.link.inode)?;
             let current = &entry.file()?.current;
@@ -80,16 +79,13 @@ impl Call {
                 // What is shown of a file that grows here depends on more than the view.
                 _ if fs.drafts.contains_key(&current.id) => return None,
                 State::Growing if current.id.home.node() == fs.node.spec().id => return None,
+                State::Growing if !polls => return None,
                 State::Growing => current.shape.declared_bytes.is_none().then_some(current.id),
                 State::Committed(_) => None,
                 _ => return None,
             };
             let size = size_shown(current, view.progress(current.id).safe_bytes);
-            let (watch, shown) =
-                fs.polled.with(board, |board| board.add(dir, &place, growing, size))??;
-            let process = self.process();
-            let prefixes = &process.task.prefixes;
-            growing.is_none_or(|id| prefixes.polls(id, process.pid, shown)).then_some(watch)
+            fs.polled.with(board, |board| board.add(dir, &place, growing, size))?
         });
         watch.await.ok()?
     }
@@ -130,11 +126,6 @@ impl Polled {
             board.show(file, safe_bytes);
         }
     }
-
-    /// Sends those who poll this file back to the mount.
-    pub fn recall(&self, place: &Place) {
-        self.changed(place.dir, Some(&place.name));
-    }
 }
 
 impl Observer for Polled {
@@ -166,10 +157,7 @@ impl Board {
     }
 
     fn show(&self, file: &File, size: u64) {
-        if self.slot(file).size.load(SeqCst) < size {
-            file.shown.add(size);
-            self.slot(file).size.store(size, SeqCst);
-        }
+        self.slot(file).size.fetch_max(size, SeqCst);
     }
 
     fn add(
@@ -178,7 +166,7 @@ impl Board {
         place: &Place,
         growing: Option<GenId>,
         size: u64,
-    ) -> Option<(Watch, Arc<Shown>)> {
+    ) -> Option<Watch> {
         static NEXT_TAG: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(1);
         let (files, slots) =
             (&mut self.dirs.entry(dir).or_default().files, self.memory.board().slots);
@@ -188,13 +176,12 @@ impl Board {
             self.used_slots = self.used_slots.max(slot + 1);
             slots[slot].size.store(size, SeqCst);
             slots[slot].tag.store(NEXT_TAG.fetch_add(1, SeqCst), SeqCst);
-            let shown = Arc::new(Shown::new(size));
-            files.insert(place.name.clone(), File { slot, growing, shown });
+            files.insert(place.name.clone(), File { slot, growing });
         }
-        let &File { slot, ref shown, .. } = files.get(&place.name)?;
+        let slot = files.get(&place.name)?.slot;
         let (tag, path_digest) = (slots[slot].tag.load(SeqCst), digest(&[&place.path]));
         let board = self.memory.address();
-        Some((Watch { board, slot: slot as u64, tag, path_digest }, shown.clone()))
+        Some(Watch { board, slot: slot as u64, tag, path_digest })
     }
 
     fn refresh(&self, dir: DirId, view: &DirView) {

@@ -63,7 +63,6 @@ impl Outlet {
             flow.close();
             return None;
         }
-        handle.opener.task.prefixes.reads_on(reader.reading.id());
         let supply = Supply { filled: start, ..Supply::default() }.into();
         let first_ahead_bytes = FIRST_AHEAD_BYTES.max(2 * read.len as u64);
         Some(Arc::new(Self { flow, reader, start, first_ahead_bytes, supply }))

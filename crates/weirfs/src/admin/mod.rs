@@ -122,6 +122,7 @@ pub enum Wanted {
     Commit,
     Directory,
     Lock,
+    Size,
 }
 
 /// What a step's programs have moved through one mount since its server started.
@@ -202,6 +203,7 @@ impl Wanted {
             Self::Commit => "for the commit of",
             Self::Directory => "for the rest of directory",
             Self::Lock => "for a lock on",
+            Self::Size => "in `stat` for the final size of",
         }
     }
 }

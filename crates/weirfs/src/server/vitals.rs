@@ -145,6 +145,7 @@ pub(super) fn wanted(wait: &weir_mount::Wait) -> Option<Wanted> {
         Awaited::Bytes => Wanted::Bytes,
         Awaited::Commit => Wanted::Commit,
         Awaited::Directory => Wanted::Directory,
+        Awaited::Size => Wanted::Size,
         Awaited::Lock => Wanted::Lock,
     })
 }

@@ -25,6 +25,7 @@ writer = "w"
 readers = ["r"]
 commit= "close"
 stream = true
+poll = true
 
 [[files]]
 path = "*.short"

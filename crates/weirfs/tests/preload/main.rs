@@ -18,6 +18,7 @@ writer = "w"
 readers = ["r"]
 commit= "close"
 stream = true
+poll = true
 
 [[files]]
 path = "*.short"
@@ -44,6 +45,7 @@ keep = "until-read"
 
 [[files]]
 path = "*.whole"
+poll = ["other"]
 writer = "w"
 readers = ["r"]
 commit= "close"

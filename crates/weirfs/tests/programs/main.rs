@@ -3,8 +3,8 @@
 mod capio;
 mod examples;
 mod model;
-mod prefixes;
 mod readers;
+mod sizes;
 mod small_things;
 mod suites;
 mod uring;
@@ -16,9 +16,6 @@ use std::process::Command;
 use weir_testkit::{Builder, Cluster};
 
 const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/programs/sources");
-
-/// What `weir run` says of a task that took a prefix for the whole.
-const STOPPED: &str = "the size that `stat` gave while it grew";
 
 /// Shell functions for the programs that need an interpreter. Debian's Python has the libraries.
 const PRELUDE: &str = r#"

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use weir_testkit::{Cluster, Finished, Running, wait_until};
 
-use crate::{PRELUDE, STOPPED, programs};
+use crate::{PRELUDE, programs};
 
 /// How long a reader must do nothing to count as having gone as far as it can.
 const AT_REST: Duration = Duration::from_millis(500);
@@ -148,13 +148,9 @@ impl Case {
             let result = match (end.status.success(), is_whole) {
                 (true, true) => "whole",
                 (true, false) => "SILENTLY WRONG",
-                (false, _) if end.stderr.contains(STOPPED) => "stopped",
                 (false, _) => "error",
             };
-            let may_fail = match way.result {
-                "stopped" => self.step != "r" || self.kind == Kind::UnknownSize,
-                _ => self.step == "r" && self.kind == Kind::UnknownSize,
-            };
+            let may_fail = self.step == "r" && self.kind == Kind::UnknownSize;
             let gave_up =
                 self.are_early && result == "error" && GIVE_UP_IF_EARLY.contains(&way.name);
             if result != "whole" && !gave_up && !(may_fail && result == way.result) {

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use weir_core::{Name, NodeId, Standing, StepState};
 use weir_net::NodeSpec;
 
-use crate::admin::{Ask, Client, Facts, Notes, Overview, Survey, Wait};
+use crate::admin::{Ask, Client, Facts, Notes, Overview, Survey, Wait, Wanted};
 use crate::commands::status;
 use crate::{paths, text};
 
@@ -229,6 +229,14 @@ impl Case<'_> {
         if waits.len() > FEW {
             lines.push(format!("{} for it too", text::count(waits.len() - FEW, "other wait")));
         }
+        let measuring = waits.iter().filter(|(_, wait)| wait.wanted == Wanted::Size);
+        let steps = BTreeSet::from_iter(measuring.filter_map(|(_, wait)| wait.step.as_deref()));
+        let advice = Vec::from_iter(steps.into_iter().take(FEW).map(|step| {
+            format!(
+                "if the size so far will do for that step, give this file's rule `poll = [{:?}]`",
+                text::safe(step).to_string()
+            )
+        }));
         let errors = self.notes.iter().flat_map(|(node, notes)| {
             notes.errors.iter().map(move |(at_ns, what)| (*at_ns, &node.name, what))
         });
@@ -241,6 +249,7 @@ impl Case<'_> {
             }),
         );
         self.lines.extend(lines);
+        self.remedies.extend(advice);
         if is_stalled {
             self.remedies.extend(status::stalls(survey));
         }
