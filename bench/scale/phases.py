@@ -1,14 +1,17 @@
 """The measurements. Every host runs the same phase at once, and returns lists of figures."""
 
+import itertools
 import json
 import os
 import socket
 import subprocess
+import tempfile
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
-from host import Figures, Host, gather, server_rates
+from host import Figures, Host, bytes_sent, gather, server_rates
 
 TASKS = 8
 FILES_PER_INGESTER = 250
@@ -32,20 +35,79 @@ def idle(host: Host) -> Figures:
 def telescope(host: Host, step: str, start: float, task: int, *words: object) -> "subprocess.Popen[str]":
     logs = host.out / host.run
     logs.mkdir(exist_ok=True)
-    common = ["--root", host.root, "--seed", host.seed, "--logs", logs, "--start-at", round(start)]
+    common = ["--root", host.root, "--seed", host.seed, "--logs", logs, "--start-at", start]
     return host.task(step, "weir-telescope", *words, "--task", task, *common)
 
 
+def night_options(host: Host) -> list[object]:
+    shape = host.shape
+    calibrators = shape.tasks * (host.count - host.ingesters - shape.imagers)
+    call_bytes = min(max(1 << (shape.chunk_bytes // 8).bit_length(), 4096), 1 << 20)
+    return [
+        *["--writers", shape.tasks * host.ingesters, "--calibrators", calibrators, "--imagers", shape.imagers],
+        *["--scans", shape.scans, "--chunk", shape.chunk_bytes, "--pace", shape.chunk_bytes // shape.scan_s, "--gap", shape.gap_s],
+        *["--call", call_bytes, "--calibrate-work", 1, "--image-work", 1, "--scheduled", "--order", "each"],
+    ]
+
+
 def night(host: Host) -> Figures:
-    """Eight writers or eight calibration tasks on each host. `weir-telescope summary` reads the logs."""
-    start, readers = host.meet() + 4, host.count - host.ingesters
-    shape = ["--writers", TASKS * host.ingesters, "--calibrators", TASKS * readers, "--imagers", 6]
-    shape += ["--scans", 6, "--chunk", "128KB", "--pace", "40KB", "--call", "16KiB", "--image-work", 1]
+    """Scans of the real shape. The last hosts only image. `weir-telescope summary` reads the logs."""
+    shape, imager = host.shape, host.count - 1 - host.index
+    sent = bytes_sent() if host.index == 0 else 0
+    start = host.meet() + 4 + shape.tasks // 20
     step, place = ("ingest", host.index) if host.reader < 0 else ("calibrate", host.reader)
-    tasks = [telescope(host, step, start, TASKS * place + n, step, *shape) for n in range(TASKS)]
-    if 0 <= host.reader < 6:
-        tasks.append(telescope(host, "image", start, host.reader, "image", *shape))
-    return server_rates("night", start, 15) | gather(tasks)
+    numbers = range(shape.tasks * place, shape.tasks * (place + 1))
+    if imager < shape.imagers:
+        step, numbers = "image", range(imager, imager + 1)
+    tasks = [telescope(host, step, start, number, step, *night_options(host)) for number in numbers]
+    figures = server_rates(step, start, shape.scans * (shape.scan_s + shape.gap_s) - shape.gap_s) | gather(tasks)
+    for log in (host.out / host.run).glob("*.jsonl"):
+        entries = [json.loads(line) for line in log.read_text().splitlines()]
+        for entry, moment in itertools.product(entries, ["began_ns", "ended_ns", "done_ns"]):
+            entry["file"][moment] += int(1e9 * host.offset_s)
+        log.write_text("".join(json.dumps(entry) + "\n" for entry in entries))
+    host.meet()
+    written = 2 * shape.scans * shape.tasks * host.ingesters * shape.chunk_bytes
+    return figures | {"bytes sent for each written": [(bytes_sent() - sent) / written] if host.index == 0 else []}
+
+
+def floors(host: Host) -> Figures:
+    """What one scan costs without weir: all calibrating hosts send it to the last over plain TCP, which images it on tmpfs."""
+    shape, port, last = host.shape, host.port + 1, host.count - 1
+    senders = host.count - host.ingesters - shape.imagers
+    each = shape.tasks * host.ingesters * shape.chunk_bytes // senders
+    if host.index != last:
+        start = host.meet()
+        if 0 <= host.reader < senders:
+            with socket.create_connection((host.names % last, port), timeout=300) as link:
+                payload = bytes(each)
+                time.sleep(max(0.0, start - time.time()))
+                link.sendall(payload)
+        return {}
+
+    def drain(link: socket.socket) -> int:
+        with link:
+            buffer = bytearray(1 << 20)
+            return sum(iter(lambda: link.recv_into(buffer), 0))
+
+    with socket.create_server(("", port), backlog=senders) as server, ThreadPoolExecutor(senders) as pool:
+        start = host.meet()
+        counts = [pool.submit(drain, server.accept()[0]) for _ in range(senders)]
+        assert sum(count.result() for count in counts) == each * senders
+    figures = {"a scan over plain TCP, s": [time.time() - start]}
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        times = subprocess.check_output(["weir-telescope", "floor", folder, *map(str, night_options(host))])
+    return figures | {f"imaging on tmpfs, {order}, s": [seconds] for order, seconds in json.loads(times)}
+
+
+def clear(host: Host) -> Figures:
+    """Removes the raw files of the night with the same attempt number."""
+    folder = host.mount / host.run.replace("clear", "night") / "raw"
+    if host.index != host.count - 1:
+        return {}
+    began = time.time()
+    subprocess.run(["rm", "-r", folder], check=True)
+    return {"rm -r, ms a file": [1000 * (time.time() - began) / (host.shape.scans * host.shape.tasks * host.ingesters)]}
 
 
 def stream(host: Host, start: float, *shape: object) -> Figures:
@@ -140,4 +202,4 @@ def doomed(host: Host) -> Figures:
     return gather(tasks)
 
 
-PHASES: list[Callable[[Host], Figures]] = [up, idle, night, ring, tcp, polled, fire, popular, doomed]
+PHASES: list[Callable[[Host], Figures]] = [up, idle, night, floors, clear, ring, tcp, polled, fire, popular, doomed]

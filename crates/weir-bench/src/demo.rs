@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use weir_telescope::log::Logs;
-use weir_telescope::night::Night;
+use weir_telescope::night::{Night, ReadOrder};
 
 use crate::rig::{ClusterSpec, Lab, LabArgs, NightRun, Order, Site, say};
 use crate::timeline::{self, STEPS};
@@ -25,6 +25,9 @@ const NIGHT: Night = Night {
     backlog: 0,
     calibrate_work: 256,
     image_work: 48,
+    scheduled: false,
+    order: ReadOrder::Sorted,
+    gap: 0,
 };
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 

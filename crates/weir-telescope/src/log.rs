@@ -32,6 +32,8 @@ pub struct FileTiming {
     pub done_ns: u64,
     /// Ingest's slowest file call.
     pub longest_call_ns: u64,
+    /// The making of its output, and of any directories for it.
+    pub create_ns: u64,
     /// Imaging's CPU time.
     pub cpu_ns: u64,
     /// The [`crate::night::digest`] of an image.
@@ -50,6 +52,7 @@ impl FileTiming {
             ended_ns: now,
             done_ns: now,
             longest_call_ns: 0,
+            create_ns: 0,
             cpu_ns: 0,
             digest: 0,
         }

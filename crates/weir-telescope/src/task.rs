@@ -4,10 +4,10 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use crate::clock;
-use crate::log::{self, Entry};
+use crate::log::{self, Entry, FileTiming};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "This task")]
@@ -26,13 +26,19 @@ pub struct TaskArgs {
     pub logs: PathBuf,
     /// Start at this Unix time, so that tasks on separate machines share one sky
     #[arg(long, value_name = "SECONDS")]
-    pub start_at: Option<u32>,
+    pub start_at: Option<f64>,
     /// Start when standard input ends, so that one pipe can release many tasks
     #[arg(long, conflicts_with = "start_at")]
     pub gate: bool,
 }
 
 impl TaskArgs {
+    /// [`Self::start`], for a step that has this many `tasks`.
+    pub fn start_one_of(&self, step: &str, tasks: u32) -> Result<Task> {
+        ensure!(self.task < tasks, "--task counts from 0, and {step} has {tasks} tasks");
+        self.start(step)
+    }
+
     /// Creates the log, which tells a launcher that this task is ready, and waits for the start.
     pub fn start(&self, program: &str) -> Result<Task> {
         let path = log::path(&self.logs, program, self.task);
@@ -42,7 +48,7 @@ impl TaskArgs {
         if self.gate {
             io::copy(&mut io::stdin(), &mut io::sink()).context("cannot read standard input")?;
         }
-        let start_ns = self.start_at.map_or_else(clock::now_ns, |s| u64::from(s) * 1_000_000_000);
+        let start_ns = self.start_at.map_or_else(clock::now_ns, |at_s| (at_s * 1e9) as u64);
         clock::sleep_until(start_ns);
         Ok(Task { start_ns, log: BufWriter::new(file) })
     }
@@ -59,6 +65,12 @@ impl Task {
     pub fn record(&mut self, entry: &Entry) -> Result<()> {
         serde_json::to_writer(&mut self.log, entry).context("cannot write the log")?;
         self.log.write_all(b"\n").context("cannot write the log")
+    }
+
+    /// Records that all work on a file is over.
+    pub fn log(&mut self, timing: FileTiming) -> Result<()> {
+        self.record(&Entry::File(FileTiming { done_ns: clock::now_ns(), ..timing }))?;
+        self.flush()
     }
 
     pub fn flush(&mut self) -> Result<()> {

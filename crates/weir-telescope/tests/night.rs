@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use weir_telescope::log::{Logs, Role};
-use weir_telescope::night::{self, Night, Summary};
+use weir_telescope::night::{self, Night, ReadOrder, Summary};
 use weir_telescope::task::TaskArgs;
 
 const NIGHT: Night = Night {
@@ -20,12 +20,21 @@ const NIGHT: Night = Night {
     backlog: 0,
     calibrate_work: 3,
     image_work: 2,
+    scheduled: false,
+    order: ReadOrder::Sorted,
+    gap: 0,
 };
 
-fn step(folder: &Path, program: fn(&Night, &TaskArgs) -> Result<()>, tasks: u32) -> Result<()> {
+type Program = fn(&Night, &TaskArgs) -> Result<()>;
+
+fn step(folder: &Path, program: Program, tasks: u32) -> Result<()> {
+    step_of(&NIGHT, folder, program, tasks)
+}
+
+fn step_of(night: &Night, folder: &Path, program: Program, tasks: u32) -> Result<()> {
     (0..tasks).try_for_each(|task| {
         let (root, logs) = (folder.to_owned(), folder.join("logs"));
-        program(&NIGHT, &TaskArgs { root, task, seed: 9, logs, start_at: None, gate: false })
+        program(night, &TaskArgs { root, task, seed: 9, logs, start_at: None, gate: false })
     })
 }
 
@@ -44,7 +53,7 @@ fn a_whole_night_is_summed_up_and_half_of_one_is_refused() {
     step(folder.path(), night::image, NIGHT.imagers).unwrap();
     assert_eq!(Summary::of(&logs()).unwrap().raw_files, 21);
     for image in logs().iter().filter(|file| file.role == Role::Image) {
-        let bytes = fs::read(folder.path().join(night::image_path(image.series))).unwrap();
+        let bytes = fs::read(folder.path().join(NIGHT.image_path(image.series))).unwrap();
         assert_eq!(night::digest(&bytes), image.digest);
     }
 }
@@ -77,4 +86,20 @@ fn imaging_notices_a_missing_chunk() {
     fs::remove_file(folder.path().join("cal/scan00000/chunk00002.vis")).unwrap();
     let error = format!("{:#}", step(folder.path(), night::image, 1).unwrap_err());
     assert!(error.contains("it lists 2 of 3 chunks"), "{error}");
+}
+
+#[test]
+fn a_scheduled_night_makes_the_same_images_in_every_order() {
+    let images = |order, calibrators| {
+        let night = Night { scheduled: true, order, writers: 20, calibrators, ..NIGHT };
+        let folder = tempfile::tempdir().unwrap();
+        step_of(&night, folder.path(), night::ingest, night.writers).unwrap();
+        step_of(&night, folder.path(), night::calibrate, night.calibrators).unwrap();
+        step_of(&night, folder.path(), night::image, night.imagers).unwrap();
+        let summary = Summary::of(&Logs::read(&folder.path().join("logs")).unwrap().files).unwrap();
+        assert_eq!((summary.raw_files, summary.scans.len()), (140, 7));
+        let image = |scan| fs::read(folder.path().join(night.image_path(scan))).unwrap();
+        (0..night.scans).map(image).collect::<Vec<_>>()
+    };
+    assert!(images(ReadOrder::Each, 30) == images(ReadOrder::Sorted, 7));
 }

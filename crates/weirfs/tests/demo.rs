@@ -63,10 +63,19 @@ fn ctrl_c_leaves_nothing_while_servers_start_or_while_the_night_runs() {
 /// Versions are compared by these names, so they must not change.
 #[test]
 fn the_night_benchmark_gives_its_figures_under_fixed_names() {
-    let (sandbox, bench) =
-        start(&["bench", "night", "--json", "--scans=8", "--chunk=1MB", "--memory=128MiB"]);
+    let (sandbox, bench) = start(&[
+        "bench",
+        "night",
+        "--json",
+        "--scans=8",
+        "--chunk=1MB",
+        "--memory=128MiB",
+        "--scan-chunks=24",
+        "--scan-seconds=1",
+        "--scan-rounds=1",
+    ]);
     let report: serde_json::Value = serde_json::from_str(&bench.succeeds()).unwrap();
-    for night in ["paced_night", "flat_out_night"] {
+    for night in ["night_of_real_scans", "paced_night", "flat_out_night"] {
         for figure in [
             "last_close_to_last_image_s",
             "whole_night_s",

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::value_parser;
 use weir_telescope::files::CallBuffer;
 use weir_telescope::log::{FileTiming, Role};
-use weir_telescope::night::Night;
+use weir_telescope::night::{Night, ReadOrder};
 use weir_telescope::parse_bytes;
 use weir_telescope::pattern::Noise;
 
@@ -35,6 +35,9 @@ const CYCLE: Night = Night {
     backlog: 0,
     calibrate_work: 1,
     image_work: 1,
+    scheduled: false,
+    order: ReadOrder::Sorted,
+    gap: 0,
 };
 
 /// `cycle` repeated until it holds `bytes`.

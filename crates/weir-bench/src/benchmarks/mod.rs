@@ -6,6 +6,7 @@ mod memory;
 mod metadata;
 mod night;
 mod pairs;
+mod scans;
 mod systems;
 
 use std::io::Write;
@@ -30,7 +31,7 @@ pub struct BenchArgs {
 
 #[derive(Subcommand)]
 enum Benchmark {
-    /// A night on weir beside the same programs staged on disk, paced and then flat out
+    /// Nights on weir beside the same programs staged on disk: of real scans, paced, and flat out
     Night(night::Args),
     /// Writers followed by readers on other nodes, flat out, beside plain TCP and the peers
     Pairs(pairs::Args),

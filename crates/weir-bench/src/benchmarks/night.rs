@@ -5,6 +5,7 @@ use weir_telescope::log::{FileTiming, Role};
 use weir_telescope::night::Night;
 use weir_telescope::parse_bytes;
 
+use super::scans;
 use crate::report::Table;
 use crate::rig::{ClusterSpec, Lab, NightRun, Order, Site, say};
 
@@ -31,16 +32,20 @@ pub struct Args {
     /// Use the servers' memory once before the night, as if they had been running for a while
     #[arg(long)]
     warm: bool,
-    /// Run only one of the two nights
-    #[arg(long, value_name = "NIGHT")]
-    only: Option<Kind>,
+    /// Run only some of the three nights
+    #[arg(long, value_name = "NIGHT", value_delimiter = ',')]
+    only: Vec<Kind>,
+    #[command(flatten)]
+    real: scans::Args,
     #[command(flatten)]
     night: Night,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Kind {
-    /// As the options describe it
+    /// Scans of the real shape, with many chunks
+    Scans,
+    /// As the night's options describe it
     Paced,
     /// The same with no pace, chunks twice the size, and the least work
     FlatOut,
@@ -48,7 +53,15 @@ enum Kind {
 
 pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
     let mut tables = Vec::new();
-    if args.only != Some(Kind::FlatOut) {
+    let is_wanted = |kind| args.only.is_empty() || args.only.contains(&kind);
+    if is_wanted(Kind::Scans) {
+        let night = args.real.night();
+        let (mut table, [weir, _]) = compare("Night of real scans", &night, args, lab)?;
+        let orders = scans::by_order(&night, &weir, lab)?;
+        table.note(format!("{} tasks write each scan", night.writers));
+        tables.extend([table, orders]);
+    }
+    if is_wanted(Kind::Paced) {
         let (mut table, [weir, staged]) = compare("Paced night", &args.night, args, lab)?;
         let tail_s = weir.summary.last_close_to_last_image_s;
         table.put(
@@ -63,7 +76,7 @@ pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
         table.put("times the work left", "weir", tail_s / least_s);
         tables.push(table);
     }
-    if args.only != Some(Kind::Paced) {
+    if is_wanted(Kind::FlatOut) {
         let chunk = args.night.chunk * 2;
         let night = Night { pace: 0, chunk, calibrate_work: 1, image_work: 1, ..args.night };
         tables.push(compare("Flat-out night", &night, args, lab)?.0);

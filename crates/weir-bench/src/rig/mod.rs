@@ -42,10 +42,14 @@ pub struct LabArgs {
     /// Keep the logs of tasks and servers
     #[arg(long, global = true)]
     keep_logs: bool,
+    /// Measure another `weir` program, such as an older release, with these same programs
+    #[arg(long, global = true, value_name = "PROGRAM")]
+    weir: Option<PathBuf>,
 }
 
 pub struct Lab {
     weir_exe: PathBuf,
+    telescope: PathBuf,
     scratch: PathBuf,
     /// Set when the scratch folder is wanted, or may still have a mount in it.
     keep_scratch: Cell<bool>,
@@ -68,7 +72,8 @@ impl Lab {
             .and_then(|parent| tempfile::Builder::new().prefix("weir-").tempdir_in(parent))
             .with_context(|| format!("cannot make a folder in {:?}", args.scratch))?;
         Ok(Self {
-            weir_exe: weir_exe.to_owned(),
+            weir_exe: std::path::absolute(args.weir.as_deref().unwrap_or(weir_exe))?,
+            telescope,
             scratch: scratch.keep(),
             keep_scratch: Cell::new(args.keep_logs),
             folders_made: Cell::new(0),
@@ -78,9 +83,9 @@ impl Lab {
         })
     }
 
-    /// A path in the folder that holds the `weir` program.
+    /// A path in the folder that holds this `weir` program.
     pub fn beside_weir(&self, name: &str) -> PathBuf {
-        self.weir_exe.with_file_name(name)
+        self.telescope.with_file_name(name)
     }
 
     /// Makes an empty folder in the scratch folder.

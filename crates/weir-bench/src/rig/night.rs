@@ -57,7 +57,7 @@ impl NightRun {
         let outcome = job.finish()?;
         let files = outcome.logs.files;
         let run = Self { summary: Summary::of(&files)?, files, cpu_s: outcome.cpu_s };
-        run.check_images(site)?;
+        run.check_images(site, night)?;
         Ok(run)
     }
 
@@ -67,10 +67,10 @@ impl NightRun {
     }
 
     /// Reads each image back on a node that did not write it.
-    fn check_images(&self, site: &Site) -> Result<()> {
+    fn check_images(&self, site: &Site, night: &Night) -> Result<()> {
         for (scan, digest) in self.image_digests() {
             site.lab.check_interrupt()?;
-            let path = site.mount(Side::Writers, scan).join(night::image_path(scan));
+            let path = site.mount(Side::Writers, scan).join(night.image_path(scan));
             let image = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
             ensure!(night::digest(&image) == digest, "{path:?} is not what imaging wrote");
         }

@@ -4,19 +4,21 @@
 //! ingest ─▶ raw/SCAN/CHUNK.vis ─▶ calibrate ─▶ cal/SCAN/CHUNK.vis ─▶ image ─▶ images/SCAN.fits
 //! ```
 
+mod imaging;
+mod schedule;
 mod signal;
 mod steps;
 mod summary;
-
-use std::path::PathBuf;
 
 use clap::value_parser;
 
 use crate::pattern::{mix, uneven_bytes};
 use crate::{parse_bytes, parse_call};
+pub use imaging::{floor, image};
+pub use schedule::ReadOrder;
 pub use signal::digest;
-pub use steps::{calibrate, image, ingest};
-pub use summary::Summary;
+pub use steps::{calibrate, ingest};
+pub use summary::{ScanFigures, Summary};
 
 /// The shape of a night. All of its tasks must be given the same one.
 #[derive(Clone, Debug, clap::Args, serde::Serialize)]
@@ -55,6 +57,16 @@ pub struct Night {
     /// Imaging's cost: how many times it grids each sample
     #[arg(long, default_value_t = 48, value_name = "PASSES")]
     pub image_work: u32,
+    /// Run as a scheduler does: scans are equally long and their names follow no pattern, every
+    /// task makes its directory, and chunks and scans are dealt to tasks afresh each time
+    #[arg(long)]
+    pub scheduled: bool,
+    /// The order in which imaging reads a scan's chunks.
+    #[arg(long, default_value = "sorted", value_name = "ORDER")]
+    pub order: ReadOrder,
+    /// Seconds from the end of one scan to the start of the next
+    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
+    pub gap: u32,
 }
 
 fn parse_chunk(text: &str) -> Result<u64, String> {
@@ -67,7 +79,7 @@ fn parse_chunk(text: &str) -> Result<u64, String> {
 impl Night {
     /// The options that give a task this night.
     pub fn to_args(&self) -> Vec<String> {
-        vec![
+        let mut args = vec![
             format!("--writers={}", self.writers),
             format!("--calibrators={}", self.calibrators),
             format!("--imagers={}", self.imagers),
@@ -79,7 +91,11 @@ impl Night {
             format!("--backlog={}", self.backlog),
             format!("--calibrate-work={}", self.calibrate_work),
             format!("--image-work={}", self.image_work),
-        ]
+            format!("--order={}", self.order),
+            format!("--gap={}", self.gap),
+        ];
+        args.extend(self.scheduled.then(|| "--scheduled".into()));
+        args
     }
 
     /// The mean size of a scan's chunks, which also sets how long the scan lasts. The seed has no
@@ -87,7 +103,8 @@ impl Night {
     pub fn mean_chunk_bytes(&self, scan: u32) -> u64 {
         const SIXTEENTHS: [u64; 16] =
             [16, 9, 22, 12, 19, 128, 8, 14, 24, 11, 18, 13, 21, 10, 23, 16];
-        self.chunk * SIXTEENTHS[scan as usize % SIXTEENTHS.len()] / 16
+        let turn = if self.scheduled { 0 } else { scan as usize % SIXTEENTHS.len() };
+        self.chunk * SIXTEENTHS[turn] / 16
     }
 
     /// About how many bytes ingest writes in all.
@@ -149,17 +166,4 @@ commit  = "close"
 "#
         )
     }
-}
-
-fn scan_path(stage: &str, scan: u32) -> PathBuf {
-    format!("{stage}/scan{scan:05}").into()
-}
-
-fn chunk_path(stage: &str, scan: u32, chunk: u32) -> PathBuf {
-    scan_path(stage, scan).join(format!("chunk{chunk:05}.vis"))
-}
-
-/// Where a scan's image is, below the root.
-pub fn image_path(scan: u32) -> PathBuf {
-    scan_path("images", scan).with_extension("fits")
 }

@@ -80,6 +80,10 @@ impl Grid {
         }
     }
 
+    pub fn plus(self, other: &Self) -> Self {
+        Self(std::array::from_fn(|cell| self.0[cell].wrapping_add(other.0[cell])))
+    }
+
     /// The grid as a FITS image of 32-bit integers.
     pub fn to_fits(&self) -> Vec<u8> {
         let side = SIDE.to_string();

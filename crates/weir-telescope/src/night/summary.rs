@@ -27,6 +27,38 @@ pub struct Summary {
     pub longest_writer_stall_ms: f64,
     /// From ingest's call of `close` to calibration's end-of-file.
     pub close_to_eof: Delays,
+    pub scans: Vec<ScanFigures>,
+}
+
+/// Where one scan's time went, from the last call of `close` by ingest.
+#[derive(Clone, Debug, Serialize)]
+pub struct ScanFigures {
+    /// To calibration's last end-of-file.
+    pub to_last_eof_s: f64,
+    /// To the moment that imaging could list the directory.
+    pub to_firing_s: f64,
+    pub to_image_s: f64,
+    pub longest_create_s: f64,
+}
+
+impl ScanFigures {
+    fn of(files: &[&FileTiming]) -> Self {
+        let most = |role, figure: fn(&FileTiming) -> u64| {
+            files
+                .iter()
+                .filter(|file| file.role == role)
+                .map(|file| figure(file))
+                .max()
+                .unwrap_or(0)
+        };
+        let since_close = |at_ns| seconds_between(most(Role::Ingest, |file| file.ended_ns), at_ns);
+        Self {
+            to_last_eof_s: since_close(most(Role::Calibrate, |file| file.ended_ns)),
+            to_firing_s: since_close(most(Role::Image, |image| image.began_ns)),
+            to_image_s: since_close(most(Role::Image, |image| image.done_ns)),
+            longest_create_s: most(Role::Ingest, |file| file.create_ns) as f64 / 1e9,
+        }
+    }
 }
 
 impl Summary {
@@ -46,7 +78,10 @@ impl Summary {
         let last_close_ns = latest(Role::Ingest, |file| file.ended_ns);
         let last_image_ns = latest(Role::Image, |image| image.done_ns);
         let night_s = seconds_between(start_ns, last_image_ns);
+        let mut by_scan: Vec<_> = files.iter().collect();
+        by_scan.sort_by_key(|file| file.series);
         Ok(Self {
+            scans: by_scan.chunk_by(|a, b| a.series == b.series).map(ScanFigures::of).collect(),
             raw_bytes: raw,
             raw_files: of(Role::Ingest).count(),
             night_s,
@@ -63,6 +98,13 @@ impl Summary {
 impl fmt::Display for Summary {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (gb, eof) = (self.raw_bytes as f64 / 1e9, self.close_to_eof);
+        writeln!(out, "scan  last close to: last EOF   firing    image   longest create, s")?;
+        for (number, scan) in self.scans.iter().enumerate() {
+            let ScanFigures { to_last_eof_s: eof, to_firing_s: firing, to_image_s: image, .. } =
+                scan;
+            let create = scan.longest_create_s;
+            writeln!(out, "{number:4}{eof:25.3}{firing:9.3}{image:9.3}{create:20.3}")?;
+        }
         writeln!(out, "{gb:.2} GB in {} raw files, every byte checked", self.raw_files)?;
         writeln!(out, "whole night                      {:.3} s", self.night_s)?;
         writeln!(out, "last ingest close to last image  {:.3} s", self.last_close_to_last_image_s)?;
