@@ -22,6 +22,7 @@ pub(crate) enum Change {
     Step(Arc<str>, StepState),
     /// All of a directory's entries, in place of those that it had.
     Entries(Entries),
+    SucceededAt(Arc<str>, Option<u64>),
 }
 
 impl Change {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::packed::{Pack, Packed};
-use crate::{DirId, GenId, Incarnation, Name};
+use crate::{Attempt, DirId, GenId, Incarnation, Name};
 
 /// A directory's entries, by name.
 pub(crate) type Entries = Packed<Entry>;
@@ -58,6 +58,17 @@ pub struct Generation {
     pub read_by: Vec<Arc<str>>,
     /// Whether its `save_to` copy is in place.
     pub saved: bool,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub author: Option<Author>,
+}
+
+/// Where a generation's bytes come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Author {
+    /// The task that started it. The commit forgets this.
+    Task(Attempt),
+    /// It is what survived of this failed generation, whose name it takes when it commits.
+    Remains(GenId),
 }
 
 /// What its writer has promised about a generation.
@@ -121,6 +132,11 @@ pub struct DirInfo {
     pub removed_at: u64,
     /// The files that its directory rule counts.
     pub tally: Tally,
+    /// The version of the roster that its maker had. No step that had succeeded by then fires it.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub made_at: u64,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub maker: Option<Attempt>,
 }
 
 /// Files by state. A freed file counts as committed.
@@ -185,6 +201,19 @@ impl Pack for Entry {
 }
 
 impl Generation {
+    /// The task that started it, if it has failed.
+    pub fn failed_attempt(&self) -> Option<Attempt> {
+        match (&self.state, self.author) {
+            (State::Failed(_), Some(Author::Task(attempt))) => Some(attempt),
+            _ => None,
+        }
+    }
+
+    /// Whether it is only what survived of a failed generation.
+    pub fn is_cut_short(&self) -> bool {
+        matches!(self.author, Some(Author::Remains(_)))
+    }
+
     /// Whether it was committed and no live node holds it.
     pub fn is_lost(&self) -> bool {
         matches!(self.state, State::Committed(_)) && self.holders.is_empty()

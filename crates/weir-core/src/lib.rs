@@ -30,6 +30,7 @@ mod roll;
 mod root;
 mod roster;
 mod shard;
+mod task;
 mod view;
 
 use std::time::Duration;
@@ -44,6 +45,7 @@ pub use node::{Core, Footprint};
 pub use request::*;
 pub use roster::*;
 pub use shard::finish_move;
+pub use task::*;
 pub use view::DirView;
 
 /// Nodes talk only to nodes with the same number.

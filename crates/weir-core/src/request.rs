@@ -6,8 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DirId, DirInfo, Entry, Failure, GenId, Generation, GroupId, Incarnation, Meta, Name, NodeId,
-    Shape, ShardId, StepState, Sum, TaskId, Topic,
+    Attempt, Author, DirId, DirInfo, Ending, Entry, FailedTask, Failure, GenId, Generation,
+    GroupId, Incarnation, Launch, Meta, Name, NodeId, Shape, ShardId, Started, StepState, Sum,
+    TaskId, Topic,
 };
 
 /// The core retries a request until it is answered, and it takes effect once.
@@ -32,6 +33,11 @@ pub enum ShardOp {
     MakeDir {
         dir: DirId,
         path: Name,
+        /// See [`DirInfo`] for this and the next.
+        #[serde(default, deserialize_with = "crate::added")]
+        made_at: u64,
+        #[serde(default, deserialize_with = "crate::added")]
+        maker: Option<Attempt>,
     },
     /// The first half of `rmdir`, in the directory's own shard. Refused unless it is empty.
     DropDir {
@@ -186,6 +192,8 @@ pub struct Create {
     /// A committed file that is removed in the same step, because this is its rename to a name
     /// whose rule it has not met yet.
     pub moved_from: Option<GenId>,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub author: Option<Author>,
 }
 
 /// What a create may replace.
@@ -254,14 +262,19 @@ pub enum RootOp {
     Apply {
         rules: Arc<str>,
     },
+    /// Answered with [`Outcome::Started`].
     StartTask {
         task: TaskId,
         step: Arc<str>,
+        #[serde(default, deserialize_with = "crate::added")]
+        launch: Option<Launch>,
     },
     /// Refused with [`Refusal::Retired`] if the task was already counted as lost.
     EndTask {
         task: TaskId,
         succeeded: bool,
+        #[serde(default, deserialize_with = "crate::added")]
+        ending: Ending,
     },
     Finish {
         step: Arc<str>,
@@ -279,6 +292,14 @@ pub enum RootOp {
     Membership(Membership),
     /// Forgets the steps that no rule names and that have no task running.
     ForgetIdleSteps,
+    /// Starts these steps afresh, or all if none is named.
+    Reset {
+        steps: Vec<Arc<str>>,
+    },
+    /// No retry of the failed tasks with these numbers is awaited any more.
+    WriteOff {
+        tasks: Vec<u64>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -327,6 +348,8 @@ pub enum Query {
     Fate(GenId),
     /// Answered with [`Outcome::Paths`], for one name or for all.
     Paths { dir: DirId, name: Option<Name> },
+    /// Answered with [`Outcome::FailedTasks`]: the next few whose numbers are above this.
+    FailedTasks { after: u64 },
 }
 
 /// How a request ended.
@@ -361,6 +384,8 @@ pub enum Outcome {
         version: u64,
         children: Vec<(DirId, Name)>,
     },
+    Started(Started),
+    FailedTasks(Vec<FailedTask>),
 }
 
 /// Where a generation is now.
@@ -412,7 +437,7 @@ pub struct StepReport {
     pub state: StepState,
     pub running: u64,
     pub succeeded: u64,
-    /// Lost tasks are among these.
+    /// Those whose place no repeat has taken. Lost tasks are among them.
     pub failed: u64,
 }
 
@@ -456,7 +481,10 @@ impl Request {
             Self::Shard(shard, _) | Self::Query(Query::Stats(shard) | Query::Audit(shard, _)) => {
                 GroupId::Shard(*shard)
             }
-            Self::Root(_) | Self::Query(Query::Steps | Query::RootSettled) => GroupId::Root,
+            Self::Root(_)
+            | Self::Query(Query::Steps | Query::FailedTasks { .. } | Query::RootSettled) => {
+                GroupId::Root
+            }
             Self::Query(Query::Sync(topic)) => topic.group(),
             Self::Query(Query::Paths { dir, .. }) => GroupId::Shard(dir.shard()),
             Self::Query(Query::Locate(generation) | Query::Fate(generation)) => {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
 
 use crate::change::Change;
-use crate::{GroupId, Incarnation, NodeId, ShardId};
+use crate::{DirInfo, GroupId, Incarnation, NodeId, ShardId};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster {
@@ -19,6 +19,13 @@ pub struct Roster {
     pub founders: Arc<Vec<Vec<Incarnation>>>,
     pub rules: Rules,
     steps: BTreeMap<Arc<str>, StepState>,
+    /// The version at which each step succeeded. A repeat of one of its tasks does not make that
+    /// success new, since the others' still count towards it.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub(crate) succeeded_at: BTreeMap<Arc<str>, u64>,
+    /// How far a node's view has come.
+    #[serde(skip)]
+    pub version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +146,12 @@ impl Roster {
         self.steps.get(name).copied().unwrap_or_default()
     }
 
+    /// Whether `step` has succeeded, and did so after `dir` was made.
+    pub fn has_succeeded_since(&self, step: &str, dir: &DirInfo) -> bool {
+        self.step(step) == StepState::Succeeded
+            && dir.made_at < self.succeeded_at.get(step).copied().unwrap_or(1)
+    }
+
     pub(crate) fn apply(&mut self, change: &Change) {
         match change {
             Change::Member(member) => {
@@ -149,6 +162,8 @@ impl Roster {
             Change::Rules(rules) => self.rules = rules.clone(),
             Change::Step(name, StepState::Open) => drop(self.steps.remove(name)),
             Change::Step(name, state) => drop(self.steps.insert(name.clone(), *state)),
+            Change::SucceededAt(name, None) => _ = self.succeeded_at.remove(name),
+            Change::SucceededAt(name, Some(at)) => _ = self.succeeded_at.insert(name.clone(), *at),
             Change::Entry(..) | Change::Entries(_) | Change::Info(_) | Change::Progress(..) => {}
         }
     }
@@ -161,6 +176,8 @@ impl Roster {
         changes
             .extend(self.seats.iter().map(|(group, nodes)| Change::Seats(*group, nodes.clone())));
         changes.extend(self.steps.iter().map(|(name, state)| Change::Step(name.clone(), *state)));
+        let successes = self.succeeded_at.iter();
+        changes.extend(successes.map(|(name, at)| Change::SucceededAt(name.clone(), Some(*at))));
         changes
     }
 }

@@ -96,7 +96,10 @@ impl Cluster {
         let child = self.core(0).new_dir(DirId::ROOT, name.as_bytes()).unwrap();
         self.call(
             0,
-            Request::Shard(child.shard(), ShardOp::MakeDir { dir: child, path: name.into() }),
+            Request::Shard(
+                child.shard(),
+                ShardOp::MakeDir { dir: child, path: name.into(), made_at: 0, maker: None },
+            ),
         )
         .unwrap();
         let link =
@@ -116,6 +119,7 @@ impl Cluster {
             meta,
             over: Over::Anything,
             moved_from: None,
+            author: None,
         };
         self.call(node, Request::Shard(dir.shard(), ShardOp::Create(create))).map(|_| generation)
     }

@@ -274,7 +274,9 @@ impl Task {
     pub(crate) async fn begin(fs: Arc<Fs>, step: &str, pid: u32) -> Result<Self, Refusal> {
         let id = fs.node.new_task().await;
         let step = Arc::<str>::from(step);
-        fs.node.call(Request::Root(RootOp::StartTask { task: id, step: step.clone() })).await?;
+        fs.node
+            .call(Request::Root(RootOp::StartTask { task: id, step: step.clone(), launch: None }))
+            .await?;
         let rank = weir_node::rank(&fs.node.pipeline(), &step);
         let work = Work::new(Some(step.clone()), rank, fs.callers.totals(&step), true);
         fs.callers.tasks.insert(pid, work.clone());
@@ -301,7 +303,8 @@ impl Task {
             let cause = misled.map(|cause| format!("it {cause}"));
             report.cause = Some(cause.unwrap_or_else(|| "a file that it wrote has failed".into()));
         }
-        let ended = RootOp::EndTask { task: self.id, succeeded: report.ok };
+        let ended =
+            RootOp::EndTask { task: self.id, succeeded: report.ok, ending: Default::default() };
         if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {
             report.ok = false;
             report.cause = Some(format!("it was counted as lost: {refusal}"));

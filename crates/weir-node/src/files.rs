@@ -60,7 +60,7 @@ impl Node {
         let shell = &self.0.shell;
         let generation = shell.when_serving(|core| core.new_generation(dir)).await;
         let writing = self.0.data.create(generation, shape, rank);
-        let create = Create { dir, name, generation, shape, meta, over, moved_from };
+        let create = Create { dir, name, generation, shape, meta, over, moved_from, author: None };
         let (_, answer) = shell.submit(Request::Shard(dir.shard(), ShardOp::Create(create)));
         let writer = Writer { node: self.clone(), writing };
         let mut creating = Creating { writer, answer: Some(answer) };

@@ -10,6 +10,7 @@ use weir_core::{
     DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, Request, ShardOp, Topic,
     finish_move,
 };
+use weir_rules::DirCommit;
 
 use crate::Node;
 
@@ -23,7 +24,8 @@ impl Node {
         self.to_the_end(async move {
             let path = node.path_of(parent, &name).await;
             let child = node.0.shell.when_serving(|core| core.new_dir(parent, &path)).await;
-            node.alter(child, ShardOp::MakeDir { dir: child, path }).await?;
+            let made_at = node.made_at(&path).await;
+            node.alter(child, ShardOp::MakeDir { dir: child, path, made_at, maker: None }).await?;
             let link = ShardOp::LinkDir { dir: parent, name, meta, child };
             let linked = node.alter(parent, link).await;
             if linked.as_ref().is_err_and(|refusal| *refusal != Refusal::Retired) {
@@ -33,6 +35,14 @@ impl Node {
             entry_of(linked?)
         })
         .await
+    }
+
+    /// [`weir_core::DirInfo::made_at`], for a directory that is about to be made.
+    async fn made_at(&self, path: &Name) -> u64 {
+        if self.pipeline().dir_rule(path).is_some_and(|rule| rule.commit == DirCommit::Exit) {
+            self.sync(Topic::Roster).await;
+        }
+        self.roster(|roster| roster.version)
     }
 
     pub async fn rmdir(&self, parent: DirId, name: Name) -> Result<(), Refusal> {

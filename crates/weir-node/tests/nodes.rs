@@ -292,9 +292,17 @@ async fn steps_that_no_rule_names_do_not_pile_up() {
     let nodes = start(&cluster(top.path(), 3, "[steps.named]\ntasks = 1")).await;
     let run = async |step: String, ends: bool| {
         let (node, task) = (&nodes[0], nodes[0].new_task().await);
-        node.call(Request::Root(RootOp::StartTask { task, step: step.into() })).await.unwrap();
+        node.call(Request::Root(RootOp::StartTask { task, step: step.into(), launch: None }))
+            .await
+            .unwrap();
         if ends {
-            node.call(Request::Root(RootOp::EndTask { task, succeeded: true })).await.unwrap();
+            node.call(Request::Root(RootOp::EndTask {
+                task,
+                succeeded: true,
+                ending: Default::default(),
+            }))
+            .await
+            .unwrap();
         }
     };
     tokio::join!(run("named".into(), true), run("running".into(), false));

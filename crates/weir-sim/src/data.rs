@@ -75,7 +75,7 @@ impl Server {
         self.serving().await;
         let generation = self.core(|core, _| core.new_generation(dir)).ok_or(Refusal::Retired)?;
         let (shape, meta) = (Shape { streamed: true, declared_bytes: None }, Meta::default());
-        let create = Create { dir, name, generation, shape, meta, over, moved_from };
+        let create = Create { dir, name, generation, shape, meta, over, moved_from, author: None };
         self.alter(dir.shard(), ShardOp::Create(create)).await?;
         self.sim.with(|world| {
             world.hold(self.pid, generation, None);

@@ -330,6 +330,9 @@ impl Leader {
             (Request::Query(Query::Steps), State::Root(root), _) => {
                 Ok(Outcome::Steps(root.step_reports()))
             }
+            (Request::Query(Query::FailedTasks { after }), State::Root(root), _) => {
+                Ok(Outcome::FailedTasks(root.failed_tasks(*after)))
+            }
             (Request::Query(Query::RootSettled), State::Root(root), _) => {
                 Ok(Outcome::Settled(self.seats.are_settled(replica, &root.roster)))
             }

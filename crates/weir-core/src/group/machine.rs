@@ -253,6 +253,7 @@ mod tests {
             meta: Meta::default(),
             over: Over::Anything,
             moved_from: None,
+            author: None,
         })
     }
 

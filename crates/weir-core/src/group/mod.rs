@@ -154,6 +154,13 @@ impl Group {
         }
     }
 
+    pub fn heap_bytes(&self) -> usize {
+        match &self.machine.state {
+            State::Root(root) => root.heap_bytes(),
+            State::Shard(shard) => shard.heap_bytes(),
+        }
+    }
+
     pub fn rules(&self) -> &Rules {
         match &self.machine.state {
             State::Root(root) => &root.roster.rules,

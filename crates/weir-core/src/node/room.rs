@@ -42,7 +42,7 @@ impl Core {
 
     pub(super) fn tick_room(&mut self) {
         let shards = || self.groups.values().filter_map(|group| group.shard());
-        let seat_bytes: usize = shards().map(|shard| shard.heap_bytes()).sum();
+        let seat_bytes: usize = self.groups.values().map(|group| group.heap_bytes()).sum();
         let copy_bytes = self.copies.count() * COPY_BYTES;
         let steady_bytes = seat_bytes + copy_bytes;
         let repair_bytes = copy_bytes / (self.roster().members.len().max(MIN_NODES) - 1);

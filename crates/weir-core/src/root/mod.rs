@@ -2,6 +2,7 @@
 
 mod leases;
 mod steps;
+mod successes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,8 +14,9 @@ use self::steps::Steps;
 use crate::change::Change;
 use crate::group::Output;
 use crate::{
-    Answer, Config, GroupId, Host, Incarnation, MIN_NODES, Member, Membership, NodeId, Outcome,
-    Refusal, RootOp, Roster, Rules, ShardId, Standing, StepReport, Topic,
+    Answer, Attempt, Config, FailedTask, GroupId, Host, Incarnation, MIN_NODES, Member, Membership,
+    NodeId, Outcome, Refusal, RootOp, Roster, Rules, ShardId, Standing, Started, StepReport,
+    StepState, Topic,
 };
 
 #[derive(Default, Serialize, Deserialize)]
@@ -35,13 +37,17 @@ impl Root {
             RootOp::StartTask { task, .. } if self.roster.is_retired(task.node) => {
                 return Err(Refusal::Retired);
             }
-            RootOp::StartTask { task, step } => {
-                self.steps.start(task, step.clone());
-                self.publish_step(step, output);
-                return Ok(outcome);
+            RootOp::StartTask { task, step, launch } => {
+                let key = launch.as_ref().map_or(0, |launch| launch.key);
+                let attempt = Attempt { key, number: output.version };
+                let is_retry = self.steps.start(task, step.clone(), launch, output.version);
+                self.publish_step(step.clone(), output);
+                let step = self.roster.step(&step);
+                return Ok(Outcome::Started(Started { attempt, is_retry, step }));
             }
-            RootOp::EndTask { task, succeeded } => {
-                let step = self.steps.end(task, succeeded)?;
+            RootOp::EndTask { task, succeeded, ending } => {
+                let pipeline = &self.roster.rules.pipeline;
+                let step = self.steps.end(task, succeeded, ending, pipeline, output.version)?;
                 self.publish_step(step, output);
                 return Ok(outcome);
             }
@@ -51,7 +57,12 @@ impl Root {
                     self.publish_step(step, output);
                 }
             }
-            RootOp::Finish { step, succeeded } => self.steps.finish(step, succeeded),
+            RootOp::Finish { step, succeeded } => {
+                self.steps.finish(step.clone(), succeeded);
+                self.change(Change::SucceededAt(step, succeeded.then_some(output.version)), output);
+            }
+            RootOp::Reset { steps } => self.steps.reset(&steps, output.version),
+            RootOp::WriteOff { tasks } => self.steps.write_off(tasks),
             RootOp::Drain { node } => self.drain(node, output)?,
             RootOp::Remove { node } => {
                 let member = self.roster.members.get(&node).ok_or(Refusal::NotFound)?.clone();
@@ -93,7 +104,17 @@ impl Root {
 
     fn publish_step(&mut self, name: Arc<str>, output: &mut Output) {
         let state = self.steps.state(&name, &self.roster.rules.pipeline);
-        if self.roster.step(&name) != state {
+        let is_new = self.roster.step(&name) != state;
+        match self.roster.succeeded_at.contains_key(&name) {
+            false if is_new && state == StepState::Succeeded => {
+                self.change(Change::SucceededAt(name.clone(), Some(output.version)), output)
+            }
+            true if !self.steps.has_credit(&name) => {
+                self.change(Change::SucceededAt(name.clone(), None), output)
+            }
+            _ => {}
+        }
+        if is_new {
             self.change(Change::Step(name, state), output);
         }
     }
@@ -122,6 +143,14 @@ impl Root {
         self.steps.reports(&self.roster.rules.pipeline)
     }
 
+    pub fn failed_tasks(&self, after: u64) -> Vec<FailedTask> {
+        self.steps.failed_tasks(after)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.steps.heap_bytes()
+    }
+
     fn live_member(&self, incarnation: Incarnation) -> Option<&Member> {
         self.roster
             .members
@@ -136,7 +165,7 @@ impl Root {
     }
 
     fn set_member(&mut self, member: Member, output: &mut Output) {
-        self.steps.lose(member.incarnation.node(), member.floor());
+        self.steps.lose(&member, &self.roster.rules.pipeline, output.version);
         self.change(Change::Member(member), output);
     }
 
@@ -144,6 +173,14 @@ impl Root {
         let rules =
             Rules::try_from((self.roster.rules.version + 1, text)).map_err(Refusal::Invalid)?;
         self.change(Change::Rules(rules), output);
+        // A step that is given more tasks has yet to succeed.
+        for (name, report) in self.step_reports() {
+            if self.roster.step(&name) == StepState::Succeeded
+                && report.state != StepState::Succeeded
+            {
+                self.change(Change::SucceededAt(name, None), output);
+            }
+        }
         Ok(())
     }
 

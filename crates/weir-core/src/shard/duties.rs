@@ -12,8 +12,7 @@ use crate::change::Change;
 use crate::outbox::Outbox;
 use crate::view::Views;
 use crate::{
-    DirId, Effect, Entry, Following, GenId, Progress, Request, ShardOp, State, StepState, TICK,
-    Upkeep,
+    DirId, Effect, Entry, Following, GenId, Progress, Request, ShardOp, State, TICK, Upkeep,
 };
 
 /// The least rest between two looks for work, and the rest for each thing looked at. So the looks
@@ -188,7 +187,7 @@ impl Duties {
                 DirCommit::Exit => rule
                     .writer
                     .as_ref()
-                    .is_some_and(|step| views.roster().step(step) == StepState::Succeeded),
+                    .is_some_and(|step| views.roster().has_succeeded_since(step, info)),
                 DirCommit::After(paths) => paths.iter().all(|path| {
                     views.is_complete(&path.expand(&rule.path, &info.path)[..].into(), out)
                 }),

@@ -6,8 +6,8 @@ use super::Shard;
 use super::index::{Judged, staying};
 use crate::group::Output;
 use crate::{
-    Answer, Failure, Following, GenId, Generation, Incarnation, Kind, Outcome, Refusal, Roster,
-    Rules, Standing, State, Sum,
+    Answer, Author, DirId, Entry, Failure, File, Following, GenId, Generation, Incarnation, Kind,
+    Name, Outcome, Refusal, Roster, Rules, Standing, State, Sum,
 };
 
 /// What is to become of a copy.
@@ -49,8 +49,27 @@ impl Shard {
             file.current.state = State::Committed(sum);
             file.current.holders = vec![home, second];
             file.previous = None;
+            if let Some(Author::Remains(failed)) = file.current.author {
+                return self.accept((dir, name), file.clone(), failed, output);
+            }
+            file.current.author = None;
         }
         self.replace(dir, &name, Some(entry), output);
+        Ok(())
+    }
+
+    /// Moves `remains` from the name under which it grew to that of the generation that it is left
+    /// of. Until now that has kept its bytes.
+    fn accept(
+        &mut self,
+        from: (DirId, Name),
+        remains: File,
+        failed: GenId,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        let (dir, name, entry) = self.place(failed).ok_or(Refusal::Changed)?;
+        self.put(from.0, &from.1, None, output);
+        self.replace(dir, &name, Some(Entry { kind: Kind::File(remains), ..entry }), output);
         Ok(())
     }
 

@@ -169,7 +169,9 @@ impl Shard {
                 return self.set_meta(dir, name, change, output);
             }
             ShardOp::Restore { dir, name } => return self.restore(dir, name, output),
-            ShardOp::MakeDir { dir, path } => self.make_dir(dir, path)?,
+            ShardOp::MakeDir { dir, path, made_at, maker } => {
+                self.make_dir(dir, DirInfo { made_at, maker, ..Dir::at(path).info })?
+            }
             ShardOp::DropDir { dir } => self.drop_dir(dir, output)?,
             ShardOp::UnlinkDir { dir, name, child } => {
                 self.unlink(dir, name, Some(child), output)?

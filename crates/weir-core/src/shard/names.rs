@@ -15,13 +15,13 @@ use crate::{
 const MAX_NAME_BYTES: usize = 255;
 
 impl Shard {
-    pub(super) fn make_dir(&mut self, dir: DirId, path: Name) -> Result<(), Refusal> {
+    pub(super) fn make_dir(&mut self, dir: DirId, info: DirInfo) -> Result<(), Refusal> {
         if dir.shard() != self.id {
             return Err(Refusal::CrossShard);
         }
         self.dirs.entry(dir).or_insert_with(|| {
-            self.content_bytes += path.len();
-            Dir::at(path)
+            self.content_bytes += info.path.len();
+            Dir { info, ..Dir::default() }
         });
         self.touched.push(dir);
         Ok(())
@@ -60,7 +60,8 @@ impl Shard {
         }
         if let Some(dir) = self.dirs.get_mut(&id) {
             self.content_bytes = self.content_bytes - dir.info.path.len() + path.len();
-            dir.info = DirInfo { removed_at: dir.info.removed_at, ..Dir::at(path).info };
+            let DirInfo { removed_at, made_at, maker, .. } = dir.info;
+            dir.info = DirInfo { removed_at, made_at, maker, ..Dir::at(path).info };
         }
         for (name, entry) in entries.iter() {
             self.put(id, &name, Some(moved(entry)), output);
@@ -109,7 +110,7 @@ impl Shard {
         create: Create,
         output: &mut Output,
     ) -> Answer {
-        let Create { dir, name, generation: id, shape, meta, over, moved_from } = create;
+        let Create { dir, name, generation: id, shape, meta, over, moved_from, author } = create;
         if id.home != sender {
             return Err(Refusal::Retired);
         }
@@ -148,6 +149,7 @@ impl Shard {
             holders: Vec::new(),
             read_by: Vec::new(),
             saved: false,
+            author,
         };
         self.enter(
             dir,
@@ -368,7 +370,7 @@ mod tests {
         let link = |dir| ShardOp::Symlink { dir, name: "link".into(), meta, target: "x".into() };
         for op in [
             ShardOp::Upkeep(Upkeep::Follow(Box::new(rules))),
-            ShardOp::MakeDir { dir: SET, path: "set".into() },
+            ShardOp::MakeDir { dir: SET, path: "set".into(), made_at: 0, maker: None },
             link(DirId::ROOT),
             ShardOp::Upkeep(Upkeep::Fire { dir: SET, rules_version: 1 }),
         ] {

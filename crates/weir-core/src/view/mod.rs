@@ -261,6 +261,7 @@ impl Views {
                     self.roster = Roster::default();
                 }
                 update.changes.iter().for_each(|change| self.roster.apply(change));
+                self.roster.version = update.to;
                 if changed {
                     out.emit(Effect::RosterChanged);
                 }

@@ -76,7 +76,15 @@ impl Catalog for View {
         let found = book.committed.get(&id).cloned().map(|(sum, mut holders)| {
             holders.retain(|holder| !book.retired.contains(holder));
             let state = State::Committed(sum);
-            Generation { id, shape: PLAIN, state, holders, read_by: Vec::new(), saved: false }
+            Generation {
+                id,
+                shape: PLAIN,
+                state,
+                holders,
+                read_by: Vec::new(),
+                saved: false,
+                author: None,
+            }
         });
         Box::pin(async { found })
     }

@@ -150,7 +150,7 @@ impl Ledger {
 
     fn asked_shard(&mut self, ticket: Ticket, op: &ShardOp) {
         match op {
-            ShardOp::MakeDir { dir, path } => {
+            ShardOp::MakeDir { dir, path, .. } => {
                 self.dirs.entry(*dir).or_default().path = path.clone()
             }
             ShardOp::DropDir { dir } => self.dirs.entry(*dir).or_default().drops.push(ticket),

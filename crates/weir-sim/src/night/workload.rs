@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use weir_core::{
-    Answer, DirId, Entry, Fate, GenId, Kind, Meta, MetaChange, Name, Over, Query, Refusal, Rename,
-    Request, RootOp, ShardOp, State, Sum, Topic, finish_move,
+    Answer, DirId, Entry, Fate, GenId, Kind, Launch, Meta, MetaChange, Name, Over, Query, Refusal,
+    Rename, Request, RootOp, ShardOp, State, Sum, Topic, finish_move,
 };
 
 use crate::check::PIPELINE;
@@ -71,7 +71,8 @@ impl Server {
 
     async fn make_dir(&self, dir: DirId, name: Name, path: Name) -> Result<DirId, Refusal> {
         let child = self.core(|core, _| core.new_dir(dir, &path)).ok_or(Refusal::Retired)?;
-        self.alter(child.shard(), ShardOp::MakeDir { dir: child, path }).await?;
+        self.alter(child.shard(), ShardOp::MakeDir { dir: child, path, made_at: 0, maker: None })
+            .await?;
         let link = ShardOp::LinkDir { dir, name, meta: Meta::default(), child };
         let linked = self.alter(dir.shard(), link).await;
         if linked.as_ref().is_err_and(|refusal| *refusal != Refusal::Retired) {
@@ -245,9 +246,12 @@ impl Server {
 
     async fn run_task(&self) -> Tried {
         let task = self.core(|core, _| core.new_task()).ok_or(Refusal::Retired)?;
-        self.call(Request::Root(RootOp::StartTask { task, step: "ingest".into() })).await?;
+        let id = Some(format!("{task:?}").as_str().into());
+        let launch = Some(Launch::new("ingest", id, Vec::new(), Vec::new(), Name::default()));
+        self.call(Request::Root(RootOp::StartTask { task, step: "ingest".into(), launch })).await?;
         self.sim.sleep_up_to(ms(1500)).await;
-        self.call(Request::Root(RootOp::EndTask { task, succeeded: self.roll(4) > 0 })).await?;
+        let (succeeded, ending) = (self.roll(4) > 0, Default::default());
+        self.call(Request::Root(RootOp::EndTask { task, succeeded, ending })).await?;
         self.call(Request::Query(Query::Steps)).await.map(drop)
     }
 

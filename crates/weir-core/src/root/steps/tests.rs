@@ -1,0 +1,158 @@
+use StepState::{Failed, Open, Succeeded, Troubled};
+
+use super::*;
+use crate::{Incarnation, Name, NodeId, digest};
+
+/// One step, `s`.
+struct Night {
+    steps: Steps,
+    pipeline: Pipeline,
+    version: u64,
+}
+
+fn plain(command: &str) -> Launch {
+    Launch::new("s", None, Vec::new(), vec![command.into()], Name::default())
+}
+
+fn named(id: &str) -> Launch {
+    Launch::new("s", Some(id.into()), Vec::new(), vec!["work".into()], Name::default())
+}
+
+fn ranked(rank: &str) -> Launch {
+    let rank = vec![("PMI_RANK".into(), rank.into())];
+    Launch::new("s", None, rank, vec!["work".into()], Name::default())
+}
+
+impl Night {
+    fn of(tasks: u64) -> Self {
+        let pipeline = Pipeline::parse("p.toml", &format!("steps.s.tasks = {tasks}")).unwrap();
+        Self { steps: Steps::default(), pipeline, version: 1 }
+    }
+
+    fn start(&mut self, launch: Launch) -> TaskId {
+        self.version += 1;
+        let task = TaskId { node: Incarnation::new(NodeId(0), 1), serial: self.version };
+        self.steps.start(task, "s".into(), Some(launch), self.version);
+        task
+    }
+
+    fn end(&mut self, task: TaskId, succeeded: bool, paths: &[&str]) -> StepState {
+        self.version += 1;
+        let outputs = paths.iter().map(|path| digest(0, [path.as_bytes()])).collect();
+        let ending = Ending { outputs, ..Ending::default() };
+        self.steps.end(task, succeeded, ending, &self.pipeline, self.version).unwrap();
+        self.state()
+    }
+
+    fn run(&mut self, launch: Launch, succeeded: bool, paths: &[&str]) -> StepState {
+        let task = self.start(launch);
+        self.end(task, succeeded, paths)
+    }
+
+    fn reset(&mut self) {
+        self.version += 1;
+        self.steps.reset(&[], self.version);
+    }
+
+    fn state(&self) -> StepState {
+        self.steps.state("s", &self.pipeline)
+    }
+}
+
+#[test]
+fn the_same_command_is_a_repeat_only_if_it_comes_after_and_writes_a_file_again() {
+    let mut night = Night::of(4);
+    let twins = [night.start(plain("work")), night.start(plain("work"))];
+    twins.into_iter().for_each(|twin| _ = night.end(twin, true, &["shared"]));
+    assert_eq!(night.run(plain("work"), true, &["a", "b"]), Open);
+    assert_eq!(night.run(plain("work"), true, &["b", "c"]), Open);
+    assert_eq!(night.run(plain("work"), true, &["d"]), Succeeded);
+}
+
+#[test]
+fn a_repeat_that_fails_takes_the_place_of_a_success() {
+    for launch in [plain, named, ranked] {
+        let mut night = Night::of(3);
+        night.run(launch("1"), true, &["a"]);
+        assert_eq!(night.run(launch("1"), false, &["a"]), Troubled);
+        night.run(launch("2"), true, &["b"]);
+        assert_ne!(night.run(launch("3"), true, &["c"]), Succeeded);
+        assert_eq!(night.run(launch("1"), true, &["a"]), Succeeded);
+        assert_eq!(night.steps.reports(&night.pipeline)["s"].failed, 0);
+    }
+}
+
+#[test]
+fn a_step_fails_only_when_no_ended_task_can_be_a_retry() {
+    for (launch, state) in [(plain as fn(&str) -> _, Troubled), (named, Failed), (ranked, Failed)] {
+        let mut night = Night::of(2);
+        for _ in 0..3 {
+            assert_eq!(night.run(launch("1"), false, &[]), Troubled);
+        }
+        assert_eq!(night.run(launch("2"), true, &[]), state);
+        let retry = night.start(launch("1"));
+        assert_eq!(night.state(), Open);
+        assert_eq!(night.end(retry, true, &[]), Succeeded);
+    }
+}
+
+#[test]
+fn of_two_tasks_that_run_at_once_under_one_id_a_success_counts_once() {
+    for outcomes in [[true, true], [true, false], [false, true]] {
+        for order in [[0, 1], [1, 0]] {
+            let mut night = Night::of(2);
+            let twins = [night.start(named("1")), night.start(named("1"))];
+            order.into_iter().for_each(|twin| _ = night.end(twins[twin], outcomes[twin], &[]));
+            assert_eq!(night.state(), Open);
+            assert_eq!(night.run(named("2"), true, &[]), Succeeded);
+        }
+    }
+}
+
+#[test]
+fn a_task_that_is_written_off_troubles_nobody_and_is_no_success() {
+    let mut night = Night::of(2);
+    night.run(plain("1"), false, &[]);
+    night.steps.write_off(vec![night.steps.failed_tasks(0)[0].number]);
+    assert_eq!(night.state(), Open);
+    assert_eq!(night.run(plain("2"), true, &[]), Failed);
+}
+
+#[test]
+fn a_task_from_before_a_reset_does_not_count_after_it() {
+    let mut night = Night::of(1);
+    let straggler = night.start(named("1"));
+    night.reset();
+    assert_eq!(night.end(straggler, true, &[]), Open);
+    assert_eq!(night.run(named("1"), true, &[]), Succeeded);
+}
+
+#[test]
+fn memory_is_bounded_over_nights_of_800_000_tasks() {
+    let mut night = Night::of(800_000);
+    for resets in [true, false, false] {
+        for task in 0..800_000 {
+            let name = format!("{}", night.version + task);
+            night.run(plain(&name), true, &[&name, "log"]);
+        }
+        assert_eq!(night.state(), Succeeded);
+        assert!(night.steps.heap_bytes() <= 800_000 * 28);
+        if resets {
+            night.reset();
+            assert_eq!(night.steps.heap_bytes(), 0);
+        }
+    }
+}
+
+#[test]
+fn failures_past_the_limit_are_counted_and_all_others_are_listed() {
+    let mut night = Night::of(1 << 20);
+    for task in 0..3000 {
+        night.run(plain(&format!("{task:4000}")), false, &[]);
+    }
+    assert!(night.steps.heap_bytes() <= FAILURE_BYTES);
+    assert_eq!(night.steps.reports(&night.pipeline)["s"].failed, 3000);
+    let next = |page: &Vec<FailedTask>| Some(night.steps.failed_tasks(page.last()?.number));
+    let listed = std::iter::successors(Some(night.steps.failed_tasks(0)), next).flatten();
+    assert_eq!(listed.count(), night.steps.steps["s"].failures.tasks.len());
+}

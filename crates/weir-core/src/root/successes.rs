@@ -1,0 +1,65 @@
+//! Recognising a repeat of a task that has succeeded, in a bounded number of bytes for each.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, MAX_OUTPUTS};
+
+/// How many marks the tasks of a step with `tasks` share. Each gets one at least.
+const SHARED_MARKS: u64 = 1 << 18;
+/// For a step without `tasks`, whose count decides nothing.
+const SPARE_MARKS: usize = 1 << 14;
+/// What a mark takes in a tree that is filled at random.
+const MARK_BYTES: usize = 28;
+
+/// A task with an id leaves its key as a mark. Any other leaves one for each of some of its files,
+/// made of its key and the path.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Successes {
+    /// Each with the version at which its task first succeeded, which stands for that task.
+    marks: BTreeMap<u64, u64>,
+    /// The tasks whose last repeat failed.
+    undone: BTreeSet<u64>,
+}
+
+impl Successes {
+    /// How many marks the next task to succeed may leave.
+    pub fn room(&self, tasks: Option<u64>, succeeded: u64) -> usize {
+        match tasks {
+            Some(tasks) if succeeded < tasks => {
+                ((SHARED_MARKS / tasks) as usize).clamp(1, MAX_OUTPUTS)
+            }
+            Some(_) => 0,
+            None => SPARE_MARKS.saturating_sub(self.marks.len()).min(4),
+        }
+    }
+
+    pub fn add(&mut self, marks: impl Iterator<Item = u64>, version: u64) {
+        marks.for_each(|mark| _ = self.marks.entry(mark).or_insert(version));
+    }
+
+    pub fn has_id(&self, key: u64) -> bool {
+        self.marks.contains_key(&key)
+    }
+
+    /// Says whether the task with this id had succeeded.
+    pub fn forget_id(&mut self, key: u64) -> bool {
+        self.marks.remove(&key).is_some()
+    }
+
+    /// The task that had left one of these marks before `attempt` started.
+    pub fn repeated_by(&self, attempt: Attempt, marks: impl Iterator<Item = u64>) -> Option<u64> {
+        let mut tasks = marks.filter_map(|mark| self.marks.get(&mark).copied());
+        tasks.find(|&ended_at| ended_at < attempt.number)
+    }
+
+    /// Puts a repeat's outcome in the place of `task`'s. Returns whether that was a success.
+    pub fn replace(&mut self, task: u64, succeeded: bool) -> bool {
+        if succeeded { !self.undone.remove(&task) } else { self.undone.insert(task) }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        (self.marks.len() + self.undone.len()) * MARK_BYTES
+    }
+}

@@ -1,0 +1,153 @@
+//! What tells one task from another, and what the root group remembers of one that failed.
+
+use std::hash::Hasher;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+use crate::{Name, NodeId, StepState};
+
+/// The most bytes of a command line that are kept, so that it can be run again.
+pub const MAX_COMMAND_BYTES: usize = 4096;
+
+/// The most files by which a task can be told from others with the same command line.
+pub const MAX_OUTPUTS: usize = 1 << 14;
+
+/// What the record of a failed task takes, without its names.
+const RECORD_BYTES: usize = 400;
+
+/// How a task was started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Launch {
+    /// The same for a task and its repeats.
+    pub key: u64,
+    /// Tasks that share this and differ in `key` are surely different: both have an id, or they are
+    /// ranks of one command.
+    pub family: Option<u64>,
+    /// From `weir run --task`.
+    pub id: Option<Name>,
+    /// The launcher's variables that give its array index and its rank, with their values.
+    pub rank: Vec<(String, Name)>,
+    /// Empty if it is longer than [`MAX_COMMAND_BYTES`].
+    pub command: Vec<Name>,
+    /// Its working directory.
+    pub dir: Name,
+}
+
+/// One run of a task.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// [`Launch::key`].
+    pub key: u64,
+    /// The root group's version at its start. So it is unique, and greater for a later one.
+    pub number: u64,
+}
+
+/// The root group's answer to the start of a task.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Started {
+    pub attempt: Attempt,
+    /// Whether it repeats a task that has failed, or has an id and so repeats any that had it.
+    pub is_retry: bool,
+    /// Its step's state, now that it runs.
+    pub step: StepState,
+}
+
+/// What a task's node says of it at its end.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ending {
+    /// The [`digest`] of each path that it wrote, in ascending order.
+    pub outputs: Vec<u64>,
+    /// The numbers of the attempts whose failed files it wrote again.
+    pub mended: Vec<u64>,
+    /// Why it failed: a clause such as "it exited with status 1".
+    pub cause: String,
+    /// The first path for which it was given an error in place of another task's bytes or names.
+    pub input: Option<Name>,
+    pub at_ns: i64,
+}
+
+/// A task that failed or was lost, and whose place no repeat has taken.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailedTask {
+    pub step: Arc<str>,
+    /// [`Attempt::number`].
+    pub number: u64,
+    pub node: NodeId,
+    pub launch: Launch,
+    /// As in [`Ending`], like the next two.
+    pub cause: String,
+    pub input: Option<Name>,
+    pub at_ns: i64,
+    pub prospect: Prospect,
+}
+
+/// Whether a failed task is to be run again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Prospect {
+    Awaited,
+    /// A task has started since that may be its retry under another command line.
+    MaybeRetried,
+    /// The operator has said that no retry will come.
+    WrittenOff,
+}
+
+impl Launch {
+    pub fn new(
+        step: &str,
+        id: Option<Name>,
+        rank: Vec<(String, Name)>,
+        mut command: Vec<Name>,
+        dir: Name,
+    ) -> Self {
+        let of_step = digest(0, [step.as_bytes()]);
+        let (key, family) = match &id {
+            Some(id) => (digest(!of_step, [&id[..]]), Some(of_step)),
+            None => {
+                let of_command = digest(of_step, command.iter().map(|word| &word[..]));
+                let key = digest(of_command, rank.iter().map(|(_, value)| &value[..]));
+                (key, (!rank.is_empty()).then_some(of_command))
+            }
+        };
+        if bytes_of(&command) > MAX_COMMAND_BYTES {
+            command.clear();
+        }
+        Self { key, family, id, rank, command, dir }
+    }
+
+    /// Whether this could be `other` under another command line.
+    pub(crate) fn may_be(&self, other: &Self) -> bool {
+        self.family.is_none() || self.family != other.family
+    }
+}
+
+impl Attempt {
+    /// Whether `self` is an earlier run of the task that `later` is a run of.
+    pub fn precedes(self, later: Self) -> bool {
+        self.key == later.key && self.number < later.number
+    }
+}
+
+impl FailedTask {
+    /// About what it takes in memory.
+    pub(crate) fn heap_bytes(&self) -> usize {
+        let Launch { id, command, dir, .. } = &self.launch;
+        let names = id.iter().chain([dir]).chain(&self.input);
+        RECORD_BYTES + bytes_of(command) + 32 * command.len() + bytes_of(names)
+    }
+}
+
+fn bytes_of<'a>(words: impl IntoIterator<Item = &'a Name>) -> usize {
+    words.into_iter().map(|word| word.len() + 1).sum()
+}
+
+/// A hash that is the same in every release, since logs hold it.
+pub fn digest<'a>(seed: u64, words: impl IntoIterator<Item = &'a [u8]>) -> u64 {
+    let mut hasher = SipHasher13::new_with_keys(seed, 0);
+    for word in words {
+        hasher.write(&(word.len() as u64).to_le_bytes());
+        hasher.write(word);
+    }
+    hasher.finish()
+}
