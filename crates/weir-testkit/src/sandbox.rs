@@ -29,7 +29,7 @@ impl Sandbox {
         let janitor = Command::new("bash")
             .args(["-c", include_str!("janitor.sh"), "janitor"])
             .arg(&root)
-            .arg(lifetime.as_secs().to_string())
+            .arg(crate::wait::stretched(lifetime).as_secs().to_string())
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .stderr(Stdio::null())

@@ -6,9 +6,14 @@ use std::time::{Duration, Instant};
 /// How long a test waits for something that should happen. Generous, for busy machines.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
+/// A time limit, times `WEIR_TEST_SLOWNESS`, which is set on an emulated processor.
+pub(crate) fn stretched(limit: Duration) -> Duration {
+    limit * std::env::var("WEIR_TEST_SLOWNESS").map_or(1, |times| times.parse().expect("a number"))
+}
+
 /// Calls `probe` until it gives a value, or `limit` has passed.
 pub fn poll<T>(limit: Duration, mut probe: impl FnMut() -> Option<T>) -> Option<T> {
-    let start = Instant::now();
+    let (start, limit) = (Instant::now(), stretched(limit));
     loop {
         let found = probe();
         if found.is_some() || start.elapsed() > limit {
