@@ -72,6 +72,8 @@ pub enum Input {
     Dropped(GenId),
     /// An [`Effect::Fetch`] could not be done.
     FetchFailed(GenId),
+    /// A task here waits for this generation's commit. Its home may get an [`Effect::Wanted`].
+    Want(GenId),
 }
 
 #[derive(Clone, Debug)]
@@ -119,6 +121,8 @@ pub enum Effect {
     /// Make this copy, then submit `MarkSaved`. It is asked again, here or elsewhere, until that is
     /// logged.
     Save(SaveJob),
+    /// A task somewhere waits for the commit of a generation whose home is this node.
+    Wanted(GenId),
     /// Run [`finish_move`](crate::finish_move), unless that is under way: its renamer is slow or dead.
     FinishMove {
         dir: DirId,

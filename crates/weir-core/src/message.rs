@@ -42,6 +42,8 @@ pub(crate) enum Body {
     View(Topic, ToView),
     Holder(ToHolder),
     Roll(GroupId, Roll),
+    /// To a growing file's home: a task waits for its commit.
+    Wanted(GenId),
 }
 
 /// Founding the root group.

@@ -7,7 +7,8 @@ use futures_util::future::{BoxFuture, try_join_all};
 use tokio::time::{Instant, sleep_until};
 use weir_core::{DirId, DirInfo, Entry, GenId, Kind, Name, State, StepState, Topic};
 use weir_node::Node;
-use weir_rules::{DirCommit, DirRule, Pattern, Template};
+use weir_rules::{DirCommit, DirRule};
+use weir_tasks::expand;
 
 use crate::error::{Error, Result, Why};
 use crate::inodes::Place;
@@ -83,10 +84,6 @@ pub(crate) async fn are_committed(node: &Node, paths: &[Name]) -> bool {
         }
     }
     true
-}
-
-pub(crate) fn expand(templates: &[Template], pattern: &Pattern, path: &[u8]) -> Vec<Name> {
-    templates.iter().map(|template| template.expand(pattern, path)[..].into()).collect()
 }
 
 pub(crate) async fn within<T>(

@@ -54,7 +54,7 @@ pub(crate) struct Fs {
 
 impl Fs {
     pub fn new(node: Node, mountpoint: &Path) -> Arc<Self> {
-        Arc::new(Self {
+        let fs = Arc::new(Self {
             node,
             runtime: tokio::runtime::Handle::current(),
             errands: crate::eager::Errands::new(tokio::runtime::Handle::current()),
@@ -76,7 +76,9 @@ impl Fs {
             root_meta: Mutex::new(new_meta(0o755)),
             maps_direct_files: false.into(),
             owner: (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()),
-        })
+        });
+        fs.follow_catalog();
+        fs
     }
 
     /// The draft of an entry's current generation, if that grows here.

@@ -63,6 +63,11 @@ impl Errands {
         self.poll(Box::pin(future));
     }
 
+    /// As [`Errands::start`], for a caller that may hold locks.
+    pub fn start_elsewhere(&self, future: impl Future<Output = ()> + Send + 'static) {
+        self.resume(Box::pin(future));
+    }
+
     /// One thread at a time may call this.
     pub fn attend(&self) -> Shift<'_> {
         *self.0.tray.lock() = Tray::Empty;

@@ -45,6 +45,12 @@ impl Call {
         let earlier = repeats.remove(&self.tid).map(|(_, earlier)| earlier);
         let earlier = earlier.filter(|earlier| earlier.what == what && earlier.is_recent());
         let began = earlier.as_ref().map_or_else(Instant::now, |earlier| earlier.began);
+        let future = async {
+            match awaited {
+                Awaited::Missing | Awaited::Directory => future.await,
+                _ => self.fs.wanting(path, future).await,
+            }
+        };
         let limited = within(path, limit, began.elapsed(), future);
         let interrupted = match self.wait(path, awaited, limited).await {
             Ok(ended) => return ended,

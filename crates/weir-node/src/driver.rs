@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::poll_immediate;
 use tokio::time::{Instant, sleep};
-use weir_core::{Answer, Effect, FetchJob, Input, Now, Refusal, RequestId};
+use weir_core::{Answer, Effect, FetchJob, GenId, Input, Now, Refusal, RequestId};
 
 use crate::rank::last_rank;
 use crate::shell::{Asker, Known, State};
@@ -30,6 +30,17 @@ struct Chores {
 }
 
 impl Node {
+    /// Has `hear`, which must not block, told of each effect before it is carried out. There can be
+    /// one. It is not told of answers and views.
+    pub fn on_effect(&self, hear: impl Fn(&Effect) + Send + Sync + 'static) {
+        drop(self.0.shell.on_effect.set(Box::new(hear)));
+    }
+
+    /// Tells a growing file's home that a task waits for its commit. The message may be lost.
+    pub fn want(&self, generation: GenId) {
+        self.0.shell.input(Input::Want(generation));
+    }
+
     pub(crate) async fn drive(self) {
         let mut chores = Chores::default();
         let mut linger = Linger::default();
@@ -128,6 +139,7 @@ impl Node {
 
     fn carry_out(&self, chores: &mut Chores) {
         for effect in chores.effects.drain(..) {
+            self.0.shell.on_effect.get().inspect(|hear| hear(&effect));
             self.perform(effect);
         }
         if std::mem::take(&mut chores.roster_changed) {
@@ -169,6 +181,7 @@ impl Node {
             }
             Effect::Save(job) => self.save(job),
             Effect::FinishMove { dir, name } => self.adopt_move(dir, name),
+            Effect::Wanted(_) => {}
             // Dealt with under the mutex.
             Effect::Answer { .. }
             | Effect::NameChanged { .. }

@@ -2,15 +2,15 @@
 
 use std::collections::hash_map::Entry;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use futures_util::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot, watch};
 use weir_core::{
-    Answer, Core, GenId, Generation, Incarnation, Input, Located, Now, Outcome, Query, Refusal,
-    Request, RequestId, Roster, Sum, Topic,
+    Answer, Core, Effect, GenId, Generation, Incarnation, Input, Located, Now, Outcome, Query,
+    Refusal, Request, RequestId, Roster, Sum, Topic,
 };
 
 use crate::clock;
@@ -31,7 +31,10 @@ pub(crate) struct Shell {
     pub serving_until_ns: AtomicU64,
     pub roster_changes: watch::Sender<()>,
     pub retirements: watch::Sender<u64>,
+    pub on_effect: OnceLock<OnEffect>,
 }
+
+type OnEffect = Box<dyn Fn(&Effect) + Send + Sync>;
 
 pub(crate) struct State {
     pub core: Core,
@@ -91,6 +94,7 @@ impl Shell {
             serving_until_ns: AtomicU64::new(0),
             roster_changes: watch::Sender::new(()),
             retirements: watch::Sender::new(0),
+            on_effect: OnceLock::new(),
         }
     }
 

@@ -35,6 +35,8 @@ pub struct FileRule {
     pub writer: Option<String>,
     pub readers: Vec<String>,
     pub commit: FileCommit,
+    /// The rule leaves `commit` out, so outside `weir run` it is `"close"`.
+    pub commit_is_default: bool,
     pub stream: Stream,
     /// The steps whose `stat` gets the size so far. They need not be readers.
     pub poll: Vec<String>,

@@ -97,9 +97,11 @@ fn file_rule(table: &Table) -> Result<FileRule, Fault> {
         )));
     }
     let readers = table.read("readers", step_names)?.unwrap_or_default();
+    let commit = table.read("commit", |node| file_commit(node, &path))?;
     Ok(FileRule {
         writer: table.read("writer", step_name)?,
-        commit: table.read("commit", |node| file_commit(node, &path))?.unwrap_or_default(),
+        commit_is_default: commit.is_none(),
+        commit: commit.unwrap_or_default(),
         stream: table.read("stream", |node| stream(node, &readers))?.unwrap_or_default(),
         poll: table.read("poll", |node| poll(node, &readers))?.unwrap_or_default(),
         short_reads: table.read("short_reads", Node::flag)?.unwrap_or_default(),

@@ -1,5 +1,4 @@
-//! Prints a pipeline in weir's own format, leaving out what is the default. `commit` is always
-//! written, so that stored rules do not depend on its default.
+//! Prints a pipeline in weir's own format, leaving out what is the default.
 
 use std::time::Duration;
 
@@ -51,6 +50,7 @@ fn file_lines(rule: &FileRule) -> Vec<Line> {
         Keep::UntilRead => Some(string("until-read")),
         Keep::Until(path) => Some(format!("{{ until = {} }}", string(path.as_str()))),
     };
+    let commit = (!rule.commit_is_default).then_some(commit);
     let mut lines = shared_lines(&rule.path, &rule.writer, &rule.readers, commit, &rule.stream);
     lines.extend([
         ("poll", (!rule.poll.is_empty()).then(|| list(&rule.poll))),
@@ -71,7 +71,8 @@ fn dir_lines(rule: &DirRule) -> Vec<Line> {
         DirCommit::Exit => string("exit"),
         DirCommit::After(paths) => after(paths),
     };
-    let mut lines = shared_lines(&rule.path, &rule.writer, &rule.readers, commit, &rule.stream);
+    let mut lines =
+        shared_lines(&rule.path, &rule.writer, &rule.readers, Some(commit), &rule.stream);
     lines.push(wait_limit(rule.wait_limit));
     lines
 }
@@ -80,7 +81,7 @@ fn shared_lines(
     path: &Pattern,
     writer: &Option<String>,
     readers: &[String],
-    commit: String,
+    commit: Option<String>,
     stream: &Stream,
 ) -> Vec<Line> {
     let stream = match stream {
@@ -92,7 +93,7 @@ fn shared_lines(
         ("path", Some(string(path.as_str()))),
         ("writer", writer.as_deref().map(string)),
         ("readers", (!readers.is_empty()).then(|| list(readers))),
-        ("commit", Some(commit)),
+        ("commit", commit),
         ("stream", stream),
     ]
 }

@@ -1,9 +1,15 @@
 //! When a task has failed, and when its files commit. Nothing here does I/O or reads a clock.
 //!
+//! - [`Terms`] is what a path's rule asks of its writer.
+//! - [`Growth`] follows one file from its create until it commits or fails.
 //! - [`Policy`] says which errors fail a task, and which signals may end its waits.
 
+mod growth;
 mod policy;
 mod signals;
+mod terms;
 
+pub use growth::{Ending, Event, Growth, Phase, Seen, Start};
 pub use policy::Policy;
 pub use signals::{Pending, SignalSets};
+pub use terms::{Terms, expand};

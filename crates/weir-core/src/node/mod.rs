@@ -203,6 +203,7 @@ impl Core {
             Input::Growing(growing) => self.sizes.report(growing, &mut self.client, out),
             Input::Holding { generation, sum } => self.copies.holding(generation, sum),
             Input::Dropped(generation) => self.copies.dropped(generation, &mut self.client),
+            Input::Want(generation) => out.send(generation.home.node(), Body::Wanted(generation)),
             Input::FetchFailed(generation) => {
                 self.copies.fetch_failed(generation, &self.client, out)
             }
@@ -369,6 +370,7 @@ impl Core {
             }
             Body::View(topic, message) => self.views.handle(from, topic, message, out),
             Body::Holder(message) => self.copies.handle(message, out),
+            Body::Wanted(generation) => out.emit(Effect::Wanted(generation)),
             Body::Roll(id, message) => self.on_roll(from, id, message),
         }
     }

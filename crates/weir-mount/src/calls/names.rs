@@ -120,7 +120,7 @@ impl Call {
         let Some(entry) = entry else { return };
         self.fs.inodes.link(place.clone(), entry).unlinked.store(true, Relaxed);
         if let Some(draft) = self.fs.draft_of(entry) {
-            draft.set_terms(Terms::default());
+            draft.delete();
         }
     }
 
@@ -227,9 +227,12 @@ impl Call {
         let Ok(bytes) = committed_bytes(file) else { return false };
         let old = self.terms(&from.path);
         match terms.commit {
+            _ if terms.is_unruled => false,
             FileCommit::Close | FileCommit::Closes(1) => false,
             FileCommit::Bytes(wanted) => bytes != wanted,
-            FileCommit::Closes(_) | FileCommit::Exit => old.commit != terms.commit,
+            FileCommit::Closes(_) | FileCommit::Exit => {
+                old.is_unruled || old.commit != terms.commit
+            }
             FileCommit::After(_) => !are_committed(&self.fs.node, &terms.prerequisites).await,
         }
     }

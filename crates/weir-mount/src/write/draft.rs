@@ -1,25 +1,24 @@
-//! One growing generation: who writes it, and the task that logs its end.
+//! One growing generation: who writes it, and what happens to it. [`Growth`] judges it.
 
-use std::future::pending;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
-use weir_core::{Fate, GenId, Refusal, StepState};
+use tokio_util::task::AbortOnDropHandle;
+use weir_core::{GenId, Refusal};
 use weir_node::{Node, Writer};
 use weir_rules::FileCommit;
+use weir_tasks::{Ending, Event, Growth, Phase, Seen, Start, Terms};
 
-use super::progress::{Extent, Facts, Terms, needs, verdict};
-use crate::awaiting::{are_committed, await_all};
+use crate::awaiting::are_committed;
 use crate::call::{Fs, now_ns};
 use crate::callers::Process;
 use crate::error::Why;
 use crate::handles::Pen;
 use crate::inodes::Link;
 use crate::task::Work;
-use crate::witness::FileEvent;
 
 /// How long after a `close` its RELEASE is expected. The kernel queues it before `close` returns,
 /// so only a race between the mount's threads lets a later call overtake it.
@@ -41,6 +40,8 @@ pub(crate) struct Draft {
     /// The end of the last zeros that were left as a hole when it was copied, or 0. They count as
     /// written, but a stream could not pass them.
     pub zeros_end: AtomicU64,
+    fs: Weak<Fs>,
+    this: Weak<Self>,
     /// Copies of parts of `state`, for the write path.
     is_decided: AtomicBool,
     declared_bytes: AtomicU64,
@@ -48,11 +49,9 @@ pub(crate) struct Draft {
 }
 
 struct State {
-    terms: Terms,
-    facts: Facts,
-    phase: Phase,
-    /// Renames in progress. The file is judged once they are over.
-    holds: u32,
+    growth: Growth,
+    seen: Seen,
+    wanted_until: Option<Instant>,
     flushed_pens: u32,
     flushed_at: Instant,
     /// The processes that opened it for writing or wrote to it.
@@ -60,15 +59,8 @@ struct State {
     tasks: Vec<Arc<Work>>,
     /// Other tasks, which have written through an inherited descriptor.
     borrowers: Vec<Arc<Work>>,
-}
-
-type Ending = Result<(), Arc<str>>;
-
-#[derive(Clone, Debug, PartialEq)]
-enum Phase {
-    Growing,
-    Decided(Ending),
-    Logged(Ending),
+    /// Follows what its rule needs from the rest of the cluster, if anything.
+    watcher: Option<AbortOnDropHandle<()>>,
 }
 
 /// Keeps a draft from being judged while it lives.
@@ -76,7 +68,7 @@ pub(crate) struct Hold(Arc<Draft>);
 
 impl Drop for Hold {
     fn drop(&mut self) {
-        self.0.update(|state| state.holds -= 1);
+        self.0.tell(Event::LetGo);
     }
 }
 
@@ -87,23 +79,9 @@ impl Draft {
         writer: Writer,
         link: Arc<Link>,
         terms: Terms,
-        facts: Facts,
+        start: Start,
     ) -> Hold {
-        let declared_bytes = terms.shape.declared_bytes.unwrap_or(u64::MAX).into();
-        let (phase, flushed_at, (authors, tasks, borrowers)) =
-            (Phase::Growing, Instant::now(), Default::default());
-        let state = State {
-            terms,
-            facts,
-            phase,
-            holds: 1,
-            flushed_pens: 0,
-            flushed_at,
-            authors,
-            tasks,
-            borrowers,
-        };
-        let draft = Arc::new(Self {
+        let draft = Arc::new_cyclic(|this| Self {
             id: writer.id(),
             writer,
             link,
@@ -111,42 +89,83 @@ impl Draft {
             appending: tokio::sync::Mutex::default(),
             tap: Default::default(),
             zeros_end: 0.into(),
+            fs: Arc::downgrade(fs),
+            this: this.clone(),
             is_decided: false.into(),
-            declared_bytes,
-            state: watch::Sender::new(state),
+            declared_bytes: terms.shape.declared_bytes.unwrap_or(u64::MAX).into(),
+            state: watch::Sender::new(State {
+                growth: Growth::new(terms, start),
+                seen: Seen::default(),
+                wanted_until: None,
+                flushed_pens: 0,
+                flushed_at: Instant::now(),
+                authors: Vec::new(),
+                tasks: Vec::new(),
+                borrowers: Vec::new(),
+                watcher: None,
+            }),
         });
         fs.drafts.insert(draft.id, draft.clone());
-        fs.errands.start(draft.clone().follow(fs.clone()));
+        draft.update(|state| draft.watch_terms(state));
+        if fs.node.incarnation() != Some(draft.id.home) {
+            draft.fail(&Refusal::Retired.to_string());
+        }
         Hold(draft)
     }
 
-    /// Changes the state, and judges the file by it.
+    /// Changes the state. If that decides the file's end, it has the end logged.
     fn update<R: Default>(&self, change: impl FnOnce(&mut State) -> R) -> R {
         self.tap.close();
-        let mut result = R::default();
+        let (mut result, mut decided) = (R::default(), None);
         self.state.send_modify(|state| {
+            let is_wanted = state.wanted_until.is_some_and(|until| Instant::now() < until);
+            state.seen = Seen { bytes: self.len(), has_hole: self.has_hole(), is_wanted };
             result = change(state);
-            if state.phase == Phase::Growing
-                && state.holds == 0
-                && let Some(ending) = verdict(&state.terms, &state.facts, self.extent())
+            if let Phase::Decided(ending) = state.growth.phase()
+                && !self.is_decided.swap(true, Relaxed)
             {
-                state.phase = Phase::Decided(ending.map_err(Arc::from));
+                (decided, state.watcher) = (Some(ending.clone()), None);
             }
-            self.is_decided.store(state.phase != Phase::Growing, Relaxed);
         });
+        if let Some(((decided, fs), this)) = decided.zip(self.fs.upgrade()).zip(self.this.upgrade())
+        {
+            fs.errands.clone().start_elsewhere(this.log(fs, decided));
+        }
         result
+    }
+
+    pub(super) fn tell(&self, event: Event) {
+        self.update(|state| state.tell(event));
+    }
+
+    /// As [`Draft::tell`], for news that is only true of these terms.
+    pub(super) fn tell_under(&self, terms: &Terms, event: Event) {
+        self.update(|state| {
+            if state.growth.terms() == terms {
+                state.tell(event);
+            }
+        });
+    }
+
+    fn watch_terms(&self, state: &mut State) {
+        let terms = state.growth.terms();
+        let needs_others = matches!(terms.commit, FileCommit::After(_) | FileCommit::Closes(_));
+        let both = self.fs.upgrade().zip(self.this.upgrade());
+        state.watcher = both.filter(|_| needs_others).map(|(fs, this)| {
+            let watch = this.watch_others(fs.node.clone(), terms.clone());
+            AbortOnDropHandle::new(fs.runtime.spawn(watch))
+        });
     }
 
     async fn until(&self, holds: impl FnMut(&State) -> bool) {
         drop(self.state.subscribe().wait_for(holds).await);
     }
 
-    fn extent(&self) -> Extent {
-        let has_hole = match self.zeros_end.load(Relaxed) {
+    fn has_hole(&self) -> bool {
+        match self.zeros_end.load(Relaxed) {
             0 => self.writer.has_hole(),
             zeros_end => self.writer.has_hole_from(zeros_end),
-        };
-        Extent { bytes: self.len(), has_hole }
+        }
     }
 
     pub fn len(&self) -> u64 {
@@ -158,7 +177,7 @@ impl Draft {
     }
 
     pub fn failure(&self) -> Option<Why> {
-        match &self.is_decided().then(|| self.state.borrow())?.phase {
+        match self.is_decided().then(|| self.state.borrow())?.growth.phase() {
             Phase::Decided(Err(cause)) | Phase::Logged(Err(cause)) => {
                 Some(Why::Failed(cause.clone()))
             }
@@ -167,11 +186,7 @@ impl Draft {
     }
 
     pub fn needs(&self) -> String {
-        let state = self.state.borrow();
-        match state.phase {
-            Phase::Growing => needs(&state.terms, &state.facts, self.extent()),
-            _ => "its end is being logged".into(),
-        }
+        self.state.borrow().growth.needs(self.len())
     }
 
     pub fn declared_bytes(&self) -> u64 {
@@ -179,31 +194,32 @@ impl Draft {
     }
 
     pub fn is_written_by(&self, process: &Arc<Process>) -> bool {
-        let state = self.state.borrow();
-        state.tasks.iter().any(|task| task.key == process.task.key) || state.has_author(process)
+        self.has_task(|task| task.key == process.task.key) || self.has_author(process)
+    }
+
+    pub fn has_task(&self, is_it: impl Fn(&Work) -> bool) -> bool {
+        self.state.borrow().tasks.iter().any(|task| is_it(task))
     }
 
     pub fn has_author(&self, process: &Arc<Process>) -> bool {
         self.state.borrow().has_author(process)
     }
 
-    /// Whether it is closed, and of no use to a task that starts from nothing: its bytes are final,
-    /// or a task that failed has added to its count of closes.
+    /// See [`Growth::is_left_over`].
     pub fn is_left_over(&self) -> bool {
-        let State { facts, terms, .. } = &*self.state.borrow();
-        facts.pens == 0 && (terms.shape.streamed && self.len() > 0 || facts.task_mishap.is_some())
+        self.state.borrow().growth.is_left_over(self.len())
     }
 
     /// Whether its rule expects other tasks to open it again.
     pub fn counts_closes(&self) -> bool {
-        matches!(self.state.borrow().terms.commit, FileCommit::Closes(_))
+        matches!(self.state.borrow().growth.terms().commit, FileCommit::Closes(_))
     }
 
     /// `None` if it is too late.
     pub fn hold(self: &Arc<Self>) -> Option<Hold> {
         self.update(|state| {
-            (state.phase == Phase::Growing).then(|| {
-                state.holds += 1;
+            state.growth.is_growing().then(|| {
+                state.tell(Event::Held);
                 Hold(self.clone())
             })
         })
@@ -214,7 +230,7 @@ impl Draft {
             self.update(|state| {
                 state.add_author(process);
                 let mut tasks = state.tasks.iter().chain(&state.borrowers);
-                if state.phase == Phase::Growing && !tasks.any(|it| it.key == process.task.key) {
+                if state.growth.is_growing() && !tasks.any(|it| it.key == process.task.key) {
                     state.borrowers.push(process.task.clone());
                     process.task.borrow(self);
                 }
@@ -227,8 +243,8 @@ impl Draft {
     pub fn wrote(&self) {
         self.mtime_ns.store(now_ns(), Relaxed);
         let declared_bytes = self.declared_bytes();
-        if declared_bytes != u64::MAX && self.len() == declared_bytes && !self.extent().has_hole {
-            self.update(|_| ());
+        if declared_bytes != u64::MAX && self.len() == declared_bytes && !self.has_hole() {
+            self.tell(Event::Wrote);
         }
     }
 
@@ -243,43 +259,64 @@ impl Draft {
     pub fn release(&self, pen: &Pen) {
         self.update(|state| {
             state.flushed_pens -= u32::from(pen.flushed.swap(false, Relaxed));
-            state.facts.pens -= 1;
-            state.facts.closes += u32::from(state.facts.pens == 0);
+            state.tell(Event::Released);
         });
     }
 
     /// Does nothing to a file whose rule is met.
     pub fn fail(&self, cause: &str) {
-        self.update(|state| {
-            if state.phase == Phase::Growing {
-                state.phase = Phase::Decided(Err(cause.into()));
-            }
-        });
+        self.tell(Event::Failed(cause.into()));
     }
 
     pub fn task_ended(&self, mishap: Option<&str>) {
         self.update(|state| {
-            state.facts.tasks_running -= 1;
-            state.facts.task_mishap = state.facts.task_mishap.take().or(mishap.map(Into::into));
+            state.tell(Event::TaskEnded(mishap.map(Into::into)));
         });
     }
 
-    /// Gives it another name's rule. An unlinked file takes the default, to end when it is closed.
+    /// Gives it another name's rule.
     pub fn set_terms(&self, terms: Terms) {
-        self.declared_bytes.store(terms.shape.declared_bytes.unwrap_or(u64::MAX), Relaxed);
+        self.change_terms(Event::Renamed(terms));
+    }
+
+    /// What is open of it lives on as scratch space, until it is closed.
+    pub fn delete(&self) {
+        self.change_terms(Event::Deleted);
+    }
+
+    fn change_terms(&self, event: Event) {
         self.update(|state| {
-            if state.terms != terms {
-                (state.facts.prerequisites_met, state.facts.step_ended) = (false, false);
-                state.terms = terms;
-            }
+            state.tell(event);
+            let declared_bytes = state.growth.terms().shape.declared_bytes;
+            self.declared_bytes.store(declared_bytes.unwrap_or(u64::MAX), Relaxed);
+            self.watch_terms(state);
         });
+    }
+
+    /// Another task waits for its commit, and will say so again before `until` if it still does.
+    pub(super) fn want(&self, until: Instant) {
+        // Not through `update`, which would take an open file's ring away.
+        self.state.send_modify(|state| state.wanted_until = Some(until));
+        if self.state.borrow().growth.handles() == 0 {
+            self.tell(Event::Wrote);
+        }
+    }
+
+    /// Tells its tasks, and then those who wait here, that the log has its end.
+    pub(super) fn logged(&self, ending: Ending) {
+        let tasks: Vec<_> = {
+            let State { tasks, borrowers, .. } = &*self.state.borrow();
+            let is_other = |it: &&Arc<Work>| tasks.iter().all(|task| task.key != it.key);
+            tasks.iter().chain(borrowers.iter().filter(is_other)).cloned().collect()
+        };
+        tasks.iter().for_each(|task| task.settled(self, ending.as_ref().err()));
+        self.tell(Event::Logged(ending));
     }
 
     /// Lets a `close` that has just returned take effect. True if the file has thereby stopped
     /// growing, and the log says so.
     pub async fn catch_up(&self) -> bool {
         let deadline = self.state.borrow().flushed_at + RELEASE_LAG;
-
         if Instant::now() < deadline {
             drop(timeout_at(deadline, self.until(State::is_past_close)).await);
         }
@@ -302,139 +339,34 @@ impl Draft {
     async fn logged_if_decided(&self) -> bool {
         let is_decided = self.is_decided();
         if is_decided {
-            self.until(|state| matches!(state.phase, Phase::Logged(_))).await;
+            self.until(|state| matches!(state.growth.phase(), Phase::Logged(_))).await;
         }
         is_decided
     }
 
+    pub fn is_open(&self) -> bool {
+        self.state.borrow().is_open()
+    }
+
     /// Waits for the RELEASEs of a task that has ended. A process that outlives it may go on.
     pub async fn released(&self) {
-        let authors = match self.state.borrow() {
-            state if state.facts.pens == 0 || state.phase != Phase::Growing => return,
-            state => state.authors.clone(),
-        };
-        let is_in_use = authors.iter().any(|author| author.is_running());
+        let authors = self.state.borrow().authors.clone();
+        let is_in_use = self.is_open() && authors.iter().any(|author| author.is_running());
         let lag = if is_in_use { RELEASE_LAG } else { LAST_RELEASE_LAG };
-        let released = self.until(|state| state.facts.pens == 0 || state.phase != Phase::Growing);
-        drop(timeout(lag, released).await);
+        drop(timeout(lag, self.until(|state| !state.is_open())).await);
         self.await_release().await;
     }
 
     /// Logs its end if nothing more is needed for that. True if it has ended.
     pub async fn conclude(&self, node: &Node) -> bool {
-        let terms = self.state.borrow().terms.clone();
+        let terms = self.state.borrow().growth.terms().clone();
         if !terms.prerequisites.is_empty()
             && node.is_serving()
-            && are_committed(node, &terms.prerequisites).await
+            && Box::pin(are_committed(node, &terms.prerequisites)).await
         {
-            self.update(|state| state.facts.prerequisites_met |= state.terms == terms);
+            self.tell_under(&terms, Event::PrerequisitesMet);
         }
         self.logged_if_decided().await
-    }
-
-    async fn follow(self: Arc<Self>, fs: Arc<Fs>) {
-        let decided = loop {
-            let terms = match &*self.state.borrow() {
-                State { phase: Phase::Growing, terms, .. } => terms.clone(),
-                State { phase: Phase::Decided(ending) | Phase::Logged(ending), .. } => {
-                    break ending.clone();
-                }
-            };
-            tokio::select! {
-                biased;
-                () = self.until(|state| state.phase != Phase::Growing || state.terms != terms) => {}
-                () = fs.node.retired(self.id.home) => self.fail(&Refusal::Retired.to_string()),
-                () = self.deleted(&fs.node), if terms.commit != FileCommit::Close => {
-                    self.set_terms(Terms::default());
-                }
-                never = self.watch_others(&fs.node, &terms) => match never {},
-            }
-        };
-        // Boxed, like the rarer waits, so that thousands of open files do not each carry their state.
-        Box::pin(self.log(&fs, decided)).await;
-    }
-
-    async fn log(self: &Arc<Self>, fs: &Arc<Fs>, decided: Ending) {
-        let logged = match decided {
-            Ok(()) => match self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await {
-                Ok(_) | Err(Refusal::NotFound) => Ok(()),
-                Err(Refusal::AlreadyFailed(failure)) => Err(failure.cause.as_str().into()),
-                Err(refusal) => Err(refusal.to_string().into()),
-            },
-            Err(cause) => Err(cause),
-        };
-        if let Err(cause) = &logged {
-            let path = self.link.path();
-            tracing::warn!("{path} ({}) has failed: {cause}", fs.describe_rule(&path));
-            // A refusal means that it is deleted, or that its node's retirement has failed it.
-            if self.writer.fail(cause.to_string()).await.is_err() {
-                self.log_size(fs);
-            }
-        }
-        let failure = logged.as_ref().err().map(ToString::to_string);
-        fs.tell(FileEvent::Ended {
-            file: self.id,
-            path: self.link.path(),
-            bytes: self.len(),
-            failure,
-        });
-        fs.drafts.remove(&self.id);
-        let tasks = {
-            let state = self.state.borrow();
-            let is_other = |it: &&Arc<Work>| state.tasks.iter().all(|task| task.key != it.key);
-            Vec::from_iter(
-                state.tasks.iter().chain(state.borrowers.iter().filter(is_other)).cloned(),
-            )
-        };
-        tasks.iter().for_each(|task| task.settled(self, logged.as_ref().err()));
-        self.update(|state| state.phase = Phase::Logged(logged));
-    }
-
-    /// This node has shown more of it than it has reported, and a size must not shrink.
-    fn log_size(&self, fs: &Arc<Fs>) {
-        let (fs, id, safe_bytes) = (fs.clone(), self.id, self.writer.progress().safe_bytes);
-        fs.unlogged_sizes.insert(id, safe_bytes);
-        tokio::spawn(async move {
-            fs.node.log_reached(id, safe_bytes).await;
-            fs.unlogged_sizes.remove(&id);
-        });
-    }
-
-    /// Returns if another node deletes it, after which it need not outlive its handles.
-    async fn deleted(&self, node: &Node) {
-        let dir = self.link.place().dir;
-        let opened = self.link.last_entry().generation(self.id).map(|found| node.open(dir, found));
-        match opened {
-            Some(Ok(reader)) if Box::pin(reader.fate()).await == Fate::Gone => {}
-            _ => pending().await,
-        }
-    }
-
-    /// Follows what the rule needs from the rest of the cluster.
-    async fn watch_others(&self, node: &Node, terms: &Terms) -> std::convert::Infallible {
-        match (&terms.commit, &terms.step) {
-            (FileCommit::After(_), _) => {
-                match Box::pin(await_all(node, &terms.prerequisites)).await {
-                    Ok(()) => {
-                        self.update(|state| state.facts.prerequisites_met |= state.terms == *terms)
-                    }
-                    Err(error) => self.fail(&error.to_string()),
-                }
-            }
-            (FileCommit::Closes(_), Some(step)) => {
-                let mut changes = node.roster_changes();
-                loop {
-                    let step = node.roster(|roster| roster.step(step));
-                    let has_ended = matches!(step, StepState::Succeeded | StepState::Failed);
-                    self.update(|state| state.facts.step_ended = has_ended);
-                    if changes.changed().await.is_err() {
-                        break;
-                    }
-                }
-            }
-            _ => {}
-        }
-        pending().await
     }
 }
 
@@ -445,40 +377,50 @@ impl Hold {
 
     /// Makes `process` and its task writers of the file.
     pub fn enlist(&self, process: &Arc<Process>) {
+        let task = &process.task;
         self.0.update(|state| {
             state.add_author(process);
-            if !state.tasks.iter().any(|task| task.key == process.task.key) {
-                state.tasks.push(process.task.clone());
-                if process.task.adopt(&self.0) {
-                    state.facts.tasks_running += 1;
-                } else {
-                    state.facts.task_mishap = Some("is over, or cannot be seen from here".into());
+            if state.tasks.iter().all(|known| known.key != task.key) {
+                state.tasks.reserve_exact(1);
+                state.tasks.push(task.clone());
+                state.tell(Event::TaskJoined { is_in_run: task.step.is_some() });
+                if !task.adopt(&self.0) {
+                    let mishap = "is over, or cannot be seen from here";
+                    state.tell(Event::TaskEnded(Some(mishap.into())));
                 }
             }
-            state.heed(&process.task);
+            state.heed(task);
         });
     }
 
     /// Counts one more handle that writes the file. [`Draft::release`] must follow.
     pub fn pen(&self, opener: &Arc<Process>) -> Pen {
         self.enlist(opener);
-        self.0.update(|state| state.facts.pens += 1);
+        self.0.tell(Event::Opened);
         let (last_tid, flushed, mapped, last_mishap) = Default::default();
         Pen { draft: self.0.clone(), last_tid, flushed, mapped, last_mishap }
     }
 }
 
 impl State {
+    fn tell(&mut self, event: Event) {
+        self.growth.handle(event, self.seen);
+    }
+
     /// A task that has failed commits nothing more.
     fn heed(&mut self, task: &Work) {
-        if let Some(cause) = task.failure().filter(|_| self.phase == Phase::Growing) {
-            self.phase = Phase::Decided(Err(format!("its task {cause}").into()));
+        if let Some(cause) = task.failure() {
+            self.tell(Event::Failed(format!("its task {cause}").into()));
         }
+    }
+
+    fn is_open(&self) -> bool {
+        self.growth.is_growing() && self.growth.handles() > 0
     }
 
     /// False while every handle's last act was a `close`, any of which may have been its last.
     fn is_past_close(&self) -> bool {
-        self.phase != Phase::Growing || self.flushed_pens < self.facts.pens.max(1)
+        !self.growth.is_growing() || self.flushed_pens < self.growth.handles().max(1)
     }
 
     fn has_author(&self, process: &Arc<Process>) -> bool {

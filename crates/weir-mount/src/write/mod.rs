@@ -1,9 +1,10 @@
 //! A file that grows on this node, from its create to its commit or failure.
 
 mod draft;
-mod progress;
+mod ending;
 mod start;
+mod wanting;
 
 pub(crate) use draft::{Draft, Hold};
-pub(crate) use progress::Terms;
 pub(crate) use start::{BUSY_GRACE, Origin, committed_bytes};
+pub(crate) use weir_tasks::Terms;

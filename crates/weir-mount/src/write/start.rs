@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use weir_core::{Entry, Generation, Kind, Name, Over, State};
 use weir_node::Reading;
+use weir_tasks::{Start, Terms};
 
 use super::Draft;
 use super::draft::Hold;
-use super::progress::{Facts, Terms};
 use crate::awaiting::await_settled;
 use crate::call::{Call, new_meta};
 use crate::error::{Result, Why};
@@ -45,7 +45,7 @@ impl Call {
     pub async fn start(&self, place: &Place, from: &Place, origin: Origin<'_>) -> Result<Hold> {
         let (node, path) = (&self.fs.node, &place.path);
         let mut terms = self.terms(path);
-        let mut facts = Facts::default();
+        let mut start = Start::Empty;
         let mut meta = new_meta(0o644);
         let (over, moved_from, source) = match origin {
             Origin::New { mode } => {
@@ -55,11 +55,11 @@ impl Call {
             Origin::Emptied => (Over::Anything, None, None),
             Origin::Copy { of, bytes, appends } => {
                 terms.shape.streamed &= appends;
-                facts.is_copy = true;
+                start = Start::Copy;
                 (Over::Generation(of.id), None, Some((of, bytes)))
             }
             Origin::Moved { of, entry, no_replace } => {
-                (meta, facts.closes) = (entry.meta, 1);
+                (meta, start) = (entry.meta, Start::Moved);
                 let over = if no_replace { Over::Nothing } else { Over::Anything };
                 (over, Some(of.id), Some((of, committed_bytes(of).map_err(|why| why.at(path))?)))
             }
@@ -84,7 +84,7 @@ impl Call {
         let task = self.process().task.key;
         self.fs.tell(FileEvent::Created { file: writer.id(), path: path.clone(), task });
         let link = self.fs.inodes.link(place.clone(), &entry);
-        let hold = Draft::spawn(&self.fs, writer, link, terms, facts);
+        let hold = Draft::spawn(&self.fs, writer, link, terms, start);
         if let Some((reading, bytes)) = source {
             let copied = self.wait(path, Awaited::Copy, copy(&reading, hold.draft(), bytes));
             if let Err(why) = copied.await.unwrap_or_else(|error| Err(error.why)) {
@@ -99,8 +99,8 @@ impl Call {
     pub async fn start_unlinked(&self, file: &OpenFile) -> Result<Hold> {
         let (place, rank) = (file.link.place(), self.process().task.rank);
         let writer = self.fs.node.create_deleted(place.dir, rank).await;
-        let (terms, facts) = Default::default();
-        let hold = Draft::spawn(&self.fs, writer, file.link.clone(), terms, facts);
+        let hold =
+            Draft::spawn(&self.fs, writer, file.link.clone(), Terms::scratch(), Start::Empty);
         if let Content::Reader(old) = file.content() {
             let copied = async { copy(&old.reading, hold.draft(), old.size().await?).await };
             let copied = self.wait(&place.path, Awaited::Copy, copied).await?;
@@ -141,7 +141,7 @@ impl Call {
                 _ => return Ok(entry),
             };
             let settled = await_settled(&self.fs.node, place, generation);
-            let settled = tokio::time::timeout_at(deadline, settled);
+            let settled = tokio::time::timeout_at(deadline, self.fs.wanting(&place.path, settled));
             if self.wait(&place.path, Awaited::Cluster, settled).await?.is_err() {
                 // Its create may have been answered, here, since the first look.
                 let is_here = self.fs.drafts.contains_key(&generation);

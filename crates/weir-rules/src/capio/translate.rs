@@ -138,6 +138,7 @@ fn file_rule(path: Pattern, facts: &Facts) -> FileRule {
         writer: facts.sole_writer(),
         readers: facts.readers.iter().cloned().collect(),
         commit: facts.streaming.as_ref().map(|rule| rule.commit.clone()).unwrap_or_default(),
+        commit_is_default: facts.streaming.is_none(),
         stream: facts.stream(),
         poll: Vec::new(),
         short_reads: false,

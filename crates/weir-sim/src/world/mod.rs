@@ -260,7 +260,7 @@ impl World {
                     _ => self.ledger.broken("once", format!("{request:?} was answered unasked")),
                 }
             }
-            Effect::NameChanged { .. } => {}
+            Effect::NameChanged { .. } | Effect::Wanted(_) => {}
             Effect::DirChanged { dir, .. } if self.setup.is_checked => self.inspect(pid, dir),
             Effect::DirChanged { .. } => {}
             Effect::RosterChanged if self.setup.is_checked => self.check_roster(pid),
