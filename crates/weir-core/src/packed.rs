@@ -103,7 +103,14 @@ impl<V: Pack> Packed<V> {
 
     /// In the order of their keys.
     pub fn iter(&self) -> impl Iterator<Item = (Name, V)> {
-        let pairs = self.blocks.iter().flat_map(|block| pairs(block));
+        self.iter_from(&[])
+    }
+
+    /// The same, without the keys below `start`.
+    pub fn iter_from(&self, start: &[u8]) -> impl Iterator<Item = (Name, V)> {
+        let after = self.blocks.partition_point(|block| first(block).suffix <= start);
+        let pairs = self.blocks[after.saturating_sub(1)..].iter().flat_map(|block| pairs(block));
+        let pairs = pairs.skip_while(move |(key, _)| **key < *start);
         pairs.filter_map(|(key, value)| Some((key[..].into(), V::unpack(&value)?)))
     }
 

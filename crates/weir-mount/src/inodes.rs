@@ -50,6 +50,8 @@ pub(crate) struct Link {
     pub sharers: crate::locks::Sharers,
     /// Held while a new generation is started, so that this node starts only one.
     pub starting: tokio::sync::Mutex<()>,
+    /// What the streamed listings of a directory share.
+    pub stream: Mutex<Weak<crate::calls::Stream>>,
     table: Weak<DashMap<u64, Weak<Link>>>,
 }
 
@@ -312,6 +314,7 @@ impl Inodes {
             locks: Locks::default(),
             sharers: Default::default(),
             starting: tokio::sync::Mutex::default(),
+            stream: Mutex::default(),
             table: Arc::downgrade(&self.links),
         });
         *known = Arc::downgrade(&link);

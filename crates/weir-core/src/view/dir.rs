@@ -44,7 +44,20 @@ impl DirView {
 
     /// In the order of their names.
     pub fn entries(&self) -> impl Iterator<Item = (Name, Entry)> {
-        let both = self.entries.iter().merge_join_by(&self.ahead, |(a, _), (b, _)| a.cmp(b));
+        self.entries_after(&[])
+    }
+
+    /// Its entries and state as they are now, without sizes. It shares the entries' memory.
+    pub fn snapshot(&self) -> Self {
+        let (info, entries, ahead) = (self.info.clone(), self.entries.clone(), self.ahead.clone());
+        Self { info, entries, ahead, ..Self::default() }
+    }
+
+    /// The entries whose names sort after `last`.
+    pub fn entries_after(&self, last: &[u8]) -> impl Iterator<Item = (Name, Entry)> {
+        let pushed = self.entries.iter_from(last).skip_while(move |(name, _)| **name == *last);
+        let own = self.ahead.iter().skip_while(move |(name, _)| ***name <= *last);
+        let both = pushed.merge_join_by(own, |(a, _), (b, _)| a.cmp(b));
         both.filter_map(|both| match both.left_and_right() {
             (_, Some((name, (_, own)))) => Some((name.clone(), own.as_deref()?.clone())),
             (pushed, None) => pushed,

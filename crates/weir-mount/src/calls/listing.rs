@@ -1,13 +1,13 @@
 //! OPENDIR and READDIR. A listed reader of a ruled directory gets the end only when it has fired.
 
-use std::collections::HashSet;
+mod stream;
+
 use std::sync::Arc;
 
-use futures_util::future::{BoxFuture, FutureExt, Shared};
-use weir_core::{DirId, DirView, Entry, Name, Topic};
-use weir_node::{Changes, Node};
-use weir_rules::DirRule;
+use parking_lot::Mutex;
+use weir_core::{DirId, DirView, Entry, Name};
 
+pub(crate) use self::stream::Stream;
 use super::FileKind;
 use crate::awaiting::await_fired;
 use crate::call::Call;
@@ -25,32 +25,49 @@ pub(crate) struct Item {
 pub(crate) struct Listing {
     dir: DirId,
     path: Name,
-    state: tokio::sync::Mutex<State>,
+    dots: [Item; 2],
+    names: Names,
 }
 
-struct State {
-    /// Only ever appended to, so a position in it is a stable offset.
-    items: Vec<Item>,
-    rest: Rest,
+enum Names {
+    /// They are taken afresh whenever it is read from the start.
+    Current(Mutex<Option<Snapshot>>),
+    /// Those of a ruled directory when its wait ended, and how that ended.
+    Awaited(Mutex<Snapshot>, Result<()>),
+    Streamed(Arc<Stream>),
 }
 
-enum Rest {
-    /// The names are taken afresh whenever it is read from the start.
-    Snapshot,
-    Streaming(Box<Stream>),
-    Over(Result<()>),
-}
-
-struct Stream {
-    changes: Changes,
-    listed: HashSet<Name>,
-    fired: Shared<BoxFuture<'static, Result<()>>>,
-    rule: DirRule,
+/// It shares its memory with the node's view, and with every other listing.
+struct Snapshot {
+    view: DirView,
+    /// How many names came before the last request's first, and the last of those.
+    passed: (usize, Option<Name>),
 }
 
 impl Item {
     fn of((name, entry): (Name, Entry)) -> Self {
         Self { name, inode: entry.inode, kind: FileKind::of(&entry) }
+    }
+}
+
+impl Snapshot {
+    fn of(view: &DirView) -> Self {
+        Self { view: view.snapshot(), passed: (0, None) }
+    }
+
+    /// Offers names from the `first` on, until `is_full`. False if there are none.
+    fn offer(&mut self, first: usize, mut is_full: impl FnMut(&Item) -> bool) -> bool {
+        if first < self.passed.0 {
+            self.passed = (0, None);
+        }
+        let (passed, last) = self.passed.clone();
+        let mut entries = self.view.entries_after(last.as_deref().unwrap_or_default()).peekable();
+        for (name, _) in entries.by_ref().take(first - passed) {
+            self.passed = (self.passed.0 + 1, Some(name));
+        }
+        let has_more = entries.peek().is_some();
+        entries.any(|entry| is_full(&Item::of(entry)));
+        has_more
     }
 }
 
@@ -77,18 +94,14 @@ impl Call {
             return Err(again());
         };
         let has_fired = self.look(dir.id, &path, |view| view.info().fired).await?;
-        let dot = |name: &str, inode| Item { name: name.into(), inode, kind: FileKind::Dir };
-        let mut items = vec![dot(".", dir.inode()), dot("..", dir.parent_inode)];
-        let rest = match rule {
-            None => Rest::Snapshot,
-            Some(rule) if streams && !has_fired && dir.private => {
-                let mut stream = Stream::new(node, dir.id, &path, rule);
-                self.look(dir.id, &path, |view| stream.add(view, None, false, &mut items)).await?;
-                Rest::Streaming(stream)
+        let names = match (rule, dir.link.as_ref().filter(|_| dir.private)) {
+            (None, _) => Names::Current(Mutex::default()),
+            (Some(rule), Some(link)) if streams && !has_fired => {
+                Names::Streamed(self.stream(dir.id, link, &path, rule).await?)
             }
-            Some(_) if streams && !has_fired && !is_retry => return Err(again()),
+            (Some(_), _) if streams && !has_fired && !is_retry => return Err(again()),
             // Also for a streaming reader that opened ".", which the kernel does not look up.
-            Some(rule) => {
+            (Some(rule), _) => {
                 let fired = async {
                     tokio::select! {
                         biased;
@@ -102,17 +115,16 @@ impl Call {
                         end @ (Ok(()) | Err(Error { why: Why::MemberFailed, .. })) => end,
                         Err(error) => return Err(error),
                     };
-                let members = self.look(dir.id, &path, |view| {
-                    items.extend(view.entries().map(Item::of));
-                    foresight::members(view)
-                });
-                let members = members.await?;
+                let seen =
+                    self.look(dir.id, &path, |view| (Snapshot::of(view), foresight::members(view)));
+                let (snapshot, members) = seen.await?;
                 self.process().task.foresight.listed(node, dir.id, &path, members);
-                Rest::Over(end)
+                Names::Awaited(snapshot.into(), end)
             }
         };
-        let state = State { items, rest }.into();
-        Ok(self.fs.listings.insert(Arc::new(Listing { dir: dir.id, path, state })))
+        let dot = |name: &str, inode| Item { name: name.into(), inode, kind: FileKind::Dir };
+        let dots = [dot(".", dir.inode()), dot("..", dir.parent_inode)];
+        Ok(self.fs.listings.insert(Arc::new(Listing { dir: dir.id, path, dots, names })))
     }
 
     async fn path_of(&self, dir: &Dir) -> Result<Name> {
@@ -133,96 +145,38 @@ impl Call {
         mut is_full: impl FnMut(&Item, u64) -> bool,
     ) -> Result<()> {
         let listing = self.fs.listings.get(handle)?;
-        let Listing { dir, path, state } = &*listing;
-        let State { items, rest } = &mut *state.lock().await;
-        let offset = offset as usize;
-        if matches!(rest, Rest::Snapshot) && (offset == 0 || items.len() == 2) {
-            items.truncate(2);
-            self.look(*dir, path, |view| items.extend(view.entries().map(Item::of))).await?;
-        }
-        while let Rest::Streaming(stream) = rest
-            && offset >= items.len()
-        {
-            let limit = stream.rule.wait_limit;
-            let more = async { Ok(stream.advance(&self.fs.node, *dir, items).await) };
-            if let Some(end) = self.wait_within(path, Awaited::Directory, limit, more).await? {
-                *rest = Rest::Over(end);
+        let Listing { dir, path, dots, names } = &*listing;
+        let mut next = offset;
+        let mut is_full = |item: &Item| {
+            next = next.saturating_add(1);
+            is_full(item, next)
+        };
+        let first = (offset as usize).checked_sub(dots.len());
+        // Any reply has room for these.
+        dots.iter().skip(offset as usize).for_each(|dot| _ = is_full(dot));
+        match names {
+            Names::Current(kept) => {
+                let known = kept.lock().take().filter(|_| offset > 0);
+                let mut snapshot = match known {
+                    Some(snapshot) => snapshot,
+                    None => self.look(*dir, path, Snapshot::of).await?,
+                };
+                snapshot.offer(first.unwrap_or(0), is_full);
+                *kept.lock() = Some(snapshot);
+                Ok(())
             }
-        }
-        match rest {
-            Rest::Over(end) if offset >= items.len() => end.clone(),
-            _ => {
-                items
-                    .iter()
-                    .skip(offset)
-                    .zip(offset as u64 + 1..)
-                    .any(|(item, next)| is_full(item, next));
+            Names::Awaited(snapshot, end) => {
+                let has_more = snapshot.lock().offer(first.unwrap_or(0), is_full);
+                if has_more || first.is_none() { Ok(()) } else { end.clone() }
+            }
+            Names::Streamed(stream) => {
+                if let Some(first) = first {
+                    let more = stream.reach(&self.fs.node, first);
+                    self.wait_within(path, Awaited::Directory, stream.wait_limit(), more).await?;
+                }
+                stream.offer(first.unwrap_or(0), is_full);
                 Ok(())
             }
         }
-    }
-}
-
-impl Stream {
-    fn new(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -> Box<Self> {
-        let (changes, kept_rule) = (node.changed_names(dir), rule.clone());
-        let (node, path, rule) = (node.clone(), path.clone(), rule.clone());
-        // The outcome is kept, because a signal may cut `advance` short after it has been polled.
-        let fired = FutureExt::boxed(async move {
-            let end = await_fired(&node, dir, &path, &rule).await;
-            node.sync(Topic::Dir(dir)).await;
-            end
-        });
-        Box::new(Self { changes, listed: HashSet::new(), fired: fired.shared(), rule: kept_rule })
-    }
-
-    /// Adds the new names among `names`, or among all.
-    fn add(
-        &mut self,
-        view: &DirView,
-        names: Option<&[Name]>,
-        with_failed: bool,
-        items: &mut Vec<Item>,
-    ) {
-        let mut add = |(name, entry): (Name, Entry)| {
-            let is_due = entry.file().is_none_or(|file| match file.current.state {
-                // It had committed when the rule fired, and is being written again.
-                weir_core::State::Growing => view.info().fired && self.rule.counts(&name),
-                weir_core::State::Failed(_) => with_failed,
-                _ => true,
-            });
-            if is_due && self.listed.insert(name.clone()) {
-                items.push(Item::of((name, entry)));
-            }
-        };
-        match names {
-            Some(names) => names
-                .iter()
-                .filter_map(|name| Some((name.clone(), view.get(name)?)))
-                .for_each(&mut add),
-            None => view.entries().for_each(add),
-        }
-    }
-
-    /// Waits until there are more names, or the listing's end. If it is cut short, the last scan
-    /// finds what it dropped.
-    async fn advance(
-        &mut self,
-        node: &Node,
-        dir: DirId,
-        items: &mut Vec<Item>,
-    ) -> Option<Result<()>> {
-        let known = items.len();
-        while items.len() == known {
-            let (names, end) = tokio::select! {
-                names = self.changes.next() => (names, None),
-                end = self.fired.clone() => (None, Some(end)),
-            };
-            node.look(dir, |view| self.add(view, names.as_deref(), end.is_some(), items)).await;
-            if end.is_some() {
-                return end;
-            }
-        }
-        None
     }
 }

@@ -21,7 +21,7 @@ mod write;
 pub(crate) use attributes::{Attributes, BLOCK_BYTES, FileKind, size_shown};
 pub(crate) use crowding::Crowd;
 pub(crate) use following::Following;
-pub(crate) use listing::Listing;
+pub(crate) use listing::{Listing, Stream};
 pub(crate) use lookup::Found;
 pub(crate) use open::{Access, Opened};
 pub(crate) use read::ReadRequest;

@@ -71,3 +71,30 @@ fn a_freed_name_costs_tens_of_bytes() {
     let freed = fs::read(cluster.path(1, "raw/chunk-1234.vis")).unwrap_err();
     assert_eq!(freed.raw_os_error(), Some(libc::ENODATA));
 }
+
+#[test]
+fn open_listings_share_their_names() {
+    const NAMES: usize = 4000;
+    let rule = "[[directories]]\npath = 'flow'\nwriter = 'w'\nreaders = ['r']\n\
+                commit = { files = 1, matching = 'last' }\nstream = true";
+    let cluster = small(rule, "1GiB").start();
+    let make = format!(
+        r#"perl -e 'mkdir "flow"; symlink "x", sprintf "flow/%0250d", $_ or die for 1..{NAMES}'"#
+    );
+    task(&cluster, 0, "w", &make).succeeds();
+    // Each listing sees one more name than the last, so no two are of one version.
+    let list = r#"perl -e '$| = 1; for (1..200) { opendir $all[$_], "flow" or die;
+        readdir $all[$_]; symlink "x", "flow/$ARGV[0]$_" or die } print "open\n"; <STDIN>;
+        print scalar(grep /^0/, readdir $_), "\n" for @all[1..200]'"#;
+    let listers = ["r", "other"].map(|step| {
+        let mut lister = task(&cluster, 1, step, &format!("{list} {step}"));
+        lister.wait_for_output("open");
+        lister
+    });
+    task(&cluster, 0, "w", "touch flow/last").succeeds();
+    for mut lister in listers {
+        lister.send_line("");
+        assert_eq!(lister.succeeds(), format!("open\n{}", format!("{NAMES}\n").repeat(200)));
+    }
+    assert_within_cap(&cluster, [1]);
+}
