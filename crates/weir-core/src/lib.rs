@@ -10,6 +10,7 @@
 //! | `shard` | A shard's state (names, commits, holders) and its leader's duties |
 //! | `encoding` | How messages and stored values become bytes, and how their types may grow |
 //! | `packed` | The sorted map in which shards and views keep their entries |
+//! | `racks` | Which nodes may fail together, and so where copies and voters may go |
 //! | `roll` | The proof that a group has lost its majority for good |
 //! | `consensus` | The Raft library, and nothing else knows of it |
 
@@ -25,6 +26,7 @@ mod message;
 mod node;
 mod outbox;
 mod packed;
+mod racks;
 mod request;
 mod roll;
 mod root;
@@ -42,6 +44,7 @@ pub use ids::*;
 pub use io::*;
 pub use message::Message;
 pub use node::{Core, Footprint};
+pub use racks::Racks;
 pub use request::*;
 pub use roster::*;
 pub use shard::finish_move;

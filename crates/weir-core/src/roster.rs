@@ -44,6 +44,8 @@ pub struct Host {
     /// `host:port`.
     pub address: String,
     pub pid: u32,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub rack: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

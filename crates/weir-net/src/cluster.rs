@@ -58,6 +58,8 @@ pub struct NodeSpec {
     pub address: String,
     pub mount: PathBuf,
     pub data_dir: PathBuf,
+    /// Nodes with the same one may fail together.
+    pub rack: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -194,7 +196,7 @@ impl Cluster {
 
     fn check(&self) -> Result<(), ClusterError> {
         let (mut ids, mut names, mut addresses) = (HashSet::new(), HashSet::new(), HashSet::new());
-        for NodeSpec { id, name, address, .. } in &self.nodes {
+        for NodeSpec { id, name, address, rack, .. } in &self.nodes {
             let is_word = |text: &str| {
                 !text.is_empty() && text.chars().all(|letter| letter.is_ascii_graphic())
             };
@@ -205,6 +207,8 @@ impl Cluster {
                 "needs a name of printable ASCII characters without spaces"
             } else if !address.rsplit_once(':').is_some_and(has_port) {
                 "needs an address of the form host:port"
+            } else if !rack.as_deref().is_none_or(is_word) {
+                "needs a rack of printable ASCII characters without spaces"
             } else if !(ids.insert(id) && names.insert(name) && addresses.insert(address)) {
                 "has the id, name or address of an earlier node"
             } else {

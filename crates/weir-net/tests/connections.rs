@@ -22,6 +22,7 @@ fn cluster_in(dir: &Path, encryption: bool) -> Cluster {
         address: format!("127.0.0.1:{}", id + 1),
         mount: format!("mnt/n{id}").into(),
         data_dir: format!("/data/n{id}").into(),
+        rack: None,
     };
     Cluster::create(dir, settings, vec![node(0), node(1)], "# rules\n".into()).unwrap()
 }

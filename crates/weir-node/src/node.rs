@@ -303,10 +303,13 @@ fn catalog_bytes(net: &Net) -> usize {
 
 fn config(cluster: &Cluster, spec: &NodeSpec, catalog_bytes: usize) -> Config {
     let (name, address) = (spec.name.clone(), spec.address.clone());
+    let ids: Vec<NodeId> = cluster.nodes.iter().map(|node| node.id).collect();
+    let racks = cluster.nodes.iter().map(|node| (node.id, node.rack.as_deref()));
+    let racks = weir_core::Racks::new(racks, |id| !ids.contains(&id));
     Config {
         node: spec.id,
-        host: Host { name, address, pid: std::process::id() },
-        nodes: cluster.nodes.iter().map(|node| node.id).collect(),
+        host: Host { name, address, pid: std::process::id(), rack: spec.rack.clone() },
+        nodes: racks.founders_first(&ids),
         rules: cluster.rules.as_str().into(),
         shards: cluster.settings.shards,
         timeout: cluster.settings.timeout(),

@@ -65,11 +65,12 @@ pub struct Site {
     pub shares_a_machine: bool,
 }
 
-/// Where a node is to run: `[NAME=]HOST[:PORT]`.
+/// Where a node is to run: `[NAME=]HOST[:PORT] [rack=RACK]`.
 #[derive(Clone)]
 pub struct Place {
     pub name: Option<String>,
     pub address: String,
+    pub rack: Option<String>,
 }
 
 impl Recipe {
@@ -179,7 +180,7 @@ impl Recipe {
 
 impl Place {
     pub fn unnamed(address: String) -> Self {
-        Self { name: None, address }
+        Self { name: None, address, rack: None }
     }
 
     pub fn host(&self) -> &str {
@@ -224,6 +225,7 @@ impl Place {
             data_dir: data_dirs.join(&name),
             name,
             address: self.address,
+            rack: self.rack,
         }
     }
 }
@@ -232,6 +234,14 @@ impl FromStr for Place {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        let mut words = text.split_whitespace();
+        let text = words.next().unwrap_or_default();
+        let rack = words.next().map(|word| word.strip_prefix("rack=").unwrap_or_default());
+        ensure!(
+            rack.is_none_or(is_name) && words.next().is_none() && !text.starts_with("rack="),
+            "a host may be followed by a space and one rack=NAME, as in \"node7 rack=r1\", where the \
+             name has letters and digits, with dots, dashes or underscores inside"
+        );
         let (name, host) =
             text.split_once('=').map_or((None, text), |(name, host)| (Some(name), host));
         ensure!(
@@ -249,7 +259,7 @@ impl FromStr for Place {
             "{} is no host's name or address; a user's name goes in ssh's configuration",
             text::safe(bare)
         );
-        Ok(Self { name: name.map(Into::into), address })
+        Ok(Self { name: name.map(Into::into), address, rack: rack.map(Into::into) })
     }
 }
 

@@ -19,6 +19,7 @@ pub fn cluster(dir: &Path, nodes: u16, rules: &str) -> Cluster {
         address: format!("127.{}.{b}.{}:{}", a % 250 + 1, c % 250 + 1, 9000 + id),
         mount: "unused".into(),
         data_dir: format!("n{id}").into(),
+        rack: None,
     };
     let settings = Settings {
         memory_bytes: 64 << 20,

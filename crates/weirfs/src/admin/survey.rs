@@ -62,7 +62,14 @@ impl Survey {
         let newcomers = newcomers.map(async |(&id, Member { host, .. })| {
             client.net.learn(id, &host.address);
             let (name, address) = (host.name.clone(), host.address.clone());
-            let spec = NodeSpec { id, name, address, mount: "".into(), data_dir: "".into() };
+            let spec = NodeSpec {
+                id,
+                name,
+                address,
+                mount: "".into(),
+                data_dir: "".into(),
+                rack: host.rack.clone(),
+            };
             (spec, client.ask_soon(id, &Ask::Vitals).await)
         });
         for (spec, vitals) in join_all(newcomers).await {
@@ -113,6 +120,11 @@ impl Seen {
     pub fn rejection(&self) -> Option<&DialError> {
         let error = self.vitals.as_ref().err()?.downcast_ref();
         error.filter(|error| matches!(error, DialError::Rejected { .. }))
+    }
+
+    /// The one that it joined with, which the folder may have changed since.
+    pub fn rack(&self) -> Option<&str> {
+        self.member.as_ref().map_or(&self.spec.rack, |member| &member.host.rack).as_deref()
     }
 
     pub fn pid(&self) -> Option<u32> {

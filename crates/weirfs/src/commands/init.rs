@@ -10,7 +10,7 @@ use crate::{server, text};
 #[derive(clap::Args)]
 pub struct Args {
     /// A host to run a node on; give three or more, with commas or the flag again. The port is 7744
-    /// unless given
+    /// unless given. "HOST rack=NAME" names its rack
     #[arg(
         long = "host",
         visible_alias = "hosts",

@@ -17,7 +17,7 @@ use crate::{host, launch, text};
 
 #[derive(clap::Args)]
 pub struct AddArgs {
-    /// Where the node runs [default: here, in a cluster that is all on this host]
+    /// Where the node runs. "HOST rack=NAME" names its rack [default: here, in a cluster that is all on this host]
     #[arg(long, value_name = "[NAME=]HOST[:PORT]")]
     host: Option<Place>,
 }

@@ -301,6 +301,7 @@ fn groups_json(overview: &Overview) -> Vec<Value> {
 fn node_json(node: &Seen) -> Value {
     let mut fields = json!({
         "name": node.spec.name, "state": node.state, "pid": node.pid(), "address": node.spec.address,
+        "rack": node.rack(),
         "mount": node.spec.mount.to_string_lossy(), "data_dir": node.spec.data_dir.to_string_lossy(),
     });
     let more = match &node.vitals {

@@ -176,9 +176,13 @@ impl Site {
                  SlurmdLogFile={root}/slurmd-%n.log\nProctrackType=proctrack/linuxproc\nMpiDefault=none\n\
                  SelectType=select/cons_tres\nSelectTypeParameters=CR_CPU\nSlurmdParameters=config_overrides\n\
                  SchedulerParameters=batch_sched_delay=0,sched_interval=1\nMailProg=/bin/true\n\
+                 TopologyPlugin=topology/tree\n\
                  NodeName=h[1-{hosts}] CPUs=4\nPartitionName=all Nodes=ALL Default=YES\n"
             ),
         );
+        let switch = |host| format!("SwitchName=s{host} Nodes=h{host}\n");
+        let switches: String = (1..=hosts).map(switch).collect();
+        self.write("topology.conf", &format!("{switches}SwitchName=top Switches=s[1-{hosts}]\n"));
         let controller = "mungekey --keyfile munge.key
             munged --force --key-file $PWD/munge.key --socket $PWD/munge.socket --pid-file /run/munge.pid \
                 --log-file $PWD/munge.log --seed-file /run/munge.seed

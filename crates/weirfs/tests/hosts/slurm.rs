@@ -55,7 +55,10 @@ fn a_cancelled_job_leaves_nothing_even_of_a_dead_server() {
          srun weir run --step hold -- bash -c 'cd $WEIR_MOUNT; exec 3> $(uname -n); echo ready; sleep 300'",
     );
     wait_until_ready(&site, &job);
-    assert_says(&site.on(LOGIN, "weir status --json").succeeds(), &["198.19.0.103:"]);
+    assert_says(
+        &site.on(LOGIN, "weir status --json").succeeds(),
+        &["198.19.0.103:", r#""rack": "top.s3""#],
+    );
     let other = submit(&site, "--nodes 3", "weir up 2>&1 || echo ready");
     assert_says(&wait_until_ready(&site, &other), &[&format!("belongs to job {job}")]);
 

@@ -93,6 +93,7 @@ fn describe(interface: Option<&str>, data_dir: &Path) -> Result<Facts> {
         machine: format!("{boot}{}", fs::read_link("/proc/self/ns/mnt")?.display()),
         ip: interface.map(address_on).transpose()?,
         free_ports: ports.into_iter().filter(is_free).take(LEAST_NODES).collect(),
+        rack: super::slurm::rack(),
         memory_bytes: limits.memory_bytes,
         spill_bytes: limits.spill_bytes,
     })

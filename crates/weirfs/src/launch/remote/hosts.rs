@@ -16,7 +16,8 @@ use crate::text;
 #[group(skip)]
 #[command(next_help_heading = "Several hosts")]
 pub struct Args {
-    /// Start one server by ssh on each host in this file, which has a [NAME=]HOST[:PORT] on each line
+    /// Start one server by ssh on each host in this file, which has a [NAME=]HOST[:PORT] on each line,
+    /// and may have rack=NAME after it
     #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "only"])]
     hostfile: Option<PathBuf>,
     /// The network interface, such as ib0, on which the nodes talk [default: the one that the hosts'
@@ -87,7 +88,8 @@ impl Plan {
             self.launcher.hosts = known.hosts;
         }
         let mut new = self.places.clone();
-        for node in &cluster.nodes {
+        let mut moved = Vec::new();
+        for node in &mut cluster.nodes {
             let is_its = |place: &Place| match place.own_name() {
                 Some(name) if name == node.name => true,
                 _ => place.name.is_none() && place.host() == self.launcher.host_of(node),
@@ -98,7 +100,17 @@ impl Plan {
                     node.name
                 )
             })?;
-            self.launcher.hosts.insert(node.name.clone(), new.remove(listed).host().into());
+            let place = new.remove(listed);
+            self.launcher.hosts.insert(node.name.clone(), place.host().into());
+            if std::mem::replace(&mut node.rack, place.rack) != node.rack {
+                moved.push(node.name.clone());
+            }
+        }
+        if !moved.is_empty() {
+            let names = text::some_of(moved);
+            eprintln!(
+                "weir: {names}: a node that is running takes its new rack when it is restarted"
+            );
         }
         let (places, _) = self.survey(new.clone(), recipe).await?;
         for (place, listed) in places.into_iter().zip(new) {
@@ -140,7 +152,8 @@ impl Plan {
             })?;
             let is_alone = *nodes == 1;
             let name = place.name.as_deref().or(place.own_name().filter(|_| is_alone));
-            *place = Place { name: name.map(Into::into), address };
+            let rack = place.rack.clone().or(facts.rack.take());
+            *place = Place { name: name.map(Into::into), address, rack };
         }
         Ok((places, Site { limits, shares_a_machine: sharing.values().any(|nodes| *nodes > 1) }))
     }
@@ -152,9 +165,11 @@ fn read_hostfile(file: &Path) -> Result<Vec<Place>> {
     let lines = std::fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
     let (mut seen, mut places) = (BTreeSet::new(), Vec::new());
     for (index, line) in lines.trim_start_matches('\u{feff}').lines().enumerate() {
-        let word = line.split('#').next().and_then(|line| line.split_whitespace().next());
-        if let Some(word) = word.map(without_slots).filter(|word| seen.insert(*word)) {
-            places.push(word.parse().with_context(|| format!("{shown}:{}", index + 1))?);
+        let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
+        if let Some(host) = words.next().map(without_slots).filter(|host| seen.insert(*host)) {
+            let ours: Vec<&str> = words.filter(|word| word.starts_with("rack=")).collect();
+            let place = format!("{host} {}", ours.join(" ")).parse();
+            places.push(place.with_context(|| format!("{shown}:{}", index + 1))?);
             ensure!(places.len() <= MOST_NODES, "a cluster has at most {MOST_NODES} nodes");
         }
     }
@@ -193,6 +208,18 @@ mod tests {
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, lines)?;
         Ok(read_hostfile(file.path())?.into_iter().map(|place| place.address).collect())
+    }
+
+    #[test]
+    fn a_rack_is_found_among_other_words_and_a_bad_one_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "a slots=4 rack=r1\nb:4 rack=r2 # rack=no\nc\n").unwrap();
+        let racks = read_hostfile(file.path()).unwrap().into_iter().map(|place| place.rack);
+        assert_eq!(Vec::from_iter(racks), [Some("r1".into()), Some("r2".into()), None]);
+        for line in ["c rack=", "c rack=a/b", "c rack=a rack=b", "rack=a"] {
+            let error = format!("{:#}", addresses(&format!("a\nb\n{line}\n")).unwrap_err());
+            assert!(error.contains(":3: a host may be followed"), "{error}");
+        }
     }
 
     #[test]

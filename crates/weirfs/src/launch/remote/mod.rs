@@ -77,6 +77,8 @@ struct Facts {
     /// On the interface that was asked for.
     ip: Option<std::net::IpAddr>,
     free_ports: Vec<u16>,
+    /// In Slurm's topology.
+    rack: Option<String>,
     /// The defaults for a node that has the host to itself.
     memory_bytes: u64,
     spill_bytes: u64,

@@ -137,6 +137,15 @@ pub(super) async fn hosts() -> Result<Vec<String>> {
     Ok(output("scontrol", &["show", "hostnames", &list]).await?.lines().map(Into::into).collect())
 }
 
+/// The switches or the block above this task's host. Without a topology there are none.
+pub(super) fn rack() -> Option<String> {
+    let levels = env::var("SLURM_TOPOLOGY_ADDR_PATTERN").ok()?.split('.').count();
+    let address = env::var("SLURM_TOPOLOGY_ADDR").ok()?;
+    let above: Vec<&str> =
+        address.split('.').take(levels - 1).filter(|it| !it.is_empty()).collect();
+    (!above.is_empty()).then(|| above.join("."))
+}
+
 async fn output(program: &str, arguments: &[&str]) -> Result<String> {
     let output = Command::new(program).args(arguments).output().await;
     let output = output.with_context(|| format!("cannot run {program}"))?;
