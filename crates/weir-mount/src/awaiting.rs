@@ -277,7 +277,17 @@ pub(crate) async fn await_fired(
 
 async fn cannot_fire(node: &Node, dir: DirId, path: &Name, rule: &DirRule, source: &Source) -> Why {
     match &rule.commit {
-        DirCommit::Exit => source.given_up(node, false).await,
+        DirCommit::Exit => loop {
+            let why = source.given_up(node, true).await;
+            let Why::NeverWritten(step) = why else { break why };
+            let (mut changes, info) =
+                (node.roster_changes(), node.look(dir, |view| view.info().clone()).await);
+            match node.roster(|all| (all.step(&step), all.has_succeeded_since(&step, &info))) {
+                (StepState::Succeeded, false) => break Why::MadeLate(step),
+                (StepState::Succeeded, true) if changes.changed().await.is_err() => pending().await,
+                _ => {}
+            }
+        },
         DirCommit::After(templates) => {
             let paths = expand(templates, &rule.path, path);
             tokio::select! {

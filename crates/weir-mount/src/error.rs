@@ -52,6 +52,11 @@ pub(crate) enum Why {
     LeftOut,
     #[error("its rule has not fired, and its writer step {0:?} has succeeded")]
     NeverFired(String),
+    #[error(
+        "its writer step {0:?} had succeeded before it was made; \
+         `weir reset` starts another night, and `weir finish` ends the step anew"
+    )]
+    MadeLate(String),
     #[error("its writer step {0:?} has failed")]
     StepFailed(String),
     #[error("its writer step {0:?} has had a lost or failed task for 10 minutes, with no retry")]
@@ -147,6 +152,7 @@ impl Why {
             | Self::LockLost(_)
             | Self::Damaged
             | Self::NeverFired(_)
+            | Self::MadeLate(_)
             | Self::StepFailed(_)
             | Self::MemberFailed
             | Self::Prerequisite(..)

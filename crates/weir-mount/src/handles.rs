@@ -81,8 +81,8 @@ pub(crate) struct Reader {
     pub is_oversized: bool,
     /// The thread that was last told a stand-in for the size, and when.
     pub misstated: Mutex<Option<(u32, Instant)>>,
-    /// The end of the furthest read, under `keep = "until-read"`.
-    pub reached: Option<Arc<AtomicU64>>,
+    /// Under `keep = "until-read"`.
+    pub coverage: Option<Arc<crate::coverage::Coverage>>,
     /// A read has failed, so `close` must as well: `numpy.fromfile` ignores a failed read.
     pub broke: OnceLock<Why>,
     /// Its reads bypass the page cache.

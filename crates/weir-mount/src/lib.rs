@@ -10,11 +10,13 @@ mod awaiting;
 mod call;
 mod callers;
 mod calls;
+mod coverage;
 mod eager;
 mod error;
 mod foresight;
 mod fuse;
 mod handles;
+mod identity;
 mod inodes;
 mod locks;
 mod os;
@@ -34,7 +36,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::Refusal;
+use weir_core::{Launch, Refusal};
 use weir_node::Node;
 
 pub use awaiting::await_commit;
@@ -93,8 +95,8 @@ impl Mount {
     }
 
     /// Starts a task of `step`, made of the descendants of `pid`, which must be a subreaper.
-    pub async fn begin_task(&self, step: &str, pid: u32) -> Result<Task, Refusal> {
-        Task::begin(self.fs.clone(), step, pid).await
+    pub async fn begin_task(&self, step: &str, launch: Launch, pid: u32) -> Result<Task, Refusal> {
+        Task::begin(self.fs.clone(), step, launch, pid).await
     }
 
     /// Has `witness`, which must not block, told what becomes of files from now on. There can be one.

@@ -7,23 +7,23 @@ use std::sync::{Arc, OnceLock};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use weir_core::{
-    DirId, GenId, Name, Outcome, Query, Refusal, Request, RootOp, ShardId, ShardOp, State, TaskId,
+    DirId, Ending, GenId, Launch, Name, Outcome, Refusal, Request, RootOp, Started, TaskId,
 };
 
 use crate::call::Fs;
-use crate::handles::Reader;
+use crate::coverage::Reads;
+use crate::identity::Identity;
 use crate::inodes::Link;
 use crate::prefixes::Prefixes;
 use crate::write::Draft;
 
+/// Each step of a chain of failures quotes the one before.
+const CAUSE_BYTES: usize = 400;
 const PATHS_REPORTED: usize = 100;
 const DIRECTORIES_REMEMBERED: usize = 1 << 16;
-/// Files read past this many stay until another task reads them.
-const READS_REMEMBERED: usize = 1 << 20;
 const FAILURES_REMEMBERED: usize = 1 << 16;
 /// Reads of about this size cost the same with and without the page cache, the first time.
 const BULK_BYTES: u64 = 96 << 10;
-const MARKED_AT_ONCE: usize = 4096;
 
 /// How a task's command ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +92,8 @@ pub(crate) struct Work {
     pub step: Option<Arc<str>>,
     /// How many steps come before its own.
     pub rank: u8,
+    pub identity: Identity,
+    pub reads: Reads,
     pub totals: Arc<Totals>,
     pub prefixes: Arc<Prefixes>,
     pub foresight: crate::foresight::Foresight,
@@ -111,8 +113,6 @@ struct Ledger {
     drafts: HashMap<GenId, Arc<Draft>>,
     report: TaskReport,
     failures: Vec<(Arc<Link>, GenId, Arc<str>)>,
-    /// How far it has read each `until-read` file, and the size if it was committed when opened.
-    reads: HashMap<GenId, (Arc<AtomicU64>, Option<u64>)>,
     /// Files that another task opened, and that it writes through an inherited descriptor.
     borrowed: HashMap<GenId, Arc<Draft>>,
     /// Completes "it …".
@@ -121,7 +121,13 @@ struct Ledger {
 }
 
 impl Work {
-    fn new(step: Option<Arc<str>>, rank: u8, totals: Arc<Totals>, remembers: bool) -> Arc<Self> {
+    fn new(
+        step: Option<Arc<str>>,
+        rank: u8,
+        identity: Identity,
+        totals: Arc<Totals>,
+        remembers: bool,
+    ) -> Arc<Self> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
         let (key, (prefixes, foresight, synced, checked, ledger)) =
             (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
@@ -129,6 +135,8 @@ impl Work {
             key,
             step,
             rank,
+            identity,
+            reads: Reads::default(),
             totals,
             prefixes,
             foresight,
@@ -142,7 +150,7 @@ impl Work {
     }
 
     pub fn lone(totals: Arc<Totals>, remembers: bool) -> Arc<Self> {
-        Self::new(None, 0, totals, remembers)
+        Self::new(None, 0, Identity::default(), totals, remembers)
     }
 
     pub fn has_synced(&self, dir: DirId) -> bool {
@@ -173,22 +181,6 @@ impl Work {
             dirs.clear();
         }
         dirs.extend(self.remembers.then_some(dir));
-    }
-
-    /// The counter that a [`Reader`] raises as this task reads an `until-read` file.
-    pub fn begin_read(&self, generation: GenId, size: Option<u64>) -> Option<Arc<AtomicU64>> {
-        let reads = &mut self.ledger.lock().reads;
-        (reads.len() < READS_REMEMBERED)
-            .then(|| reads.entry(generation).or_insert_with(|| (Arc::default(), size)).0.clone())
-    }
-
-    /// Spares a question to the catalog when the task ends.
-    pub fn end_read(&self, reader: &Reader) {
-        if let (Some(_), Some(Ok(size))) = (&reader.reached, reader.try_size())
-            && let Some(read) = self.ledger.lock().reads.get_mut(&reader.reading.id())
-        {
-            read.1 = Some(size);
-        }
     }
 
     /// Makes this one of the tasks that write `draft`. False if its end cannot be reported.
@@ -231,6 +223,7 @@ impl Work {
         if ledger.borrowed.remove(&draft.id).is_some() & ledger.drafts.remove(&draft.id).is_none() {
             return;
         }
+        self.identity.wrote(&draft.link);
         match failure {
             _ if self.step.is_none() || draft.link.unlinked.load(Relaxed) => {}
             Some(cause) if ledger.failures.len() < FAILURES_REMEMBERED => {
@@ -268,20 +261,33 @@ pub struct Task {
     tag: u64,
     step: Arc<str>,
     work: Arc<Work>,
+    pub started: Started,
 }
 
 impl Task {
-    pub(crate) async fn begin(fs: Arc<Fs>, step: &str, pid: u32) -> Result<Self, Refusal> {
+    pub(crate) async fn begin(
+        fs: Arc<Fs>,
+        step: &str,
+        launch: Launch,
+        pid: u32,
+    ) -> Result<Self, Refusal> {
         let id = fs.node.new_task().await;
         let step = Arc::<str>::from(step);
-        fs.node
-            .call(Request::Root(RootOp::StartTask { task: id, step: step.clone(), launch: None }))
-            .await?;
+        let start = RootOp::StartTask { task: id, step: step.clone(), launch: Some(launch) };
+        let Outcome::Started(started) = fs.node.call(Request::Root(start)).await? else {
+            return Err(Refusal::Invalid("the catalog did not say which task it is".into()));
+        };
         let rank = weir_node::rank(&fs.node.pipeline(), &step);
-        let work = Work::new(Some(step.clone()), rank, fs.callers.totals(&step), true);
+        let work = Work::new(
+            Some(step.clone()),
+            rank,
+            Identity::of(started.attempt),
+            fs.callers.totals(&step),
+            true,
+        );
         fs.callers.tasks.insert(pid, work.clone());
         let tag = fs.callers.remnants.tag(pid);
-        Ok(Self { fs, id, pid, tag, step, work })
+        Ok(Self { fs, id, pid, tag, step, work, started })
     }
 
     /// Tells it from the mount's other tasks.
@@ -297,22 +303,31 @@ impl Task {
         let mut report = self.report().await;
         let exited_well = end == TaskEnd::Exited(0);
         report.ok = exited_well && report.failed_count == 0 && misled.is_none();
-        if report.ok {
-            self.mark_reads().await;
-        } else if exited_well {
+        if exited_well && !report.ok {
             let cause = misled.map(|cause| format!("it {cause}"));
             report.cause = Some(cause.unwrap_or_else(|| "a file that it wrote has failed".into()));
         }
-        let ended =
-            RootOp::EndTask { task: self.id, succeeded: report.ok, ending: Default::default() };
+        let ending = self.ending(end, &report);
+        let ended = RootOp::EndTask { task: self.id, succeeded: report.ok, ending };
         if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {
             report.ok = false;
             report.cause = Some(format!("it was counted as lost: {refusal}"));
         }
         if report.ok {
             self.fs.callers.remnants.succeeded(self.tag);
+            self.work.reads.mark(&self.fs.node, &self.step).await;
         }
         report
+    }
+
+    fn ending(&self, end: TaskEnd, report: &TaskReport) -> Ending {
+        let Work { identity, ledger, failed_input, .. } = &*self.work;
+        ledger.lock().drafts.values().for_each(|draft| identity.wrote(&draft.link));
+        let mishap = self.work.failure().as_deref().map(Into::into).or(end.mishap());
+        let cause = mishap.map(|mishap| format!("it {mishap}")).or(report.cause.clone());
+        let mut cause = cause.unwrap_or_default();
+        cause.truncate(cause.floor_char_boundary(CAUSE_BYTES));
+        Ending { cause, input: failed_input.get().cloned(), ..identity.ending() }
     }
 
     /// One commit may be what another file's `after` rule was waiting for, hence the rounds.
@@ -349,35 +364,6 @@ impl Task {
             }
         }
         report
-    }
-
-    /// Frees, for this step's part, the `until-read` files that the task read to the end.
-    async fn mark_reads(&self) {
-        let reads = std::mem::take(&mut self.work.ledger.lock().reads);
-        let mut by_shard = HashMap::<ShardId, Vec<GenId>>::new();
-        for (generation, (reached, size)) in reads {
-            let size = if size.is_some() { size } else { self.committed_size(generation).await };
-            if size.is_some_and(|size| reached.load(Relaxed) >= size) {
-                by_shard.entry(generation.shard()).or_default().push(generation);
-            }
-        }
-        for (shard, generations) in by_shard {
-            for batch in generations.chunks(MARKED_AT_ONCE) {
-                let mark = ShardOp::MarkRead { generations: batch.into(), step: self.step.clone() };
-                // Only a retired node is refused, and then the task's end is too.
-                drop(self.fs.node.call(Request::Shard(shard, mark)).await);
-            }
-        }
-    }
-
-    async fn committed_size(&self, generation: GenId) -> Option<u64> {
-        match self.fs.node.call(Request::Query(Query::Locate(generation))).await {
-            Ok(Outcome::Located(Some(found))) => match found.generation.state {
-                State::Committed(sum) => Some(sum.bytes),
-                _ => None,
-            },
-            _ => None,
-        }
     }
 }
 

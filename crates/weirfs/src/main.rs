@@ -78,6 +78,8 @@ enum Command {
     Expect(steer::ExpectArgs),
     /// Say that a step has ended
     Finish(steer::FinishArgs),
+    /// Start steps afresh for another night
+    Reset(steer::ResetArgs),
     /// Copy out what survives of a failed file
     Salvage(salvage::Args),
     /// Make the folder of a cluster of several hosts, without starting it
@@ -132,6 +134,7 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Apply(args) => client(steer::apply(dir, args)),
         Command::Expect(args) => client(steer::expect(dir, args)),
         Command::Finish(args) => client(steer::finish(dir, args)),
+        Command::Reset(args) => client(steer::reset(dir, args)),
         Command::Salvage(args) => client(salvage::run(dir, args)),
         Command::Init(args) => client(async { init::run(dir, args) }),
         Command::Add(args) => client(members::add(dir, args)),

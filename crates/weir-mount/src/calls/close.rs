@@ -69,9 +69,11 @@ impl Fs {
     pub fn release(&self, number: u64) {
         let Some(handle) = self.handles.remove(number) else { return };
         handle.file.link.locks.release(|lock| lock.handle == number);
-        let (_runtime, task) = (self.runtime.enter(), &handle.opener.task);
-        if let Content::Reader(reader) = handle.file.content() {
-            task.end_read(&reader);
+        let _runtime = self.runtime.enter();
+        if let Content::Reader(reader) = handle.file.content()
+            && let (Some(coverage), Some(Ok(size))) = (&reader.coverage, reader.try_size())
+        {
+            coverage.committed(size);
         }
         let Some(pen) = handle.pen.get() else { return };
         if let Some(cause) = pen.last_mishap.lock().take() {

@@ -107,7 +107,7 @@ impl Opening<'_> {
         rule: Option<&FileRule>,
     ) -> Opened {
         // Reads from the page cache would not count towards `until-read`.
-        let keep_cache = node.role != Role::Private && reader.reached.is_none();
+        let keep_cache = node.role != Role::Private && reader.coverage.is_none();
         let is_cold = node.opens.fetch_add(1, Relaxed) < OPENS_BEFORE_CACHING;
         let direct = !keep_cache
             || matches!(node.role, Role::Growing(_))
@@ -371,7 +371,7 @@ impl Opening<'_> {
             size_asked: false.into(),
             is_oversized: self.node.is_none_or(|node| node.role == Role::Private),
             misstated: None.into(),
-            reached: counts.then(|| call.process().task.begin_read(id, size)).flatten(),
+            coverage: counts.then(|| call.process().task.reads.open(id, size)).flatten(),
             broke: OnceLock::new(),
             is_direct: true,
             tap: Default::default(),

@@ -76,8 +76,8 @@ impl Handle {
                 if !read.for_cache {
                     totals.note_read_call(read.len as u64);
                 }
-                if let Some(reached) = reader.reached.as_ref().filter(|_| len > 0) {
-                    reached.fetch_max(end, Relaxed);
+                if let Some(coverage) = &reader.coverage {
+                    coverage.read(read.offset, end);
                 }
             }
             Err(Why::Interrupted | Why::Plain(_)) => {}

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use weir_net::{Cluster, NodeSpec};
 
 use crate::task::supervise::{Supervised, supervise};
-use crate::task::{Begin, Begun, Ending, Report, SocketPath, preload, to_line};
+use crate::task::{Begin, Begun, Ending, Report, SocketPath, launch, preload, to_line};
 use crate::{folder, text};
 
 /// The exit status when the fault is not the command's.
@@ -24,6 +24,10 @@ pub struct Args {
     /// The step that this task belongs to
     #[arg(long, value_name = "NAME")]
     step: String,
+    /// What tells this task from the step's others: a run with the same ID is a repeat of it
+    /// [default: its command line, and its launcher's rank or array index]
+    #[arg(long, value_name = "ID")]
+    task: Option<OsString>,
     /// The node to run on, where this host has several [default: the first that runs]
     #[arg(long, value_name = "NAME", env = "WEIR_NODE")]
     node: Option<String>,
@@ -37,12 +41,20 @@ pub struct Args {
 
 pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     ensure!((1..=255).contains(&args.step.len()), "a step's name has from 1 to 255 bytes");
+    let is_fit = |id: &OsString| (1..=255).contains(&id.len());
+    ensure!(args.task.as_ref().is_none_or(is_fit), "a task's ID has from 1 to 255 bytes");
     let cluster = Cluster::load(dir)?;
     refuse_launchers(&cluster, &args.command[0])?;
     let (node, socket) = connect(&cluster, args.node.as_deref())?;
     let mut server = Server { name: &node.name, socket: BufReader::new(socket) };
-    let begun: Result<Begun, String> = server.ask(&Begin { step: args.step.clone() })?;
-    if let Some(similar) = begun.map_err(|refusal| anyhow!(refusal))?.similar_step {
+    let launch = launch::describe(&args.step, args.task.as_deref(), &args.command);
+    let begun: Result<Begun, String> = server.ask(&Begin { step: args.step.clone(), launch })?;
+    let begun = begun.map_err(|refusal| anyhow!(refusal))?;
+    if begun.is_late {
+        let step = text::safe(&args.step);
+        eprintln!("weir: step {step} has already succeeded; `weir reset` starts another night");
+    }
+    if let Some(similar) = begun.similar_step {
         eprintln!(
             "weir: no rule names step {}; did you mean {}?",
             text::safe(&args.step),

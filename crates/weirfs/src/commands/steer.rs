@@ -1,13 +1,13 @@
-//! `weir apply`, `weir expect` and `weir finish`: changing a night while it runs.
+//! `weir apply`, `weir expect`, `weir finish` and `weir reset`: changing a night while it runs.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tokio::time::{Instant, sleep};
-use weir_core::RootOp;
+use weir_core::{RootOp, StepReport};
 
-use crate::admin::{Ask, Client, Facts};
+use crate::admin::{Ask, Client, Facts, Overview};
 use crate::commands::{check, status};
 use crate::{folder, paths, text};
 
@@ -33,6 +33,13 @@ pub struct FinishArgs {
     /// It has failed, rather than succeeded
     #[arg(long)]
     failed: bool,
+}
+
+#[derive(clap::Args)]
+pub struct ResetArgs {
+    /// The steps to start afresh [default: all]
+    #[arg(value_name = "STEP")]
+    steps: Vec<String>,
 }
 
 pub async fn apply(dir: &Path, args: ApplyArgs) -> Result<()> {
@@ -100,15 +107,7 @@ pub async fn expect(dir: &Path, args: ExpectArgs) -> Result<()> {
 pub async fn finish(dir: &Path, args: FinishArgs) -> Result<()> {
     let client = Client::load(dir)?;
     let overview = client.overview(client.serving_node().await?).await?;
-    let (steps, shown) = (status::steps(&overview), text::safe(&args.step));
-    let report = steps.iter().find(|(name, _)| *name == args.step).map(|(_, report)| report);
-    if report.is_none() && overview.steps.is_some() {
-        let known = text::some_of(steps.iter().map(|(name, _)| text::safe(name)));
-        bail!(
-            "no rule or task names a step {shown}; the steps are: {}",
-            if known.is_empty() { "none" } else { &known }
-        );
-    }
+    let (report, shown) = (report_of(&overview, &args.step)?, text::safe(&args.step));
     client
         .change(&Ask::Change(RootOp::Finish {
             step: args.step.as_str().into(),
@@ -120,4 +119,39 @@ pub async fn finish(dir: &Path, args: FinishArgs) -> Result<()> {
         println!("It still has {} running.", text::count(report.running, "task"));
     }
     Ok(())
+}
+
+pub async fn reset(dir: &Path, args: ResetArgs) -> Result<()> {
+    let client = Client::load(dir)?;
+    let overview = client.overview(client.serving_node().await?).await?;
+    args.steps.iter().try_for_each(|step| report_of(&overview, step).map(drop))?;
+    let steps = args.steps.iter().map(|step| step.as_str().into()).collect();
+    client.change(&Ask::Change(RootOp::Reset { steps })).await?;
+    match text::some_of(args.steps.iter().map(text::safe)) {
+        names if names.is_empty() => println!("Every step starts afresh."),
+        names => println!("Started afresh: {names}."),
+    }
+    for (step, report) in status::steps(&overview) {
+        let is_reset = args.steps.is_empty() || args.steps.iter().any(|named| named == step);
+        if is_reset && report.running > 0 && status::tasks_wanted(&overview, step).is_some() {
+            let (step, running) = (text::safe(step), text::count(report.running, "task"));
+            println!("Step {step} has {running} running from before, which will not count.");
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a step that nothing names. `None` if the root group did not say.
+pub fn report_of(overview: &Overview, step: &str) -> Result<Option<StepReport>> {
+    let steps = status::steps(overview);
+    let report = steps.iter().find(|(name, _)| *name == step).map(|(_, report)| report.clone());
+    if report.is_none() && overview.steps.is_some() {
+        let known = text::some_of(steps.iter().map(|(name, _)| text::safe(name)));
+        bail!(
+            "no rule or task names a step {}; the steps are: {}",
+            text::safe(step),
+            if known.is_empty() { "none" } else { &known }
+        );
+    }
+    Ok(report)
 }

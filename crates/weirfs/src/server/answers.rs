@@ -96,7 +96,10 @@ impl Server {
             RootOp::Finish { step, succeeded } => {
                 tracing::info!(succeeded, "the operator finishes step {}", text::safe(&**step))
             }
-            RootOp::Drain { .. } | RootOp::Remove { .. } => {
+            RootOp::Drain { .. }
+            | RootOp::Remove { .. }
+            | RootOp::Reset { .. }
+            | RootOp::WriteOff { .. } => {
                 tracing::info!("the operator asks for {change:?}")
             }
             _ => bail!("that change is not a command's to make"),

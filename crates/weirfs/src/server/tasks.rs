@@ -12,14 +12,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
-use weir_core::Standing;
+use weir_core::{Launch, Standing, StepState};
 use weir_mount::{Task, TaskEnd, TaskReport};
 
 use super::Server;
 use crate::task::{Begin, Begun, Ending, Report, SocketPath, to_line};
 use crate::text;
 
-const LINE_BYTES: u64 = 4096;
+const LINE_BYTES: u64 = 64 << 10;
 
 type Socket = BufReader<UnixStream>;
 
@@ -55,21 +55,22 @@ pub(super) async fn serve(server: Arc<Server>, listener: UnixListener) {
 }
 
 async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
-    let Begin { step } = receive(&mut socket).await?;
+    let Begin { step, launch } = receive(&mut socket).await?;
     // A task that was given up while the node was not serving must not count as failed later.
     tokio::select! {
         () = server.node.serving() => {}
         _ = socket.fill_buf() => return Ok(()),
     }
-    let task = match begin(server, &step, socket.get_ref()).await {
+    let task = match begin(server, &step, launch, socket.get_ref()).await {
         Ok(task) => task,
         Err(refusal) => return send(&mut socket, &Err::<Begun, _>(refusal)).await,
     };
     let key = task.key();
     server.record.begin_task(key, &step);
     let run = async {
-        send(&mut socket, &Ok::<_, String>(Begun { similar_step: similar_step(server, &step) }))
-            .await?;
+        let is_late = task.started.step == StepState::Succeeded;
+        let begun = Begun { similar_step: similar_step(server, &step), is_late };
+        send(&mut socket, &Ok::<_, String>(begun)).await?;
         receive(&mut socket).await
     };
     let end = match run.await {
@@ -84,7 +85,12 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
     send(&mut socket, &report(ended)).await
 }
 
-async fn begin(server: &Server, step: &str, socket: &UnixStream) -> Result<Task, String> {
+async fn begin(
+    server: &Server,
+    step: &str,
+    launch: Launch,
+    socket: &UnixStream,
+) -> Result<Task, String> {
     let spec = server.node.spec();
     let caller = socket.peer_cred().map_err(|error| error.to_string())?;
     if ![0, rustix::process::geteuid().as_raw()].contains(&caller.uid()) {
@@ -105,7 +111,7 @@ async fn begin(server: &Server, step: &str, socket: &UnixStream) -> Result<Task,
     server.check_mount().await.map_err(|error| format!("node {}: {error:#}", spec.name))?;
     server
         .mount
-        .begin_task(step, pid as u32)
+        .begin_task(step, launch, pid as u32)
         .await
         .map_err(|refusal| format!("cannot start the task: {refusal}"))
 }

@@ -1,6 +1,7 @@
 //! What `weir run` and its node's server say to each other, one JSON line at a time, over a Unix
 //! socket in the node's `data_dir`. The connection lasts as long as the task.
 
+pub mod launch;
 pub mod preload;
 pub mod supervise;
 
@@ -17,12 +18,15 @@ pub const SOCKET_NAME: &str = "control.sock";
 #[derive(Serialize, Deserialize)]
 pub struct Begin {
     pub step: String,
+    pub launch: weir_core::Launch,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Begun {
     /// A step of the pipeline that the given name looks like a slip for.
     pub similar_step: Option<String>,
+    /// Whether the step has succeeded without this task.
+    pub is_late: bool,
 }
 
 /// The second line from `weir run`. The server answers with a [`Report`].

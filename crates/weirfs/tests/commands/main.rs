@@ -4,6 +4,7 @@ mod hosts;
 mod looking;
 mod members;
 mod mounts;
+mod nights;
 mod report;
 mod run;
 mod servers;
@@ -86,4 +87,15 @@ fn check_files(cluster: &Cluster, node: usize) {
 fn is_alive(pid: u32) -> bool {
     std::fs::read_to_string(format!("/proc/{pid}/status"))
         .is_ok_and(|status| !status.contains("State:\tZ"))
+}
+
+/// Like [`Cluster::task`], with `--task id`.
+fn named(cluster: &Cluster, node: usize, step: &str, id: &str, line: &str) -> Running {
+    task_with(cluster, node, step, &["--task", id], line)
+}
+
+fn task_with(cluster: &Cluster, node: usize, step: &str, flags: &[&str], line: &str) -> Running {
+    let line = format!("cd \"$WEIR_MOUNT\"; {line}");
+    let run = ["run", "--step", step, "--node", cluster.name(node)];
+    cluster.spawn_weir(&[&run, flags, &["--", "bash", "-eo", "pipefail", "-c", &line]].concat())
 }

@@ -4,6 +4,7 @@ mod changes;
 mod contract;
 mod crashes;
 mod disks;
+mod freeing;
 mod full_disk;
 mod network;
 mod peers;

@@ -1,0 +1,122 @@
+//! What a task has read of its `until-read` files, and freeing those that it has read through.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use weir_core::{GenId, Outcome, Query, Request, ShardId, ShardOp, State};
+use weir_node::Node;
+
+/// The longest range that a task may leave unread. File formats pad, and their readers skip that.
+const SLACK_BYTES: u64 = 4096;
+/// Files read past this many stay until another task reads them.
+const FILES_REMEMBERED: usize = 1 << 20;
+/// So does a file that is read in more separate ranges than this.
+const RANGES_REMEMBERED: usize = 1 << 16;
+const MARKED_AT_ONCE: usize = 4096;
+
+/// One task's, by file.
+#[derive(Default)]
+pub(crate) struct Reads(Mutex<HashMap<GenId, Arc<Coverage>>>);
+
+/// Shared by all of a task's handles on one file.
+#[derive(Default)]
+pub(crate) struct Coverage(Mutex<Covered>);
+
+#[derive(Default)]
+struct Covered {
+    /// Each reaches [`SLACK_BYTES`] further than its reads, so that near ones merge.
+    ranges: RangeSet<u64>,
+    size: Option<u64>,
+}
+
+impl Coverage {
+    pub fn read(&self, start: u64, end: u64) {
+        let ranges = &mut self.0.lock().ranges;
+        if start < end && (ranges.len() < RANGES_REMEMBERED || ranges.contains(&start)) {
+            ranges.insert(start..end.saturating_add(SLACK_BYTES));
+        }
+    }
+
+    /// Spares a question to the catalog when the task ends.
+    pub fn committed(&self, size: u64) {
+        self.0.lock().size = Some(size);
+    }
+
+    fn is_read_through(&self, size: u64) -> bool {
+        let ranges = &self.0.lock().ranges;
+        size == 0
+            || ranges.first().is_some_and(|read| read.start <= SLACK_BYTES && read.end >= size)
+    }
+}
+
+impl Reads {
+    /// `size` is that of a committed file.
+    pub fn open(&self, generation: GenId, size: Option<u64>) -> Option<Arc<Coverage>> {
+        let mut files = self.0.lock();
+        let has_room = files.len() < FILES_REMEMBERED;
+        let coverage = has_room.then(|| files.entry(generation).or_default().clone())?;
+        size.inspect(|&size| coverage.committed(size));
+        Some(coverage)
+    }
+
+    /// Frees, for `step`'s part, what the task has read through. Its success must be in the log: a
+    /// task that counts as failed is run again, and needs its inputs.
+    pub async fn mark(&self, node: &Node, step: &Arc<str>) {
+        let files = std::mem::take(&mut *self.0.lock());
+        let mut by_shard = HashMap::<ShardId, Vec<GenId>>::new();
+        for (generation, coverage) in files {
+            let size = coverage.0.lock().size;
+            let size = if size.is_some() { size } else { committed_size(node, generation).await };
+            if size.is_some_and(|size| coverage.is_read_through(size)) {
+                by_shard.entry(generation.shard()).or_default().push(generation);
+            }
+        }
+        for (shard, generations) in by_shard {
+            for batch in generations.chunks(MARKED_AT_ONCE) {
+                let mark = ShardOp::MarkRead { generations: batch.into(), step: step.clone() };
+                // Only a retired node is refused. The success stands, so it asks again once it is back.
+                let request = Request::Shard(shard, mark);
+                if node.call(request.clone()).await.is_err() {
+                    let node = node.clone();
+                    tokio::spawn(async move {
+                        while node.call(request.clone()).await.is_err() {
+                            node.serving().await;
+                        }
+                    });
+                }
+            }
+        }
+    }
+}
+
+async fn committed_size(node: &Node, generation: GenId) -> Option<u64> {
+    match node.call(Request::Query(Query::Locate(generation))).await {
+        Ok(Outcome::Located(Some(found))) => match found.generation.state {
+            State::Committed(sum) => Some(sum.bytes),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_read_through_if_no_gap_is_longer_than_4_kib() {
+        let is_read_through = |reads: &[(u64, u64)]| {
+            let coverage = Coverage::default();
+            reads.iter().for_each(|&(start, end)| coverage.read(start, end));
+            coverage.is_read_through(20_000)
+        };
+        assert!(is_read_through(&[(12_096, 15_904), (4096, 8000)]));
+        assert!(!is_read_through(&[(12_096, 15_904), (4097, 8000)]));
+        assert!(!is_read_through(&[(12_097, 15_904), (4096, 8000)]));
+        assert!(!is_read_through(&[(12_096, 15_903), (4096, 8000)]));
+        assert!(!is_read_through(&[(19_990, 20_000)]));
+        assert!(!is_read_through(&[]));
+    }
+}
