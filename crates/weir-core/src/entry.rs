@@ -60,6 +60,9 @@ pub struct Generation {
     pub saved: bool,
     #[serde(default, deserialize_with = "crate::added")]
     pub author: Option<Author>,
+    /// The generations that hard links have made of the same bytes. Some may be gone.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub twins: Vec<GenId>,
 }
 
 /// Where a generation's bytes come from.
@@ -152,7 +155,7 @@ impl Entry {
     pub fn file(&self) -> Option<&File> {
         match &self.kind {
             Kind::File(file) => Some(file),
-            Kind::Dir(_) | Kind::Symlink(_) => None,
+            _ => None,
         }
     }
 

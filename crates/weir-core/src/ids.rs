@@ -40,7 +40,7 @@ id! {
         pub serial: u64,
     }
 
-    /// One attempt at a file's contents. It never leaves its shard.
+    /// One attempt at a file's contents.
     pub struct GenId {
         /// The writer's node.
         pub home: Incarnation,
@@ -96,7 +96,7 @@ impl DirId {
 }
 
 impl GenId {
-    /// The shard that decides its fate.
+    /// The shard that made it, and decides its fate unless a rename has taken it to another.
     pub const fn shard(self) -> ShardId {
         ShardId(self.serial as u16)
     }
@@ -145,6 +145,12 @@ impl Name {
     /// The path of `child` inside the directory at this path.
     pub fn join(&self, child: &[u8]) -> Self {
         if self.is_empty() { child.into() } else { Self([self, &b"/"[..], child].concat().into()) }
+    }
+
+    /// Whether this path is `top`, or lies below it.
+    pub fn is_within(&self, top: &[u8]) -> bool {
+        let below = self.strip_prefix(top);
+        top.is_empty() || below.is_some_and(|below| matches!(below, [] | [b'/', ..]))
     }
 
     /// This path's directory and last name.

@@ -128,6 +128,8 @@ pub enum Effect {
         dir: DirId,
         name: Name,
     },
+    /// Run the errands that [`Query::Errands`](crate::Query::Errands) gives, unless that is under way.
+    RunErrands,
 }
 
 /// A committed generation that is short of a copy, and its holders.

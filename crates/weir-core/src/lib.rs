@@ -47,7 +47,7 @@ pub use node::{Core, Footprint};
 pub use racks::Racks;
 pub use request::*;
 pub use roster::*;
-pub use shard::finish_move;
+pub use shard::{Action, ERRANDS_SHARD, Errand, ErrandId, Transfer, Unsaved, finish_move};
 pub use task::*;
 pub use view::DirView;
 

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Author, DirId, DirInfo, Ending, Entry, FailedTask, Failure, GenId, Generation,
-    GroupId, Incarnation, Launch, Meta, Name, NodeId, Shape, ShardId, Started, StepState, Sum,
-    TaskId, Topic,
+    Attempt, Author, DirId, DirInfo, Ending, Entry, Errand, ErrandId, FailedTask, Failure, GenId,
+    Generation, GroupId, Incarnation, Launch, Meta, Name, NodeId, Shape, ShardId, Started,
+    StepState, Sum, TaskId, Topic, Transfer, Unsaved,
 };
 
 /// The core retries a request until it is answered, and it takes effect once.
@@ -156,6 +156,36 @@ pub enum ShardOp {
         inode: u64,
         id: u64,
     },
+    /// As `Unlink`, by the task that wrote the file, which therefore need not be saved.
+    Retract {
+        dir: DirId,
+        name: Name,
+    },
+    /// Unlinks a batch of what is in `dir`, other than directories. Answered with [`Outcome::Cleared`].
+    Clear {
+        dir: DirId,
+    },
+    /// Notes that a hard link has been made or removed.
+    Twin {
+        generation: GenId,
+        twin: GenId,
+        is_linked: bool,
+    },
+    /// For the [`ERRANDS_SHARD`](crate::ERRANDS_SHARD), as is the next.
+    AddErrands(Vec<Errand>),
+    ErrandsDone(Vec<ErrandId>),
+    /// The second step of a rename between shards. Answered with [`Outcome::Arrived`].
+    Arrive(Box<Transfer>),
+    /// The last step, which is answered with `answer`.
+    SeeOff {
+        id: u64,
+        answer: Box<Answer>,
+    },
+    /// These generations left the shard by this version, and are now gone.
+    ForgetForwards {
+        generations: Vec<GenId>,
+        up_to: u64,
+    },
 }
 
 /// What a lock covers.
@@ -190,7 +220,7 @@ pub struct Create {
     pub meta: Meta,
     pub over: Over,
     /// A committed file that is removed in the same step, because this is its rename to a name
-    /// whose rule it has not met yet.
+    /// whose rule it has not met yet. It is kept until the commit, unless `over` names what to keep.
     pub moved_from: Option<GenId>,
     #[serde(default, deserialize_with = "crate::added")]
     pub author: Option<Author>,
@@ -207,7 +237,7 @@ pub enum Over {
     Generation(GenId),
 }
 
-/// Both directories must be in one shard. Only its home may rename a growing file.
+/// Only its home may rename a growing file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rename {
     pub from_dir: DirId,
@@ -253,6 +283,11 @@ pub struct Following {
     pub rules_version: u64,
     pub rules: Arc<str>,
     pub at_ns: i64,
+    /// Which rules the later entries of the log go by, so that the earlier ones replay as they ran.
+    /// From 1 on, a deleted file is still saved, a rename keeps what it replaces until the commit and
+    /// may cross shards, and a failed file may have any number of holders.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub edition: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -350,6 +385,14 @@ pub enum Query {
     Paths { dir: DirId, name: Option<Name> },
     /// Answered with [`Outcome::FailedTasks`]: the next few whose numbers are above this.
     FailedTasks { after: u64 },
+    /// Answered with [`Outcome::Unsaved`].
+    Unsaved { shard: ShardId, top: Name },
+    /// Answered with [`Outcome::Errands`].
+    Errands,
+    /// Refused with [`Refusal::Changed`] while an errand must be run before this file is saved.
+    MaySave { path: Name, generation: GenId },
+    /// Answered with [`Outcome::Absent`]. The number is for the asker's `ForgetForwards`.
+    Absent(ShardId, Vec<GenId>, u64),
 }
 
 /// How a request ended.
@@ -373,6 +416,9 @@ pub enum Outcome {
         growing: Vec<GenId>,
         /// Tells which incarnations the shard knows to be retired: see [`Roster::floors`](crate::Roster::floors).
         floors: u64,
+        /// As in [`Outcome::Elsewhere`].
+        #[serde(default, deserialize_with = "crate::added")]
+        elsewhere: Vec<(GenId, ShardId)>,
     },
     /// It committed, and has since lost its name. Its holders keep it for those who have it open.
     Departed {
@@ -386,6 +432,20 @@ pub enum Outcome {
     },
     Started(Started),
     FailedTasks(Vec<FailedTask>),
+    /// How many names went, and the subdirectories if nothing else is left.
+    Cleared {
+        count: u64,
+        subdirs: Option<Vec<(Name, DirId)>>,
+    },
+    Unsaved(Unsaved),
+    Errands(Vec<(ErrandId, Errand)>),
+    /// Done, but for these generations, which are to be asked for again in these shards.
+    Elsewhere(Vec<(GenId, ShardId)>),
+    /// Those of the generations that a shard knows nothing of.
+    Absent(Vec<GenId>),
+    /// The core follows these two up itself.
+    Leaving(Box<Transfer>),
+    Arrived(Box<Answer>),
 }
 
 /// Where a generation is now.
@@ -426,8 +486,8 @@ pub struct FileCounts {
     /// Committed, with fewer than two copies on members that are staying.
     pub under_replicated: u64,
     pub lost: u64,
-    /// Committed, and still to be copied to `save_to`. A directory's rename that is half done counts
-    /// as one, since it may bring some.
+    /// Committed, and still to be copied to `save_to`. Each errand counts as one, and so does a
+    /// directory's rename that is half done, since it may bring some.
     pub unsaved: u64,
     pub committed_bytes: u64,
 }
@@ -472,14 +532,26 @@ pub enum Refusal {
     Invalid(String),
     #[error("the catalog has filled its share of a node's memory; delete files to make room")]
     CatalogFull,
+    /// The core follows these two up itself.
+    #[error("it has been renamed into another shard")]
+    Elsewhere(ShardId),
+    #[error("it is being renamed into another shard")]
+    Leaving,
 }
 
 impl Request {
     /// The group that answers it.
     pub fn group(&self) -> GroupId {
         match self {
-            Self::Shard(shard, _) | Self::Query(Query::Stats(shard) | Query::Audit(shard, _)) => {
-                GroupId::Shard(*shard)
+            Self::Shard(shard, _)
+            | Self::Query(
+                Query::Stats(shard)
+                | Query::Audit(shard, _)
+                | Query::Absent(shard, ..)
+                | Query::Unsaved { shard, .. },
+            ) => GroupId::Shard(*shard),
+            Self::Query(Query::Errands | Query::MaySave { .. }) => {
+                GroupId::Shard(crate::ERRANDS_SHARD)
             }
             Self::Root(_)
             | Self::Query(Query::Steps | Query::FailedTasks { .. } | Query::RootSettled) => {

@@ -6,6 +6,7 @@
 mod attract;
 mod clock;
 mod driver;
+mod errands;
 mod files;
 mod linger;
 mod links;
@@ -18,6 +19,7 @@ mod replacing;
 mod save;
 mod shell;
 mod tasks;
+mod trees;
 mod views;
 mod watchers;
 
@@ -27,6 +29,7 @@ pub use linger::Linger;
 pub use locks::NodeLock;
 pub use node::{Node, discard};
 pub use rank::rank;
+pub use trees::Walked;
 pub use views::{Changes, Missing, Observer};
 pub use weir_data::{Folder, Parked, ReadError, Reading, WriteError, Writing};
 pub use weir_store::{Held, Loan, Usage};

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use weir_core::{
-    DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, Request, ShardOp, Topic,
-    finish_move,
+    DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, Request, ShardOp, State,
+    Topic, finish_move,
 };
 use weir_rules::DirCommit;
 
@@ -49,10 +49,19 @@ impl Node {
         let node = self.clone();
         self.to_the_end(async move {
             let child = node.subdir(parent, &name).await?;
-            node.drop_dir(child).await?;
-            node.unlink_dir(parent, name, child).await
+            node.remove_dir(parent, name, child).await
         })
         .await
+    }
+
+    pub(crate) async fn remove_dir(
+        &self,
+        dir: DirId,
+        name: Name,
+        child: DirId,
+    ) -> Result<(), Refusal> {
+        self.drop_dir(child).await?;
+        self.unlink_dir(dir, name, child).await
     }
 
     /// Brings the directory under `name` into line with that name, if a rename or `rmdir` has left it
@@ -98,9 +107,6 @@ impl Node {
 
     /// Renames anything. `replaces_dir` is filled in here.
     pub async fn rename(&self, mut rename: Rename) -> Result<Entry, Refusal> {
-        if rename.from_dir.shard() != rename.to_dir.shard() {
-            return Err(Refusal::CrossShard);
-        }
         let node = self.clone();
         self.to_the_end(async move {
             let mut turn = None;
@@ -117,8 +123,10 @@ impl Node {
                     rename.replaces_dir = Some(replaced);
                 }
             }
+            node.outlast_target(&rename).await;
             let (dir, name) = (rename.to_dir, rename.to.clone());
-            let entry = entry_of(node.alter(dir, ShardOp::Rename(rename)).await?)?;
+            let entry = entry_of(node.alter(rename.from_dir, ShardOp::Rename(rename)).await?)?;
+            node.0.replacing.note(&entry);
             drop(turn);
             if let Kind::Dir(_) = entry.kind {
                 node.set_paths(dir, name).await?;
@@ -126,6 +134,20 @@ impl Node {
             Ok(entry)
         })
         .await
+    }
+
+    /// A committed file replaces another as soon as it has its name.
+    async fn outlast_target(&self, rename: &Rename) {
+        let committed = async |dir, name: &Name| {
+            let entry = self.look(dir, |view| view.get(name)).await?;
+            entry.generations().find(|it| matches!(it.state, State::Committed(_))).cloned()
+        };
+        if !rename.no_replace
+            && let Some(old) = committed(rename.to_dir, &rename.to).await
+            && let Some(new) = committed(rename.from_dir, &rename.from).await
+        {
+            self.outlast(&old, new.id, &new.holders).await;
+        }
     }
 
     /// Refuses unless the way from the top to `dir` avoids `moved`.
@@ -174,7 +196,7 @@ impl Node {
     async fn subdir(&self, parent: DirId, name: &[u8]) -> Result<DirId, Refusal> {
         self.look(parent, |view| match view.get(name).ok_or(Refusal::NotFound)?.kind {
             Kind::Dir(child) => Ok(child),
-            Kind::File(_) | Kind::Symlink(_) => Err(Refusal::NotDir),
+            _ => Err(Refusal::NotDir),
         })
         .await
     }

@@ -6,19 +6,19 @@
 //! newest. Whichever is older has then renamed already, lost its file, or been told no.
 
 use std::collections::BTreeMap;
-use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
-use weir_core::{GenId, Located, Meta, Name, Request, SaveJob, ShardOp, State, Sum};
+use weir_core::{GenId, Located, Meta, Name, Query, Request, SaveJob, ShardOp, State, Sum};
 
 use crate::Node;
 
@@ -35,6 +35,7 @@ pub(crate) struct Saves {
     pending: Mutex<FxHashSet<GenId>>,
     /// For each folder, why the last save there failed.
     problems: Mutex<BTreeMap<String, String>>,
+    pub runs_errands: AtomicBool,
 }
 
 /// A copy that is not in place yet. Dropping it removes what is left.
@@ -47,14 +48,27 @@ struct Draft {
 
 impl Default for Saves {
     fn default() -> Self {
-        let (pending, problems) = Default::default();
-        Self { turns: Semaphore::new(TURNS), pending, problems }
+        let (pending, problems, runs_errands) = Default::default();
+        Self { turns: Semaphore::new(TURNS), pending, problems, runs_errands }
     }
 }
 
 impl Saves {
     pub fn problems(&self) -> Vec<String> {
         self.problems.lock().values().cloned().collect()
+    }
+
+    /// Notes how a save of `path` ended, and says whether that was well.
+    pub fn note(&self, path: &Name, save_to: String, outcome: io::Result<()>) -> bool {
+        let Err(cause) = outcome else {
+            self.problems.lock().remove(&save_to);
+            return true;
+        };
+        let problem = format!("cannot save {path:?} to {save_to:?}: {cause}");
+        if self.problems.lock().insert(save_to, problem.clone()).is_none() {
+            tracing::error!("{problem}; it is kept, and will be tried again");
+        }
+        false
     }
 }
 
@@ -67,34 +81,31 @@ impl Node {
         }
         let node = self.clone();
         self.spawn(async move {
-            let saves = &node.0.saves;
-            match node.copy_out(generation, sum, &path, Path::new(&save_to)).await {
-                Ok(()) => drop(saves.problems.lock().remove(&save_to)),
-                Err(cause) => {
-                    let problem = format!("cannot save {path:?} to {save_to:?}: {cause}");
-                    if saves.problems.lock().insert(save_to, problem.clone()).is_none() {
-                        tracing::error!("{problem}; it is kept, and will be tried again");
-                    }
-                }
+            if node.await_errands(generation, &path).await {
+                let copied = node.copy_out(generation, sum, &path, save_to.clone()).await;
+                node.0.saves.note(&path, save_to, copied);
             }
-            saves.pending.lock().remove(&generation);
+            node.0.saves.pending.lock().remove(&generation);
         });
     }
 
-    async fn copy_out(&self, id: GenId, sum: Sum, path: &Name, save_to: &Path) -> io::Result<()> {
-        let relative = Path::new(OsStr::from_bytes(path));
-        if !relative.components().all(|part| matches!(part, Component::Normal(_))) {
-            return Err(io::Error::other("the path leads out of the folder"));
+    /// False if an errand that comes before this file is slow.
+    async fn await_errands(&self, generation: GenId, path: &Name) -> bool {
+        let may_save = Request::Query(Query::MaySave { path: path.clone(), generation });
+        for _ in 0..20 {
+            if self.call(may_save.clone()).await.is_ok() {
+                return true;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
         }
-        let destination = save_to.join(relative);
+        false
+    }
+
+    async fn copy_out(&self, id: GenId, sum: Sum, path: &Name, save_to: String) -> io::Result<()> {
         let turns = sum.bytes.clamp(1, CHUNK_BYTES as u64).div_ceil(TURN_BYTES as u64);
         let turns = self.0.saves.turns.acquire_many(turns as u32).await;
-        let node = self.clone();
-        let draft = blocking(move || match node.cluster().mount_of(&destination) {
-            // It would count as safe, and be in memory only.
-            Some(_) => Err(io::Error::other("that is inside a mount of this cluster")),
-            None => Draft::create(destination, id),
-        });
+        let (node, at) = (self.clone(), path.clone());
+        let draft = blocking(move || Draft::create(node.destination(&save_to, &at)?, id));
         let draft = Arc::new(draft.await?);
         let filled = self.fill(&draft, id, sum, path).await;
         let is_in_place = blocking(move || match filled? {
@@ -145,17 +156,22 @@ impl Node {
     }
 }
 
-async fn blocking<T: Send + 'static>(
+pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     tokio::task::spawn_blocking(work).await?
 }
 
+/// The folder in which copies for `destination` are made.
+pub(crate) fn drafts_of(destination: &Path) -> PathBuf {
+    // A checksum, because the name itself may be as long as a name can be.
+    let name = destination.file_name().unwrap_or_default().as_bytes();
+    destination.with_file_name(format!(".weir-{:08x}", weir_store::crc(name)))
+}
+
 impl Draft {
     fn create(destination: PathBuf, generation: GenId) -> io::Result<Self> {
-        // A checksum, because the name itself may be as long as a name can be.
-        let name = destination.file_name().unwrap_or_default().as_bytes();
-        let folder = destination.with_file_name(format!(".weir-{:08x}", weir_store::crc(name)));
+        let folder = drafts_of(&destination);
         let prefix = format!("{generation}.");
         let path = folder.join(format!("{prefix}{:016x}", crate::node::random()));
         create_dirs(folder.parent().unwrap_or(&folder))?;
@@ -206,7 +222,7 @@ impl Drop for Draft {
 }
 
 /// Like `create_dir_all`, but the new directories survive a power cut.
-fn create_dirs(dir: &Path) -> io::Result<()> {
+pub(crate) fn create_dirs(dir: &Path) -> io::Result<()> {
     if dir.as_os_str().is_empty() || dir.is_dir() {
         return Ok(());
     }
@@ -215,7 +231,7 @@ fn create_dirs(dir: &Path) -> io::Result<()> {
     sync_parent(dir)
 }
 
-fn sync_parent(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(Path::new(".").join(path.parent().unwrap_or(path)))?.sync_all()
 }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use weir_core::{
-    Answer, Create, DirId, Failure, GenId, Incarnation, Input, Meta, Name, NodeId, Over,
-    PROGRESS_EVERY, Progress, Refusal, Request, Shape, ShardId, ShardOp, Sum,
+    Answer, Create, DirId, ERRANDS_SHARD, Failure, GenId, Incarnation, Input, Meta, Name, NodeId,
+    Outcome, Over, PROGRESS_EVERY, Progress, Query, Refusal, Request, Shape, ShardId, ShardOp, Sum,
 };
 
 use crate::ms;
@@ -169,6 +169,13 @@ impl Server {
         if self.sim.with(|world| world.has_copy(self.pid.node, generation, sum)) {
             // If this is refused, the save is asked for again.
             self.alter(generation.shard(), ShardOp::MarkSaved { generation, path }).await.ok();
+        }
+    }
+
+    pub async fn run_errands(&self) {
+        if let Ok(Outcome::Errands(next)) = self.call(Request::Query(Query::Errands)).await {
+            let done = ShardOp::ErrandsDone(next.into_iter().map(|(id, _)| id).collect());
+            self.alter(ERRANDS_SHARD, done).await.ok();
         }
     }
 

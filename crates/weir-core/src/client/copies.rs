@@ -40,6 +40,8 @@ pub(crate) struct Copies {
     fetching: BTreeSet<GenId>,
     /// Whole copies that are gone, while the catalog may still list them.
     disowning: BTreeSet<GenId>,
+    /// Where those that a rename took from their first shard were last sought.
+    moved: BTreeMap<GenId, ShardId>,
     /// The roster's, when it was last looked at.
     floors: u64,
     /// The retired homes whose files have been audited since.
@@ -87,7 +89,7 @@ impl Copies {
     }
 
     pub fn audit_group(&mut self, group: GroupId) {
-        let held = self.held.keys().filter(|id| GroupId::Shard(id.shard()) == group);
+        let held = self.held.keys().filter(|&&id| GroupId::Shard(self.shard_of(id)) == group);
         self.audit(held.copied().collect::<Vec<_>>());
     }
 
@@ -99,6 +101,30 @@ impl Copies {
     fn audit(&mut self, ids: impl IntoIterator<Item = GenId>) {
         for id in ids {
             self.urgent.entry(id.shard()).or_default().insert(id);
+        }
+    }
+
+    fn shard_of(&self, id: GenId) -> ShardId {
+        self.moved.get(&id).copied().unwrap_or(id.shard())
+    }
+
+    /// Follows copies that `from` no longer decides about.
+    fn follow(&mut self, from: ShardId, elsewhere: &[(GenId, ShardId)]) {
+        for &(id, shard) in elsewhere {
+            if shard == from {
+                self.undecided.insert(id);
+            } else {
+                self.moved.insert(id, shard);
+                self.urgent.entry(shard).or_default().insert(id);
+            }
+        }
+    }
+
+    /// Waits for any claim that is under way, which could otherwise be logged after it.
+    fn disown(&self, id: GenId, client: &mut Client) {
+        if ![id.shard(), self.shard_of(id)].iter().any(|&it| client.is_asking(Asker::Audit(it))) {
+            let disown = Request::Shard(id.shard(), ShardOp::Upkeep(Upkeep::Disown(id)));
+            client.ask_unless_asking(Asker::Disown(id), disown);
         }
     }
 
@@ -116,7 +142,7 @@ impl Copies {
     pub fn dropped(&mut self, id: GenId, client: &mut Client) {
         if self.held.remove(&id) != Some(None) {
             self.disowning.insert(id);
-            disown(id, client);
+            self.disown(id, client);
         }
     }
 
@@ -129,8 +155,9 @@ impl Copies {
 
     pub fn fetch_failed(&mut self, id: GenId, client: &Client, out: &mut Outbox) {
         self.fetching.remove(&id);
-        if let Some(leader) = client.routes.known(GroupId::Shard(id.shard())) {
-            out.send(leader, Body::to_shard(id.shard(), ToLeader::RepairFailed(id)));
+        let shard = self.shard_of(id);
+        if let Some(leader) = client.routes.known(GroupId::Shard(shard)) {
+            out.send(leader, Body::to_shard(shard, ToLeader::RepairFailed(id)));
         }
     }
 
@@ -181,14 +208,20 @@ impl Copies {
         client: &mut Client,
         out: &mut Outbox,
     ) {
-        self.disowning.iter().for_each(|&id| disown(id, client));
+        self.disowning.iter().for_each(|&id| self.disown(id, client));
+        if let (Request::Shard(shard, _), Ok(Outcome::Elsewhere(moved))) = (&request, &answer) {
+            return self.follow(*shard, moved);
+        }
         let (
             Request::Query(Query::Audit(shard, copies)),
-            Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors }),
+            Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors, elsewhere }),
         ) = (request, answer)
         else {
             return;
         };
+        self.follow(shard, &elsewhere);
+        let elsewhere: BTreeSet<GenId> = elsewhere.iter().map(|&(id, _)| id).collect();
+        let copies: Vec<_> = copies.into_iter().filter(|(id, _)| !elsewhere.contains(id)).collect();
         // A verdict speaks of a copy as it was when the audit was sent.
         let unchanged: BTreeSet<GenId> = copies
             .iter()
@@ -228,10 +261,11 @@ impl Copies {
         if out.every(RETRY_EVERY, &mut self.retried_at) {
             let undecided = std::mem::take(&mut self.undecided);
             self.audit(undecided);
-            self.disowning.iter().for_each(|&id| disown(id, client));
+            self.disowning.iter().for_each(|&id| self.disown(id, client));
         }
         if out.every(SWEEP_EVERY, &mut self.swept_at) {
             self.surplus.retain(|id, _| self.held.contains_key(id));
+            self.moved.retain(|id, _| self.held.contains_key(id) || self.disowning.contains(id));
             let start = self.cursor.map_or(Bound::Unbounded, Bound::Excluded);
             let batch: Vec<GenId> =
                 self.held.range((start, Bound::Unbounded)).map(|(&id, _)| id).take(BATCH).collect();
@@ -258,17 +292,6 @@ impl Copies {
             has_work
         });
     }
-}
-
-/// Waits for any claim that is under way, which could otherwise be logged after it.
-fn disown(id: GenId, client: &mut Client) {
-    if client.is_asking(Asker::Audit(id.shard())) {
-        return;
-    }
-    client.ask_unless_asking(
-        Asker::Disown(id),
-        Request::Shard(id.shard(), ShardOp::Upkeep(Upkeep::Disown(id))),
-    );
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! What every node does as a client of the groups. This file sends requests until they are answered.
 
 mod copies;
+mod follow_up;
 mod genesis;
 mod membership;
 mod routes;
@@ -35,6 +36,13 @@ pub(crate) enum Asker {
     /// An audit, or the claim that follows it.
     Audit(ShardId),
     Disown(GenId),
+    /// A shard's leader that finishes a rename into another shard.
+    Transfer(ShardId, u64),
+    /// A shard's leader that checks which of its forwards are still needed.
+    Forwards {
+        from: ShardId,
+        to: ShardId,
+    },
 }
 
 pub(crate) struct Pending {
@@ -42,6 +50,10 @@ pub(crate) struct Pending {
     pub request: Request,
     sent_at: Option<Duration>,
     first_sent_at: Option<Duration>,
+    /// If it follows up another.
+    origin: Option<Box<follow_up::Origin>>,
+    /// It is first sent at one of the next ticks.
+    is_deferred: bool,
 }
 
 pub(crate) struct Client {
@@ -68,13 +80,16 @@ impl Client {
     }
 
     pub fn ask(&mut self, asker: Asker, request: Request) -> RequestId {
+        self.enqueue(request.group(), Pending::new(asker, request))
+    }
+
+    fn enqueue(&mut self, group: GroupId, pending: Pending) -> RequestId {
         self.next_id += 1;
-        let (id, group) = (RequestId(self.next_id), request.group());
-        self.pending
-            .entry(group)
-            .or_default()
-            .insert(id, Pending { asker, request, sent_at: None, first_sent_at: None });
-        self.unsent.entry(group).or_default().push(id);
+        let id = RequestId(self.next_id);
+        if !pending.is_deferred {
+            self.unsent.entry(group).or_default().push(id);
+        }
+        self.pending.entry(group).or_default().insert(id, pending);
         id
     }
 
@@ -108,6 +123,7 @@ impl Client {
     pub fn abandon(&mut self) -> Vec<(RequestId, Pending)> {
         let abandoned: Vec<_> = (self.pending.values_mut())
             .flat_map(|pending| pending.extract_if(.., |_, pending| pending.needs_incarnation()))
+            .map(|(id, pending)| (pending.known_as(id), pending))
             .collect();
         for (_, pending) in &abandoned {
             self.asking.remove(&pending.asker);
@@ -127,9 +143,14 @@ impl Client {
         }
     }
 
-    pub fn tick(&mut self, out: &Outbox) {
+    pub fn tick(&mut self, out: &mut Outbox) {
         for (&group, requests) in &mut self.pending {
             for (&id, pending) in requests {
+                // By chance, so that two renames that are in each other's way do not meet again.
+                if pending.is_deferred && out.rng.bool() {
+                    pending.is_deferred = false;
+                    self.unsent.entry(group).or_default().push(id);
+                }
                 let age = pending.first_sent_at.map_or(Duration::ZERO, |at| out.since(at));
                 if age >= LONG_WAIT && out.every(LONG_WAIT, &mut self.warned_at) {
                     let leader = self.routes.known(group).map(|leader| leader.0);
@@ -166,6 +187,17 @@ impl Client {
 }
 
 impl Pending {
+    fn new(asker: Asker, request: Request) -> Self {
+        Self {
+            asker,
+            request,
+            sent_at: None,
+            first_sent_at: None,
+            origin: None,
+            is_deferred: false,
+        }
+    }
+
     fn needs_incarnation(&self) -> bool {
         match &self.request {
             Request::Query(query) => matches!(query, Query::Audit(..)),

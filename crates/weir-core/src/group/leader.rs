@@ -125,9 +125,17 @@ impl Leader {
                 self.reads.push(Read::Lease(heartbeat));
             }
             (ToLeader::Sizes(sizes), Role::Shard(duties), State::Shard(shard)) => {
+                let mut moved = BTreeMap::<_, Vec<_>>::new();
                 for (generation, progress) in sizes {
-                    if let Some(dir) = duties.grew(shard, generation, progress) {
+                    if let Some(to) = shard.transfers.forward(generation) {
+                        moved.entry(to).or_default().push((generation, progress));
+                    } else if let Some(dir) = duties.grew(shard, generation, progress) {
                         self.publisher.add(Topic::Dir(dir), Change::Progress(generation, progress));
+                    }
+                }
+                for (to, sizes) in moved {
+                    if let Some(leader) = around.client.routes.leader(GroupId::Shard(to), out) {
+                        out.send(leader, Body::to_shard(to, ToLeader::Sizes(sizes)));
                     }
                 }
             }
@@ -180,7 +188,7 @@ impl Leader {
                 self.commands.extend(requests.into_iter().map(Command::Own));
             }
             (Role::Shard(duties), State::Shard(shard)) => {
-                duties.tick(shard, around.out);
+                duties.tick(shard, around.client, around.out);
                 self.follow_patron(replica, shard, around);
             }
             _ => {}
@@ -337,9 +345,23 @@ impl Leader {
                 Ok(Outcome::Settled(self.seats.are_settled(replica, &root.roster)))
             }
             (Request::Query(Query::Locate(id)), State::Shard(shard), _) => {
-                Ok(Outcome::Located(shard.locate(*id)))
+                shard.check_here(*id).map(|()| Outcome::Located(shard.locate(*id)))
             }
-            (Request::Query(Query::Fate(id)), State::Shard(shard), _) => Ok(shard.fate(*id)),
+            (Request::Query(Query::Fate(id)), State::Shard(shard), _) => {
+                shard.check_here(*id).map(|()| shard.fate(*id))
+            }
+            (Request::Query(Query::Absent(_, ids, _)), State::Shard(shard), _) => {
+                Ok(Outcome::Absent(shard.absent(ids)))
+            }
+            (Request::Query(Query::Unsaved { top, .. }), State::Shard(shard), _) => {
+                Ok(Outcome::Unsaved(shard.unsaved(top)))
+            }
+            (Request::Query(Query::Errands), State::Shard(shard), _) => Ok(shard.errands.next()),
+            (Request::Query(Query::MaySave { path, generation }), State::Shard(shard), _) => shard
+                .errands
+                .allow(path, *generation)
+                .then_some(Outcome::Done)
+                .ok_or(Refusal::Changed),
             (Request::Query(Query::Paths { dir, name }), State::Shard(shard), _) => {
                 Ok(shard.paths(*dir, name.as_ref()))
             }

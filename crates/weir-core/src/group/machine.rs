@@ -85,6 +85,15 @@ pub(crate) struct Output {
     pub replies: Vec<(NodeId, Reply)>,
 }
 
+impl Output {
+    /// Tells the holders of a generation to drop it.
+    pub fn release(&mut self, gone: &crate::Generation) {
+        let home = (gone.state == crate::State::Growing).then_some(&gone.id.home);
+        self.releases
+            .extend(gone.holders.iter().chain(home).map(|holder| (holder.node(), gone.id)));
+    }
+}
+
 impl Machine {
     pub fn new(group: GroupId) -> Self {
         let state = match group {
@@ -133,6 +142,8 @@ impl Machine {
             }
             _ => Err(Refusal::Invalid("the request went to the wrong group".into())),
         };
+        // A directory that comes from another shard brings that one's time along.
+        self.clock = self.output.version;
         if retires {
             self.sessions.retain(|&sender, _| !self.state.is_retired(sender));
         }

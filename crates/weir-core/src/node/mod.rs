@@ -235,7 +235,7 @@ impl Core {
         if self.out.now >= self.next_tick {
             self.next_tick = self.out.now + TICK;
             self.founding.tick(&self.config, &mut self.out);
-            self.client.tick(&self.out);
+            self.client.tick(&mut self.out);
             self.views.tick(self.config.timeout, &mut self.client, &mut self.out);
             let has_lease = self.out.now < self.membership.lease_until;
             self.copies.tick(has_lease, &mut self.client, &self.out);
@@ -410,19 +410,22 @@ impl Core {
     fn on_reply(&mut self, pending: Pending, reply: Reply) {
         let Reply { id, answer, version, names } = reply;
         let out = &mut self.out;
-        match (pending.asker, pending.request) {
+        if pending.asker == Asker::Shell {
+            for (dir, name, entry) in names {
+                self.views.run_ahead(dir, name, entry, version, out);
+            }
+        }
+        let Some((id, asker, request)) = self.client.follow_up(id, pending, &answer) else {
+            return;
+        };
+        match (asker, request) {
             (Asker::Shell, Request::Query(Query::Sync(topic))) => {
                 self.views.answer_at(topic, version, id, answer, out)
             }
             (Asker::Shell, Request::Root(_)) => {
                 self.views.answer_at(Topic::Roster, version, id, answer, out)
             }
-            (Asker::Shell, _) => {
-                for (dir, name, entry) in names {
-                    self.views.run_ahead(dir, name, entry, version, out);
-                }
-                out.emit(Effect::Answer { request: id, answer });
-            }
+            (Asker::Shell, _) => out.emit(Effect::Answer { request: id, answer }),
             (Asker::Join, _) => {
                 if answer.is_ok() && !self.groups.contains_key(&GroupId::Root) {
                     out.write(no_seat(GroupId::Root));
@@ -430,7 +433,15 @@ impl Core {
                 self.membership.joined(answer, out);
                 self.follow_roster();
             }
-            (Asker::Seats(_), _) => {}
+            (Asker::Forwards { from, .. }, Request::Query(Query::Absent(_, _, up_to)))
+                if let Ok(Outcome::Absent(generations)) = &answer
+                    && !generations.is_empty() =>
+            {
+                let forget =
+                    crate::ShardOp::ForgetForwards { generations: generations.clone(), up_to };
+                self.client.ask_unless_asking(asker, Request::Shard(from, forget));
+            }
+            (Asker::Seats(_) | Asker::Transfer(..) | Asker::Forwards { .. }, _) => {}
             (Asker::Locate(generation), _) => match answer {
                 Ok(Outcome::Located(located)) => self.views.located(generation, located, out),
                 Ok(Outcome::Departed { sum, holders }) => {

@@ -9,10 +9,11 @@ use weir_rules::DirCommit;
 use super::repairs::Repairs;
 use super::{Dir, Shard};
 use crate::change::Change;
+use crate::client::{Asker, Client};
 use crate::outbox::Outbox;
 use crate::view::Views;
 use crate::{
-    DirId, Effect, Entry, Following, GenId, Progress, Request, ShardOp, State, TICK, Upkeep,
+    DirId, Effect, Entry, Following, GenId, Progress, Query, Request, ShardOp, State, TICK, Upkeep,
 };
 
 /// The least rest between two looks for work, and the rest for each thing looked at. So the looks
@@ -36,6 +37,10 @@ pub(crate) struct Duties {
     tidied_at: Duration,
     /// The latest rename of a directory that was half done at the last tick.
     last_move: u64,
+    /// Likewise, of the renames into other shards.
+    last_transfer: u64,
+    /// The last forward that was checked.
+    forwards_cursor: Option<GenId>,
 }
 
 struct Size {
@@ -95,14 +100,26 @@ impl Duties {
         crate::view::contents(&dir.info, &dir.entries, sizes)
     }
 
-    pub fn tick(&mut self, shard: &Shard, out: &mut Outbox) {
+    pub fn tick(&mut self, shard: &Shard, client: &mut Client, out: &mut Outbox) {
         self.is_stale = true;
         let moves = &shard.moves.open;
         for ((dir, name), _) in moves.iter().filter(|&(_, &version)| version <= self.last_move) {
             out.emit(Effect::FinishMove { dir: *dir, name: name.clone() });
         }
         self.last_move = moves.values().copied().max().unwrap_or(0);
+        for transfer in shard.transfers.open().filter(|open| open.id <= self.last_transfer) {
+            let arrive = Request::Shard(transfer.to, ShardOp::Arrive(transfer.clone().into()));
+            client.ask_unless_asking(Asker::Transfer(shard.id, transfer.id), arrive);
+        }
+        self.last_transfer = shard.transfers.open().map(|open| open.id).max().unwrap_or(0);
+        if shard.errands.len() > 0 {
+            out.emit(Effect::RunErrands);
+        }
         if out.every(TICK * 10, &mut self.tidied_at) {
+            for (to, (ids, up_to)) in shard.transfers.next_forwards(&mut self.forwards_cursor) {
+                let asker = Asker::Forwards { from: shard.id, to };
+                client.ask_unless_asking(asker, Request::Query(Query::Absent(to, ids, up_to)));
+            }
             // The sizes of files that went unfinished are swept up once they are the greater part.
             let counts = shard.index.counts();
             if self.sizes.len() as u64 > 2 * (counts.growing + counts.failed) {

@@ -130,6 +130,7 @@ impl Shard {
             let judged = Judged::new(&self.rules.pipeline, &[], &parent.info, &name);
             if let Kind::File(file) = &mut entry.kind
                 && file.current.id == id
+                && !self.is_leaving(dir, &name)
                 && judged.awaited_by(&file.current).is_some()
             {
                 free(&mut file.current, output);
@@ -142,8 +143,8 @@ impl Shard {
     pub fn is_following(&self, roster: &Roster) -> bool {
         let wanted = Following::of(roster, 0, 0);
         let ours = &self.following;
-        (&ours.floors, &ours.draining, ours.rules_version)
-            == (&wanted.floors, &wanted.draining, wanted.rules_version)
+        (&ours.floors, &ours.draining, ours.rules_version, ours.edition)
+            == (&wanted.floors, &wanted.draining, wanted.rules_version, wanted.edition)
     }
 
     pub(super) fn follow(
@@ -164,6 +165,9 @@ impl Shard {
         if new_rules || old.draining != self.following.draining {
             self.reindex();
         }
+        if new_rules {
+            self.drop_all_settled(output);
+        }
         if old.floors != self.following.floors {
             self.retire(output);
         }
@@ -172,7 +176,7 @@ impl Shard {
 
     /// Fails the growing files of retired incarnations, frees their locks, and strikes them from all
     /// holders.
-    fn retire(&mut self, output: &mut Output) {
+    pub(super) fn retire(&mut self, output: &mut Output) {
         let mut locks = std::mem::take(&mut self.locks);
         locks.retire(|holder| self.is_retired(holder));
         self.locks = locks;
@@ -219,6 +223,8 @@ impl Shard {
             State::Growing => Verdict::Keep,
             State::Freed(_) => Verdict::Discard,
             State::Committed(sum) if held != Some(sum) => Verdict::Discard,
+            // Any of them may be the one with the most.
+            State::Failed(_) if self.following.edition > 0 => Verdict::Claim,
             _ if is_replaced || (is_short && !self.following.draining.contains(&holder)) => {
                 Verdict::Claim
             }
@@ -232,7 +238,12 @@ impl Shard {
         }
         let (mut claim, mut surplus, mut discard, mut growing) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let mut elsewhere = Vec::new();
         for &(id, held) in copies {
+            if let Some(shard) = self.elsewhere(id) {
+                elsewhere.push((id, shard));
+                continue;
+            }
             match self.verdict(holder, id, held) {
                 Verdict::Keep
                     if self.generation(id).is_some_and(|kept| kept.state == State::Growing) =>
@@ -247,7 +258,7 @@ impl Shard {
         }
         let floors =
             self.following.floors.values().fold(0, |sum, (_, floor)| floor.0.wrapping_add(sum));
-        Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors })
+        Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors, elsewhere })
     }
 
     pub(super) fn claim(
@@ -331,6 +342,7 @@ impl Following {
             rules_version: roster.rules.version,
             rules: roster.rules.text.clone(),
             at_ns,
+            edition: 1,
         }
     }
 }

@@ -36,6 +36,8 @@ pub(super) struct Judged<'a> {
     pub rule: Option<&'a FileRule>,
     /// Whether its directory's rule counts it.
     pub is_member: bool,
+    /// False for a deleted file that is kept until it is saved.
+    has_name: bool,
     draining: &'a [Incarnation],
 }
 
@@ -48,7 +50,7 @@ impl<'a> Judged<'a> {
     ) -> Self {
         let path = info.path.join(name);
         let is_member = pipeline.dir_rule(&info.path).is_some_and(|rule| rule.counts(name));
-        Self { rule: pipeline.file_rule(&path), path, is_member, draining }
+        Self { rule: pipeline.file_rule(&path), path, is_member, has_name: info.exists, draining }
     }
 
     /// The path whose commit frees `generation`, once nothing else holds it back.
@@ -75,6 +77,12 @@ impl Index {
         let Some((entry, file)) = entry.and_then(|entry| Some((entry, entry.file()?))) else {
             return;
         };
+        for generation in entry.generations() {
+            self.account_generation(judged, generation, add);
+        }
+        if !judged.has_name {
+            return;
+        }
         let count = |total: &mut u64, amount: u64| {
             *total = if add { total.wrapping_add(amount) } else { total.wrapping_sub(amount) }
         };
@@ -99,9 +107,6 @@ impl Index {
                 self.kept_until.remove(dir);
             }
         }
-        for generation in entry.generations() {
-            self.account_generation(judged, generation, add);
-        }
     }
 
     fn account_generation(&mut self, judged: &Judged<'_>, generation: &Generation, add: bool) {
@@ -119,7 +124,11 @@ impl Index {
         let waits = pipeline
             .dir_rule(&info.path)
             .is_some_and(|rule| !matches!(rule.commit, DirCommit::Files { .. }));
-        mark(&mut self.unfired, dir, waits && !info.fired && info.expected_files.is_none());
+        mark(
+            &mut self.unfired,
+            dir,
+            waits && info.exists && !info.fired && info.expected_files.is_none(),
+        );
     }
 
     pub fn heap_bytes(&self) -> usize {

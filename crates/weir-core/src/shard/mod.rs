@@ -10,6 +10,8 @@ mod names;
 mod places;
 mod repairs;
 mod size;
+mod transfers;
+mod unsaved;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -24,6 +26,10 @@ pub(crate) use self::locks::Locks;
 pub(crate) use self::moves::Moves;
 pub use self::moves::finish_move;
 use self::places::Places;
+pub use self::transfers::Transfer;
+use self::transfers::Transfers;
+use self::unsaved::Errands;
+pub use self::unsaved::{Action, ERRANDS_SHARD, Errand, ErrandId, Unsaved};
 use crate::change::{Change, most_single_changes};
 use crate::group::Output;
 use crate::{
@@ -54,6 +60,10 @@ pub(crate) struct Shard {
     pub moves: Moves,
     #[serde(default, deserialize_with = "crate::added")]
     pub locks: Locks,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub errands: Errands,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub transfers: Transfers,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -64,6 +74,9 @@ pub(crate) struct Shard {
     /// The directories that the command being applied has changed.
     #[serde(skip)]
     touched: Vec<DirId>,
+    /// Whether it has tried to change an entry that is leaving.
+    #[serde(skip)]
+    has_met_transfer: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -98,6 +111,9 @@ impl Shard {
             index: Index::default(),
             departed: VecDeque::new(),
             touched: Vec::new(),
+            errands: Errands::default(),
+            transfers: Transfers::default(),
+            has_met_transfer: false,
         }
     }
 
@@ -127,6 +143,7 @@ impl Shard {
         op: ShardOp,
         output: &mut Output,
     ) -> Answer {
+        let is_transfer = matches!(op, ShardOp::Arrive(_) | ShardOp::SeeOff { .. });
         let answer = self.dispatch(sender, op, output);
         // Only now, so that the two halves of a rename are seen together.
         let mut touched = std::mem::take(&mut self.touched);
@@ -135,7 +152,9 @@ impl Shard {
         for dir in touched {
             self.conclude(dir, output);
         }
-        answer
+        // These may fail other files on the way, and that is no concern of theirs.
+        let has_met_transfer = std::mem::take(&mut self.has_met_transfer) && !is_transfer;
+        if has_met_transfer { Err(Refusal::Leaving) } else { answer }
     }
 
     fn dispatch(
@@ -145,6 +164,9 @@ impl Shard {
         output: &mut Output,
     ) -> Answer {
         let member = sender.ok_or(Refusal::Retired);
+        if let Some(outcome) = self.divert(sender, &op, output)? {
+            return Ok(outcome);
+        }
         self.check_unfired(&op)?;
         match op {
             ShardOp::LinkDir { dir, name, meta, child }
@@ -177,6 +199,27 @@ impl Shard {
                 self.unlink(dir, name, Some(child), output)?
             }
             ShardOp::Unlink { dir, name } => self.unlink(dir, name, None, output)?,
+            ShardOp::Retract { dir, name } => {
+                names::check_kind(&self.entry(dir, &name)?, None)?;
+                self.remove(dir, &name, true, output)
+            }
+            ShardOp::Clear { dir } => return self.clear(dir, output),
+            ShardOp::Twin { generation, twin, is_linked } => {
+                self.edit(generation, output, |generation| {
+                    generation.twins.retain(|&other| other != twin);
+                    generation.twins.extend(is_linked.then_some(twin));
+                })
+            }
+            ShardOp::AddErrands(errands) => self.errands.add(errands, output.version)?,
+            ShardOp::ErrandsDone(ids) => self.errands.done(&ids),
+            ShardOp::Arrive(transfer) => return self.arrive(*transfer, output),
+            ShardOp::SeeOff { id, answer } => {
+                self.see_off(id, answer.is_ok(), output);
+                return *answer;
+            }
+            ShardOp::ForgetForwards { generations, up_to } => {
+                self.transfers.forget(&generations, up_to)
+            }
             ShardOp::FormerSetPath { dir, path } => self.set_path(dir, path, output)?,
             ShardOp::SetPath { dir, path, version } => self.give_path(dir, path, version, output),
             ShardOp::EndMove { dir, name, version } => self.end_move((dir, name), version),
@@ -192,13 +235,20 @@ impl Shard {
             ShardOp::Reached { generation, safe_bytes } => {
                 self.reached(generation, safe_bytes, output)?
             }
-            ShardOp::MarkRead { generations, step } => self.mark_read(&generations, &step, output),
+            ShardOp::MarkRead { generations, step } => {
+                self.mark_read(&generations, &step, output);
+                return Ok(self.all_but_moved(generations.into_iter()));
+            }
             ShardOp::MarkSaved { generation, path } => {
-                let is_same = self.path_of(generation) == Some(path);
+                let is_same = self.path_of(generation) == Some(path.clone());
                 self.edit(generation, output, |generation| generation.saved |= is_same);
+                self.drop_if_settled(&path, output);
             }
             ShardOp::Upkeep(Upkeep::Follow(following)) => self.follow(*following, output)?,
-            ShardOp::Upkeep(Upkeep::Claim(copies)) => self.claim(member?, &copies, output),
+            ShardOp::Upkeep(Upkeep::Claim(copies)) => {
+                self.claim(member?, &copies, output);
+                return Ok(self.all_but_moved(copies.iter().map(|&(id, _)| id)));
+            }
             ShardOp::Upkeep(Upkeep::Disown(generation)) => {
                 self.disown(member?, generation, output)?
             }
@@ -244,6 +294,10 @@ impl Shard {
         mut entry: Option<Entry>,
         output: &mut Output,
     ) -> Option<Entry> {
+        if self.is_leaving(id, name) {
+            self.has_met_transfer = true;
+            return None;
+        }
         let dir = self.dirs.get_mut(&id)?;
         let judged = Judged::new(&self.rules.pipeline, &self.following.draining, &dir.info, name);
         if let (Some(Entry { kind: Kind::File(file), .. }), Some(rule)) = (&mut entry, judged.rule)
@@ -267,10 +321,15 @@ impl Shard {
         self.places.update(id, name, old.as_ref(), entry.as_deref());
         self.index.account(&judged, old.as_ref(), false, &mut dir.info.tally);
         self.index.account(&judged, entry.as_deref(), true, &mut dir.info.tally);
+        if !dir.info.exists {
+            // Nobody has a view of the files without a name.
+            return old;
+        }
         if self.touched.last() != Some(&id) {
             self.touched.push(id);
         }
         output.changes.push((Topic::Dir(id), Change::Entry(name.clone(), entry)));
+        self.supersede(id, name, output);
         old
     }
 
@@ -281,10 +340,7 @@ impl Shard {
         let old = self.put(dir, name, entry, output);
         let generations = old.iter().flat_map(Entry::generations);
         for gone in generations.filter(|old| !staying.contains(&Some(old.id))) {
-            let home = (gone.state == State::Growing).then_some(&gone.id.home);
-            output
-                .releases
-                .extend(gone.holders.iter().chain(home).map(|holder| (holder.node(), gone.id)));
+            output.release(gone);
             if let (State::Committed(sum) | State::Freed(sum), true) =
                 (&gone.state, gone.shape.streamed)
             {
@@ -342,7 +398,7 @@ impl Shard {
 
     /// Fires a changed directory if its count is met, and publishes its summary.
     fn conclude(&mut self, id: DirId, output: &mut Output) {
-        let Some(dir) = self.dirs.get_mut(&id) else { return };
+        let Some(dir) = self.dirs.get_mut(&id).filter(|dir| dir.info.exists) else { return };
         let info = &mut dir.info;
         if let Some(rule) = self.rules.pipeline.dir_rule(&info.path) {
             let wanted = info.expected_files.or(match rule.commit {
@@ -436,7 +492,7 @@ impl Shard {
             ids.iter().take(NAMED_IN_STATS).filter_map(|&id| self.path_of(id)).collect()
         };
         let mut files = self.index.counts();
-        files.unsaved += self.moves.open.len() as u64;
+        files.unsaved += (self.moves.open.len() + self.errands.len()) as u64;
         ShardStats {
             files,
             lost_paths: paths(&self.index.lost),

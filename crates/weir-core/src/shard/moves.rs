@@ -15,8 +15,8 @@ use crate::{Answer, DirId, Entry, Kind, Name, Outcome, Query, Refusal, Request, 
 pub(crate) struct Moves {
     /// The new name of each directory that is yet to be walked, and the version of its rename.
     pub(super) open: BTreeMap<(DirId, Name), u64>,
-    /// For each directory that has moved, its parent's version when its path was read there. No rename
-    /// leaves a shard, so one clock orders these.
+    /// For each directory that has moved, its parent's version when its path was read there. A shard
+    /// that it moves to sets its clock past the last one's, so these are in order.
     pub(super) placed_at: BTreeMap<DirId, u64>,
 }
 
@@ -26,8 +26,10 @@ impl Shard {
         let mut children = Vec::new();
         if let Ok(parent) = self.dir(dir) {
             let child = |(name, entry): (Name, Entry)| match entry.kind {
-                Kind::Dir(child) => Some((child, parent.info.path.join(&name))),
-                Kind::File(_) | Kind::Symlink(_) => None,
+                Kind::Dir(child) if !self.is_leaving(dir, &name) => {
+                    Some((child, parent.info.path.join(&name)))
+                }
+                _ => None,
             };
             match name {
                 Some(name) => children

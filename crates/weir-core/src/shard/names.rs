@@ -13,6 +13,8 @@ use crate::{
 
 /// The longest name that Linux allows.
 const MAX_NAME_BYTES: usize = 255;
+/// Few enough that the leader is not kept from its other work for long.
+const CLEARED_AT_ONCE: usize = 2048;
 
 impl Shard {
     pub(super) fn make_dir(&mut self, dir: DirId, info: DirInfo) -> Result<(), Refusal> {
@@ -100,8 +102,30 @@ impl Shard {
         output: &mut Output,
     ) -> Result<(), Refusal> {
         check_kind(&self.entry(dir, &name)?, child)?;
-        self.replace(dir, &name, None, output);
+        self.remove(dir, &name, false, output);
         Ok(())
+    }
+
+    pub(super) fn clear(&mut self, dir: DirId, output: &mut Output) -> Answer {
+        let (entries, first_change) = (self.dir(dir)?.entries.clone(), output.changes.len());
+        let (mut count, mut subdirs) = (0, Vec::new());
+        for (name, entry) in entries.iter() {
+            match entry.kind {
+                Kind::Dir(child) if subdirs.len() < CLEARED_AT_ONCE => subdirs.push((name, child)),
+                Kind::Dir(_) => {}
+                _ if count == CLEARED_AT_ONCE => break,
+                _ => {
+                    self.remove(dir, &name, false, output);
+                    output.changes.truncate(first_change);
+                    count += 1;
+                }
+            }
+        }
+        if count > 0 {
+            self.publish_whole(dir, first_change, output);
+        }
+        let subdirs = (count < CLEARED_AT_ONCE).then_some(subdirs);
+        Ok(Outcome::Cleared { count: count as u64, subdirs })
     }
 
     pub(super) fn create(
@@ -132,7 +156,15 @@ impl Shard {
             return Err(Refusal::Changed);
         }
         let (inode, meta, previous) = match (moved_from, old.zip(old_file)) {
-            (Some(source), _) => self.take_source(source, output)?,
+            (Some(source), _) => {
+                let replaced = old.filter(|_| matches!(over, Over::Generation(_)));
+                let replaced = replaced.and_then(|old| self.to_keep(old));
+                let (inode, meta, kept) = self.take_source(source, output)?;
+                if replaced.is_some() {
+                    kept.iter().for_each(|kept| output.release(kept));
+                }
+                (inode, meta, replaced.or(kept))
+            }
             (None, Some((old, file))) => {
                 let previous = match file.current.state {
                     State::Committed(_) => Some(Box::new(file.current.clone())),
@@ -150,6 +182,7 @@ impl Shard {
             read_by: Vec::new(),
             saved: false,
             author,
+            twins: Vec::new(),
         };
         self.enter(
             dir,
@@ -157,6 +190,12 @@ impl Shard {
             Entry { inode, version: 0, meta, kind: Kind::File(File { current, previous }) },
             output,
         )
+    }
+
+    /// What is kept of an entry that a rename replaces, until the new file commits.
+    fn to_keep(&self, replaced: &Entry) -> Option<Box<Generation>> {
+        let committed = replaced.generations().find(|it| matches!(it.state, State::Committed(_)));
+        committed.filter(|_| self.following.edition > 0).cloned().map(Box::new)
     }
 
     /// Takes a committed file from its name, for a copy that has yet to meet a new name's rule.
@@ -192,7 +231,9 @@ impl Shard {
         if (from_dir, &from) == (to_dir, &to) {
             return if no_replace { Err(Refusal::Exists) } else { Ok(Outcome::Entry(entry)) };
         }
+        let mut replaced = None;
         if let Some(old) = self.vacancy(to_dir, &to, entry.file().is_some())? {
+            replaced = self.to_keep(&old);
             match (&entry.kind, &old.kind) {
                 _ if no_replace => return Err(Refusal::Exists),
                 (Kind::Dir(_), Kind::Dir(child)) if replaces_dir == Some(*child) => {}
@@ -214,6 +255,11 @@ impl Shard {
             _ => {}
         }
         self.put(from_dir, &from, None, output);
+        if let (Kind::File(file), Some(replaced)) = (&mut entry.kind, replaced)
+            && file.current.state.sum().is_none()
+        {
+            file.previous.replace(replaced).iter().for_each(|own| output.release(own));
+        }
         self.enter(to_dir, &to, moved(entry), output)
     }
 
@@ -300,6 +346,9 @@ impl Shard {
         {
             return Err(Refusal::Invalid(format!("{name:?} cannot be a file name")));
         }
+        if self.is_leaving(id, name) {
+            return Err(Refusal::Leaving);
+        }
         let dir = self.dir(id)?;
         let old = dir.entries.get(name);
         let adds_file = for_file && old.as_ref().and_then(Entry::file).is_none();
@@ -331,12 +380,12 @@ fn moved(mut entry: Entry) -> Entry {
     entry
 }
 
-fn check_kind(entry: &Entry, child: Option<DirId>) -> Result<(), Refusal> {
+pub(super) fn check_kind(entry: &Entry, child: Option<DirId>) -> Result<(), Refusal> {
     match (&entry.kind, child) {
         (Kind::Dir(dir), Some(child)) if *dir != child => Err(Refusal::Changed),
         (Kind::Dir(_), None) => Err(Refusal::IsDir),
-        (Kind::File(_) | Kind::Symlink(_), Some(_)) => Err(Refusal::NotDir),
-        _ => Ok(()),
+        (Kind::Dir(_), Some(_)) | (_, None) => Ok(()),
+        (_, Some(_)) => Err(Refusal::NotDir),
     }
 }
 

@@ -17,7 +17,8 @@ impl Dir {
 
 impl Shard {
     pub fn heap_bytes(&self) -> usize {
-        let derived_bytes = self.places.heap_bytes() + self.index.heap_bytes();
+        let derived_bytes =
+            self.places.heap_bytes() + self.index.heap_bytes() + self.transfers.heap_bytes();
         self.dirs.len() * DIR_BYTES + self.content_bytes + derived_bytes
     }
 

@@ -84,6 +84,7 @@ impl Catalog for View {
                 read_by: Vec::new(),
                 saved: false,
                 author: None,
+                twins: Vec::new(),
             }
         });
         Box::pin(async { found })

@@ -285,6 +285,7 @@ impl World {
             Effect::Save(SaveJob { generation, sum, path, .. }) => {
                 self.spawn(pid, async move |server| server.save(generation, sum, path).await);
             }
+            Effect::RunErrands => self.spawn(pid, async move |server| server.run_errands().await),
             Effect::FinishMove { dir, name } => {
                 if self.process_mut(pid)?.adopted_moves.insert((dir, name.clone())) {
                     self.spawn(pid, async move |server| server.adopt_move(dir, name).await);

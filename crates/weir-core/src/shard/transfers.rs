@@ -1,0 +1,252 @@
+//! A rename from one shard to another.
+//!
+//! 1. The source logs a *transfer*, which freezes the entry. It stays visible.
+//! 2. The target runs the rename on a copy of the entry, once, and remembers how that ended.
+//! 3. The source removes the entry, or thaws it.
+//!
+//! So the file always has a name. Its renamer carries the transfer from step to step, and if that is
+//! slow or dead the source's leader does too. A generation's id still names the shard that made it,
+//! so each shard that it leaves keeps a *forward* to the next, until the generation is gone.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+
+use super::Shard;
+use crate::group::Output;
+use crate::{
+    Answer, DirId, Entry, GenId, Incarnation, Kind, Name, Outcome, Refusal, ShardId, ShardOp,
+    Upkeep,
+};
+
+/// How many outcomes are remembered beyond those of open transfers, for renamers that are slow.
+const SPARE_OUTCOMES: usize = 1024;
+/// What a forward costs in memory.
+const FORWARD_BYTES: usize = 56;
+/// How many forwards are checked at a time.
+const BATCH: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transfer {
+    pub from: ShardId,
+    pub to: ShardId,
+    /// The source's version when it began.
+    pub id: u64,
+    /// All the source's transfers before this one were over by then.
+    oldest_open: u64,
+    sender: Incarnation,
+    /// A rename, or a create that takes a file from its name.
+    op: ShardOp,
+    entry: Entry,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Transfers {
+    leaving: BTreeMap<(DirId, Name), Transfer>,
+    arrived: BTreeMap<(u64, ShardId), Answer>,
+    oldest_open: BTreeMap<ShardId, u64>,
+    /// Where each generation went, and this shard's version then.
+    forwards: BTreeMap<GenId, (ShardId, u64)>,
+}
+
+impl Transfers {
+    pub fn open_count(&self) -> usize {
+        self.leaving.len()
+    }
+
+    pub fn open(&self) -> impl Iterator<Item = &Transfer> {
+        self.leaving.values()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.forwards.len() * FORWARD_BYTES
+    }
+
+    pub fn forward(&self, id: GenId) -> Option<ShardId> {
+        self.forwards.get(&id).map(|&(shard, _)| shard)
+    }
+
+    /// The next few forwards by where they lead, with the latest version among them.
+    pub fn next_forwards(
+        &self,
+        cursor: &mut Option<GenId>,
+    ) -> BTreeMap<ShardId, (Vec<GenId>, u64)> {
+        let start = cursor.take().map_or(Bound::Unbounded, Bound::Excluded);
+        let mut next = BTreeMap::<_, (Vec<_>, u64)>::new();
+        let forwards = self.forwards.range((start, Bound::Unbounded)).take(BATCH);
+        for (nth, (&id, &(shard, version))) in (1..).zip(forwards) {
+            let (ids, latest) = next.entry(shard).or_default();
+            ids.push(id);
+            *latest = version.max(*latest);
+            *cursor = (nth == BATCH).then_some(id);
+        }
+        next
+    }
+
+    pub(super) fn forget(&mut self, ids: &[GenId], up_to: u64) {
+        for id in ids {
+            if self.forwards.get(id).is_some_and(|&(_, version)| version <= up_to) {
+                self.forwards.remove(id);
+            }
+        }
+    }
+}
+
+impl Shard {
+    pub(super) fn is_leaving(&self, dir: DirId, name: &Name) -> bool {
+        let leaving = &self.transfers.leaving;
+        !leaving.is_empty() && leaving.contains_key(&(dir, name.clone()))
+    }
+
+    /// The shard to ask about a generation that has left this one, or this one if it is leaving.
+    pub fn elsewhere(&self, id: GenId) -> Option<ShardId> {
+        let is_leaving = |transfer: &Transfer| transfer.entry.generation(id).is_some();
+        self.transfers.forward(id).or(self.transfers.open().any(is_leaving).then_some(self.id))
+    }
+
+    /// Refuses a question about a generation that has left.
+    pub fn check_here(&self, id: GenId) -> Result<(), Refusal> {
+        let forward = self.transfers.forward(id).filter(|_| !self.places.contains(id));
+        forward.map_or(Ok(()), |shard| Err(Refusal::Elsewhere(shard)))
+    }
+
+    /// How a request for many generations ends: with those that are to be asked for again.
+    pub(super) fn all_but_moved(&self, ids: impl Iterator<Item = GenId>) -> Outcome {
+        let moved: Vec<_> = ids.filter_map(|id| Some((id, self.elsewhere(id)?))).collect();
+        if moved.is_empty() { Outcome::Done } else { Outcome::Elsewhere(moved) }
+    }
+
+    /// Those that are neither here nor have a forward from here.
+    pub fn absent(&self, ids: &[GenId]) -> Vec<GenId> {
+        let is_known = |id| self.places.contains(id) || self.transfers.forward(id).is_some();
+        ids.iter().copied().filter(|&id| !is_known(id)).collect()
+    }
+
+    /// The answer to an `op` that is not for this shard alone, or that must wait for a transfer.
+    pub(super) fn divert(
+        &mut self,
+        sender: Option<Incarnation>,
+        op: &ShardOp,
+        output: &Output,
+    ) -> Result<Option<Outcome>, Refusal> {
+        let (source, target) = match op {
+            _ if self.following.edition == 0 => return Ok(None),
+            ShardOp::Rename(rename) if rename.from_dir.shard() != self.id => {
+                return Err(Refusal::Elsewhere(rename.from_dir.shard()));
+            }
+            ShardOp::Rename(rename) => ((rename.from_dir, rename.from.clone()), rename.to_dir),
+            ShardOp::Create(create) if let Some(source) = create.moved_from => {
+                self.check_here(source)?;
+                let is_first_asked = create.dir.shard() == self.id && source.shard() != self.id;
+                let missing = if is_first_asked {
+                    Refusal::Elsewhere(source.shard())
+                } else {
+                    Refusal::Changed
+                };
+                (self.places.get(source).ok_or(missing)?, create.dir)
+            }
+            ShardOp::SetPath { dir, .. } | ShardOp::Clear { dir }
+                if self.transfers.leaving.keys().any(|(frozen, _)| frozen == dir) =>
+            {
+                return Err(Refusal::Leaving);
+            }
+            ShardOp::Commit { generation, .. }
+            | ShardOp::Fail { generation, .. }
+            | ShardOp::Reached { generation, .. }
+            | ShardOp::MarkSaved { generation, .. }
+            | ShardOp::Twin { generation, .. }
+            | ShardOp::Upkeep(Upkeep::Disown(generation)) => {
+                self.check_here(*generation)?;
+                return self.elsewhere(*generation).map_or(Ok(None), |_| Err(Refusal::Leaving));
+            }
+            _ => return Ok(None),
+        };
+        if self.is_leaving(source.0, &source.1) {
+            return Err(Refusal::Leaving);
+        } else if target.shard() == self.id {
+            return Ok(None);
+        }
+        let transfer = Transfer {
+            from: self.id,
+            to: target.shard(),
+            id: output.version,
+            oldest_open: self.transfers.open().map(|open| open.id).fold(output.version, u64::min),
+            sender: sender.ok_or(Refusal::Retired)?,
+            op: op.clone(),
+            entry: self.entry(source.0, &source.1)?,
+        };
+        self.transfers.leaving.insert(source, transfer.clone());
+        Ok(Some(Outcome::Leaving(Box::new(transfer))))
+    }
+
+    pub(super) fn arrive(&mut self, transfer: Transfer, output: &mut Output) -> Answer {
+        let Transfer { from, id, oldest_open, .. } = transfer;
+        let known = self.transfers.oldest_open.entry(from).or_default();
+        *known = oldest_open.max(*known);
+        let is_over = id < *known;
+        let answer = match self.transfers.arrived.get(&(id, from)) {
+            Some(answer) => answer.clone(),
+            None if is_over => {
+                return Err(Refusal::Invalid("it is too late to tell how it ended".into()));
+            }
+            None => self.receive(transfer, output),
+        };
+        let Transfers { arrived, oldest_open, .. } = &mut self.transfers;
+        arrived.insert((id, from), answer.clone());
+        let is_over = |&(id, from): &(u64, ShardId), _: &mut Answer| id < oldest_open[&from];
+        let excess = arrived.len().saturating_sub(SPARE_OUTCOMES);
+        arrived.extract_if(.., is_over).take(excess).for_each(drop);
+        Ok(Outcome::Arrived(Box::new(answer)))
+    }
+
+    /// Runs the rename from a place of the entry's own in this shard.
+    fn receive(&mut self, transfer: Transfer, output: &mut Output) -> Answer {
+        let Transfer { id, sender, mut op, entry, .. } = transfer;
+        let ids: Vec<GenId> = entry.generations().map(|generation| generation.id).collect();
+        // It has come back before this shard has seen it off.
+        if ids.iter().any(|&id| self.places.contains(id)) {
+            return Err(Refusal::Leaving);
+        }
+        if let Kind::Dir(_) = entry.kind {
+            // The paths that it is given from here must count as later than those from its source.
+            output.version = output.version.max(id + 1);
+        }
+        let (dir, name) = (self.make_nameless(), Name::default());
+        if let ShardOp::Rename(rename) = &mut op {
+            (rename.from_dir, rename.from) = (dir, name.clone());
+        }
+        self.put(dir, &name, Some(entry), output);
+        let answer = self.dispatch(Some(sender), op, output);
+        match &answer {
+            Ok(Outcome::Entry(entry)) => {
+                ids.iter().for_each(|id| _ = self.transfers.forwards.remove(id));
+                self.catch_up(entry, output);
+            }
+            _ => drop(self.put(dir, &name, None, output)),
+        }
+        answer
+    }
+
+    pub(super) fn see_off(&mut self, id: u64, has_arrived: bool, output: &mut Output) {
+        let open = self.transfers.leaving.extract_if(.., |_, open| open.id == id).next();
+        let Some(((dir, name), Transfer { to, entry, .. })) = open else { return };
+        if !has_arrived {
+            return self.catch_up(&entry, output);
+        }
+        self.put(dir, &name, None, output);
+        let forwards = entry.generations().map(|generation| (generation.id, (to, output.version)));
+        self.transfers.forwards.extend(forwards);
+    }
+
+    /// Applies to an entry the retirements that it missed while it was on its way.
+    fn catch_up(&mut self, entry: &Entry, output: &mut Output) {
+        let is_behind = entry.generations().any(|generation| {
+            let home = (generation.state == crate::State::Growing).then_some(&generation.id.home);
+            generation.holders.iter().chain(home).any(|&holder| self.is_retired(holder))
+        });
+        if is_behind {
+            self.retire(output);
+        }
+    }
+}
