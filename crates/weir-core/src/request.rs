@@ -147,7 +147,7 @@ pub enum ShardOp {
         name: Name,
         version: u64,
     },
-    /// Refused with [`Refusal::Busy`] while another node has any of `span`. `id` is random.
+    /// Refused with [`Refusal::Busy`] while another node's lock clashes with `span`. `id` is random.
     Lock {
         id: u64,
         span: LockSpan,
@@ -196,6 +196,8 @@ pub struct LockSpan {
     pub is_flock: bool,
     pub first: u64,
     pub last: u64,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub is_shared: bool,
 }
 
 impl LockSpan {

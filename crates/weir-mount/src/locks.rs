@@ -50,7 +50,8 @@ type Held = (Lock, Option<Arc<Claim>>);
 
 impl Lock {
     pub fn span(&self, inode: u64) -> LockSpan {
-        LockSpan { inode, is_flock: self.is_flock, first: self.first, last: self.last }
+        let Self { is_flock, first, last, exclusive, .. } = *self;
+        LockSpan { inode, is_flock, first, last, is_shared: exclusive == Some(false) }
     }
 
     fn overlaps(&self, other: &Self) -> bool {

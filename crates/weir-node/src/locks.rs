@@ -10,7 +10,7 @@ use crate::Node;
 const FIRST_REST: Duration = Duration::from_millis(1);
 const LONGEST_REST: Duration = Duration::from_millis(128);
 
-/// No other node has an overlapping one, until this is dropped or its incarnation is retired.
+/// No other node has one that clashes, until this is dropped or its incarnation is retired.
 pub struct NodeLock {
     node: Node,
     span: LockSpan,
@@ -34,12 +34,6 @@ impl Node {
             }
             (rest, rested) = (LONGEST_REST.min(rest * 2), rested + rest);
         }
-    }
-
-    /// A shared lock, which the catalog does not record.
-    pub fn lock_here(&self, span: LockSpan) -> NodeLock {
-        let (id, holder) = (crate::node::random(), self.incarnation());
-        NodeLock { node: self.clone(), span, id, holder, was_held: false }
     }
 
     async fn try_lock(self, span: LockSpan) -> Result<NodeLock, Refusal> {

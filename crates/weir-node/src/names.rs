@@ -16,7 +16,8 @@ use crate::Node;
 
 /// Held while a directory changes its parent. Two nodes that each moved one below the other's would
 /// cut both off from the top, and no one shard need see that. No file has this inode.
-const MOVING_DIRECTORIES: LockSpan = LockSpan { inode: 0, is_flock: true, first: 0, last: 0 };
+const MOVING_DIRECTORIES: LockSpan =
+    LockSpan { inode: 0, is_flock: true, first: 0, last: 0, is_shared: false };
 
 impl Node {
     pub async fn mkdir(&self, parent: DirId, name: Name, meta: Meta) -> Result<Entry, Refusal> {

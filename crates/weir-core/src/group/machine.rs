@@ -297,7 +297,7 @@ mod tests {
     #[test]
     fn a_snapshot_keeps_locks_and_half_done_renames() {
         let (mut machine, mut restored) = (Machine::new(GROUP), Machine::new(GROUP));
-        let span = LockSpan { inode: 1 << 16, is_flock: true, first: 0, last: 0 };
+        let span = LockSpan { inode: 1 << 16, is_flock: true, first: 0, last: 0, is_shared: false };
         let (dir, child) = (DirId::ROOT, DirId { serial: 1 << 16, ..DirId::ROOT });
         let link = ShardOp::LinkDir { dir, name: "a".into(), meta: Meta::default(), child };
         let rename = ShardOp::Rename(Rename {

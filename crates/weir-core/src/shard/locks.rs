@@ -1,4 +1,4 @@
-//! Exclusive locks between nodes. Among one node's processes, that node decides.
+//! Locks between nodes. Among one node's processes, that node decides.
 
 use std::collections::BTreeMap;
 
@@ -13,8 +13,8 @@ pub(crate) struct Locks(BTreeMap<(u64, u64), (Incarnation, LockSpan)>);
 impl Locks {
     pub(super) fn take(&mut self, by: Incarnation, id: u64, span: LockSpan) -> Result<(), Refusal> {
         let mut held = self.0.range((span.inode, 0)..=(span.inode, u64::MAX)).map(|(_, it)| it);
-        if let Some(&(home, _)) = held.find(|(holder, held)| *holder != by && held.overlaps(&span))
-        {
+        let clashes = |held: &LockSpan| held.overlaps(&span) && !(held.is_shared && span.is_shared);
+        if let Some(&(home, _)) = held.find(|(holder, held)| *holder != by && clashes(held)) {
             return Err(Refusal::Busy { home });
         }
         self.0.insert((span.inode, id), (by, span));

@@ -101,9 +101,6 @@ impl Call {
     /// Keeps other nodes out. None if one has the range, and the caller will not wait.
     async fn claim(&self, handle: &Handle, lock: &Lock, sleep: bool) -> Result<Option<NodeLock>> {
         let link = &handle.file.link;
-        if lock.exclusive == Some(false) {
-            return Ok(Some(self.fs.node.lock_here(lock.span(link.inode))));
-        }
         let (awaited, patience) = match sleep {
             true => (Awaited::Lock, Duration::MAX),
             // Another node's unlock is logged just after it returns.
