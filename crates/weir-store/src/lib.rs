@@ -33,7 +33,7 @@ mod writeback;
 pub use arena::Slice;
 pub use blob::{Blob, Buffer, Slices};
 pub use budget::{Class, Shortage, Stall};
-pub use crc::{crc, crc_join};
+pub use crc::{Byte, crc, crc_join};
 pub use defaults::{Limits, default_limits, host_memory_bytes};
 pub use held::Held;
 pub use loan::Loan;

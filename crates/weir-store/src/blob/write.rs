@@ -11,7 +11,7 @@ use crate::arena::Blank;
 use crate::budget::Claim;
 use crate::crc::{copy_with_crc, shift};
 use crate::extents::{Extent, PIECE};
-use crate::{Class, Damaged, Full, MAX_CALL_BYTES, Shortage, Slice, crc};
+use crate::{Byte, Class, Damaged, Full, MAX_CALL_BYTES, Shortage, Slice, crc};
 
 /// How many places in one blob may have memory set aside, beside those of the call in hand.
 const MAX_SPARES: usize = 16;
@@ -39,7 +39,7 @@ impl Buffer {
     }
 
     /// Fills it with `bytes`, which must be as many as it holds.
-    pub fn copy_from(&mut self, bytes: &[u8]) {
+    pub fn copy_from(&mut self, bytes: &[impl Byte]) {
         assert_eq!(self.len(), bytes.len());
         self.crc = copy_with_crc(&mut self.blank, bytes).into();
     }
@@ -76,7 +76,7 @@ impl DerefMut for Buffer {
 impl Blob {
     /// Writes all of `bytes`, or nothing. After `Full`, await [`room`](Self::room) and call again.
     /// More than [`MAX_CALL_BYTES`] may never fit.
-    pub fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), Full> {
+    pub fn write(&self, offset: u64, bytes: &[impl Byte]) -> Result<(), Full> {
         let range = offset..offset + bytes.len() as u64;
         let mut state = self.state.lock();
         if bytes.is_empty() || self.rewrite_in_place(&mut state, offset, bytes) {
@@ -188,7 +188,7 @@ impl Blob {
     }
 
     /// Overwrites bytes where they lie, if they are all in memory and nobody is reading them.
-    fn rewrite_in_place(&self, state: &mut State, offset: u64, bytes: &[u8]) -> bool {
+    fn rewrite_in_place(&self, state: &mut State, offset: u64, bytes: &[impl Byte]) -> bool {
         let range = offset..offset + bytes.len() as u64;
         let is_free = |e: &Extent| e.memory.as_ref().is_some_and(|span| !span.is_being_read());
         if range.end > state.len

@@ -6,6 +6,17 @@
 #[cfg(target_arch = "x86_64")]
 mod streaming;
 
+/// What can be written to a blob: plain bytes, or those of memory that a program shares.
+///
+/// # Safety
+/// It must be one initialised byte.
+pub unsafe trait Byte {}
+
+// SAFETY: it is.
+unsafe impl Byte for u8 {}
+// SAFETY: it has the layout of `u8`.
+unsafe impl Byte for std::sync::atomic::AtomicU8 {}
+
 const POLYNOMIAL: u32 = 0x82f6_3b78;
 
 /// x^(8 * 2^i), for appending 2^i bytes.
@@ -44,7 +55,7 @@ pub(crate) fn shift(mut crc: u32, mut bytes: u64) -> u32 {
 }
 
 /// Returns the checksum of the copy.
-pub(crate) fn copy_with_crc(to: &mut [u8], from: &[u8]) -> u32 {
+pub(crate) fn copy_with_crc(to: &mut [u8], from: &[impl Byte]) -> u32 {
     // A shorter run is likely to be sent or read by this very thread, from its cache.
     #[cfg(target_arch = "x86_64")]
     if from.len() >= 128 << 10
@@ -59,10 +70,12 @@ pub(crate) fn copy_with_crc(to: &mut [u8], from: &[u8]) -> u32 {
 }
 
 /// Each stride is checksummed while it is still in the cache.
-fn copy_in_strides(to: &mut [u8], from: &[u8]) -> u32 {
+fn copy_in_strides(to: &mut [u8], from: &[impl Byte]) -> u32 {
     const STRIDE_BYTES: usize = 64 << 10;
     to.chunks_mut(STRIDE_BYTES).zip(from.chunks(STRIDE_BYTES)).fold(0, |sum, (to, from)| {
-        to.copy_from_slice(from);
+        assert_eq!(to.len(), from.len());
+        // SAFETY: both are that long, and `to` is borrowed apart.
+        unsafe { to.as_mut_ptr().copy_from_nonoverlapping(from.as_ptr().cast(), to.len()) };
         // `from` may be memory that a program can change.
         crc_join(sum, crc(to), from.len() as u64)
     })

@@ -9,7 +9,7 @@
 
 use std::arch::x86_64::*;
 
-use super::{crc, multiply};
+use super::{Byte, crc, multiply};
 
 /// Eight vectors, which keeps the multiplier busy.
 const ROW_BYTES: usize = 256;
@@ -24,7 +24,10 @@ struct Unaligned(__m256i);
 
 /// Copies the middle part of `from` that makes whole rows, if this processor can. Returns where that
 /// part lies, and its checksum.
-pub(super) fn copy_rows(to: &mut [u8], from: &[u8]) -> Option<(std::ops::Range<usize>, u32)> {
+pub(super) fn copy_rows(
+    to: &mut [u8],
+    from: &[impl Byte],
+) -> Option<(std::ops::Range<usize>, u32)> {
     let can = is_x86_feature_detected!("avx2") && is_x86_feature_detected!("vpclmulqdq");
     // SAFETY: any bytes make a row.
     let (head, rows, _) = unsafe { to.align_to_mut::<Row>() };
@@ -35,7 +38,7 @@ pub(super) fn copy_rows(to: &mut [u8], from: &[u8]) -> Option<(std::ops::Range<u
 }
 
 #[target_feature(enable = "avx2,vpclmulqdq")]
-fn fold(to: &mut [Row], from: &[[u8; ROW_BYTES]]) -> u32 {
+fn fold(to: &mut [Row], from: &[[impl Byte; ROW_BYTES]]) -> u32 {
     let (low, high) = const { (power(8 * ROW_BYTES + 31), power(8 * ROW_BYTES - 33)) };
     let factors = _mm256_set_epi64x(high.into(), low.into(), high.into(), low.into());
     // A CRC32C begins by inverting four bytes.
