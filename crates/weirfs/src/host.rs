@@ -12,6 +12,13 @@ pub fn raise_file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
+/// Has the kernel, when memory runs out, kill this process and its descendants before any server.
+/// A task can be run again, but servers that die together take committed files with them.
+pub fn die_before_servers() {
+    // Anyone may raise it. Where /proc is missing or read-only, size alone decides.
+    let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+}
+
 /// Whether `address`, a `host:port`, is one of this host's own.
 pub fn owns(address: &str) -> bool {
     address

@@ -13,9 +13,9 @@ pub const OLDEST: KernelVersion = version(5, 11);
 /// What later kernels add: since when, what, and what happens without it.
 pub const FEATURES: [(KernelVersion, &str, &str); 3] = [
     (
-        version(6, 5),
-        "replacing a mount in one step",
-        "a restarting node's mount is a bare folder for a moment",
+        version(5, 16),
+        "shared memory for reads and writes",
+        "they all go through the mount, where small ones are 20 times slower",
     ),
     (
         version(6, 6),

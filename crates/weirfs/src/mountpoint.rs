@@ -3,8 +3,10 @@
 //! Were it ever a bare folder, a program could write into it and take that for success. So a dead
 //! server's mount stays and gives errors, and a stopped server leaves a link that leads nowhere.
 
+use std::ffi::{CString, OsStr};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -12,12 +14,13 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use nix::sys::wait::{WaitStatus, waitpid};
+use nix::unistd::{ForkResult, fork};
 use procfs::process::Process;
 use rustix::fs::{AtFlags, CWD, RenameFlags, StatxAttributes, StatxFlags, renameat_with, statx};
 use rustix::io::Errno;
 use rustix::mount::{
-    MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount_change, move_mount,
-    open_tree,
+    MountFlags, MountPropagationFlags, UnmountFlags, mount_change, unmount as unmount_at,
 };
 use rustix::thread::UnshareFlags;
 
@@ -37,13 +40,13 @@ pub fn take_over<T>(path: &Path, mut mount: impl FnMut(&Path) -> io::Result<T>) 
     );
     let staging = staging_path(path);
     clear(&staging)?;
-    let is_dead = is_mounted(path)?;
-    if (is_dead || leads_nowhere(path)) && rustix::process::geteuid().is_root() {
+    let has_place = is_mounted(path)? || leads_nowhere(path);
+    // An administrator may have provided the folder, in one that the user cannot change.
+    if has_place && crate::folder::make_private(&staging).is_ok() {
         let mounted = mount_on_empty(&staging, &mut mount)?;
-        let moved = if is_dead { slide_beneath(&staging, path) } else { exchange(&staging, path) };
+        let swapped = exchange(&staging, path);
         clear(&staging)?;
-        match moved {
-            Ok(()) if is_dead => return unmount(path).map(|()| mounted),
+        match swapped {
             Ok(()) => return Ok(mounted),
             Err(error) => tracing::warn!("cannot put the mount in place in one step: {error}"),
         }
@@ -103,17 +106,70 @@ fn uncover(path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Swaps the names of a mount and a link in one step, which needs root. The kernel renames a mount
-/// point only for a caller that does not see the mount, so a thread first steps out of its sight.
-fn exchange(mounted: &Path, link: &Path) -> io::Result<()> {
-    let out_of_sight = || {
-        // SAFETY: the table of descriptors stays shared, and the thread ends straight afterwards.
-        unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }?;
-        mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
-        rustix::mount::unmount(mounted, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW)?;
-        renameat_with(CWD, mounted, CWD, link, RenameFlags::EXCHANGE)
+/// Swaps two names in one folder in one step, though either may be a mount.
+///
+/// The kernel renames a mount point only for a caller that does not see the mount, so a child
+/// process steps out of its sight, into a namespace of its own.
+fn exchange(one: &Path, other: &Path) -> io::Result<()> {
+    let c_string = |path: &OsStr| CString::new(path.as_bytes());
+    let name = |path: &Path| c_string(path.file_name().unwrap_or_default());
+    let parent = one.parent().unwrap_or(one);
+    let (names, folder) = ([name(one)?, name(other)?], File::open(parent)?);
+    let paths = [c_string(one.as_os_str())?, c_string(other.as_os_str())?];
+    let swap = move || {
+        if rustix::process::geteuid().is_root() {
+            enter_namespace(UnshareFlags::NEWNS)?;
+            let detach = |path| unmount_at(path, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
+            paths.iter().for_each(|path| _ = detach(path));
+        } else {
+            leave_every_mount()?;
+        }
+        renameat_with(&folder, &names[0], &folder, &names[1], RenameFlags::EXCHANGE)
     };
-    Ok(std::thread::scope(|scope| scope.spawn(out_of_sight).join()).unwrap_or(Err(Errno::IO))?)
+    in_child(swap)
+}
+
+/// Whether this user can [`exchange`] mounts on this host.
+pub fn can_exchange() -> io::Result<()> {
+    match rustix::process::geteuid().is_root() {
+        true => in_child(|| enter_namespace(UnshareFlags::NEWNS)),
+        false => in_child(leave_every_mount),
+    }
+}
+
+/// An ordinary user's namespace may drop the mounts that it inherits only all together.
+fn leave_every_mount() -> rustix::io::Result<()> {
+    enter_namespace(UnshareFlags::NEWUSER | UnshareFlags::NEWNS)?;
+    rustix::mount::mount(c"weir", c"/proc", c"tmpfs", MountFlags::empty(), None)?;
+    rustix::process::chdir(c"/proc")?;
+    rustix::process::pivot_root(c".", c".")?;
+    unmount_at(c".", UnmountFlags::DETACH)
+}
+
+fn enter_namespace(kinds: UnshareFlags) -> rustix::io::Result<()> {
+    // SAFETY: the table of descriptors is not among the kinds.
+    unsafe { rustix::thread::unshare_unsafe(kinds) }?;
+    mount_change(c"/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
+}
+
+/// `work` may only make system calls.
+fn in_child(work: impl Fn() -> rustix::io::Result<()>) -> io::Result<()> {
+    // SAFETY: the child neither allocates nor locks, and ends without running any handler.
+    let child = match unsafe { fork() }? {
+        ForkResult::Parent { child } => child,
+        // SAFETY: as above.
+        ForkResult::Child => unsafe {
+            libc::_exit(work().map_or_else(Errno::raw_os_error, |()| 0))
+        },
+    };
+    loop {
+        return match waitpid(child, None) {
+            Err(nix::Error::EINTR) => continue,
+            Ok(WaitStatus::Exited(_, 0)) => Ok(()),
+            Ok(WaitStatus::Exited(_, errno)) => Err(io::Error::from_raw_os_error(errno)),
+            ending => Err(io::Error::other(format!("{ending:?}"))),
+        };
+    }
 }
 
 pub fn clear(path: &Path) -> Result<()> {
@@ -148,14 +204,6 @@ fn mount_on_empty<T>(path: &Path, mount: impl FnOnce(&Path) -> io::Result<T>) ->
     Ok(mounted)
 }
 
-/// Puts the mount at `from` under the one at `onto`, so that unmounting that one uncovers it.
-fn slide_beneath(from: &Path, onto: &Path) -> io::Result<()> {
-    let copy =
-        open_tree(CWD, from, OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC)?;
-    let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
-    Ok(move_mount(copy, "", CWD, onto, flags)?)
-}
-
 /// Asks the kernel's table and never the mount itself, which may hang.
 fn is_mounted(path: &Path) -> Result<bool> {
     let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(false) };
@@ -181,7 +229,7 @@ fn as_the_kernel_lists(path: &Path) -> PathBuf {
 
 fn unmount(path: &Path) -> Result<()> {
     let shown = text::path(path);
-    match rustix::mount::unmount(path, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW) {
+    match unmount_at(path, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW) {
         Ok(()) => Ok(()),
         Err(_) if !is_mounted(path)? => Ok(()),
         Err(Errno::PERM) => {

@@ -12,7 +12,7 @@ use serde_bytes::ByteBuf;
 use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, Survey, next_frame};
-use crate::{folder, host, kernel, text};
+use crate::{folder, host, kernel, mountpoint, text};
 
 /// A server's sockets to 1,000 peers on two lanes, each way, and its tasks.
 const WANTED_FILES: u64 = 16_384;
@@ -121,6 +121,11 @@ fn check_kernel(findings: &mut Findings) -> Result<()> {
         let fix = format!("before Linux {}, {without}", kernel::show(since));
         findings.advise(is_there, feature, if is_there { "yes" } else { "no" }, &fix);
     }
+    let can = mountpoint::can_exchange();
+    let found = can.as_ref().map_or_else(|error| format!("no: {error}"), |()| "yes".into());
+    let fix = "while a node restarts, its mount is an empty folder for a moment; \
+               allow user namespaces, or run the server as root";
+    findings.advise(can.is_ok(), "replacing a mount in one step", &found, fix);
     let sees_processes = fs::read_link("/proc/self")
         .is_ok_and(|me| me == Path::new(&std::process::id().to_string()));
     let found = if sees_processes {

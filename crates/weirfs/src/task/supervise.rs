@@ -28,6 +28,7 @@ pub struct Supervised {
 /// Starts `command` and returns when it has ended. The process must have only one thread.
 pub fn supervise(mut command: Command) -> io::Result<Supervised> {
     set_child_subreaper(Some(getpid()))?;
+    crate::host::die_before_servers();
     let watched: SigSet = TERMINATING.into_iter().chain(OTHERS).chain([Signal::SIGCHLD]).collect();
     // SAFETY: the default action runs no code of ours. Were SIGCHLD left ignored, as a launcher
     // may leave it, the kernel would throw the command's status away.

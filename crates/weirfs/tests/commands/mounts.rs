@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use weir_testkit::wait_until;
 
@@ -69,4 +71,40 @@ fn a_node_whose_mount_is_removed_stops_and_takes_no_task() {
         cluster.restart();
         check_files(&cluster, 0);
     }
+}
+
+/// `scripts/test` also runs this as an ordinary user.
+#[test]
+fn a_restarting_nodes_mount_is_never_an_empty_folder() {
+    let cluster = Cluster::start(WEIR, "");
+    write_files(&cluster, 0, "f", 1);
+    let is_over = AtomicBool::new(false);
+    let mount = cluster.mount(0);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(SeqCst) {
+                let first = fs::read_dir(mount).map(|mut names| names.next());
+                assert!(!matches!(first, Ok(None)), "the mount was listed as empty");
+            }
+        });
+        let restarts = scope.spawn(|| {
+            cluster.kill(0);
+            cluster.restart();
+            cluster.weir(&["down"]).succeeds();
+            cluster.restart();
+        });
+        let restarted = restarts.join();
+        is_over.store(true, SeqCst);
+        restarted.unwrap();
+    });
+    check_files(&cluster, 0);
+}
+
+#[test]
+fn the_kernel_kills_tasks_before_servers() {
+    let cluster = Cluster::start(WEIR, "");
+    let line = format!("cat /proc/self/oom_score /proc/{}/oom_score", cluster.pid(0));
+    let printed = cluster.task(0, "any", &line).succeeds();
+    let scores = Vec::from_iter(printed.lines().map(|score| score.parse::<u32>().unwrap()));
+    assert!(scores[0] > scores[1], "{scores:?}");
 }
