@@ -22,6 +22,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         .args(["-Copt-level=3", "-Clto", "-Ccodegen-units=1", "-Cstrip=symbols", "-Cpanic=abort"])
         // A thread that is cancelled in `read` unwinds through the library.
         .arg("-Cforce-unwind-tables")
+        // Linking the C library would tie its functions to this host's release, and programs in a
+        // container with an older one could not start. Before glibc 2.34, `dlsym` is in libdl.
+        .arg("-Clink-arg=-Wl,--no-as-needed,-l:libdl.so.2")
         .args(var("RUSTC_LINKER").map(|linker| format!("-Clinker={linker}")))
         .arg("-o")
         .arg(library)

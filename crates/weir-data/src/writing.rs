@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Incarnation, Progress, Shape, Sum};
-use weir_store::{Blob, Class, Held, MAX_CALL_BYTES};
+use weir_store::{Blob, Byte, Class, Held, MAX_CALL_BYTES};
 
 use crate::engine::Engine;
 use crate::file::{Copy, File, Role, State};
@@ -78,7 +78,7 @@ impl Writing {
     }
 
     /// Writes all of `bytes` or none. After [`WriteError::Full`], use [`write`](Self::write).
-    pub fn try_write(&self, offset: u64, bytes: &[u8]) -> Result<(), WriteError> {
+    pub fn try_write(&self, offset: u64, bytes: &[impl Byte]) -> Result<(), WriteError> {
         if bytes.is_empty() {
             return Ok(());
         }

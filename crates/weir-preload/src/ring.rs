@@ -9,7 +9,7 @@ use core::ffi::c_int;
 use core::ops::Range;
 use core::ptr;
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
-use core::sync::atomic::{AtomicU32, AtomicU64};
+use core::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
 use crate::{Address, sys};
 
@@ -187,31 +187,39 @@ impl<'a> Ring<'a> {
     }
 
     /// The first part of `len` bytes at `offset`. A program that breaks the rules can change them
-    /// meanwhile, so they must only be copied, and judged in the copy.
-    pub fn peek(&self, offset: u64, len: usize) -> &'a [u8] {
+    /// meanwhile, so they must be copied, and judged in the copy.
+    pub fn peek(&self, offset: u64, len: usize) -> &'a [AtomicU8] {
         let (start, len) = self.run(offset, len);
-        // SAFETY: the run is inside the mapping.
-        unsafe { core::slice::from_raw_parts(start, len) }
+        // SAFETY: the run is inside the mapping, and atomics may change under a reference.
+        unsafe { core::slice::from_raw_parts(start.cast(), len) }
     }
 
-    pub fn put(&self, mut offset: u64, mut bytes: &[u8]) {
-        while !bytes.is_empty() {
-            let (start, len) = self.run(offset, bytes.len().min(COPY_BYTES));
-            // SAFETY: the run is inside the mapping, and no longer than `bytes`.
-            unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), start, len) };
-            (offset, bytes) = (offset + len as u64, bytes.get(len..).unwrap_or_default());
-        }
+    pub fn put(&self, offset: u64, bytes: &[u8]) {
+        // SAFETY: it is a slice.
+        unsafe { self.put_from(offset, bytes.as_ptr(), bytes.len()) }
+    }
+
+    /// # Safety
+    /// `from` must have `len` bytes.
+    pub unsafe fn put_from(&self, offset: u64, from: *const u8, len: usize) {
+        // SAFETY: each run is inside the mapping, and ends within `len`.
+        self.runs(offset, len, |run, done, len| unsafe { ptr::copy(from.add(done), run, len) });
     }
 
     /// # Safety
     /// `to` must have room for `len` bytes.
     pub unsafe fn get(&self, offset: u64, to: *mut u8, len: usize) {
+        // SAFETY: each run is inside the mapping, and ends within `len`.
+        self.runs(offset, len, |run, done, len| unsafe { ptr::copy(run, to.add(done), len) });
+    }
+
+    /// Copies use `memmove`, since a `memcpy` that names no release of glibc gets its oldest.
+    fn runs(&self, offset: u64, len: usize, copy: impl Fn(*mut u8, usize, usize)) {
         let mut done = 0;
         while done < len {
-            let part = self.peek(offset + done as u64, (len - done).min(COPY_BYTES));
-            // SAFETY: `done + part.len()` is at most `len`.
-            unsafe { ptr::copy_nonoverlapping(part.as_ptr(), to.add(done), part.len()) };
-            done += part.len();
+            let (run, run_len) = self.run(offset + done as u64, (len - done).min(COPY_BYTES));
+            copy(run, done, run_len);
+            done += run_len;
         }
     }
 }

@@ -4,13 +4,13 @@
 use core::ffi::{c_char, c_int, c_long, c_void};
 use core::sync::atomic::AtomicU32;
 
-#[link(name = "c")]
+// The shared object names no release of the C library: see `build.rs`.
 unsafe extern "C" {
     pub fn syscall(number: c_long, ...) -> c_long;
     pub fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
+    pub fn dladdr(address: *const c_void, found: *mut [usize; 4]) -> c_int;
     pub fn getenv(name: *const c_char) -> *const c_char;
     pub safe fn getpagesize() -> c_int;
-    pub safe fn pthread_testcancel();
     #[cfg(preloaded)]
     pub safe fn abort() -> !;
     safe fn __errno_location() -> *mut c_int;
@@ -35,6 +35,7 @@ pub const NEXT: *mut c_void = usize::MAX as *mut c_void;
 pub const EINTR: c_int = 4;
 pub const EAGAIN: c_int = 11;
 pub const EFAULT: c_int = 14;
+pub const ENOSYS: c_int = 38;
 const CLOCK_MONOTONIC: usize = 1;
 const CLOCK_MONOTONIC_COARSE: c_int = 6;
 const NS_PER_S: u64 = 1_000_000_000;

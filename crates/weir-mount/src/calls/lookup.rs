@@ -205,7 +205,7 @@ impl Call {
         let is_writing = matches!(want, Some(Want::Write | Want::Rewrite));
         let (role, key) = match (draft, &current.state, want) {
             (Some(draft), ..) if is_writing || draft.is_written_by(self.process()) => {
-                *size = draft.len();
+                *size = draft.size_for_kernel();
                 (Role::Private, (want != Some(Want::Rewrite)).then_some(Key::Draft(id)))
             }
             (_, _, Some(Want::Rewrite)) => (Role::Private, None),

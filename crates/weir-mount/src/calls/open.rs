@@ -145,7 +145,7 @@ impl Call {
         let file = &self.fs.handles.get(opened.handle)?.file;
         let mut attributes = Attributes::of(&file.link.last_entry());
         attributes.size = match file.content() {
-            Content::Draft(draft) => draft.len(),
+            Content::Draft(draft) => draft.size_for_kernel(),
             Content::Reader(reader) => {
                 reader.try_size().and_then(|it| it.ok()).unwrap_or(UNKNOWN_SIZE)
             }

@@ -115,7 +115,7 @@ impl FileNode {
     fn size_without_waiting(&self, call: &Call) -> u64 {
         match (self.final_size, self.open_file().map(|file| file.content())) {
             (Some(size), _) => size,
-            (_, Some(Content::Draft(draft))) => draft.len(),
+            (_, Some(Content::Draft(draft))) => draft.size_for_kernel(),
             (_, Some(Content::Reader(reader))) => match reader.try_size() {
                 Some(Ok(size)) => size,
                 _ => {
@@ -125,7 +125,9 @@ impl FileNode {
             },
             _ => {
                 let entry = self.link.last_entry();
-                call.fs.draft_of(&entry).map_or(Attributes::of(&entry).size, |draft| draft.len())
+                call.fs
+                    .draft_of(&entry)
+                    .map_or(Attributes::of(&entry).size, |draft| draft.size_for_kernel())
             }
         }
     }

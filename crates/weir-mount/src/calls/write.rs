@@ -34,7 +34,11 @@ impl Fs {
         let Some(pen @ Pen { draft, .. }) = handle.pen.get() else { return false };
         let is_routine =
             !write.from_cache && pen.last_tid.load(Relaxed) == tid && !draft.tap.is_attached();
-        if !is_routine || draft.is_decided() || !self.node.is_serving() {
+        if !is_routine
+            || draft.check_offset(write.offset).is_err()
+            || draft.is_decided()
+            || !self.node.is_serving()
+        {
             return false;
         }
         let appending = write.offset.is_none().then(|| draft.appending.try_lock());
@@ -107,6 +111,7 @@ impl Call {
         let pen = self.pen(handle, Edit::Write { offset: write.offset, len }).await?;
         let (draft, path) = (&pen.draft, handle.file.link.path());
         self.drain(draft).await?;
+        draft.check_offset(write.offset).map_err(|why| draft.refuse(why))?;
         if write.from_cache {
             pen.mapped.store(true, Relaxed);
         } else {

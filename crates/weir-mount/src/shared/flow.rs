@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -163,25 +164,29 @@ impl Flow {
 
 /// Where a file's ring is found, while it has one.
 #[derive(Default)]
-pub(crate) struct Tap(Mutex<Option<Arc<Flow>>>);
+pub(crate) struct Tap {
+    flow: Mutex<Option<Arc<Flow>>>,
+    /// The kernel has been given a false size: see [`super::kernel_size`].
+    pub(super) has_misled: AtomicBool,
+}
 
 impl Tap {
     /// False if it has one already.
     pub(super) fn attach(&self, flow: &Arc<Flow>) -> bool {
-        Arc::ptr_eq(self.0.lock().get_or_insert_with(|| flow.clone()), flow)
+        Arc::ptr_eq(self.flow.lock().get_or_insert_with(|| flow.clone()), flow)
     }
 
     pub(super) fn detach(&self) {
-        let flow = self.0.lock().take();
+        let flow = self.flow.lock().take();
         let _ = flow.map(|flow| flow.finished.set(()));
     }
 
     fn flow(&self) -> Option<Arc<Flow>> {
-        self.0.lock().clone()
+        self.flow.lock().clone()
     }
 
     pub fn is_attached(&self) -> bool {
-        self.0.lock().is_some()
+        self.flow.lock().is_some()
     }
 
     /// How far the program has got, or 0.

@@ -1,6 +1,7 @@
 //! A ring that a program appends to.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use weir_node::{Held, WriteError};
@@ -48,7 +49,10 @@ impl Inlet {
             return None;
         }
         let inlet = Self { flow, handle: handle.clone(), hold, drained: offset, end };
-        inlet.make_room();
+        match draft.overstate_size(&call.fs, handle.file.node_id) {
+            Some(()) => inlet.make_room(),
+            None => _ = inlet.flow.close(),
+        }
         Some(inlet)
     }
 
@@ -99,7 +103,8 @@ impl Inlet {
     fn take_rest(&self) -> Vec<u8> {
         let (ring, len) = (self.flow.ring(), (self.flow.close().offset - self.drained) as usize);
         let first = ring.peek(self.drained, len);
-        [first, ring.peek(self.drained + first.len() as u64, len - first.len())].concat()
+        let second = ring.peek(self.drained + first.len() as u64, len - first.len());
+        first.iter().chain(second).map(|byte| byte.load(Relaxed)).collect()
     }
 
     pub async fn write_rest(&self, rest: &Held) {

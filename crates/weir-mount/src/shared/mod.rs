@@ -7,6 +7,7 @@
 mod board;
 mod flow;
 mod inlet;
+mod kernel_size;
 mod outlet;
 mod rings;
 

@@ -26,6 +26,35 @@ impl Original {
         }
         self.1.load(Relaxed)
     }
+
+    /// Where the library that defines it is loaded.
+    fn library(&self) -> Option<usize> {
+        let mut found = [0; 4];
+        // SAFETY: the call only fills in `found`.
+        (unsafe { sys::dladdr(self.address(), &mut found) } != 0).then_some(found[1])
+    }
+}
+
+/// Before glibc 2.34, only a program that can have threads has the function.
+pub fn test_cancel() {
+    if !original::test_cancel::AT.1.load(Relaxed).is_null() {
+        // SAFETY: the call takes nothing.
+        unsafe { original::test_cancel() };
+    }
+}
+
+/// Whether glibc comes next for every call. A profiler or a sanitizer in between must see them all.
+pub fn is_last() -> bool {
+    IS_LAST.load(Relaxed)
+}
+
+static IS_LAST: AtomicBool = AtomicBool::new(false);
+
+fn find_whether_last() -> bool {
+    // Before glibc 2.34, libpthread defines some of them again.
+    let glibc = [original::version::AT.library(), original::test_cancel::AT.library()];
+    let is_glibcs = |it: &&Original| it.address().is_null() || glibc.contains(&it.library());
+    glibc[0].is_some() && SHORTENED.iter().all(is_glibcs)
 }
 
 macro_rules! originals {
@@ -41,8 +70,13 @@ macro_rules! originals {
                 pub unsafe fn $function($($argument: $type),*) -> $result {
                     type Function = unsafe extern "C" fn($($type),*) -> $result;
                     // SAFETY: that is the type which the C library declares for this name.
-                    unsafe {
-                        core::mem::transmute::<*mut c_void, Function>($function::AT.address())($($argument),*)
+                    match unsafe { core::mem::transmute::<*mut c_void, Option<Function>>($function::AT.address()) } {
+                        // SAFETY: passed on to the caller.
+                        Some(function) => unsafe { function($($argument),*) },
+                        None => {
+                            sys::set_errno(sys::ENOSYS);
+                            -1
+                        }
                     }
                 }
             )*
@@ -51,6 +85,7 @@ macro_rules! originals {
         /// `dlsym` must not be left to a signal handler.
         pub fn find_originals() {
             $(original::$function::AT.address();)*
+            IS_LAST.store(find_whether_last(), Relaxed);
         }
     };
 }
@@ -58,26 +93,45 @@ macro_rules! originals {
 originals! {
     read = c"read"(fd: c_int, buffer: *mut u8, len: usize) -> isize;
     write = c"write"(fd: c_int, buffer: *mut u8, len: usize) -> isize;
-    pread = c"pread64"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
-    pwrite = c"pwrite64"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
-    pwritev2 = c"pwritev64v2"(fd: c_int, parts: *const Part, count: c_int, offset: i64, flags: c_int) -> isize;
+    pread = c"pread"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
+    pread64 = c"pread64"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
+    pwrite = c"pwrite"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
+    pwrite64 = c"pwrite64"(fd: c_int, buffer: *mut u8, len: usize, offset: i64) -> isize;
+    read_checked = c"__read_chk"(fd: c_int, buffer: *mut u8, len: usize, room: usize) -> isize;
+    pwritev2 = c"pwritev2"(fd: c_int, parts: *const Part, count: c_int, offset: i64, flags: c_int) -> isize;
+    pwritev64v2 = c"pwritev64v2"(fd: c_int, parts: *const Part, count: c_int, offset: i64, flags: c_int) -> isize;
     readv = c"readv"(fd: c_int, parts: *const Part, count: c_int) -> isize;
     writev = c"writev"(fd: c_int, parts: *const Part, count: c_int) -> isize;
     file_read = c"_IO_file_read"(file: *mut File, buffer: *mut u8, len: isize) -> isize;
     file_write = c"_IO_file_write"(file: *mut File, buffer: *mut u8, len: isize) -> isize;
     file_seek = c"_IO_file_seek"(file: *mut File, offset: i64, whence: c_int) -> i64;
-    lseek = c"lseek64"(fd: c_int, offset: i64, whence: c_int) -> i64;
-    stat = c"stat64"(path: *const c_char, answer: *mut u64) -> c_int;
-    lstat = c"lstat64"(path: *const c_char, answer: *mut u64) -> c_int;
-    fstatat = c"fstatat64"(fd: c_int, path: *const c_char, answer: *mut u64, flags: u32) -> c_int;
+    lseek = c"lseek"(fd: c_int, offset: i64, whence: c_int) -> i64;
+    lseek64 = c"lseek64"(fd: c_int, offset: i64, whence: c_int) -> i64;
+    stat = c"stat"(path: *const c_char, answer: *mut u64) -> c_int;
+    stat64 = c"stat64"(path: *const c_char, answer: *mut u64) -> c_int;
+    lstat = c"lstat"(path: *const c_char, answer: *mut u64) -> c_int;
+    lstat64 = c"lstat64"(path: *const c_char, answer: *mut u64) -> c_int;
+    fstatat = c"fstatat"(fd: c_int, path: *const c_char, answer: *mut u64, flags: u32) -> c_int;
+    fstatat64 = c"fstatat64"(fd: c_int, path: *const c_char, answer: *mut u64, flags: u32) -> c_int;
     statx = c"statx"(fd: c_int, path: *const c_char, flags: u32, mask: u32, answer: *mut u64) -> c_int;
     close = c"close"(fd: c_int) -> c_int;
-    exit = c"exit"(status: c_int) -> !;
+    exit = c"exit"(status: c_int) -> c_int;
+    version = c"gnu_get_libc_version"() -> isize;
+    test_cancel = c"pthread_testcancel"() -> c_int;
     prctl = c"prctl"(option: c_int, a: usize, b: usize, c: usize, d: usize) -> c_int;
 }
 
+/// The calls that a short cut keeps from the next library.
+static SHORTENED: [&Original; 16] = {
+    macro_rules! of {
+        ($($name:ident)*) => { [$(&original::$name::AT),*] };
+    }
+    of!(read pread pread64 readv read_checked write pwrite pwrite64 writev
+        stat stat64 lstat lstat64 fstatat fstatat64 statx)
+};
+
 macro_rules! transfers {
-    ($($name:ident $original:ident $writes:literal $($offset:ident)?;)*) => {$(
+    ($($name:ident $writes:literal $($offset:ident)?;)*) => {$(
         #[cfg_attr(preloaded, unsafe(no_mangle))]
         pub unsafe extern "C" fn $name(
             fd: c_int, start: *mut u8, len: usize, $($offset: i64)?
@@ -87,15 +141,14 @@ macro_rules! transfers {
             // SAFETY: passed on to the caller.
             unsafe {
                 Transfer { stream, parts, offset }
-                    .run(|| original::$original(fd, start, len $(, $offset)?))
+                    .run(|| original::$name(fd, start, len $(, $offset)?))
             }
         }
     )*};
 }
 
 transfers! {
-    read read false; pread pread false at; pread64 pread false at;
-    write write true; pwrite pwrite true at; pwrite64 pwrite true at;
+    read false; pread false at; pread64 false at; write true; pwrite true at; pwrite64 true at;
 }
 
 macro_rules! vectors {
@@ -128,7 +181,7 @@ macro_rules! flagged_writes {
                 kernel::refresh_size(fd);
             }
             // SAFETY: passed on to the caller.
-            unsafe { original::pwritev2(fd, parts, count, offset, flags) }
+            unsafe { original::$name(fd, parts, count, offset, flags) }
         }
     )*};
 }
@@ -138,32 +191,33 @@ flagged_writes!(pwritev2 pwritev64v2);
 /// What `_FORTIFY_SOURCE` turns a `read` into.
 #[cfg_attr(preloaded, unsafe(no_mangle))]
 pub unsafe extern "C" fn __read_chk(fd: c_int, buffer: *mut u8, len: usize, room: usize) -> isize {
-    unsafe extern "C" {
-        safe fn __chk_fail() -> !;
-    }
+    let (stream, parts) = (Stream { fd, writes: false }, &[Part { start: buffer, len }]);
     // SAFETY: passed on to the caller.
-    if len > room { __chk_fail() } else { unsafe { read(fd, buffer, len) } }
+    unsafe {
+        let theirs = || original::read_checked(fd, buffer, len, room);
+        if len > room { theirs() } else { Transfer { stream, parts, offset: None }.run(theirs) }
+    }
 }
 
-#[cfg_attr(preloaded, unsafe(no_mangle))]
-pub unsafe extern "C" fn lseek(fd: c_int, offset: i64, whence: c_int) -> i64 {
-    // SAFETY: the call takes no pointer.
-    let moved = unsafe { original::lseek(fd, offset, whence) };
-    slots::close_rings_unless_at(fd, moved as u64);
-    moved
+macro_rules! seeks {
+    ($($name:ident)*) => {$(
+        #[cfg_attr(preloaded, unsafe(no_mangle))]
+        pub unsafe extern "C" fn $name(fd: c_int, offset: i64, whence: c_int) -> i64 {
+            // SAFETY: the call takes no pointer.
+            let moved = unsafe { original::$name(fd, offset, whence) };
+            slots::close_rings_unless_at(fd, moved as u64);
+            moved
+        }
+    )*};
 }
 
-#[cfg_attr(preloaded, unsafe(no_mangle))]
-pub unsafe extern "C" fn lseek64(fd: c_int, offset: i64, whence: c_int) -> i64 {
-    // SAFETY: the call takes no pointer.
-    unsafe { lseek(fd, offset, whence) }
-}
+seeks!(lseek lseek64);
 
 /// Flags with which `stat` and `lstat` of a file's own path give the same answer.
 const NO_FOLLOW_OR_AUTOMOUNT: u32 = 0x900;
 
 macro_rules! stats {
-    ($($name:ident $original:ident $(at $fd:ident $flags:ident)?;)*) => {$(
+    ($($name:ident $(at $fd:ident $flags:ident)?;)*) => {$(
         #[cfg_attr(preloaded, unsafe(no_mangle))]
         pub unsafe extern "C" fn $name(
             $($fd: c_int,)? path: *const c_char, answer: *mut u64, $($flags: u32)?
@@ -172,14 +226,13 @@ macro_rules! stats {
             let options = [flags & !NO_FOLLOW_OR_AUTOMOUNT, 0];
             let question = Question { dir_fd, path, options, layout: &STAT, answer };
             // SAFETY: passed on to the caller.
-            unsafe { question.run(|| original::$original($($fd,)? path, answer $(, $flags)?)) }
+            unsafe { question.run(|| original::$name($($fd,)? path, answer $(, $flags)?)) }
         }
     )*};
 }
 
 stats! {
-    stat stat; stat64 stat; lstat lstat; lstat64 lstat;
-    fstatat fstatat at fd flags; fstatat64 fstatat at fd flags;
+    stat; stat64; lstat; lstat64; fstatat at fd flags; fstatat64 at fd flags;
 }
 
 #[cfg_attr(preloaded, unsafe(no_mangle))]
@@ -219,8 +272,11 @@ static IS_FAILING: AtomicBool = AtomicBool::new(false);
 #[cfg_attr(preloaded, unsafe(no_mangle))]
 pub unsafe extern "C" fn exit(status: c_int) -> ! {
     IS_FAILING.store(status as u8 != 0, Relaxed);
-    // SAFETY: the call takes no pointer.
-    unsafe { original::exit(status) }
+    // SAFETY: the call takes no pointer, and every C library has it. It does not return.
+    unsafe {
+        original::exit(status);
+        core::hint::unreachable_unchecked()
+    }
 }
 
 /// gfortran closes its files after `error stop`, which would commit them. Left open, they are
@@ -235,7 +291,8 @@ pub unsafe extern "C" fn close(fd: c_int) -> c_int {
     unsafe { original::close(fd) }
 }
 
-/// AddressSanitizer would refuse to start behind any preloaded library.
+/// AddressSanitizer would refuse to start behind any preloaded library. `weir run` also says so in
+/// `ASAN_OPTIONS`, as a program may define this function, and a script may set that variable.
 #[cfg_attr(preloaded, unsafe(no_mangle))]
 pub extern "C" fn __asan_default_options() -> *const c_char {
     c"verify_asan_link_order=0".as_ptr()

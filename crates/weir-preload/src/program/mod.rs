@@ -44,7 +44,7 @@ extern "C" fn start() {
     };
     polls::set_mount(variable(c"WEIR_MOUNT").unwrap_or_default());
     DEVICE.store(variable(DEVICE_VARIABLE).and_then(parse).unwrap_or(0), Relaxed);
-    if device().is_some() {
+    if device().is_some() && calls::is_last() {
         stdio::divert();
     }
 }

@@ -5,6 +5,7 @@ use core::mem::MaybeUninit;
 use core::sync::atomic::Ordering::Relaxed;
 use core::sync::atomic::{AtomicU32, AtomicU64};
 
+use super::calls::is_last;
 use super::guarded::{Guarded, Lazy};
 use super::kernel;
 use crate::Address;
@@ -103,7 +104,7 @@ impl Question {
     /// # Safety
     /// The pointers must be valid for the call, which `ask_kernel` makes.
     pub unsafe fn run(&self, ask_kernel: impl Fn() -> c_int) -> c_int {
-        let Some(device) = super::device().filter(|_| self.answer.is_aligned()) else {
+        let Some(device) = super::device().filter(|_| is_last() && self.answer.is_aligned()) else {
             return ask_kernel();
         };
         let is_polling = CALLS.load(Relaxed) >= CALLS_AT_FIRST;

@@ -47,7 +47,7 @@ impl Transfer {
     pub unsafe fn run(self, ask_kernel: impl FnOnce() -> isize) -> isize {
         // Set if the file's offset has been moved past a range that the ring then could not serve.
         let mut claimed = None;
-        sys::pthread_testcancel();
+        super::calls::test_cancel();
         // SAFETY: passed on to the caller.
         match self.stream.with_ring(|ring| unsafe { self.through(ring, &mut claimed) }) {
             Some(Outcome::Done(len)) => return len as isize,
@@ -113,7 +113,7 @@ impl Transfer {
             // SAFETY: each piece is memory of the caller's.
             unsafe {
                 for (at, Part { start, len }) in self.pieces(0..len) {
-                    ring.put(position + at, core::slice::from_raw_parts(start, len));
+                    ring.put_from(position + at, start, len);
                 }
             }
         }

@@ -30,6 +30,12 @@ pub fn arrange(command: &mut Command, node: Option<&NodeSpec>) {
         // It goes last, so that the user's own libraries still see every call.
         Some((library, device)) => {
             libraries.push(library.into());
+            // AddressSanitizer would refuse to start behind a preloaded library.
+            let mut options = OsString::from("verify_asan_link_order=0");
+            if let Some(own) = std::env::var_os("ASAN_OPTIONS") {
+                options.extend([OsStr::new(":"), &own]);
+            }
+            command.env("ASAN_OPTIONS", options);
             command.env(device_variable, device)
         }
         None => command.env_remove(device_variable),

@@ -4,6 +4,7 @@
 
 mod faults;
 mod launching;
+mod neighbours;
 mod polling;
 mod sameness;
 mod stdio;

@@ -521,3 +521,12 @@ def poll_own_changes() -> None:
     os.unlink("link")
     os.chdir("top")
     assert refusal(lambda: os.stat("../link/dir/a")) == refusal(lambda: os.stat(path)) == "ENOENT"
+
+
+def append_raw(path: str) -> None:
+    fd = os.open(path, os.O_WRONLY | os.O_CREAT)
+    until_in_ring("syscw", lambda: append(fd, 1000))
+    end = ctypes.create_string_buffer(b"END")
+    part = (ctypes.c_size_t * 2)(ctypes.addressof(end), 3)
+    pwritev2, zero = 328 if RAW_READ == 0 else 287, ctypes.c_long(0)
+    assert LIBC.syscall(pwritev2, fd, part, 1, zero, zero, os.RWF_APPEND) == -1
