@@ -56,8 +56,6 @@ pub(crate) struct OpenFile {
     pub link: Arc<Link>,
     pub node_id: u64,
     pub content: RwLock<Content>,
-    /// Its program may take a failed read for the end of the file.
-    pub hides_errors: AtomicBool,
     pub seen: crate::locks::Seen,
 }
 
@@ -75,8 +73,8 @@ pub(crate) struct Reader {
     pub shape: Shape,
     pub pace: Pace,
     pub wait_limit: Option<Duration>,
-    /// Whether the one `fstat` that does not wait for the size has been used.
-    pub size_asked: AtomicBool,
+    /// Only the first question may be answered without the real size.
+    pub sizes_asked: AtomicU64,
     /// The kernel may believe the file to be longer than it is.
     pub is_oversized: bool,
     /// The thread that was last told a stand-in for the size, and when.
@@ -119,8 +117,7 @@ impl Handle {
 
 impl OpenFile {
     pub fn new(link: Arc<Link>, node_id: u64, content: Content) -> Arc<Self> {
-        let (hides_errors, seen) = Default::default();
-        Arc::new(Self { link, node_id, content: content.into(), hides_errors, seen })
+        Arc::new(Self { link, node_id, content: content.into(), seen: Default::default() })
     }
 
     pub fn reader(&self) -> Option<Arc<Reader>> {

@@ -14,7 +14,6 @@ use crate::call::Fs;
 use crate::coverage::Reads;
 use crate::identity::Identity;
 use crate::inodes::Link;
-use crate::prefixes::Prefixes;
 use crate::write::Draft;
 
 /// Each step of a chain of failures quotes the one before.
@@ -95,7 +94,6 @@ pub(crate) struct Work {
     pub identity: Identity,
     pub reads: Reads,
     pub totals: Arc<Totals>,
-    pub prefixes: Arc<Prefixes>,
     pub foresight: crate::foresight::Foresight,
     pub locks: crate::locks::TaskLocks,
     /// The first path whose error failed it.
@@ -129,7 +127,7 @@ impl Work {
         remembers: bool,
     ) -> Arc<Self> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
-        let (key, (prefixes, foresight, synced, checked, ledger)) =
+        let (key, (foresight, synced, checked, ledger)) =
             (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
         Arc::new(Self {
             key,
@@ -138,7 +136,6 @@ impl Work {
             identity,
             reads: Reads::default(),
             totals,
-            prefixes,
             foresight,
             locks: Default::default(),
             failed_input: OnceLock::new(),
@@ -297,7 +294,7 @@ impl Task {
 
     /// Settles the task's files, waits until that is logged, and then logs the task's end.
     pub async fn end(self, end: TaskEnd) -> TaskReport {
-        let misled = self.work.prefixes.judge().await.or_else(|| self.work.failure());
+        let misled = self.work.failure();
         let drafts = self.work.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
         self.settle(drafts).await;
         let mut report = self.report().await;

@@ -4,21 +4,23 @@
 //!
 //! - After a short count, io_uring asks for the remainder, and so reads the same bytes again. If that
 //!   request gets an error, the program gets the short count.
-//! - Calls at the descriptor's own position all go to one offset. They are refused once a handle's
-//!   second call repeats its first.
+//! - Calls at the descriptor's own position all go to one offset. A call that starts where a
+//!   recent one did is refused, if its process has submitted any without an offset.
 //!
 //! Requests are picked out by their shape. Only then is their thread looked at.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use parking_lot::Mutex;
 
 use crate::error::Why;
-use crate::os::{self, syscall};
+use crate::os::{self, submissions, syscall};
 
 /// The kernel splits a call into pieces of no less than this.
 const PIECE_BYTES: usize = 252 << 10;
 const REMAINDERS_REMEMBERED: usize = 64;
+const STARTS_REMEMBERED: usize = 16;
 const NO_POSITION: &str =
     "file position for io_uring, since the kernel does not move it; give each call an offset";
 
@@ -32,8 +34,13 @@ struct State {
     short: VecDeque<(Part, usize)>,
     /// The end of the last read, if it may not have been its call's last piece.
     piece_end: Option<u64>,
-    first: Option<Part>,
-    has_moved: bool,
+    /// The offsets at which the latest calls began, oldest first.
+    starts: VecDeque<u64>,
+    /// Where the last request ended, if its call may go on from there.
+    next_piece: Option<u64>,
+    /// The last caller's queues, while it is this thread and its address space has this size.
+    queues: Vec<Range<u64>>,
+    queues_of: (u32, u64),
 }
 
 /// One request.
@@ -66,14 +73,17 @@ impl Uring {
         if found.and_then(|at| state.short.remove(at)).is_some_and(|it| part.offset != end(&it)) {
             return Some(Suspicion::Remainder);
         }
-        let key = |part: Part| (part.offset, part.is_read.then_some(part.len));
-        match state.first.replace(part) {
-            Some(first) if !state.has_moved && key(first) == key(part) => {
-                return Some(Suspicion::AtPosition);
-            }
-            first => state.has_moved |= first.is_some(),
+        let is_repeat = state.starts.contains(&part.offset);
+        let end = (part.len >= PIECE_BYTES).then_some(part.offset + part.len as u64);
+        let is_piece = std::mem::replace(&mut state.next_piece, end) == Some(part.offset);
+        // Pieces must not crowd out the start of their call, but each may be a call of its own.
+        if is_piece && state.starts.len() == STARTS_REMEMBERED {
+            state.starts.remove(STARTS_REMEMBERED / 2);
+        } else if state.starts.len() == STARTS_REMEMBERED {
+            state.starts.pop_front();
         }
-        None
+        state.starts.push_back(part.offset);
+        is_repeat.then_some(Suspicion::AtPosition)
     }
 
     /// Must be called before a read is answered. An error counts as no bytes.
@@ -81,31 +91,54 @@ impl Uring {
         let state = &mut *self.0.lock();
         let end = (got == part.len && got >= PIECE_BYTES).then_some(part.offset + got as u64);
         let follows_piece = std::mem::replace(&mut state.piece_end, end) == Some(part.offset);
-        if got < part.len {
-            // Many programs read a small file over and over.
-            state.has_moved = true;
-            if got > 0 || follows_piece {
-                state.short.truncate(REMAINDERS_REMEMBERED);
-                state.short.push_front((part, got));
-            }
+        if got < part.len && (got > 0 || follows_piece) {
+            state.short.truncate(REMAINDERS_REMEMBERED);
+            state.short.push_front((part, got));
         }
     }
 
-    /// Refuses a suspected request if it comes from io_uring.
+    /// Refuses a suspected request if it would give wrong bytes.
     pub async fn judge(&self, tid: u32, suspicion: Option<Suspicion>) -> Result<(), Why> {
-        let Some(suspicion) = suspicion else { return Ok(()) };
-        let name = os::program(tid);
-        let is_uring = name.starts_with("iou-") || syscall::is_in_uring(tid).await;
         match suspicion {
-            // A worker does not ask for remainders.
-            Suspicion::Remainder if is_uring && !name.starts_with("iou-wrk") => {
+            Some(Suspicion::Remainder) if self.is_submitting(tid).await => {
                 Err(Why::Plain(libc::EINTR))
             }
-            Suspicion::AtPosition if is_uring => Err(Why::Unsupported(NO_POSITION)),
-            _ => {
-                self.0.lock().has_moved = true;
-                Ok(())
-            }
+            Some(_) if self.uses_position(tid).await => Err(Why::Unsupported(NO_POSITION)),
+            _ => Ok(()),
         }
+    }
+
+    /// A worker does not ask for remainders. Where calls are hidden, having a ring must do.
+    async fn is_submitting(&self, tid: u32) -> bool {
+        match os::program(tid) {
+            name if name.starts_with("iou-") => !name.starts_with("iou-wrk"),
+            _ => match syscall::Raw::of(tid).await {
+                Some(call) => call.number == libc::SYS_io_uring_enter,
+                None => submissions::queues(tid).await.is_some_and(|queues| !queues.is_empty()),
+            },
+        }
+    }
+
+    async fn uses_position(&self, tid: u32) -> bool {
+        let Some(space) = submissions::address_space(tid) else { return false };
+        let known = {
+            let state = self.0.lock();
+            (state.queues_of == (tid, space)).then(|| state.queues.clone())
+        };
+        let queues = match known {
+            Some(queues) => queues,
+            None => {
+                let queues = submissions::queues(tid).await.unwrap_or_default();
+                // A ring may live in memory of the program's own.
+                let is_worker = || os::program(tid).starts_with("iou-");
+                if queues.is_empty() && (is_worker() || self.is_submitting(tid).await) {
+                    return true;
+                }
+                let state = &mut *self.0.lock();
+                (state.queues_of, state.queues) = ((tid, space), queues.clone());
+                queues
+            }
+        };
+        submissions::any_without_offset(tid, &queues).await.unwrap_or(true)
     }
 }

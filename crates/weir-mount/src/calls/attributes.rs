@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use weir_core::{Entry, GenId, Generation, Kind, Meta, State};
 use weir_rules::FileRule;
 
-use super::habits::Asker;
+use super::habits::{FirstAnswer, UNKNOWN_SIZE};
 use crate::awaiting::await_settled;
 use crate::call::Call;
 use crate::error::{Error, Result, Why};
-use crate::handles::{Content, OpenFile, Pace, Reader};
+use crate::handles::{Content, OpenFile, Reader};
 use crate::inodes::{Dir, FileNode, Inode, Link, Place, Placeholder, Pretence, ROOT, Role};
 use crate::waits::Awaited;
 use crate::write::Draft;
@@ -157,25 +157,26 @@ impl Call {
     }
 
     /// Never the size so far. Nearly every library calls `fstat` once as it opens a file, to choose
-    /// a buffer, so that one is answered at once. Any other wants the real size.
+    /// a buffer, so that one need not wait. Any other wants the real size.
     async fn size_for_reader(&self, file: &OpenFile, reader: &Reader, seeks: bool) -> Result<u64> {
         let path = file.link.path();
-        let is_first =
-            !seeks && !file.hides_errors.load(Relaxed) && !reader.size_asked.swap(true, Relaxed);
-        let follows = reader.try_size().is_none() && reader.pace != Pace::AfterCommit;
-        let stand_in = match is_first && follows {
-            true => match self.asker().await {
-                Asker::WantsSize => None,
-                Asker::Opens(size) => Some(size),
-            },
-            false => None,
-        };
-        if let Some(bytes) = reader.shape.declared_bytes.filter(|_| follows) {
-            return Ok(bytes);
-        }
-        if let Some(size) = stand_in {
-            reader.misstate(self.tid);
-            return Ok(size);
+        let is_first = reader.sizes_asked.fetch_add(1, Relaxed) == 0 && !seeks;
+        match reader.shape.declared_bytes {
+            _ if reader.try_size().is_some() => {}
+            Some(bytes) => return Ok(bytes),
+            None if is_first => {
+                let pipeline = self.fs.node.pipeline();
+                match self.first_answer(pipeline.file_rule(&path)).await {
+                    // The kernel would keep the stand-in, and drop its answer to a waiting seek.
+                    FirstAnswer::StandIn if reader.sizes_asked.load(Relaxed) == 1 => {
+                        reader.misstate(self.tid);
+                        return Ok(UNKNOWN_SIZE);
+                    }
+                    FirstAnswer::Interruption => return Err(Error::plain(libc::EINTR)),
+                    _ => {}
+                }
+            }
+            None => {}
         }
         let size = async { reader.size().await.map_err(|why| why.at(&path)) };
         self.wait_within(&path, Awaited::Commit, reader.wait_limit, size).await
@@ -233,9 +234,9 @@ impl Call {
     async fn size_need(&self, unfinished: &Generation, rule: Option<&FileRule>) -> Need {
         let is_declared = unfinished.shape.declared_bytes.is_some() && unfinished.shape.streamed;
         let follows = rule.is_some_and(|rule| self.is_step(|step| rule.streams_to(step)));
-        if self.only_asks() {
+        if self.ignores_size(unfinished.state != State::Growing).await {
             Need::Nothing
-        } else if (self.polls(rule) || is_declared && follows) && !self.measures().await {
+        } else if (self.polls(rule) || is_declared && follows) && !self.is_archiver().await {
             Need::SoFar
         } else {
             Need::Final

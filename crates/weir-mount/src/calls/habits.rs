@@ -1,67 +1,85 @@
-//! What programs do with a size. An unknown one waits for the real size, which is always right.
+//! What is known of programs and sizes. Any other waits for the real size, which is always right.
+//!
+//! A name alone may make a caller wait. To be spared a wait it must also hold the text beside it.
+
+use weir_rules::FileRule;
 
 use crate::call::Call;
-use crate::os::site::{self, Site};
+use crate::os::{executable, site};
 
 /// Stands for a size that is not known yet. No program can read or allocate that much. It is a
-/// whole number of pages, or `wc -c` would print it, and still huge when cut to 32 bits.
+/// whole number of pages, and still huge when cut to 32 bits.
 pub(crate) const UNKNOWN_SIZE: u64 = 1 << 62 | 0x7fff_f000;
-/// From 3.14, Python's `read()` allocates what `open` was told, unless that is this very number.
-const UNKNOWN_TO_PYTHON: u64 = i64::MAX as u64;
+
+type Known = (&'static [&'static str], &'static str);
 
 /// These call `fstat` as they open a file, and then read to the end whatever it said.
-const STREAMING_PROGRAMS: &[&str] =
-    &["cat", "cp", "dd", "gzip", "pigz", "bzip2", "xz", "awk", "gawk", "mawk", "perl"];
-const STREAMING_LIBRARIES: &[&str] = &["libjava.so", "libperl.", "libruby"];
+const FILTERS: &[Known] = &[
+    (&["cat"], "Concatenate FILE(s)"),
+    (&["gzip"], "bug-gzip@gnu.org"),
+    (&["xz", "unxz", "xzcat"], "XZ Utils"),
+    (&["awk", "gawk"], "GNU Awk"),
+];
+/// These call `fstat` in every `open`, to refuse directories. The names are the starts of files'.
+const RUNTIMES: &[Known] =
+    &[(&["perl", "libperl."], "Perl_do_open"), (&["libjava."], "Java_java_io_FileInputStream")];
+/// These call `stat` on their way to an extended attribute or to a change of name.
+const SIZE_BLIND: &[Known] = &[(&["getfattr"], "--only-values"), (&["rm", "mv"], "GNU coreutils")];
+/// It calls `stat` on the file that it is to replace, and opens any that it is to read.
+const COPIER: &[Known] = &[(&["cp"], "GNU coreutils")];
+
 /// These go by `stat` on the path, and never poll with it.
-const MEASURING_PROGRAMS: &[&str] = &["tar", "bsdtar", "cpio", "unzip", "wc"];
-/// These call `stat` only on their way to an extended attribute, which never waits or fails.
-const ASKING_PROGRAMS: &[&str] = &["getfattr", "attr", "xattr"];
+const ARCHIVERS: &[&str] = &["tar", "bsdtar", "cpio", "unzip", "wc"];
 /// These look for their input before they open it, and give up if it is missing.
 pub(super) const CHECKING_PROGRAMS: &[&str] = &["cp", "diff", "install", "sort", "tar"];
-/// Needed only where the server cannot see whose code made a call.
-const SIZING_PROGRAMS: &[&str] = &["cmp", "grep", "head", "node", "rsync", "shuf", "split", "tail"];
 
-/// Why a handle's first `fstat` was made.
+/// What will do for a handle's first `fstat`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Asker {
-    WantsSize,
-    /// It is opening the file, and will do with this stand-in.
-    Opens(u64),
+pub(super) enum FirstAnswer {
+    RealSize,
+    StandIn,
+    /// Python's `open` does without an answer, and its `os.fstat` asks again.
+    Interruption,
 }
 
 impl Call {
-    pub(super) async fn asker(&self) -> Asker {
-        let program = self.process().program();
-        if program.starts_with("python") {
-            return Asker::Opens(UNKNOWN_TO_PYTHON);
+    pub(super) async fn first_answer(&self, rule: Option<&FileRule>) -> FirstAnswer {
+        if self.runs(FILTERS).await {
+            return FirstAnswer::StandIn;
         }
-        if STREAMING_PROGRAMS.contains(&&*program) {
-            return Asker::Opens(UNKNOWN_SIZE);
-        }
-        let is_streaming = |name: &str| {
-            site::is_libc(name) || STREAMING_LIBRARIES.iter().any(|start| name.starts_with(start))
+        let Some(site) = site::of_fstat(self.tid).await else { return FirstAnswer::RealSize };
+        let (name, file) = (site.file_name(), || site.file.clone());
+        let is_among = |starts: &[&str]| starts.iter().any(|start| name.starts_with(start));
+        let is_opening = if is_among(&["python", "libpython"]) {
+            return FirstAnswer::Interruption;
+        } else if let Some((_, text)) = RUNTIMES.iter().find(|(starts, _)| is_among(starts)) {
+            // They have not opened their standard streams.
+            site.descriptor > 2 && executable::holds_text(file(), text).await
+        } else if is_among(&["libgfortran"]) {
+            // `INQUIRE` repeats what `OPEN` was told.
+            rule.is_some_and(|rule| self.is_step(|step| rule.is_polled_by(step)))
+        } else {
+            executable::is_in_function(file(), site.offset, "_IO_file_doallocate").await
         };
-        match site::of(self.tid).await {
-            Site::File(name) if name.trim_start_matches("lib").starts_with("python") => {
-                Asker::Opens(UNKNOWN_TO_PYTHON)
-            }
-            Site::File(name) if name.starts_with("libgfortran") => Asker::Opens(UNKNOWN_SIZE),
-            Site::File(name) if is_streaming(&name) => Asker::Opens(UNKNOWN_SIZE),
-            Site::Unknown if !SIZING_PROGRAMS.contains(&&*program) && !self.measures().await => {
-                Asker::Opens(UNKNOWN_SIZE)
-            }
-            _ => Asker::WantsSize,
-        }
+        if is_opening { FirstAnswer::StandIn } else { FirstAnswer::RealSize }
     }
 
-    /// Whether the caller's `stat` of an unfinished file must wait for the commit.
-    pub(super) async fn measures(&self) -> bool {
+    /// Whether the caller's `stat` must wait for the commit, even where others poll.
+    pub(super) async fn is_archiver(&self) -> bool {
         let process = self.process();
-        MEASURING_PROGRAMS.contains(&&*process.program()) || process.is_tar().await
+        ARCHIVERS.contains(&&*process.program()) || process.is_tar().await
     }
 
-    pub(super) fn only_asks(&self) -> bool {
-        ASKING_PROGRAMS.contains(&&*self.process().program())
+    /// Whether the caller makes no use of the size of a file that grows, or that `has_failed`.
+    pub(super) async fn ignores_size(&self, has_failed: bool) -> bool {
+        self.runs(SIZE_BLIND).await || has_failed && self.runs(COPIER).await
+    }
+
+    async fn runs(&self, programs: &[Known]) -> bool {
+        let (pid, name) = (self.process().pid, self.process().program());
+        match programs.iter().find(|(names, _)| names.contains(&&*name)) {
+            Some((_, text)) => executable::holds_text(executable::of(pid), text).await,
+            None => false,
+        }
     }
 }

@@ -94,9 +94,7 @@ impl Opening<'_> {
 
     /// A step usually reads its input once, and in large calls that is faster past the page cache.
     fn reads_in_bulk(&self, rule: Option<&FileRule>) -> bool {
-        self.is_listed(rule)
-            && self.call.process().task.totals.reads_in_bulk()
-            && self.call.fs.maps_direct_files.load(Relaxed)
+        self.is_listed(rule) && self.call.process().task.totals.reads_in_bulk()
     }
 
     fn open_reader(
@@ -109,9 +107,15 @@ impl Opening<'_> {
         // Reads from the page cache would not count towards `until-read`.
         let keep_cache = node.role != Role::Private && reader.coverage.is_none();
         let is_cold = node.opens.fetch_add(1, Relaxed) < OPENS_BEFORE_CACHING;
-        let direct = !keep_cache
-            || matches!(node.role, Role::Growing(_))
-            || is_cold && self.reads_in_bulk(rule);
+        let direct = match self.call.fs.maps_direct_files.load(Relaxed) {
+            true => {
+                !keep_cache
+                    || matches!(node.role, Role::Growing(_))
+                    || is_cold && self.reads_in_bulk(rule)
+            }
+            // This kernel maps only files that pass through its page cache.
+            false => self.access.may_write() || !matches!(reader.try_size(), Some(Ok(_))),
+        };
         let reader = Reader { is_direct: direct, ..reader };
         let file =
             node.attach(&self.call.fs, self.node_id, link, Content::Reader(Arc::new(reader)));
@@ -368,7 +372,7 @@ impl Opening<'_> {
             shape,
             pace,
             wait_limit: rule.and_then(|rule| rule.wait_limit),
-            size_asked: false.into(),
+            sizes_asked: 0.into(),
             is_oversized: self.node.is_none_or(|node| node.role == Role::Private),
             misstated: None.into(),
             coverage: counts.then(|| call.process().task.reads.open(id, size)).flatten(),

@@ -49,7 +49,17 @@ impl ReadRequest {
 
     /// The program has taken [`UNKNOWN_SIZE`] for real, and has moved to near that end.
     fn is_misled(self, reader: &Reader) -> bool {
-        self.offset >= UNKNOWN_SIZE / 2 && reader.size_asked.load(Relaxed)
+        self.offset >= UNKNOWN_SIZE / 2 && reader.sizes_asked.load(Relaxed) > 0
+    }
+
+    /// Read-ahead to the end would pass for reading the file through. If it is refused, the kernel
+    /// asks for those pages one by one, as the program comes to them.
+    fn would_count_wrongly(self, reader: &Reader) -> bool {
+        let reach = self.offset + self.len as u64 + rustix::param::page_size() as u64;
+        !reader.is_direct
+            && reader.coverage.is_some()
+            && self.len > rustix::param::page_size()
+            && matches!(reader.try_size(), Some(Ok(size)) if reach >= size)
     }
 }
 
@@ -59,7 +69,9 @@ impl Handle {
         let Content::Reader(reader) = self.file.content() else { return None };
         let is_simple = reader.pace != Pace::AfterCommit && reader.wait_limit.is_none()
             || reader.try_size().is_some();
-        let is_safe = !(read.is_misled(&reader) || read.for_cache && reader.is_oversized);
+        let is_safe = !(read.is_misled(&reader)
+            || read.would_count_wrongly(&reader)
+            || read.for_cache && reader.is_oversized);
         (is_simple && is_safe && fs.node.is_serving()).then_some(reader)
     }
 
@@ -170,6 +182,9 @@ impl Call {
         let bytes = async {
             if read.is_misled(&reader) {
                 return Err(Why::SizeUnknown);
+            }
+            if read.would_count_wrongly(&reader) {
+                return Err(Why::Plain(libc::EINVAL));
             }
             if reader.pace == Pace::AfterCommit {
                 reader.size().await?;

@@ -1,54 +1,91 @@
-//! Knowing `tar` under any name, by its executable.
-//!
-//! It never opens a file whose size is 0, so nothing else would show that it had been misled.
+//! Knowing a program or library by what is in its file, since any file may have any name.
 
 use std::fs::File;
 use std::io::Read;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::LazyLock;
 
 use dashmap::DashMap;
+use object::{Object, ObjectSection, ObjectSymbol, ReadCache};
 
-use super::syscall::in_memory;
+use super::sight::aside;
 
-/// Text that only GNU's and libarchive's programs hold.
-const MARKS: [&[u8]; 2] = [b"bug-tar@gnu.org", b"TAR_READER_OPTIONS"];
-/// A static `tar` with its debugging symbols is smaller.
-const LARGEST_BYTES: u64 = 8 << 20;
-const EXECUTABLES_REMEMBERED: usize = 1024;
+/// The tools that are looked for are smaller, even static and with their debugging symbols.
+const LARGEST_SEARCHED_BYTES: u64 = 16 << 20;
+const ANSWERS_REMEMBERED: usize = 1024;
 
-/// By device, inode and time of last change.
-static KNOWN: LazyLock<DashMap<(u64, u64, i64, i64), bool>> = LazyLock::new(DashMap::new);
+/// A file's device, inode and time of last change, and what was looked for in it.
+type Question = (u64, u64, i64, i64, &'static str);
 
+static FOUND: LazyLock<DashMap<Question, Option<Range<u64>>>> = LazyLock::new(DashMap::new);
+
+pub fn of(pid: u32) -> PathBuf {
+    format!("/proc/{pid}/exe").into()
+}
+
+/// `tar` never opens a file whose size is 0, so it is known under any name.
 pub async fn is_tar(pid: u32) -> bool {
-    let look = move || {
-        let file = File::open(format!("/proc/{pid}/exe")).ok()?;
-        let found = file.metadata().ok().filter(|found| found.len() <= LARGEST_BYTES)?;
-        let key = (found.dev(), found.ino(), found.ctime(), found.ctime_nsec());
-        if let Some(known) = KNOWN.get(&key) {
-            return Some(*known);
-        }
-        let is_tar = has_mark(file)?;
-        if KNOWN.len() >= EXECUTABLES_REMEMBERED {
-            KNOWN.clear();
-        }
-        KNOWN.insert(key, is_tar);
-        Some(is_tar)
+    holds_text(of(pid), "bug-tar@gnu.org").await || holds_text(of(pid), "TAR_READER_OPTIONS").await
+}
+
+pub async fn holds_text(file: PathBuf, text: &'static str) -> bool {
+    let search = |file: File, text| {
+        file.metadata().ok().filter(|found| found.len() <= LARGEST_SEARCHED_BYTES)?;
+        find_text(file, text)
     };
-    in_memory(look).await.unwrap_or(false)
+    find(file, text, search).await.is_some()
+}
+
+/// Whether the code at `offset` in `file` belongs to the function of that name.
+pub async fn is_in_function(file: PathBuf, offset: u64, name: &'static str) -> bool {
+    find(file, name, find_function).await.is_some_and(|code| code.contains(&offset))
+}
+
+async fn find(
+    file: PathBuf,
+    what: &'static str,
+    search: fn(File, &'static str) -> Option<Range<u64>>,
+) -> Option<Range<u64>> {
+    let look = move || {
+        let file = File::open(file).ok()?;
+        let found = file.metadata().ok()?;
+        let question = (found.dev(), found.ino(), found.ctime(), found.ctime_nsec(), what);
+        if let Some(known) = FOUND.get(&question) {
+            return known.clone();
+        }
+        let answer = search(file, what);
+        if FOUND.len() >= ANSWERS_REMEMBERED {
+            FOUND.clear();
+        }
+        FOUND.insert(question, answer.clone());
+        answer
+    };
+    aside(look).await
 }
 
 /// In pieces, since many new processes may ask at once.
-fn has_mark(mut file: impl Read) -> Option<bool> {
-    const OVERLAP_BYTES: usize = 32;
-    let mut piece = Vec::new();
+fn find_text(mut file: impl Read, text: &str) -> Option<Range<u64>> {
+    let (mut piece, mut offset) = (Vec::new(), 0);
     while file.by_ref().take(64 << 10).read_to_end(&mut piece).ok()? > 0 {
-        if MARKS.iter().any(|mark| memchr::memmem::find(&piece, mark).is_some()) {
-            return Some(true);
+        if let Some(at) = memchr::memmem::find(&piece, text.as_bytes()) {
+            return Some(offset + at as u64..offset + (at + text.len()) as u64);
         }
-        piece.drain(..piece.len().saturating_sub(OVERLAP_BYTES));
+        offset += piece.drain(..piece.len().saturating_sub(text.len())).len() as u64;
     }
-    Some(false)
+    None
+}
+
+fn find_function(file: File, name: &str) -> Option<Range<u64>> {
+    let bytes = ReadCache::new(file);
+    let elf = object::File::parse(&bytes).ok()?;
+    let mut symbols = elf.dynamic_symbols().chain(elf.symbols());
+    let symbol = symbols.find(|symbol| symbol.is_definition() && symbol.name() == Ok(name))?;
+    let section = elf.section_by_index(symbol.section_index()?).ok()?;
+    let start = symbol.address().checked_sub(section.address())?;
+    let start = start.checked_add(section.file_range()?.0)?;
+    Some(start..start.checked_add(symbol.size())?)
 }
 
 #[cfg(test)]
@@ -56,10 +93,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_mark_is_found_across_two_pieces() {
+    fn text_is_found_across_two_pieces() {
         let mut bytes = vec![0; (64 << 10) - 5];
-        assert_eq!(has_mark(&bytes[..]), Some(false));
-        bytes.extend(MARKS[1]);
-        assert_eq!(has_mark(&bytes[..]), Some(true));
+        assert_eq!(find_text(&bytes[..], "two pieces"), None);
+        bytes.extend(b"two pieces");
+        assert_eq!(find_text(&bytes[..], "two pieces"), Some(65_531..65_541));
     }
 }

@@ -2,8 +2,10 @@
 
 pub mod executable;
 pub mod exit;
+pub mod sight;
 pub mod signals;
 pub mod site;
+pub mod submissions;
 pub mod syscall;
 pub mod tag;
 pub mod takers;

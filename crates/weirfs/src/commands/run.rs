@@ -1,4 +1,4 @@
-//! `weir run`. It starts no thread and no runtime, since every task pays for its start.
+//! `weir run`. It starts no runtime, since every task pays for its start.
 
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
@@ -13,7 +13,9 @@ use serde::de::DeserializeOwned;
 use weir_net::{Cluster, NodeSpec};
 
 use crate::task::supervise::{Supervised, supervise};
-use crate::task::{Begin, Begun, Ending, Report, SocketPath, launch, preload, to_line};
+use crate::task::{
+    Begin, Begun, Ending, Report, SOCKET_NAME, SocketPath, launch, preload, sight, to_line,
+};
 use crate::{folder, text};
 
 /// The exit status when the fault is not the command's.
@@ -61,6 +63,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
             text::safe(similar)
         );
     }
+    sight::lend(&node.data_dir).with_context(|| format!("cannot reach node {}", node.name))?;
     let mut command = Command::new(&args.command[0]);
     command
         .args(&args.command[1..])
@@ -120,7 +123,8 @@ fn tell(report: &Report) -> bool {
 
 /// Only a node on this host has a socket that takes a connection.
 fn connect<'c>(cluster: &'c Cluster, name: Option<&str>) -> Result<(&'c NodeSpec, UnixStream)> {
-    let dial = |node: &NodeSpec| UnixStream::connect(SocketPath::new(&node.data_dir)?.get());
+    let dial =
+        |node: &NodeSpec| UnixStream::connect(SocketPath::new(&node.data_dir)?.of(SOCKET_NAME));
     if let Some(name) = name {
         let node = folder::node_named(cluster, name)?;
         return match dial(node) {

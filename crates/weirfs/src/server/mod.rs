@@ -112,7 +112,9 @@ async fn serve(
     let mut hangup = signal(SignalKind::hangup())?;
     let metrics =
         options.metrics.map(|address| metrics::bind(address, &cluster, &spec)).transpose()?;
-    let control = tasks::bind(&spec.data_dir).context("cannot make the control socket")?;
+    let bind = |name| tasks::bind(&spec.data_dir, name).context("cannot make the control socket");
+    let control = bind(crate::task::SOCKET_NAME)?;
+    tokio::spawn(crate::task::sight::borrow(bind(crate::task::sight::SOCKET_NAME)?));
     let started = Arc::new(SetOnce::<Arc<Server>>::new());
     let for_commands = started.clone();
     let on_command = move |_, conn| {

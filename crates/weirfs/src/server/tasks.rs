@@ -24,11 +24,11 @@ const LINE_BYTES: u64 = 64 << 10;
 type Socket = BufReader<UnixStream>;
 
 /// The caller holds the lock on `data_dir`, so a socket that is already there is a dead server's.
-pub fn bind(data_dir: &Path) -> io::Result<UnixListener> {
+pub fn bind(data_dir: &Path, name: &str) -> io::Result<UnixListener> {
     let path = SocketPath::new(data_dir)?;
-    let _ = fs::remove_file(path.get());
-    let listener = UnixListener::bind(path.get())?;
-    fs::set_permissions(path.get(), Permissions::from_mode(0o600))?;
+    let _ = fs::remove_file(path.of(name));
+    let listener = UnixListener::bind(path.of(name))?;
+    fs::set_permissions(path.of(name), Permissions::from_mode(0o600))?;
     Ok(listener)
 }
 

@@ -3,6 +3,7 @@
 
 pub mod launch;
 pub mod preload;
+pub mod sight;
 pub mod supervise;
 
 use std::fs::File;
@@ -58,8 +59,8 @@ impl SocketPath {
     }
 
     /// Valid while `self` lives.
-    pub fn get(&self) -> PathBuf {
-        format!("/proc/self/fd/{}/{SOCKET_NAME}", self.0.as_raw_fd()).into()
+    pub fn of(&self, name: &str) -> PathBuf {
+        format!("/proc/self/fd/{}/{name}", self.0.as_raw_fd()).into()
     }
 }
 

@@ -3,6 +3,7 @@
 mod capio;
 mod examples;
 mod model;
+mod old_kernels;
 mod readers;
 mod sizes;
 mod small_things;

@@ -150,10 +150,9 @@ impl Case {
                 (true, false) => "SILENTLY WRONG",
                 (false, _) => "error",
             };
-            let may_fail = self.step == "r" && self.kind == Kind::UnknownSize;
             let gave_up =
                 self.are_early && result == "error" && GIVE_UP_IF_EARLY.contains(&way.name);
-            if result != "whole" && !gave_up && !(may_fail && result == way.result) {
+            if result != "whole" && !gave_up {
                 wrong.push(format!("{}: {result}: {:.300}", way.name, end.stderr.trim()));
             }
         }

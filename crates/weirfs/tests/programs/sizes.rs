@@ -79,7 +79,8 @@ fn a_failed_file_shows_no_size_to_a_task_that_does_not_poll() {
     let cluster = crate::cluster(PIPELINE).start();
     cluster.task(0, "w", "exec 3> a.in; printf hello >&3; kill -KILL $$").fails();
     cluster.task(1, "other", "stat -c %s a.in").fails_with("Input/output error");
-    cluster.task(1, "w", "ls -l; cp /bin/true a.in").succeeds();
+    cluster.task(1, "w", "ls -l").succeeds();
+    cluster.task(1, "other", "rm a.in").succeeds();
 }
 
 #[test]
@@ -149,4 +150,72 @@ fn tar_under_another_name_does_not_take_an_unfinished_file_for_empty() {
     writer.send_line("");
     writer.succeeds();
     assert_eq!(reader.succeeds(), "\nlate");
+}
+
+#[test]
+fn only_code_that_is_opening_the_file_gets_a_stand_in() {
+    let cluster = crate::cluster(PIPELINE).start();
+    let writer = writer(&cluster, "a.in");
+    let ways = [
+        r#"python3 -c 'import os; print(os.fstat(os.open("a.in", 0)).st_size)'"#,
+        r#"perl -le 'print -s STDIN' < a.in"#,
+        r#"perl -le 'open F, "a.in"; print -s F'"#,
+        "read-static print-size a.in",
+        "cp $BIN/read-c $SCRATCH/cat; $SCRATCH/cat print-size a.in",
+        "cp $BIN/read-c $SCRATCH/perl; $SCRATCH/perl print-size a.in",
+    ];
+    let readers = ways.map(|line| blocked(&cluster, "monitor", line));
+    finish(writer, "world");
+    assert_eq!(readers.map(Running::succeeds), ["10\n"; 6]);
+}
+
+/// The kernel drops an answer that another has overtaken, and goes by the other.
+#[test]
+fn a_waiting_seek_to_the_end_is_not_overtaken_by_a_stand_in() {
+    let cluster = crate::cluster(PIPELINE).start();
+    let writer = writer(&cluster, "a.in");
+    let mut seeker = cluster.task(1, "r", &format!("{PRELUDE} read-c print-end a.in"));
+    seeker.wait_for_output("\n");
+    seeker.assert_blocked();
+    let descriptor = seeker.stdout();
+    let mut onlooker = cluster.shell(1, "python3 -c 'import os; os.stat(input())'");
+    onlooker.send_line(descriptor.trim());
+    onlooker.assert_blocked();
+    finish(writer, "world");
+    assert_eq!(seeker.succeeds(), descriptor + "10\n");
+}
+
+#[test]
+fn gfortran_streams_in_a_step_that_polls() {
+    let cluster = crate::cluster(PIPELINE).start();
+    let write = "exec 3> a.in; seq 100000 >&3; echo; read -r; kill -KILL $$";
+    let mut writer = cluster.task(0, "w", write);
+    writer.wait_for_output("\n");
+    let mut reader = cluster.task(1, "monitor", &format!("{PRELUDE} fortran read-text a.in > sum"));
+    wait_until("it to wait for more bytes", || {
+        cluster.weir(&["why", "a.in"]).stdout.contains("for more bytes")
+    });
+    reader.assert_blocked();
+    writer.send_line("");
+    // Its formatted `read` takes the error for the end, and it exits 0.
+    reader.fails();
+    cluster.wait_state(2, "sum", "failed");
+}
+
+/// The kernel returns the pieces that it has, and drops the error for the next.
+#[test]
+fn a_large_read_that_is_cut_short_by_its_writers_death_fails_its_task() {
+    let cluster = crate::cluster(PIPELINE).start();
+    let write = "exec 3> a.in; head -c 3000000 /dev/zero >&3; echo; read -r; kill -KILL $$";
+    let mut writer = cluster.task(0, "w", write);
+    writer.wait_for_output("\n");
+    let read =
+        r#"python3 -c 'import os; print(len(os.read(os.open("a.in", 0), 8 << 20)))' > count"#;
+    let reader = cluster.task(1, "r", read);
+    wait_until("it to wait for more bytes", || {
+        cluster.weir(&["why", "a.in"]).stdout.contains("for more bytes")
+    });
+    writer.send_line("");
+    reader.fails();
+    cluster.wait_state(2, "count", "failed");
 }

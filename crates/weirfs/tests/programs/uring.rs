@@ -30,14 +30,19 @@ fn reads_of_any_size_and_depth_end_where_the_file_does() {
 #[test]
 fn calls_at_the_files_position_are_right_or_refused() {
     let cluster = crate::cluster("").start();
-    cluster.shell(0, "printf aabbcc > in").succeeds();
+    let whole = "aabbccdd";
+    cluster.shell(0, &format!("printf {whole} > in")).succeeds();
     let run = |words| cluster.task(0, "w", &format!("{PRELUDE} uring-position {words}")).wait();
-    let (read, written) = (run("read 0<> in"), run("write > out"));
-    assert_eq!(read.stdout, if read.status.success() { "aabbcc" } else { "aa" });
-    if written.status.success() {
-        assert_eq!(cluster.shell(1, "cat out").succeeds(), "aabbcc");
-    } else {
-        cluster.wait_state(1, "out", "failed");
-        assert!(written.stderr.contains("give each call an offset"), "{}", written.stderr);
+    for calls in ["uuuu", "--uu", "-u--"] {
+        let (read, written) =
+            (run(format!("read {calls} 0<> in")), run(format!("write {calls} > out{calls}")));
+        assert!(whole.starts_with(&read.stdout), "{calls} read {}", read.stdout);
+        assert_eq!(read.status.success(), read.stdout == whole);
+        if written.status.success() {
+            assert_eq!(cluster.shell(1, &format!("cat out{calls}")).succeeds(), whole);
+        } else {
+            cluster.wait_state(1, &format!("out{calls}"), "failed");
+            assert!(written.stderr.contains("give each call an offset"), "{}", written.stderr);
+        }
     }
 }

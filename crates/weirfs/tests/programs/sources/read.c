@@ -84,6 +84,15 @@ static void with_descriptor(void) {
   off_t named_size = is("stat") || is("stat-mmap") ? size_of(-1) : 0;
   int flags = is("direct") ? O_DIRECT : is("nonblock") ? O_NONBLOCK : 0;
   int fd = ok(open(path, O_RDONLY | flags));
+  if (is("print-end")) {
+    dprintf(1, "/proc/%d/fd/%d\n", getpid(), fd);
+    printf("%ld\n", ok(lseek(fd, 0, SEEK_END)));
+    return;
+  }
+  if (is("print-size")) {
+    printf("%ld\n", size_of(fd));
+    return;
+  }
   if (is("stat")) read_exactly(fd, named_size);
   else if (is("stat-mmap")) map(fd, named_size, MAP_PRIVATE);
   else if (is("fstat")) read_exactly(fd, size_of(fd));
@@ -100,7 +109,9 @@ static void with_stdio(void) {
   off_t size = is("stdio-stat") ? size_of(-1) : 0;
   FILE *file = fopen(path, is("stdio-mmap") ? "rm" : "r");
   if (!file) err(1, "fopen");
-  if (is("stdio-fseek")) {
+  if (is("stdio-setvbuf")) setvbuf(file, buffer, _IOFBF, sizeof buffer);
+  if (is("stdio-unbuffered")) setbuf(file, NULL);
+  if (is("stdio-fseek") || is("stdio-setvbuf") || is("stdio-unbuffered")) {
     ok(fseek(file, 0, SEEK_END));
     size = ok(ftell(file));
     rewind(file);

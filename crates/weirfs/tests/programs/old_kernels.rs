@@ -1,0 +1,74 @@
+//! What only goes wrong for an ordinary user under Yama, or before Linux 6.6.
+
+use weir_testkit::Running;
+
+use crate::PRELUDE;
+
+const PIPELINE: &str = r#"
+[[files]]
+path = "*.stream"
+writer = "w"
+readers = ["r"]
+stream = true
+
+[[files]]
+path = "*.once"
+writer = "w"
+readers = ["r"]
+keep = "until-read"
+
+[[files]]
+path = "*.whole"
+writer = "w"
+readers = ["r"]
+"#;
+
+#[test]
+fn programs_that_check_their_input_first_wait_for_it() {
+    let cluster = crate::cluster(PIPELINE).start();
+    let ways = [
+        "sort a.stream",
+        "cp a.stream $SCRATCH/copy; cat $SCRATCH/copy",
+        "diff a.stream <(echo hello) && echo hello",
+        "tar c a.stream | tar xO",
+    ];
+    let mut readers = ways.map(|line| cluster.task(1, "r", line));
+    readers.iter_mut().for_each(Running::assert_blocked);
+    cluster.task(0, "w", "echo hello > a.stream").succeeds();
+    assert_eq!(readers.map(Running::succeeds), ["hello\n"; 4]);
+}
+
+#[test]
+fn stdio_and_python_stream_while_a_programs_own_fstat_waits() {
+    let cluster = crate::cluster(PIPELINE).start();
+    let mut writer = cluster.task(0, "w", "exec 3> a.stream; seq 100000 >&3; echo; read -r");
+    writer.wait_for_output("\n");
+    let start = |line| cluster.task(1, "r", &format!("{PRELUDE} {line} a.stream"));
+    let mut followers = ["read-c stdio-fread", "py read lines"].map(start);
+    let measurer = start("read-c print-size");
+    followers.iter_mut().for_each(|follower| drop(follower.wait_for_output("\n1000\n")));
+    writer.send_line("");
+    assert_eq!(measurer.succeeds(), "588895\n");
+    assert_eq!(followers.map(|follower| follower.succeeds().len()), [588_895; 2]);
+}
+
+#[test]
+fn a_committed_file_can_be_mapped() {
+    let cluster = crate::cluster(PIPELINE).start();
+    let map = |path| cluster.task(1, "r", &format!("{PRELUDE} read-c mmap-shared {path}"));
+    let mut early = map("b.whole");
+    early.assert_blocked();
+    cluster.task(0, "w", "for f in a.once a.whole b.whole; do seq 10000 > $f; done").succeeds();
+    let sizes = [early, map("a.once"), map("a.whole")].map(|reader| reader.succeeds().len());
+    assert_eq!(sizes, [48_894; 3]);
+}
+
+/// The kernel reads ahead for a file that passes through its page cache.
+#[test]
+fn a_look_at_the_start_of_a_small_file_does_not_free_it() {
+    let cluster = crate::cluster(PIPELINE).start();
+    cluster.task(0, "w", "head -c 15000 /dev/zero > a.once").succeeds();
+    cluster.task(1, "r", "head -c 10 a.once").succeeds();
+    assert_eq!(cluster.task(1, "r", "cat a.once").succeeds().len(), 15_000);
+    cluster.task(2, "r", "cat a.once").fails_with("No data available");
+}
