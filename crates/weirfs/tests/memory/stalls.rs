@@ -132,3 +132,18 @@ fn a_file_that_can_never_fit_is_said_to_be_stuck() {
     let status = cluster.weir(&["status"]).stdout;
     assert!(status.contains("no rule can free it"), "{status}");
 }
+
+#[test]
+fn a_full_cluster_drains_though_no_rule_names_the_last_steps_results() {
+    let rules = r#"files = [
+        { path = "*.raw", writer = "ingest", readers = ["sum"], commit = "close", keep = "until-read" },
+    ]"#;
+    let cluster = start(small(rules, "16MiB"));
+    let ingest = task(&cluster, 0, "ingest", "for n in $(seq 30); do bytes $n 2M > $n.raw; done");
+    wait_until_full(&cluster, 1);
+    for n in 1..=30 {
+        task(&cluster, 0, "sum", &format!("check {n}.raw {n} 2M; echo {n} > {n}.sum")).succeeds();
+    }
+    ingest.succeeds();
+    assert_eq!(cluster.shell(1, "cat *.sum | sort -u | wc -l").succeeds(), "30\n");
+}
