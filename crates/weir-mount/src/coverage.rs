@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use weir_core::{GenId, Outcome, Query, Request, ShardId, ShardOp, State};
+use weir_core::{GenId, Outcome, Query, Refusal, Request, ShardId, ShardOp, State};
 use weir_node::Node;
 
 /// The longest range that a task may leave unread. File formats pad, and their readers skip that.
@@ -75,13 +75,11 @@ impl Reads {
         }
         for (shard, generations) in by_shard {
             for batch in generations.chunks(MARKED_AT_ONCE) {
-                let mark = ShardOp::MarkRead { generations: batch.into(), step: step.clone() };
+                let (node, batch, step) = (node.clone(), batch.to_vec(), step.clone());
                 // Only a retired node is refused. The success stands, so it asks again once it is back.
-                let request = Request::Shard(shard, mark);
-                if node.call(request.clone()).await.is_err() {
-                    let node = node.clone();
+                if mark_read(&node, shard, &batch, &step).await.is_err() {
                     tokio::spawn(async move {
-                        while node.call(request.clone()).await.is_err() {
+                        while mark_read(&node, shard, &batch, &step).await.is_err() {
                             node.serving().await;
                         }
                     });
@@ -89,6 +87,25 @@ impl Reads {
             }
         }
     }
+}
+
+/// Follows those that renames have taken to other shards.
+async fn mark_read(
+    node: &Node,
+    shard: ShardId,
+    batch: &[GenId],
+    step: &Arc<str>,
+) -> Result<(), Refusal> {
+    let mut pending = vec![(shard, batch.to_vec())];
+    while let Some((shard, generations)) = pending.pop() {
+        let mark = ShardOp::MarkRead { generations, step: step.clone() };
+        if let Outcome::Elsewhere(mut moved) = node.call(Request::Shard(shard, mark)).await? {
+            moved.sort_unstable_by_key(|&(_, shard)| shard);
+            let runs = moved.chunk_by(|one, other| one.1 == other.1);
+            pending.extend(runs.map(|run| (run[0].1, run.iter().map(|&(id, _)| id).collect())));
+        }
+    }
+    Ok(())
 }
 
 async fn committed_size(node: &Node, generation: GenId) -> Option<u64> {

@@ -16,6 +16,7 @@ const FOLLOWED_OUTPUTS: usize = 64;
 pub(crate) struct Identity {
     /// `None` outside `weir run`.
     pub attempt: Option<Attempt>,
+    pub made: crate::saving::Made,
     outputs: Mutex<Outputs>,
 }
 

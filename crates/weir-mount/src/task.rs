@@ -51,8 +51,8 @@ impl TaskEnd {
 pub struct TaskReport {
     pub committed: Vec<Name>,
     pub committed_count: u64,
-    /// Each with its cause. Files that were deleted or written again since are left out.
-    pub failed: Vec<(Name, String)>,
+    /// Files that were deleted or written again since are left out.
+    pub failed: Vec<crate::Failed>,
     pub failed_count: u64,
     /// Whether `weir run` may exit 0.
     pub ok: bool,
@@ -221,6 +221,7 @@ impl Work {
             return;
         }
         self.identity.wrote(&draft.link);
+        self.identity.made.wrote(draft.id);
         match failure {
             _ if self.step.is_none() || draft.link.unlinked.load(Relaxed) => {}
             Some(cause) if ledger.failures.len() < FAILURES_REMEMBERED => {
@@ -294,6 +295,12 @@ impl Task {
 
     /// Settles the task's files, waits until that is logged, and then logs the task's end.
     pub async fn end(self, end: TaskEnd) -> TaskReport {
+        if end == TaskEnd::Exited(0)
+            && self.work.failure().is_none()
+            && let Err(refusal) = self.while_member(self.fs.save_folders(&self.work)).await
+        {
+            self.work.fail(&format!("could not have its folders saved: {refusal}"));
+        }
         let misled = self.work.failure();
         let drafts = self.work.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
         self.settle(drafts).await;
@@ -315,6 +322,17 @@ impl Task {
             self.work.reads.mark(&self.fs.node, &self.step).await;
         }
         report
+    }
+
+    async fn while_member(
+        &self,
+        work: impl Future<Output = Result<(), Refusal>>,
+    ) -> Result<(), Refusal> {
+        tokio::select! {
+            biased;
+            done = work => done,
+            () = self.fs.node.retired(self.id.node) => Err(Refusal::Retired),
+        }
     }
 
     fn ending(&self, end: TaskEnd, report: &TaskReport) -> Ending {
@@ -346,6 +364,7 @@ impl Task {
             let mut ledger = self.work.ledger.lock();
             (std::mem::take(&mut ledger.report), std::mem::take(&mut ledger.failures))
         };
+        let mut failed = Vec::new();
         for (link, generation, cause) in failures {
             let place = link.place();
             let is_made_good = self.fs.node.look(place.dir, |view| {
@@ -355,11 +374,11 @@ impl Task {
             });
             if !self.fs.node.is_serving() || !is_made_good.await {
                 report.failed_count += 1;
-                if report.failed.len() < PATHS_REPORTED {
-                    report.failed.push((place.path, cause.to_string()));
-                }
+                failed.push((place.path, cause.to_string()));
             }
         }
+        report.failed = crate::by_folder(failed);
+        report.failed.truncate(PATHS_REPORTED);
         report
     }
 }

@@ -3,6 +3,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use weir_core::Refusal;
+
 use crate::call::{Call, Fs};
 use crate::error::{Result, Why};
 use crate::handles::{Content, Handle, Pen};
@@ -47,8 +49,24 @@ impl Call {
 
     pub async fn fsync(&self, handle: &Handle) -> Result<()> {
         match handle.file.content() {
-            Content::Draft(draft) => self.sync(&draft).await,
-            Content::Reader(_) | Content::Unreadable(_) => Ok(()),
+            Content::Draft(draft) => {
+                draft.writer.hurry_to_disk();
+                self.sync(&draft).await?;
+                // An empty file has no bytes to wait for, but fails with its node like any other.
+                self.serving(&draft.link.path()).await?;
+                let is_orphan =
+                    !draft.is_decided() && self.fs.node.incarnation() != Some(draft.id.home);
+                if is_orphan {
+                    draft.fail(&Refusal::Retired.to_string());
+                }
+                draft.failure().map_or(Ok(()), |why| Err(why.at_output(&draft.link.path())))
+            }
+            Content::Reader(reader) => match reader.try_size() {
+                Some(Err(why @ Why::Failed(_))) => Err(why.at(&handle.file.link.path())),
+                _ => Ok(()),
+            },
+            Content::Unreadable(why @ Why::Failed(_)) => Err(why.at(&handle.file.link.path())),
+            Content::Unreadable(_) => Ok(()),
         }
     }
 

@@ -188,11 +188,9 @@ impl Filesystem for Edge {
         serve!(self, request, |call| call.done(reply, call.rename(from, to, no_replace).await));
     }
 
-    fn link(&self, request: &Request, _: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = named(name);
-        serve!(self, request, |call| {
-            call.entry(reply, Err(call.unsupported(dir.0, name, "hard links").await));
-        });
+        serve!(self, request, |call| call.entry(reply, call.link(ino.0, dir.0, name).await));
     }
 
     fn open(

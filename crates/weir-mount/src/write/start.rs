@@ -33,7 +33,9 @@ pub(crate) enum Origin<'a> {
     /// write which calls for the copy leaves them alone, so that it can be streamed.
     Copy { of: &'a Generation, bytes: u64, appends: bool },
     /// A committed file that is being renamed to here.
-    Moved { of: &'a Generation, entry: &'a Entry, no_replace: bool },
+    Moved { of: &'a Generation, entry: &'a Entry, over: Over },
+    /// A committed file that is being linked to here.
+    Linked { of: &'a Generation, bytes: u64, mode: u16 },
 }
 
 impl Call {
@@ -52,15 +54,18 @@ impl Call {
                 meta.mode = mode;
                 (Over::Nothing, None, None)
             }
+            Origin::Linked { of, bytes, mode } => {
+                meta.mode = mode;
+                (Over::Nothing, None, Some((of, bytes)))
+            }
             Origin::Emptied => (Over::Anything, None, None),
             Origin::Copy { of, bytes, appends } => {
                 terms.shape.streamed &= appends;
                 start = Start::Copy;
                 (Over::Generation(of.id), None, Some((of, bytes)))
             }
-            Origin::Moved { of, entry, no_replace } => {
+            Origin::Moved { of, entry, over } => {
                 (meta, start) = (entry.meta, Start::Moved);
-                let over = if no_replace { Over::Nothing } else { Over::Anything };
                 (over, Some(of.id), Some((of, committed_bytes(of).map_err(|why| why.at(path))?)))
             }
         };
@@ -126,8 +131,17 @@ impl Call {
         }
     }
 
-    /// As [`Call::settled_entry`], for a caller that will write: `EBUSY` if another node is.
+    /// As [`Call::free_entry`], for a caller that will write.
     pub async fn writable_entry(&self, place: &Place) -> Result<Option<Entry>> {
+        let entry = self.free_entry(place).await?;
+        if let Some(entry) = &entry {
+            self.check_single(place, entry).await?;
+        }
+        Ok(entry)
+    }
+
+    /// As [`Call::settled_entry`], but `EBUSY` if another node is writing it.
+    pub async fn free_entry(&self, place: &Place) -> Result<Option<Entry>> {
         let deadline = tokio::time::Instant::now() + BUSY_GRACE;
         loop {
             let entry = self.settled_entry(place).await?;

@@ -99,7 +99,7 @@ impl Pattern {
         self.0.automaton.inside(dir).by_a_name
     }
 
-    pub(crate) fn can_match_below(&self, dir: &[u8]) -> bool {
+    pub fn can_match_below(&self, dir: &[u8]) -> bool {
         self.0.automaton.inside(dir).by_a_path
     }
 

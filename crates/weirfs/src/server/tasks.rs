@@ -129,9 +129,8 @@ fn similar_step(server: &Server, step: &str) -> Option<String> {
 }
 
 fn report(report: TaskReport) -> Report {
-    let mut problems: Vec<_> =
-        report.failed.iter().map(|(path, cause)| format!("{path} failed: {cause}")).collect();
-    if let more @ 1.. = report.failed_count.saturating_sub(problems.len() as u64) {
+    let mut problems: Vec<_> = report.failed.iter().map(ToString::to_string).collect();
+    if let more @ 1.. = report.failed_count - report.failed.iter().map(|it| it.files).sum::<u64>() {
         problems.push(format!("{} failed too", text::count(more, "more file")));
     }
     problems.extend(report.cause.map(|cause| format!("the task has failed: {cause}")));
