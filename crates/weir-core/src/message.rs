@@ -44,6 +44,18 @@ pub(crate) enum Body {
     Roll(GroupId, Roll),
     /// To a growing file's home: a task waits for its commit.
     Wanted(GenId),
+    Bypass(Bypass),
+}
+
+/// Finding a link that is cut, and going round it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Bypass {
+    Ping,
+    Pong,
+    /// To be passed on to this node.
+    To(NodeId, Box<Body>),
+    /// Passed on for this node.
+    From(NodeId, Box<Body>),
 }
 
 /// Founding the root group.
@@ -67,8 +79,14 @@ pub(crate) enum ToVoter {
     Seated {
         seat: Seat,
         applied: u64,
+        /// The term and index of its last entry.
+        last: (u64, u64),
     },
-    Unseated(Seat),
+    /// It has. If its log has moved on from `last`, it has been given the seat again since.
+    Unseated {
+        seat: Seat,
+        last: (u64, u64),
+    },
     /// The sender's seat has just been found on disk, so it no longer leads if it did.
     Restarted,
     /// The answer to that, from one of this many voters that can vote.

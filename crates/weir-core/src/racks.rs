@@ -9,11 +9,14 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, Incarnation, MAX_VOTERS, MIN_NODES, NodeId, Roster, Standing};
+use crate::{GroupId, Incarnation, MAX_VOTERS, MIN_NODES, Member, NodeId, Roster, Standing};
 
 /// The most nodes that an unnamed rack is taken to have, and its largest share of the list.
 const LARGEST_RACK: usize = 40;
 const FEWEST_RACKS: usize = 6;
+
+/// The most branches of a push tree.
+const MOST_BRANCHES: usize = 16;
 
 /// Where each node stands. It changes when nodes are added or removed, not when they fail.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +59,13 @@ impl Racks {
         Self { spots, gap, named: racks.len() as u16 }
     }
 
+    pub fn of(members: &BTreeMap<NodeId, Member>) -> Self {
+        let nodes = members.iter().map(|(&node, member)| (node, member.host.rack.as_deref()));
+        Self::new(nodes, |node| {
+            members.get(&node).is_some_and(|it| it.standing == Standing::Removed)
+        })
+    }
+
     /// How many racks the hosts name.
     pub fn named(&self) -> usize {
         self.named.into()
@@ -91,8 +101,19 @@ impl Racks {
         if apart.is_empty() { others().collect() } else { apart }
     }
 
+    /// Which branch of a push tree `node` belongs in: its rack's, so that the loss of one rack
+    /// cuts off no other. Where racks are very many, some share a branch.
+    pub(crate) fn branch(&self, node: NodeId) -> usize {
+        let places = self.spots.last().map_or(0, |last| usize::from(last.place) + 1);
+        match self.spots.get(usize::from(node.0)) {
+            Some(&Spot { rack: Some(rack), .. }) => usize::from(rack) % MOST_BRANCHES,
+            Some(spot) => usize::from(spot.place) / self.gap().max(places / MOST_BRANCHES + 1),
+            None => 0,
+        }
+    }
+
     /// How many of `others` may be lost together with `node`.
-    pub fn crowding(&self, node: NodeId, others: &[NodeId]) -> usize {
+    pub(crate) fn crowding(&self, node: NodeId, others: &[NodeId]) -> usize {
         others.iter().filter(|&&other| other != node && !self.are_apart(node, other)).count()
     }
 
@@ -138,10 +159,7 @@ impl Racks {
 impl Roster {
     /// It takes time in proportion to the members, so keep it until the roster changes.
     pub fn racks(&self) -> Racks {
-        let nodes = self.members.iter().map(|(&node, member)| (node, member.host.rack.as_deref()));
-        Racks::new(nodes, |node| {
-            self.members.get(&node).is_some_and(|member| member.standing == Standing::Removed)
-        })
+        Racks::of(&self.members)
     }
 }
 

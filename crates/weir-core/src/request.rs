@@ -290,6 +290,8 @@ pub struct Following {
     /// may cross shards, and a failed file may have any number of holders.
     #[serde(default, deserialize_with = "crate::added")]
     pub edition: u32,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub racks: crate::Racks,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -476,6 +478,15 @@ pub struct ShardStats {
     pub settled: bool,
     /// When it last lost most of its seats for good, and with them perhaps its latest changes.
     pub reformed_ns: Option<i64>,
+    /// Tells which incarnations it knows to be retired: see [`Roster::floors`](crate::Roster::floors).
+    #[serde(default)]
+    pub floors: u64,
+    /// How many committed copies each member is listed for.
+    #[serde(default)]
+    pub copies: BTreeMap<Incarnation, u64>,
+    /// How many files have two copies that one rack's loss could take.
+    #[serde(default)]
+    pub together: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

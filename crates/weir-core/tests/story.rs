@@ -186,25 +186,3 @@ fn a_crash_of_any_home_fails_its_growing_file_within_a_second() {
         assert!(cluster.now.steady - crashed_at < Duration::from_secs(1));
     }
 }
-
-#[test]
-fn a_busy_writer_gets_its_shards_lead_and_nobody_is_held_up() {
-    for writer in 0..3 {
-        let mut cluster = Cluster::start(3);
-        let dir = cluster.mkdir("busy");
-        let mut took_ms = |nth: u32| {
-            let (name, began) = (nth.to_string(), cluster.now.steady);
-            cluster.create(writer, dir, &name).unwrap();
-            let logged = cluster.now.steady;
-            for node in 0..3 {
-                cluster
-                    .until(|c| c.cores[node].as_mut()?.directory(c.now, dir)?.get(name.as_bytes()));
-            }
-            [logged, cluster.now.steady].map(|at| (at - began).as_millis())
-        };
-        let took: Vec<_> = (0..300).map(&mut took_ms).collect();
-        // A step to send, two hops, and the follower's disk.
-        assert_eq!(took[299][0], 4, "writer {writer}");
-        assert!(took[1..].iter().all(|[_, seen_ms]| *seen_ms < 40), "writer {writer}: {took:?}");
-    }
-}

@@ -147,7 +147,17 @@ impl Node {
                  delete files, or restart with more memory"
             )
         });
-        full.into_iter().chain(self.0.log.problem()).chain(self.0.saves.problems()).collect()
+        let mut problems = Vec::from_iter(full.into_iter().chain(self.0.log.problem()));
+        problems.extend(self.0.shell.state.lock().core.stopped_seats().map(|(group, cause)| {
+            format!("its part of the catalog ({group:?}) has stopped, because {cause}; restart it")
+        }));
+        problems.extend(self.0.saves.problems());
+        problems
+    }
+
+    /// The nodes that it can reach only through another.
+    pub fn cut_links(&self) -> Vec<NodeId> {
+        self.0.shell.state.lock().core.cut_links()
     }
 
     /// Whether the last copy to some `save_to` folder failed.

@@ -54,8 +54,9 @@ impl World {
     }
 
     fn choose_second(&mut self, pid: Pid) -> Option<Incarnation> {
-        let staying = self.process(pid)?.core.roster().staying();
-        let others: Vec<Incarnation> = staying.filter(|other| other.node() != pid.node).collect();
+        let core = &self.process(pid)?.core;
+        let others =
+            core.racks().second_holders(pid.node, &Vec::from_iter(core.roster().staying()));
         self.rng.choice(others)
     }
 }

@@ -1,14 +1,12 @@
 //! Faults that once broke the core, and that random nights meet only rarely.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
 use rayon::prelude::*;
-use weir_core::{DirId, GroupId, NodeId, Outcome, Over, Query, Request, ShardId};
+use weir_core::{Core, DirId, GroupId, NodeId, Outcome, Over, Query, Request, ShardId};
 use weir_sim::ms;
 use weir_sim::night::{self, Fault, Night};
-use weir_sim::world::{Disk, Server, Setup, Sim, Stop, Weather};
+use weir_sim::world::{Disk, Setup, Sim, Stop, Weather};
 
 /// Runs `script` on a healthy, working cluster under many seeds, then demands that it comes to rest.
 fn scenario(nodes: u16, workers: usize, script: impl AsyncFn(&Night) + Copy + Sync + 'static) {
@@ -261,46 +259,63 @@ fn a_roll_call_reaches_a_node_that_the_heir_has_never_heard_of() {
     });
 }
 
-/// Has a follower of the one shard make files as fast as it can. Gives the leader and that node
-/// once it is about to earn the lead.
-async fn start_a_run(night: &Night) -> [NodeId; 2] {
-    let seats = seats(night, GroupId::Shard(ShardId(0)));
-    let pid = night.sim.with(|world| world.pid(seats[1])).unwrap();
-    let made = Rc::new(Cell::new(0));
-    let counted = made.clone();
-    night.sim.world().spawn(pid, async move |writer| {
-        let mut files = Vec::new();
-        for nth in 1..=200 {
-            let name = nth.to_string()[..].into();
-            files.extend(writer.create(DirId::ROOT, name, Over::Nothing, None).await);
-            counted.set(nth);
-        }
-        for file in files {
-            let commit = async move |writer: Server| drop(writer.commit(file, None).await);
-            writer.sim.world().spawn(pid, commit);
-        }
-    });
-    while made.get() < 128 {
-        night.sim.sleep(ms(1)).await;
+/// Six nodes come back with racks, in which each group's voters are crowded.
+async fn name_racks(night: &Night) {
+    stop(night, &night.members(), Stop::Clean);
+    for (machine, rack) in night.sim.world().machines.iter_mut().zip("aaaabc".chars()) {
+        machine.rack = Some(rack.into());
     }
-    [seats[0], seats[1]]
+    night.start_all().await;
 }
 
 #[test]
-fn a_shards_lead_goes_to_its_busy_writer_whatever_befalls_either_node() {
-    scenario(3, 0, async |night| {
-        let [_, writer] = start_a_run(night).await;
-        night.sim.sleep(ms(3000)).await;
-        assert_eq!(seats(night, GroupId::Shard(ShardId(0)))[0], writer);
-    });
+fn voters_move_to_racks_of_their_own_whatever_befalls_a_leader_meanwhile() {
     use Fault::*;
     for fault in [Crash, PowerCut, Wipe, Pause, Isolate, Deafen, Mute, ResetLinks, SlowDisk] {
-        for victim in 0..2 {
-            scenario(3, 0, async move |night| {
-                let nodes = start_a_run(night).await;
-                night.sim.sleep_up_to(ms(150)).await;
-                night.inflict(fault, nodes[victim]).await;
-            });
-        }
+        scenario(6, 1, async move |night| {
+            let leader = seats(night, GroupId::Shard(ShardId(0)))[0];
+            name_racks(night).await;
+            night.sim.world().ledger.may_lose = true;
+            night.sim.sleep_up_to(ms(2500)).await;
+            night.inflict(fault, leader).await;
+            night.recover().await;
+            night.sim.sleep(ms(2000)).await;
+            for group in [GroupId::Root, GroupId::Shard(ShardId(0))] {
+                let seats = seats(night, group);
+                assert!(seats.len() == 3 && [4, 5].iter().all(|&it| seats.contains(&NodeId(it))));
+            }
+        });
     }
+}
+
+#[test]
+fn a_node_that_is_cut_from_the_leaders_goes_round_and_says_so() {
+    scenario(7, 0, async |night| {
+        let leaders = [GroupId::Root, GroupId::Shard(ShardId(0))].map(|it| seats(night, it)[0]);
+        let node = night.members().into_iter().rfind(|it| !leaders.contains(it)).unwrap();
+        let server = night.sim.server(night.sim.with(|world| world.pid(node)).unwrap());
+        let done = night.sim.with(|world| {
+            for leader in leaders {
+                world.network.cut(leader, node);
+                if world.setup.seed % 2 == 0 {
+                    world.network.cut(node, leader);
+                }
+            }
+            world.now + ms(4000)
+        });
+        night.sim.world().spawn(server.pid, async |writer| {
+            let file = writer.create(DirId::ROOT, "a".into(), Over::Nothing, None).await.unwrap();
+            writer.commit(file, None).await.unwrap();
+        });
+        night.sim.sleep(done - night.sim.now()).await;
+        let shows = |core: &mut Core, now| core.directory(now, DirId::ROOT)?.get(b"a");
+        assert!(server.core(shows).is_some());
+        night.sim.sleep(ms(20_000)).await;
+        assert!(night.sim.world().ledger.retired.is_empty());
+        let cut = || server.core(|core, _| core.cut_links());
+        assert!(leaders.iter().all(|leader| cut().contains(leader)));
+        night.sim.world().heal_cuts();
+        night.sim.sleep(ms(2000)).await;
+        assert_eq!(cut(), []);
+    });
 }

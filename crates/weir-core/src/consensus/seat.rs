@@ -5,18 +5,28 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, NodeId};
 
-/// A voter or learner. It is named after the incarnation that was given it, and so is never given
-/// twice: a node that has lost its log can only join under a new one.
+/// Where a seat's number starts, above its incarnation.
+const NUMBER_SHIFT: u32 = 58;
+
+/// A node's place in one Raft group, as a voter or a learner. It is named after the incarnation that
+/// was given it, and a number. No node takes the same one twice, so one that has given up or lost its
+/// log can only come back as another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Seat(pub(super) u64);
 
 impl Seat {
+    /// One that founds a group.
     pub fn of(incarnation: Incarnation) -> Self {
         Self(incarnation.0)
     }
 
+    /// One that is added later. If the node has had it before, it stays silent and is offered another.
+    pub fn later(incarnation: Incarnation, rng: &mut fastrand::Rng) -> Self {
+        Self(incarnation.0 | rng.u64(1..1 << (u64::BITS - NUMBER_SHIFT)) << NUMBER_SHIFT)
+    }
+
     pub fn incarnation(self) -> Incarnation {
-        Incarnation(self.0)
+        Incarnation(self.0 % (1 << NUMBER_SHIFT))
     }
 
     pub fn node(self) -> NodeId {

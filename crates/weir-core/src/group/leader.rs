@@ -8,7 +8,6 @@ use rustc_hash::FxHashSet;
 use super::Around;
 use super::company::Company;
 use super::machine::{Command, Machine, Output, State};
-use super::patron::Patron;
 use super::publisher::Publisher;
 use super::seats::Seats;
 use crate::change::Change;
@@ -17,11 +16,8 @@ use crate::encoding::store;
 use crate::message::{Ask, Body, Heartbeat, Reply, ToHolder, ToLeader};
 use crate::outbox::Outbox;
 use crate::root::Leases;
-use crate::shard::{Duties, Shard};
-use crate::{
-    Answer, FileCounts, GenId, GroupId, MAX_VOTERS, NodeId, Outcome, Query, Refusal, Request,
-    RequestId, Topic,
-};
+use crate::shard::Duties;
+use crate::{Answer, GenId, GroupId, NodeId, Outcome, Query, Refusal, Request, RequestId, Topic};
 
 /// The most requests that may be in progress. Senders repeat those that are dropped.
 const MAX_IN_PROGRESS: usize = 1 << 16;
@@ -51,7 +47,6 @@ pub(super) struct Leader {
     publisher: Publisher,
     commands: Vec<Command>,
     company: Company,
-    patron: Patron,
     /// Requests that are logged or waiting, so that a repeat costs nothing.
     in_progress: FxHashSet<(NodeId, RequestId)>,
     /// Reads for the next round of confirmation, and whether anyone is in a hurry for it.
@@ -73,13 +68,12 @@ impl Leader {
         around.out.send(around.out.me, Body::Leads { group, term });
         Self {
             term,
-            seats: Seats::new(around.out),
+            seats: Seats::new(group, around.out),
             group,
             role,
             publisher: Publisher::default(),
             commands: Vec::new(),
             company: Company::default(),
-            patron: Patron::default(),
             in_progress: FxHashSet::default(),
             reads: Vec::new(),
             reads_are_urgent: false,
@@ -154,7 +148,6 @@ impl Leader {
             self.reads_are_urgent = true;
             return self.reads.push(Read::Query(from, ask));
         }
-        self.patron.asked(from, out);
         if out.now < self.full_until {
             self.commands.push(Command::AskedWhileFull(from, ask));
         } else {
@@ -181,7 +174,7 @@ impl Leader {
     pub fn tick(&mut self, replica: &mut Replica, machine: &Machine, around: &mut Around<'_>) {
         self.reads_are_urgent = true;
         self.publisher.tick(machine, around.views.roster(), around.out);
-        self.seats.tick(self.group, replica, around);
+        self.seats.tick(replica, around);
         match (&mut self.role, &machine.state) {
             (Role::Root(leases), State::Root(root)) => {
                 let requests = leases.tick(root, around.config, around.out);
@@ -189,27 +182,8 @@ impl Leader {
             }
             (Role::Shard(duties), State::Shard(shard)) => {
                 duties.tick(shard, around.client, around.out);
-                self.follow_patron(replica, shard, around);
             }
             _ => {}
-        }
-    }
-
-    /// Only where every member has a seat, since only seats are told of a new leader.
-    fn follow_patron(&mut self, replica: &mut Replica, shard: &Shard, around: &Around<'_>) {
-        let FileCounts { growing, committed, failed, freed, .. } = shard.counts();
-        let Some(patron) = self.patron.take(growing + committed + failed + freed, around.out)
-        else {
-            return;
-        };
-        let roster = around.views.roster();
-        let is_small = roster.members.values().filter(|it| it.is_live()).count() <= MAX_VOTERS;
-        if let Some(seat) = replica.voters().into_iter().find(|seat| seat.node() == patron)
-            && is_small
-            && self.seats.are_settled(replica, roster)
-            && roster.staying().any(|member| member.node() == patron)
-        {
-            replica.hand_over(seat);
         }
     }
 
@@ -341,8 +315,8 @@ impl Leader {
             (Request::Query(Query::FailedTasks { after }), State::Root(root), _) => {
                 Ok(Outcome::FailedTasks(root.failed_tasks(*after)))
             }
-            (Request::Query(Query::RootSettled), State::Root(root), _) => {
-                Ok(Outcome::Settled(self.seats.are_settled(replica, &root.roster)))
+            (Request::Query(Query::RootSettled), State::Root(_), _) => {
+                Ok(Outcome::Settled(self.seats.are_settled(replica, around.views, around.out)))
             }
             (Request::Query(Query::Locate(id)), State::Shard(shard), _) => {
                 shard.check_here(*id).map(|()| Outcome::Located(shard.locate(*id)))
@@ -370,7 +344,8 @@ impl Leader {
             }
             (Request::Query(Query::Stats(_)), State::Shard(shard), _) => {
                 let roster = around.views.roster();
-                let settled = self.seats.are_settled(replica, roster) && shard.is_following(roster);
+                let settled = self.seats.are_settled(replica, around.views, around.out)
+                    && shard.is_following(roster);
                 Ok(Outcome::Stats(Box::new(shard.stats(settled))))
             }
             _ => Err(Refusal::Invalid("the query went to the wrong group".into())),

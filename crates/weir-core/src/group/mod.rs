@@ -4,7 +4,6 @@ mod company;
 mod dormancy;
 mod leader;
 mod machine;
-mod patron;
 mod publisher;
 mod seats;
 
@@ -122,6 +121,12 @@ impl Group {
         self.replica.seat()
     }
 
+    /// Whether it must be kept although a leader offers `seat`: the offer may be an old one, and
+    /// this one be counted on.
+    pub fn outranks(&self, seat: Seat) -> bool {
+        self.seat().incarnation() == seat.incarnation() && self.replica.applied() > 0
+    }
+
     /// The nodes that this seat believes to hold the others.
     pub fn peers(&self) -> Vec<NodeId> {
         self.replica.voters().into_iter().map(Seat::node).collect()
@@ -186,7 +191,7 @@ impl Group {
         match message {
             _ if self.stopped.is_some() => {}
             ToVoter::Raft { speaker, message } => self.on_raft(speaker, *message, out),
-            ToVoter::Seated { seat, applied } => {
+            ToVoter::Seated { seat, applied, last } => {
                 // It was seated at `applied`, so if it is not seated later it has been removed.
                 let seated = self.replica.voters().contains(&seat)
                     || self.replica.learners().contains(&seat);
@@ -194,13 +199,15 @@ impl Group {
                 // group, that and one wipe would look to them like the loss of a majority.
                 let is_known = self.replica.has_told_of_seats();
                 if !seated && is_known && applied > 0 && self.replica.applied() >= applied {
-                    out.send(from, Body::Voter(self.id, ToVoter::Unseated(seat)));
+                    out.send(from, Body::Voter(self.id, ToVoter::Unseated { seat, last }));
                 }
             }
-            ToVoter::Unseated(seat) if seat == self.seat() => {
+            ToVoter::Unseated { seat, last }
+                if (seat, last) == (self.seat(), self.replica.last()) =>
+            {
                 self.ended = Some("it was removed".into())
             }
-            ToVoter::Unseated(_) => {}
+            ToVoter::Unseated { .. } => {}
             ToVoter::Restarted => {
                 self.replace_leader(from, out);
                 let peers = self.peers();
@@ -318,11 +325,11 @@ impl Group {
         if self.replica.leader().is_some() && self.replica.voters().contains(&self.seat()) {
             self.led_at = out.now;
         } else if out.every(LONELY_AFTER, &mut self.led_at) {
-            let (seat, applied) = (self.seat(), self.replica.applied());
+            let (seat, applied, last) = (self.seat(), self.replica.applied(), self.replica.last());
             for node in
                 around.views.roster().seats.get(&self.id).cloned().unwrap_or_else(|| self.peers())
             {
-                out.send(node, Body::Voter(self.id, ToVoter::Seated { seat, applied }));
+                out.send(node, Body::Voter(self.id, ToVoter::Seated { seat, applied, last }));
             }
         }
         if let Some(leader) = &mut self.leader {

@@ -10,9 +10,9 @@ use crate::change::Change;
 use crate::message::{Body, ToView, Update};
 use crate::outbox::Outbox;
 use crate::view::{PULSE_EVERY, Views};
-use crate::{NodeId, PROGRESS_EVERY, Roster, Topic};
+use crate::{NodeId, PROGRESS_EVERY, Racks, Roster, Topic};
 
-/// The most children that a node has while none has failed.
+/// The most children that a node below the leader has while none has failed.
 const FAN_OUT: usize = 4;
 
 /// In a tree of more than two levels, changes are gathered for this long after a push.
@@ -34,11 +34,13 @@ struct Published {
     tree: Tree,
 }
 
-/// Watchers in heap order below the leader. A parent always has an earlier place than its child,
-/// so there are no cycles.
+/// The leader feeds one watcher in each rack, and the rest of that rack is in heap order below it.
+/// A parent always has an earlier place than its child, so there are no cycles.
 #[derive(Default)]
 struct Tree {
-    places: Vec<Option<NodeId>>,
+    branches: BTreeMap<usize, Vec<Option<NodeId>>>,
+    /// Each watcher's branch, and its place in that.
+    places: BTreeMap<NodeId, (usize, usize)>,
 }
 
 impl Publisher {
@@ -64,7 +66,7 @@ impl Publisher {
         if published.version.is_none() {
             views.watch_again(topic, out);
         }
-        let parent = published.tree.parent_for(node, avoid).unwrap_or(out.me);
+        let parent = published.tree.parent_for(node, avoid, views.racks()).unwrap_or(out.me);
         out.send(node, Body::View(topic, ToView::Parent(parent)));
         if parent == out.me {
             views.attach(topic, node, have, out);
@@ -75,7 +77,7 @@ impl Publisher {
         if node == out.me {
             self.topics.remove(&topic);
         } else if let Some(published) = self.topics.get_mut(&topic) {
-            published.tree.remove(|watcher| watcher == node);
+            published.tree.remove(node);
         }
     }
 
@@ -111,10 +113,8 @@ impl Publisher {
             }
         }
         if out.rng.u8(..10) == 0 {
-            for published in self.topics.values_mut() {
-                published.tree.remove(|watcher| {
-                    roster.members.get(&watcher).is_some_and(|member| !member.is_live())
-                });
+            for member in roster.members.values().filter(|member| !member.is_live()) {
+                self.topics.values_mut().for_each(|it| it.tree.remove(member.incarnation.node()));
             }
         }
     }
@@ -143,17 +143,17 @@ impl Published {
 
 impl Tree {
     /// The nearest ancestor of `node`'s place that is above `avoid`. `None` is the leader.
-    fn parent_for(&mut self, node: NodeId, avoid: Option<NodeId>) -> Option<NodeId> {
-        let known = self.places.iter().position(|&place| place == Some(node));
-        let place =
-            known.or_else(|| self.places.iter().position(Option::is_none)).unwrap_or_else(|| {
-                self.places.push(None);
-                self.places.len() - 1
-            });
-        self.places[place] = Some(node);
-        let above = |place: &usize| (place / FAN_OUT).checked_sub(1);
+    fn parent_for(&mut self, node: NodeId, avoid: Option<NodeId>, racks: &Racks) -> Option<NodeId> {
+        let (branch, place) = *self.places.entry(node).or_insert_with(|| {
+            let places = self.branches.entry(racks.branch(node)).or_default();
+            let place = places.iter().position(Option::is_none).unwrap_or(places.len());
+            places.resize(places.len().max(place + 1), None);
+            places[place] = Some(node);
+            (racks.branch(node), place)
+        });
+        let above = |place: &usize| place.checked_sub(1).map(|place| place / FAN_OUT);
         let ancestors: Vec<NodeId> = std::iter::successors(above(&place), above)
-            .filter_map(|place| self.places[place])
+            .filter_map(|place| self.branches[&branch][place])
             .collect();
         let skipped = ancestors
             .iter()
@@ -162,11 +162,10 @@ impl Tree {
         ancestors.get(skipped).copied()
     }
 
-    fn remove(&mut self, is_gone: impl Fn(NodeId) -> bool) {
-        for place in &mut self.places {
-            place.take_if(|watcher| is_gone(*watcher));
+    fn remove(&mut self, node: NodeId) {
+        if let Some((branch, place)) = self.places.remove(&node) {
+            self.branches.entry(branch).or_default()[place] = None;
         }
-        while self.places.pop_if(|place| place.is_none()).is_some() {}
     }
 }
 
@@ -175,14 +174,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn no_node_has_more_than_four_children_and_orphans_climb() {
+    fn a_parent_is_in_its_childs_rack_and_has_four_at_most_and_orphans_climb() {
+        let rack = |node: NodeId| ["a", "b", "c", "d", "e"][usize::from(node.0 % 5)];
+        let nodes = || (0..300).map(NodeId);
+        let racks = &Racks::new(nodes().map(|node| (node, Some(rack(node)))), |_| false);
         let mut tree = Tree::default();
-        let parents: Vec<_> = (0..300).map(|node| tree.parent_for(NodeId(node), None)).collect();
-        for parent in &parents {
-            assert!(parents.iter().filter(|other| *other == parent).count() <= FAN_OUT);
+        let parents: Vec<_> = nodes().map(|node| tree.parent_for(node, None, racks)).collect();
+        for (node, parent) in nodes().zip(&parents) {
+            let children = parents.iter().filter(|other| *other == parent).count();
+            match parent {
+                Some(parent) => assert!(children <= FAN_OUT && rack(*parent) == rack(node)),
+                None => assert_eq!(children, 5),
+            }
         }
         let parent = parents[299].unwrap();
-        assert_eq!(tree.parent_for(NodeId(299), Some(parent)), parents[usize::from(parent.0)]);
-        assert_eq!(tree.parent_for(NodeId(5), Some(NodeId(0))), None);
+        let above = parents[usize::from(parent.0)];
+        assert_eq!(tree.parent_for(NodeId(299), Some(parent), racks), above);
+        assert_eq!(tree.parent_for(NodeId(5), Some(NodeId(0)), racks), None);
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps a group's voters on live nodes, one change at a time.
+//! Keeps a group's voters on live nodes that are apart, one change at a time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,9 +7,9 @@ use super::Around;
 use crate::client::Asker;
 use crate::consensus::{Replica, Seat, SeatChange};
 use crate::outbox::Outbox;
+use crate::view::Views;
 use crate::{
-    GroupId, Incarnation, MAX_VOTERS, MIN_NODES, Membership, NodeId, Request, RootOp, Roster,
-    Standing,
+    GroupId, Incarnation, MIN_NODES, Membership, NodeId, Racks, Request, RootOp, Roster, Standing,
 };
 
 /// A seat that answered within this long is kept, whatever the roster says of its node.
@@ -18,6 +18,12 @@ const QUIET_FOR: Duration = Duration::from_millis(500);
 /// A seat that has been silent for this long no longer counts as living on under a later
 /// incarnation. Its node may have given it up.
 const FORGET_AFTER: Duration = Duration::from_secs(5);
+
+/// A voter that has been silent for this long cannot be counted on.
+const SILENT_AFTER: Duration = Duration::from_secs(2);
+
+/// A learner that has been silent for this long is given up, although its node is a member.
+const LEARNER_LIMIT: Duration = Duration::from_secs(20);
 
 /// How often the roster's hint is corrected.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
@@ -30,10 +36,15 @@ enum Health {
 }
 
 pub(super) struct Seats {
+    group: GroupId,
+    /// The nodes that would be the best voters, and the version of the roster that says so.
+    best: (Vec<NodeId>, u64),
     /// When each seat last spoke, and as which incarnation. After a whole cluster restarts, seats
     /// live on under later incarnations than they are named for.
     heard: BTreeMap<Seat, (Duration, Option<Incarnation>)>,
     leading_since: Duration,
+    /// When there was last no learner, or one spoke.
+    learning_at: Duration,
     /// What was applied at the last tick. A learner that has it has caught up.
     applied: u64,
     announced_at: Duration,
@@ -42,8 +53,11 @@ pub(super) struct Seats {
 }
 
 impl Seats {
-    pub fn new(out: &Outbox) -> Self {
+    pub fn new(group: GroupId, out: &Outbox) -> Self {
         Self {
+            group,
+            best: (Vec::new(), 0),
+            learning_at: out.now,
             heard: BTreeMap::new(),
             leading_since: out.now,
             applied: u64::MAX,
@@ -56,16 +70,27 @@ impl Seats {
         self.heard.insert(seat, (out.now, speaker));
     }
 
-    /// Whether the group has all the live voters that it can have.
-    pub fn are_settled(&self, replica: &Replica, roster: &Roster) -> bool {
+    /// Whether the group has the voters that it should have, and would outlast the loss of any.
+    pub fn are_settled(&self, replica: &Replica, views: &Views, out: &Outbox) -> bool {
         let voters = replica.voters();
+        let is_heard =
+            |seat| self.heard.get(&seat).is_some_and(|it| out.since(it.0) < SILENT_AFTER);
         self.settled
-            && voters.len() >= roster.staying().count().min(MAX_VOTERS)
-            && voters.iter().all(|&seat| self.is_present(seat, roster))
+            && replica.has_told_of_seats()
+            && voters.len() >= self.best_voters(views).len().max(MIN_NODES)
+            && voters.iter().all(|&seat| self.is_present(seat, views.roster()) && is_heard(seat))
     }
 
-    pub fn tick(&mut self, group: GroupId, replica: &mut Replica, around: &mut Around<'_>) {
-        let (roster, out) = (around.views.roster(), &mut *around.out);
+    fn best_voters(&self, views: &Views) -> Vec<NodeId> {
+        if self.best.1 == views.roster_version() {
+            return self.best.0.clone();
+        }
+        let nodes: Vec<NodeId> = views.roster().staying().map(Incarnation::node).collect();
+        views.racks().voters(self.group, views.roster().founders.len(), &nodes)
+    }
+
+    pub fn tick(&mut self, replica: &mut Replica, around: &mut Around<'_>) {
+        let (group, roster, out) = (self.group, around.views.roster(), &mut *around.out);
         self.settled = false;
         if roster.founders.is_empty() || replica.is_changing_seats() {
             return;
@@ -73,11 +98,15 @@ impl Seats {
         self.heard(replica.seat(), around.incarnation, out);
         let (voters, learners) = (replica.voters(), replica.learners());
         self.heard.retain(|_, (at, _)| out.since(*at) < FORGET_AFTER);
-        match self.next_change(replica, roster, out) {
+        self.best = (self.best_voters(around.views), around.views.roster_version());
+        if learners.iter().all(|seat| self.heard.contains_key(seat)) {
+            self.learning_at = out.now;
+        }
+        match self.next_change(replica, roster, around.views.racks(), out) {
             Some(SeatChange::Remove(seat)) if seat == replica.seat() => {
-                let heirs = voters
-                    .iter()
-                    .filter(|&&seat| self.health(seat, roster, out) == Health::Staying);
+                let heirs = voters.iter().filter(|&&heir| {
+                    heir != seat && self.health(heir, roster, out) == Health::Staying
+                });
                 if let Some(&heir) = heirs.max_by_key(|seat| self.heard.get(seat)) {
                     replica.hand_over(heir);
                 }
@@ -106,6 +135,7 @@ impl Seats {
         &self,
         replica: &Replica,
         roster: &Roster,
+        racks: &Racks,
         out: &mut Outbox,
     ) -> Option<SeatChange> {
         let (voters, learners) = (replica.voters(), replica.learners());
@@ -114,8 +144,8 @@ impl Seats {
         };
         let (staying, learning) =
             (with(&voters, Health::Staying), with(&learners, Health::Staying));
-        let wanted = roster.staying().count().min(MAX_VOTERS);
-        if let Some(&seat) = learners.iter().find(|seat| !learning.contains(seat)) {
+        let (best, is_stuck) = (&self.best.0, out.since(self.learning_at) >= LEARNER_LIMIT);
+        if let Some(&seat) = learners.iter().find(|seat| is_stuck || !learning.contains(seat)) {
             return Some(SeatChange::Remove(seat));
         }
         // Below three, a dead voter is worth keeping: it may come back with its disk.
@@ -136,18 +166,36 @@ impl Seats {
         }
         if let Some(&seat) = with(&voters, Health::Draining)
             .first()
-            .filter(|_| staying.len() >= wanted.max(MIN_NODES))
+            .filter(|_| staying.len() >= best.len().max(MIN_NODES))
         {
             return Some(SeatChange::Remove(seat));
         }
-        if staying.len() + learning.len() >= wanted {
+        let seated: Vec<NodeId> = staying.iter().chain(&learning).map(|it| it.node()).collect();
+        let crowding = |nodes: &[NodeId]| -> usize {
+            nodes.iter().map(|&node| racks.crowding(node, nodes)).sum()
+        };
+        // A group that lacks nothing is changed only while all of it is well. It takes on one of the
+        // best voters and then drops another, until it is no more crowded than they are.
+        let is_well = learners.is_empty() && staying == voters && answering == voters.len();
+        let is_short = seated.len() < best.len();
+        if is_well && voters.len() > best.len().max(MIN_NODES) {
+            let worst = voters.iter().max_by_key(|seat| {
+                let node = seat.node();
+                (!best.contains(&node), racks.crowding(node, &seated), node != out.me)
+            });
+            return worst.copied().map(SeatChange::Remove);
+        } else if !(is_short || is_well && crowding(&seated) > crowding(best)) {
             return None;
         }
         let is_free = |member: &Incarnation| {
             !voters.iter().chain(&learners).any(|seat| seat.node() == member.node())
+                && (is_short || best.contains(&member.node()))
         };
-        let free: Vec<Seat> = roster.staying().filter(is_free).map(Seat::of).collect();
-        out.rng.choice(free).map(SeatChange::AddLearner)
+        let chosen = roster.staying().filter(is_free).min_by_key(|member| {
+            let node = member.node();
+            (racks.crowding(node, &seated), !best.contains(&node), out.rng.u32(..))
+        });
+        chosen.map(|member| SeatChange::AddLearner(Seat::later(member, &mut out.rng)))
     }
 
     fn is_answering(&self, seat: Seat, out: &Outbox) -> bool {

@@ -1,5 +1,6 @@
 //! One node's core: routes inputs to its parts, and keeps them moving.
 
+mod bypass;
 mod recovery;
 mod room;
 
@@ -7,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hasher};
 use std::time::Duration;
 
+use self::bypass::Bypasses;
 pub use self::room::Footprint;
 use crate::client::{Asker, Client, Copies, Found, Founding, Membership, Pending, Sizes};
 use crate::consensus::Seat;
@@ -40,6 +42,7 @@ pub struct Core {
     /// The seats that this process has taken. One that it has given up must never start afresh.
     taken: BTreeSet<(GroupId, Seat)>,
     rolls: Rolls,
+    bypasses: Bypasses,
     footprint: Footprint,
     said_full_at: Duration,
     started_at: Duration,
@@ -73,6 +76,7 @@ impl Core {
             groups,
             taken: BTreeSet::new(),
             rolls: Rolls::default(),
+            bypasses: Bypasses::default(),
             footprint: Footprint::default(),
             said_full_at: Duration::ZERO,
             started_at: now.steady,
@@ -108,6 +112,20 @@ impl Core {
 
     pub fn roster(&self) -> &Roster {
         self.views.roster()
+    }
+
+    pub fn racks(&self) -> &crate::Racks {
+        self.views.racks()
+    }
+
+    /// The nodes that it can reach only through another.
+    pub fn cut_links(&self) -> Vec<NodeId> {
+        self.bypasses.cut(&self.out).collect()
+    }
+
+    /// The groups in which its seat has stopped, and why.
+    pub fn stopped_seats(&self) -> impl Iterator<Item = (GroupId, &str)> {
+        self.groups.iter().filter_map(|(&id, group)| Some((id, group.stopped.as_deref()?)))
     }
 
     /// `None` while the view is being loaded or is stale. [`Effect::DirChanged`] follows.
@@ -191,10 +209,16 @@ impl Core {
         self.set_time(now);
         let out = &mut self.out;
         match input {
-            Input::Message { from, message } => self.on_message(from, message.0),
+            Input::Message { from, message } => {
+                if let Some((from, body)) = self.bypasses.receive(from, message.0, out) {
+                    self.on_message(from, body);
+                }
+            }
+            Input::LinkBroke(node) if self.bypasses.is_bypassed(node) => {}
             Input::LinkBroke(node) => self.link_broke(node),
             Input::Refused { node, dialled } => {
                 self.groups.values_mut().for_each(|group| group.refused(node, dialled, out));
+                self.bypasses.refused(node);
                 self.link_broke(node);
             }
             Input::Persisted { batch } => {
@@ -226,7 +250,8 @@ impl Core {
         if std::mem::replace(&mut self.was_serving, is_serving) != is_serving {
             self.out.emit(Effect::RosterChanged);
         }
-        self.out.take()
+        let effects = self.out.take().into_iter();
+        effects.map(|effect| self.bypasses.route(effect, self.out.now)).collect()
     }
 
     /// Ticks first, so that after a pause the timeouts run out before old messages are believed.
@@ -239,6 +264,7 @@ impl Core {
             self.views.tick(self.config.timeout, &mut self.client, &mut self.out);
             let has_lease = self.out.now < self.membership.lease_until;
             self.copies.tick(has_lease, &mut self.client, &self.out);
+            self.bypasses.tick(&self.config, self.views.roster(), &mut self.out);
             self.tick_rolls();
             self.tick_room();
             let (groups, mut around) = self.split();
@@ -371,6 +397,7 @@ impl Core {
             Body::View(topic, message) => self.views.handle(from, topic, message, out),
             Body::Holder(message) => self.copies.handle(message, out),
             Body::Wanted(generation) => out.emit(Effect::Wanted(generation)),
+            Body::Bypass(_) => {}
             Body::Roll(id, message) => self.on_roll(from, id, message),
         }
     }
@@ -379,15 +406,10 @@ impl Core {
         // A leader that writes to this very incarnation has given it a seat.
         if let (ToVoter::Raft { message, .. }, Some(me)) = (&message, self.incarnation())
             && message.is_from_leader()
-            && message.to == Seat::of(me)
+            && message.to.incarnation() == me
+            && !self.groups.get(&id).is_some_and(|group| group.outranks(message.to))
         {
             self.take_seat(id, message.to, &[]);
-        }
-        // This incarnation may be given the seat again, and it could not then start afresh.
-        if let ToVoter::Unseated(seat) = message
-            && self.roster().staying().any(|member| Seat::of(member) == seat)
-        {
-            return;
         }
         if let Some(group) = self.groups.get_mut(&id) {
             group.on_voter_message(from, message, &mut self.out);

@@ -11,7 +11,7 @@ use super::Root;
 use crate::message::{Body, Heartbeat, LeaseVerdict};
 use crate::outbox::Outbox;
 use crate::{
-    Config, GroupId, Incarnation, MAX_VOTERS, MIN_NODES, Membership, NodeId, Request, RootOp,
+    Config, GroupId, Incarnation, MIN_NODES, Membership, NodeId, Request, RootOp, ShardId,
     Standing, TICK,
 };
 
@@ -142,14 +142,13 @@ impl Leases {
         if !root.roster.founders.is_empty() || self.members.len() < MIN_NODES || !has_waited {
             return None;
         }
-        let members: Vec<Incarnation> = root.roster.staying().collect();
-        let size = members.len().min(MAX_VOTERS);
-        let voters = |nth: usize| {
-            (0..size)
-                .map(|seat| members[(nth * size + (seat + nth) % size) % members.len()])
-                .collect()
+        let nodes: Vec<NodeId> = root.roster.staying().map(Incarnation::node).collect();
+        let (racks, count) = (root.roster.racks(), config.shards.max(1));
+        let voters = |shard| {
+            let voters = racks.voters(GroupId::Shard(ShardId(shard)), count.into(), &nodes);
+            voters.iter().map(|node| root.roster.members[node].incarnation).collect()
         };
-        let shards = (1..=usize::from(config.shards.max(1))).map(voters).collect();
+        let shards = (0..count).map(voters).collect();
         Some(Request::Root(RootOp::Membership(Membership::Found {
             shards,
             rules: config.rules.clone(),

@@ -156,6 +156,7 @@ impl Duties {
         self.is_stale |=
             changed || std::mem::replace(&mut self.views_seen, views.changes()) != views.changes();
         let is_idle = index.needy.is_empty()
+            && index.together.is_empty()
             && index.unsaved.is_empty()
             && index.kept_until.is_empty()
             && index.unfired.is_empty();
@@ -164,7 +165,9 @@ impl Duties {
             self.repairs.hand_out(shard, views.roster(), out);
             work.extend(self.free(shard, views, out));
             work.extend(self.fire(shard, views, out));
-            let items = index.kept as usize + index.unfired.len() + index.needy.len().min(1000);
+            let items = index.kept as usize
+                + index.unfired.len()
+                + (index.needy.len() + index.together.len()).min(1000);
             self.next_look = out.now + REST + REST_PER_ITEM * items as u32;
         }
         work.into_iter().map(|work| Request::Shard(shard.id, ShardOp::Upkeep(work))).collect()

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Shard;
-use super::index::{Judged, staying};
+use super::index::Judged;
 use crate::group::Output;
 use crate::{
     Answer, Author, DirId, Entry, Failure, File, Following, GenId, Generation, Incarnation, Kind,
@@ -127,7 +127,7 @@ impl Shard {
         for &id in generations {
             let Some((dir, name, mut entry)) = self.place(id) else { continue };
             let Ok(parent) = self.dir(dir) else { continue };
-            let judged = Judged::new(&self.rules.pipeline, &[], &parent.info, &name);
+            let judged = Judged::new(&self.rules.pipeline, &self.following, &parent.info, &name);
             if let Kind::File(file) = &mut entry.kind
                 && file.current.id == id
                 && !self.is_leaving(dir, &name)
@@ -145,6 +145,7 @@ impl Shard {
         let ours = &self.following;
         (&ours.floors, &ours.draining, ours.rules_version, ours.edition)
             == (&wanted.floors, &wanted.draining, wanted.rules_version, wanted.edition)
+            && ours.racks == wanted.racks
     }
 
     pub(super) fn follow(
@@ -162,7 +163,8 @@ impl Shard {
             self.touched.extend(self.dirs.keys());
         }
         let old = std::mem::replace(&mut self.following, following);
-        if new_rules || old.draining != self.following.draining {
+        if new_rules || old.draining != self.following.draining || old.racks != self.following.racks
+        {
             self.reindex();
         }
         if new_rules {
@@ -217,7 +219,9 @@ impl Shard {
     fn verdict(&self, holder: Incarnation, id: GenId, held: Option<Sum>) -> Verdict {
         let Some(generation) = self.generation(id) else { return Verdict::Discard };
         let is_replaced = generation.holders.iter().any(|other| other.node() == holder.node());
-        let is_short = staying(&generation, &self.following.draining) < 2;
+        let is_needed = self.following.staying(&generation).count() < 2
+            || self.index.together.contains(&id)
+                && self.following.apart_from(holder, &generation).is_some();
         match generation.state {
             _ if generation.holders.contains(&holder) => Verdict::Keep,
             State::Growing => Verdict::Keep,
@@ -225,7 +229,7 @@ impl Shard {
             State::Committed(sum) if held != Some(sum) => Verdict::Discard,
             // Any of them may be the one with the most.
             State::Failed(_) if self.following.edition > 0 => Verdict::Claim,
-            _ if is_replaced || (is_short && !self.following.draining.contains(&holder)) => {
+            _ if is_replaced || (is_needed && !self.following.draining.contains(&holder)) => {
                 Verdict::Claim
             }
             _ => Verdict::Surplus,
@@ -256,8 +260,7 @@ impl Shard {
                 Verdict::Discard => discard.push(id),
             }
         }
-        let floors =
-            self.following.floors.values().fold(0, |sum, (_, floor)| floor.0.wrapping_add(sum));
+        let floors = self.following.floors();
         Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors, elsewhere })
     }
 
@@ -267,17 +270,23 @@ impl Shard {
         copies: &[(GenId, Option<Sum>)],
         output: &mut Output,
     ) {
-        let draining = self.following.draining.clone();
         for &(id, held) in copies {
-            if self.verdict(holder, id, held) == Verdict::Claim {
-                self.edit(id, output, |generation| {
-                    generation.holders.retain(|other| other.node() != holder.node());
-                    generation.holders.push(holder);
-                    if staying(generation, &draining) >= 2 {
-                        generation.holders.retain(|other| !draining.contains(other));
-                    }
-                });
+            let Some(mut generation) = self.generation(id) else { continue };
+            if self.verdict(holder, id, held) != Verdict::Claim {
+                continue;
             }
+            let following = &self.following;
+            generation.holders.retain(|other| other.node() != holder.node());
+            generation.holders.push(holder);
+            let staying: Vec<Incarnation> = following.staying(&generation).collect();
+            match following.apart_from(holder, &generation) {
+                Some(other) if staying.len() > 2 && self.index.together.contains(&id) => {
+                    generation.holders = vec![other, holder]
+                }
+                _ if staying.len() >= 2 => generation.holders = staying,
+                _ => {}
+            }
+            self.edit(id, output, |old| *old = generation);
         }
     }
 
@@ -328,6 +337,11 @@ pub(super) fn free(generation: &mut Generation, output: &mut Output) {
 }
 
 impl Following {
+    /// As [`Roster::floors`].
+    pub(super) fn floors(&self) -> u64 {
+        self.floors.values().fold(0, |sum, (_, floor)| floor.0.wrapping_add(sum))
+    }
+
     pub(super) fn of(roster: &Roster, version: u64, at_ns: i64) -> Self {
         let draining =
             roster.members.values().filter(|member| member.standing == Standing::Draining);
@@ -343,6 +357,7 @@ impl Following {
             rules: roster.rules.text.clone(),
             at_ns,
             edition: 1,
+            racks: roster.racks(),
         }
     }
 }

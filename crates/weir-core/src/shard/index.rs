@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_rules::{DirCommit, FileRule, Keep, Pipeline};
 
 use crate::{
-    DirId, DirInfo, Entry, FileCounts, GenId, Generation, Incarnation, Name, State, Tally,
+    DirId, DirInfo, Entry, FileCounts, Following, GenId, Generation, Incarnation, Name, State,
+    Tally,
 };
 
 /// What a generation costs in one of the sets, and in `kept_until`.
@@ -16,6 +17,9 @@ const KEPT_BYTES: usize = 128;
 pub(super) struct Index {
     /// Committed, with a copy to repair from, and short of two on members that are staying.
     pub needy: BTreeSet<GenId>,
+    /// With two such copies, which are not apart.
+    pub together: BTreeSet<GenId>,
+    pub copies: BTreeMap<Incarnation, u64>,
     pub lost: BTreeSet<GenId>,
     pub failed: BTreeSet<GenId>,
     pub unsaved: BTreeSet<GenId>,
@@ -38,19 +42,19 @@ pub(super) struct Judged<'a> {
     pub is_member: bool,
     /// False for a deleted file that is kept until it is saved.
     has_name: bool,
-    draining: &'a [Incarnation],
+    following: &'a Following,
 }
 
 impl<'a> Judged<'a> {
     pub fn new(
         pipeline: &'a Pipeline,
-        draining: &'a [Incarnation],
+        following: &'a Following,
         info: &DirInfo,
         name: &Name,
     ) -> Self {
         let path = info.path.join(name);
         let is_member = pipeline.dir_rule(&info.path).is_some_and(|rule| rule.counts(name));
-        Self { rule: pipeline.file_rule(&path), path, is_member, has_name: info.exists, draining }
+        Self { rule: pipeline.file_rule(&path), path, is_member, has_name: info.exists, following }
     }
 
     /// The path whose commit frees `generation`, once nothing else holds it back.
@@ -111,8 +115,17 @@ impl Index {
 
     fn account_generation(&mut self, judged: &Judged<'_>, generation: &Generation, add: bool) {
         if matches!(generation.state, State::Committed(_)) && !generation.is_lost() {
-            if staying(generation, judged.draining) < 2 {
+            if judged.following.staying(generation).count() < 2 {
                 mark(&mut self.needy, generation.id, add);
+            } else if !judged.following.has_apart(generation) {
+                mark(&mut self.together, generation.id, add);
+            }
+            for &holder in &generation.holders {
+                let count = self.copies.entry(holder).or_default();
+                *count = count.saturating_add_signed(if add { 1 } else { -1 });
+                if *count == 0 {
+                    self.copies.remove(&holder);
+                }
             }
             if !generation.saved && judged.rule.is_some_and(|rule| rule.save_to.is_some()) {
                 mark(&mut self.unsaved, generation.id, add);
@@ -132,7 +145,7 @@ impl Index {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        let sets = [&self.needy, &self.lost, &self.failed, &self.unsaved];
+        let sets = [&self.needy, &self.together, &self.lost, &self.failed, &self.unsaved];
         sets.map(BTreeSet::len).iter().sum::<usize>() * MARK_BYTES + self.kept as usize * KEPT_BYTES
     }
 
@@ -150,9 +163,20 @@ impl Index {
     }
 }
 
-/// How many of a generation's holders are not being drained.
-pub(super) fn staying(generation: &Generation, draining: &[Incarnation]) -> usize {
-    generation.holders.iter().filter(|holder| !draining.contains(holder)).count()
+impl Following {
+    /// A generation's holders that are not being drained.
+    pub(super) fn staying(&self, generation: &Generation) -> impl Iterator<Item = Incarnation> {
+        generation.holders.iter().copied().filter(|holder| !self.draining.contains(holder))
+    }
+
+    /// The first of them that is apart from `other`.
+    pub(super) fn apart_from(&self, other: Incarnation, of: &Generation) -> Option<Incarnation> {
+        self.staying(of).find(|holder| self.racks.are_apart(holder.node(), other.node()))
+    }
+
+    fn has_apart(&self, generation: &Generation) -> bool {
+        self.staying(generation).any(|holder| self.apart_from(holder, generation).is_some())
+    }
 }
 
 fn mark<T: Ord>(set: &mut BTreeSet<T>, item: T, present: bool) {

@@ -299,7 +299,7 @@ impl Shard {
             return None;
         }
         let dir = self.dirs.get_mut(&id)?;
-        let judged = Judged::new(&self.rules.pipeline, &self.following.draining, &dir.info, name);
+        let judged = Judged::new(&self.rules.pipeline, &self.following, &dir.info, name);
         if let (Some(Entry { kind: Kind::File(file), .. }), Some(rule)) = (&mut entry, judged.rule)
             && matches!(rule.keep, Keep::UntilRead)
             && (file.current.saved || rule.save_to.is_none())
@@ -454,8 +454,7 @@ impl Shard {
         for (&id, dir) in &mut self.dirs {
             dir.info.tally = Tally::default();
             for (name, entry) in dir.entries.iter() {
-                let judged =
-                    Judged::new(&self.rules.pipeline, &self.following.draining, &dir.info, &name);
+                let judged = Judged::new(&self.rules.pipeline, &self.following, &dir.info, &name);
                 self.index.account(&judged, Some(&entry), true, &mut dir.info.tally);
             }
             self.index.account_dir(&self.rules.pipeline, id, &dir.info);
@@ -483,10 +482,6 @@ impl Shard {
         }
     }
 
-    pub fn counts(&self) -> crate::FileCounts {
-        self.index.counts()
-    }
-
     pub fn stats(&self, settled: bool) -> ShardStats {
         let paths = |ids: &std::collections::BTreeSet<GenId>| {
             ids.iter().take(NAMED_IN_STATS).filter_map(|&id| self.path_of(id)).collect()
@@ -505,6 +500,9 @@ impl Shard {
             rules_version: self.rules.version,
             settled,
             reformed_ns: self.reformed_ns,
+            floors: self.following.floors(),
+            copies: self.index.copies.clone(),
+            together: self.index.together.len() as u64,
         }
     }
 }

@@ -354,7 +354,7 @@ impl Shard {
         let adds_file = for_file && old.as_ref().and_then(Entry::file).is_none();
         if adds_file
             && dir.info.fired
-            && Judged::new(&self.rules.pipeline, &[], &dir.info, name).is_member
+            && Judged::new(&self.rules.pipeline, &self.following, &dir.info, name).is_member
         {
             return Err(Refusal::Fired);
         }

@@ -1,4 +1,5 @@
-//! Hands out copying work: second copies to restore, and `save_to` copies to make.
+//! Hands out copying work: second copies to restore or to move to another rack, and
+//! `save_to` copies to make.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -11,6 +12,9 @@ use crate::{FetchJob, GenId, Incarnation, NodeId, Roster, SaveJob};
 
 /// How many of one shard's jobs of a kind a node is given at once.
 const JOBS_PER_NODE: usize = 16;
+
+/// How many copies of a shard's move to another rack at once. Nothing is short of them meanwhile.
+const MAX_MOVES: usize = 8;
 
 /// How many of one shard's jobs of a kind may be under way, or are looked at in one go.
 const MAX_JOBS: usize = 1024;
@@ -50,15 +54,26 @@ impl Repairs {
     pub(super) fn hand_out(&mut self, shard: &Shard, roster: &Roster, out: &mut Outbox) {
         let holders =
             |id| shard.generation(id).map(|generation| generation.holders).unwrap_or_default();
+        let (index, racks) = (&shard.index, &shard.following.racks);
         let is_candidate = |id, worker: Incarnation| {
-            !roster.is_retired(worker)
-                && !holders(id).iter().any(|holder| holder.node() == worker.node())
+            shard.generation(id).is_some_and(|generation| {
+                !roster.is_retired(worker)
+                    && !generation.holders.iter().any(|holder| holder.node() == worker.node())
+                    && (index.needy.contains(&id)
+                        || shard.following.apart_from(worker, &generation).is_some())
+            })
+        };
+        let (wanted, most) = match index.needy.is_empty() {
+            true => (&index.together, MAX_MOVES),
+            false => (&index.needy, MAX_JOBS),
         };
         let members: Vec<Incarnation> =
-            if shard.index.needy.is_empty() { Vec::new() } else { roster.staying().collect() };
-        for (generation, worker) in
-            self.copies.due(&shard.index.needy, is_candidate, |_| members.clone(), out)
-        {
+            if wanted.is_empty() { Vec::new() } else { roster.staying().collect() };
+        let workers = |id| {
+            let kept = shard.generation(id).and_then(|it| shard.following.staying(&it).next());
+            kept.map_or_else(|| members.clone(), |kept| racks.second_holders(kept.node(), &members))
+        };
+        for (generation, worker) in self.copies.due(wanted, most, is_candidate, workers, out) {
             if let Some(sum) =
                 shard.generation(generation).and_then(|generation| generation.state.sum())
             {
@@ -68,7 +83,9 @@ impl Repairs {
         }
 
         let is_holder = |id, worker| holders(id).contains(&worker);
-        for (generation, worker) in self.saves.due(&shard.index.unsaved, is_holder, holders, out) {
+        for (generation, worker) in
+            self.saves.due(&index.unsaved, MAX_JOBS, is_holder, holders, out)
+        {
             if let Some(path) = shard.path_of(generation)
                 && let Some(save_to) =
                     shard.rules.pipeline.file_rule(&path).and_then(|rule| rule.save_to.clone())
@@ -87,6 +104,7 @@ impl Jobs {
     fn due(
         &mut self,
         wanted: &std::collections::BTreeSet<GenId>,
+        most: usize,
         suits: impl Fn(GenId, Incarnation) -> bool,
         workers: impl Fn(GenId) -> Vec<Incarnation>,
         out: &mut Outbox,
@@ -105,15 +123,16 @@ impl Jobs {
         for &id in wanted
             .range((start, Bound::Unbounded))
             .filter(|id| !self.given.contains_key(id))
-            .take(MAX_JOBS)
+            .take(most + JOBS_PER_NODE)
             .collect::<Vec<_>>()
         {
-            if self.given.len() >= MAX_JOBS || misses >= JOBS_PER_NODE {
+            if self.given.len() >= most || misses >= JOBS_PER_NODE {
                 break;
             }
             self.cursor = Some(id);
             let mut workers = workers(id);
             out.rng.shuffle(&mut workers);
+            workers.sort_by_cached_key(|worker| load.get(worker).copied());
             match workers.into_iter().find(|worker| {
                 load.get(worker).is_none_or(|&jobs| jobs < JOBS_PER_NODE) && suits(id, *worker)
             }) {

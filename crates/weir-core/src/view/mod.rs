@@ -22,7 +22,7 @@ use crate::message::{Body, ToLeader, ToView, Update};
 use crate::outbox::Outbox;
 use crate::{
     Answer, DirId, Effect, Entry, Fate, GenId, GroupId, Kind, Located, Name, NodeId, Progress,
-    RequestId, Roster, Topic,
+    Racks, RequestId, Roster, Topic,
 };
 
 /// A view that nobody uses is dropped after this long.
@@ -38,6 +38,7 @@ const MAX_OLD_SIZES: usize = 1 << 16;
 pub(crate) struct Views {
     views: BTreeMap<Topic, View>,
     roster: Roster,
+    racks: Racks,
     /// The views whose watch is still to be sent.
     seeking: BTreeSet<Topic>,
     tracker: Tracker,
@@ -64,6 +65,7 @@ impl Views {
         let mut all = Self {
             views,
             roster: Roster::default(),
+            racks: Racks::default(),
             seeking,
             tracker: Tracker::default(),
             old_sizes: VecDeque::new(),
@@ -75,6 +77,10 @@ impl Views {
 
     pub fn roster(&self) -> &Roster {
         &self.roster
+    }
+
+    pub fn racks(&self) -> &Racks {
+        &self.racks
     }
 
     pub fn roster_version(&self) -> u64 {
@@ -261,6 +267,9 @@ impl Views {
                     self.roster = Roster::default();
                 }
                 update.changes.iter().for_each(|change| self.roster.apply(change));
+                if update.changes.iter().any(|change| matches!(change, Change::Member(_))) {
+                    self.racks = self.roster.racks();
+                }
                 self.roster.version = update.to;
                 if changed {
                     out.emit(Effect::RosterChanged);

@@ -33,6 +33,12 @@ pub enum Fault {
     CutLinks,
     PowerCutAll,
     FullCluster,
+    /// It runs a tenth of the time.
+    Limp,
+    /// Between it and one other node.
+    CutOneLink,
+    /// A power cut of all that share its named rack.
+    RackCut,
 }
 
 use Fault::*;
@@ -59,6 +65,9 @@ pub const SINGLE: &[Fault] = &[
     AddNode,
     RestartAll,
     FullCluster,
+    Limp,
+    CutOneLink,
+    RackCut,
 ];
 
 /// Those that may overlap without the catalog forgetting anything.
@@ -83,6 +92,9 @@ pub const OVERLAPPING: &[Fault] = &[
     PowerCutAll,
     FullCluster,
     AddNode,
+    Limp,
+    CutOneLink,
+    RackCut,
 ];
 
 impl Night {
@@ -106,7 +118,9 @@ impl Night {
                 self.sim.sleep(span).await;
                 self.sim.world().resume(node);
             }
-            Isolate | Deafen | Mute | Partition | CutLinks => {
+            RackCut => self.outage(&self.rack_of(node), Stop::PowerCut, span).await,
+            Limp => self.limp(node, span).await,
+            Isolate | Deafen | Mute | Partition | CutLinks | CutOneLink => {
                 self.cut(fault, node);
                 self.sim.sleep(span).await;
                 self.sim.world().heal_cuts();
@@ -146,7 +160,7 @@ impl Night {
     /// With every founder blank, the cluster may rightly be founded anew.
     fn is_last_trace(&self, node: NodeId) -> bool {
         let world = self.sim.world();
-        let mut others = world.nodes().take(5).filter(|&other| other != node);
+        let mut others = world.founders_first().into_iter().take(5).filter(|&other| other != node);
         others.all(|other| world.machine(other).disk.logs.is_empty())
     }
 
@@ -154,6 +168,25 @@ impl Night {
         self.gone.borrow_mut().insert(node);
         self.sim.world().stop(node, how);
         self.sim.world().swap_disk(node, Disk::default(), BTreeMap::new());
+    }
+
+    /// The members that share a named rack with `node`, if the rest can do without them.
+    pub(super) fn rack_of(&self, node: NodeId) -> Vec<NodeId> {
+        let rack = |node| self.sim.with(|world| world.machine(node).rack.clone());
+        let racks: BTreeSet<_> = self.members().into_iter().map(rack).collect();
+        let can_spare = racks.len() >= 3 && !racks.contains(&None);
+        let shares = |other: &NodeId| *other == node || can_spare && rack(*other) == rack(node);
+        self.members().into_iter().filter(shares).collect()
+    }
+
+    async fn limp(&self, node: NodeId, span: Duration) {
+        let (end, period) = (self.sim.now() + span, ms(self.sim.world().rng.u64(50..1000)));
+        while self.sim.now() < end {
+            self.sim.world().pause(node);
+            self.sim.sleep(period * 9 / 10).await;
+            self.sim.world().resume(node);
+            self.sim.sleep(period / 10).await;
+        }
     }
 
     fn some_stop(&self) -> Stop {
@@ -195,6 +228,7 @@ impl Night {
     fn cut(&self, fault: Fault, node: NodeId) {
         let world = &mut *self.sim.world();
         let sides: Vec<bool> = world.nodes().map(|_| world.rng.bool()).collect();
+        let other = NodeId(world.rng.u16(..sides.len() as u16));
         let is_one_way = world.rng.u8(..3) == 0;
         for (from, from_side) in world.nodes().zip(&sides) {
             for (to, to_side) in world.nodes().zip(&sides) {
@@ -202,6 +236,9 @@ impl Night {
                     Isolate => from == node || to == node,
                     Deafen => to == node,
                     Mute => from == node,
+                    CutOneLink => {
+                        (from, to) == (node, other) || (to, from) == (node, other) && !is_one_way
+                    }
                     Partition => from_side != to_side && (*from_side || !is_one_way),
                     _ => world.rng.u8(..4) == 0,
                 };

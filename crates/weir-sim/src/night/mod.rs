@@ -69,7 +69,7 @@ pub fn plan(seed: u64) -> (Setup, Climate) {
     };
     let setup = Setup {
         seed,
-        nodes: [3, 3, 3, 4, 4, 5, 6, 8][rng.usize(..8)],
+        nodes: [3, 3, 3, 4, 4, 5, 6, 8][rng.usize(..8)] * if seed % 23 == 4 { 2 } else { 1 },
         shards: rng.u16(1..=3),
         timeout: Duration::from_secs([3, 3, 4, 10][rng.usize(..4)]),
         rules: PIPELINE.into(),
@@ -84,6 +84,9 @@ pub fn run(seed: u64) -> Result<Report, Violation> {
     let (setup, climate) = plan(seed);
     Sim::run(setup, async move |sim| {
         let night = Night::new(sim, if seed % 7 == 3 { 6 } else { 2 });
+        if seed % 3 == 1 {
+            night.sim.world().name_racks(3 + seed as usize % 2);
+        }
         night.start_all().await;
         match climate {
             Climate::Single => night.single_faults().await,
@@ -139,11 +142,17 @@ impl Night {
         }
     }
 
-    /// On a network that loses nothing, the loss of one node costs no other its membership.
+    /// On a network that loses nothing, the loss of one node or rack costs no other node its
+    /// membership, and that of one link costs nobody.
     fn check_bystanders(&self, fault: Fault, victim: NodeId) {
+        let victims = match fault {
+            Fault::RackCut => self.rack_of(victim),
+            Fault::CutOneLink => Vec::new(),
+            _ => vec![victim],
+        };
         let world = &mut *self.sim.world();
         let weather = world.network.weather;
-        if let Some(other) = world.ledger.retired.iter().find(|&&node| node != victim)
+        if let Some(other) = world.ledger.retired.iter().find(|node| !victims.contains(node))
             && weather.lost + weather.late == 0.0
         {
             let detail = format!("{other:?} was retired after {fault:?} of {victim:?}");
@@ -258,10 +267,17 @@ impl Night {
                 return Err(format!("{node:?} is listed as {listed:?} and serves as {serving:?}"));
             }
         }
+        let (racks, staying) =
+            (roster.racks(), Vec::from_iter(roster.staying().map(|it| it.node())));
+        let can_part =
+            staying.iter().all(|&one| staying.iter().any(|&it| racks.are_apart(one, it)));
         for shard in roster.shards() {
             match self.ask(Request::Query(Query::Stats(shard))).await {
                 Ok(Outcome::Stats(stats))
-                    if stats.settled && stats.files.under_replicated == stats.files.lost => {}
+                    if stats.settled
+                        && stats.floors == roster.floors()
+                        && stats.files.under_replicated == stats.files.lost
+                        && (stats.together == 0 || !can_part) => {}
                 other => return Err(format!("{shard:?} says {other:?}")),
             }
         }
@@ -269,7 +285,7 @@ impl Night {
             return Err("the root group is short of a voter".into());
         }
         // A seat on a node that is gone is one fault less that the group can bear.
-        let wanted = roster.staying().count().min(5);
+        let wanted = racks.voters(GroupId::Root, 0, &staying).len();
         roster.seats.get(&GroupId::Root).ok_or("the root group's seats are not known")?;
         for (group, seats) in &roster.seats {
             let live =

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use weir_core::{
     Answer, Config, Core, DirId, Fate, GenId, Host, Incarnation, Name, NodeId, Now, Progress,
-    Recovered, RequestId, Sum,
+    Racks, Recovered, RequestId, Sum,
 };
 
 use super::program::ProgramId;
@@ -36,6 +36,7 @@ pub struct Machine {
     pub is_full: bool,
     /// The longest that a sync takes.
     pub sync_limit: Duration,
+    pub rack: Option<String>,
     pub wall_offset_ns: i64,
     steady_offset: Duration,
     drift_ppm: i64,
@@ -82,6 +83,7 @@ impl Machine {
             is_on: true,
             is_full: false,
             sync_limit: ms(2),
+            rack: None,
             wall_offset_ns: rng.i64(..1 << 60),
             steady_offset: if rng.bool() { ms(rng.u64(..1 << 32)) } else { Duration::ZERO },
             drift_ppm: rng.i64(-DRIFT_PPM..=DRIFT_PPM),
@@ -101,6 +103,21 @@ impl World {
 
     pub fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
         &mut self.machines[usize::from(node.0)]
+    }
+
+    pub fn racks(&self) -> Racks {
+        Racks::new(self.nodes().map(|node| (node, self.machine(node).rack.as_deref())), |_| false)
+    }
+
+    pub fn founders_first(&self) -> Vec<NodeId> {
+        self.racks().founders_first(&Vec::from_iter(self.nodes()))
+    }
+
+    /// Deals the machines out over this many named racks.
+    pub fn name_racks(&mut self, racks: usize) {
+        for (nth, machine) in self.machines.iter_mut().enumerate() {
+            machine.rack = Some(format!("r{}", nth % racks));
+        }
     }
 
     pub fn pid(&self, node: NodeId) -> Option<Pid> {
@@ -143,8 +160,12 @@ impl World {
         tracing::info!(t = ?self.now, "starting node {}", node.0);
         let config = Config {
             node,
-            host: Host { name: format!("n{}", node.0), ..Host::default() },
-            nodes: self.nodes().collect(),
+            host: Host {
+                name: format!("n{}", node.0),
+                rack: self.machine(node).rack.clone(),
+                ..Host::default()
+            },
+            nodes: self.founders_first(),
             rules: self.setup.rules.clone(),
             catalog_bytes: usize::MAX,
             shards: self.setup.shards,

@@ -1,6 +1,6 @@
 //! Asks every node who it is, and compares the answers with the roster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
-use weir_core::{FileCounts, Member, NodeId, Standing};
+use weir_core::{FileCounts, Incarnation, Member, NodeId, Racks, Standing};
 use weir_net::{DialError, NodeSpec};
 
 use super::{Ask, Client, Overview, Vitals};
@@ -86,7 +86,13 @@ impl Survey {
     }
 
     pub fn files(&self) -> FileCounts {
-        self.overview.as_ref().map(Overview::files).unwrap_or_default()
+        let files = self.overview.as_ref().map(Overview::files).unwrap_or_default();
+        let is_well = |node: NodeId| {
+            let seen = self.nodes.iter().find(|seen| seen.spec.id == node);
+            seen.is_some_and(|seen| matches!(seen.state, NodeState::Up | NodeState::Draining))
+        };
+        let under_replicated = self.overview.as_ref().map_or(1, |it| it.under_replicated(is_well));
+        FileCounts { under_replicated, ..files }
     }
 
     pub fn may_hide_unsaved(&self) -> bool {
@@ -112,6 +118,27 @@ impl Survey {
     /// The nodes that answered.
     pub fn answering(&self) -> impl Iterator<Item = (&NodeSpec, &Vitals)> {
         self.nodes.iter().filter_map(|node| Some((&node.spec, node.vitals.as_ref().ok()?)))
+    }
+}
+
+impl Overview {
+    /// How many files have fewer than two copies on members that are well. It is 1 at least unless
+    /// the catalog would outlast the loss of one more node, and has heard of every loss so far.
+    pub fn under_replicated(&self, is_well: impl Fn(NodeId) -> bool) -> u64 {
+        let live = || self.members.values().filter(|member| member.is_live());
+        let well: BTreeSet<Incarnation> =
+            live().map(|member| member.incarnation).filter(|it| is_well(it.node())).collect();
+        let copies = self.answered().flat_map(|shard| &shard.copies);
+        let unsure: u64 = copies.filter(|(holder, _)| !well.contains(holder)).map(|it| it.1).sum();
+        let floors = self.members.values().fold(0, |sum, it| it.floor().0.wrapping_add(sum));
+        let is_sound = self.is_settled()
+            && well.len() == live().count()
+            && self.answered().all(|shard| shard.floors == floors);
+        (self.files().under_replicated + unsure).max(u64::from(!is_sound))
+    }
+
+    pub fn racks(&self) -> Racks {
+        Racks::of(&self.members)
     }
 }
 

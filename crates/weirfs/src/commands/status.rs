@@ -27,13 +27,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     }
     println!("{}", headline(&survey));
     problems(&survey).iter().for_each(|problem| println!("  {problem}"));
-    println!(
-        "\n{}",
-        text::table(
-            &["NODE", "STATE", "PID", "MEMORY", "SPILL", "TASKS", "MOUNT"],
-            survey.nodes.iter().map(node_row)
-        )
-    );
+    println!("\n{}", node_table(&survey));
     let steps: Vec<_> = survey.overview.iter().flat_map(step_rows).collect();
     if !steps.is_empty() {
         println!("\n{}", text::table(&["STEP", "STATE", "RUNNING", "SUCCEEDED", "FAILED"], steps));
@@ -98,6 +92,7 @@ pub fn problems(survey: &Survey) -> Vec<String> {
     let rejection = |node: &Seen| Some(format!("{}: {}", node.spec.name, node.rejection()?));
     problems.extend(survey.nodes.iter().filter_map(rejection).take(3));
     problems.extend(survey.overview.iter().flat_map(catalog_problems));
+    problems.extend(survey.overview.iter().flat_map(rack_problems));
     let of_disks = survey
         .answering()
         .flat_map(|(node, vitals)| vitals.problems.iter().map(|problem| (&node.name, problem)));
@@ -180,6 +175,31 @@ fn catalog_problems(overview: &Overview) -> Vec<String> {
     problems
 }
 
+/// Why the loss of one rack could lose files or stop the catalog.
+fn rack_problems(overview: &Overview) -> Vec<String> {
+    let racks = overview.racks();
+    let staying = || overview.members.iter().filter(|(_, it)| it.standing == Standing::Up);
+    let is_alone = |node: NodeId| !staying().any(|(&other, _)| racks.are_apart(node, other));
+    let is_stuck = staying().count() > 1 && staying().any(|(&node, _)| is_alone(node));
+    let few = (racks.named() > 0 && !racks.are_named()).then(|| {
+        format!(
+            "the hosts name only {}, and it takes 3 to outlast the loss of one; copies are kept \
+             apart by the order of the hosts instead",
+            text::count(racks.named(), "rack")
+        )
+    });
+    let together: u64 = overview.answered().map(|shard| shard.together).sum();
+    let files = text::count(together, "file");
+    let shared = if is_stuck {
+        Some(format!(
+            "copies cannot be kept apart, since only one rack is up; {files} with both in it"
+        ))
+    } else {
+        (together > 0).then(|| format!("{files} with both copies in one rack, until one has moved"))
+    };
+    few.into_iter().chain(shared).collect()
+}
+
 /// Stalled writers first, then the longest waits.
 pub fn waits(survey: &Survey) -> Vec<(&str, &Wait)> {
     let of_nodes = survey
@@ -188,6 +208,19 @@ pub fn waits(survey: &Survey) -> Vec<(&str, &Wait)> {
     let mut waits: Vec<_> = of_nodes.collect();
     waits.sort_by_key(|(_, wait)| (!wait.wanted.is_stall(), std::cmp::Reverse(wait.lasted)));
     waits
+}
+
+/// With a column of racks, if any node names one.
+fn node_table(survey: &Survey) -> String {
+    let has_racks = survey.nodes.iter().any(|node| node.rack().is_some());
+    let mut heads = vec!["NODE", "STATE", "PID", "MEMORY", "SPILL", "TASKS", "MOUNT"];
+    heads.splice(1..1, has_racks.then_some("RACK"));
+    let row = |node: &Seen| {
+        let mut row = node_row(node);
+        row.splice(1..1, has_racks.then(|| text::safe(node.rack().unwrap_or("-")).to_string()));
+        row
+    };
+    text::table(&heads, survey.nodes.iter().map(row))
 }
 
 fn node_row(node: &Seen) -> Vec<String> {
@@ -273,6 +306,7 @@ fn to_json(survey: &Survey) -> Value {
         "problems": problems(survey),
         "nodes": Value::from_iter(survey.nodes.iter().map(node_json)),
         "files": survey.files(),
+        "racks": overview.map(racks_json),
         "lost_paths": paths(overview.into_iter().flat_map(Overview::lost_paths).collect()),
         "failed_paths": paths(overview.into_iter().flat_map(Overview::failed_paths).collect()),
         "catalog": {
@@ -285,6 +319,13 @@ fn to_json(survey: &Survey) -> Value {
         "steps": Value::from_iter(overview.into_iter().flat_map(|overview| steps(overview).into_iter().map(move |report| step(overview, report)))),
         "waits": Value::from_iter(waits(survey).into_iter().map(wait)),
     })
+}
+
+fn racks_json(overview: &Overview) -> Value {
+    let racks = overview.racks();
+    let together: u64 = overview.answered().map(|shard| shard.together).sum();
+    let gap = (!racks.are_named()).then(|| racks.gap());
+    json!({ "named": racks.named(), "places_apart": gap, "files_in_one_rack": together })
 }
 
 fn groups_json(overview: &Overview) -> Vec<Value> {
