@@ -63,6 +63,8 @@ pub(crate) enum Why {
     StepTroubled(String),
     #[error("the wait reached its wait_limit of {0:?}")]
     WaitLimit(Duration),
+    #[error("{0}")]
+    Deadlock(Arc<str>),
     #[error("a file in it has failed")]
     MemberFailed,
     #[error("it waits for {0}, and {1}")]
@@ -137,6 +139,7 @@ impl Why {
             Self::StepTroubled(_) | Self::WaitLimit(_) => libc::ETIMEDOUT,
             Self::Stale(_) | Self::Outdated => libc::ESTALE,
             Self::Remnant => libc::ENOTCONN,
+            Self::Deadlock(_) => libc::EDEADLK,
             Self::Busy => libc::EBUSY,
             Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,

@@ -7,6 +7,7 @@
 //! - `shared` serves the preloaded library, through shared memory.
 
 mod awaiting;
+mod blocked;
 mod call;
 mod callers;
 mod calls;
@@ -18,6 +19,7 @@ mod foresight;
 mod fuse;
 mod handles;
 mod identity;
+mod idleness;
 mod inodes;
 mod locks;
 mod os;

@@ -188,6 +188,11 @@ impl Work {
         is_running
     }
 
+    /// Some of the growing files that it writes.
+    pub fn drafts(&self, most: usize) -> Vec<Arc<Draft>> {
+        self.ledger.lock().drafts.values().take(most).cloned().collect()
+    }
+
     /// Has `draft` fail with this task, which writes it without having opened it.
     pub fn borrow(&self, draft: &Arc<Draft>) {
         self.ledger.lock().borrowed.insert(draft.id, draft.clone());

@@ -5,8 +5,8 @@ use std::sync::{Arc, Weak};
 
 use tokio::sync::oneshot;
 use weir_core::{
-    Answer, Create, DirId, Entry, Failure, Fate, GenId, Generation, Input, Meta, Name, Over,
-    PROGRESS_EVERY, Refusal, Request, Shape, ShardOp, State, Sum,
+    Answer, Author, Create, DirId, Entry, Failure, Fate, GenId, Generation, Input, Meta, Name,
+    Over, PROGRESS_EVERY, Refusal, Request, Shape, ShardOp, State, Sum,
 };
 use weir_data::{Catalog, ReadError, Reading, Source, WriteError, Writing};
 
@@ -56,11 +56,12 @@ impl Node {
         over: Over,
         moved_from: Option<GenId>,
         rank: u8,
+        author: Option<Author>,
     ) -> Result<(Writer, Entry), Refusal> {
         let shell = &self.0.shell;
         let generation = shell.when_serving(|core| core.new_generation(dir)).await;
         let writing = self.0.data.create(generation, shape, rank);
-        let create = Create { dir, name, generation, shape, meta, over, moved_from, author: None };
+        let create = Create { dir, name, generation, shape, meta, over, moved_from, author };
         let (_, answer) = shell.submit(Request::Shard(dir.shard(), ShardOp::Create(create)));
         let writer = Writer { node: self.clone(), writing };
         let mut creating = Creating { writer, answer: Some(answer) };

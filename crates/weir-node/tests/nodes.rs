@@ -71,8 +71,16 @@ async fn a_lost_node_fails_what_grew_there_and_nothing_else() {
 async fn an_interrupted_create_fails_its_file() {
     let top = tempfile::tempdir().unwrap();
     let nodes = start(&cluster(top.path(), 3, "")).await;
-    let create =
-        nodes[0].create(DirId::ROOT, "a".into(), Shape::default(), META, Over::Nothing, None, 0);
+    let create = nodes[0].create(
+        DirId::ROOT,
+        "a".into(),
+        Shape::default(),
+        META,
+        Over::Nothing,
+        None,
+        0,
+        None,
+    );
     assert!(create.now_or_never().is_none());
     let failed = nodes[1].wait_for(DirId::ROOT, Some(b"a"), |view, _| {
         match &view.get(b"a")?.file()?.current.state {
@@ -161,7 +169,7 @@ async fn a_node_that_waits_for_a_directory_gets_its_second_copies() {
     let write = async {
         for (node, name) in nodes.iter().zip(["a", "b", "c"]) {
             let shape = Shape::default();
-            let created = node.create(dir, name.into(), shape, META, Over::Nothing, None, 0);
+            let created = node.create(dir, name.into(), shape, META, Over::Nothing, None, 0, None);
             let writer = created.await.unwrap().0;
             // With nothing written, only an offer can give it a second.
             while writer.second().is_none() {

@@ -3,12 +3,15 @@
 //! - [`Terms`] is what a path's rule asks of its writer.
 //! - [`Growth`] follows one file from its create until it commits or fails.
 //! - [`Policy`] says which errors fail a task, and which signals may end its waits.
+//! - [`circles`] finds tasks that wait for each other.
 
+mod circles;
 mod growth;
 mod policy;
 mod signals;
 mod terms;
 
+pub use circles::{Blocked, Circle, Lack, Need, Output, circles};
 pub use growth::{Ending, Event, Growth, Phase, Seen, Start};
 pub use policy::Policy;
 pub use signals::{Pending, SignalSets};

@@ -26,8 +26,8 @@ use anyhow::Result;
 use clap::Parser;
 
 use commands::{
-    check, doctor, down, init, ls, manual, members, report, run, salvage, status, steer, top, up,
-    wait, why,
+    accept, check, doctor, down, init, ls, manual, members, report, retries, run, salvage, status,
+    steer, top, up, wait, why,
 };
 
 /// A distributed in-memory file layer that lets a pipeline's steps run at once
@@ -80,6 +80,12 @@ enum Command {
     Finish(steer::FinishArgs),
     /// Start steps afresh for another night
     Reset(steer::ResetArgs),
+    /// List the failed tasks in the order in which to run them again, as a script for bash
+    Retries(retries::Args),
+    /// Say that failed tasks will not be run again, so that no wait is cut short for them
+    WriteOff(retries::WriteOffArgs),
+    /// Commit what survives of failed files, marked as cut short
+    Accept(accept::Args),
     /// Copy out what survives of a failed file
     Salvage(salvage::Args),
     /// Make the folder of a cluster of several hosts, without starting it
@@ -135,6 +141,9 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Expect(args) => client(steer::expect(dir, args)),
         Command::Finish(args) => client(steer::finish(dir, args)),
         Command::Reset(args) => client(steer::reset(dir, args)),
+        Command::Retries(args) => client(retries::list(dir, args)),
+        Command::WriteOff(args) => client(retries::write_off(dir, args)),
+        Command::Accept(args) => client(accept::run(dir, args)),
         Command::Salvage(args) => client(salvage::run(dir, args)),
         Command::Init(args) => client(async { init::run(dir, args) }),
         Command::Add(args) => client(members::add(dir, args)),

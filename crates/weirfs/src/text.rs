@@ -24,14 +24,25 @@ pub fn printable(text: &str) -> String {
     text.chars().map(shown).collect()
 }
 
-/// One word of a command that the operator can paste into a shell.
-pub fn shell_word(word: &[u8]) -> String {
-    let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._-+,:@%".contains(byte);
-    match word {
+/// A path inside the mount, as a word of a command that the operator can paste into a shell.
+pub fn shell_word(path: &[u8]) -> String {
+    match path {
         [] => ".".into(),
-        [b'-', ..] => shell_word(&[b"./", word].concat()),
-        _ if word.iter().all(is_plain) => word.escape_ascii().to_string(),
-        _ => format!("$'{}'", word.escape_ascii()),
+        [b'-', ..] => quoted(&[b"./", path].concat()),
+        _ => quoted(path),
+    }
+}
+
+/// Any word, on one line. Only control characters and stray bytes need bash. No shell runs a part of
+/// the word, since a quotation mark never stands inside the quotes.
+pub fn quoted(word: &[u8]) -> String {
+    let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._-+,:@%=".contains(byte);
+    match str::from_utf8(word) {
+        Ok(text) if !word.is_empty() && word.iter().all(is_plain) => text.into(),
+        Ok(text) if !text.contains(char::is_control) => {
+            format!("'{}'", text.replace('\'', r"'\''"))
+        }
+        _ => format!("$'{}'", word.escape_ascii().to_string().replace(r"\'", r"\x27")),
     }
 }
 
@@ -85,10 +96,18 @@ mod tests {
 
     #[test]
     fn a_shell_reads_a_suggested_word_back_unchanged() {
-        for word in
-            [&b"raw/1.vis"[..], b"a b", b"it's", b"$(id)`id`", b"new\nline\x1b[2J", b"\xffa\\"]
-        {
-            let quoted = shell_word(word);
+        for word in [
+            &b"raw/1.vis"[..],
+            b"a b",
+            b"it's",
+            b"$(id)`id`",
+            b"new\nline\x1b[2J",
+            b"\xffa\\",
+            b"",
+            b"-n",
+            b"\n\\''",
+        ] {
+            let quoted = quoted(word);
             assert!(!quoted.contains(char::is_control));
             let echoed =
                 Command::new("bash").arg("-c").arg(format!("printf %s {quoted}")).output().unwrap();

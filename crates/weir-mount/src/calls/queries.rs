@@ -17,7 +17,7 @@ impl Call {
         }
     }
 
-    /// weir's own two attributes. Asking never waits for a commit.
+    /// weir's own attributes. Asking never waits for a commit.
     pub async fn getxattr(&self, node_id: u64, name: &[u8]) -> Result<Vec<u8>> {
         let inode = self.reached(node_id).await?;
         let (state, safe_bytes) = match &*inode {
@@ -25,6 +25,12 @@ impl Call {
             Inode::File(node) if name == weir_preload::board::WATCH.to_bytes() => {
                 let watch = self.watch(node).await.ok_or(Error::plain(libc::ENODATA))?;
                 return Ok(watch.to_bytes().into());
+            }
+            Inode::File(node) if name == b"user.weir.cut_short" => {
+                let id = node.generation().ok_or(Error::plain(libc::ESTALE))?;
+                let (entry, _) = self.measure(&node.link, id).await?;
+                let is_cut_short = entry.generation(id).is_some_and(|it| it.is_cut_short());
+                return Ok(is_cut_short.to_string().into());
             }
             Inode::File(node) if name.starts_with(b"user.weir.") => self.condition(node).await?,
             _ => return Err(Error::plain(libc::ENODATA)),

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use weir_core::{Entry, Generation, Kind, Name, Over, State};
+use weir_core::{Author, Entry, Generation, Kind, Name, Over, State};
 use weir_node::Reading;
 use weir_tasks::{Start, Terms};
 
@@ -81,8 +81,10 @@ impl Call {
         };
         self.serving(path).await?;
         let rank = self.process().task.rank;
+        let author = self.process().task.identity.attempt.map(Author::Task);
         let name = place.name.clone();
-        let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank);
+        let created =
+            node.create(place.dir, name, terms.shape, meta, over, moved_from, rank, author);
         let created = self.logged(path, created).await?;
         let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
         writer.set_series(self.process().task.key, weir_node::Folder::at(path.split().0));

@@ -8,16 +8,18 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
-use weir_core::{Name, NodeId};
+use weir_core::{Kind, Name, NodeId};
 use weir_net::{Cluster, Conn, DialError, Lane, Net, read_frame, write_frame};
 
-use super::{Ask, FRAME_BYTES, Listed, Overview, Vitals};
+use super::{Ask, FRAME_BYTES, Facts, Listed, Overview, Vitals};
 use crate::text;
 
 /// How long a server may take to say how it is.
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 /// How long one node is given before the next is asked too.
 const STAGGER: Duration = Duration::from_millis(50);
+/// Each waits for a few round trips, to bring the server's view up to date.
+const LISTINGS_AT_ONCE: usize = 16;
 
 pub struct Client {
     pub cluster: Cluster,
@@ -147,6 +149,40 @@ impl Client {
                 return Ok(all);
             }
             all.extend(page);
+        }
+    }
+
+    /// Shows `visit` the file at `top`, or the names in the directory there, and with `is_deep` all below.
+    pub async fn walk(
+        &self,
+        node: NodeId,
+        top: &Name,
+        is_deep: bool,
+        mut visit: impl FnMut(Name, &Listed),
+    ) -> Result<()> {
+        let mut dirs = Vec::new();
+        match self.ask_catalog(node, &Ask::Inspect(top.clone())).await? {
+            Facts::Missing => bail!("{top} does not exist; `weir why` says whether it is expected"),
+            Facts::Leaf(listed) => visit(top.clone(), &listed),
+            Facts::Dir(_) => dirs.push(top.clone()),
+        }
+        let mut listings = FuturesUnordered::new();
+        let list = async |dir: Name| match self.list(node, &dir).await {
+            // It has been removed or renamed since its parent was listed.
+            Err(error) if error.is::<Refused>() && dir != *top => Ok((dir, Vec::new())),
+            listed => listed.map(|entries| (dir, entries)),
+        };
+        loop {
+            let room = LISTINGS_AT_ONCE - listings.len();
+            listings.extend(std::iter::from_fn(|| dirs.pop()).take(room).map(&list));
+            let Some((dir, entries)) = listings.next().await.transpose()? else { return Ok(()) };
+            for listed in entries {
+                let path = dir.join(&listed.name);
+                if is_deep && matches!(listed.entry.kind, Kind::Dir(_)) {
+                    dirs.push(path.clone());
+                }
+                visit(path, &listed);
+            }
         }
     }
 

@@ -56,6 +56,14 @@ pub enum Ask {
     Ballast { mib: u8 },
     /// This server's record of the night as `ByteBuf` pieces, and an empty one at the end.
     Record,
+    /// `Vec<Blocked>`, of this server's tasks.
+    Blocked,
+    /// As `Wait`, for this process of the server's host.
+    WaitInTask { path: Name, pid: u32 },
+    /// `Vec<FailedTask>`: the next few whose numbers are above this.
+    FailedTasks { after: u64 },
+    /// `Vec<Result<u64, String>>`: each file's size, now that it is committed as cut short.
+    Accept(Vec<Name>),
 }
 
 /// How one server is.

@@ -2,17 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
-use futures_util::TryStreamExt;
-use futures_util::stream::FuturesUnordered;
+use anyhow::Result;
 use serde::Serialize;
 use weir_core::{Kind, Name, State};
 
-use crate::admin::{Ask, Client, Facts, Listed, Overview, Refused};
+use crate::admin::{Client, Listed, Overview};
 use crate::{paths, text};
-
-/// Each waits for a few round trips, to bring the server's view up to date.
-const LISTINGS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,6 +31,9 @@ struct Row {
     nodes: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     cause: Option<String>,
+    /// Whether it is what survived of a failed file.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    cut_short: bool,
     /// The part of the catalog that holds a directory's entries.
     #[serde(skip_serializing_if = "Option::is_none")]
     shard: Option<u16>,
@@ -46,31 +44,10 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let top = paths::inside(&client.cluster, args.path.as_deref().unwrap_or(".".as_ref()))?;
     let node = client.serving_node().await?;
     let overview = client.overview(node).await?;
-    let (mut rows, mut dirs) = (Vec::new(), Vec::new());
-    match client.ask_catalog(node, &Ask::Inspect(top.clone())).await? {
-        Facts::Missing => bail!("{top} does not exist; `weir why` says whether it is expected"),
-        Facts::Leaf(listed) => rows.push(row(top.clone(), &listed, &overview)),
-        Facts::Dir(_) => dirs.push(top.clone()),
-    }
-    let mut listings = FuturesUnordered::new();
-    let list = async |dir: Name| match client.list(node, &dir).await {
-        // It has been removed or renamed since its parent was listed.
-        Err(error) if error.is::<Refused>() && dir != top => Ok((dir, Vec::new())),
-        listed => listed.map(|entries| (dir, entries)),
-    };
-    loop {
-        let room = LISTINGS_AT_ONCE - listings.len();
-        listings.extend(std::iter::from_fn(|| dirs.pop()).take(room).map(&list));
-        let Some((dir, entries)) = listings.try_next().await? else { break };
-        for listed in entries {
-            let path = dir.join(&listed.name);
-            if matches!(listed.entry.kind, Kind::Dir(_)) && (args.recursive || args.path.is_none())
-            {
-                dirs.push(path.clone());
-            }
-            rows.push(row(path, &listed, &overview));
-        }
-    }
+    let (mut rows, is_deep) = (Vec::new(), args.recursive || args.path.is_none());
+    client
+        .walk(node, &top, is_deep, |path, listed| rows.push(row(path, listed, &overview)))
+        .await?;
     rows.sort_by(|a, b| a.path.cmp(&b.path));
     if args.json {
         println!("{}", serde_json::to_string_pretty(&rows)?);
@@ -87,6 +64,7 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
         bytes: None,
         nodes: Vec::new(),
         cause: None,
+        cut_short: false,
         shard: None,
     };
     let generation = match &listed.entry.kind {
@@ -107,13 +85,14 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
         State::Freed(sum) => ("freed", sum.bytes, None),
     };
     let nodes = holders.into_iter().map(|holder| overview.name_of(holder.node())).collect();
-    Row { bytes: Some(bytes), nodes, cause, ..plain(state) }
+    Row { bytes: Some(bytes), nodes, cause, cut_short: generation.is_cut_short(), ..plain(state) }
 }
 
 fn cells(row: &Row) -> Vec<String> {
     let bytes = row.bytes.map_or("-".into(), |bytes| bytes.to_string());
     let nodes = if row.nodes.is_empty() { "-".into() } else { row.nodes.join(",") };
-    vec![row.state.into(), bytes, nodes, row.path.to_string()]
+    let mark = if row.cut_short { ", cut short" } else { "" };
+    vec![format!("{}{mark}", row.state), bytes, nodes, row.path.to_string()]
 }
 
 fn lossy<S: serde::Serializer>(path: &Name, serializer: S) -> Result<S::Ok, S::Error> {

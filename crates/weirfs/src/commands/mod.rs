@@ -1,5 +1,6 @@
 //! One module for each command, or family of commands.
 
+pub mod accept;
 pub mod check;
 pub mod doctor;
 pub mod down;
@@ -8,6 +9,7 @@ pub mod ls;
 pub mod manual;
 pub mod members;
 pub mod report;
+pub mod retries;
 pub mod run;
 pub mod salvage;
 pub mod status;

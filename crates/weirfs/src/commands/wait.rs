@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tokio::time::{sleep, timeout};
-use weir_core::Name;
+use weir_core::{Name, NodeId};
+use weir_net::Cluster;
 
 use crate::admin::{Ask, Client, NoQuorum, Refused};
-use crate::{folder, paths, text};
+use crate::{data_dir, folder, paths, text};
 
 /// Time to ask at all, so that `--timeout 0` does not deny a file that is committed.
 const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,6 +43,13 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
 
 /// The loss of the node that is asked only moves the wait to another.
 async fn wait_for(client: &Client, path: &Name) -> Result<()> {
+    if let Some(node) = node_of_task(&client.cluster) {
+        let ask = Ask::WaitInTask { path: path.clone(), pid: std::process::id() };
+        match client.while_alive(node, client.ask(node, &ask)).await {
+            Err(error) if !error.is::<Refused>() => {}
+            answer => return answer,
+        }
+    }
     loop {
         let node = match client.serving_node().await {
             Err(error) if error.is::<NoQuorum>() => continue,
@@ -52,4 +60,11 @@ async fn wait_for(client: &Client, path: &Name) -> Result<()> {
             answer => return answer,
         }
     }
+}
+
+/// The node that runs the task that this command is in. It counts the wait among that task's.
+fn node_of_task(cluster: &Cluster) -> Option<NodeId> {
+    let mount = std::env::var_os("WEIR_MOUNT")?;
+    let mut nodes = cluster.nodes.iter().filter(|node| node.mount == mount);
+    nodes.find(|node| data_dir::holder(&node.data_dir).is_some()).map(|node| node.id)
 }

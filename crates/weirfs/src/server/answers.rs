@@ -7,7 +7,10 @@ use serde::Serialize;
 use serde_bytes::Bytes;
 use tokio::io::{AsyncReadExt, WriteHalf};
 use tokio::time::timeout;
-use weir_core::{DirId, DirView, Entry, File, Kind, Name, Request, RootOp, ShardOp, State, Topic};
+use weir_core::{
+    DirId, DirView, Entry, FailedTask, File, Kind, Name, Outcome, Query, Request, RootOp, ShardOp,
+    State, Topic,
+};
 use weir_net::{Conn, read_frame, write_frame};
 use weir_rules::DirCommit;
 
@@ -61,6 +64,12 @@ impl Server {
             Ask::Salvage { path, partial } => return self.salvage(&path, partial, reply).await,
             Ask::Ballast { mib } => return send_ballast(mib, reply).await,
             Ask::Record => return self.send_record(reply).await,
+            Ask::Blocked => return reply.send(&self.mount.blocked().await).await,
+            Ask::FailedTasks { after } => {
+                return reply.send(&self.failed_tasks(after).await?).await;
+            }
+            Ask::Accept(paths) => return reply.send(&self.accept(paths).await).await,
+            Ask::WaitInTask { path, pid } => self.mount.await_commit_for(pid, &path).await?,
             Ask::Ready => self.ready().await?,
             Ask::Persist => self.node.persist_all().await?,
             Ask::Unmount => self.unmount().await?,
@@ -106,6 +115,13 @@ impl Server {
         }
         self.node.call(Request::Root(change)).await?;
         Ok(())
+    }
+
+    async fn failed_tasks(&self, after: u64) -> Result<Vec<FailedTask>> {
+        match self.node.call(Request::Query(Query::FailedTasks { after })).await? {
+            Outcome::FailedTasks(tasks) => Ok(tasks),
+            other => bail!("the catalog gave {other:?} in place of tasks"),
+        }
     }
 
     async fn expect(&self, path: &Name, files: u64) -> Result<()> {

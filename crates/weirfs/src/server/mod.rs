@@ -1,6 +1,8 @@
 //! `weir node`: one server, with its mount, its control socket and its answers to commands.
 
+mod accept;
 mod answers;
+mod circles;
 mod logs;
 mod metrics;
 mod options;
@@ -45,6 +47,7 @@ struct Server {
     node: Node,
     mount: Mount,
     record: Arc<Record>,
+    circles: circles::Circles,
     running_tasks: AtomicU64,
     /// Set once the mount is going, so that no task starts without one.
     is_leaving: AtomicBool,
@@ -133,6 +136,7 @@ async fn serve(
         node,
         mount,
         record,
+        circles: Default::default(),
         running_tasks: 0.into(),
         is_leaving: false.into(),
         stopped: OnceCell::new(),
@@ -140,6 +144,7 @@ async fn serve(
     });
     let _ = started.set(server.clone());
     tokio::spawn(tasks::serve(server.clone(), control));
+    tokio::spawn(circles::watch(server.clone()));
     let sampled = server.clone();
     tokio::spawn(async move { sampled.record.sample_waits(&sampled.mount).await });
     if let Some(metrics) = metrics {

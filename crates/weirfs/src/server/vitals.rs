@@ -62,7 +62,11 @@ impl Server {
             usage,
             waits,
             steps: self.mount.steps().into_iter().map(traffic).collect(),
-            problems: spill_problem.into_iter().chain(self.node.problems()).collect(),
+            problems: spill_problem
+                .into_iter()
+                .chain(self.node.problems())
+                .chain(self.circles.problems())
+                .collect(),
             cannot_save: self.node.cannot_save(),
         }
     }

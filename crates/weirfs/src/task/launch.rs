@@ -26,6 +26,11 @@ const RANK: &[&str] = &[
     "SLURM_PROCID",
 ];
 
+/// Those of the launchers' variables that this process has.
+pub fn variables_set() -> impl Iterator<Item = &'static str> {
+    ARRAY_INDEX.iter().chain(RANK).copied().filter(|name| std::env::var_os(name).is_some())
+}
+
 pub fn describe(step: &str, id: Option<&OsStr>, command: &[OsString]) -> Launch {
     let name = |word: &OsStr| Name::from(word.as_bytes());
     let first_set = |variables: &[&str]| {

@@ -1,10 +1,12 @@
 //! The `weir` commands, run as an operator would on real clusters.
 
+mod circles;
 mod hosts;
 mod looking;
 mod members;
 mod mounts;
 mod nights;
+mod recovery;
 mod report;
 mod run;
 mod servers;

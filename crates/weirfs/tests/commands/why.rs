@@ -4,7 +4,7 @@ use crate::*;
 
 /// Waits until the explanation has all of `phrases`, and returns it.
 #[track_caller]
-fn why(cluster: &Cluster, path: &str, phrases: &[&str]) -> String {
+pub fn why(cluster: &Cluster, path: &str, phrases: &[&str]) -> String {
     let ask = || cluster.weir(&["why", path]).succeeds();
     let said = poll(PATIENCE, || {
         Some(ask()).filter(|said| phrases.iter().all(|phrase| said.contains(phrase)))

@@ -79,20 +79,12 @@ impl Case<'_> {
             }
         }
         for (failure, names) in failed.values().take(2 * FEW) {
+            self.leads.push(self.path.join(names[0]));
             self.say(format!(
                 "{} failed at {}: {}",
                 text::some_of(names),
                 text::moment(failure.at_ns),
                 failure.cause
-            ));
-        }
-        if !failed.is_empty() {
-            let how = rule.writer.as_ref().map_or(String::new(), |step| {
-                format!(": weir run --step {} -- CMD", text::shell_word(step.as_bytes()))
-            });
-            self.remedy(format!(
-                "write the failed files of {} again{how}",
-                paths::show(&self.path)
             ));
         }
         self.leads.extend(growing.into_iter().take(FEW));

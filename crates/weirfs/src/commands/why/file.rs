@@ -80,6 +80,9 @@ impl Case<'_> {
             generation.holders.iter().map(|holder| self.overview.name_of(holder.node())),
         );
         self.say(format!("{} is committed: {bytes}, on {holders}", self.path));
+        if generation.is_cut_short() {
+            self.say("it is cut short: its writer failed, and `weir accept` kept what survived");
+        }
         if generation.holders.len() < 2 {
             self.say("a second copy has yet to be made");
         }
@@ -118,7 +121,9 @@ impl Case<'_> {
         ));
         self.say("readers get EIO until it is written again or deleted");
         let word = self.word();
+        let is_known = self.failure_behind(&file.current);
         match rule.and_then(|rule| rule.writer.as_ref()) {
+            _ if is_known => {}
             Some(step) => self.remedy(format!(
                 "write {} again: weir run --step {} -- CMD",
                 self.path,
@@ -130,8 +135,11 @@ impl Case<'_> {
             self.remedy(format!(
                 "or put its last committed version back: weir salvage --restore {word}"
             ));
-        } else if !file.current.holders.is_empty() {
-            self.remedy(format!("or copy out what survives: weir salvage {word} DEST"));
+        } else if self.leads.is_empty() {
+            self.remedy(format!("or go on with what survives: weir accept {word}"));
+            if !file.current.holders.is_empty() {
+                self.remedy(format!("or copy that out: weir salvage {word} DEST"));
+            }
         }
     }
 }

@@ -2,17 +2,18 @@
 
 mod directory;
 mod file;
+mod tasks;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use weir_core::{Name, NodeId, Standing, StepState};
+use weir_core::{FailedTask, Name, NodeId, Standing, StepState};
 use weir_net::NodeSpec;
 
 use crate::admin::{Ask, Client, Facts, Notes, Overview, Survey, Wait, Wanted};
-use crate::commands::status;
+use crate::commands::{retries, status};
 use crate::{paths, text};
 
 /// The most paths that one explanation covers.
@@ -30,6 +31,7 @@ pub struct Args {
 struct Case<'a> {
     path: Name,
     overview: &'a Overview,
+    failed_tasks: &'a [FailedTask],
     notes: Vec<(&'a NodeSpec, Notes)>,
     lines: Vec<String>,
     /// The paths that it waits for.
@@ -46,12 +48,13 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let node = client.serving_node().await?;
     let survey = Survey::take(&client).await;
     let overview = survey.overview.as_ref().ok_or(crate::admin::NoQuorum)?;
+    let failed_tasks = retries::failed_tasks(&client, node).await?;
     let (mut pending, mut seen, mut remedies) = (vec![(path, 0)], BTreeSet::new(), Vec::new());
     while let Some((path, depth)) = pending.pop().filter(|_| seen.len() < MOST_PATHS) {
         if !seen.insert(path.clone()) {
             continue;
         }
-        let mut case = examine(&client, node, &survey, overview, path).await?;
+        let mut case = examine(&client, node, &survey, overview, &failed_tasks, path).await?;
         let is_explained = case.leads.iter().all(|lead| seen.contains(lead));
         let tail = if is_explained { " the same" } else { ":" };
         case.lines.extend(case.follower.map(|step| format!("{step} is itself waiting for{tail}")));
@@ -80,6 +83,7 @@ async fn examine<'a>(
     node: NodeId,
     survey: &'a Survey,
     overview: &'a Overview,
+    failed_tasks: &'a [FailedTask],
     path: Name,
 ) -> Result<Case<'a>> {
     let ask = Ask::Notes(path.clone());
@@ -90,6 +94,7 @@ async fn examine<'a>(
     let mut case = Case {
         path: path.clone(),
         overview,
+        failed_tasks,
         notes,
         lines: Vec::new(),
         leads: Vec::new(),
@@ -153,19 +158,23 @@ impl Case<'_> {
             "{} running, {}{of} succeeded, {} failed or lost",
             report.running, report.succeeded, report.failed
         );
-        let retry = format!("run the missing task of {shown} again: weir run --step {word} -- CMD");
+        let retry = format!("run the missing task of {shown}: weir run --step {word} -- CMD");
         match report.state {
             StepState::Succeeded | StepState::Failed => {
                 let state = status::step_state(report);
                 self.say(format!("step {shown} has {state} ({tasks}), so waits for what it has not written end in an error"));
-                self.remedy(retry);
+                match report.state {
+                    StepState::Succeeded => {
+                        self.remedy(format!("if this is another night: weir reset {word}"))
+                    }
+                    _ if report.failed == 0 => self.remedy(retry),
+                    _ => {}
+                }
             }
             StepState::Troubled => {
                 self.say(format!(
                     "step {shown} has a lost or failed task that no retry has replaced ({tasks})"
                 ));
-                self.remedy(retry);
-                self.remedy(format!("or give the step up, which ends its readers' waits: weir finish {word} --failed"));
             }
             StepState::Open if report.running > 0 => {
                 self.say(format!("step {shown} is running ({tasks})"))
@@ -183,6 +192,12 @@ impl Case<'_> {
         }
         if report.failed > 0 {
             self.lost_nodes();
+            self.failures_of(step);
+        }
+        if report.state == StepState::Troubled {
+            self.remedy(format!(
+                "or give the step up, which ends its readers' waits: weir finish {word} --failed"
+            ));
         }
         self.follow_step(step, None);
     }

@@ -1,0 +1,227 @@
+//! Finding tasks that wait for each other, from what each node says of its blocked ones.
+//!
+//! A wait is *hopeless* if only tasks that are themselves held up by hopeless waits could end it. All
+//! waits start as hopeless, and any that something else could end is struck off, until none is.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use weir_core::{Name, NodeId, StepReport};
+use weir_rules::{DirCommit, Pipeline};
+
+/// A task that has waited for a while for another's bytes or names.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Blocked {
+    /// Its node, and its number there.
+    pub id: (NodeId, u64),
+    pub step: Option<Arc<str>>,
+    /// Whether none of its processes can go on until one of `waits` ends.
+    pub is_idle: bool,
+    /// Whether it waits against the pipeline's flow. Every circle has such a task.
+    pub is_suspect: bool,
+    pub waits: Vec<Need>,
+    /// Its growing files that cannot commit without it.
+    pub outputs: Vec<Output>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Need {
+    /// Tells it from every other wait on its node.
+    pub request: u64,
+    pub pid: u32,
+    pub path: Name,
+    pub lacks: Lack,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lack {
+    Name,
+    Bytes,
+    Commit,
+    Firing,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Output {
+    pub path: Name,
+    /// It commits only when the task exits, which any one hopeless wait prevents.
+    pub needs_exit: bool,
+    /// No other task writes it.
+    pub is_sole: bool,
+}
+
+/// Each task with its wait for the next, from the one that is to get the error.
+pub type Circle<'a> = Vec<(&'a Blocked, &'a Need)>;
+
+/// `blocked` must be in the order of its ids, so that every node finds the same circles.
+pub fn circles<'a>(
+    blocked: &'a [Blocked],
+    pipeline: &Pipeline,
+    steps: &BTreeMap<Arc<str>, StepReport>,
+) -> Vec<Circle<'a>> {
+    let graph = Graph::new(blocked, pipeline, steps);
+    let mut holds = vec![Hold::Frozen; blocked.len()];
+    let edges = loop {
+        let judge = |task: &'a Blocked| {
+            let edges = task.waits.iter().map(|need| Some((need, graph.blocker(need, &holds)?)));
+            let edges: Vec<_> = edges.collect();
+            match edges.iter().flatten().next() {
+                None => (Hold::Free, None),
+                Some(&edge) if task.is_idle && edges.iter().all(Option::is_some) => {
+                    (Hold::Frozen, Some(edge))
+                }
+                Some(&edge) => (Hold::CannotExit, Some(edge)),
+            }
+        };
+        let (judged, edges): (Vec<_>, Vec<_>) = blocked.iter().map(judge).unzip();
+        if judged == holds {
+            break edges;
+        }
+        holds = judged;
+    };
+    let (mut found, mut walked_from) = (Vec::new(), vec![None; blocked.len()]);
+    for first in 0..blocked.len() {
+        let (mut at, mut trail) = (first, Vec::new());
+        while let (None, Some((need, next))) = (walked_from[at], edges[at]) {
+            walked_from[at] = Some(first);
+            trail.push((&blocked[at], need));
+            at = next;
+        }
+        let mut circle: Circle =
+            trail.into_iter().skip_while(|(task, _)| task.id != blocked[at].id).collect();
+        let order = |&place: &usize| (circle[place].0.is_suspect, circle[place].0.id);
+        if let Some(victim) = (0..circle.len()).max_by_key(order) {
+            circle.rotate_left(victim);
+            found.push(circle);
+        }
+    }
+    found
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Hold {
+    Free,
+    CannotExit,
+    Frozen,
+}
+
+/// Tasks are places in the list of blocked ones.
+struct Graph<'a> {
+    pipeline: &'a Pipeline,
+    steps: &'a BTreeMap<Arc<str>, StepReport>,
+    /// By the file's path, and by that of the directory whose rule counts it.
+    writers: HashMap<&'a [u8], Vec<(usize, &'a Output)>>,
+    by_step: HashMap<&'a str, Vec<usize>>,
+}
+
+impl<'a> Graph<'a> {
+    fn new(
+        blocked: &'a [Blocked],
+        pipeline: &'a Pipeline,
+        steps: &'a BTreeMap<Arc<str>, StepReport>,
+    ) -> Self {
+        let mut graph = Self { pipeline, steps, writers: HashMap::new(), by_step: HashMap::new() };
+        for (place, task) in blocked.iter().enumerate() {
+            task.step.iter().for_each(|step| graph.by_step.entry(step).or_default().push(place));
+            for output in &task.outputs {
+                let (dir, name) = output.path.split();
+                let is_member = pipeline.dir_rule(dir).is_some_and(|rule| rule.counts(name));
+                for path in [&output.path[..]].into_iter().chain(is_member.then_some(dir)) {
+                    graph.writers.entry(path).or_default().push((place, output));
+                }
+            }
+        }
+        graph
+    }
+
+    /// A task that makes `need` hopeless.
+    fn blocker(&self, need: &Need, holds: &[Hold]) -> Option<usize> {
+        let stops = |&&(task, output): &&(usize, &Output)| {
+            output.is_sole && holds[task] == Hold::Frozen
+                || output.needs_exit && need.lacks != Lack::Bytes && holds[task] != Hold::Free
+        };
+        let writer = self.writers.get(&need.path[..]).into_iter().flatten().find(stops);
+        writer.map(|&(task, _)| task).or_else(|| self.blocker_in_step(need, holds))
+    }
+
+    /// What does not exist yet may come from any task of its step. So there must be none to come.
+    fn blocker_in_step(&self, need: &Need, holds: &[Hold]) -> Option<usize> {
+        let (step, needs_all) = match (need.lacks, self.pipeline.dir_rule(&need.path)) {
+            (Lack::Bytes | Lack::Commit, _) => return None,
+            (_, Some(rule)) if matches!(rule.commit, DirCommit::After(_)) => return None,
+            (lacks, Some(rule)) => {
+                (rule.writer.as_deref()?, lacks == Lack::Firing && rule.commit == DirCommit::Exit)
+            }
+            (_, None) => (self.pipeline.file_rule(&need.path)?.writer.as_deref()?, false),
+        };
+        let (report, tasks) = (self.steps.get(step)?, self.by_step.get(step)?);
+        if report.succeeded + report.running != self.pipeline.steps.get(step)?.tasks? {
+            return None;
+        }
+        let are_frozen = || {
+            tasks.len() as u64 == report.running
+                && tasks.iter().all(|&task| holds[task] == Hold::Frozen)
+        };
+        let held = tasks.iter().copied().find(|&task| holds[task] != Hold::Free);
+        held.filter(|_| needs_all || are_frozen())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::StepState;
+
+    use super::*;
+
+    /// Task `number` writes the file of that name, and waits for the bytes of others.
+    fn task(number: u64, awaited: &[u64]) -> Blocked {
+        let path = |number: u64| Name::from(number.to_string().as_str());
+        let need = |&other| Need { request: other, pid: 0, path: path(other), lacks: Lack::Bytes };
+        Blocked {
+            id: (NodeId(0), number),
+            step: Some("s".into()),
+            is_idle: true,
+            is_suspect: true,
+            waits: awaited.iter().map(need).collect(),
+            outputs: vec![Output { path: path(number), needs_exit: true, is_sole: true }],
+        }
+    }
+
+    /// In a step of three tasks, of which `running` have started.
+    fn found(blocked: &[Blocked], running: u64) -> Vec<Vec<u64>> {
+        let rules = "steps.s.tasks = 3\nfiles = [{ path = '*', writer = 's' }]";
+        let pipeline = Pipeline::parse("p.toml", rules).unwrap();
+        let report = StepReport { state: StepState::Open, running, succeeded: 0, failed: 0 };
+        let circles = circles(blocked, &pipeline, &BTreeMap::from([("s".into(), report)]));
+        circles.iter().map(|circle| circle.iter().map(|(task, _)| task.id.1).collect()).collect()
+    }
+
+    fn lacking(lacks: Lack, mut task: Blocked) -> Blocked {
+        task.waits.iter_mut().for_each(|need| need.lacks = lacks);
+        task
+    }
+
+    #[test]
+    fn a_task_that_only_waits_for_a_circle_is_not_in_it() {
+        assert_eq!(found(&[task(1, &[2]), task(2, &[3]), task(3, &[2])], 3), [[3, 2]]);
+        assert!(found(&[task(1, &[2]), task(2, &[3]), task(3, &[4])], 3).is_empty());
+    }
+
+    #[test]
+    fn a_task_that_can_still_write_holds_up_only_what_needs_its_exit() {
+        for first in [Blocked { is_idle: false, ..task(1, &[2]) }, task(1, &[2, 9])] {
+            assert!(found(&[first.clone(), task(2, &[1])], 3).is_empty());
+            let both = [first, task(2, &[1])].map(|task| lacking(Lack::Commit, task));
+            assert_eq!(found(&both, 3), [[2, 1]]);
+        }
+    }
+
+    #[test]
+    fn a_missing_file_is_hopeless_only_when_no_task_is_still_to_come() {
+        let all = [1, 2, 3].map(|number| lacking(Lack::Name, task(number, &[9])));
+        assert_eq!(found(&all, 3), [[1]]);
+        assert!(found(&all[..2], 2).is_empty());
+        assert!(found(&all[..2], 3).is_empty());
+    }
+}

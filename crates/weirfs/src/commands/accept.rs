@@ -1,0 +1,88 @@
+//! `weir accept`: going on with what survives of files that cannot be written again.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, stream};
+use weir_core::{File, Name, NodeId, State};
+
+use crate::admin::{Ask, Client};
+use crate::{paths, text};
+
+/// How long a lost node's second copies may go without any of them being claimed.
+const CLAIM_WAIT: Duration = Duration::from_secs(3);
+const FILES_IN_ONE_ASK: usize = 256;
+const ASKS_AT_ONCE: usize = 32;
+const REFUSALS_SHOWN: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Failed files, or directories with failed files anywhere below them
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
+}
+
+pub async fn run(dir: &Path, args: Args) -> Result<()> {
+    let client = Client::load(dir)?;
+    let tops = args.paths.iter().map(|path| paths::inside(&client.cluster, path));
+    let node = client.serving_node().await?;
+    let failed = settled_failures(&client, node, &tops.collect::<Result<Vec<_>>>()?).await?;
+    // Each is copied on a node that has it.
+    let mut by_node = BTreeMap::<NodeId, Vec<Name>>::new();
+    for (path, file) in failed {
+        let holder = file.current.holders.first().map_or(node, |holder| holder.node());
+        by_node.entry(holder).or_default().push(path);
+    }
+    let batches = by_node
+        .iter()
+        .flat_map(|(&node, paths)| paths.chunks(FILES_IN_ONE_ASK).map(move |paths| (node, paths)));
+    let ask = async |(node, paths): (NodeId, &[Name])| {
+        let ask = Ask::Accept(paths.to_vec());
+        let answers = client.while_alive(node, client.ask(node, &ask)).await;
+        let answers = answers.unwrap_or_else(|error| vec![Err(format!("{error:#}")); paths.len()]);
+        paths.iter().cloned().zip(answers).collect::<Vec<(_, Result<u64, String>)>>()
+    };
+    let answers = stream::iter(batches).map(ask).buffered(ASKS_AT_ONCE).concat().await;
+    let sizes: Vec<u64> = answers.iter().filter_map(|(_, size)| size.clone().ok()).collect();
+    let (files, bytes) = (text::count(sizes.len(), "failed file"), sizes.iter().sum());
+    println!("Accepted {files} as cut short, with {} in all.", text::size(bytes));
+    if let empty @ 1.. = sizes.iter().filter(|&&bytes| bytes == 0).count() {
+        println!("Nothing survived of {empty} of them.");
+    }
+    let refusals = answers.iter().filter_map(|(path, size)| Some((path, size.as_ref().err()?)));
+    for (path, cause) in refusals.take(REFUSALS_SHOWN) {
+        eprintln!("weir: {path}: {}", text::printable(cause));
+    }
+    let refused = answers.len() - sizes.len();
+    ensure!(refused == 0, "{} could not be accepted", text::count(refused, "file"));
+    Ok(())
+}
+
+/// When a node is lost, the others claim what they have of its files a moment after those fail.
+async fn settled_failures(
+    client: &Client,
+    node: NodeId,
+    tops: &[Name],
+) -> Result<BTreeMap<Name, File>> {
+    let mut unclaimed_before = usize::MAX;
+    loop {
+        let mut failed = BTreeMap::new();
+        for top in tops {
+            client
+                .walk(node, top, true, |path, listed| {
+                    // One that is cut short already is a copy that an earlier run left half made.
+                    let file = listed.entry.file().filter(|file| !file.current.is_cut_short());
+                    let file = file.filter(|file| matches!(file.current.state, State::Failed(_)));
+                    failed.extend(file.map(|file| (path, file.clone())));
+                })
+                .await?;
+        }
+        let unclaimed = failed.values().filter(|file| file.current.holders.is_empty()).count();
+        if unclaimed == 0 || unclaimed >= std::mem::replace(&mut unclaimed_before, unclaimed) {
+            return Ok(failed);
+        }
+        tokio::time::sleep(CLAIM_WAIT).await;
+    }
+}

@@ -1,0 +1,186 @@
+//! `weir retries` and `weir write-off`: the tasks that have failed, and what is to become of them.
+
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail, ensure};
+use serde_json::{Value, json};
+use weir_core::{FailedTask, Launch, Name, NodeId, Prospect, RootOp};
+use weir_net::Cluster;
+
+use crate::admin::{Ask, Client, Overview};
+use crate::commands::{status, steer};
+use crate::task::launch;
+use crate::text;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only the tasks of these steps
+    #[arg(value_name = "STEP")]
+    steps: Vec<String>,
+    /// Print a JSON array
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct WriteOffArgs {
+    /// The numbers that `weir retries` gives the tasks
+    #[arg(value_name = "NUMBER")]
+    numbers: Vec<u64>,
+    /// Only tasks of this step
+    #[arg(long, value_name = "NAME")]
+    step: Option<String>,
+    /// Only the task that ran with this --task
+    #[arg(long, value_name = "ID")]
+    task: Option<OsString>,
+    /// Only tasks that ran on this node
+    #[arg(long, value_name = "NAME")]
+    node: Option<String>,
+}
+
+pub async fn list(dir: &Path, args: Args) -> Result<()> {
+    let client = Client::load(dir)?;
+    let node = client.serving_node().await?;
+    let overview = client.overview(node).await?;
+    args.steps.iter().try_for_each(|step| steer::report_of(&overview, step).map(drop))?;
+    let is_asked = |step: &str| args.steps.is_empty() || args.steps.iter().any(|it| it == step);
+    let mut tasks = failed_tasks(&client, node).await?;
+    for (step, report) in status::steps(&overview).into_iter().filter(|(step, _)| is_asked(step)) {
+        let listed = tasks.iter().filter(|task| *task.step == *step).count() as u64;
+        if report.failed > listed && !has_enough(&overview, step) {
+            let more = text::count(report.failed - listed, "more failed task");
+            eprintln!("weir: step {} has {more}, of which no record is kept", text::safe(step));
+        }
+    }
+    tasks.retain(|task| is_asked(&task.step) && is_awaited(task, &overview));
+    let stage = |task: &FailedTask| weir_node::rank(&overview.rules.pipeline, &task.step);
+    tasks.sort_by_cached_key(|task| (stage(task), task.number));
+    let line = |task| command_line(task, &client.cluster, &overview);
+    if args.json {
+        let rows = tasks.iter().map(|task| to_json(task, stage(task), line(task), &overview));
+        println!("{:#}", Value::from_iter(rows));
+        return Ok(());
+    }
+    for task in &tasks {
+        println!("# {}", text::printable(&describe(task, &overview)));
+        println!("{}", line(task).unwrap_or_else(|| TOO_LONG.into()));
+    }
+    if tasks.is_empty() {
+        println!("# No task has to be run again.");
+    }
+    Ok(())
+}
+
+const TOO_LONG: &str = "false # Its command line was too long to keep.";
+
+pub async fn write_off(dir: &Path, args: WriteOffArgs) -> Result<()> {
+    let client = Client::load(dir)?;
+    let node = client.serving_node().await?;
+    let overview = client.overview(node).await?;
+    let mut tasks = failed_tasks(&client, node).await?;
+    tasks.retain(|task| {
+        (args.numbers.is_empty() || args.numbers.contains(&task.number))
+            && args.step.as_ref().is_none_or(|step| *task.step == **step)
+            && (args.task.as_ref()).is_none_or(|id| task.launch.id == Some(id.as_bytes().into()))
+            && args.node.as_ref().is_none_or(|node| overview.name_of(task.node) == *node)
+    });
+    let is_missing = |number: &&u64| tasks.iter().all(|task| task.number != **number);
+    if let Some(number) = args.numbers.iter().find(is_missing) {
+        bail!("no such failed task has number {number}; `weir retries` lists them");
+    }
+    ensure!(!tasks.is_empty(), "no failed task is like that; `weir retries` lists them");
+    let numbers = tasks.iter().map(|task| task.number).collect();
+    client.change(&Ask::Change(RootOp::WriteOff { tasks: numbers })).await?;
+    for task in &tasks {
+        println!("Written off: {}", text::printable(&describe(task, &overview)));
+    }
+    for (step, _) in status::steps(&overview) {
+        let is_hit = tasks.iter().any(|task| *task.step == *step);
+        if is_hit && status::tasks_wanted(&overview, step).is_some() {
+            let (shown, word) = (text::safe(step), text::quoted(step.as_bytes()));
+            println!("Step {shown} cannot reach its count now. To end it well: weir finish {word}");
+        }
+    }
+    Ok(())
+}
+
+/// By their numbers, with those that are written off.
+pub async fn failed_tasks(client: &Client, node: NodeId) -> Result<Vec<FailedTask>> {
+    let mut all: Vec<FailedTask> = Vec::new();
+    loop {
+        let after = all.last().map_or(0, |task| task.number);
+        let page: Vec<_> = client.ask_catalog(node, &Ask::FailedTasks { after }).await?;
+        if page.is_empty() {
+            return Ok(all);
+        }
+        all.extend(page);
+    }
+}
+
+/// Whether it is still to be run again.
+pub fn is_awaited(task: &FailedTask, overview: &Overview) -> bool {
+    task.prospect != Prospect::WrittenOff && !has_enough(overview, &task.step)
+}
+
+/// Then its failed tasks have been run again under other command lines.
+fn has_enough(overview: &Overview, step: &str) -> bool {
+    let report = overview.steps.as_ref().and_then(|steps| steps.get(step));
+    let wanted = status::tasks_wanted(overview, step);
+    report.zip(wanted).is_some_and(|(report, tasks)| report.succeeded >= tasks)
+}
+
+pub fn describe(task: &FailedTask, overview: &Overview) -> String {
+    let id = task.launch.id.as_ref().map_or(String::new(), |id| format!(" ({id})"));
+    let (step, node) = (text::safe(&*task.step), overview.name_of(task.node));
+    let at = text::moment(task.at_ns);
+    format!("task {}{id} of {step} failed on {node} at {at}: {}", task.number, task.cause)
+}
+
+/// One line for bash that starts a repeat of `task`.
+pub fn command_line(task: &FailedTask, cluster: &Cluster, overview: &Overview) -> Option<String> {
+    let Launch { id, rank, command, dir, .. } = &task.launch;
+    command.first()?;
+    let option = |name: &str, value: &[u8]| [b"--", name.as_bytes(), b"=", value].concat();
+    let mut words: Vec<Vec<u8>> = Vec::new();
+    // The shell that runs this may be in a job of its own.
+    words.extend(launch::variables_set().map(|variable| option("unset", variable.as_bytes())));
+    words.extend(rank.iter().map(|(variable, value)| [variable.as_bytes(), b"=", value].concat()));
+    if !words.is_empty() {
+        words.insert(0, "env".into());
+    }
+    words.extend(["weir".into(), "run".into()]);
+    words.push(option("cluster", cluster.dir.as_os_str().as_bytes()));
+    words.push(option("step", task.step.as_bytes()));
+    words.extend(id.iter().map(|id| option("task", id)));
+    words.push("--".into());
+    words.extend(command.iter().map(|word| word.to_vec()));
+    let words: Vec<_> = words.iter().map(|word| text::quoted(word)).collect();
+    let dir = text::quoted(usable(dir, cluster, overview).as_os_str().as_bytes());
+    Some(format!("(cd {dir} && {}) </dev/null", words.join(" ")))
+}
+
+/// A folder in a lost node's mount is taken from a live one's.
+fn usable(dir: &Name, cluster: &Cluster, overview: &Overview) -> PathBuf {
+    let dir = Path::new(OsStr::from_bytes(dir));
+    let is_live = |id| overview.members.get(&id).is_some_and(|member| member.is_live());
+    let mut lost = cluster.nodes.iter().filter(|node| !is_live(node.id));
+    let inside = lost.find_map(|node| dir.strip_prefix(&node.mount).ok());
+    let live = cluster.nodes.iter().find(|node| is_live(node.id));
+    live.zip(inside).map_or(dir.into(), |(node, inside)| node.mount.join(inside))
+}
+
+fn to_json(task: &FailedTask, stage: u8, line: Option<String>, overview: &Overview) -> Value {
+    let lossy = |name: &Name| Value::from(String::from_utf8_lossy(name));
+    let Launch { id, rank, command, dir, .. } = &task.launch;
+    json!({
+        "number": task.number, "stage": stage, "step": task.step, "task": id.as_ref().map(lossy),
+        "node": overview.name_of(task.node), "failed_at": text::moment(task.at_ns).to_string(),
+        "cause": task.cause, "input": task.input.as_ref().map(lossy),
+        "command": Value::from_iter(command.iter().map(lossy)), "directory": lossy(dir),
+        "environment": Value::from_iter(rank.iter().map(|(name, value)| (name, lossy(value)))),
+        "shell": line,
+    })
+}

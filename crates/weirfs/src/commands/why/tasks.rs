@@ -1,0 +1,40 @@
+//! The failed tasks behind a file or a step, and the inputs whose errors failed those.
+
+use weir_core::{FailedTask, Generation};
+
+use super::{Case, FEW};
+use crate::commands::retries;
+use crate::text;
+
+impl Case<'_> {
+    /// Says which task left a failed generation. False if that is not known, or has been replaced.
+    pub(super) fn failure_behind(&mut self, generation: &Generation) -> bool {
+        let number = generation.failed_attempt().map(|attempt| attempt.number);
+        let task = self.failed_tasks.iter().find(|task| Some(task.number) == number);
+        task.is_some_and(|task| self.failed_task(task))
+    }
+
+    pub(super) fn failures_of(&mut self, step: &str) {
+        let (all, overview) = (self.failed_tasks, self.overview);
+        let tasks = all.iter().filter(|it| *it.step == *step && retries::is_awaited(it, overview));
+        tasks.take(FEW).for_each(|task| _ = self.failed_task(task));
+    }
+
+    /// Returns whether its retry is awaited.
+    fn failed_task(&mut self, task: &FailedTask) -> bool {
+        self.say(retries::describe(task, self.overview));
+        self.leads.extend(task.input.clone());
+        if !retries::is_awaited(task, self.overview) {
+            return false;
+        }
+        self.remedy("run the failed tasks again, in order: weir retries | bash -e");
+        if task.input.is_none() {
+            let step = text::safe(&*task.step);
+            self.remedy(format!(
+                "or do without this one of {step}: weir write-off {}",
+                task.number
+            ));
+        }
+        true
+    }
+}

@@ -1,0 +1,131 @@
+//! Looking for tasks that wait for each other, and giving one of them `EDEADLK`.
+//!
+//! Only a node with a task that waits against the pipeline's flow looks, so an ordinary night pays
+//! nothing. It asks all the others, and acts only on a circle that it finds twice with the very same
+//! waits: the answers are from different moments, and such waits all stood at one.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use weir_core::{NodeId, Outcome, Query, Request};
+use weir_net::{Lane, write_frame};
+use weir_tasks::{Blocked, Circle, Need, circles};
+
+use super::Server;
+use crate::admin::{Ask, next_frame};
+use crate::{paths, text};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+/// A search costs a connection to each node, so larger clusters rest longer between two.
+const REST_PER_NODE: Duration = Duration::from_millis(60);
+const LONGEST_REST: Duration = Duration::from_secs(60);
+/// For how long `weir status` names a circle that has been broken.
+const TOLD_FOR: Duration = Duration::from_secs(600);
+const MOST_TOLD: usize = 3;
+
+/// Sentences for `weir status`.
+#[derive(Default)]
+pub(super) struct Circles {
+    broken: Mutex<Vec<(Instant, String)>>,
+    /// Those in which some process may yet do something.
+    possible: Mutex<Vec<String>>,
+}
+
+/// The waits of a circle.
+type Signature = Vec<(NodeId, u64)>;
+
+impl Circles {
+    pub fn problems(&self) -> Vec<String> {
+        let mut broken = self.broken.lock();
+        broken.retain(|(at, _)| at.elapsed() < TOLD_FOR);
+        broken.iter().map(|(_, told)| told.clone()).chain(self.possible.lock().clone()).collect()
+    }
+}
+
+pub(super) async fn watch(server: Arc<Server>) {
+    let (mut seen, mut searched) = (Vec::new(), Instant::now());
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Some(waited) = server.mount.suspect_wait() else {
+            server.circles.possible.lock().clear();
+            continue;
+        };
+        let nodes = server.node.roster(|roster| roster.members.len() as u32);
+        let rest = (waited / 4).min(LONGEST_REST).max(REST_PER_NODE * nodes);
+        if !seen.is_empty() || searched.elapsed() >= rest {
+            seen = server.search(&seen).await.unwrap_or_default();
+            searched = Instant::now();
+        }
+    }
+}
+
+impl Server {
+    /// Breaks the circles that were `seen` the last time too, and returns the new ones.
+    async fn search(&self, seen: &[Signature]) -> Option<Vec<Signature>> {
+        let mut blocked = self.blocked_everywhere().await;
+        let steps = timeout(ANSWER_LIMIT, self.node.call(Request::Query(Query::Steps))).await;
+        let Outcome::Steps(steps) = steps.ok()?.ok()? else { return None };
+        let (pipeline, mut new) = (self.node.pipeline(), Vec::new());
+        let is_mine = |circle: &&Circle| circle[0].0.id.0 == self.node.spec().id;
+        let sure = circles(&blocked, &pipeline, &steps);
+        for circle in sure.iter().filter(is_mine) {
+            let signature = circle.iter().map(|(task, need)| (task.id.0, need.request)).collect();
+            if seen.contains(&signature) { self.break_up(circle) } else { new.push(signature) }
+        }
+        let mut possible = Vec::new();
+        if sure.is_empty() {
+            blocked.iter_mut().for_each(|task| task.is_idle = true);
+            let tell = |circle| {
+                format!(
+                    "{}. Some of their processes are still at work, so none is given EDEADLK",
+                    self.describe(circle)
+                )
+            };
+            let all = circles(&blocked, &pipeline, &steps);
+            possible.extend(all.iter().filter(is_mine).take(MOST_TOLD).map(tell));
+        }
+        *self.circles.possible.lock() = possible;
+        Some(new)
+    }
+
+    /// Tasks that are left out, because their node does not answer, are in no circle.
+    async fn blocked_everywhere(&self) -> Vec<Blocked> {
+        let nodes: Vec<NodeId> = self.node.roster(|roster| {
+            roster.members.iter().filter(|(_, it)| it.is_live()).map(|(&node, _)| node).collect()
+        });
+        let ask = async |node| {
+            if node == self.node.spec().id {
+                return Some(self.mount.blocked().await);
+            }
+            let mut conn = self.node.net().dial(node, Lane::Admin).await.ok()?;
+            write_frame(&mut conn, &Ask::Blocked).await.ok()?;
+            next_frame(&mut conn).await.ok()
+        };
+        let answers = join_all(nodes.into_iter().map(|node| timeout(ANSWER_LIMIT, ask(node))));
+        answers.await.into_iter().flatten().flatten().flatten().collect()
+    }
+
+    fn break_up(&self, circle: &Circle) {
+        let told = self.describe(circle);
+        if self.mount.break_circle(circle[0].1.request, &told) {
+            let at = text::moment(text::to_ns(SystemTime::now()));
+            let mut broken = self.circles.broken.lock();
+            broken.insert(0, (Instant::now(), format!("{told}. The first got EDEADLK at {at}")));
+            broken.truncate(MOST_TOLD);
+        }
+    }
+
+    fn describe(&self, circle: &Circle) -> String {
+        let link = |(task, need): &(&Blocked, &Need)| {
+            let who = task.step.as_deref().map_or("a program".into(), text::safe);
+            let node = self.node.roster(|all| Some(all.members.get(&task.id.0)?.host.name.clone()));
+            let (node, path) = (node.unwrap_or_default(), paths::show(&need.path));
+            format!("{who} (pid {} on {node}) waits for {path}", need.pid)
+        };
+        format!("a circle of tasks wait for each other: {}", text::some_of(circle.iter().map(link)))
+    }
+}

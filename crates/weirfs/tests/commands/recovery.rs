@@ -1,0 +1,97 @@
+//! Finishing a night after a failure.
+
+use serde_json::Value;
+
+use crate::why::why;
+use crate::*;
+
+const CHAIN: &str = r#"
+files = [
+    { path = "raw/**", writer = "ingest", readers = ["calibrate"], stream = true },
+    { path = "cal/*", writer = "calibrate", readers = ["image"] },
+    { path = "sky", writer = "image" },
+]
+directories = [{ path = "cal", writer = "calibrate", readers = ["image"], commit = { files = 2 } }]
+"#;
+
+fn json(cluster: &Cluster, arguments: &[&str]) -> Vec<Value> {
+    serde_json::from_str(&cluster.weir(&[arguments, &["--json"]].concat()).succeeds()).unwrap()
+}
+
+fn step_state(cluster: &Cluster, step: &str) -> Value {
+    let status: Value = serde_json::from_str(&cluster.weir(&["status", "--json"]).stdout).unwrap();
+    status["steps"].as_array().unwrap().iter().find(|it| it["name"] == step).unwrap()["state"]
+        .clone()
+}
+
+#[test]
+fn a_lost_node_is_found_from_the_image_and_three_commands_finish_the_night() {
+    let cluster = Cluster::builder(WEIR, CHAIN).nodes(4).start();
+    cluster.shell(1, "mkdir raw cal").succeeds();
+    let image = cluster.task(3, "image", "cat cal/* > sky");
+    let calibrate = |band| cluster.task(2, "calibrate", &format!("cat raw/{band} > cal/{band}"));
+    let (first, second) = (calibrate("a"), calibrate("b"));
+    cluster.task(1, "ingest", "echo whole > raw/b").succeeds();
+    second.succeeds();
+    let line = "exec 3> raw/a; echo part >&3; sync raw/a; echo ready; read -r";
+    let mut lost = cluster.task(0, "ingest", line);
+    lost.wait_for_output("ready");
+    cluster.kill(0);
+    first.fails();
+    image.fails();
+
+    why(&cluster, "sky", &["raw/a failed", "its node n1 was lost", "weir accept raw/a"]);
+    let steps = || Vec::from_iter(json(&cluster, &["retries"]).iter().map(|it| it["step"].clone()));
+    assert_eq!(steps(), ["ingest", "calibrate", "image"]);
+    assert_eq!(step_state(&cluster, "ingest"), "troubled");
+
+    assert_says(&cluster.weir(&["accept", "raw"]).succeeds(), &["Accepted 1 failed file"]);
+    assert_says(&cluster.weir(&["write-off", "--node", "n2"]).fails(), &["no failed task"]);
+    cluster.weir(&["write-off", "--node", "n1"]).succeeds();
+    assert_eq!(step_state(&cluster, "ingest"), "open");
+    let rerun = r#"cd /; PATH=${WEIR%/*}:$PATH; weir retries | bash -e"#;
+    cluster.shell(1, rerun).succeeds();
+
+    assert_eq!(cluster.shell(1, "cat sky").succeeds(), "part\nwhole\n");
+    assert!(steps().is_empty());
+    let mark = |path| cluster.attribute(1, path, "user.weir.cut_short").unwrap();
+    assert_eq!([mark("raw/a"), mark("raw/b")], ["true", "false"]);
+    assert_says(&cluster.weir(&["ls", "raw"]).succeeds(), &["committed, cut short  5 "]);
+}
+
+#[test]
+fn a_listed_retry_is_the_very_same_command() {
+    let cluster = night();
+    let words = ["it's", "", "-n", "$(touch x) `y`; z", "two\nlines '\u{1b}", "é *"];
+    let mut command = cluster.task_command(0, "calibrate");
+    let script = r#"printf '<%s>' "$PWD" "$PMI_RANK" "$@"; test -e again"#;
+    command.env("PMI_RANK", "7").args(["bash", "-c", script, "-"]).args(words);
+    command.current_dir(cluster.scratch());
+    let first = cluster.spawn(command).wait();
+    assert!(!first.status.success());
+    assert_eq!(json(&cluster, &["retries"])[0]["command"][8], words[4]);
+    assert!(json(&cluster, &["retries", "image"]).is_empty());
+
+    let rerun = "touch $SCRATCH/again; export SLURM_ARRAY_TASK_ID=3 PATH=${WEIR%/*}:$PATH; \
+                 weir retries | bash -e";
+    assert_eq!(cluster.shell(1, rerun).succeeds(), first.stdout);
+    assert!(json(&cluster, &["retries"]).is_empty());
+}
+
+#[test]
+fn accepted_files_fire_their_directories_and_no_committed_version_is_destroyed() {
+    let rules = "[[directories]]\npath = 'raw/*'\nreaders = ['image']\ncommit = { files = 300 }";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "ingest", "mkdir -p raw/{1,2}; echo old > old; echo x > other").succeeds();
+    let line = "for f in raw/{1,2}/{1..300} old other; do echo $f > $f; done; : > raw/2/1; exit 1";
+    cluster.task(0, "ingest", line).fails();
+    cluster.task(1, "image", "ls raw/1").fails();
+
+    let accepted = cluster.weir(&["accept", "raw", "old"]);
+    assert_says(&accepted.stdout, &["Accepted 600 ", "Nothing survived of 1 "]);
+    assert_says(&accepted.fails(), &["old: that would destroy"]);
+    let all = cluster.task(1, "image", "ls -A raw/1 | wc -l; cat raw/2/* | wc -l; cat raw/1/7");
+    assert_eq!(all.succeeds(), "300\n299\nraw/1/7\n");
+    assert_eq!(cluster.status().files.failed, 2);
+    assert_eq!(json(&cluster, &["ls", "raw/1/7"])[0]["cut_short"], true);
+}
