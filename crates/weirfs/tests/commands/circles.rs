@@ -4,12 +4,14 @@ use weir_testkit::wait_until;
 
 use crate::*;
 
-/// Steps `a`, `b` and `c` each write the file of that name, and may read all three.
+const STREAMS: &str = "readers = ['a', 'b', 'c']\ncommit = 'close'\nstream = true";
+
+/// Steps `a`, `b` and `c` each write the file of that name.
 fn ring(keys: &str) -> Cluster {
     let rule = |step| {
         format!(
             "[steps.{step}]\ntasks = 1\n\
-             [[files]]\npath = '{step}'\nwriter = '{step}'\nreaders = ['a', 'b', 'c']\n{keys}\n"
+             [[files]]\npath = '{step}'\nwriter = '{step}'\n{keys}\n"
         )
     };
     Cluster::start(WEIR, &["a", "b", "c"].map(rule).concat())
@@ -29,18 +31,18 @@ fn one_gets_edeadlk(keys: &str, line: &str, error: &str) {
 
 #[test]
 fn a_circle_of_waits_for_commits_is_broken() {
-    one_gets_edeadlk("", "echo > $mine; cat $next", "Resource deadlock avoided");
+    let line = "echo > $mine; until [[ $(echo *) = *$next* ]]; do sleep .1; done; cat $next";
+    one_gets_edeadlk("", line, "Resource deadlock avoided");
 }
 
 #[test]
 fn a_circle_of_streams_is_broken() {
-    let keys = "commit = 'close'\nstream = true";
-    one_gets_edeadlk(keys, "cat $next | wc -l > $mine", "Resource deadlock avoided");
+    one_gets_edeadlk(STREAMS, "cat $next | wc -l > $mine", "Resource deadlock avoided");
 }
 
 #[test]
 fn a_circle_of_waits_for_files_that_nobody_else_can_make_is_broken() {
-    one_gets_edeadlk("", "cat $next; echo > $mine", "Resource deadlock avoided");
+    one_gets_edeadlk(STREAMS, "cat $next; echo > $mine", "Resource deadlock avoided");
 }
 
 #[test]
@@ -50,7 +52,7 @@ fn a_circle_through_weir_wait_is_broken() {
 
 #[test]
 fn a_task_that_can_still_write_is_named_and_left_alone() {
-    let cluster = ring("commit = 'close'\nstream = true");
+    let cluster = ring(STREAMS);
     let mut first = cluster.task(0, "a", "cat b & { read -r; echo late; } > a; wait $!");
     let second = cluster.task(1, "b", "cat a > b");
     let problems = || cluster.weir(&["status"]).succeeds();
