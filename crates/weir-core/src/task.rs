@@ -42,6 +42,8 @@ pub struct Attempt {
     pub key: u64,
     /// The root group's version at its start. So it is unique, and greater for a later one.
     pub number: u64,
+    /// The [`digest`] of its step's name.
+    pub step: u64,
 }
 
 /// The root group's answer to the start of a task.

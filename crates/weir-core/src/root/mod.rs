@@ -39,7 +39,11 @@ impl Root {
             }
             RootOp::StartTask { task, step, launch } => {
                 let key = launch.as_ref().map_or(0, |launch| launch.key);
-                let attempt = Attempt { key, number: output.version };
+                let attempt = Attempt {
+                    key,
+                    number: output.version,
+                    step: crate::digest(0, [step.as_bytes()]),
+                };
                 let is_retry = self.steps.start(task, step.clone(), launch, output.version);
                 self.publish_step(step.clone(), output);
                 let step = self.roster.step(&step);

@@ -253,7 +253,7 @@ impl Step {
         let (key, has_id) = (launch.key, launch.id.is_some());
         let paths = if has_id { &[0] } else { &ending.outputs[..] };
         let marks = || paths.iter().map(|path| key ^ path);
-        let repeated = self.successes.repeated_by(Attempt { key, number }, marks());
+        let repeated = self.successes.repeated_by(Attempt { key, number, step: 0 }, marks());
         match repeated {
             _ if has_id && self.successes.has_id(key) => {}
             Some(task) => {

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Entry, GenId, Generation, Kind, Meta, State};
+use weir_core::{Author, Entry, File, GenId, Generation, Kind, Meta, State};
 use weir_rules::FileRule;
 
 use super::habits::{FirstAnswer, UNKNOWN_SIZE};
@@ -80,7 +80,7 @@ impl Attributes {
         // As its commit will leave them, or `tar` would see it change.
         let mtime_ns = draft.mtime_ns.load(Relaxed);
         let meta = Meta { mtime_ns, ctime_ns: mtime_ns.max(self.meta.ctime_ns), ..self.meta };
-        Self { size: draft.len(), meta, ..self }
+        Self { size: draft.size_for_kernel(), meta, ..self }
     }
 }
 
@@ -147,10 +147,10 @@ impl Call {
             Content::Draft(draft) => return Ok(self.stat_link(&file.link).await?.of_draft(&draft)),
             Content::Reader(reader) => self.size_for_reader(file, &reader, seeks).await?,
             Content::Unreadable(why) => {
-                let path = file.link.path();
-                self.polls(self.fs.node.pipeline().file_rule(&path))
-                    .then_some(0)
-                    .ok_or(why.at(&path))?
+                let (path, entry) = (file.link.path(), file.link.last_entry());
+                let pipeline = self.fs.node.pipeline();
+                let polls = |file: &File| self.polls(&file.current, pipeline.file_rule(&path));
+                entry.file().is_some_and(polls).then_some(0).ok_or(why.at(&path))?
             }
         };
         Ok(Attributes { size, ..self.stat_link(&file.link).await? })
@@ -225,10 +225,16 @@ impl Call {
     }
 
     /// Whether the caller may be told how far an unfinished file has come.
-    pub fn polls(&self, rule: Option<&FileRule>) -> bool {
-        let Some(step) = self.process().task.step.as_deref() else { return true };
-        // Tasks of one step would otherwise wait for each other.
-        rule.is_some_and(|rule| rule.is_polled_by(step) || rule.writer.as_deref() == Some(step))
+    pub fn polls(&self, unfinished: &Generation, rule: Option<&FileRule>) -> bool {
+        let task = &self.process().task;
+        let Some(step) = task.step.as_deref() else { return true };
+        // Tasks of one step would otherwise wait for each other, and could not write it again.
+        let is_writing_step = match (unfinished.author, task.identity.attempt) {
+            (Some(Author::Task(author)), Some(own)) if author.step == own.step => true,
+            _ if unfinished.state == State::Growing => false,
+            _ => rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)),
+        };
+        is_writing_step || rule.is_some_and(|rule| rule.is_polled_by(step))
     }
 
     async fn size_need(&self, unfinished: &Generation, rule: Option<&FileRule>) -> Need {
@@ -236,7 +242,9 @@ impl Call {
         let follows = rule.is_some_and(|rule| self.is_step(|step| rule.streams_to(step)));
         if self.ignores_size(unfinished.state != State::Growing).await {
             Need::Nothing
-        } else if (self.polls(rule) || is_declared && follows) && !self.is_archiver().await {
+        } else if (self.polls(unfinished, rule) || is_declared && follows)
+            && !self.is_archiver().await
+        {
             Need::SoFar
         } else {
             Need::Final

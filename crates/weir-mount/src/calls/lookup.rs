@@ -222,7 +222,13 @@ impl Call {
                 *size = UNKNOWN_SIZE;
                 (Role::Private, None)
             }
-            _ => (Role::Growing(id), Some(Key::Growing(id))),
+            _ => {
+                // `statx` may be told not to ask, and then shows this.
+                if current.state.sum().is_none() && current.shape.declared_bytes.is_none() {
+                    *size = UNKNOWN_SIZE;
+                }
+                (Role::Growing(id), Some(Key::Growing(id)))
+            }
         };
         let final_size = current.state.sum().map(|sum| sum.bytes).or(current.shape.declared_bytes);
         let final_size = final_size.filter(|_| role != Role::Private);

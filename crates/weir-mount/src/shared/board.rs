@@ -71,7 +71,7 @@ impl Call {
             });
             dir = step.await.ok()??;
         }
-        let polls = self.polls(fs.node.pipeline().file_rule(&place.path));
+        let pipeline = fs.node.pipeline();
         let watch = self.look(dir, &place.path, |view| {
             let entry = view.get(&place.name).filter(|entry| entry.inode == node.link.inode)?;
             let current = &entry.file()?.current;
@@ -79,7 +79,9 @@ impl Call {
                 // What is shown of a file that grows here depends on more than the view.
                 _ if fs.drafts.contains_key(&current.id) => return None,
                 State::Growing if current.id.home.node() == fs.node.spec().id => return None,
-                State::Growing if !polls => return None,
+                State::Growing if !self.polls(current, pipeline.file_rule(&place.path)) => {
+                    return None;
+                }
                 State::Growing => current.shape.declared_bytes.is_none().then_some(current.id),
                 State::Committed(_) => None,
                 _ => return None,

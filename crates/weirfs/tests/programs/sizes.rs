@@ -91,6 +91,10 @@ fn the_writing_step_and_programs_outside_any_task_do_not_wait() {
         assert_eq!(cluster.task(node, "w", "stat -c %s a.in").succeeds(), "5\n");
         assert_eq!(cluster.shell(node, "stat -c %s a.in").succeeds(), "5\n");
     }
+    let mut sibling = cluster.task(0, "any", "exec 3> log; echo; read -r");
+    sibling.wait_for_output("\n");
+    assert_eq!(cluster.task(1, "any", "stat -c %s log").succeeds(), "0\n");
+    sibling.send_line("");
     let archivers = ["w", "monitor"].map(|step| blocked(&cluster, step, "tar c a.in | tar xO"));
     finish(writer, "world");
     assert_eq!(archivers.map(Running::succeeds), ["helloworld"; 2]);
