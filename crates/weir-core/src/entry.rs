@@ -4,11 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::packed::{Pack, Packed};
+use crate::packed::Pack;
 use crate::{Attempt, DirId, GenId, Incarnation, Name};
-
-/// A directory's entries, by name.
-pub(crate) type Entries = Packed<Entry>;
 
 /// What a name in a directory stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@
 //! | `root` | The root group's state (members, rules, steps) and its leader's duties |
 //! | `shard` | A shard's state (names, commits, holders) and its leader's duties |
 //! | `encoding` | How messages and stored values become bytes, and how their types may grow |
-//! | `packed` | The sorted map in which shards and views keep their entries |
+//! | `entries`, `packed` | How shards and views keep a directory's entries small |
 //! | `racks` | Which nodes may fail together, and so where copies and voters may go |
 //! | `roll` | The proof that a group has lost its majority for good |
 //! | `consensus` | The Raft library, and nothing else knows of it |
@@ -18,6 +18,7 @@ mod change;
 mod client;
 mod consensus;
 mod encoding;
+mod entries;
 mod entry;
 mod group;
 mod ids;
@@ -39,6 +40,7 @@ use std::time::Duration;
 
 pub(crate) use encoding::added;
 pub use encoding::{decode, encode};
+pub(crate) use entries::Entries;
 pub use entry::*;
 pub use ids::*;
 pub use io::*;

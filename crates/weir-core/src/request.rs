@@ -273,6 +273,8 @@ pub enum Upkeep {
     Free { generations: Vec<GenId>, rules_version: u64 },
     /// What this directory's `exit` or `after` rule waits for has happened.
     Fire { dir: DirId, rules_version: u64 },
+    /// Only the names, sizes and modes of these freed files are to be kept.
+    Condense(Vec<GenId>),
 }
 
 /// The part of the roster that a shard's decisions depend on.

@@ -21,6 +21,11 @@ use crate::{
 const REST: Duration = Duration::from_millis(2);
 const REST_PER_ITEM: Duration = Duration::from_micros(5);
 
+/// How many of a shard's freed files keep their whole entries, and how many more are condensed at once.
+const WHOLE_FREED: usize = 1024;
+const CONDENSE_EVERY: Duration = Duration::from_millis(500);
+const MOST_CONDENSED: usize = 2048;
+
 #[derive(Default)]
 pub(crate) struct Duties {
     pub repairs: Repairs,
@@ -35,6 +40,7 @@ pub(crate) struct Duties {
     freeing: BTreeSet<GenId>,
     firing: BTreeSet<DirId>,
     tidied_at: Duration,
+    condensed_at: Duration,
     /// The latest rename of a directory that was half done at the last tick.
     last_move: u64,
     /// Likewise, of the renames into other shards.
@@ -96,7 +102,7 @@ impl Duties {
     pub fn contents(&self, shard: &Shard, dir: DirId) -> Vec<Change> {
         let gone = Dir::default();
         let dir = shard.dir(dir).unwrap_or(&gone);
-        let sizes = dir.entries.values().filter_map(|entry| self.size_of(&entry));
+        let sizes = dir.entries.whole().values().filter_map(|entry| self.size_of(&entry));
         crate::view::contents(&dir.info, &dir.entries, sizes)
     }
 
@@ -153,6 +159,11 @@ impl Duties {
             }
         }
         let index = &shard.index;
+        let excess = index.lately_freed.len().saturating_sub(WHOLE_FREED).min(MOST_CONDENSED);
+        if excess > 0 && out.every(CONDENSE_EVERY, &mut self.condensed_at) {
+            let oldest = index.lately_freed.iter().take(excess).map(|&(_, id)| id);
+            work.push(Upkeep::Condense(oldest.collect()));
+        }
         self.is_stale |=
             changed || std::mem::replace(&mut self.views_seen, views.changes()) != views.changes();
         let is_idle = index.needy.is_empty()

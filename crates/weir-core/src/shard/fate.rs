@@ -139,6 +139,16 @@ impl Shard {
         }
     }
 
+    pub(super) fn condense(&mut self, generations: &[GenId], output: &mut Output) {
+        for &id in generations {
+            if let Some((dir, name, entry)) = self.place(id)
+                && let Some(condensed) = entry.condensed(dir, &name)
+            {
+                self.replace(dir, &name, Some(condensed), output);
+            }
+        }
+    }
+
     /// Whether this shard has acted on all that `roster` says.
     pub fn is_following(&self, roster: &Roster) -> bool {
         let wanted = Following::of(roster, 0, 0);

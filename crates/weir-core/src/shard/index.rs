@@ -23,6 +23,8 @@ pub(super) struct Index {
     pub lost: BTreeSet<GenId>,
     pub failed: BTreeSet<GenId>,
     pub unsaved: BTreeSet<GenId>,
+    /// Freed and not condensed, in the order of their last change.
+    pub lately_freed: BTreeSet<(u64, GenId)>,
     /// Files under `keep = { until = … }`, by the directory and the name that they wait for.
     pub kept_until: BTreeMap<Name, BTreeSet<(Name, GenId)>>,
     /// Directories whose `exit` or `after` rule has not fired.
@@ -95,7 +97,12 @@ impl Index {
         count(dir_tally.slot(&current.state), u64::from(judged.is_member));
         match &current.state {
             State::Growing => {}
-            State::Freed(_) => count(&mut self.freed, 1),
+            State::Freed(_) => {
+                count(&mut self.freed, 1);
+                if !entry.is_condensed() {
+                    mark(&mut self.lately_freed, (entry.version, current.id), add);
+                }
+            }
             State::Failed(_) => mark(&mut self.failed, current.id, add),
             State::Committed(sum) => count(&mut self.committed_bytes, sum.bytes),
         }
@@ -146,7 +153,8 @@ impl Index {
 
     pub fn heap_bytes(&self) -> usize {
         let sets = [&self.needy, &self.together, &self.lost, &self.failed, &self.unsaved];
-        sets.map(BTreeSet::len).iter().sum::<usize>() * MARK_BYTES + self.kept as usize * KEPT_BYTES
+        (sets.map(BTreeSet::len).iter().sum::<usize>() + self.lately_freed.len()) * MARK_BYTES
+            + self.kept as usize * KEPT_BYTES
     }
 
     pub fn counts(&self) -> FileCounts {

@@ -259,6 +259,7 @@ impl Shard {
                 self.free_awaited(&generations, output)
             }
             ShardOp::Upkeep(Upkeep::Fire { dir, .. }) => self.fire(dir),
+            ShardOp::Upkeep(Upkeep::Condense(generations)) => self.condense(&generations, output),
         }
         Ok(Outcome::Done)
     }
@@ -311,8 +312,13 @@ impl Shard {
         {
             fate::free(&mut file.current, output);
         }
-        let entry = entry.map(|entry| Arc::new(Entry { version: output.version, ..entry }));
-        if entry.is_none() {
+        let entry = entry.map(|entry| {
+            Arc::new(Entry {
+                version: if entry.is_condensed() { 0 } else { output.version },
+                ..entry
+            })
+        });
+        if entry.as_ref().is_none_or(|entry| entry.is_condensed()) {
             dir.info.removed_at = output.version;
         }
         self.content_bytes -= dir.content_bytes();
@@ -375,7 +381,7 @@ impl Shard {
         for id in self.dirs.keys().copied().collect::<Vec<_>>() {
             let (entries, first_change) = (self.dirs[&id].entries.clone(), output.changes.len());
             let most_changes = first_change + most_single_changes(&entries) + 1;
-            for entry in entries.values() {
+            for entry in entries.whole().values() {
                 for generation in entry.generations() {
                     if let Some(changed) = change(self, generation) {
                         self.edit(changed.id, output, |generation| *generation = changed);
@@ -441,7 +447,7 @@ impl Shard {
     pub fn derive(&mut self) {
         self.content_bytes = self.dirs.values().map(Dir::content_bytes).sum();
         for (&id, dir) in &self.dirs {
-            for (name, entry) in dir.entries.iter() {
+            for (name, entry) in dir.entries.whole().iter() {
                 self.places.update(id, &name, None, Some(&entry));
             }
         }

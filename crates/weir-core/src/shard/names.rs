@@ -300,7 +300,8 @@ impl Shard {
     fn leads_to(&self, top: DirId, wanted: DirId) -> bool {
         let (mut pending, mut seen) = (vec![top], std::collections::BTreeSet::from([top]));
         while let Some(dir) = pending.pop() {
-            let entries = self.dirs.get(&dir).into_iter().flat_map(|dir| dir.entries.values());
+            let entries =
+                self.dirs.get(&dir).into_iter().flat_map(|dir| dir.entries.whole().values());
             pending.extend(entries.filter_map(|entry| match entry.kind {
                 Kind::Dir(child) if seen.insert(child) => Some(child),
                 _ => None,

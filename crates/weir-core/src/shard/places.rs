@@ -17,6 +17,7 @@ impl Places {
 
     /// Follows the change of one name's entry from `old` to `new`.
     pub fn update(&mut self, dir: DirId, name: &Name, old: Option<&Entry>, new: Option<&Entry>) {
+        let [old, new] = [old, new].map(|entry| entry.filter(|entry| !entry.is_condensed()));
         for (one, other, place) in [(old, new, None), (new, old, Some((dir, name.clone())))] {
             for generation in one.into_iter().flat_map(Entry::generations) {
                 if other.is_none_or(|other| other.generation(generation.id).is_none()) {

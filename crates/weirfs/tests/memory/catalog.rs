@@ -73,6 +73,43 @@ fn a_freed_name_costs_tens_of_bytes() {
 }
 
 #[test]
+fn old_freed_names_cost_nothing_and_still_fail_count_and_go() {
+    let pipeline = r#"
+        files = [{ path = "raw/*", writer = "w", readers = ["r"], keep = { until = "done" } }]
+        directories = [{ path = "raw", writer = "w", readers = ["r"], commit = { files = 4001 } }]
+    "#;
+    let cluster = small(pipeline, "0").start();
+    shell(&cluster, 0, "mkdir raw; touch done").succeeds();
+    let write = |first: u64, last: u64| {
+        let each = format!("for n in $(seq -f %05g {first} {last}); do echo x > raw/c$n.vis; done");
+        cluster.task(0, "w", &each).succeeds();
+    };
+    let charge_with = |freed: u64| {
+        cluster.wait_status("freeing", |status| status.files.more["freed"] == freed);
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        total(&cluster.status(), "catalog_bytes")
+    };
+    write(1, 2000);
+    let first = charge_with(2000);
+    write(2001, 4000);
+    charge_with(4000);
+    cluster.wait_status("no more charge", |it| total(it, "catalog_bytes") < first + 3 * 2000 * 10);
+
+    // One that is written again counts once, also after a restart.
+    cluster.weir(&["down"]).succeeds();
+    cluster.restart();
+    write(7, 7);
+    charge_with(4000);
+    assert!(!cluster.weir(&["wait", "--timeout", "1s", "raw"]).status.success());
+    write(4001, 4001);
+    let look = "test $(ls raw | wc -l) = 4001; test $(stat -c %s raw/c00009.vis) = 2";
+    cluster.task(1, "r", look).succeeds();
+    cluster.task(1, "r", "cat raw/c00009.vis").fails_with("No data available");
+    shell(&cluster, 2, "mv raw/c00010.vis moved; touch moved; rm -r raw moved").succeeds();
+    cluster.wait_status("no names", |status| status.files.more["freed"] == 0);
+}
+
+#[test]
 fn open_listings_share_their_names() {
     const NAMES: usize = 4000;
     let rule = "[[directories]]\npath = 'flow'\nwriter = 'w'\nreaders = ['r']\n\

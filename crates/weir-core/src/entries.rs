@@ -1,0 +1,296 @@
+//! A directory's entries, by name.
+//!
+//! A freed file's name must go on giving an error and counting towards its directory's rule, for
+//! as many nights as nobody deletes it. So its entry is in the end *condensed* to its size and mode,
+//! and condensed names that count up, as `chunk-08.vis` to `chunk-99.vis` do, are kept as one *run*.
+
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+use itertools::Itertools;
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+use crate::packed::{Pack, Packed};
+use crate::{DirId, Entry, File, GenId, Generation, Incarnation, Kind, Meta, Name, State, Sum};
+
+/// The bits of a condensed entry's inode that are a hash. Those below are its shard, and the one
+/// above is set, as it is in no other inode.
+const HASHED: u64 = (1 << 62) - (1 << 16);
+
+/// A name's number has at most this many digits.
+const MOST_DIGITS: usize = 18;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entries {
+    whole: Packed<Entry>,
+    /// By last name. No run has a name that sorts between two of another's.
+    #[serde(default, deserialize_with = "crate::added")]
+    runs: Packed<(Trace, u32)>,
+}
+
+/// All that is kept of a condensed entry.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Trace {
+    /// With the hash of its name, this makes its inode.
+    seed: u64,
+    mode: u16,
+    bytes: u64,
+}
+
+/// `count` names that end with `last`.
+struct Run {
+    last: Name,
+    trace: Trace,
+    count: u32,
+}
+
+impl Entry {
+    /// What is kept of it, if it is a freed file's. The entry is that of `name` in `dir`.
+    pub(crate) fn condensed(&self, dir: DirId, name: &[u8]) -> Option<Self> {
+        let State::Freed(Sum { bytes, .. }) = self.file()?.current.state else { return None };
+        let seed = 1 << 62 | FxBuildHasher.hash_one(dir) & HASHED | u64::from(dir.shard().0);
+        Some(Trace { seed, mode: self.meta.mode, bytes }.entry(name))
+    }
+
+    /// Such an entry has no times, no version, and a generation that no node ever had.
+    pub(crate) fn is_condensed(&self) -> bool {
+        self.meta == Meta { mode: self.meta.mode, ..Meta::default() }
+            && self.file().is_some_and(|file| file.current.id.home == Incarnation(0))
+    }
+}
+
+impl Trace {
+    fn of(entry: &Entry, name: &[u8]) -> Option<Self> {
+        let bytes = entry.file().filter(|_| entry.is_condensed())?.current.state.sum()?.bytes;
+        Some(Self { seed: entry.inode ^ hash(name), mode: entry.meta.mode, bytes })
+    }
+
+    fn entry(self, name: &[u8]) -> Entry {
+        let inode = self.seed ^ hash(name);
+        let current = Generation {
+            id: GenId { home: Incarnation(0), serial: inode },
+            shape: Default::default(),
+            state: State::Freed(Sum { bytes: self.bytes, crc: 0 }),
+            holders: Vec::new(),
+            read_by: Vec::new(),
+            saved: true,
+            author: None,
+            twins: Vec::new(),
+        };
+        let meta = Meta { mode: self.mode, ..Meta::default() };
+        Entry { inode, version: 0, meta, kind: Kind::File(File { current, previous: None }) }
+    }
+}
+
+impl Entries {
+    /// How many records it has, which is what it costs to send. A run is one.
+    pub fn len(&self) -> usize {
+        self.whole.len() + self.runs.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.whole.is_empty() && self.runs.is_empty()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.whole.heap_bytes() + self.runs.heap_bytes()
+    }
+
+    pub fn contains(&self, name: &[u8]) -> bool {
+        self.whole.contains(name) || self.get_condensed(name).is_some()
+    }
+
+    pub fn get(&self, name: &[u8]) -> Option<Entry> {
+        self.whole.get(name).or_else(|| self.get_condensed(name))
+    }
+
+    fn get_condensed(&self, name: &[u8]) -> Option<Entry> {
+        let run = self.runs_from(name).next()?;
+        (run.position(name).is_ok()).then(|| run.trace.entry(name))
+    }
+
+    /// In the order of their names.
+    pub fn iter(&self) -> impl Iterator<Item = (Name, Entry)> {
+        self.iter_from(&[])
+    }
+
+    /// The same, without the names below `start`.
+    pub fn iter_from(&self, start: &[u8]) -> impl Iterator<Item = (Name, Entry)> {
+        let condensed = self.runs_from(start).flat_map(move |run| {
+            let (Ok(first) | Err(first)) = run.position(start);
+            (first..run.count).map(move |nth| {
+                let name = run.name(nth);
+                let entry = run.trace.entry(&name);
+                (name, entry)
+            })
+        });
+        self.whole.iter_from(start).merge_by(condensed, |one, other| one.0 <= other.0)
+    }
+
+    /// Those that are not condensed, which are all that can have a holder or a size to come.
+    pub fn whole(&self) -> &Packed<Entry> {
+        &self.whole
+    }
+
+    /// Inserts or, with `None`, removes. Returns what was there.
+    pub fn set(&mut self, name: &[u8], entry: Option<&Entry>) -> Option<Entry> {
+        let trace = entry.and_then(|entry| Trace::of(entry, name));
+        let old = self.whole.set(name, entry.filter(|_| trace.is_none()));
+        let old = old.or_else(|| self.get_condensed(name));
+        if trace.is_some() || old.as_ref().is_some_and(Entry::is_condensed) {
+            self.split_at(name);
+        }
+        if let Some(trace) = trace {
+            self.join(Run { last: name.into(), trace, count: 1 });
+        }
+        old
+    }
+
+    fn runs_from(&self, name: &[u8]) -> impl Iterator<Item = Run> {
+        self.runs.iter_from(name).map(|(last, (trace, count))| Run { last, trace, count })
+    }
+
+    /// Leaves no run that has `name`, or names on both sides of it.
+    fn split_at(&mut self, name: &[u8]) {
+        let Some(run) = self.runs_from(name).next() else { return };
+        let (before, after) = match run.position(name) {
+            Ok(nth) => (nth, run.count - nth - 1),
+            Err(nth) => (nth, run.count - nth),
+        };
+        if before > 0 {
+            self.runs.set(&run.name(before - 1), Some(&(run.trace, before)));
+        }
+        if after < run.count {
+            self.runs.set(&run.last, Some(&(run.trace, after)).filter(|_| after > 0));
+        }
+    }
+
+    /// Adds a run of one name, as a part of its neighbours if it goes on from one or leads to the other.
+    fn join(&mut self, mut run: Run) {
+        if let Some(before) = counted_back(&run.last, 1)
+            && let Some((earlier, next)) = self.two_from(&before)
+            && earlier.last == before
+            && earlier.trace == run.trace
+            && next.is_none_or(|next| next.last > run.last)
+        {
+            self.runs.set(&before, None);
+            run.count += earlier.count;
+        }
+        if let Some((later, _)) = self.two_from(&run.last)
+            && later.trace == run.trace
+            && counted_back(&later.last, later.count).as_ref() == Some(&run.last)
+        {
+            run = Run { count: run.count + later.count, ..later };
+        }
+        self.runs.set(&run.last, Some(&(run.trace, run.count)));
+    }
+
+    fn two_from(&self, name: &[u8]) -> Option<(Run, Option<Run>)> {
+        let mut runs = self.runs_from(name);
+        Some((runs.next()?, runs.next()))
+    }
+}
+
+impl Run {
+    fn name(&self, nth: u32) -> Name {
+        counted_back(&self.last, self.count - 1 - nth).unwrap_or_else(|| self.last.clone())
+    }
+
+    /// Where `name` is among its names, or else how many sort before it.
+    fn position(&self, name: &[u8]) -> Result<u32, u32> {
+        let (mut low, mut high) = (0, self.count);
+        while low < high {
+            let middle = low + (high - low) / 2;
+            match (*self.name(middle)).cmp(name) {
+                std::cmp::Ordering::Less => low = middle + 1,
+                std::cmp::Ordering::Equal => return Ok(middle),
+                std::cmp::Ordering::Greater => high = middle,
+            }
+        }
+        Err(low)
+    }
+}
+
+impl Pack for (Trace, u32) {
+    type Form = Self;
+
+    fn pack(&self) -> impl Serialize {
+        self
+    }
+
+    fn from_form(form: Self) -> Self {
+        form
+    }
+}
+
+fn hash(name: &[u8]) -> u64 {
+    FxBuildHasher.hash_one(name) & HASHED
+}
+
+/// Where a name's number is: the last one before its extension, or else the last.
+fn digits(name: &[u8]) -> Option<Range<usize>> {
+    let last_in = |part: &[u8]| part.iter().rposition(u8::is_ascii_digit);
+    let stem = &name[..name.iter().rposition(|&byte| byte == b'.').unwrap_or(0)];
+    let end = last_in(stem).or(last_in(name))? + 1;
+    let count = name[..end].iter().rev().take(MOST_DIGITS).take_while(|it| it.is_ascii_digit());
+    Some(end - count.count()..end)
+}
+
+/// The name whose number is so much lower, in as many digits.
+fn counted_back(name: &[u8], steps: u32) -> Option<Name> {
+    let Range { start, end } = digits(name)?;
+    let number: u64 = str::from_utf8(&name[start..end]).ok()?.parse().ok()?;
+    let lower = format!("{:01$}", number.checked_sub(steps.into())?, end - start);
+    Some([&name[..start], lower.as_bytes(), &name[end..]].concat()[..].into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    fn condensed(name: &str, bytes: u64) -> Entry {
+        Trace { seed: 1 << 62, mode: 0o644, bytes }.entry(name.as_bytes())
+    }
+
+    #[test]
+    fn names_that_count_up_are_one_record_in_whatever_order_they_come() {
+        let (mut entries, mut numbers) = (Entries::default(), Vec::from_iter(0..5000));
+        fastrand::Rng::with_seed(1).shuffle(&mut numbers);
+        for name in numbers.iter().map(|number| format!("beam2-{number:05}.h5")) {
+            entries.set(name.as_bytes(), Some(&condensed(&name, 7)));
+        }
+        assert_eq!((entries.len(), entries.iter().count()), (1, 5000));
+    }
+
+    #[test]
+    fn it_agrees_with_a_plain_map() {
+        let mut rng = fastrand::Rng::with_seed(2);
+        let (mut entries, mut plain) = (Entries::default(), BTreeMap::<Name, Entry>::new());
+        for round in 0..40_000 {
+            let number = rng.u32(..120);
+            let name = match rng.u8(..40) {
+                0 => format!("a{number:03}.meta"),
+                1 => "plain".into(),
+                2..10 => format!("a{number}.vis"),
+                10..15 => format!("b.{number:02}"),
+                _ => format!("a{number:03}.vis"),
+            };
+            let entry = match rng.u8(..20) {
+                0 | 1 => None,
+                2 => Some(Entry { kind: Kind::Symlink("x".into()), ..condensed(&name, 0) }),
+                choice => Some(condensed(&name, u64::from(choice == 3))),
+            };
+            let name = Name::from(&name[..]);
+            assert_eq!(entries.get(&name).as_ref(), plain.get(&name));
+            assert_eq!(entries.set(&name, entry.as_ref()), plain.remove(&name));
+            plain.extend(entry.map(|entry| (name.clone(), entry)));
+            if round % 100 == 0 {
+                assert!(entries.iter_from(&name).eq(plain.clone().split_off(&name)));
+            }
+        }
+        assert!(entries.len() < plain.len() * 4 / 5);
+    }
+}
