@@ -81,6 +81,9 @@ pub struct Vitals {
     pub problems: Vec<String>,
     /// Whether one of them is a copy to `save_to` that failed.
     pub cannot_save: bool,
+    /// The nodes that it can reach only through another.
+    #[serde(default)]
+    pub cut_links: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -99,13 +99,23 @@ impl Survey {
         self.overview.as_ref().is_some_and(Overview::may_hide_unsaved)
     }
 
-    /// Whether every node is a member under its current process, and every committed file has two
-    /// copies on live nodes.
+    /// Whether every node is a member under its current process, no link is known to be cut, and
+    /// one more node can be lost.
     pub fn is_healthy(&self) -> bool {
         let files = self.files();
         self.nodes.iter().all(|node| matches!(node.state, NodeState::Up | NodeState::Draining))
             && self.overview.as_ref().is_some_and(Overview::is_settled)
             && files.under_replicated + files.lost == 0
+            && self.cut_links().is_empty()
+    }
+
+    /// The pairs of nodes that answer, and cannot reach each other.
+    pub fn cut_links(&self) -> BTreeSet<[&str; 2]> {
+        let name = |id| self.answering().find(|(node, _)| node.id == id).map(|it| &*it.0.name);
+        let of_node = self.answering().flat_map(|(node, vitals)| {
+            vitals.cut_links.iter().map(|&other| [node.id.min(other), node.id.max(other)])
+        });
+        of_node.filter_map(|[one, other]| Some([name(one)?, name(other)?])).collect()
     }
 
     /// Whether every server answers, and the catalog has yet to catch up with that.

@@ -91,6 +91,10 @@ pub fn problems(survey: &Survey) -> Vec<String> {
     }
     let rejection = |node: &Seen| Some(format!("{}: {}", node.spec.name, node.rejection()?));
     problems.extend(survey.nodes.iter().filter_map(rejection).take(3));
+    let cut = text::some_of(survey.cut_links().iter().map(|pair| pair.join(" and ")));
+    problems.extend((!cut.is_empty()).then(|| {
+        format!("{cut} cannot reach each other, and talk through other nodes; check the network")
+    }));
     problems.extend(survey.overview.iter().flat_map(catalog_problems));
     problems.extend(survey.overview.iter().flat_map(rack_problems));
     let of_disks = survey
@@ -140,7 +144,9 @@ fn catalog_problems(overview: &Overview) -> Vec<String> {
             "{answered} of the catalog's {shards} shards answered, and only their files are counted"
         ));
     } else if !overview.is_settled() {
-        problems.push("the catalog is catching up with a change of members".into());
+        problems.push(
+            "the catalog is replacing a voter, or catching up with a change of members".into(),
+        );
     }
     if let Some(at_ns) = overview.answered().filter_map(|shard| shard.reformed_ns).max() {
         problems.push(format!(

@@ -68,6 +68,7 @@ impl Server {
                 .chain(self.circles.problems())
                 .collect(),
             cannot_save: self.node.cannot_save(),
+            cut_links: self.node.cut_links(),
         }
     }
 

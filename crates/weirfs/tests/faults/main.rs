@@ -8,6 +8,7 @@ mod freeing;
 mod full_disk;
 mod network;
 mod peers;
+mod racks;
 mod remnants;
 mod silence;
 mod strangers;

@@ -1,0 +1,121 @@
+//! Where copies and voters go, and when `weir status` says that one more node can be lost.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use serde_json::Value;
+use weir_testkit::{Cluster, Status};
+
+use crate::WEIR;
+
+const WRITE: &str = "for n in $(seq 40); do seq $n 20000 > f$n; done";
+const CHECK: &str = "for n in $(seq 40); do seq $n 20000 | cmp - f$n; done";
+
+/// Numbered from 0.
+fn numbers(names: &Value) -> Vec<usize> {
+    let number = |name: &Value| name.as_str().unwrap()[1..].parse::<usize>().unwrap() - 1;
+    names.as_array().unwrap().iter().map(number).collect()
+}
+
+fn holders(cluster: &Cluster) -> Vec<Vec<usize>> {
+    let listed: Vec<Value> =
+        serde_json::from_str(&cluster.weir(&["ls", "--json"]).succeeds()).unwrap();
+    listed.iter().map(|file| numbers(&file["nodes"])).collect()
+}
+
+/// Each group's, with its leader first.
+fn voters(status: &Status) -> Vec<Vec<usize>> {
+    let groups = status.more["catalog"]["groups"].as_array().unwrap();
+    groups.iter().map(|group| numbers(&group["nodes"])).collect()
+}
+
+fn wait_until_one_more_can_go(cluster: &Cluster) {
+    cluster.wait_status("repair", |status| status.files.under_replicated == 0);
+}
+
+#[test]
+fn files_count_as_under_replicated_while_their_holder_is_silent() {
+    let cluster = Cluster::builder(WEIR, "").nodes(6).arg("--timeout=5s").start();
+    cluster.task(1, "w", WRITE).succeeds();
+    let other = holders(&cluster)[0].iter().copied().find(|&node| node != 1).unwrap();
+    cluster.pause(1);
+    let status = cluster.status();
+    assert!(!status.healthy && status.files.under_replicated > 0, "{status:?}");
+    wait_until_one_more_can_go(&cluster);
+    cluster.kill_together(&[1, other]);
+    cluster.task((2..6).find(|&node| node != other).unwrap(), "r", CHECK).succeeds();
+}
+
+#[test]
+fn six_nodes_become_three_by_going_on_as_soon_as_nothing_is_under_replicated() {
+    let cluster = Cluster::builder(WEIR, "").nodes(6).start();
+    cluster.task(5, "w", WRITE).succeeds();
+    for node in 1..4 {
+        cluster.kill(node);
+        wait_until_one_more_can_go(&cluster);
+    }
+    cluster.kill(4);
+    cluster.task(5, "r", CHECK).succeeds();
+    assert!(cluster.status().files.under_replicated > 0, "two nodes cannot lose one");
+}
+
+#[test]
+fn a_cluster_that_is_told_its_racks_moves_apart_and_outlasts_the_loss_of_one() {
+    let cluster = Cluster::builder(WEIR, "").nodes(6).start();
+    cluster.task(0, "w", WRITE).succeeds();
+    let rack = |node: usize| ["a", "a", "a", "b", "b", "c"][node];
+    let racks =
+        |nodes: &Vec<usize>| BTreeSet::from_iter(nodes.iter().map(|&node| rack(node))).len();
+    assert!(holders(&cluster).iter().any(|nodes| racks(nodes) == 1));
+
+    cluster.weir(&["down"]).succeeds();
+    let path = cluster.folder().join("cluster.toml");
+    let text = (0..6).fold(fs::read_to_string(&path).unwrap(), |text, node| {
+        let name = format!("name = \"n{}\"\n", node + 1);
+        text.replace(&name, &format!("{name}rack = \"{}\"\n", rack(node)))
+    });
+    fs::write(path, text).unwrap();
+    cluster.restart();
+    cluster.wait_status("copies and voters to move", |status| {
+        let is_spread = |nodes: &Vec<usize>| {
+            let in_rack = |name| nodes.iter().filter(|&&node| rack(node) == name).count();
+            ["a", "b", "c"].into_iter().all(|name| in_rack(name) * 2 < nodes.len())
+        };
+        status.healthy
+            && status.more["racks"]["files_in_one_rack"] == 0
+            && voters(status).iter().all(is_spread)
+    });
+    assert!(holders(&cluster).iter().all(|nodes| nodes.len() == 2 && racks(nodes) == 2));
+    assert!(cluster.weir(&["status"]).stdout.contains("RACK"));
+
+    cluster.kill_together(&[0, 1, 2]);
+    cluster.task(5, "r", CHECK).succeeds();
+    wait_until_one_more_can_go(&cluster);
+    cluster.kill(5);
+    weir_testkit::wait_until("status to say so", || {
+        cluster.weir(&["status"]).stdout.contains("copies cannot be kept apart")
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_from_a_leader_gets_through_and_status_names_the_link() {
+    let cluster = Cluster::builder(WEIR, "").nodes(7).separate_networks().start();
+    let leaders: Vec<usize> = voters(&cluster.status()).iter().map(|nodes| nodes[0]).collect();
+    // The first shard has the top directory, and its first watcher feeds others.
+    let (far, near) = (leaders[1], (0..7).rfind(|node| !leaders.contains(node)).unwrap());
+    let others: Vec<usize> = (0..7).filter(|node| ![far, near].contains(node)).collect();
+    cluster.task(near, "w", "ln -s before old").succeeds();
+    others.iter().for_each(|&node| drop(cluster.task(node, "r", "readlink old").succeeds()));
+
+    cluster.network().partition(&[near], &[far]);
+    cluster.task(near, "w", "mkdir new; ln -s after new/link").succeeds();
+    for &node in &others {
+        assert_eq!(cluster.task(node, "r", "readlink old new/link").succeeds(), "before\nafter\n");
+    }
+    let said = format!("n{} and n{}", near.min(far) + 1, near.max(far) + 1);
+    let status =
+        cluster.wait_status("the link", |it| it.more["problems"].to_string().contains(&said));
+    assert!(!status.healthy && status.nodes.iter().all(|node| node.state == "up"));
+    cluster.network().heal();
+    cluster.wait_healthy();
+}
