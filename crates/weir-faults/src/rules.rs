@@ -104,8 +104,12 @@ pub fn successor(path: &str) -> String {
 }
 
 pub fn pipeline() -> String {
+    // The workload's programs record each error that they get, and carry on.
+    let steps = [Step::Ingest, Step::Calibrate, Step::Image, Step::Watch]
+        .map(|step| format!("[steps.{}]\nhandles_errors = true\n\n", step.name()))
+        .concat();
     let mut text = format!(
-        "[steps.watch]\n\n[[files]]\npath = \"never\"\nwriter = \"doomed\"\nreaders = [\"patient\"]\n\n\
+        "{steps}[[files]]\npath = \"never\"\nwriter = \"doomed\"\nreaders = [\"patient\"]\n\n\
          [[directories]]\npath = \"*/scan-*\"\nwriter = \"ingest\"\n\
          readers = [\"image\"]\ncommit = {{ files = {} }}\n",
         SCAN.len()

@@ -49,7 +49,7 @@ fn status_and_ls_show_each_state() {
         .task(
             0,
             "calibrate",
-            "mkdir -p cal/1 raw/1; echo good > whole; echo bad > cal/1/a.vis; exit 1",
+            "mkdir -p cal/1 raw/1; echo good > raw/1/whole.vis; echo bad > cal/1/a.vis; exit 1",
         )
         .fails();
     let _writer = cluster.task(1, "ingest", "exec > raw/1/a.vis; echo 12345; read -r");
@@ -178,7 +178,7 @@ fn check_shows_rules_and_points_at_mistakes() {
             "other: no rule",
         ],
     );
-    assert_says(&weir(&sandbox, "check bad.toml").fails(), &["bad.toml:6", "stream"]);
+    assert_says(&weir(&sandbox, "check bad.toml").fails(), &["bad.toml:7", "stream"]);
     assert_says(&weir(&sandbox, "check --schema").succeeds(), &["\"$schema\""]);
 }
 

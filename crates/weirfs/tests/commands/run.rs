@@ -37,13 +37,13 @@ fn streams_and_statuses_pass_through() {
 #[test]
 fn a_task_that_was_told_to_stop_has_failed_whatever_its_status() {
     let cluster = night();
-    let line = "mkdir -p cal/1; echo a > done; echo b > cal/1/a.vis; trap 'exit 0' TERM; echo ready; while :; do sleep 0.05; done";
+    let line = "mkdir -p cal/1 images; echo a > images/done; echo b > cal/1/a.vis; trap 'exit 0' TERM; echo ready; while :; do sleep 0.05; done";
     let mut task = cluster.task(0, "calibrate", line);
     task.wait_for_output("ready");
     task.signal(Signal::TERM);
     let task = task.wait();
     assert_eq!(task.status.code(), Some(143));
-    assert_says(&task.stderr, &["cal/1/a.vis failed", "had committed 1 file", "  done"]);
+    assert_says(&task.stderr, &["cal/1/a.vis failed", "had committed 1 file", "  images/done"]);
     cluster.wait_state(1, "cal/1/a.vis", "failed");
 }
 
@@ -132,7 +132,11 @@ fn each_message_is_one_write_so_that_tasks_can_share_a_log() {
     let cluster = night();
     let (log, stderr) = std::os::unix::net::UnixDatagram::pair().unwrap();
     let mut task = cluster.task_command(0, "s");
-    task.args(["sh", "-c", "cd $WEIR_MOUNT; : > a; : > b; exec 3> c; echo >&3; exit 1"]);
+    task.args([
+        "sh",
+        "-c",
+        "cd $WEIR_MOUNT; mkdir images; cd images; : > a; : > b; exec 3> c; echo >&3; exit 1",
+    ]);
     assert!(!task.stderr(std::os::fd::OwnedFd::from(stderr)).status().unwrap().success());
     log.set_nonblocking(true).unwrap();
     let (mut write, mut all) = ([0; 4096], String::new());

@@ -198,7 +198,7 @@ fn copies_inside_the_kernel_end_exactly_at_the_commit() {
 
 #[test]
 fn a_first_fstat_is_never_the_size_so_far() {
-    let cluster = start();
+    let cluster = start_with("r", CAREFUL);
     let writer = half_written(&cluster, 0, "a.stream");
     let code = r#"
         fd = os.open("a.stream", os.O_RDONLY); first = os.fstat(fd)
@@ -244,8 +244,9 @@ fn an_open_that_cannot_be_inspected_still_waits() {
 }
 
 #[test]
-fn a_stalled_write_that_a_signal_interrupts_fails_nothing() {
-    let builder = Cluster::builder(env!("CARGO_BIN_EXE_weir"), PIPELINE);
+fn a_stalled_write_that_a_signal_interrupts_fails_nothing_if_its_step_handles_errors() {
+    let pipeline = format!("[steps.w]\n{CAREFUL}\n{PIPELINE}");
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_weir"), &pipeline);
     let cluster = builder.memory("32MiB").spill("0").start();
     let code = r#"
         def stop(*_): raise TimeoutError

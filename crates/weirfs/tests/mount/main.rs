@@ -10,6 +10,7 @@ mod races;
 mod readers;
 mod rules;
 mod series;
+mod tasks;
 mod waits;
 
 use weir_testkit::{Cluster, Running, wait_until};
@@ -129,6 +130,14 @@ const EIO: &str = "Input/output error";
 fn start() -> Cluster {
     Cluster::start(env!("CARGO_BIN_EXE_weir"), PIPELINE)
 }
+
+/// With these keys for one step.
+fn start_with(step: &str, keys: &str) -> Cluster {
+    Cluster::start(env!("CARGO_BIN_EXE_weir"), &format!("[steps.{step}]\n{keys}\n{PIPELINE}"))
+}
+
+/// For a step whose programs meet errors or timers on purpose.
+const CAREFUL: &str = "handles_errors = true\ninterrupts = [\"ALRM\"]";
 
 /// A line of bash that runs `code`, which holds no single quote. `errno_of(f)` is the name of the
 /// errno that `f` raises.

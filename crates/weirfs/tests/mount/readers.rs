@@ -128,7 +128,7 @@ fn a_failed_file_gives_eio_until_it_is_written_again() {
 
 #[test]
 fn an_open_handle_stays_on_its_generation() {
-    let cluster = start();
+    let cluster = start_with("r", CAREFUL);
     let writer = half_written(&cluster, 0, "a.stream");
     cluster.shell(0, "head -c 100000 /dev/zero > b").succeeds();
     let code = r#"

@@ -4,7 +4,7 @@ use crate::*;
 
 #[test]
 fn a_habitual_follower_gets_the_same_answers() {
-    let cluster = start();
+    let cluster = start_with("r", CAREFUL);
     let [first, second, third] =
         ["a.stream", "b.stream", "c.stream"].map(|path| half_written(&cluster, 0, path));
     cluster.wait_safe_bytes(1, "b.stream", 5);
@@ -36,7 +36,7 @@ fn a_habitual_follower_gets_the_same_answers() {
 
 #[test]
 fn a_series_is_followed_to_its_last_commit_through_a_flood_of_calls() {
-    let cluster = start();
+    let cluster = start_with("r", CAREFUL);
     let flood = python(r#"while not os.path.exists("stop"): os.stat(".")"#);
     let floods = [0, 1].map(|node| cluster.shell(node, &flood));
     let read = r#"

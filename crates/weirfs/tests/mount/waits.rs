@@ -53,30 +53,6 @@ fn every_wait_can_be_killed() {
     writers.into_iter().for_each(finish);
 }
 
-/// Python would hide `EINTR`, so this calls the C library.
-#[test]
-#[cfg(target_arch = "x86_64")]
-fn a_signal_restarts_or_interrupts_a_read_as_on_a_pipe() {
-    let cluster = start();
-    let writer = half_written(&cluster, 0, "a.stream");
-    let code = r#"
-        import ctypes
-        libc, buffer = ctypes.CDLL(None, use_errno=True), ctypes.create_string_buffer(10)
-        fd = os.open("a.stream", os.O_RDONLY)
-        signal.signal(signal.SIGALRM, lambda *_: None)
-        signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
-        print(libc.read(fd, buffer, 10), errno.errorcode[ctypes.get_errno()])
-        signal.siginterrupt(signal.SIGALRM, False)
-        ticks, handled = os.pipe2(0); os.set_blocking(handled, False); signal.set_wakeup_fd(handled)
-        threading.Thread(target=lambda: ([os.read(ticks, 1) for _ in range(5)], print("ticks"))).start()
-        print(libc.read(fd, buffer, 10), buffer.raw)
-        signal.setitimer(signal.ITIMER_REAL, 0)"#;
-    let mut reader = cluster.task(1, "r", &python(code));
-    reader.wait_for_output("ticks\n");
-    finish(writer);
-    assert_eq!(reader.succeeds(), "-1 EINTR\nticks\n10 b'helloworld'\n");
-}
-
 #[test]
 fn a_stopped_reader_goes_on_where_it_was() {
     let cluster = start();
@@ -108,7 +84,7 @@ fn a_lost_writer_node_fails_its_readers_and_spares_committed_files() {
 
 #[test]
 fn wait_limit_holds_for_a_program_with_a_timer() {
-    let cluster = start();
+    let cluster = start_with("r", CAREFUL);
     let writer = half_written(&cluster, 0, "a.limited");
     let waits = r#"
         signal.signal(signal.SIGALRM, lambda *_: None)
@@ -147,33 +123,6 @@ fn a_timer_does_not_cut_reads_short_while_their_bytes_keep_coming() {
     for node in 2..4 {
         assert_eq!(cluster.task(node, "r", &python(reads)).succeeds(), "up\n{8388608}\n");
     }
-}
-
-/// The writer stalls for longer than a signal is held.
-#[test]
-fn a_task_that_takes_a_read_cut_by_a_signal_for_the_end_fails() {
-    let cluster = start();
-    let line =
-        "exec 3> a.stream; head -c 3M /dev/zero >&3; echo; read -r; head -c 3M /dev/zero >&3";
-    let mut writer = cluster.task(0, "w", line);
-    writer.wait_for_output("\n");
-    let reader = |then: &str| {
-        let code = format!(
-            r#"import ctypes
-libc, buffer = ctypes.CDLL(None), ctypes.create_string_buffer(8 << 20)
-fd = os.open("a.stream", os.O_RDONLY)
-signal.signal(signal.SIGALRM, lambda *_: None); signal.siginterrupt(signal.SIGALRM, False)
-signal.setitimer(signal.ITIMER_REAL, 0.5, 0.5)
-got = libc.read(fd, buffer, 8 << 20); signal.alarm(0); print("short", 0 < got <= 3 << 20)
-{then}"#
-        );
-        cluster.task(1, "r", &python(&code))
-    };
-    let mut careful = reader("while more := os.read(fd, 1 << 22): got += len(more)\nprint(got)");
-    reader("").fails_with("where a signal cut a `read` short");
-    careful.wait_for_output("short");
-    finish(writer);
-    assert_eq!(careful.succeeds(), "short True\n6291456\n");
 }
 
 #[test]
