@@ -13,7 +13,7 @@ use weir_core::{DirId, DirView, Entry, GenId, Meta, Name, Outcome, Request, Shar
 use weir_node::Node;
 pub(crate) use weir_node::wall_ns as now_ns;
 
-use crate::callers::{Callers, Process};
+use crate::callers::{Bar, Callers, Process};
 use crate::calls::Listing;
 use crate::error::{Error, ErrorLog, Result, Why};
 use crate::handles::{Handle, Table};
@@ -193,8 +193,10 @@ impl Call {
 
     /// Every use of a name passes here.
     async fn admit(&self, path: &Name) -> Result<()> {
-        if self.process().is_remnant {
-            return Err(Why::Remnant.at(path));
+        match self.process().bar {
+            Some(Bar::Remnant) => return Err(Why::Remnant.at(path)),
+            Some(Bar::Unidentified) => return Err(Why::Unidentified.at(path)),
+            None => {}
         }
         self.serving(path).await?;
         self.check_locks(path)

@@ -1,19 +1,16 @@
 //! Who is calling: from a request's thread to its process, and from there to its task.
 
-use std::os::fd::{AsFd, OwnedFd};
+use std::io;
 use std::path::Path;
-use std::process::ExitStatus;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use dashmap::DashMap;
 use parking_lot::Mutex;
 
-use tokio::io::unix::AsyncFd;
-
 use crate::inodes::Detour;
 use crate::os;
-use crate::os::exit::Memory;
+use crate::os::life::Life;
 use crate::remnants::Remnants;
 use crate::task::{Totals, Work};
 
@@ -22,16 +19,20 @@ const THREADS_REMEMBERED: usize = 1024;
 const PROGRAM_KEPT: Duration = Duration::from_micros(300);
 const ANCESTORS_SEARCHED: usize = 256;
 
+/// Why a process may not use names.
+#[derive(Clone, Copy)]
+pub(crate) enum Bar {
+    Remnant,
+    /// It may be one of a task's, so it must not get the answers of a program outside `weir run`.
+    Unidentified,
+}
+
 pub(crate) struct Process {
     /// 0 if the server cannot see it.
     pub pid: u32,
     pub task: Arc<Work>,
-    pub is_remnant: bool,
-    pidfd: Option<AsyncFd<OwnedFd>>,
-    /// Seen while it closed files on its way out. Kernels before 6.15 keep no record of it.
-    status: OnceLock<ExitStatus>,
-    /// Its first thread's, once it has closed a file that it wrote.
-    memory: OnceLock<Option<Memory>>,
+    pub bar: Option<Bar>,
+    pub life: Life,
     threads: Mutex<Vec<u32>>,
     program: Mutex<Option<(Instant, Arc<str>)>>,
     /// Whether the program that had this name is a `tar`.
@@ -42,28 +43,6 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    /// How thread `tid` is ending, if badly.
-    pub fn mishap(&self, tid: u32) -> Option<String> {
-        let memory = (tid == self.pid).then(|| self.memory.get_or_init(|| Memory::of(tid)));
-        if memory.into_iter().flatten().any(|memory| matches!(memory.is_there(), Ok(true))) {
-            return None;
-        }
-        let Ok(status) = os::exit::exiting(tid) else {
-            return Some("is hidden from weir's server, so it may have died".into());
-        };
-        let status = status?;
-        os::exit::mishap(*self.status.get_or_init(|| status))
-    }
-
-    /// The status of a process that is exiting or has exited.
-    pub fn exit_status(&self) -> Option<ExitStatus> {
-        let reaped = || os::exit::reaped(self.pidfd.as_ref()?.as_fd());
-        (self.status.get().copied())
-            .or_else(reaped)
-            .or_else(|| os::exit::exiting(self.pid).ok()?)
-            .or_else(reaped)
-    }
-
     /// The name of the program that it runs.
     pub fn program(&self) -> Arc<str> {
         match &mut *self.program.lock() {
@@ -81,10 +60,6 @@ impl Process {
         let is_tar = os::executable::is_tar(self.pid).await;
         *self.is_tar.lock() = Some((program, is_tar));
         is_tar
-    }
-
-    pub fn is_running(&self) -> bool {
-        matches!(os::exit::exiting(self.pid), Ok(None))
     }
 }
 
@@ -110,11 +85,16 @@ impl Callers {
         if let Some(process) = self.known(tid) {
             return process;
         }
-        let Some((pid, parent)) = os::family(tid) else {
-            return self.stranger.get_or_init(|| self.new_process(0, None)).clone();
+        let found = os::family(tid).and_then(|(pid, parent)| match self.known(pid) {
+            Some(process) => Ok(process),
+            None => Ok(self.admit(pid, self.task_above(pid, parent)?)),
+        });
+        let process = match found {
+            Ok(process) => process,
+            Err(_) if os::exists(tid) => return self.unidentified(tid),
+            Err(_) => return self.stranger.get_or_init(|| self.new_process(0, None, None)).clone(),
         };
-        let process = self.known(pid).unwrap_or_else(|| self.admit(pid, parent));
-        if tid != pid {
+        if tid != process.pid {
             let mut threads = process.threads.lock();
             if threads.len() == THREADS_REMEMBERED {
                 threads.drain(..).for_each(|tid| self.forget(tid, &process));
@@ -142,23 +122,26 @@ impl Callers {
         self.threads.remove_if(&tid, |_, known| Arc::ptr_eq(known, process));
     }
 
-    fn new_process(&self, pid: u32, task: Option<Arc<Work>>) -> Arc<Process> {
-        let pidfd = os::exit::watch(pid);
-        let is_watched = pidfd.is_some();
-        let is_remnant =
-            task.is_none() && !self.tasks.contains_key(&pid) && self.remnants.contains(pid);
-        let task = task.unwrap_or_else(|| Work::lone(self.totals(""), is_watched));
-        let (status, memory, threads, program, is_tar, following, detours) = Default::default();
-        #[rustfmt::skip]
-        let process = Process { pid, task, is_remnant, pidfd, status, memory, threads, program, is_tar, following, detours };
-        Arc::new(process)
+    fn new_process(&self, pid: u32, task: Option<Arc<Work>>, bar: Option<Bar>) -> Arc<Process> {
+        let task = task.unwrap_or_else(|| Work::lone(self.totals(""), pid != 0));
+        let (threads, program, is_tar, following, detours) = Default::default();
+        let life = Life::of(pid);
+        Arc::new(Process { pid, task, bar, life, threads, program, is_tar, following, detours })
     }
 
-    fn admit(self: &Arc<Self>, pid: u32, parent: u32) -> Arc<Process> {
-        let process = self.new_process(pid, self.task_above(pid, parent));
-        if process.pidfd.is_none() {
-            return process;
-        }
+    /// A thread that `/proc` hides, or that the server has no descriptor to look at. Its tag still
+    /// tells which task is to fail for the error that it gets.
+    fn unidentified(&self, tid: u32) -> Arc<Process> {
+        let tag = os::tag::get(tid).ok();
+        let has_tag = |run: u32| tag.is_some() && os::tag::get(run).ok() == tag;
+        let task = self.tasks.iter().find(|task| has_tag(*task.key())).map(|task| task.clone());
+        self.new_process(0, task, Some(Bar::Unidentified))
+    }
+
+    fn admit(self: &Arc<Self>, pid: u32, task: Option<Arc<Work>>) -> Arc<Process> {
+        let is_remnant =
+            task.is_none() && !self.tasks.contains_key(&pid) && self.remnants.contains(pid);
+        let process = self.new_process(pid, task, is_remnant.then_some(Bar::Remnant));
         match self.threads.entry(pid) {
             dashmap::Entry::Occupied(first) if first.get().pid == pid => {
                 return first.get().clone();
@@ -171,32 +154,40 @@ impl Callers {
 
     /// The nearest `weir run` among a process's ancestors. Each is a subreaper, so orphans stay
     /// below it.
-    fn task_above(&self, pid: u32, mut ancestor: u32) -> Option<Arc<Work>> {
+    fn task_above(&self, pid: u32, mut ancestor: u32) -> io::Result<Option<Arc<Work>>> {
         for _ in 0..ANCESTORS_SEARCHED {
             if let Some(task) = self.tasks.get(&ancestor) {
-                return Some(task.clone());
+                return Ok(Some(task.clone()));
             }
             if let Some(known) = self.known(ancestor) {
-                return known.task.step.is_some().then(|| known.task.clone());
+                return Ok(known.task.step.is_some().then(|| known.task.clone()));
             }
             if ancestor <= 1 || self.tasks.is_empty() {
                 break;
             }
-            // An ancestor that has just exited has handed its children on: start again.
-            ancestor = os::family(ancestor).or_else(|| os::family(pid))?.1;
+            ancestor = match os::family(ancestor) {
+                Ok((_, parent)) => parent,
+                Err(error) if os::descriptors::are_used_up(&error) => return Err(error),
+                // It is hidden. If there is a task above it, the process is taken for a remnant.
+                Err(_) if os::exists(ancestor) => break,
+                // It has just exited, and has handed its children on: start again.
+                Err(_) => os::family(pid)?.1,
+            };
         }
-        None
+        Ok(None)
     }
 
     async fn see_out(self: Arc<Self>, process: Arc<Process>) {
-        if let Some(pidfd) = &process.pidfd {
-            drop(pidfd.readable().await);
-        }
+        process.life.exited().await;
         process.threads.lock().iter().for_each(|&tid| self.forget(tid, &process));
         self.forget(process.pid, &process);
         process.detours.lock().clear();
+        // Only the files that it wrote still know of it, and only they need its status.
+        if Arc::strong_count(&process) > 1 {
+            process.life.record_end().await;
+        }
         if process.task.step.is_none() {
-            process.task.conclude(|| match process.exit_status() {
+            process.task.conclude(|| match process.life.status() {
                 Some(status) => os::exit::mishap(status),
                 None => Some("ended, and only `weir run` can tell how on this kernel".into()),
             });

@@ -82,6 +82,11 @@ pub(crate) enum Why {
     LockLost(Name),
     #[error("it has been written since this handle saw it; take a lock first, or open it again")]
     Outdated,
+    #[error(
+        "the server cannot tell which task the caller is in: \
+         it is short of file descriptors, or /proc hides the caller from it"
+    )]
+    Unidentified,
     #[error("another node is writing it")]
     Busy,
     #[error(
@@ -150,6 +155,7 @@ impl Why {
             Self::Refused(Refusal::Changed) => libc::EBUSY,
             Self::Refused(Refusal::Invalid(_)) => libc::EINVAL,
             Self::Failed(_)
+            | Self::Unidentified
             | Self::Gone
             | Self::Lost
             | Self::LockLost(_)

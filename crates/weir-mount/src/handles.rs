@@ -45,6 +45,7 @@ impl<T> Table<T> {
 pub(crate) struct Handle {
     pub file: Arc<OpenFile>,
     pub opener: Arc<Process>,
+    pub may_read: bool,
     pub may_write: bool,
     pub uring: crate::uring::Uring,
     /// Set once it is one of a growing file's writing descriptors.
@@ -105,13 +106,19 @@ pub(crate) struct Pen {
     pub flushed: AtomicBool,
     /// It has been mapped, so it can outlive its last descriptor.
     pub mapped: AtomicBool,
-    /// How the process that last closed a descriptor ended, if badly.
-    pub last_mishap: Mutex<Option<String>>,
+    pub last_close: Mutex<Option<crate::write::Close>>,
 }
 
 impl Handle {
     pub fn new(file: Arc<OpenFile>, opener: Arc<Process>, may_write: bool) -> Self {
-        Self { file, opener, may_write, uring: Default::default(), pen: OnceLock::new() }
+        Self {
+            file,
+            opener,
+            may_read: false,
+            may_write,
+            uring: Default::default(),
+            pen: OnceLock::new(),
+        }
     }
 }
 

@@ -46,6 +46,7 @@ pub use awaiting::await_commit;
 use call::Fs;
 pub use error::{Error, Logged};
 pub use failures::{Failed, by_folder};
+pub use os::descriptors::has_room_for_task;
 pub use os::sight::{borrow_sight, lend_sight};
 pub use task::{Task, TaskEnd, TaskReport};
 pub use waits::{Awaited, Wait};

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use weir_core::{
     DirId, Ending, GenId, Launch, Name, Outcome, Refusal, Request, RootOp, Started, TaskId,
 };
@@ -18,6 +19,8 @@ use crate::write::Draft;
 
 /// Each step of a chain of failures quotes the one before.
 const CAUSE_BYTES: usize = 400;
+/// A task may end with tens of thousands of files, and each takes memory while its end is logged.
+const ENDED_AT_ONCE: usize = 1024;
 const PATHS_REPORTED: usize = 100;
 const DIRECTORIES_REMEMBERED: usize = 1 << 16;
 const FAILURES_REMEMBERED: usize = 1 << 16;
@@ -98,6 +101,9 @@ pub(crate) struct Work {
     pub locks: crate::locks::TaskLocks,
     /// The first path whose error failed it.
     pub failed_input: OnceLock<Name>,
+    /// Turns to log its files' commits, and their failures, which must not wait behind those.
+    pub turns_to_commit: Semaphore,
+    pub turns_to_fail: Semaphore,
     /// False where many processes may hide behind it, so that every look is a first one.
     remembers: bool,
     synced: Mutex<HashSet<DirId>>,
@@ -139,6 +145,8 @@ impl Work {
             foresight,
             locks: Default::default(),
             failed_input: OnceLock::new(),
+            turns_to_commit: Semaphore::new(ENDED_AT_ONCE),
+            turns_to_fail: Semaphore::new(ENDED_AT_ONCE),
             remembers,
             synced,
             checked,
@@ -221,6 +229,7 @@ impl Work {
 
     /// Records that a draft's end is in the log.
     pub fn settled(&self, draft: &Draft, failure: Option<&Arc<str>>) {
+        let is_deleted = draft.is_deleted();
         let mut ledger = self.ledger.lock();
         if ledger.borrowed.remove(&draft.id).is_some() & ledger.drafts.remove(&draft.id).is_none() {
             return;
@@ -228,7 +237,7 @@ impl Work {
         self.identity.wrote(&draft.link);
         self.identity.made.wrote(draft.id);
         match failure {
-            _ if self.step.is_none() || draft.link.unlinked.load(Relaxed) => {}
+            _ if self.step.is_none() || is_deleted => {}
             Some(cause) if ledger.failures.len() < FAILURES_REMEMBERED => {
                 ledger.failures.push((draft.link.clone(), draft.id, cause.clone()));
             }
@@ -352,10 +361,14 @@ impl Task {
 
     /// One commit may be what another file's `after` rule was waiting for, hence the rounds.
     async fn settle(&self, mut drafts: Vec<Arc<Draft>>) {
-        join_all(drafts.iter().map(|draft| draft.released())).await;
+        join_all(drafts.iter().filter(|draft| draft.is_open()).map(|draft| draft.released())).await;
         loop {
             let before = drafts.len();
-            let ended = join_all(drafts.iter().map(|draft| draft.conclude(&self.fs.node))).await;
+            let mut ended = Vec::new();
+            for some in drafts.chunks(ENDED_AT_ONCE) {
+                ended
+                    .extend(join_all(some.iter().map(|draft| draft.conclude(&self.fs.node))).await);
+            }
             let mut ended = ended.into_iter();
             drafts.retain(|_| ended.next() == Some(false));
             if drafts.is_empty() || drafts.len() == before {

@@ -15,7 +15,7 @@ use crate::{Address, sys};
 
 pub const HEADER_BYTES: usize = 4096;
 /// The `ioctl` that takes an [`Order`] and fills in its ring. A new layout takes a new number.
-pub const LEND: u32 = 3 << 30 | (size_of::<Order>() as u32) << 16 | (b'w' as u32) << 8 | 0xe2;
+pub const LEND: u32 = 3 << 30 | (size_of::<Order>() as u32) << 16 | (b'w' as u32) << 8 | 0xe3;
 /// On AMD processors glibc copies at half the speed once a run is as large as a core's cache.
 const COPY_BYTES: usize = 256 << 10;
 const CLOSED: u64 = 1 << 63;
@@ -24,7 +24,7 @@ const CLOSED: u64 = 1 << 63;
 #[repr(C)]
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Order {
-    /// 1 to write and 0 to read.
+    /// 0 to read, 1 to write, or [`Order::INTERRUPTED`].
     pub writes: u64,
     pub offset: u64,
     /// The size of the program's last call.
@@ -34,6 +34,9 @@ pub struct Order {
 }
 
 impl Order {
+    /// Asks for no ring, and says that a signal has ended a read's wait in one.
+    pub const INTERRUPTED: u64 = 2;
+
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         // SAFETY: the length is right, and any bytes make an order.
         (bytes.len() == size_of::<Self>())
@@ -100,6 +103,8 @@ pub struct Header {
     pub valid_until_ns: AtomicU64,
     /// How much of the memory is in use. A small ring stays in the processor's cache.
     pub capacity: AtomicU64,
+    /// The signals that may end a wait for a growing file's bytes, as the kernel's mask.
+    pub interrupts: AtomicU64,
     /// Not 0 if a read may return fewer bytes than it asked for.
     pub short_reads: AtomicU32,
     /// Not 0 once a reader's file is committed, so that its bytes are only on their way.

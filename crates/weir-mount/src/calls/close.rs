@@ -7,8 +7,7 @@ use weir_core::Refusal;
 
 use crate::call::{Call, Fs};
 use crate::error::{Result, Why};
-use crate::handles::{Content, Handle, Pen};
-use crate::os::exit::mishap;
+use crate::handles::{Content, Handle};
 use crate::waits::Awaited;
 use crate::write::Draft;
 
@@ -30,21 +29,7 @@ impl Call {
             };
             return failure.map_or(Ok(()), |why| Err(why.at(&link.path())));
         };
-        let (draft, process) = (&pen.draft, self.process());
-        let cause = (process.mishap(self.tid))
-            .map(|mishap| format!("its writer (process {}) {mishap} with it open", process.pid));
-        // A child that only inherited the descriptor matters if its copy turns out to be the last.
-        let synced = match (draft.has_author(process), &cause) {
-            (false, _) => Ok(()),
-            (true, Some(cause)) => {
-                draft.fail(cause);
-                return Ok(());
-            }
-            (true, None) => self.sync(draft).await,
-        };
-        *pen.last_mishap.lock() = cause;
-        draft.set_flushed(pen, true);
-        synced
+        self.close(handle, pen, self.sync(&pen.draft)).await
     }
 
     pub async fn fsync(&self, handle: &Handle) -> Result<()> {
@@ -94,20 +79,7 @@ impl Fs {
             coverage.committed(size);
         }
         let Some(pen) = handle.pen.get() else { return };
-        if let Some(cause) = pen.last_mishap.lock().take() {
-            pen.draft.fail(&cause);
-        }
-        if pen.mapped.load(Relaxed) {
-            self.blame_mapping(&handle, pen);
-        }
+        handle.judge_release(pen);
         pen.draft.release(pen);
-    }
-
-    /// Fails a file whose mapping ended with a bad end of its process.
-    pub fn blame_mapping(&self, handle: &Handle, pen: &Pen) {
-        if let Some(mishap) = handle.opener.exit_status().and_then(mishap) {
-            let pid = handle.opener.pid;
-            pen.draft.fail(&format!("its writer (process {pid}) {mishap} with it mapped"));
-        }
     }
 }

@@ -170,7 +170,11 @@ impl Call {
     pub fn new_handle(&self, file: Arc<OpenFile>, writes: Option<&Hold>, access: Access) -> u64 {
         let opener = self.process().clone();
         let pen = writes.map_or_else(OnceLock::new, |hold| hold.pen(&opener).into());
-        let handle = Arc::new(Handle { pen, ..Handle::new(file, opener, access.may_write()) });
+        let handle = Arc::new(Handle {
+            pen,
+            may_read: access.reads(),
+            ..Handle::new(file, opener, access.may_write())
+        });
         self.note_handle(&handle);
         self.fs.handles.insert(handle)
     }

@@ -9,6 +9,7 @@ use crate::call::{Call, Fs};
 use crate::error::{Error, Result, Why};
 use crate::handles::{Content, Handle, OpenFile, Pen};
 use crate::inodes::{Detour, Inode, Key, Role, Want};
+use crate::os::exit::Exit;
 use crate::waits::Awaited;
 use crate::write::{Draft, Hold, Origin, committed_bytes};
 
@@ -128,8 +129,10 @@ impl Call {
         };
         self.wait(&path, Awaited::Room, written).await??;
         // A dying process gives up its mappings after its last `close`, so this is the only sign.
-        if write.from_cache && !handle.opener.is_running() {
-            self.fs.blame_mapping(handle, pen);
+        if write.from_cache
+            && let exit @ Exit::With(_) = handle.opener.life.now()
+        {
+            draft.judge(&handle.opener, exit);
         }
         handle.wrote(draft, bytes.len());
         Ok(())

@@ -135,7 +135,7 @@ impl LostHolders {
         let mut holders = self.processes.lock();
         holders.retain(|holder| crate::os::is_thread_of(holder.pid, holder.pid));
         self.is_used.store(!holders.is_empty(), Relaxed);
-        std::iter::successors(Some(process.pid), |&pid| Some(crate::os::family(pid)?.1))
+        std::iter::successors(Some(process.pid), |&pid| Some(crate::os::family(pid).ok()?.1))
             .take(ANCESTORS_SEARCHED)
             .find_map(|pid| holders.iter().find(|holder| holder.pid == pid)?.task.locks.lost())
     }

@@ -6,46 +6,66 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
+use procfs::process::{Stat, StatFlags};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::proc_file;
+use super::{descriptors, parsed};
 
-const PF_EXITING: u64 = 4;
-
-/// A thread that is gone, or that `/proc` does not show.
-pub struct Unseen;
+/// What can be seen of a thread's end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Running,
+    /// It is on its way out, or a zombie. This is its whole process's status.
+    With(ExitStatus),
+    /// The same, for a program that the server may not inspect. Its flags still show a signal.
+    Hidden {
+        is_killed: bool,
+    },
+    /// It is gone, or `/proc` does not show it.
+    Unseen,
+}
 
 /// A thread's `statm`. It takes several times longer to open than to read.
 pub struct Memory(File);
 
 impl Memory {
-    pub fn of(tid: u32) -> Option<Self> {
+    fn of(tid: u32) -> Option<Self> {
         File::open(format!("/proc/{tid}/task/{tid}/statm")).ok().map(Self)
     }
 
+    pub fn to_keep(tid: u32) -> Option<Self> {
+        Self::of(tid).filter(|memory| descriptors::is_spare(&memory.0))
+    }
+
     /// False once the thread is on its way out.
-    pub fn is_there(&self) -> Result<bool, Unseen> {
+    pub fn is_there(&self) -> Option<bool> {
         let mut start = [0; 2];
-        self.0.read_exact_at(&mut start, 0).map_err(|_| Unseen)?;
-        Ok(start != *b"0 ")
+        self.0.read_exact_at(&mut start, 0).ok()?;
+        Some(start != *b"0 ")
     }
 }
 
-/// The status that this thread is exiting with, or `None` if it is running.
-pub fn exiting(tid: u32) -> Result<Option<ExitStatus>, Unseen> {
+pub fn of(tid: u32) -> Exit {
     // A thread gives up its memory before its files. One without memory cannot be in `exec`,
     // which makes `stat` safe to read.
-    if Memory::of(tid).ok_or(Unseen)?.is_there()? {
-        return Ok(None);
+    match Memory::of(tid).and_then(|memory| memory.is_there()) {
+        Some(true) => return Exit::Running,
+        Some(false) => {}
+        None => return Exit::Unseen,
     }
-    let (flags, status) = proc_file(tid, "stat").as_deref().and_then(parse_stat).ok_or(Unseen)?;
-    let is_exiting = flags & PF_EXITING != 0;
-    if is_exiting && status == 0 && is_private(tid) {
-        return Err(Unseen);
+    // The last thread closes the files, and it may have been leaving with a status of its own when
+    // the process was killed. This path, unlike the one under `task`, has the process's.
+    let Ok(stat) = parsed::<Stat>(&format!("/proc/{tid}/stat")) else { return Exit::Unseen };
+    let flags = StatFlags::from_bits_truncate(stat.flags);
+    match stat.exit_code {
+        _ if !flags.contains(StatFlags::PF_EXITING) => Exit::Running,
+        Some(0) if is_private(tid) => {
+            Exit::Hidden { is_killed: flags.contains(StatFlags::PF_SIGNALED) }
+        }
+        status => status.map_or(Exit::Unseen, |status| Exit::With(ExitStatus::from_raw(status))),
     }
-    Ok(is_exiting.then(|| ExitStatus::from_raw(status)))
 }
 
 /// Whether `stat` shows this server a status of 0 whatever the real one is, as it does for another
@@ -55,16 +75,10 @@ fn is_private(tid: u32) -> bool {
         .is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied)
 }
 
-/// The flags and the exit code.
-fn parse_stat(stat: &str) -> Option<(u64, i32)> {
-    // The fields after the program's name are numbered from 3 in proc(5).
-    let fields: Vec<&str> = stat.rsplit_once(") ")?.1.split_whitespace().collect();
-    Some((fields.get(9 - 3)?.parse().ok()?, fields.get(52 - 3)?.parse().ok()?))
-}
-
-/// A pidfd, which becomes readable when the process has exited.
+/// A pidfd, which becomes readable when the process has exited. `None` if it cannot be spared.
 pub fn watch(pid: u32) -> Option<AsyncFd<OwnedFd>> {
-    let pidfd = pidfd_open(Pid::from_raw(pid as i32)?, PidfdFlags::empty()).ok()?;
+    let pidfd = pidfd_open(Pid::from_raw(pid as i32)?, PidfdFlags::empty());
+    let pidfd = pidfd.ok().filter(|pidfd| descriptors::is_spare(pidfd))?;
     // SAFETY: the `AsyncFd` owns the descriptor, and nothing replaces it.
     unsafe { AsyncFd::register_with_interest(pidfd, Interest::READABLE) }.ok()
 }

@@ -1,7 +1,10 @@
 //! What Linux can tell about the process behind a request. All of this crate's `unsafe` is here.
 
+pub mod descriptors;
 pub mod executable;
 pub mod exit;
+pub mod life;
+pub mod mappings;
 pub mod sight;
 pub mod signals;
 pub mod site;
@@ -11,27 +14,43 @@ pub mod tag;
 pub mod takers;
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, Read};
+
+use procfs::FromRead;
+use procfs::process::Status;
 
 /// One file of `/proc/<tid>/task/<tid>`, or `None` if the thread is gone or hidden.
 ///
 /// `status` and `statm` never block. `stat` and `syscall` wait for an `exec` in progress, and an
 /// `exec` waits for this mount while it closes files.
 fn proc_file(tid: u32, name: &str) -> Option<String> {
-    let mut buffer = [0; 16384];
-    let len = File::open(format!("/proc/{tid}/task/{tid}/{name}")).ok()?.read(&mut buffer).ok()?;
-    Some(String::from_utf8_lossy(&buffer[..len]).into_owned())
+    text_of(&format!("/proc/{tid}/task/{tid}/{name}")).ok()
 }
 
-fn status_field<'a>(status: &'a str, key: &str) -> Option<&'a str> {
-    status.lines().find_map(|line| Some(line.strip_prefix(key)?.strip_prefix(':')?.trim()))
+/// A program's name need not be UTF-8, which `procfs` would refuse.
+fn text_of(path: &str) -> io::Result<String> {
+    let mut bytes = Vec::with_capacity(4096);
+    File::open(path)?.take(u64::MAX).read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+fn parsed<T: FromRead>(path: &str) -> io::Result<T> {
+    T::from_read(text_of(path)?.as_bytes()).map_err(io::Error::other)
+}
+
+fn status(tid: u32) -> io::Result<Status> {
+    parsed(&format!("/proc/{tid}/task/{tid}/status"))
 }
 
 /// The process that a thread belongs to, and that process's parent.
-pub fn family(tid: u32) -> Option<(u32, u32)> {
-    let status = proc_file(tid, "status")?;
-    let number = |key| status_field(&status, key)?.parse().ok();
-    Some((number("Tgid")?, number("PPid")?))
+pub fn family(tid: u32) -> io::Result<(u32, u32)> {
+    status(tid).map(|status| (status.tgid.cast_unsigned(), status.ppid.cast_unsigned()))
+}
+
+/// Whether there is such a thread, even if `/proc` does not show it.
+pub fn exists(tid: u32) -> bool {
+    let tid = rustix::process::Pid::from_raw(tid.cast_signed());
+    tid.is_some_and(|tid| rustix::process::test_kill_process(tid) != Err(rustix::io::Errno::SRCH))
 }
 
 /// The name of the program that a thread runs.

@@ -94,7 +94,8 @@ pub(super) async fn aside<T: Send + 'static>(
 }
 
 fn ancestor_of(tid: u32) -> Option<Queue> {
-    let parent = |&pid: &u32| super::family(pid).map(|(_, parent)| parent).filter(|&pid| pid > 1);
+    let parent =
+        |&pid: &u32| super::family(pid).ok().map(|(_, parent)| parent).filter(|&pid| pid > 1);
     let first = Some(tid).filter(|_| !ANCESTORS.is_empty());
     (std::iter::successors(first, parent).take(ANCESTORS_SEARCHED))
         .find_map(|pid| Some(ANCESTORS.get(&pid)?.clone()))

@@ -2,17 +2,14 @@
 
 use weir_tasks::SignalSets;
 
-use super::{proc_file, status_field};
-
 /// `None` if the thread cannot be seen.
 pub fn of(tid: u32) -> Option<SignalSets> {
-    let status = proc_file(tid, "status")?;
-    let set = |key| u64::from_str_radix(status_field(&status, key)?, 16).ok();
+    let status = super::status(tid).ok()?;
     Some(SignalSets {
-        for_thread: set("SigPnd")?,
-        for_process: set("ShdPnd")?,
-        blocked: set("SigBlk")?,
-        ignored: set("SigIgn")?,
-        caught: set("SigCgt")?,
+        for_thread: status.sigpnd,
+        for_process: status.shdpnd,
+        blocked: status.sigblk,
+        ignored: status.sigign,
+        caught: status.sigcgt,
     })
 }

@@ -47,13 +47,9 @@ pub async fn caught_up() {
 
 /// The processor time of a thread that takes requests, unless it is asleep and waiting for one.
 fn busy_taker(tid: u32) -> Option<u64> {
-    let stat = proc_file(tid, "stat")?;
-    let (number, rest) = stat.split_once("(fuser-")?.1.split_once(") ")?;
-    number.parse::<u32>().ok()?;
-    // The fields after the thread's name are numbered from 3 in proc(5).
-    let fields: Vec<&str> = rest.split(' ').collect();
-    let ticks = |field: usize| fields.get(field - 3)?.parse::<u64>().ok();
+    let stat: procfs::process::Stat = super::parsed(&format!("/proc/self/task/{tid}/stat")).ok()?;
+    stat.comm.strip_prefix("fuser-")?.parse::<u32>().ok()?;
     let is_reading = |call: String| call.starts_with(&format!("{} ", libc::SYS_read));
-    let is_idle = fields[0] == "S" && proc_file(tid, "syscall").is_none_or(is_reading);
-    Some(ticks(14)? + ticks(15)?).filter(|_| !is_idle && !ASIDE.lock().contains(&tid))
+    let is_idle = stat.state == 'S' && proc_file(tid, "syscall").is_none_or(is_reading);
+    Some(stat.utime + stat.stime).filter(|_| !is_idle && !ASIDE.lock().contains(&tid))
 }

@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, Thread};
 use std::time::Instant;
 
@@ -19,6 +20,7 @@ use super::outlet::Outlet;
 use crate::call::{Call, Fs};
 use crate::callers::Process;
 use crate::calls::ReadRequest;
+use crate::error::Why;
 use crate::handles::Handle;
 
 /// Rings take at most this fraction of a node's memory.
@@ -52,6 +54,10 @@ impl Call {
     /// Answers [`weir_preload::ring::LEND`]. A refusal only leaves the program on the mount.
     pub async fn lend_ring(&self, handle: &Arc<Handle>, order: Order) -> Option<Order> {
         let (fs, process) = (&self.fs, self.process());
+        if order.writes == Order::INTERRUPTED {
+            fs.report_read(self.tid, &Why::Interrupted.at(&handle.file.link.path()));
+            return Some(order);
+        }
         let (ring_bytes, most_rings) = limits(fs);
         let (offset, len) = (order.offset, order.call_bytes as usize);
         if self.uid != fs.owner.0 || len > ring_bytes / 2 || offset >= MAX_OFFSET {
@@ -79,6 +85,7 @@ impl Call {
         };
         let lent = rings.get_mut(&inode)?;
         let capacity = (4 * len).next_power_of_two().max(LEAST_USED_BYTES) as u64;
+        lent.memory.ring().header.interrupts.store(fs.policy(&process.task).interrupts, Relaxed);
         let space = Space { memory: lent.memory.clone(), capacity };
         let job = match reader {
             Some(reader) => Job::Out(Outlet::open(handle, reader, read, space)?),

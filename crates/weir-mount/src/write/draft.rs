@@ -56,6 +56,8 @@ struct State {
     flushed_at: Instant,
     /// The processes that opened it for writing or wrote to it.
     authors: Vec<Arc<Process>>,
+    /// Those that ended with it open, while it is not known how.
+    suspects: Vec<Arc<Process>>,
     tasks: Vec<Arc<Work>>,
     /// Other tasks, which have written through an inherited descriptor.
     borrowers: Vec<Arc<Work>>,
@@ -100,6 +102,7 @@ impl Draft {
                 flushed_pens: 0,
                 flushed_at: Instant::now(),
                 authors: Vec::new(),
+                suspects: Vec::new(),
                 tasks: Vec::new(),
                 borrowers: Vec::new(),
                 watcher: None,
@@ -201,6 +204,10 @@ impl Draft {
         self.state.borrow().tasks.iter().any(|task| is_it(task))
     }
 
+    pub(super) fn first_task(&self) -> Option<Arc<Work>> {
+        self.state.borrow().tasks.first().cloned()
+    }
+
     pub fn has_author(&self, process: &Arc<Process>) -> bool {
         self.state.borrow().has_author(process)
     }
@@ -208,6 +215,15 @@ impl Draft {
     /// See [`Growth::is_left_over`].
     pub fn is_left_over(&self) -> bool {
         self.state.borrow().growth.is_left_over(self.len())
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.link.unlinked.load(Relaxed) || self.state.borrow().growth.is_deleted()
+    }
+
+    /// Whether a `close` can meet its rule before its task has ended.
+    pub(super) fn commits_on_a_close(&self) -> bool {
+        self.state.borrow().growth.terms().commit != FileCommit::Exit
     }
 
     /// Whether its rule expects other tasks to open it again.
@@ -268,8 +284,25 @@ impl Draft {
         self.tell(Event::Failed(cause.into()));
     }
 
+    /// A process has ended with the file open, and its status cannot be seen yet. The file waits
+    /// for that, or else for its tasks to exit 0.
+    pub(super) fn suspect(self: &Arc<Self>, process: &Arc<Process>) {
+        self.update(|state| {
+            state.suspects.push(process.clone());
+            state.tell(Event::Doubted);
+        });
+        let (draft, process) = (self.clone(), process.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                () = process.life.recorded() => draft.update(State::judge_suspects),
+                () = draft.until(|state| !state.growth.is_growing()) => {}
+            }
+        });
+    }
+
     pub fn task_ended(&self, mishap: Option<&str>) {
         self.update(|state| {
+            state.judge_suspects();
             state.tell(Event::TaskEnded(mishap.map(Into::into)));
         });
     }
@@ -351,7 +384,7 @@ impl Draft {
     /// Waits for the RELEASEs of a task that has ended. A process that outlives it may go on.
     pub async fn released(&self) {
         let authors = self.state.borrow().authors.clone();
-        let is_in_use = self.is_open() && authors.iter().any(|author| author.is_running());
+        let is_in_use = self.is_open() && authors.iter().any(|author| author.life.is_running());
         let lag = if is_in_use { RELEASE_LAG } else { LAST_RELEASE_LAG };
         drop(timeout(lag, self.until(|state| !state.is_open())).await);
         self.await_release().await;
@@ -397,8 +430,8 @@ impl Hold {
     pub fn pen(&self, opener: &Arc<Process>) -> Pen {
         self.enlist(opener);
         self.0.tell(Event::Opened);
-        let (last_tid, flushed, mapped, last_mishap) = Default::default();
-        Pen { draft: self.0.clone(), last_tid, flushed, mapped, last_mishap }
+        let (last_tid, flushed, mapped, last_close) = Default::default();
+        Pen { draft: self.0.clone(), last_tid, flushed, mapped, last_close }
     }
 }
 
@@ -411,6 +444,18 @@ impl State {
     fn heed(&mut self, task: &Work) {
         if let Some(cause) = task.failure() {
             self.tell(Event::Failed(format!("its task {cause}").into()));
+        }
+    }
+
+    fn judge_suspects(&mut self) {
+        for process in std::mem::take(&mut self.suspects) {
+            let failed = |mishap: &str| Event::Failed(process.blame(mishap).into());
+            match process.life.status().map(crate::os::exit::mishap) {
+                Some(Some(mishap)) => self.tell(failed(&mishap)),
+                Some(None) => self.tell(Event::Cleared),
+                None if process.life.seems_killed() => self.tell(failed("was killed")),
+                None => self.suspects.push(process),
+            }
         }
     }
 

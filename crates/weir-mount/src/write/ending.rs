@@ -62,6 +62,17 @@ impl Draft {
     }
 
     pub(super) async fn log(self: Arc<Self>, fs: Arc<Fs>, decided: Ending) {
+        let task = self.first_task();
+        let _turn = match (&task, &decided) {
+            (Some(task), Ok(())) => task.turns_to_commit.acquire().await.ok(),
+            (Some(task), Err(_)) => task.turns_to_fail.acquire().await.ok(),
+            (None, _) => None,
+        };
+        // Boxed, so that the files which wait for their turn take little memory.
+        Box::pin(self.log_now(&fs, decided)).await;
+    }
+
+    async fn log_now(&self, fs: &Arc<Fs>, decided: Ending) {
         let logged = match decided {
             Ok(()) => match self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await {
                 Ok(_) => Ok(()),
@@ -79,7 +90,7 @@ impl Draft {
             tracing::warn!("{path} ({}) has failed: {cause}", fs.describe_rule(&path));
             // A refusal means that it is deleted, or that its node's retirement has failed it.
             if self.writer.fail(cause.to_string()).await.is_err() {
-                self.log_size(&fs);
+                self.log_size(fs);
             }
         }
         let failure = logged.as_ref().err().map(ToString::to_string);

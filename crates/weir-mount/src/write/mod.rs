@@ -1,10 +1,12 @@
 //! A file that grows on this node, from its create to its commit or failure.
 
+mod deaths;
 mod draft;
 mod ending;
 mod start;
 mod wanting;
 
+pub(crate) use deaths::Close;
 pub(crate) use draft::{Draft, Hold};
 pub(crate) use start::{BUSY_GRACE, Origin, committed_bytes};
 pub(crate) use weir_tasks::Terms;

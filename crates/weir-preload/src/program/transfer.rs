@@ -11,7 +11,7 @@ use core::sync::atomic::Ordering::{Relaxed, SeqCst};
 use super::calls::original::{pread, pwrite};
 use super::kernel;
 use super::slots::Stream;
-use crate::ring::Ring;
+use crate::ring::{Order, Ring};
 use crate::sys;
 
 /// A longer wait is handed to the mount, where `weir status` shows it and `wait_limit` ends it.
@@ -52,6 +52,9 @@ impl Transfer {
         match self.stream.with_ring(|ring| unsafe { self.through(ring, &mut claimed) }) {
             Some(Outcome::Done(len)) => return len as isize,
             Some(Outcome::Interrupted) => {
+                // Its task must have failed before the program can close what it has written.
+                let order = Order { writes: Order::INTERRUPTED, ..Order::default() };
+                kernel::order_ring(self.stream.fd, order);
                 sys::set_errno(sys::EINTR);
                 return -1;
             }
@@ -157,11 +160,12 @@ impl Transfer {
             }
             let until_ns = *until_ns.get_or_insert_with(|| sys::steady_ns() + WAIT_NS);
             let is_over = || header.bound.load(SeqCst) >= wanted || is_hopeless();
-            match header.program_bell.wait(wanted, until_ns, is_over) {
-                // Programs expect no `EINTR` from a disk, and stdio drops its buffer on one.
-                Err(sys::EINTR) if self.stream.writes || header.is_committed.load(Relaxed) != 0 => {
-                }
-                waited => waited?,
+            let wait = || header.program_bell.wait(wanted, until_ns, is_over);
+            if !self.stream.writes && header.is_committed.load(Relaxed) == 0 {
+                sys::allowing(header.interrupts.load(Relaxed), wait)?;
+            } else {
+                // Room, and a committed file's bytes, are only on their way, as with a disk.
+                wait().or_else(|errno| if errno == sys::EINTR { Ok(()) } else { Err(errno) })?;
             }
         }
     }

@@ -105,6 +105,13 @@ async fn begin(
     }) {
         return Err(format!("node {} is being drained; run the task on another", spec.name));
     }
+    if !weir_mount::has_room_for_task(socket) {
+        return Err(format!(
+            "node {} is short of file descriptors; run fewer tasks on it, \
+             or raise its server's limit (`ulimit -Hn`)",
+            spec.name
+        ));
+    }
     if server.is_leaving.load(Ordering::SeqCst) {
         return Err(format!("node {} is stopping", spec.name));
     }

@@ -62,7 +62,8 @@ fn comes_back_whole(format: u32) {
         cluster.wait_healthy();
         let status = cluster.weir(&["status"]).succeeds();
         assert_says(&status, &["202 files committed", "4 failed, 8 freed"]);
-        cluster.task(node, "any", CONTENTS).succeeds();
+        // It meets errors on purpose, which would fail a task.
+        cluster.shell(node, CONTENTS).succeeds();
         cluster.weir(&["down"]).succeeds();
     }
 

@@ -261,3 +261,67 @@ fn any_signal_ends_a_wait_for_a_lock_and_fails_nothing() {
     cluster.task(0, "w", "flock -w 0.3 lock true || echo gave up > a.whole").succeeds();
     finish(holder);
 }
+
+#[test]
+fn a_file_that_another_node_deleted_is_not_named_as_committed() {
+    let cluster = start();
+    let mut writer = cluster.task(0, "w", "echo half > a.exit; echo up; read -r; exit 3");
+    writer.wait_for_output("up");
+    cluster.shell(1, "rm a.exit").succeeds();
+    writer.send_line("");
+    let said = writer.fails();
+    assert!(!said.contains("committed"), "{said}");
+}
+
+fn limit_descriptors(cluster: &Cluster, node: usize, most: usize) {
+    let mut prlimit = cluster.command("prlimit");
+    prlimit.args([format!("--pid={}", cluster.pid(node)), format!("--nofile={most}:")]);
+    cluster.spawn(prlimit).succeeds();
+}
+
+#[test]
+fn a_server_short_of_descriptors_refuses_tasks_and_serves_those_that_it_has() {
+    let cluster = start();
+    cluster.task(0, "w", "mkdir -p sets/a; echo > sets/a/1.dat").succeeds();
+    limit_descriptors(&cluster, 1, 192);
+    let mut listers = Vec::new();
+    let refused = loop {
+        let mut lister = cluster.task(1, "r", "echo up; ls sets/a | wc -l");
+        wait_until("it to start", || !lister.is_running() || lister.stdout().contains("up"));
+        match lister.try_wait() {
+            Some(ended) => break ended,
+            None => listers.push(lister),
+        }
+    };
+    assert!(refused.stderr.contains("short of file descriptors"), "{refused}");
+    assert!(listers.len() > 60, "only {} tasks fit", listers.len());
+    cluster.task(0, "w", "echo > sets/a/2.dat").succeeds();
+    listers.into_iter().for_each(|lister| assert_eq!(lister.succeeds(), "up\n2\n"));
+}
+
+/// Python's `glob` takes an error for an empty directory.
+#[test]
+fn a_caller_that_cannot_be_identified_gets_an_error_and_its_task_fails() {
+    let cluster = start();
+    cluster.task(0, "w", "mkdir -p sets/a; echo > sets/a/1.dat").succeeds();
+    let line = r#"echo up; read -r; python3 -Ic 'import glob; print(glob.glob("sets/a/*"))'; true"#;
+    let mut lister = cluster.task(1, "r", line);
+    lister.wait_for_output("up");
+    limit_descriptors(&cluster, 1, 3);
+    lister.send_line("");
+    lister.wait_for_output("[]");
+    limit_descriptors(&cluster, 1, 1024);
+    lister.fails_with("cannot tell which task");
+}
+
+#[test]
+fn processes_that_have_ended_cost_no_descriptors_while_their_files_wait() {
+    let cluster = start();
+    let count = || std::fs::read_dir(format!("/proc/{}/fd", cluster.pid(0))).unwrap().count();
+    let before = count();
+    let mut writer =
+        cluster.task(0, "w", "for n in {1..300}; do tee $n <<< x; done; echo up; read");
+    writer.wait_for_output("up");
+    wait_until("its descriptors to be closed", || count() < before + 100);
+    finish(writer);
+}

@@ -2,11 +2,11 @@
 
 use weir_testkit::{Signal, wait_until};
 
-use crate::{builder, cluster, python};
+use crate::{builder, builder_with, cluster, python};
 
 #[test]
 fn a_writer_killed_in_full_flight_fails_its_file_and_tears_nothing() {
-    let cluster = cluster();
+    let cluster = builder_with("handles_errors = true").start();
     for count in [100, 4096, 70_001, 250_000] {
         let path = format!("{count}.short");
         let follow = format!("fd = reading('{path}'); print('reading'); read_rest(fd)");
@@ -72,7 +72,7 @@ fn a_dead_servers_ring_does_not_catch_the_next_file() {
 
 #[test]
 fn a_failed_file_gives_an_error_in_place_of_bytes_read_ahead() {
-    let cluster = cluster();
+    let cluster = builder_with("handles_errors = true").start();
     let mut writer = python(&cluster, 0, "w", "write_all('a.stream', 8 * MIB, PAGE, True)");
     writer.wait_for_output("paused");
     let program = "fd = reading('a.stream'); print('reading')
@@ -131,4 +131,45 @@ fn rings_are_few_and_are_freed_when_idle() {
     let rings = || std::fs::read_to_string(&maps).unwrap().matches("memfd:weir-ring").count();
     assert!(rings() <= 4, "rings of 1 MiB took more than a sixteenth of memory");
     wait_until("the rings are freed", || rings() == 0);
+}
+
+/// Each signal used to start the ring's wait afresh, so it was never handed to the dead mount.
+#[test]
+fn a_follower_with_a_fast_timer_gets_an_error_when_its_server_dies() {
+    let cluster = builder().nodes(4).start();
+    let mut writer = python(&cluster, 0, "w", "fill(writing('a.stream'), 4 * MIB); pause()");
+    writer.wait_for_output("paused");
+    let program = "signal.signal(signal.SIGALRM, lambda *_: None); fd = reading('a.stream')
+signal.setitimer(signal.ITIMER_REAL, 0.002, 0.002)
+while os.lseek(fd, 0, os.SEEK_CUR) < 4 * MIB: take(fd)
+print('following'); take(fd)";
+    let mut reader = python(&cluster, 1, "r", program);
+    reader.wait_for_output("following");
+    cluster.kill(1);
+    reader.fails_with("OSError");
+}
+
+/// The signal comes within the 20 ms for which a wait stays in the ring.
+#[test]
+fn a_wait_in_a_ring_ends_only_for_a_listed_signal_and_that_fails_the_task() {
+    for (keys, printed, status) in [("", "4096\n", 0), ("interrupts = ['ALRM']", "-1\n", 125)] {
+        let cluster = builder_with(keys).start();
+        let program = "fd = writing('a.stream'); fill(fd, 4 * MIB); pause(); append(fd)";
+        let mut writer = python(&cluster, 0, "w", program);
+        writer.wait_for_output("paused");
+        let program = "signal.signal(signal.SIGALRM, lambda *_: None); fd = reading('a.stream')
+while os.lseek(fd, 0, os.SEEK_CUR) < 4 * MIB: take(fd)
+page = ctypes.create_string_buffer(PAGE); print('following')
+signal.setitimer(signal.ITIMER_REAL, 0.005, 0.1); got = LIBC.read(fd, page, PAGE)
+signal.setitimer(signal.ITIMER_REAL, 0); print(got)";
+        let mut reader = python(&cluster, 1, "r", program);
+        reader.wait_for_output("following");
+        match status {
+            0 => reader.assert_blocked(),
+            _ => drop(reader.wait_for_output(printed)),
+        }
+        writer.send_line("");
+        let ended = reader.wait();
+        assert!(ended.stdout.ends_with(printed) && ended.status.code() == Some(status), "{ended}");
+    }
 }

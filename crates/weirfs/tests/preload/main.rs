@@ -50,11 +50,21 @@ poll = ["other"]
 writer = "w"
 readers = ["r"]
 commit= "close"
+
+[[files]]
+path = "**"
+commit = "close"
 "#;
 
 /// These tests are about the library, even in a run of the suite that has it off.
 fn builder() -> Builder {
-    Cluster::builder(env!("CARGO_BIN_EXE_weir"), PIPELINE).env("WEIR_NO_PRELOAD", "0")
+    builder_with("")
+}
+
+/// With these keys for step `r`.
+fn builder_with(keys: &str) -> Builder {
+    let pipeline = format!("[steps.r]\n{keys}\n{PIPELINE}");
+    Cluster::builder(env!("CARGO_BIN_EXE_weir"), &pipeline).env("WEIR_NO_PRELOAD", "0")
 }
 
 fn cluster() -> Cluster {

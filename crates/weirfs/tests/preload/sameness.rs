@@ -100,7 +100,7 @@ while os.lseek(fd, 0, os.SEEK_CUR) < 4 * MIB - {left}: take(fd)"
 
 #[test]
 fn a_signal_interrupts_a_blocked_read() {
-    let cluster = cluster();
+    let cluster = crate::builder_with("handles_errors = true\ninterrupts = ['ALRM']").start();
     let mut writer = python(
         &cluster,
         0,

@@ -1,5 +1,7 @@
 //! What only goes wrong for an ordinary user under Yama, or before Linux 6.6.
 
+mod deaths;
+
 use weir_testkit::Running;
 
 use crate::PRELUDE;

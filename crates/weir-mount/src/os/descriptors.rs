@@ -1,0 +1,26 @@
+//! Keeping some of the server's file descriptors free, for its links and to look at its callers.
+//!
+//! The kernel gives out the lowest free number, so a new descriptor shows how full the table is.
+
+use std::os::fd::{AsFd, AsRawFd};
+
+use rustix::process::{Resource, getrlimit};
+
+fn is_within(new: impl AsFd, eighths: u64) -> bool {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (new.as_fd().as_raw_fd() as u64) < limit / 8 * eighths
+}
+
+/// Whether to keep one that only saves time.
+pub fn is_spare(new: impl AsFd) -> bool {
+    is_within(new, 2)
+}
+
+/// Whether a task may start, whose `weir run` holds this one until it ends.
+pub fn has_room_for_task(socket: impl AsFd) -> bool {
+    is_within(socket, 7)
+}
+
+pub fn are_used_up(error: &std::io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
+}

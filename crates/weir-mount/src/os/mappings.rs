@@ -1,0 +1,18 @@
+//! Whether a process has a file mapped, which keeps it open past its last `close`.
+
+use super::sight::aside;
+
+/// Whether the thread's process may have a shared mapping of a file of this name.
+pub async fn may_share(tid: u32, name: Vec<u8>) -> bool {
+    let look = move || {
+        let maps = std::fs::read(format!("/proc/{tid}/maps")).ok()?;
+        // The kernel escapes a line feed in a name, and nothing else.
+        let start = [b"/", name.split(|&byte| byte == b'\n').next()?].concat();
+        let is_shared = |line: &&[u8]| {
+            line.split(|&byte| byte == b' ').nth(1).is_some_and(|access| access.ends_with(b"s"))
+        };
+        let mut shared = maps.split(|&byte| byte == b'\n').filter(is_shared);
+        Some(shared.any(|line| memchr::memmem::find(line, &start).is_some()))
+    };
+    aside(look).await.unwrap_or(true)
+}

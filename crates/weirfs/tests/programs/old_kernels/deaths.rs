@@ -1,0 +1,60 @@
+//! Under `"close"`, writers whose death looks like a close.
+
+use weir_testkit::Cluster;
+
+const PIPELINE: &str = "[[files]]\npath = '*'\ncommit = 'close'";
+
+/// The program is the task's command, so its status is the task's.
+fn only_a_healthy_writer_commits(how: &str) {
+    let cluster = crate::cluster(PIPELINE).start();
+    for (end, state) in [("kill", "failed"), ("1", "failed"), ("0", "committed")] {
+        for round in 0..4 {
+            let path = format!("{end}-{round}");
+            let writer = cluster.task(0, "w", &format!("exec $BIN/die {how} {end} {path}")).wait();
+            assert_eq!(writer.status.success(), end == "0", "{writer}");
+            assert_eq!(settled(&cluster, &path), state, "{path}");
+        }
+    }
+}
+
+fn settled(cluster: &Cluster, path: &str) -> String {
+    weir_testkit::wait_for("its end", || cluster.state(1, path).filter(|state| state != "growing"))
+}
+
+#[test]
+fn just_after_a_thread_was_joined() {
+    only_a_healthy_writer_commits("joined");
+}
+
+#[test]
+fn in_a_program_that_the_server_may_not_inspect() {
+    only_a_healthy_writer_commits("hidden");
+}
+
+#[test]
+fn with_only_an_io_urings_table_keeping_it_open() {
+    only_a_healthy_writer_commits("fixed");
+}
+
+#[test]
+fn with_only_a_mapping_keeping_it_open() {
+    // Before Linux 6.6, a file that is being written cannot be mapped at all.
+    let cluster = crate::cluster(PIPELINE).start();
+    let can_map = cluster.task(0, "w", "$BIN/die untouched 0 a").wait().status.success();
+    let version = cluster.shell(0, "printf '%s\n' 6.6 $(uname -r) | sort -V | head -1").succeeds();
+    assert_eq!(can_map, version == "6.6\n");
+    drop(cluster);
+    let ways = ["untouched", "dirty", "synced"];
+    ways.into_iter().filter(|_| can_map).for_each(only_a_healthy_writer_commits);
+}
+
+#[test]
+fn a_killed_writer_fails_its_file_although_its_task_exits_0() {
+    let cluster = crate::cluster(PIPELINE).start();
+    for how in ["joined", "hidden"] {
+        cluster
+            .task(0, "w", &format!("$BIN/die {how} kill {how} || true"))
+            .fails_with("was killed");
+        assert_eq!(settled(&cluster, how), "failed");
+    }
+}
