@@ -36,19 +36,21 @@ pub enum Pending {
     /// Its handler is to run now.
     Interrupting,
     Fatal,
-    /// Another thread has called `exit` or `exec`, so nobody is left to want the call's answer.
+    /// Another thread has called `exit`, `exec` or `pthread_cancel`, so nobody is left to want the
+    /// call's answer.
     Leaving,
 }
 
 impl SignalSets {
     pub fn pending(self, policy: Policy) -> Pending {
         const KILL: u64 = set(&[libc::SIGKILL]);
+        const CANCEL: u64 = set(&[32]);
         let due = |sent: u64| sent & !self.blocked & !self.ignored;
         let kills = |sent: u64| due(sent) & !self.caught & !HARMLESS != 0;
         match due(self.for_thread | self.for_process) {
             _ if kills(self.for_thread & !KILL | self.for_process) => Pending::Fatal,
             // The kernel ends a process's other threads with a SIGKILL for each.
-            due if due & KILL != 0 => Pending::Leaving,
+            due if due & (KILL | CANCEL) != 0 => Pending::Leaving,
             due if due & self.caught & policy.interrupts != 0 => Pending::Interrupting,
             0 => Pending::Nothing,
             _ => Pending::Deferred,

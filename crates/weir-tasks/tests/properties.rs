@@ -202,6 +202,8 @@ fn a_kill_is_told_from_another_threads_exit() {
     };
     assert_eq!(pending(bit(libc::SIGKILL), 0), Pending::Leaving);
     assert_eq!(pending(bit(libc::SIGKILL), bit(libc::SIGKILL)), Pending::Fatal);
+    let cancelled = SignalSets { for_thread: bit(32), caught: bit(32), ..SignalSets::default() };
+    assert_eq!(cancelled.pending(policy), Pending::Leaving);
     assert_eq!(pending(0, bit(libc::SIGUSR1)), Pending::Fatal);
     assert_eq!(pending(0, bit(libc::SIGTSTP)), Pending::Deferred);
 }

@@ -91,7 +91,7 @@ fn read_ahead_does_not_count_as_reading_to_the_end() {
 while os.lseek(fd, 0, os.SEEK_CUR) < 4 * MIB - {left}: take(fd)"
         )
     };
-    python(&cluster, 1, "r", &take(4096)).succeeds();
+    python(&cluster, 1, "r", &take(8192)).succeeds();
     python(&cluster, 1, "r", &take(0)).succeeds();
     weir_testkit::wait_until("it is freed", || {
         std::fs::File::open(cluster.path(1, "a.once")).is_err()
