@@ -21,3 +21,17 @@ The remainder gets `EINTR`, which io_uring drops in favour of the short count.
 The server cannot move the offset, or see that a call asked for -1. So it refuses a handle whose second call repeats its first. That
 also refuses a program that means to, with an error that names the cause. The first version refused one that read a small file twice,
 because the kernel answers the read at the end by itself. A short read therefore ends the check.
+
+## Calls with no offset, anywhere in a file
+
+That check missed a ring that was first used after two ordinary calls, and an ordinary call after one through the ring. Both gave wrong bytes and status 0.
+
+| Option | Verdict |
+|---|---|
+| Refuse every repeat from io_uring | Reasoned. It refuses a second reading with explicit offsets, and misses the ordinary call |
+| Compare the offset with the descriptor's position in `fdinfo` | Reasoned. A program with explicit offsets leaves that at 0, where every second reading starts |
+| Read the ring's submission entries (chosen) | They stay in the process's memory, and say -1 outright |
+
+A call that starts where one of the handle's last 16 did is refused if any entry is a read or write without an offset, or if the entries cannot be seen.
+Most processes have no ring, and that is remembered until their address space changes size. It would miss a program that overwrote every such entry,
+or made 16 other calls on the file, between one call and its repeat.

@@ -8,7 +8,8 @@ the same command on disk. The mount at the time (`f72c141`) gave every handle's 
 | | Whole | Failed by `weir run` | Error | Hung | Silently wrong |
 |---|---|---|---|---|---|
 | Stand-in for all but `wc` and `tail` | 80 | | 22 | 1 | 10 |
-| Today | 102 | 7 | 4 | 0 | 0 |
+| By whose code called, and failing tasks afterwards (f69eea6) | 102 | 7 | 4 | 0 | 0 |
+| Today, with two more ways | 115 | | 0 | 0 | 0 |
 
 I had expected only `stat`-then-read to be silent. Three of the ten were the stand-in's own doing:
 
@@ -41,9 +42,33 @@ What cannot be told apart: static C, where stdio and the program are one mapping
 gfortran's `inquire(size=)`, which repeats what its `open` was told. They get the stand-in, whose low 32 bits are now
 2^31 - 4096. I first thought of -4096, but Fortran allocates an empty array for a negative size and carries on.
 
+## Only code that is known to be opening
+
+The file that holds the return address proved too coarse. After `setvbuf`, glibc's first `fstat` is `fseek`'s, and `ftell` printed the
+stand-in. `os.fstat(os.open(p, 0))` printed 2^63 - 1. And where Yama hid the stack, every unknown program got the stand-in.
+
+| Caller | Options | Chosen |
+|---|---|---|
+| glibc | Refuse the `fstat`: `fseek` then falls back on `lseek`, and the buffer on `BUFSIZ`. But `errno` is left set after a good `getline`. Or resolve the address | The address must lie in `_IO_file_doallocate`, which is exported. That also tells a static program's stdio from its own calls, unless it is stripped |
+| Python | Symbols: Debian's build is stripped and inlined. Unwinding, to see whether the frame that called `open` is still there: a look at every `open`, and still wrong for `mmap`. Or an error | `EINTR`. `FileIO` carries on after any error but `EBADF`, and `os.fstat` retries, so the second question waits. No false number is told. The price is Python's default buffer in place of 64 KiB, and an error for `os.stat(fd)` |
+| gfortran | `INQUIRE` repeats what `OPEN` was told, and an error fails `OPEN` | The stand-in only in a step that polls. It calls `stat` first, so no other step gets that far |
+| Perl, `java.io` | Every `open` calls `fstat`, so the first is that one | The same, except on descriptors 0 to 2, where `-s STDIN` printed the stand-in |
+| `cat` and three more | By name: a program of one's own named `cat` was lied to | The name, and a text in the executable. `cp`, `dd`, `bzip2`, `pigz`, Ruby and the list of programs that wait are gone |
+
+A monitor's `stat` of `/proc/PID/fd/N` once took the stand-in while that process waited in `SEEK_END`. The kernel keeps the answer that
+arrives first and drops the older request's. Now a seek counts as the first question too.
+
+**Under Yama.** `PR_SET_PTRACER` does not survive `fork`, and `/proc/PID/syscall` checks its reader at each read, so a passed descriptor is no use.
+`weir run` is an ancestor, so a thread of it reads that line and a few words of memory when the server asks. Maps and executables need no such leave,
+so the server still reads and remembers those, once for all tasks.
+
 ## Stopping at the size so far
 
-`stat` on a path must answer at once, so the only defence is to notice afterwards. The mount keeps the last four sizes that
+Now `stat` in a task waits for the final size unless its step polls, and what follows is deleted (it is in f69eea6). It missed a size that was passed between
+tasks, a `sendfile` or `mmap` that ended near the end, and outputs closed more than 5 s before the task's end. It failed a monitor that meant
+to read the last safe bytes, 24 times out of 24. The same calls are right in one program and wrong in another, so only the user can say which it is.
+
+I had held that `stat` on a path must answer at once, so that the only defence was to notice afterwards. The mount kept the last four sizes that
 it told a task of each file, and compares them with where the task's furthest read ended.
 
 - **An error from `close`** would reach programs outside `weir run` too. But a follower that reopens the file for each new
