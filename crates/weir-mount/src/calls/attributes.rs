@@ -188,7 +188,7 @@ impl Call {
         let stale = || Error::plain(libc::ESTALE);
         let id = node.generation().ok_or_else(stale)?;
         let draft = self.fs.drafts.get(&id).map(|draft| draft.clone());
-        if let Some(draft) = draft.as_ref().filter(|draft| draft.is_written_by(self.process())) {
+        if let Some(draft) = draft.as_ref().filter(|draft| self.sees_size(draft)) {
             return match node.role {
                 Role::Private => Ok(self.stat_link(link).await?.of_draft(draft)),
                 // Readers go by this node id's size.

@@ -74,7 +74,7 @@ impl Call {
             let Renewal::Behind(place, growing) = renewal? else { return Err(busy()) };
             let patience = if sleep { COMMIT_PATIENCE } else { BUSY_GRACE };
             let settled = await_settled(&self.fs.node, &place, growing);
-            let settled = tokio::time::timeout(patience, settled);
+            let settled = tokio::time::timeout(patience, self.fs.wanting(&place.path, settled));
             let awaited = if sleep { Awaited::Commit } else { Awaited::Cluster };
             match (self.wait(&place.path, awaited, settled).await?, sleep) {
                 (Ok(_), _) if sleep || !was_held => {}

@@ -204,7 +204,7 @@ impl Call {
         let draft = self.fs.drafts.get(&id).map(|draft| draft.clone());
         let is_writing = matches!(want, Some(Want::Write | Want::Rewrite));
         let (role, key) = match (draft, &current.state, want) {
-            (Some(draft), ..) if is_writing || draft.is_written_by(self.process()) => {
+            (Some(draft), ..) if is_writing || self.sees_size(&draft) => {
                 *size = draft.size_for_kernel();
                 (Role::Private, (want != Some(Want::Rewrite)).then_some(Key::Draft(id)))
             }

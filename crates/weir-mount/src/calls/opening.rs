@@ -156,7 +156,7 @@ impl Opening<'_> {
     }
 
     /// `None` means "wait for the commit".
-    pub fn plan(
+    fn plan(
         &self,
         entry: &Entry,
         current: &Generation,
@@ -171,15 +171,22 @@ impl Opening<'_> {
             return Ok(Some(Plan::Read(seen.clone(), Pace::FullCount)));
         }
         let draft = call.fs.draft_of(entry).filter(|_| current.state == State::Growing);
-        let is_colleague = access.may_write()
-            && !is_listed
-            && rule.is_some_and(|rule| call.is_step(|step| rule.writer.as_deref() == Some(step)));
+        let may_join = access.may_write() && !is_listed;
+        let is_colleague = |draft: &Draft| {
+            let is_writing = |step: &str| {
+                rule.is_some_and(|rule| rule.writer.as_deref() == Some(step))
+                    || draft.has_task(|task| task.step.as_deref() == Some(step))
+            };
+            call.is_step(is_writing) || call.updates_under_lock(&draft.link)
+        };
         let streams = current.shape.streamed
             && rule.is_some_and(|rule| call.is_step(|step| rule.streams_to(step)));
         let read = |pace| Some(Plan::Read(current.clone(), pace));
         Ok(match (draft, committed_bytes(current)) {
             (Some(draft), _)
-                if access.will_write() || is_colleague || draft.is_written_by(call.process()) =>
+                if access.will_write()
+                    || may_join && is_colleague(&draft)
+                    || call.shares(&draft) =>
             {
                 Some(Plan::Join(draft))
             }
@@ -188,11 +195,8 @@ impl Opening<'_> {
                 true => read(Pace::Short),
                 false => read(Pace::FullCount),
             },
-            // Its commit may depend on this very caller's close.
-            (Some(draft), _) if access.may_write() && !is_listed && draft.counts_closes() => {
-                read(Pace::AfterCommit)
-            }
-            (_, Err(Why::Busy)) if self.in_create => read(Pace::AfterCommit),
+            // It may be a writer that the commit depends on. If it only reads, it waits there.
+            (_, Err(Why::Busy)) if may_join || self.in_create => read(Pace::AfterCommit),
             (_, Err(Why::Busy)) => None,
             _ if access.truncates() => Some(Plan::Empty),
             (_, Ok(_)) => read(Pace::FullCount),

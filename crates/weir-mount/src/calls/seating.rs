@@ -29,6 +29,9 @@ impl Opening<'_> {
             Plan::Unreadable(_) => (None, Want::Write),
             Plan::Read(found, _) if found.state == State::Growing => (Some(found.id), Want::Follow),
             Plan::Read(found, _) if self.access.may_write() => (Some(found.id), Want::Write),
+            Plan::Read(found, _) if !self.is_retry && self.call.reads_under_lock(link) => {
+                (Some(found.id), Want::Follow)
+            }
             Plan::Read(found, _) => (Some(found.id), Want::Read),
         };
         let Some(node) = self.node.filter(|node| Arc::ptr_eq(&node.link, link)) else {
@@ -75,7 +78,7 @@ impl Opening<'_> {
             self.node.filter(|node| node.role == Role::Private || !self.access.may_write())?;
         let file = node.open_file().filter(|_| !self.access.truncates())?;
         let hold = match file.content() {
-            Content::Draft(draft) if self.access.may_write() => draft.hold(),
+            Content::Draft(draft) if self.access.will_write() => draft.hold(),
             _ => None,
         };
         let handle = self.call.new_handle(file, hold.as_ref(), self.access);

@@ -152,6 +152,11 @@ impl Sharers {
         self.has_had_record_lock.load(Relaxed) || self.has_had_exclusive_lock.load(Relaxed)
     }
 
+    fn is_guarded_by(&self, generation: GenId, inode: u64) -> bool {
+        let (guarded, guards) = &*self.guards.lock();
+        *guarded == Some(generation) && guards.contains(&inode)
+    }
+
     fn add(&self, handle: &Handle) {
         let (file, mut open) = (Arc::downgrade(&handle.file), self.open.lock());
         let task = handle.opener.task.key;
@@ -274,6 +279,31 @@ impl Call {
             false => handle.file.link.sharers.add(handle),
         }
         handle.pen.get().inspect(|pen| handle.joined(&pen.draft));
+    }
+
+    /// Whether `stat` tells the caller a growing file's real size. A database must be looked at
+    /// before it can be locked, and commits only when nobody uses it.
+    pub fn sees_size(&self, draft: &Draft) -> bool {
+        let is_database = draft.link.sharers.has_had_record_lock.load(Relaxed);
+        self.shares(draft) || is_database && !self.is_listed_for(&draft.link)
+    }
+
+    /// Whether a read-only handle should have a node id of its own, so that a lock can move it.
+    pub fn reads_under_lock(&self, link: &Link) -> bool {
+        let is_beside = |claim: &Claim| claim.is_record_in(link.dir());
+        (link.sharers.is_kept_under_lock() || self.process().task.locks.holds(is_beside))
+            && !self.is_listed_for(link)
+    }
+
+    /// Whether the caller sees a growing file as on a disk: its task writes it, or holds a lock
+    /// under which it was written.
+    pub fn shares(&self, draft: &Draft) -> bool {
+        let (process, link) = (self.process(), &draft.link);
+        let guards = |claim: &Claim| {
+            claim.inode == link.inode || link.sharers.is_guarded_by(draft.id, claim.inode)
+        };
+        draft.is_written_by(process)
+            || process.task.locks.holds(guards) && !self.is_listed_for(link)
     }
 
     /// Whether the caller is likely to update this file under locks.

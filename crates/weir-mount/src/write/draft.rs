@@ -226,11 +226,6 @@ impl Draft {
         self.state.borrow().growth.terms().commit != FileCommit::Exit
     }
 
-    /// Whether its rule expects other tasks to open it again.
-    pub fn counts_closes(&self) -> bool {
-        matches!(self.state.borrow().growth.terms().commit, FileCommit::Closes(_))
-    }
-
     /// `None` if it is too late.
     pub fn hold(self: &Arc<Self>) -> Option<Hold> {
         self.update(|state| {
