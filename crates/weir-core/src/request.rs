@@ -393,6 +393,9 @@ pub enum Query {
     FailedTasks { after: u64 },
     /// Answered with [`Outcome::Unsaved`].
     Unsaved { shard: ShardId, top: Name },
+    /// Refused with [`Refusal::Busy`] while the task with this [`Attempt::number`] runs, and with its
+    /// cause while it has failed and is to be run again.
+    Attempt(u64),
     /// Answered with [`Outcome::Errands`].
     Errands,
     /// Refused with [`Refusal::Changed`] while an errand must be run before this file is saved.
@@ -569,9 +572,9 @@ impl Request {
                 GroupId::Shard(crate::ERRANDS_SHARD)
             }
             Self::Root(_)
-            | Self::Query(Query::Steps | Query::FailedTasks { .. } | Query::RootSettled) => {
-                GroupId::Root
-            }
+            | Self::Query(
+                Query::Steps | Query::Attempt(_) | Query::FailedTasks { .. } | Query::RootSettled,
+            ) => GroupId::Root,
             Self::Query(Query::Sync(topic)) => topic.group(),
             Self::Query(Query::Paths { dir, .. }) => GroupId::Shard(dir.shard()),
             Self::Query(Query::Locate(generation) | Query::Fate(generation)) => {

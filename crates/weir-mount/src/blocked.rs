@@ -9,7 +9,7 @@ use weir_core::{Kind, Name};
 use weir_rules::{FileCommit, Pipeline};
 use weir_tasks::{Blocked, Lack, Need, Output};
 
-use crate::awaiting::{Walk, await_commit, walk};
+use crate::awaiting::{Walk, walk};
 use crate::call::{Call, Fs};
 use crate::error::{Error, Why};
 use crate::task::Work;
@@ -61,11 +61,17 @@ impl Mount {
         self.fs.waiters.end(request, Why::Deadlock(circle.into()))
     }
 
-    /// [`await_commit`] for process `pid`, shown and counted among its task's waits.
-    pub async fn await_commit_for(&self, pid: u32, path: &Name) -> Result<(), Error> {
+    /// Runs a command's wait for process `pid`, shown and counted among its task's waits. `wait` is told
+    /// which task that is.
+    pub async fn wait_for<F: Future>(
+        &self,
+        pid: u32,
+        path: &Name,
+        wait: impl FnOnce(Option<weir_core::Attempt>) -> F,
+    ) -> Result<F::Output, Error> {
         static NEXT: AtomicU64 = AtomicU64::new(FIRST_COMMAND);
         let call = Call::new(self.fs.clone(), NEXT.fetch_add(1, Relaxed), pid, 0);
-        call.wait(path, Awaited::Commit, await_commit(&self.fs.node, path)).await?
+        call.wait(path, Awaited::Commit, wait(call.process().task.identity.attempt)).await
     }
 }
 

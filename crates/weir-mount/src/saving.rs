@@ -165,14 +165,17 @@ impl Fs {
                 None => others.contains_key(&entry.inode),
             };
             for (folder, files) in products(node, &tree, is_own) {
-                let if_it_has = match removed_folders.contains(&folder) {
-                    true => vec![Name::default()],
-                    // One file more in a folder of results is no new version of that folder.
-                    false if files.len() < 2 => continue,
-                    false => files,
-                };
-                let unsaved = node.unsaved(&folder).await.into_iter();
-                let mut earlier: Vec<GenId> = unsaved.flat_map(|it| it.files).collect();
+                let was_removed = removed_folders.contains(&folder);
+                // One file more in a folder of results is no new version of that folder.
+                if !was_removed && files.len() < 2 {
+                    continue;
+                }
+                let unsaved = node.unsaved(&folder).await.into_iter().flat_map(|it| it.files);
+                let (mut earlier, paths): (Vec<GenId>, HashSet<Name>) = unsaved.unzip();
+                // The commit of a new file drops an unsaved one at its path, which is then not found.
+                let is_sure =
+                    was_removed || files.iter().any(|it| paths.contains(&folder.join(it)));
+                let if_it_has = if is_sure { vec![Name::default()] } else { files };
                 earlier.sort_unstable();
                 let at_ns = weir_node::wall_ns();
                 errands.extend(errand(

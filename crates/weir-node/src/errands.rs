@@ -114,7 +114,7 @@ impl Node {
         if let Action::ReplaceFolder { earlier, .. } = &action
             && !earlier.is_empty()
             && (self.unsaved(&path).await.iter().flat_map(|unsaved| &unsaved.files))
-                .any(|id| earlier.binary_search(id).is_ok())
+                .any(|(id, _)| earlier.binary_search(id).is_ok())
         {
             return false;
         }

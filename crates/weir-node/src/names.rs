@@ -20,13 +20,19 @@ const MOVING_DIRECTORIES: LockSpan =
     LockSpan { inode: 0, is_flock: true, first: 0, last: 0, is_shared: false };
 
 impl Node {
-    pub async fn mkdir(&self, parent: DirId, name: Name, meta: Meta) -> Result<Entry, Refusal> {
+    pub async fn mkdir(
+        &self,
+        parent: DirId,
+        name: Name,
+        meta: Meta,
+        maker: Option<weir_core::Attempt>,
+    ) -> Result<Entry, Refusal> {
         let node = self.clone();
         self.to_the_end(async move {
             let path = node.path_of(parent, &name).await;
             let child = node.0.shell.when_serving(|core| core.new_dir(parent, &path)).await;
             let made_at = node.made_at(&path).await;
-            node.alter(child, ShardOp::MakeDir { dir: child, path, made_at, maker: None }).await?;
+            node.alter(child, ShardOp::MakeDir { dir: child, path, made_at, maker }).await?;
             let link = ShardOp::LinkDir { dir: parent, name, meta, child };
             let linked = node.alter(parent, link).await;
             if linked.as_ref().is_err_and(|refusal| *refusal != Refusal::Retired) {

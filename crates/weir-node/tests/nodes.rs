@@ -28,7 +28,7 @@ async fn read(node: &Node, path: &str) -> Vec<u8> {
 }
 
 async fn mkdir(node: &Node, parent: DirId, name: &str) -> DirId {
-    match node.mkdir(parent, name.into(), META).await.unwrap().kind {
+    match node.mkdir(parent, name.into(), META, None).await.unwrap().kind {
         Kind::Dir(dir) => dir,
         other => panic!("mkdir made {other:?}"),
     }
@@ -100,7 +100,7 @@ async fn directories_are_made_moved_and_removed() {
     let inner = mkdir(node, outer, "b").await;
     mkdir(node, root, "empty").await;
     write(node, inner, "f", b"x").await;
-    assert_eq!(node.mkdir(root, "a".into(), META).await, Err(Refusal::Exists));
+    assert_eq!(node.mkdir(root, "a".into(), META, None).await, Err(Refusal::Exists));
     assert_eq!(node.rmdir(outer, "b".into()).await, Err(Refusal::NotEmpty));
 
     let rename = |to_dir, to: &str| {

@@ -26,8 +26,8 @@ use anyhow::Result;
 use clap::Parser;
 
 use commands::{
-    accept, check, doctor, down, init, ls, manual, members, report, retries, run, salvage, status,
-    steer, top, up, wait, why,
+    accept, check, doctor, down, init, ls, manual, members, report, retries, rm, run, salvage,
+    status, steer, top, up, wait, why,
 };
 
 /// A distributed in-memory file layer that lets a pipeline's steps run at once
@@ -66,7 +66,7 @@ enum Command {
     Ls(ls::Args),
     /// Explain a path's state, and follow what it waits for to the root
     Why(why::Args),
-    /// Wait until files are committed or directories have fired
+    /// Wait until files are committed, folders are whole, or all is saved
     Wait(wait::Args),
     /// Watch steps, nodes, directories and stalls as they change
     Top(top::Args),
@@ -86,8 +86,10 @@ enum Command {
     WriteOff(retries::WriteOffArgs),
     /// Commit what survives of failed files, marked as cut short
     Accept(accept::Args),
-    /// Copy out what survives of a failed file
+    /// Copy out what survives of a failed file or folder, or restore its last version
     Salvage(salvage::Args),
+    /// Remove files or whole folders, much faster than rm
+    Rm(rm::Args),
     /// Make the folder of a cluster of several hosts, without starting it
     Init(init::Args),
     /// Run one node's server in the foreground
@@ -144,6 +146,7 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Retries(args) => client(retries::list(dir, args)),
         Command::WriteOff(args) => client(retries::write_off(dir, args)),
         Command::Accept(args) => client(accept::run(dir, args)),
+        Command::Rm(args) => client(rm::run(dir, args)),
         Command::Salvage(args) => client(salvage::run(dir, args)),
         Command::Init(args) => client(async { init::run(dir, args) }),
         Command::Add(args) => client(members::add(dir, args)),

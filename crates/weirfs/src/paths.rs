@@ -33,6 +33,11 @@ pub fn normalize(path: &Path) -> Result<Name> {
     Ok(bytes.strip_prefix(b"/").unwrap_or(bytes).into())
 }
 
+/// A path inside the mount, to be joined to a folder outside it.
+pub fn as_path(path: &Name) -> &Path {
+    Path::new(std::ffi::OsStr::from_bytes(path))
+}
+
 /// How to show a path inside the mount.
 pub fn show(path: &Name) -> String {
     if path.is_empty() { ".".into() } else { path.to_string() }

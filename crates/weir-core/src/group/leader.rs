@@ -315,6 +315,9 @@ impl Leader {
             (Request::Query(Query::FailedTasks { after }), State::Root(root), _) => {
                 Ok(Outcome::FailedTasks(root.failed_tasks(*after)))
             }
+            (Request::Query(Query::Attempt(number)), State::Root(root), _) => {
+                root.check_over(*number).map(|()| Outcome::Done)
+            }
             (Request::Query(Query::RootSettled), State::Root(_), _) => {
                 Ok(Outcome::Settled(self.seats.are_settled(replica, around.views, around.out)))
             }

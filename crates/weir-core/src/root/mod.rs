@@ -147,6 +147,10 @@ impl Root {
         self.steps.reports(&self.roster.rules.pipeline)
     }
 
+    pub fn check_over(&self, attempt: u64) -> Result<(), Refusal> {
+        self.steps.check_over(attempt)
+    }
+
     pub fn failed_tasks(&self, after: u64) -> Vec<FailedTask> {
         self.steps.failed_tasks(after)
     }

@@ -212,6 +212,16 @@ impl Steps {
         later.into_iter().take_while(fits).cloned().collect()
     }
 
+    /// See [`Query::Attempt`](crate::Query::Attempt).
+    pub fn check_over(&self, attempt: u64) -> Result<(), crate::Refusal> {
+        if let Some((task, _)) = self.launches.iter().find(|(_, launch)| launch.0 == attempt) {
+            return Err(crate::Refusal::Busy { home: task.node });
+        }
+        let mut failures = self.steps.values().flat_map(|step| &step.failures.tasks);
+        let failed = failures.find(|it| it.number == attempt && it.prospect == Prospect::Awaited);
+        failed.map_or(Ok(()), |failed| Err(crate::Refusal::Invalid(failed.cause.clone())))
+    }
+
     pub fn heap_bytes(&self) -> usize {
         self.steps.values().map(|step| step.successes.heap_bytes() + step.failures.heap_bytes).sum()
     }

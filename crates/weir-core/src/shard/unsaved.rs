@@ -17,6 +17,7 @@ use crate::{DirId, Entry, File, GenId, Incarnation, Kind, Name, Outcome, Refusal
 /// The shard that holds the errands.
 pub const ERRANDS_SHARD: ShardId = ShardId(0);
 const MAX_ERRANDS: usize = 1 << 16;
+const MAX_LISTED: usize = 1 << 15;
 /// How many errands are given out at a time.
 const BATCH: usize = 256;
 
@@ -64,7 +65,8 @@ pub type ErrandId = (u64, u32);
 /// What a shard has yet to save at or below a path.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Unsaved {
-    pub files: Vec<GenId>,
+    /// The first many.
+    pub files: Vec<(GenId, Name)>,
     /// Errands, and renames that may bring more.
     pub others: u64,
     /// A file that was deleted, and whose holders were lost before they had saved it.
@@ -179,13 +181,13 @@ impl Shard {
     }
 
     pub fn unsaved(&self, top: &Name) -> Unsaved {
-        let is_within = |id: &GenId| self.path_of(*id).is_some_and(|path| path.is_within(top));
+        let within = |&id: &GenId| Some((id, self.path_of(id).filter(|path| path.is_within(top))?));
         let errands = self.errands.0.values().filter(|errand| errand.path.is_within(top));
         let mut deleted =
             self.dirs.get(&self.nameless()).into_iter().flat_map(|it| it.entries.iter());
         let is_lost = |entry: &Entry| entry.generations().any(crate::Generation::is_lost);
         Unsaved {
-            files: self.index.unsaved.iter().copied().filter(is_within).collect(),
+            files: self.index.unsaved.iter().filter_map(within).take(MAX_LISTED).collect(),
             others: (errands.count() + self.moves.open.len() + self.transfers.open_count()) as u64,
             lost: deleted.find(|(path, it)| path.is_within(top) && is_lost(it)).map(|it| it.0),
         }

@@ -32,7 +32,17 @@ impl Call {
                 Walk::Found(_, Entry { kind: Kind::Dir(dir), .. }) => return Ok(dir),
                 Walk::Found(..) => return Err(Error::plain(libc::ENOTDIR)),
                 Walk::Missing(place) => {
-                    match self.fs.node.mkdir(place.dir, place.name, new_meta(0o755)).await {
+                    match self
+                        .fs
+                        .node
+                        .mkdir(
+                            place.dir,
+                            place.name,
+                            new_meta(0o755),
+                            self.process().task.identity.attempt,
+                        )
+                        .await
+                    {
                         Ok(_) | Err(Refusal::Exists) => {}
                         Err(refusal) => return Err(Why::from(refusal).at(path)),
                     }
@@ -55,7 +65,12 @@ impl Call {
 
     pub async fn mkdir(&self, parent: u64, name: Name, mode: u16) -> Result<Found> {
         let place = self.new_place(parent, name).await?;
-        let made = self.fs.node.mkdir(place.dir, place.name.clone(), new_meta(mode));
+        let made = self.fs.node.mkdir(
+            place.dir,
+            place.name.clone(),
+            new_meta(mode),
+            self.process().task.identity.attempt,
+        );
         match self.logged(&place.path, made).await? {
             Ok(entry) => {
                 self.made(&place, &entry).await?;

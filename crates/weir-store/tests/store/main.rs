@@ -51,8 +51,10 @@ async fn assert_holds_pattern(blob: &Blob, len: u64) {
     assert!(contents(blob).await == pattern(blob.id().serial, 0, len), "{blob:?} differs");
 }
 
+/// Without the index, which stays once a copy has been whole on disk.
 fn bytes_on_disk(dir: &Path) -> u64 {
-    let files = dir.read_dir().unwrap().filter_map(|entry| entry.ok()?.metadata().ok());
+    let files = dir.read_dir().unwrap().flatten().filter(|entry| entry.file_name() != "index");
+    let files = files.filter_map(|entry| entry.metadata().ok());
     files.map(|file| file.blocks() * 512).sum()
 }
 

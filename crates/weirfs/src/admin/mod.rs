@@ -46,11 +46,11 @@ pub enum Ask {
     List(Name),
     /// [`Notes`] on this path, from this server alone.
     Notes(Name),
-    /// `()`, once the file is committed or the directory has fired.
-    Wait(Name),
+    /// `()`, once it has come. `pid` is a process of the server's host, whose task is waiting.
+    Wait { path: Name, saved: bool, pid: Option<u32> },
     /// [`Salvaged`], then pieces of the file as `ByteBuf`, and an empty one at the end.
     Salvage { path: Name, partial: bool },
-    /// `()`, once the last committed generation is back in place of a failed one.
+    /// [`Restored`], once the last committed generations are back in place of failed ones.
     Restore(Name),
     /// This many MiB as `ByteBuf` pieces, to time the network.
     Ballast { mib: u8 },
@@ -58,8 +58,8 @@ pub enum Ask {
     Record,
     /// `Vec<Blocked>`, of this server's tasks.
     Blocked,
-    /// As `Wait`, for this process of the server's host.
-    WaitInTask { path: Name, pid: u32 },
+    /// `u64`: how many names it has removed.
+    Remove { path: Name, recursive: bool },
     /// `Vec<FailedTask>`: the next few whose numbers are above this.
     FailedTasks { after: u64 },
     /// `Vec<Result<u64, String>>`: each file's size, now that it is committed as cut short.
@@ -195,6 +195,15 @@ pub enum Salvaged {
     Previous,
     /// The start of a failed generation.
     Part { cause: String },
+}
+
+/// Counts of failed files.
+#[derive(Serialize, Deserialize)]
+pub struct Restored {
+    pub files: u64,
+    /// New ones, of the tasks that had rewritten those.
+    pub removed: u64,
+    pub left: u64,
 }
 
 impl Wanted {

@@ -10,6 +10,7 @@ pub mod manual;
 pub mod members;
 pub mod report;
 pub mod retries;
+pub mod rm;
 pub mod run;
 pub mod salvage;
 pub mod status;

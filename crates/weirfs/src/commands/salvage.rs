@@ -4,20 +4,20 @@ use std::ffi::OsStr;
 use std::fs::Permissions;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_bytes::ByteBuf;
-use weir_core::Name;
+use weir_core::{Kind, Name, NodeId};
 use weir_net::Conn;
 
-use crate::admin::{Ask, Client, Salvaged, next_frame};
+use crate::admin::{Ask, Client, Facts, Listed, Refused, Restored, Salvaged, next_frame};
 use crate::{paths, text};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The failed file
+    /// The failed file, or a folder with all that is in it
     path: PathBuf,
     /// The file or directory to copy it to, or - for standard output
     #[arg(required_unless_present = "restore")]
@@ -36,35 +36,119 @@ pub struct Args {
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let client = Client::load(dir)?;
     let path = paths::inside(&client.cluster, &args.path)?;
+    let (node, shown) = (client.serving_node().await?, paths::show(&path));
     let Some(dest) = args.dest else {
-        client
-            .change(&Ask::Restore(path.clone()))
-            .await
-            .with_context(|| format!("cannot restore {path}"))?;
-        println!("{path} is its last committed version again.");
-        return Ok(());
+        let ask = Ask::Restore(path.clone());
+        let restored = client.while_alive(node, client.ask(node, &ask)).await;
+        return tell_restored(&shown, restored.with_context(|| format!("cannot restore {shown}"))?);
     };
-    let node = client.serving_node().await?;
+    let salvage = Salvage { client: &client, node, partial: args.partial, force: args.force };
     let copy = async {
-        let mut conn =
-            client.open(node, &Ask::Salvage { path: path.clone(), partial: args.partial }).await?;
-        let salvaged: Salvaged = next_frame(&mut conn).await?;
+        let is_folder =
+            matches!(client.ask(node, &Ask::Inspect(path.clone())).await?, Facts::Dir(_));
         if dest == Path::new("-") {
-            eprintln!(
-                "{}",
-                describe(&path, salvaged, receive(&mut conn, &mut std::io::stdout()).await?)
-            );
-        } else {
-            let dest =
-                if dest.is_dir() { dest.join(OsStr::from_bytes(path.split().1)) } else { dest };
-            println!(
-                "{}",
-                describe(&path, salvaged, receive_file(&mut conn, &dest, args.force).await?)
-            );
+            ensure!(!is_folder, "it is a directory; name a place to copy it to");
+            let (mut conn, salvaged) = salvage.open(&path).await?;
+            let bytes = receive(&mut conn, &mut std::io::stdout()).await?;
+            eprintln!("{}", describe(&path, salvaged, bytes));
+            return Ok(());
         }
+        let dest = if dest.is_dir() { dest.join(OsStr::from_bytes(path.split().1)) } else { dest };
+        if is_folder {
+            return salvage.folder(&path, &dest).await;
+        }
+        let (mut conn, salvaged) = salvage.open(&path).await?;
+        println!(
+            "{}",
+            describe(&path, salvaged, receive_file(&mut conn, &dest, args.force).await?)
+        );
         Ok(())
     };
-    client.while_alive(node, copy).await.with_context(|| format!("cannot salvage {path}"))
+    client.while_alive(node, copy).await.with_context(|| format!("cannot salvage {shown}"))
+}
+
+fn tell_restored(path: &str, Restored { files, removed, left }: Restored) -> Result<()> {
+    match files {
+        1 if removed + left == 0 => println!("{path} is its last committed version again."),
+        _ => println!(
+            "Put back the last committed version of {} in {path}.",
+            text::count(files, "file")
+        ),
+    }
+    if removed > 0 {
+        println!("Removed {} that the failed task had added.", text::count(removed, "file"));
+    }
+    ensure!(
+        left == 0,
+        "{path} still has {} with no earlier version",
+        text::count(left, "failed file")
+    );
+    Ok(())
+}
+
+struct Salvage<'a> {
+    client: &'a Client,
+    node: NodeId,
+    partial: bool,
+    force: bool,
+}
+
+impl Salvage<'_> {
+    async fn open(&self, path: &Name) -> Result<(Conn, Salvaged)> {
+        let ask = Ask::Salvage { path: path.clone(), partial: self.partial };
+        let mut conn = self.client.open(self.node, &ask).await?;
+        let salvaged = next_frame(&mut conn).await?;
+        Ok((conn, salvaged))
+    }
+
+    /// Goes on past the files of which nothing can be had.
+    async fn folder(&self, top: &Name, dest: &Path) -> Result<()> {
+        let shown = text::path(dest);
+        let is_taken = dest.read_dir().is_ok_and(|mut names| names.next().is_some());
+        ensure!(self.force || !is_taken, "{shown} exists; name another place, or add --force");
+        let (mut whole, mut previous, mut parts, mut missing) = (0, 0, 0, Vec::new());
+        let mut pending = vec![(top.clone(), dest.to_owned())];
+        while let Some((dir, dest)) = pending.pop() {
+            std::fs::create_dir_all(&dest).with_context(|| format!("cannot write {shown}"))?;
+            let mut listing = self.client.open(self.node, &Ask::List(dir.clone())).await?;
+            while let page @ [_, ..] = &next_frame::<Vec<Listed>>(&mut listing).await?[..] {
+                for Listed { name, entry, .. } in page {
+                    let (path, dest) = (dir.join(name), dest.join(paths::as_path(name)));
+                    match &entry.kind {
+                        Kind::Dir(_) => pending.push((path, dest)),
+                        Kind::Symlink(_) if dest.is_symlink() => {}
+                        Kind::Symlink(target) => symlink(paths::as_path(target), dest)?,
+                        _ if entry.file().is_none() => {}
+                        _ => match self.open(&path).await {
+                            Ok((mut conn, salvaged)) => {
+                                receive_file(&mut conn, &dest, self.force).await?;
+                                match salvaged {
+                                    Salvaged::Whole => whole += 1,
+                                    Salvaged::Previous => previous += 1,
+                                    Salvaged::Part { .. } => parts += 1,
+                                }
+                            }
+                            Err(error) if error.is::<Refused>() => {
+                                missing.push(format!("{path}: {error}"))
+                            }
+                            Err(error) => return Err(error),
+                        },
+                    }
+                }
+            }
+        }
+        println!(
+            "Copied {} of {}: {whole} committed, {previous} as last committed, {parts} incomplete.",
+            text::count(whole + previous + parts, "file"),
+            paths::show(top)
+        );
+        match missing.first() {
+            Some(first) => {
+                bail!("{} left out, such as {first}", text::count(missing.len() as u64, "file"))
+            }
+            None => Ok(()),
+        }
+    }
 }
 
 /// `dest` appears only once all that survives is in it.

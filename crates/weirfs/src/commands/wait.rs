@@ -16,9 +16,13 @@ const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Files to wait for until they are committed, and ruled directories until they fire
-    #[arg(value_name = "PATH", required = true)]
+    /// Files to wait for until they are committed, ruled directories until they fire, and other folders
+    /// until the task that made them has ended and all in them is committed
+    #[arg(value_name = "PATH", required_unless_present = "saved")]
     paths: Vec<PathBuf>,
+    /// Then wait until they are in their save_to folders. With no PATH, wait for all that is committed
+    #[arg(long)]
+    saved: bool,
     /// Give up after this long, such as 90s or 10min
     #[arg(long, value_name = "TIME", value_parser = folder::parse_time)]
     timeout: Option<Duration>,
@@ -27,12 +31,16 @@ pub struct Args {
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let client = Client::load(dir)?;
     let deadline = args.timeout.map(|limit| (limit.max(LEAST_TIMEOUT), std::time::Instant::now()));
-    for path in &args.paths {
-        let path = paths::inside(&client.cluster, path)?;
+    let paths = args.paths.iter().map(|path| paths::inside(&client.cluster, path));
+    for path in paths.chain(args.paths.is_empty().then(|| Ok(Name::default()))) {
+        let path = path?;
         let left =
             deadline.map_or(Duration::MAX, |(limit, began)| limit.saturating_sub(began.elapsed()));
-        match timeout(left, wait_for(&client, &path)).await {
+        match timeout(left, wait_for(&client, &path, args.saved)).await {
             Ok(waited) => waited.with_context(|| paths::show(&path))?,
+            Err(_) if args.saved => {
+                bail!("timed out; `weir status` says what is not saved, and why")
+            }
             Err(_) => {
                 bail!("timed out; `weir why {}` says what it waits for", text::shell_word(&path))
             }
@@ -42,9 +50,10 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
 }
 
 /// The loss of the node that is asked only moves the wait to another.
-async fn wait_for(client: &Client, path: &Name) -> Result<()> {
+async fn wait_for(client: &Client, path: &Name, saved: bool) -> Result<()> {
+    let ask = |pid| Ask::Wait { path: path.clone(), saved, pid };
     if let Some(node) = node_of_task(&client.cluster) {
-        let ask = Ask::WaitInTask { path: path.clone(), pid: std::process::id() };
+        let ask = ask(Some(std::process::id()));
         match client.while_alive(node, client.ask(node, &ask)).await {
             Err(error) if !error.is::<Refused>() => {}
             answer => return answer,
@@ -55,7 +64,7 @@ async fn wait_for(client: &Client, path: &Name) -> Result<()> {
             Err(error) if error.is::<NoQuorum>() => continue,
             node => node?,
         };
-        match client.while_alive(node, client.ask(node, &Ask::Wait(path.clone()))).await {
+        match client.while_alive(node, client.ask(node, &ask(None))).await {
             Err(error) if !error.is::<Refused>() => sleep(Duration::from_millis(100)).await,
             answer => return answer,
         }

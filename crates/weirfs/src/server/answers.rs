@@ -69,15 +69,20 @@ impl Server {
                 return reply.send(&self.failed_tasks(after).await?).await;
             }
             Ask::Accept(paths) => return reply.send(&self.accept(paths).await).await,
-            Ask::WaitInTask { path, pid } => self.mount.await_commit_for(pid, &path).await?,
+            Ask::Restore(path) => return reply.send(&self.restore(&path).await?).await,
+            Ask::Remove { path, recursive } => {
+                return reply.send(&self.remove(&path, recursive).await?).await;
+            }
             Ask::Ready => self.ready().await?,
             Ask::Persist => self.node.persist_all().await?,
             Ask::Unmount => self.unmount().await?,
             Ask::Stop { discard } => self.stop(discard).await?,
             Ask::Change(change) => self.change(change).await?,
             Ask::Expect { dir, files } => self.expect(&dir, files).await?,
-            Ask::Restore(path) => self.restore(&path).await?,
-            Ask::Wait(path) => weir_mount::await_commit(&self.node, &path).await?,
+            Ask::Wait { path, saved, pid: None } => self.wait(&path, saved, None).await?,
+            Ask::Wait { path, saved, pid: Some(pid) } => {
+                self.mount.wait_for(pid, &path, |task| self.wait(&path, saved, task)).await??
+            }
         }
         reply.send(&()).await
     }
@@ -136,20 +141,6 @@ impl Server {
             .call(Request::Shard(dir.shard(), ShardOp::Expect { dir, files }))
             .await
             .context(shown)?;
-        Ok(())
-    }
-
-    async fn restore(&self, path: &Name) -> Result<()> {
-        let (dir, file) = self.file(path).await?;
-        ensure!(matches!(file.current.state, State::Failed(_)), "it has not failed");
-        ensure!(file.previous.is_some(), "it has no earlier committed version");
-        tracing::info!("the operator restores {path}");
-        self.node
-            .call(Request::Shard(
-                dir.shard(),
-                ShardOp::Restore { dir, name: path.split().1.into() },
-            ))
-            .await?;
         Ok(())
     }
 

@@ -8,6 +8,7 @@ mod metrics;
 mod options;
 pub mod record;
 mod tasks;
+mod trees;
 mod vitals;
 
 use std::path::{Path, PathBuf};

@@ -1,6 +1,7 @@
 //! The `weir` commands, run as an operator would on real clusters.
 
 mod circles;
+mod folders;
 mod hosts;
 mod looking;
 mod members;
@@ -9,6 +10,7 @@ mod nights;
 mod recovery;
 mod report;
 mod run;
+mod saving;
 mod servers;
 mod steering;
 mod up_and_down;

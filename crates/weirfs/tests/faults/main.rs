@@ -6,6 +6,7 @@ mod crashes;
 mod disks;
 mod freeing;
 mod full_disk;
+mod keeping;
 mod network;
 mod peers;
 mod racks;

@@ -1,0 +1,173 @@
+//! The commands that treat a folder as one thing: waiting for it, restoring it and removing it.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
+use weir_core::{
+    Attempt, DirId, Entry, Generation, Kind, Name, Query, Refusal, Request, ShardOp, State, Topic,
+};
+use weir_node::Walked;
+
+use super::Server;
+use crate::admin::Restored;
+use crate::{paths, text};
+
+/// The least rest between two looks at a folder that is being written.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+const RESTORED_AT_ONCE: usize = 64;
+
+impl Server {
+    /// With `saved`, the top of the mount stands for all that is committed by now.
+    pub(super) async fn wait(
+        &self,
+        path: &Name,
+        saved: bool,
+        caller: Option<Attempt>,
+    ) -> Result<()> {
+        if !saved || !(self.is_deleted_for_saving(path).await? || path.is_empty()) {
+            weir_mount::await_commit(&self.node, path).await?;
+            self.await_folder(path, caller).await?;
+        }
+        if saved && let Err(lost) = self.node.await_saved(path).await {
+            bail!("{lost} was deleted, and its nodes were lost before they had saved it");
+        }
+        Ok(())
+    }
+
+    /// For a directory that has no rule of its own: waits until the task that made it has ended,
+    /// unless that is `caller`, and nothing below it is growing.
+    async fn await_folder(&self, path: &Name, caller: Option<Attempt>) -> Result<()> {
+        while self.node.pipeline().dir_rule(path).is_none() {
+            let began = Instant::now();
+            let Kind::Dir(dir) = self.node.resolve(path, true).await?.1.kind else { break };
+            self.node.sync(Topic::Dir(dir)).await;
+            let maker = self.node.look(dir, |view| view.info().maker).await;
+            let ending = match maker.filter(|&maker| Some(maker) != caller) {
+                Some(maker) => {
+                    self.node.call(Request::Query(Query::Attempt(maker.number))).await.err()
+                }
+                None => None,
+            };
+            if !matches!(ending, Some(Refusal::Busy { .. })) && self.is_whole(path, dir).await? {
+                return ending
+                    .map_or(Ok(()), |why| Err(why).context("the task that made it has failed"));
+            }
+            sleep(LOOK_EVERY.max(4 * began.elapsed())).await;
+        }
+        Ok(())
+    }
+
+    /// False while a file below it grows, and then an error if one has failed or is lost.
+    async fn is_whole(&self, top: &Name, dir: DirId) -> Result<bool> {
+        let (mut is_growing, mut failed) = (false, Vec::new());
+        let visit = |Walked { path, entry, .. }| match entry.file().map(|file| &file.current) {
+            Some(Generation { state: State::Growing, .. }) => is_growing = true,
+            Some(Generation { state: State::Failed(failure), .. }) => {
+                failed.push((top.join(&path), failure.cause.clone()))
+            }
+            Some(current) if current.is_lost() => {
+                failed.push((top.join(&path), "every node that held it was lost".into()))
+            }
+            _ => {}
+        };
+        self.node.walk(dir, visit).await;
+        let lines = weir_mount::by_folder(failed);
+        let lines: Vec<_> = lines.iter().take(10).map(ToString::to_string).collect();
+        ensure!(is_growing || lines.is_empty(), "{}", lines.join("\n"));
+        Ok(!is_growing)
+    }
+
+    /// Whether what was at `path` has been deleted, and is or will be in its `save_to` folder.
+    async fn is_deleted_for_saving(&self, path: &Name) -> Result<bool> {
+        let pipeline = self.node.pipeline();
+        let folders: Vec<_> = (pipeline.files.iter())
+            .filter(|rule| {
+                path.is_empty() || rule.path.matches(path) || rule.path.can_match_below(path)
+            })
+            .filter_map(|rule| rule.save_to.clone())
+            .collect();
+        ensure!(!folders.is_empty(), "no rule gives it a save_to folder");
+        if self.node.resolve(path, true).await.is_ok() {
+            return Ok(false);
+        }
+        let unsaved = self.node.unsaved(path).await;
+        let mut is_there = unsaved.iter().any(|it| !it.files.is_empty() || it.lost.is_some());
+        for folder in folders {
+            let saved = std::path::Path::new(&folder).join(paths::as_path(path));
+            is_there = is_there || tokio::fs::symlink_metadata(saved).await.is_ok();
+        }
+        Ok(is_there)
+    }
+
+    /// Undoes what failed tasks did to a file or to a folder's files. The files and empty folders that
+    /// those same tasks had added go too.
+    pub(super) async fn restore(&self, top: &Name) -> Result<Restored> {
+        let (parent, entry) = self.node.resolve(top, true).await?;
+        let (mut failed, mut folders) = (Vec::new(), Vec::new());
+        let mut sort = |found: Walked| match &found.entry.kind {
+            Kind::File(file) if matches!(file.current.state, State::Failed(_)) => {
+                failed.push(found)
+            }
+            &Kind::Dir(child) => folders.push((found, child)),
+            _ => {}
+        };
+        match entry.kind {
+            Kind::Dir(dir) => self.node.walk(dir, sort).await,
+            _ => sort(Walked { dir: parent, path: top.clone(), entry }),
+        }
+        ensure!(!failed.is_empty(), "it has not failed");
+        let has_previous = |found: &Walked| found.entry.generations().count() > 1;
+        let (rewritten, new): (Vec<_>, Vec<_>) = failed.into_iter().partition(has_previous);
+        ensure!(!rewritten.is_empty(), "it has no earlier committed version");
+        let attempt = |found: &Walked| found.entry.file()?.current.failed_attempt();
+        let culprits: HashSet<u64> =
+            rewritten.iter().filter_map(attempt).map(|it| it.number).collect();
+        let is_culprit =
+            |attempt: Option<Attempt>| attempt.is_some_and(|it| culprits.contains(&it.number));
+        let (added, left): (Vec<_>, Vec<_>) =
+            new.into_iter().partition(|it| is_culprit(attempt(it)));
+        tracing::info!("the operator restores {}", paths::show(top));
+        let restored = Restored {
+            files: rewritten.len() as u64,
+            removed: added.len() as u64,
+            left: left.len() as u64,
+        };
+        // In this order, the command can be run again if it is cut short.
+        self.change_each(added, |dir, name| ShardOp::Unlink { dir, name }).await?;
+        for (Walked { dir, path, .. }, child) in folders.into_iter().rev() {
+            if is_culprit(self.node.look(child, |view| view.info().maker).await) {
+                // One that holds something else stays.
+                drop(self.node.rmdir(dir, path.split().1.into()).await);
+            }
+        }
+        self.change_each(rewritten, |dir, name| ShardOp::Restore { dir, name }).await?;
+        Ok(restored)
+    }
+
+    async fn change_each(&self, files: Vec<Walked>, op: fn(DirId, Name) -> ShardOp) -> Result<()> {
+        let change = |Walked { dir, path, .. }| async move {
+            let request = Request::Shard(dir.shard(), op(dir, path.split().1.into()));
+            self.node.call(request).await.map(drop).with_context(|| path.to_string())
+        };
+        stream::iter(files).map(change).buffer_unordered(RESTORED_AT_ONCE).try_collect().await
+    }
+
+    /// Counts the names that it removed.
+    pub(super) async fn remove(&self, path: &Name, recursive: bool) -> Result<u64> {
+        ensure!(!path.is_empty(), "it is the top of the mount; name what is in it");
+        let (dir, Entry { kind, .. }) = self.node.resolve(path, true).await?;
+        let name = Name::from(path.split().1);
+        let Kind::Dir(child) = kind else {
+            self.node.call(Request::Shard(dir.shard(), ShardOp::Unlink { dir, name })).await?;
+            return Ok(1);
+        };
+        ensure!(recursive, "it is a directory; add -r");
+        let count = self.node.clear(child).await? + 1;
+        self.node.rmdir(dir, name).await?;
+        tracing::info!("the operator has removed {path}: {}", text::count(count, "name"));
+        Ok(count)
+    }
+}

@@ -1,0 +1,165 @@
+//! What `save_to` ends up holding.
+
+use std::os::unix::fs::symlink;
+
+use weir_testkit::Cluster;
+
+use crate::{WEIR, assert_says};
+
+const PIPELINE: &str = r#"
+[[files]]
+path    = "out/**"
+commit  = "exit"
+save_to = "results"
+
+[[files]]
+path    = "closed/**"
+commit  = "close"
+save_to = "results"
+"#;
+
+fn cluster() -> Cluster {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.shell(0, "mkdir out closed other").succeeds();
+    cluster
+}
+
+/// The folder leads nowhere until [`end_outage`].
+fn begin_outage(cluster: &Cluster) {
+    symlink("archive", cluster.root().join("results")).unwrap();
+}
+
+fn end_outage(cluster: &Cluster) {
+    std::fs::create_dir(cluster.root().join("archive")).unwrap();
+}
+
+/// Each name below `folder` in the archive once all is saved, with a file's text or a link's target.
+#[track_caller]
+fn saved(cluster: &Cluster, folder: &str) -> Vec<String> {
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    let line = format!(
+        "cd $SCRATCH/../results/{folder}; find . -mindepth 1 -type d -printf '%P/\\n' -o -type l \
+         -printf '%P -> %l\\n' -o -type f -printf '%P: ' -exec cat {{}} \\; | sort"
+    );
+    cluster.shell(0, &line).succeeds().lines().map(String::from).collect()
+}
+
+#[test]
+fn what_is_deleted_before_it_is_saved_is_saved_through_an_outage_and_a_crash() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    let write =
+        "mkdir -p out/1/empty out/2; echo a > out/1/a; ln -s a out/1/link; echo b > out/2/b";
+    cluster.task(0, "image", write).succeeds();
+    cluster.shell(1, "rm -r out/1").succeeds();
+    cluster.weir(&["rm", "-r", "out/2"]).succeeds();
+    assert_eq!(cluster.shell(2, "ls out").succeeds(), "");
+    assert_eq!(cluster.status().files.committed, 0);
+    assert_says(
+        &cluster.weir(&["wait", "--saved", "out/1", "--timeout", "1s"]).stderr,
+        &["timed out"],
+    );
+
+    cluster.wipe(0);
+    cluster.restart();
+    end_outage(&cluster);
+    cluster.weir(&["wait", "--saved", "out/1/a"]).succeeds();
+    assert_eq!(saved(&cluster, "out"), ["1/", "1/a: a", "1/empty/", "1/link -> a", "2/", "2/b: b"]);
+    assert_says(&cluster.weir(&["wait", "--saved", "other"]).stderr, &["no rule"]);
+}
+
+#[test]
+fn a_deleted_file_is_not_saved_over_the_one_that_follows_it() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "echo old > out/a").succeeds();
+    cluster.task(1, "image", "rm out/a; echo new > out/a").succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "out"), ["a: new"]);
+}
+
+#[test]
+fn a_writers_temporary_names_are_not_left_in_the_archive() {
+    let cluster = cluster();
+    let wait = "$WEIR wait --saved closed";
+    let line = format!(
+        "for top in out closed; do
+           echo a > $top/a.part; echo gone > $top/gone; mkdir $top/d.tmp; echo x > $top/d.tmp/x
+           ln -s x $top/d.tmp/link; {wait}
+           mv $top/a.part $top/a; rm $top/gone; mv $top/d.tmp $top/d
+         done"
+    );
+    cluster.task(0, "image", &line).succeeds();
+    for top in ["out", "closed"] {
+        assert_eq!(saved(&cluster, top), ["a: a", "d/", "d/link -> x", "d/x: x"], "in {top}");
+    }
+}
+
+#[test]
+fn a_file_that_another_task_moves_out_is_saved_first() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "echo a > out/a; echo b > out/b").succeeds();
+    cluster.task(1, "tidy", "mv out/b out/c").succeeds();
+    let mover = cluster.task(1, "tidy", "touch $SCRATCH/moving; mv out/a other/a");
+    weir_testkit::wait_until("the mover", || cluster.scratch().join("moving").exists());
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    end_outage(&cluster);
+    mover.succeeds();
+    assert_eq!(saved(&cluster, "out"), ["a: a", "c: b"]);
+}
+
+#[test]
+fn a_folder_that_is_written_again_is_not_mixed_with_its_last_version() {
+    let store = |chunks: &str, text: &str| {
+        format!("mkdir -p out/z/c; for i in meta {chunks}; do echo {text} > out/z/$i; done")
+    };
+    for has_outage in [false, true] {
+        let cluster = cluster();
+        if has_outage {
+            begin_outage(&cluster);
+        }
+        cluster.task(0, "image", &store("c/0 c/1 c/2", "1")).succeeds();
+        cluster.task(1, "image", &format!("rm -r out/z; {}", store("c/0 c/1", "2"))).succeeds();
+        cluster.shell(0, "rm -r out/z").succeeds();
+        cluster.task(2, "image", &store("c/0", "3")).succeeds();
+        if has_outage {
+            end_outage(&cluster);
+        }
+        assert_eq!(saved(&cluster, "out/z"), ["c/", "c/0: 3", "meta: 3"]);
+        let aside = saved(&cluster, ".weir-replaced/out/z").join("\n");
+        assert_says(&aside, &["/c/2: 1", "/c/1: 2"]);
+    }
+}
+
+#[test]
+fn a_folder_of_results_keeps_those_of_earlier_nights() {
+    let cluster = cluster();
+    for night in [1, 2] {
+        let line = format!("mkdir out/all; echo a > out/all/a{night}; echo b > out/all/b{night}");
+        cluster.task(0, "image", &line).succeeds();
+        cluster.shell(1, "rm -r out/all").succeeds();
+    }
+    cluster.task(0, "image", "mkdir out/all; echo again > out/all/a1").succeeds();
+    assert!(
+        !cluster
+            .task(0, "image", "mkdir out/failed; ln -s x out/link; false")
+            .wait()
+            .status
+            .success()
+    );
+    assert_eq!(
+        saved(&cluster, "out"),
+        ["all/", "all/a1: again", "all/a2: a", "all/b1: b", "all/b2: b"]
+    );
+}
+
+#[test]
+fn nothing_is_saved_through_a_link_that_was_saved() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir out/1; echo 1 > out/1/a; ln -s 1 out/latest").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.shell(0, "rm out/latest; mkdir out/latest; echo 2 > out/latest/a").succeeds();
+    cluster.weir(&["wait", "out/latest/a"]).succeeds();
+    assert_eq!(saved(&cluster, "out"), ["1/", "1/a: 1", "latest/", "latest/a: 2"]);
+}
