@@ -26,7 +26,7 @@ data goes nowhere. So the dead mount stays. Restarting has the same hole between
 | Make the folder beneath unwritable | Root ignores the mode, and `fusermount3` needs it writable. Readers would still see an empty directory |
 | Make the mount's path a symbolic link, and swap it | Atomic without root, but `mountpoint`, `df` and `/proc/mounts` no longer name the path that users were given |
 | Mount on top of the dead one | `fusermount3` refuses a path that it cannot `stat`, and dead mounts pile up |
-| **Mount at a staging path, `move_mount` it beneath the dead one, detach the top** | Chosen. It needs root and Linux 6.5 |
+| **Mount at a staging path, `move_mount` it beneath the dead one, detach the top** | Chosen at first. It needs root and Linux 6.5, and [an exchange of names](old-kernels.md#a-mount-that-is-never-a-bare-folder) has replaced it |
 
 Without those, the gap remains. The server then holds the folder open across the mount, and refuses to
 go on if anything was written into it, so that nothing is hidden. 

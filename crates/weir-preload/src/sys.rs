@@ -35,6 +35,7 @@ pub const NEXT: *mut c_void = usize::MAX as *mut c_void;
 pub const EINTR: c_int = 4;
 pub const EAGAIN: c_int = 11;
 pub const EFAULT: c_int = 14;
+pub const ENODEV: c_int = 19;
 pub const ENOSYS: c_int = 38;
 const CLOCK_MONOTONIC: usize = 1;
 const CLOCK_MONOTONIC_COARSE: c_int = 6;

@@ -20,7 +20,7 @@ pub const FEATURES: [(KernelVersion, &str, &str); 3] = [
     (
         version(6, 6),
         "shared mmap of a growing file",
-        "programs that map a file while it grows get ENODEV",
+        "programs that write through a shared mapping get ENODEV, and so do readers that map a growing file without the library",
     ),
     (
         version(6, 15),

@@ -114,6 +114,8 @@ originals! {
     fstatat = c"fstatat"(fd: c_int, path: *const c_char, answer: *mut u64, flags: u32) -> c_int;
     fstatat64 = c"fstatat64"(fd: c_int, path: *const c_char, answer: *mut u64, flags: u32) -> c_int;
     statx = c"statx"(fd: c_int, path: *const c_char, flags: u32, mask: u32, answer: *mut u64) -> c_int;
+    mmap = c"mmap"(at: usize, len: usize, access: c_int, flags: c_int, fd: c_int, offset: i64) -> isize;
+    mmap64 = c"mmap64"(at: usize, len: usize, access: c_int, flags: c_int, fd: c_int, offset: i64) -> isize;
     close = c"close"(fd: c_int) -> c_int;
     exit = c"exit"(status: c_int) -> c_int;
     version = c"gnu_get_libc_version"() -> isize;
@@ -213,6 +215,40 @@ macro_rules! seeks {
 
 seeks!(lseek lseek64);
 
+macro_rules! maps {
+    ($($name:ident)*) => {$(
+        /// Before Linux 6.6, a file that was growing when it was opened cannot be mapped shared.
+        /// Its bytes never change, so a reader sees the same in a private mapping.
+        #[cfg_attr(preloaded, unsafe(no_mangle))]
+        pub unsafe extern "C" fn $name(
+            at: usize, len: usize, access: c_int, flags: c_int, fd: c_int, offset: i64
+        ) -> isize {
+            const SHARED: c_int = 1;
+            const PRIVATE: c_int = 2;
+            // SAFETY: passed on to the caller.
+            let map = |flags: c_int| unsafe {
+                // An allocator may call this before the start, and `dlsym` may allocate.
+                if !original::$name::AT.1.load(Relaxed).is_null() {
+                    return original::$name(at, len, access, flags, fd, offset);
+                }
+                sys::syscall(sys::MMAP, at, len, access as isize, flags as isize, fd as isize, offset) as isize
+            };
+            match map(flags) {
+                -1 if sys::errno() == sys::ENODEV && flags & (SHARED | PRIVATE) == SHARED
+                    && is_mounts(fd) && kernel::is_plain(fd, false) => map(flags ^ (SHARED | PRIVATE)),
+                result => result,
+            }
+        }
+    )*};
+}
+
+maps!(mmap mmap64);
+
+fn is_mounts(fd: c_int) -> bool {
+    super::device()
+        .is_some_and(|ours| kernel::identify(fd, c"").is_some_and(|it| it.device() == ours))
+}
+
 /// Flags with which `stat` and `lstat` of a file's own path give the same answer.
 const NO_FOLLOW_OR_AUTOMOUNT: u32 = 0x900;
 
@@ -283,8 +319,7 @@ pub unsafe extern "C" fn exit(status: c_int) -> ! {
 /// closed by the kernel a moment later, when the server can see the status.
 #[cfg_attr(preloaded, unsafe(no_mangle))]
 pub unsafe extern "C" fn close(fd: c_int) -> c_int {
-    let is_mounts = |device| kernel::identify(fd, c"").is_some_and(|file| file.device() == device);
-    if IS_FAILING.load(Relaxed) && super::device().is_some_and(is_mounts) {
+    if IS_FAILING.load(Relaxed) && is_mounts(fd) {
         kernel::keep_open(fd);
     }
     // SAFETY: passed on to the caller.

@@ -12,6 +12,7 @@ use serde_bytes::ByteBuf;
 use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, Survey, next_frame};
+use crate::task::preload;
 use crate::{folder, host, kernel, mountpoint, text};
 
 /// A server's sockets to 1,000 peers on two lanes, each way, and its tasks.
@@ -65,6 +66,13 @@ pub async fn run(dir: &Path, Args {}: Args) -> Result<()> {
                 &node.data_dir,
                 client.cluster.settings.spill_bytes.saturating_mul(here.len() as u64),
             );
+            let library = preload::install(&node.data_dir);
+            let found = library
+                .as_ref()
+                .map_or_else(ToString::to_string, |path| text::path(path).to_string());
+            let fix = "small calls are 20 times slower without it; it needs glibc, and a --data-dir \
+                       that is not noexec and has no space, `:` or `$` in its path";
+            findings.advise(library.is_ok(), "preloaded library", &found, fix);
         }
         check_peers(&mut findings, &client).await;
     } else {
@@ -121,6 +129,12 @@ fn check_kernel(findings: &mut Findings) -> Result<()> {
         let fix = format!("before Linux {}, {without}", kernel::show(since));
         findings.advise(is_there, feature, if is_there { "yes" } else { "no" }, &fix);
     }
+    let scope = fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope").ok();
+    let scope = scope.and_then(|scope| scope.trim().parse().ok()).unwrap_or(0u8);
+    let may_look = scope < if rustix::process::geteuid().is_root() { 3 } else { 2 };
+    let fix = "stdio, Python and Java then wait for a commit in place of streaming, and cp or diff \
+               find a missing input missing; set kernel.yama.ptrace_scope to 1";
+    findings.advise(may_look, "seeing a task's calls", &format!("ptrace_scope is {scope}"), fix);
     let can = mountpoint::can_exchange();
     let found = can.as_ref().map_or_else(|error| format!("no: {error}"), |()| "yes".into());
     let fix = "while a node restarts, its mount is an empty folder for a moment; \

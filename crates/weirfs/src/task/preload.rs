@@ -47,7 +47,7 @@ pub fn arrange(command: &mut Command, node: Option<&NodeSpec>) {
 }
 
 /// A file outlives `weir run`, as its descendants may. Its name tells releases apart.
-fn install(data_dir: &Path) -> io::Result<PathBuf> {
+pub fn install(data_dir: &Path) -> io::Result<PathBuf> {
     let mut hash = DefaultHasher::new();
     hash.write(LIBRARY);
     let path = data_dir.join(format!("{PREFIX}{:016x}.so", hash.finish()));

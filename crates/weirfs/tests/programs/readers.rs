@@ -41,7 +41,9 @@ fn ways() -> Vec<Way> {
         let cells: Vec<_> = row.splitn(4, " | ").map(str::trim).collect();
         Way { name: cells[0], input: cells[1], result: cells[2], line: cells[3] }
     };
-    rows.map(way).collect()
+    let skipped = std::env::var("WEIR_TEST_SKIP_READERS").unwrap_or_default();
+    let is_wanted = |row: &&str| !skipped.split_whitespace().any(|start| row.starts_with(start));
+    rows.filter(is_wanted).map(way).collect()
 }
 
 #[derive(Clone, Copy, PartialEq)]
