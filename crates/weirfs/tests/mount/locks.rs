@@ -1,5 +1,7 @@
 //! What a lock protects, on one node and between nodes.
 
+mod sharing;
+
 use super::*;
 
 /// Three tasks each run `add` 30 times. Returns the number that is then in the file.
@@ -76,20 +78,94 @@ print(*[errno_of(lambda: fcntl.lockf(f, now, 1, at)) for at in (1, 2)], errno_of
 }
 
 #[test]
-fn a_lost_nodes_lock_is_freed_and_its_holder_commits_nothing_more() {
-    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_weir"), "").arg("--timeout=3s").start();
-    cluster.shell(1, "touch lock; echo first > a; cat lock a").succeeds();
-    let line = "flock lock bash -c 'echo held; read -r; until echo late > b; do :; done'";
-    let mut holder = cluster.task(0, "w", line);
-    holder.wait_for_output("held");
-    let mut next = cluster.task(1, "w", "flock lock cat a");
-    next.assert_blocked();
+fn shared_locks_of_both_kinds_hold_between_nodes() {
+    let cluster = start();
+    cluster.shell(0, "echo hello > a; cat a").succeeds();
+    // The last is the kind of lock that `F_GETLK` finds in the way of an exclusive one.
+    let attempts = python(
+        r#"import struct
+def attempt(lock, how):
+    with open("a", "r+") as f: return errno_of(lambda: lock(f, how | fcntl.LOCK_NB))
+print(*[attempt(lock, how) for lock in (fcntl.flock, fcntl.lockf) for how in (fcntl.LOCK_SH, fcntl.LOCK_EX)],
+    fcntl.fcntl(open("a"), fcntl.F_GETLK, struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0))[0])"#,
+    );
+    let cases = [
+        ("flock(f, fcntl.LOCK_SH)", "None EAGAIN None None 2"),
+        ("flock(f, fcntl.LOCK_EX)", "EAGAIN EAGAIN None None 2"),
+        ("lockf(f, fcntl.LOCK_SH)", "None None None EAGAIN 0"),
+        ("lockf(f, fcntl.LOCK_EX)", "None None EAGAIN EAGAIN 1"),
+    ];
+    for (lock, answers) in cases {
+        let hold = format!(r#"f = open("a", "r+"); fcntl.{lock}; print("held"); input()"#);
+        let mut holder = cluster.task(0, "w", &python(&hold));
+        holder.wait_for_output("held");
+        for node in [0, 1] {
+            assert_eq!(cluster.task(node, "w", &attempts).succeeds().trim(), answers, "{lock}");
+        }
+        finish(holder);
+    }
+}
+
+#[test]
+fn a_shared_lock_never_shows_half_of_another_nodes_update() {
+    for (rule, no_preload) in ["exit", "close"].into_iter().flat_map(|it| [(it, "0"), (it, "1")]) {
+        let rules = format!("[[files]]\npath = '?'\ncommit = '{rule}'");
+        let cluster = Cluster::builder(env!("CARGO_BIN_EXE_weir"), &rules);
+        let cluster = cluster.env("WEIR_NO_PRELOAD", no_preload).start();
+        cluster.task(0, "w", "touch lock; echo 1 > a; echo 1 > b").succeeds();
+        let update = "flock lock bash -c 'echo 2 > a; echo held; read -r; echo 2 > b'";
+        let mut writer = cluster.task(0, "w", update);
+        writer.wait_for_output("held");
+        let mut reader = cluster.task(1, "r", "flock -s lock cat b a");
+        reader.assert_blocked();
+        finish(writer);
+        assert_eq!(reader.succeeds(), "2\n2\n");
+    }
+}
+
+#[test]
+fn two_nodes_that_both_upgrade_a_flock_do_not_wait_for_each_other() {
+    let cluster = start();
+    cluster.task(0, "w", "touch lock").succeeds();
+    let line = "exec 9< lock; flock -s 9; echo held; read -r; flock -x 9";
+    let mut holders = [0, 1].map(|node| cluster.task(node, "w", line));
+    holders.iter_mut().for_each(|holder| drop(holder.wait_for_output("held")));
+    holders.iter_mut().for_each(|holder| holder.send_line(""));
+    drop(holders.map(Running::succeeds));
+}
+
+#[test]
+fn a_lost_nodes_lock_is_freed_and_its_holder_changes_nothing_more() {
+    let rules = "[[files]]\npath = '*/fixed'\ncommit = { bytes = 4 }
+        [[files]]\npath = '*/closed'\ncommit = 'close'";
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_weir"), rules).arg("--timeout=3s").start();
+    let write = |text| format!("for f in closed fixed plain renamed; do echo {text} > $f; done");
+    let late = format!("({}); mv .new renamed; rm plain; echo AAA > new", write("AAA"));
+    let enter = |folder| format!("mkdir {folder}; cd {folder}; touch lock; echo AAA > .new");
+    let hold = |folder| format!("cd {folder}; flock lock bash -c 'echo held; read -r; {late}'");
+    let folders = ["library", "bare", "outside"];
+    folders.iter().for_each(|folder| drop(cluster.task(1, "w", &enter(folder)).succeeds()));
+    let mut bare = cluster.task_command(0, "w");
+    bare.env("WEIR_NO_PRELOAD", "1");
+    bare.args(["bash", "-c", &format!("cd $WEIR_MOUNT; {}", hold(&"bare"))]);
+    let mut holders = [
+        cluster.task(0, "w", &hold(&"library")),
+        cluster.spawn(bare),
+        cluster.shell(0, &hold(&"outside")),
+    ];
+    holders.iter_mut().for_each(|holder| drop(holder.wait_for_output("held")));
+    let take_over = |folder| format!("cd {folder}; flock lock bash -c '{}'", write("BBB"));
+    let mut next = folders.map(|folder| cluster.task(1, "w", &take_over(folder)));
+    next[0].assert_blocked();
     cluster.pause(0);
-    assert_eq!(next.succeeds(), "first\n");
+    drop(next.map(Running::succeeds));
     cluster.resume(0);
     cluster.wait_healthy();
-    holder.send_line("");
-    holder.fails();
-    cluster.wait_state(1, "b", "failed");
-    wait_logged(&cluster, "lost its lock on lock");
+    for (mut holder, folder) in holders.into_iter().zip(folders) {
+        holder.send_line("");
+        holder.fails_with(EIO);
+        let look = format!("cd {folder}; cat closed fixed plain renamed; test ! -e new");
+        assert_eq!(cluster.task(2, "r", &look).succeeds(), "BBB\n".repeat(4));
+    }
+    wait_logged(&cluster, "lost its lock on library/lock");
 }
