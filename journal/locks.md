@@ -2,38 +2,75 @@
 
 ## The problem
 
-The manual said that locks hold within one node, and that this does no harm because only one node writes a file. To check that,
-three processes each added 1 to a counter 30 times under `flock`. Nobody got an error. These are single runs, at 3a4dabe and after:
+A handle stays on the generation that it opened, and another task's file is invisible until it commits. Programs that share files under
+locks expect the opposite. Nobody got an error in any of these single runs:
 
-| The lock is on | Nodes | Before | After |
+| Tasks | Expected | At 3a4dabe | At f69eea6 |
 |---|---|---|---|
-| The counter, opened `r+` | One | 73 | 90 |
-| The counter, opened `r+` | Three | 42 | 90 |
-| A lock file | One | 90 | 90 |
-| A lock file | Three | 34 | 90 |
+| Three add 1 to a counter 30 times under `flock`, on one node | 90 | 73 | 90 |
+| The same on three nodes | 90 | 42 | 90 |
+| The same with a lock file, on three nodes | 90 | 34 | 90 |
+| Two set a row each of a casacore table, in turns, on one node or two | both rows | | one row |
+| Two insert 60 rows each into SQLite | 120 | | 60 |
+| One reads two files under a shared lock while another node updates both | both old or both new | | one of each |
 
-The loss on one node was the surprise. A program opens the file and then waits for the lock, so its handle is on the generation before
-the last holder's. It read that, and its write went into a copy of the newest.
+The first repair moved only the locked handle, only at its first lock, and logged only exclusive locks. That was too narrow three times
+over. casacore locks `table.lock` and writes `table.f0`. SQLite with a write-ahead log locks `-shm` and writes two other files. And
+because shared locks were local, a handle could not safely move between a shared lock and the exclusive one that followed it.
 
-## Options
+## Between nodes
 
 These were reasoned. The last was built.
 
 | Option | Against it |
 |---|---|
 | Refuse locks | HDF5, casacore and SQLite stop working |
-| Every lock in the catalog | HDF5 takes a shared lock at each `open`, which would double a file's log entries. A rewrite would also be refused while an old generation is read, after `O_TRUNC` had emptied it |
+| Only exclusive locks in the catalog (f69eea6) | A shared lock protects nothing. We had accepted that to spare HDF5's readers two log entries a file |
 | One lock a file for each node | Ranges that stand for different things would block each other |
 | A queue in the catalog | It is fair, but an owner that widens its lock queues behind those who wait for it |
-| Exclusive locks in the catalog, by range, with waiters asking again (chosen) | Two log entries a lock. It is not fair, and shared locks stay local |
+| Every lock in the catalog, by range, with waiters asking again | Two log entries a lock, and it is not fair |
 
-## Moving a handle
+A lock is not granted while a file that it may guard grows on another node, since those bytes cannot be read here. The waiter holds nothing
+meanwhile. After 10 s it gets `EBUSY`: the other task may be waiting for it at a barrier, and an error is better than a hang.
 
-Only a handle that may write moves, and only at its first lock. Moving at every exclusive lock was the first plan. SQLite checks its
-cache under a shared lock and then takes an exclusive one, so that would have mixed two generations' pages. A later exclusive lock on a
-file that has been rewritten is refused instead, which SQLite takes for "busy".
+A lock that must not wait still tries for half a second, because an unlock is logged after it returns. HDF5 calls `fstat` and then
+locks, so a lock that was granted late gave it a file of another size. Such a lock is now refused if the file changed while it was held.
+
+## Which handles move
+
+The kernel does not say what a lock guards.
+
+| Option | Against it |
+|---|---|
+| Every read-write handle on a node sees the newest bytes | gfortran opens its inputs read-write. It would meet the end of a file that is not committed |
+| Move only the locked handle (f69eea6) | The table above |
+| Move a task's handles at each lock, and at no other time | A checkpoint in SQLite, or a holder of another range, writes while this task holds its lock |
+| Move them at each lock, and from then on to each generation that starts here (chosen) | A lock moves files that it has nothing to do with, as a disk would |
+
+Listed readers are left out, since a rule promises them committed bytes. A directory that has a lock of its own is left to that lock:
+otherwise a task with 1,600 tables open would ask 1,600 shards' leaders at each lock.
+
+Whatever this misses ends in an error. A write is refused if its handle has read an older generation, and a mapped page is refused if the
+file was written through another node id since the kernel cached it.
+
+A read-only handle usually has a node id that all readers of its generation share, with their page cache, so it cannot move. Refusing
+its lock was the first plan, but `flock FILE COMMAND` opens the file read-only and never reads it. So the lock is granted, and the
+handle's reads fail. Once a node has seen a file locked, it gives read-only handles ids of their own.
+
+## Opening what another task has written under a lock
+
+Waiting for the commit while holding the lock deadlocks under `"exit"`. Letting every lock holder see growing files is wrong too: HDF5
+holds a shared `flock` on whatever it reads. So each growing file remembers the locks that its writers held, and only their holders see it.
+
+SQLite calls `stat` on a database before it can lock it. A file that has had an `fcntl` lock on its node therefore shows its real size there.
+
+## Joining
+
+An `open` with `O_RDWR` used to wait for the commit, so two ranks deadlocked at their first barrier. It now never waits, except for a listed
+reader. A task of a writing step, or one that uses locks, sees the growing bytes. Any other may be gfortran, so its reads wait until it writes.
 
 ## A lost holder
 
-A retired node's locks are freed with its growing files. Its programs may wake up later and believe that they hold them, so the task that
-took the lock is failed, with every file that it closes afterwards.
+A retired node's locks are freed with its growing files, and its programs may wake up believing that they hold them. Failing each file that
+they closed afterwards was not enough: a `bytes` rule commits before the close, a rename needs none, and `O_TRUNC` had already
+hidden the next holder's version. Now every use of a name is refused, also to the children of a holder outside `weir run`.

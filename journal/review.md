@@ -187,7 +187,6 @@ These can still mislead a program, or leak.
 |---|---|
 | Programs other than `tar` can take a size of 0 on trust | So does `ls -l`, which must not wait |
 | Before Linux 6.15, a writer that is killed with a file only mapped, and no dirty page, can commit it | The kernel keeps no status |
-| A shared lock does not keep out another node's exclusive one | [Its cost](locks.md#options). The holder reads whole generations, but of several files it may get some old and some new |
 | io_uring at the file's position, after other calls, after a short read or in split calls | [The server cannot see them](io-uring.md) |
 | Where the server may not trace a program, a read that a signal cut short is not noticed | Only a tracer sees the count |
 | In a renamed directory, committed files and those that grow on other nodes are not judged by their new `commit` rule | The first would be a copy of the whole tree. The others could have been closed just before |
