@@ -33,6 +33,9 @@ pub struct Launch {
     pub command: Vec<Name>,
     /// Its working directory.
     pub dir: Name,
+    /// From `weir run --wait-for-retries`.
+    #[serde(default)]
+    pub waits_for_retries: bool,
 }
 
 /// One run of a task.
@@ -115,7 +118,7 @@ impl Launch {
         if bytes_of(&command) > MAX_COMMAND_BYTES {
             command.clear();
         }
-        Self { key, family, id, rank, command, dir }
+        Self { key, family, id, rank, command, dir, waits_for_retries: false }
     }
 
     /// Whether this could be `other` under another command line.

@@ -120,7 +120,7 @@ impl Source {
             .filter(|_| self.limit.is_none() && self.state(node) == StepState::Troubled)
     }
 
-    fn state(&self, node: &Node) -> StepState {
+    pub fn state(&self, node: &Node) -> StepState {
         self.writer.as_ref().map_or(StepState::Open, |step| node.roster(|all| all.step(step)))
     }
 

@@ -221,9 +221,10 @@ impl Call {
         }
     }
 
-    /// What is at a place now.
+    /// What is at a place now, to the caller.
     pub async fn entry_at(&self, place: &Place) -> Result<Option<Entry>> {
-        self.look(place.dir, &place.path, |view| view.get(&place.name)).await
+        let entry = self.look(place.dir, &place.path, |view| view.get(&place.name)).await?;
+        Ok(self.process().task.identity.sees(entry))
     }
 
     /// A link's entry, unless it has been removed, or renamed through another node.

@@ -285,6 +285,7 @@ impl Task {
     ) -> Result<Self, Refusal> {
         let id = fs.node.new_task().await;
         let step = Arc::<str>::from(step);
+        let waits_for_retries = launch.waits_for_retries;
         let start = RootOp::StartTask { task: id, step: step.clone(), launch: Some(launch) };
         let Outcome::Started(started) = fs.node.call(Request::Root(start)).await? else {
             return Err(Refusal::Invalid("the catalog did not say which task it is".into()));
@@ -293,7 +294,7 @@ impl Task {
         let work = Work::new(
             Some(step.clone()),
             rank,
-            Identity::of(started.attempt),
+            Identity::of(started, waits_for_retries),
             fs.callers.totals(&step),
             true,
         );

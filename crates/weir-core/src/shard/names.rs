@@ -7,8 +7,8 @@ use super::{Dir, Shard};
 use crate::change::Change;
 use crate::group::Output;
 use crate::{
-    Answer, Create, DirId, DirInfo, Entry, File, GenId, Generation, Incarnation, Kind, Meta,
-    MetaChange, Name, Outcome, Over, Refusal, Rename, ShardOp, State, Topic,
+    Answer, Author, Create, DirId, DirInfo, Entry, File, GenId, Generation, Incarnation, Kind,
+    Meta, MetaChange, Name, Outcome, Over, Refusal, Rename, ShardOp, State, Topic,
 };
 
 /// The longest name that Linux allows.
@@ -145,6 +145,7 @@ impl Shard {
         }
         let old = self.vacancy(dir, &name, true)?;
         let old = old.as_ref();
+        let over = old.and_then(Entry::file).map_or(over, |file| as_meant(over, author, file));
         match (over, old) {
             (Over::Nothing, Some(_)) => return Err(Refusal::Exists),
             (_, Some(old)) => check_replaceable(old, None)?,
@@ -370,6 +371,15 @@ impl Shard {
     fn new_inode(&self, output: &Output) -> u64 {
         output.version << 16 | u64::from(self.id.0)
     }
+}
+
+/// A retry sees its task's failed file as it was before. So it may replace what it has not seen.
+fn as_meant(over: Over, author: Option<Author>, old: &File) -> Over {
+    let (Some(Author::Task(retry)), Some(failed)) = (author, old.current.failed_attempt()) else {
+        return over;
+    };
+    let seen = old.previous.as_ref().map_or(Over::Nothing, |it| Over::Generation(it.id));
+    if failed.precedes(retry) && over == seen { Over::Generation(old.current.id) } else { over }
 }
 
 /// Under a new name, a file has been neither read nor saved.

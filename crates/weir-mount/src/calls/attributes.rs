@@ -202,6 +202,10 @@ impl Call {
             Some(unfinished) => self.size_need(unfinished, rule).await,
             None => Need::Nothing,
         };
+        if need == Need::Final && self.process().task.identity.waits_for_retries {
+            self.await_retry(&place.path).await?;
+            (entry, safe_bytes) = self.measure(link, id).await?;
+        }
         let is_growing = entry.generation(id).is_some_and(|found| found.state == State::Growing);
         let waits = is_growing && need == Need::Final;
         if waits {

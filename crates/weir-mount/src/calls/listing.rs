@@ -2,6 +2,7 @@
 
 mod stream;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -42,6 +43,8 @@ struct Snapshot {
     view: DirView,
     /// How many names came before the last request's first, and the last of those.
     passed: (usize, Option<Name>),
+    /// See [`Call::hidden_names`].
+    hidden: HashSet<Name>,
 }
 
 impl Item {
@@ -52,7 +55,7 @@ impl Item {
 
 impl Snapshot {
     fn of(view: &DirView) -> Self {
-        Self { view: view.snapshot(), passed: (0, None) }
+        Self { view: view.snapshot(), passed: (0, None), hidden: HashSet::new() }
     }
 
     /// Offers names from the `first` on, until `is_full`. False if there are none.
@@ -61,7 +64,8 @@ impl Snapshot {
             self.passed = (0, None);
         }
         let (passed, last) = self.passed.clone();
-        let mut entries = self.view.entries_after(last.as_deref().unwrap_or_default()).peekable();
+        let entries = self.view.entries_after(last.as_deref().unwrap_or_default());
+        let mut entries = entries.filter(|(name, _)| !self.hidden.contains(name)).peekable();
         for (name, _) in entries.by_ref().take(first - passed) {
             self.passed = (self.passed.0 + 1, Some(name));
         }
@@ -93,6 +97,9 @@ impl Call {
             self.await_entry(&path).await?;
             return Err(again());
         };
+        if rule.is_some() {
+            self.await_retry(&path).await?;
+        }
         let has_fired = self.look(dir.id, &path, |view| view.info().fired).await?;
         let names = match (rule, dir.link.as_ref().filter(|_| dir.private)) {
             (None, _) => Names::Current(Mutex::default()),
@@ -159,7 +166,10 @@ impl Call {
                 let known = kept.lock().take().filter(|_| offset > 0);
                 let mut snapshot = match known {
                     Some(snapshot) => snapshot,
-                    None => self.look(*dir, path, Snapshot::of).await?,
+                    None => Snapshot {
+                        hidden: self.hidden_names(*dir, path).await?,
+                        ..self.look(*dir, path, Snapshot::of).await?
+                    },
                 };
                 snapshot.offer(first.unwrap_or(0), is_full);
                 *kept.lock() = Some(snapshot);

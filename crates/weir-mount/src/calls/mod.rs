@@ -16,6 +16,7 @@ mod placeholder;
 mod queries;
 mod read;
 mod rename;
+mod retry;
 mod seating;
 mod setattr;
 mod write;

@@ -65,6 +65,7 @@ impl Call {
 
     pub async fn mkdir(&self, parent: u64, name: Name, mode: u16) -> Result<Found> {
         let place = self.new_place(parent, name).await?;
+        self.roll_back(&place).await?;
         let made = self.fs.node.mkdir(
             place.dir,
             place.name.clone(),
@@ -97,6 +98,7 @@ impl Call {
 
     pub async fn symlink(&self, parent: u64, name: Name, target: Name) -> Result<Found> {
         let place = self.new_place(parent, name.clone()).await?;
+        self.roll_back(&place).await?;
         let link = ShardOp::Symlink { dir: place.dir, name, meta: new_meta(0o777), target };
         match self.change(&place, link).await? {
             Outcome::Entry(entry) => {
@@ -117,6 +119,7 @@ impl Call {
     pub async fn rmdir(&self, parent: u64, name: Name) -> Result<()> {
         let place = self.new_place(parent, name).await?;
         let entry = self.entry_at(&place).await?;
+        self.roll_back(&place).await?;
         let removed = self.fs.node.rmdir(place.dir, place.name.clone());
         let removed = self.logged(&place.path, removed).await?;
         removed.map_err(|refusal| Why::from(refusal).at(&place.path))?;

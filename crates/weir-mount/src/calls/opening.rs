@@ -51,6 +51,9 @@ impl Opening<'_> {
         }
         let pipeline = call.fs.node.pipeline();
         let rule = pipeline.file_rule(&path);
+        if !self.access.will_write() && !self.in_create {
+            call.await_retry(&path).await?;
+        }
         let mut place = self.place_of(&path).await?;
         loop {
             let Some((found, entry)) = self.find(place.take(), &path, rule).await? else {

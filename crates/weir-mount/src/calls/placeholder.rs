@@ -99,6 +99,7 @@ impl Call {
 
     /// Waits until something exists at `path`, or cannot any more.
     pub async fn await_entry(&self, path: &Name) -> Result<(Place, Entry)> {
+        self.await_retry(path).await?;
         let (node, limit) = (&self.fs.node, Source::of(&self.fs.node, path).limit);
         self.wait_within(path, Awaited::Missing, limit, await_entry(node, path)).await
     }

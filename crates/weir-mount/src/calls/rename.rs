@@ -15,6 +15,7 @@ impl Call {
     pub async fn rename(&self, from: (u64, Name), to: (u64, Name), no_replace: bool) -> Result<()> {
         let from = self.new_place(from.0, from.1).await?;
         let to = self.new_place(to.0, to.1).await?;
+        self.roll_back_ends(&from, &to, no_replace).await?;
         let (entry, hold) = self.held_entry(&from, true).await?;
         let entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
         let (replaced, replaced_hold) = self.held_entry(&to, !no_replace).await?;

@@ -81,6 +81,7 @@ impl Call {
         };
         self.serving(path).await?;
         let rank = self.process().task.rank;
+        self.will_write_over(place);
         let author = self.process().task.identity.attempt.map(Author::Task);
         let name = place.name.clone();
         let created =

@@ -155,6 +155,7 @@ pub fn command_line(task: &FailedTask, cluster: &Cluster, overview: &Overview) -
     words.push(option("cluster", cluster.dir.as_os_str().as_bytes()));
     words.push(option("step", task.step.as_bytes()));
     words.extend(id.iter().map(|id| option("task", id)));
+    words.extend(task.launch.waits_for_retries.then(|| "--wait-for-retries".into()));
     words.push("--".into());
     words.extend(command.iter().map(|word| word.to_vec()));
     let words: Vec<_> = words.iter().map(|word| text::quoted(word)).collect();

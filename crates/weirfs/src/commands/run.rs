@@ -30,6 +30,9 @@ pub struct Args {
     /// [default: its command line, and its launcher's rank or array index]
     #[arg(long, value_name = "ID")]
     task: Option<OsString>,
+    /// Wait for failed inputs to be written again, for 10 minutes or their rule's wait_limit
+    #[arg(long)]
+    wait_for_retries: bool,
     /// The node to run on, where this host has several [default: the first that runs]
     #[arg(long, value_name = "NAME", env = "WEIR_NODE")]
     node: Option<String>,
@@ -49,7 +52,8 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     refuse_launchers(&cluster, &args.command[0])?;
     let (node, socket) = connect(&cluster, args.node.as_deref())?;
     let mut server = Server { name: &node.name, socket: BufReader::new(socket) };
-    let launch = launch::describe(&args.step, args.task.as_deref(), &args.command);
+    let mut launch = launch::describe(&args.step, args.task.as_deref(), &args.command);
+    launch.waits_for_retries = args.wait_for_retries;
     let begun: Result<Begun, String> = server.ask(&Begin { step: args.step.clone(), launch })?;
     let begun = begun.map_err(|refusal| anyhow!(refusal))?;
     if begun.is_late {

@@ -9,6 +9,7 @@ mod mounts;
 mod nights;
 mod recovery;
 mod report;
+mod retrying;
 mod run;
 mod saving;
 mod servers;

@@ -1,0 +1,201 @@
+//! What a retry sees of its task's failed files, and how a reader waits for another task's retry.
+//!
+//! To a retry, a file that an earlier attempt failed is as it was before: its last committed version,
+//! or absent. Nothing changes for anyone else until the retry writes or removes it. The directories
+//! that an earlier attempt made are still there, as on a disk. But one with nothing else in it is left
+//! out of listings, or casacore would take a table's folder for a stranger's.
+
+use std::collections::HashSet;
+
+use futures_util::future::BoxFuture;
+use weir_core::{DirId, DirView, Entry, File, Kind, Name, ShardOp, State, StepState};
+
+use crate::awaiting::{Source, TROUBLE_LIMIT, Walk, walk};
+use crate::call::Call;
+use crate::error::{Result, Why};
+use crate::identity::Identity;
+use crate::inodes::Place;
+use crate::waits::Awaited;
+
+/// A directory's names, as a retry finds them.
+#[derive(Default)]
+struct Contents {
+    /// The files that are absent to it, and the directories that hold only such files or nothing.
+    leftovers: Vec<(Name, Option<DirId>)>,
+    /// Those among them that listings leave out: all but directories with no file below them.
+    hidden: HashSet<Name>,
+    has_others: bool,
+}
+
+impl Identity {
+    /// `entry` as this task sees it.
+    pub fn sees(&self, entry: Option<Entry>) -> Option<Entry> {
+        match entry? {
+            Entry { kind: Kind::File(file), inode, version, meta } if self.has_failed(&file) => {
+                let kind = Kind::File(File { current: *file.previous?, previous: None });
+                Some(Entry { kind, inode, version, meta })
+            }
+            entry => Some(entry),
+        }
+    }
+
+    /// Whether an earlier attempt of this task has failed `file`.
+    fn has_failed(&self, file: &File) -> bool {
+        self.follows(file.current.failed_attempt())
+    }
+}
+
+impl Call {
+    fn identity(&self) -> &Identity {
+        &self.process().task.identity
+    }
+
+    /// The names that the caller's listing of `dir` leaves out.
+    pub async fn hidden_names(&self, dir: DirId, path: &Name) -> Result<HashSet<Name>> {
+        match self.identity().is_retry {
+            true => Ok(self.contents(dir, path, true).await?.hidden),
+            false => Ok(HashSet::new()),
+        }
+    }
+
+    /// Unless `is_top`, it stops at once in a directory that no earlier attempt made.
+    fn contents<'a>(
+        &'a self,
+        dir: DirId,
+        path: &'a Name,
+        is_top: bool,
+    ) -> BoxFuture<'a, Result<Contents>> {
+        Box::pin(async move {
+            let view = self.look(dir, path, DirView::snapshot).await?;
+            let mut contents = Contents::default();
+            let is_own = self.identity().follows(view.info().maker)
+                && self.fs.node.pipeline().dir_rule(path).is_none();
+            if !is_top && !is_own {
+                return Ok(Contents { has_others: true, ..contents });
+            }
+            let mut subdirs = Vec::new();
+            for (name, entry) in view.entries() {
+                match self.identity().sees(Some(entry)).map(|entry| entry.kind) {
+                    None => {
+                        contents.hidden.insert(name.clone());
+                        contents.leftovers.push((name, None));
+                    }
+                    Some(Kind::Dir(child)) => subdirs.push((name, child)),
+                    Some(_) => contents.has_others = true,
+                }
+            }
+            for (name, child) in subdirs {
+                let below = self.contents(child, &path.join(&name), false).await?;
+                contents.has_others |= below.has_others;
+                if !below.has_others {
+                    contents.hidden.extend((!below.hidden.is_empty()).then(|| name.clone()));
+                    contents.leftovers.push((name, Some(child)));
+                }
+            }
+            Ok(contents)
+        })
+    }
+
+    /// Makes what is at `place` what the caller sees there, for a change that cannot simply write
+    /// over it. A directory is emptied if it seems empty.
+    pub async fn roll_back(&self, place: &Place) -> Result<()> {
+        if !self.identity().is_retry {
+            return Ok(());
+        }
+        let (dir, name) = (place.dir, place.name.clone());
+        let change = match self.raw_entry(place).await?.map(|entry| entry.kind) {
+            Some(Kind::Dir(child)) => return self.remove_leftovers(child, &place.path).await,
+            Some(Kind::File(file)) if self.identity().has_failed(&file) => match file.previous {
+                Some(_) => ShardOp::Restore { dir, name },
+                None => ShardOp::Unlink { dir, name },
+            },
+            _ => return Ok(()),
+        };
+        self.change(place, change).await.map(drop)
+    }
+
+    /// Readies both ends of a rename. A file replaces a failed one in one step, as it does any other.
+    pub async fn roll_back_ends(&self, from: &Place, to: &Place, no_replace: bool) -> Result<()> {
+        if !self.identity().is_retry {
+            return Ok(());
+        }
+        let is_file = self.entry_at(from).await?.is_some_and(|entry| entry.file().is_some());
+        if is_file {
+            self.roll_back(from).await?;
+        }
+        let is_in_the_way = if no_replace { self.entry_at(to).await?.is_none() } else { !is_file };
+        if is_in_the_way { self.roll_back(to).await } else { Ok(()) }
+    }
+
+    fn remove_leftovers<'a>(&'a self, dir: DirId, path: &'a Name) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let contents = self.contents(dir, path, true).await?;
+            for (name, child) in contents.leftovers.into_iter().filter(|_| !contents.has_others) {
+                let place = Place { dir, path: path.join(&name), name };
+                self.roll_back(&place).await?;
+                if child.is_some() {
+                    let removed = self.logged(path, self.fs.node.rmdir(dir, place.name)).await?;
+                    removed.map_err(|refusal| Why::from(refusal).at(path))?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// What is at a place to everyone else.
+    async fn raw_entry(&self, place: &Place) -> Result<Option<Entry>> {
+        self.look(place.dir, &place.path, |view| view.get(&place.name)).await
+    }
+
+    /// Notes whose failed file the caller is about to write again, if its step has failed tasks.
+    pub fn will_write_over(&self, place: &Place) {
+        if self.identity().may_mend {
+            let failed = |view: &DirView| view.get(&place.name)?.file()?.current.failed_attempt();
+            let attempt = self.fs.node.try_look(place.dir, failed).flatten();
+            attempt.inspect(|&attempt| self.identity().mends(attempt));
+        }
+    }
+
+    /// Under `weir run --wait-for-retries`, waits while `path` would give the error of a failed file
+    /// or step.
+    pub async fn await_retry(&self, path: &Name) -> Result<()> {
+        if !self.identity().waits_for_retries || path.is_empty() {
+            return Ok(());
+        }
+        let (node, source) = (&self.fs.node, Source::of(&self.fs.node, path));
+        let is_anothers = |file: &File| {
+            let is_own = |attempt| {
+                Some(attempt) == self.identity().attempt || self.identity().follows(Some(attempt))
+            };
+            matches!(file.current.state, State::Failed(_))
+                && !file.current.failed_attempt().is_some_and(is_own)
+        };
+        let step_is_open = async || {
+            let mut changes = node.roster_changes();
+            while source.state(node) == StepState::Failed && changes.changed().await.is_ok() {}
+        };
+        let retried = async {
+            match walk(node, path, true).await? {
+                Walk::Missing(_) => step_is_open().await,
+                Walk::Found(_, Entry { kind: Kind::Dir(dir), .. }) => {
+                    node.sync(weir_core::Topic::Dir(dir)).await;
+                    let is_sound = |view: &DirView| view.info().tally.failed == 0;
+                    node.wait_for(dir, None, |view, _| is_sound(view).then_some(())).await;
+                    if !node.look(dir, |view| view.info().fired).await {
+                        step_is_open().await;
+                    }
+                }
+                Walk::Found(place, _) => {
+                    let is_sound = |view: &DirView| {
+                        !view.get(&place.name).is_some_and(|it| it.file().is_some_and(is_anothers))
+                    };
+                    let name = Some(&place.name[..]);
+                    node.wait_for(place.dir, name, |view, _| is_sound(view).then_some(())).await;
+                }
+            }
+            Ok(())
+        };
+        let limit = source.limit.or(Some(TROUBLE_LIMIT));
+        self.wait_within(path, Awaited::Commit, limit, retried).await
+    }
+}

@@ -1,0 +1,91 @@
+//! What a retry sees, and readers that wait for one.
+
+use crate::*;
+
+const RULES: &str = r#"
+steps.w.tasks = 1
+files = [{ path = "out/**", writer = "w", readers = ["r"] }]
+directories = [{ path = "out", writer = "w", readers = ["r"], commit = "exit" }]
+"#;
+
+const EIO: &str = "Input/output error";
+
+#[test]
+fn only_the_retry_sees_failed_files_as_they_were_before() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "echo old | tee log kept moved").succeeds();
+    named(&cluster, 0, "w", "1", "echo bad | tee -a new log kept moved gone; exit 1").fails();
+    named(&cluster, 1, "w", "1", "exit 1").fails();
+
+    let look = "echo *; cat log; stat -c %s kept; test ! -e new; echo ready; read -r";
+    let write = "set -C; echo good > new; echo good >> log; mv moved there; mkdir gone; ls";
+    let mut retry = named(&cluster, 1, "w", "1", &format!("{look}; {write}"));
+    assert_eq!(retry.wait_for_output("ready"), "kept log moved\nold\n4\nready\n");
+    for (node, path) in [(1, "new"), (1, "log"), (2, "log")] {
+        named(&cluster, node, "w", "2", &format!("cat {path}")).fails_with(EIO);
+        cluster.shell(node, &format!("cat {path}")).fails_with(EIO);
+    }
+    retry.send_line("");
+    assert!(retry.succeeds().ends_with("ready\ngone\nkept\nlog\nnew\nthere\n"));
+    assert_eq!(cluster.shell(2, "cat new log there").succeeds(), "good\nold\ngood\nold\n");
+    assert_eq!(cluster.state(2, "kept").unwrap(), "failed");
+}
+
+#[test]
+fn a_task_with_the_same_command_that_ran_beside_it_is_no_retry() {
+    let cluster = Cluster::start(WEIR, "");
+    let line = "echo ready; read -r word; if [ $word = write ]; then echo > f; exit 1; fi; cat f";
+    let [mut writer, mut twin] = [0, 1].map(|node| cluster.task(node, "w", line));
+    twin.wait_for_output("ready");
+    writer.send_line("write");
+    writer.fails();
+    twin.send_line("read");
+    twin.fails_with(EIO);
+}
+
+#[test]
+fn a_retry_starts_clean_after_its_node_was_lost_and_can_remove_what_it_cannot_see() {
+    let cluster = Cluster::start(WEIR, "");
+    let line = "rm -rf tree; mkdir -p tree/a/b; echo $$ > tree/a/b/$$; echo one >> log; \
+                echo ready; read -r";
+    cluster.task(0, "w", line).wait_for_output("ready");
+    cluster.kill(0);
+    cluster.wait_state(1, "log", "failed");
+    let mut retry = cluster.task(1, "w", line);
+    retry.send_line("");
+    retry.succeeds();
+    assert_eq!(cluster.shell(2, "cat log; cat tree/a/b/* | wc -l").succeeds(), "one\n1\n");
+    assert_eq!(cluster.status().files.failed, 0);
+}
+
+#[test]
+fn a_task_that_writes_a_failed_tasks_file_again_takes_its_place() {
+    let cluster = night();
+    cluster.task(0, "calibrate", "echo bad > f; exit 1").fails();
+    cluster.task(1, "calibrate", "echo other > g").succeeds();
+    assert_says(&cluster.weir(&["status"]).succeeds(), &["troubled"]);
+    cluster.task(1, "calibrate", "echo good > f").succeeds();
+    assert_says(&cluster.weir(&["retries"]).succeeds(), &["No task has to be run again"]);
+}
+
+#[test]
+fn a_reader_that_is_run_before_its_writers_retry_can_wait_for_it() {
+    let cluster = Cluster::start(WEIR, RULES);
+    named(&cluster, 0, "w", "1", "mkdir out; echo bad > out/a; exit 1").fails();
+    let readers = [
+        ("cat out/a", "good\n"),
+        ("stat -c %s out/a", "5\n"),
+        ("cat out/b", "good\n"),
+        ("ls out", "a\nb\n"),
+    ];
+    let waiting = readers.map(|(line, wanted)| {
+        task_with(&cluster, 1, "r", &["--task", "hasty"], line).fails_with(EIO);
+        let mut reader = task_with(&cluster, 1, "r", &["--wait-for-retries"], line);
+        reader.assert_blocked();
+        (reader, wanted)
+    });
+    named(&cluster, 2, "w", "1", "echo good | tee out/a out/b").succeeds();
+    for (reader, wanted) in waiting {
+        assert_eq!(reader.succeeds(), wanted);
+    }
+}
