@@ -84,6 +84,7 @@ impl Fs {
                 Awaited::Bytes => Lack::Bytes,
                 Awaited::Commit | Awaited::Size => Lack::Commit,
                 Awaited::Directory => Lack::Firing,
+                Awaited::Lock(span) => Lack::Lock(span),
                 _ => return None,
             };
             let (path, waited) = (waiter.path.clone(), waiter.since.elapsed());
@@ -116,9 +117,13 @@ impl Held {
         };
         let (work, outputs) = (&self.work, self.work.drafts(OUTPUTS_TOLD));
         let step = work.step.as_deref().and_then(|step| pipeline.steps.get(step));
-        let may_be_awaited = !outputs.is_empty() || step.is_some_and(|step| step.tasks.is_some());
-        let goes_against =
-            |(_, need): &(u32, Need)| rank_of(&need.path).is_none_or(|writer| writer >= work.rank);
+        let may_be_awaited = !outputs.is_empty()
+            || !work.locks.spans(1).is_empty()
+            || step.is_some_and(|step| step.tasks.is_some());
+        let goes_against = |(_, need): &(u32, Need)| {
+            matches!(need.lacks, Lack::Lock(_))
+                || rank_of(&need.path).is_none_or(|writer| writer >= work.rank)
+        };
         may_be_awaited
             && (self.waits.iter().any(goes_against)
                 || (outputs.iter())
@@ -158,6 +163,7 @@ impl Held {
             is_idle: idleness::is_idle(top, run.is_some(), &threads, self.shortest),
             is_suspect,
             waits,
+            locks: work.locks.spans(OUTPUTS_TOLD),
             outputs: work.drafts(OUTPUTS_TOLD).into_iter().filter_map(output).collect(),
         }
     }

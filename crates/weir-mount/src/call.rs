@@ -137,7 +137,7 @@ impl Call {
         let patience = match (self.patience, awaited) {
             // Cutting a copy short would fail its file.
             (Patience::Full, _) | (_, Awaited::Copy) => Patience::Full,
-            (_, Awaited::Lock) => Patience::Lock,
+            (_, Awaited::Lock(_)) => Patience::Lock,
             (_, Awaited::Cluster | Awaited::Room) => Patience::Brief,
             (patience, _) => patience,
         };

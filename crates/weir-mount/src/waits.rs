@@ -30,7 +30,7 @@ pub enum Awaited {
     SecondCopy,
     /// The old bytes that a new generation starts from.
     Copy,
-    Lock,
+    Lock(weir_core::LockSpan),
     Cluster,
 }
 
@@ -141,7 +141,7 @@ impl fmt::Display for Awaited {
             Self::Room => "room to write",
             Self::SecondCopy => "its second copy",
             Self::Copy => "a copy of its old bytes",
-            Self::Lock => "a lock",
+            Self::Lock(_) => "a lock",
             Self::Cluster => "the cluster",
         })
     }

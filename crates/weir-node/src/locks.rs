@@ -46,6 +46,10 @@ impl Node {
 }
 
 impl NodeLock {
+    pub fn span(&self) -> LockSpan {
+        self.span
+    }
+
     /// Whether it had to be asked for more than once.
     pub fn was_held(&self) -> bool {
         self.was_held

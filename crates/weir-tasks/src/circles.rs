@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_core::{Name, NodeId, StepReport};
+use weir_core::{LockSpan, Name, NodeId, StepReport};
 use weir_rules::{DirCommit, Pipeline};
 
-/// A task that has waited for a while for another's bytes or names.
+/// A task that has waited for a while for another's bytes, names or lock.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Blocked {
     /// Its node, and its number there.
@@ -23,6 +23,8 @@ pub struct Blocked {
     pub waits: Vec<Need>,
     /// Its growing files that cannot commit without it.
     pub outputs: Vec<Output>,
+    #[serde(default)]
+    pub locks: Vec<LockSpan>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,6 +42,7 @@ pub enum Lack {
     Bytes,
     Commit,
     Firing,
+    Lock(LockSpan),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,8 +66,9 @@ pub fn circles<'a>(
     let graph = Graph::new(blocked, pipeline, steps);
     let mut holds = vec![Hold::Frozen; blocked.len()];
     let edges = loop {
-        let judge = |task: &'a Blocked| {
-            let edges = task.waits.iter().map(|need| Some((need, graph.blocker(need, &holds)?)));
+        let judge = |(place, task): (usize, &'a Blocked)| {
+            let edges =
+                task.waits.iter().map(|need| Some((need, graph.blocker(place, need, &holds)?)));
             let edges: Vec<_> = edges.collect();
             match edges.iter().flatten().next() {
                 None => (Hold::Free, None),
@@ -74,7 +78,7 @@ pub fn circles<'a>(
                 Some(&edge) => (Hold::CannotExit, Some(edge)),
             }
         };
-        let (judged, edges): (Vec<_>, Vec<_>) = blocked.iter().map(judge).unzip();
+        let (judged, edges): (Vec<_>, Vec<_>) = blocked.iter().enumerate().map(judge).unzip();
         if judged == holds {
             break edges;
         }
@@ -113,6 +117,8 @@ struct Graph<'a> {
     /// By the file's path, and by that of the directory whose rule counts it.
     writers: HashMap<&'a [u8], Vec<(usize, &'a Output)>>,
     by_step: HashMap<&'a str, Vec<usize>>,
+    /// By inode.
+    lockers: HashMap<u64, Vec<(usize, &'a LockSpan)>>,
 }
 
 impl<'a> Graph<'a> {
@@ -121,9 +127,13 @@ impl<'a> Graph<'a> {
         pipeline: &'a Pipeline,
         steps: &'a BTreeMap<Arc<str>, StepReport>,
     ) -> Self {
-        let mut graph = Self { pipeline, steps, writers: HashMap::new(), by_step: HashMap::new() };
+        let (writers, by_step, lockers) = Default::default();
+        let mut graph = Self { pipeline, steps, writers, by_step, lockers };
         for (place, task) in blocked.iter().enumerate() {
             task.step.iter().for_each(|step| graph.by_step.entry(step).or_default().push(place));
+            for lock in &task.locks {
+                graph.lockers.entry(lock.inode).or_default().push((place, lock));
+            }
             for output in &task.outputs {
                 let (dir, name) = output.path.split();
                 let is_member = pipeline.dir_rule(dir).is_some_and(|rule| rule.counts(name));
@@ -135,8 +145,15 @@ impl<'a> Graph<'a> {
         graph
     }
 
-    /// A task that makes `need` hopeless.
-    fn blocker(&self, need: &Need, holds: &[Hold]) -> Option<usize> {
+    /// A task that makes `waiter`'s `need` hopeless.
+    fn blocker(&self, waiter: usize, need: &Need, holds: &[Hold]) -> Option<usize> {
+        if let Lack::Lock(wanted) = need.lacks {
+            let keeps = |&&(task, held): &&(usize, &LockSpan)| {
+                let clashes = held.overlaps(&wanted) && !(held.is_shared && wanted.is_shared);
+                task != waiter && holds[task] == Hold::Frozen && clashes
+            };
+            return self.lockers.get(&wanted.inode)?.iter().find(keeps).map(|&(task, _)| task);
+        }
         let stops = |&&(task, output): &&(usize, &Output)| {
             output.is_sole && holds[task] == Hold::Frozen
                 || output.needs_exit && need.lacks != Lack::Bytes && holds[task] != Hold::Free
@@ -185,6 +202,7 @@ mod tests {
             is_suspect: true,
             waits: awaited.iter().map(need).collect(),
             outputs: vec![Output { path: path(number), needs_exit: true, is_sole: true }],
+            locks: Vec::new(),
         }
     }
 
@@ -215,6 +233,16 @@ mod tests {
             let both = [first, task(2, &[1])].map(|task| lacking(Lack::Commit, task));
             assert_eq!(found(&both, 3), [[2, 1]]);
         }
+    }
+
+    #[test]
+    fn a_lock_is_hopeless_only_while_a_frozen_task_has_one_that_clashes() {
+        let span = |is_shared| LockSpan { inode: 1, is_flock: true, first: 0, last: 0, is_shared };
+        let holder = Blocked { locks: vec![span(true)], ..task(1, &[2]) };
+        let waiter = |is_shared| lacking(Lack::Lock(span(is_shared)), task(2, &[9]));
+        assert_eq!(found(&[holder.clone(), waiter(false)], 3), [[2, 1]]);
+        assert!(found(&[holder.clone(), waiter(true)], 3).is_empty());
+        assert!(found(&[Blocked { is_idle: false, ..holder }, waiter(false)], 3).is_empty());
     }
 
     #[test]

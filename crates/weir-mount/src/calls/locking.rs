@@ -49,7 +49,8 @@ impl Call {
         }
         loop {
             if sleep {
-                self.wait(&path, Awaited::Lock, link.locks.until_free(&lock)).await?;
+                let awaited = Awaited::Lock(lock.span(link.inode));
+                self.wait(&path, awaited, link.locks.until_free(&lock)).await?;
             } else if !link.locks.is_free(&lock).await {
                 return Err(busy());
             }
@@ -101,12 +102,13 @@ impl Call {
     /// Keeps other nodes out. None if one has the range, and the caller will not wait.
     async fn claim(&self, handle: &Handle, lock: &Lock, sleep: bool) -> Result<Option<NodeLock>> {
         let link = &handle.file.link;
+        let span = lock.span(link.inode);
         let (awaited, patience) = match sleep {
-            true => (Awaited::Lock, Duration::MAX),
+            true => (Awaited::Lock(span), Duration::MAX),
             // Another node's unlock is logged just after it returns.
             false => (Awaited::Cluster, BUSY_GRACE),
         };
-        self.wait(&link.path(), awaited, self.fs.node.lock(lock.span(link.inode), patience)).await
+        self.wait(&link.path(), awaited, self.fs.node.lock(span, patience)).await
     }
 
     /// A lock belongs to whoever opened the file: `flock 9` leaves it to its shell.

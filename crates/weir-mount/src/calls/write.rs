@@ -76,13 +76,6 @@ impl Handle {
         self.note_change(draft);
         draft.wrote();
     }
-
-    /// Its program may never hear of the refusal, and the file is not its own to fail.
-    fn refuse_outdated(&self) -> Error {
-        let path = self.file.link.path();
-        self.opener.task.fail(&format!("could not write {path}: {}", Why::Outdated));
-        Why::Outdated.at(&path)
-    }
 }
 
 impl Draft {
@@ -107,7 +100,7 @@ impl Call {
     pub async fn write(&self, handle: &Handle, write: WriteRequest, bytes: &Held) -> Result<()> {
         let len = bytes.len() as u64;
         if write.from_cache && handle.file.has_outdated_pages() {
-            return Err(handle.refuse_outdated());
+            return Err(self.refuse_update(handle, Why::Outdated.at(&handle.file.link.path())));
         }
         let pen = self.pen(handle, Edit::Write { offset: write.offset, len }).await?;
         let (draft, path) = (&pen.draft, handle.file.link.path());
@@ -219,11 +212,25 @@ impl Call {
         let hold = match joined {
             Some(hold) => hold,
             None if file.link.unlinked.load(Relaxed) => self.start_unlinked(file).await?,
-            None => self.draft_for(handle, edit).await?,
+            None => {
+                self.draft_for(handle, edit).await.map_err(|it| self.refuse_update(handle, it))?
+            }
         };
         file.move_to(Content::Draft(hold.draft().clone()));
         handle.joined(hold.draft());
         Ok(handle.pen.get_or_init(|| hold.pen(&handle.opener)))
+    }
+
+    /// Fails a task whose write is refused because of another's, as its own file would have failed:
+    /// stdio and mappings hide the error.
+    fn refuse_update(&self, handle: &Handle, error: Error) -> Error {
+        let task = &handle.opener.task;
+        if matches!(error.why, Why::Busy | Why::Outdated)
+            && self.fs.policy(task).fails_on(error.errno(), true)
+        {
+            task.fail(&format!("could not write {} ({error})", error.path));
+        }
+        error
     }
 
     /// The generation that grows here under the handle's name, started if there is none.
@@ -239,7 +246,7 @@ impl Call {
             };
             let appends = matches!(edit, Edit::Write { offset: None, .. });
             if !appends && handle.file.has_read_older_than(file.current.id) {
-                return Err(handle.refuse_outdated());
+                return Err(Why::Outdated.at(&place.path));
             }
             if let Some(draft) = self.fs.draft_of(entry) {
                 match draft.hold() {

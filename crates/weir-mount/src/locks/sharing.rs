@@ -90,6 +90,12 @@ impl TaskLocks {
         dirs.insert(claim.dir);
     }
 
+    /// The latest `most` of the locks that it holds.
+    pub fn spans(&self, most: usize) -> Vec<weir_core::LockSpan> {
+        let claims = self.claims.lock();
+        claims.iter().rev().filter_map(Weak::upgrade).take(most).map(|it| it.taken.span()).collect()
+    }
+
     fn holds(&self, suits: impl Fn(&Claim) -> bool) -> bool {
         self.is_used.load(Relaxed)
             && self.claims.lock().iter().rev().filter_map(Weak::upgrade).any(|it| suits(&it))

@@ -151,6 +151,6 @@ pub(super) fn wanted(wait: &weir_mount::Wait) -> Option<Wanted> {
         Awaited::Commit => Wanted::Commit,
         Awaited::Directory => Wanted::Directory,
         Awaited::Size => Wanted::Size,
-        Awaited::Lock => Wanted::Lock,
+        Awaited::Lock(_) => Wanted::Lock,
     })
 }
