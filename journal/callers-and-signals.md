@@ -34,6 +34,8 @@ for waiting only; its `mkdir -p` side has not been run.
 
 ## `SA_RESTART`
 
+This was [replaced by a rule](when-a-task-fails.md#signals). The code is in `f69eea6`.
+
 A pipe returns the kernel's internal `ERESTARTSYS`, and signal delivery turns that into a restart or `EINTR`. FUSE
 rejects that code, and `/proc` does not show the flag. Any guess by signal number is wrong for somebody: `SIGALRM` is
 a timeout in one program and a progress tick in the next. So the server attaches with `PTRACE_SEIZE`, answers `EINTR`,

@@ -6,6 +6,7 @@ use weir_core::{
     Answer, DirId, Entry, Fate, GenId, Kind, Launch, Meta, MetaChange, Name, Over, Query, Refusal,
     Rename, Request, RootOp, ShardOp, State, Sum, Topic, finish_move,
 };
+use weir_tasks::{Event, Growth, Phase, Seen, Start, Terms};
 
 use crate::check::PIPELINE;
 use crate::ms;
@@ -19,6 +20,21 @@ const NAMES: u32 = 5;
 
 /// Refusals are part of the workload. The checker judges them.
 type Tried = Result<(), Refusal>;
+
+/// Ends a task that has one file open, in one of several ways, and judges the file as a mount would.
+fn commits(luck: u32) -> bool {
+    let terms = Terms::of(&Default::default(), b"", Some(&"ingest".into()));
+    let mut growth = Growth::new(terms, Start::Empty);
+    let ending = match luck {
+        0 => [Event::Failed("its writer was killed".into()), Event::TaskEnded(None)],
+        1 => [Event::Released, Event::TaskEnded(Some("exited with status 1".into()))],
+        2 => [Event::Doubted, Event::TaskEnded(Some("was killed".into()))],
+        _ => [Event::Released, Event::TaskEnded(None)],
+    };
+    let start = [Event::TaskJoined { is_in_run: true }, Event::Opened, Event::LetGo];
+    start.into_iter().chain(ending).for_each(|event| growth.handle(event, Seen::default()));
+    *growth.phase() == Phase::Decided(Ok(()))
+}
 
 impl Server {
     pub async fn work(&self) {
@@ -111,15 +127,15 @@ impl Server {
             }
             self.sim.sleep_up_to(ms(500)).await;
         }
-        match self.roll(24) {
-            0..3 => return self.fail(id, second).await,
-            // A shell that names its own node as the second must be refused.
-            3 => {
-                let sum = Sum { bytes: 0, crc: 0 };
-                let op = ShardOp::Commit { generation: id, sum, second: id.home, mtime_ns: None };
-                self.alter(id.shard(), op).await.ok();
-            }
-            _ => {}
+        let luck = self.roll(24);
+        if !commits(luck) {
+            return self.fail(id, second).await;
+        }
+        // A shell that names its own node as the second must be refused.
+        if luck == 3 {
+            let sum = Sum { bytes: 0, crc: 0 };
+            let op = ShardOp::Commit { generation: id, sum, second: id.home, mtime_ns: None };
+            self.alter(id.shard(), op).await.ok();
         }
         self.commit(id, second).await
     }
