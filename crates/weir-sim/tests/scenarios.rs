@@ -260,9 +260,9 @@ fn a_roll_call_reaches_a_node_that_the_heir_has_never_heard_of() {
 }
 
 /// Six nodes come back with racks, in which each group's voters are crowded.
-async fn name_racks(night: &Night) {
+async fn name_racks(night: &Night, racks: &str) {
     stop(night, &night.members(), Stop::Clean);
-    for (machine, rack) in night.sim.world().machines.iter_mut().zip("aaaabc".chars()) {
+    for (machine, rack) in night.sim.world().machines.iter_mut().zip(racks.chars()) {
         machine.rack = Some(rack.into());
     }
     night.start_all().await;
@@ -274,7 +274,7 @@ fn voters_move_to_racks_of_their_own_whatever_befalls_a_leader_meanwhile() {
     for fault in [Crash, PowerCut, Wipe, Pause, Isolate, Deafen, Mute, ResetLinks, SlowDisk] {
         scenario(6, 1, async move |night| {
             let leader = seats(night, GroupId::Shard(ShardId(0)))[0];
-            name_racks(night).await;
+            name_racks(night, "aaaabc").await;
             night.sim.world().ledger.may_lose = true;
             night.sim.sleep_up_to(ms(2500)).await;
             night.inflict(fault, leader).await;
@@ -317,5 +317,14 @@ fn a_node_that_is_cut_from_the_leaders_goes_round_and_says_so() {
         night.sim.world().heal_cuts();
         night.sim.sleep(ms(2000)).await;
         assert_eq!(cut(), []);
+    });
+}
+
+#[test]
+fn a_cluster_that_has_just_moved_its_voters_apart_can_lose_a_rack() {
+    scenario(6, 0, async |night| {
+        name_racks(night, "aaabbc").await;
+        night.recover().await;
+        (0..3).for_each(|node| night.destroy(NodeId(node), Stop::Crash));
     });
 }

@@ -75,9 +75,12 @@ impl Seats {
         let voters = replica.voters();
         let is_heard =
             |seat| self.heard.get(&seat).is_some_and(|it| out.since(it.0) < SILENT_AFTER);
+        let best = self.best_voters(views);
+        let nodes: Vec<NodeId> = voters.iter().map(|seat| seat.node()).collect();
         self.settled
             && replica.has_told_of_seats()
-            && voters.len() >= self.best_voters(views).len().max(MIN_NODES)
+            && voters.len() == best.len().max(MIN_NODES)
+            && crowding(views.racks(), &nodes) <= crowding(views.racks(), &best)
             && voters.iter().all(|&seat| self.is_present(seat, views.roster()) && is_heard(seat))
     }
 
@@ -171,12 +174,12 @@ impl Seats {
             return Some(SeatChange::Remove(seat));
         }
         let seated: Vec<NodeId> = staying.iter().chain(&learning).map(|it| it.node()).collect();
-        let crowding = |nodes: &[NodeId]| -> usize {
-            nodes.iter().map(|&node| racks.crowding(node, nodes)).sum()
-        };
         // A group that lacks nothing is changed only while all of it is well. It takes on one of the
         // best voters and then drops another, until it is no more crowded than they are.
-        let is_well = learners.is_empty() && staying == voters && answering == voters.len();
+        let is_well = learners.is_empty()
+            && staying == voters
+            && answering == voters.len()
+            && voters.iter().all(|&seat| self.is_present(seat, roster));
         let is_short = seated.len() < best.len();
         if is_well && voters.len() > best.len().max(MIN_NODES) {
             let worst = voters.iter().max_by_key(|seat| {
@@ -184,7 +187,7 @@ impl Seats {
                 (!best.contains(&node), racks.crowding(node, &seated), node != out.me)
             });
             return worst.copied().map(SeatChange::Remove);
-        } else if !(is_short || is_well && crowding(&seated) > crowding(best)) {
+        } else if !(is_short || is_well && crowding(racks, &seated) > crowding(racks, best)) {
             return None;
         }
         let is_free = |member: &Incarnation| {
@@ -218,4 +221,8 @@ impl Seats {
             _ => Health::Staying,
         }
     }
+}
+
+fn crowding(racks: &Racks, nodes: &[NodeId]) -> usize {
+    nodes.iter().map(|&node| racks.crowding(node, nodes)).sum()
 }
