@@ -11,7 +11,7 @@ use weir_rules::{DirCommit, DirRule};
 use weir_tasks::expand;
 
 use crate::error::{Error, Result, Why};
-use crate::inodes::Place;
+use crate::place::Place;
 
 /// How long a wait lasts while its writer step has a lost or failed task, without a `wait_limit`.
 pub(crate) const TROUBLE_LIMIT: Duration = Duration::from_secs(600);

@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 type Errand = BoxFuture<'static, ()>;
 
 #[derive(Clone)]
-pub(crate) struct Errands(Arc<Desk>);
+pub(crate) struct Eager(Arc<Desk>);
 
 struct Desk {
     runtime: Handle,
@@ -31,10 +31,10 @@ enum Tray {
 }
 
 /// While it lives, its thread must keep calling [`Shift::run`].
-pub(crate) struct Shift<'a>(&'a Errands);
+pub(crate) struct Shift<'a>(&'a Eager);
 
 struct Sleeper {
-    errands: Errands,
+    errands: Eager,
     state: Mutex<State>,
 }
 
@@ -53,7 +53,7 @@ impl Wake for Sleeper {
     }
 }
 
-impl Errands {
+impl Eager {
     pub fn new(runtime: Handle) -> Self {
         Self(Arc::new(Desk { runtime, tray: Mutex::default() }))
     }
@@ -63,7 +63,7 @@ impl Errands {
         self.poll(Box::pin(future));
     }
 
-    /// As [`Errands::start`], for a caller that may hold locks.
+    /// As [`Eager::start`], for a caller that may hold locks.
     pub fn start_elsewhere(&self, future: impl Future<Output = ()> + Send + 'static) {
         self.resume(Box::pin(future));
     }
@@ -130,7 +130,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_wake_during_or_after_the_first_poll_is_not_lost() {
-        let errands = Errands::new(Handle::current());
+        let errands = Eager::new(Handle::current());
         let ((go, went), (end, ended)) = (oneshot::channel(), oneshot::channel());
         errands.start(async { end.send(went.await.unwrap()).unwrap() });
         errands.start(async {
@@ -148,7 +148,7 @@ mod tests {
     #[tokio::test]
     async fn an_attending_thread_takes_one_errand_and_the_runtime_the_rest() {
         let (errands, (end, mut ended)) =
-            (Errands::new(Handle::current()), tokio::sync::mpsc::unbounded_channel());
+            (Eager::new(Handle::current()), tokio::sync::mpsc::unbounded_channel());
         let [first, second, third] = [1, 2, 3].map(|number| {
             let ((go, went), end) = (oneshot::channel::<()>(), end.clone());
             errands.start(async move { end.send((number, went.await.is_ok())).unwrap() });

@@ -1,56 +1,44 @@
 //! weir's mount: kernel requests in, replies out.
 //!
-//! - `fuse` is the thin edge that knows the kernel's protocol.
-//! - `calls` says what each file call does, for whom, and when it waits.
-//! - `write` follows a file that grows here, until its rule is met or it fails.
-//! - `awaiting` is the one logic for waiting on a path.
-//! - `shared` serves the preloaded library, through shared memory.
+//! Each module uses only those below it:
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `fuse` | The kernel's protocol |
+//! | `commands` | What weir's own commands ask of the mount |
+//! | `calls` | What each file call does, for whom, and when it waits |
+//! | `state` | What is remembered between requests: node ids, handles, growing files, tasks |
+//! | `awaiting` | Waiting for a path to exist, to commit or to fire |
+//! | `error`, `failures`, `place`, `eager`, `foresight` | Small things that stand alone |
 
 mod awaiting;
-mod blocked;
-mod call;
-mod callers;
 mod calls;
-mod coverage;
+mod commands;
 mod eager;
 mod error;
 mod failures;
 mod foresight;
 mod fuse;
-mod handles;
-mod identity;
-mod idleness;
-mod inodes;
-mod locks;
-mod os;
-mod remnants;
-mod repeats;
-mod saving;
-mod shared;
-mod shortcuts;
-mod task;
-mod uring;
-mod waits;
-mod witness;
-mod write;
+mod place;
+mod state;
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Launch, Refusal};
+use weir_core::Launch;
+use weir_core::Refusal;
 use weir_node::Node;
 
 pub use awaiting::await_commit;
-use call::Fs;
+pub use commands::run::{Task, TaskEnd};
 pub use error::{Error, Logged};
 pub use failures::{Failed, by_folder};
-pub use os::descriptors::has_room_for_task;
-pub use os::sight::{borrow_sight, lend_sight};
-pub use task::{Task, TaskEnd, TaskReport};
-pub use waits::{Awaited, Wait};
-pub use witness::FileEvent;
+use state::Fs;
+pub use state::events::FileEvent;
+pub use state::tasks::TaskReport;
+pub use state::waits::{Awaited, Wait};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -105,9 +93,9 @@ impl Mount {
         Task::begin(self.fs.clone(), step, launch, pid).await
     }
 
-    /// Has `witness`, which must not block, told what becomes of files from now on. There can be one.
-    pub fn set_witness(&self, witness: impl Fn(FileEvent) + Send + Sync + 'static) {
-        drop(self.fs.witness.set(Box::new(witness)));
+    /// Has `hook`, which must not block, told what becomes of files from now on. There can be one.
+    pub fn on_file_event(&self, hook: impl Fn(FileEvent) + Send + Sync + 'static) {
+        drop(self.fs.event_hook.set(Box::new(hook)));
     }
 
     pub fn waits(&self) -> Vec<Wait> {

@@ -5,26 +5,23 @@ use std::sync::atomic::Ordering::Relaxed;
 use weir_core::{Author, Entry, File, GenId, Generation, Kind, Meta, State};
 use weir_rules::FileRule;
 
-use super::habits::{FirstAnswer, UNKNOWN_SIZE};
+use super::habits::FirstAnswer;
 use crate::awaiting::await_settled;
-use crate::call::Call;
+use crate::calls::Call;
 use crate::error::{Error, Result, Why};
-use crate::handles::{Content, OpenFile, Reader};
-use crate::inodes::{Dir, FileNode, Inode, Link, Place, Placeholder, Pretence, ROOT, Role};
-use crate::waits::Awaited;
-use crate::write::Draft;
+use crate::place::Place;
+use crate::state::handles::{Content, OpenFile, Reader};
+use crate::state::ids::{Dir, FileNode, Inode, OnStat, Placeholder, ROOT, Role};
+use crate::state::link::Link;
+use crate::state::listing::FileKind;
+use crate::state::sizes::{UNKNOWN_SIZE, size_shown};
+use crate::state::waits::Awaited;
+use crate::state::write::Draft;
 
 /// The buffer that C's and Python's libraries will use. A follower's read waits for all of it.
 pub(crate) const BLOCK_BYTES: u32 = 64 << 10;
 /// How long `stat` waits for the commit that follows a `close` on this node.
 const COMMIT_LAG: std::time::Duration = std::time::Duration::from_millis(500);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum FileKind {
-    Dir,
-    File,
-    Symlink,
-}
 
 /// What a caller's `stat` needs of a file that is not committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,16 +40,6 @@ pub(crate) struct Attributes {
     pub size: u64,
     pub meta: Meta,
     pub links: u32,
-}
-
-impl FileKind {
-    pub fn of(entry: &Entry) -> Self {
-        match entry.kind {
-            Kind::Dir(_) => Self::Dir,
-            Kind::Symlink(_) => Self::Symlink,
-            Kind::File(_) => Self::File,
-        }
-    }
 }
 
 impl Attributes {
@@ -84,22 +71,6 @@ impl Attributes {
     }
 }
 
-pub(crate) fn size_shown(generation: &Generation, safe_bytes: u64) -> u64 {
-    let safe_bytes = safe_size(generation, safe_bytes);
-    match generation.state {
-        State::Committed(_) | State::Freed(_) => safe_bytes,
-        _ => generation.shape.declared_bytes.unwrap_or(safe_bytes),
-    }
-}
-
-pub(super) fn safe_size(generation: &Generation, safe_bytes: u64) -> u64 {
-    match &generation.state {
-        State::Committed(sum) | State::Freed(sum) => sum.bytes,
-        State::Failed(failure) => failure.safe_bytes.max(safe_bytes),
-        State::Growing => safe_bytes,
-    }
-}
-
 impl Call {
     /// `seeks` says that the kernel asks on behalf of a handle, as for `SEEK_END`.
     pub async fn getattr(&self, node_id: u64, seeks: bool) -> Result<Attributes> {
@@ -107,9 +78,9 @@ impl Call {
             Inode::Dir(dir) => self.stat_dir(dir).await,
             Inode::Symlink(link) => self.stat_link(link).await,
             Inode::Placeholder(placeholder) => match placeholder.stat {
-                Pretence::Missing | Pretence::Creating { .. } => Err(Error::plain(libc::ENOENT)),
-                Pretence::Exists => Ok(Attributes::of_placeholder(placeholder)),
-                Pretence::Waits => {
+                OnStat::Missing | OnStat::Creating { .. } => Err(Error::plain(libc::ENOENT)),
+                OnStat::Exists => Ok(Attributes::of_placeholder(placeholder)),
+                OnStat::Waits => {
                     self.await_entry(&placeholder.path).await?;
                     Err(Error::plain(libc::ESTALE))
                 }

@@ -2,21 +2,25 @@
 //! last; and `fsync`.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use weir_core::Refusal;
+use weir_process::exit::Exit;
+use weir_process::mappings;
 
-use crate::call::{Call, Fs};
+use crate::calls::Call;
 use crate::error::{Result, Why};
-use crate::handles::{Content, Handle};
-use crate::waits::Awaited;
-use crate::write::Draft;
+use crate::state::Fs;
+use crate::state::handles::{Content, Handle, WriteHandle};
+use crate::state::waits::Awaited;
+use crate::state::write::{Close, Draft};
 
 impl Call {
     pub async fn flush(&self, handle: &Handle, lock_owner: u64) -> Result<()> {
         let link = &handle.file.link;
         link.locks.closed(lock_owner);
         handle.close_ring();
-        let Some(pen) = handle.pen.get() else {
+        let Some(write_handle) = handle.write_handle.get() else {
             let failure = match handle.file.content() {
                 Content::Reader(reader) => match reader.try_size() {
                     Some(Err(why @ Why::Failed(_))) => Some(why),
@@ -29,7 +33,39 @@ impl Call {
             };
             return failure.map_or(Ok(()), |why| Err(why.at(&link.path())));
         };
-        self.close(handle, pen, self.sync(&pen.draft)).await
+        self.close(handle, write_handle, self.sync(&write_handle.draft)).await
+    }
+
+    /// Judges the caller of a FLUSH, and runs `finish` unless the file has failed for its death.
+    async fn close(
+        &self,
+        handle: &Handle,
+        write_handle: &WriteHandle,
+        finish: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let (draft, process) = (&write_handle.draft, self.process());
+        let exit = process.life.of_thread(self.tid);
+        // A child that only inherited the descriptor matters if its copy turns out to be the last.
+        let mut finished = Ok(());
+        if draft.has_author(process) {
+            draft.judge(process, exit);
+            // A mapping that has not been touched has sent no request.
+            let may_be_mapped = handle.may_read && draft.len() > 0 && draft.commits_on_a_close();
+            if exit == Exit::Running
+                && may_be_mapped
+                && !write_handle.mapped.load(Relaxed)
+                && mappings::may_share(self.tid, draft.link.place().name.to_vec()).await
+            {
+                write_handle.mapped.store(true, Relaxed);
+            }
+            if exit == Exit::Running || draft.failure().is_none() {
+                finished = finish.await;
+            }
+        }
+        *write_handle.last_close.lock() =
+            Some(Close { process: process.clone(), exit, at: Instant::now() });
+        draft.set_flushed(write_handle, true);
+        finished
     }
 
     pub async fn fsync(&self, handle: &Handle) -> Result<()> {
@@ -78,8 +114,8 @@ impl Fs {
         {
             coverage.committed(size);
         }
-        let Some(pen) = handle.pen.get() else { return };
-        handle.judge_release(pen);
-        pen.draft.release(pen);
+        let Some(write_handle) = handle.write_handle.get() else { return };
+        handle.judge_release(write_handle);
+        write_handle.draft.release(write_handle);
     }
 }

@@ -2,14 +2,10 @@
 //!
 //! A name alone may make a caller wait. To be spared a wait it must also hold the text beside it.
 
+use weir_process::{executable, site};
 use weir_rules::FileRule;
 
-use crate::call::Call;
-use crate::os::{executable, site};
-
-/// Stands for a size that is not known yet. No program can read or allocate that much. It is a
-/// whole number of pages, and still huge when cut to 32 bits.
-pub(crate) const UNKNOWN_SIZE: u64 = 1 << 62 | 0x7fff_f000;
+use crate::calls::Call;
 
 type Known = (&'static [&'static str], &'static str);
 

@@ -9,11 +9,13 @@ use futures_util::future::{join_all, try_join};
 use weir_core::{Entry, GenId, Kind, Name, Outcome, Query, Request, ShardOp};
 
 use super::Found;
-use crate::call::Call;
+use crate::calls::Call;
+use crate::calls::start::Origin;
 use crate::error::{Error, Result, Why};
-use crate::inodes::{Place, ROOT};
-use crate::waits::Awaited;
-use crate::write::{Origin, committed_bytes};
+use crate::place::Place;
+use crate::state::ids::ROOT;
+use crate::state::sizes::committed_bytes;
+use crate::state::waits::Awaited;
 
 const COPY_PIECE_BYTES: usize = 1 << 20;
 /// The most other names that a file can have.
@@ -50,7 +52,7 @@ impl Call {
             }
         };
         let hold = self.start(&to, &from, origin).await?;
-        let (twin, pen) = (hold.draft(), hold.pen(self.process()));
+        let (twin, write_handle) = (hold.draft(), hold.write_handle(self.process()));
         let filled = async {
             if let Some(draft) = draft {
                 for offset in (0..draft.len()).step_by(COPY_PIECE_BYTES) {
@@ -71,7 +73,7 @@ impl Call {
         }
         let mtime_ns = draft.map_or(entry.meta.mtime_ns, |draft| draft.mtime_ns.load(Relaxed));
         twin.mtime_ns.store(mtime_ns, Relaxed);
-        twin.release(&pen);
+        twin.release(&write_handle);
         filled?;
         let entry = self.entry_at(&to).await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
         Ok(self.found(to, &entry, ROOT))

@@ -1,79 +1,19 @@
 //! OPENDIR and READDIR. A listed reader of a ruled directory gets the end only when it has fired.
 
-mod stream;
-
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use weir_core::{DirId, DirView, Entry, Name};
+use weir_core::{DirId, DirView, Name};
+use weir_rules::DirRule;
 
-pub(crate) use self::stream::Stream;
-use super::FileKind;
 use crate::awaiting::await_fired;
-use crate::call::Call;
+use crate::calls::Call;
 use crate::error::{Error, Result, Why};
 use crate::foresight;
-use crate::inodes::{Detour, Dir, Inode, Want};
-use crate::waits::Awaited;
-
-pub(crate) struct Item {
-    pub name: Name,
-    pub inode: u64,
-    pub kind: FileKind,
-}
-
-pub(crate) struct Listing {
-    dir: DirId,
-    path: Name,
-    dots: [Item; 2],
-    names: Names,
-}
-
-enum Names {
-    /// They are taken afresh whenever it is read from the start.
-    Current(Mutex<Option<Snapshot>>),
-    /// Those of a ruled directory when its wait ended, and how that ended.
-    Awaited(Mutex<Snapshot>, Result<()>),
-    Streamed(Arc<Stream>),
-}
-
-/// It shares its memory with the node's view, and with every other listing.
-struct Snapshot {
-    view: DirView,
-    /// How many names came before the last request's first, and the last of those.
-    passed: (usize, Option<Name>),
-    /// See [`Call::hidden_names`].
-    hidden: HashSet<Name>,
-}
-
-impl Item {
-    fn of((name, entry): (Name, Entry)) -> Self {
-        Self { name, inode: entry.inode, kind: FileKind::of(&entry) }
-    }
-}
-
-impl Snapshot {
-    fn of(view: &DirView) -> Self {
-        Self { view: view.snapshot(), passed: (0, None), hidden: HashSet::new() }
-    }
-
-    /// Offers names from the `first` on, until `is_full`. False if there are none.
-    fn offer(&mut self, first: usize, mut is_full: impl FnMut(&Item) -> bool) -> bool {
-        if first < self.passed.0 {
-            self.passed = (0, None);
-        }
-        let (passed, last) = self.passed.clone();
-        let entries = self.view.entries_after(last.as_deref().unwrap_or_default());
-        let mut entries = entries.filter(|(name, _)| !self.hidden.contains(name)).peekable();
-        for (name, _) in entries.by_ref().take(first - passed) {
-            self.passed = (self.passed.0 + 1, Some(name));
-        }
-        let has_more = entries.peek().is_some();
-        entries.any(|entry| is_full(&Item::of(entry)));
-        has_more
-    }
-}
+use crate::state::ids::{Dir, Inode, SecondWalk, Want};
+use crate::state::link::Link;
+use crate::state::listing::{FileKind, Item, Listing, Names, Snapshot, Stream};
+use crate::state::waits::Awaited;
 
 impl Call {
     pub async fn opendir(&self, node_id: u64) -> Result<u64> {
@@ -83,14 +23,14 @@ impl Call {
             Inode::Placeholder(placeholder) => (None, placeholder.path.clone()),
             _ => return Err(Error::plain(libc::ENOTDIR)),
         };
-        let is_retry = self.take_detour().is_some_and(|detour| detour.path == path);
+        let is_retry = self.take_second_walk().is_some_and(|second_walk| second_walk.path == path);
         let pipeline = node.pipeline();
         let rule =
             pipeline.dir_rule(&path).filter(|rule| self.is_step(|step| rule.is_reader(step)));
         let streams = rule.is_some_and(|rule| self.is_step(|step| rule.streams_to(step)));
         let again = || {
             let want = if streams { Want::List } else { Want::Read };
-            self.detour(Detour { path: path.clone(), want, fetched: None })
+            self.second_walk(SecondWalk { path: path.clone(), want, fetched: None })
         };
         let Some(dir) = dir else {
             rule.ok_or_else(|| Error::plain(libc::ENOENT))?;
@@ -132,6 +72,24 @@ impl Call {
         let dot = |name: &str, inode| Item { name: name.into(), inode, kind: FileKind::Dir };
         let dots = [dot(".", dir.inode()), dot("..", dir.parent_inode)];
         Ok(self.fs.listings.insert(Arc::new(Listing { dir: dir.id, path, dots, names })))
+    }
+
+    /// The directory's stream, unless that would show what a new one would not.
+    async fn stream(
+        &self,
+        dir: DirId,
+        link: &Link,
+        path: &Name,
+        rule: &DirRule,
+    ) -> Result<Arc<Stream>> {
+        let new = Arc::new(Stream::new(&self.fs.node, dir, path, rule));
+        let view = self.look(dir, path, DirView::snapshot).await?;
+        let mut known = link.stream.lock();
+        let stream = known.upgrade().filter(|old| old.rule == *rule && old.is_true_to(&view));
+        let stream = stream.unwrap_or(new);
+        stream.add(&view, None, false);
+        *known = Arc::downgrade(&stream);
+        Ok(stream)
     }
 
     async fn path_of(&self, dir: &Dir) -> Result<Name> {

@@ -11,15 +11,17 @@ use weir_core::GenId;
 use weir_node::NodeLock;
 
 use super::Access;
-use super::opening::Opening;
+use super::open::Opening;
 use crate::awaiting::await_settled;
-use crate::call::Call;
+use crate::calls::Call;
+use crate::calls::start::BUSY_GRACE;
 use crate::error::{Error, Result, Why};
-use crate::handles::{Content, Handle, Pace};
-use crate::inodes::{Inode, Place, Role};
-use crate::locks::{Claim, Lock};
-use crate::waits::Awaited;
-use crate::write::{BUSY_GRACE, committed_bytes};
+use crate::place::Place;
+use crate::state::handles::{Content, Handle, Pace};
+use crate::state::ids::{Inode, Role};
+use crate::state::locks::{Claim, Lock};
+use crate::state::sizes::committed_bytes;
+use crate::state::waits::Awaited;
 
 /// How long a lock that is free waits for another node's commit. That node's task may in turn be
 /// waiting for this one, in a way that weir cannot see.

@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_core::{DirId, Entry, Generation, Kind, Name, State};
+use weir_process::syscall::{self, Syscall};
 
 use super::attributes::Attributes;
-use super::habits::UNKNOWN_SIZE;
 use crate::awaiting::{Walk, walk};
-use crate::call::Call;
+use crate::calls::Call;
 use crate::error::{Error, Result};
-use crate::inodes::{Detour, Dir, Inode, Key, Link, Place, Placeholder, Pretence, Role, Want};
-use crate::os::syscall::{self, Syscall};
-use crate::waits::Awaited;
+use crate::place::Place;
+use crate::state::ids::{Dir, Inode, Key, OnStat, Placeholder, Role, SecondWalk, Want};
+use crate::state::link::Link;
+use crate::state::sizes::UNKNOWN_SIZE;
+use crate::state::waits::Awaited;
 
 const MAX_NAME_BYTES: usize = 255;
 
@@ -27,8 +29,8 @@ impl Call {
     pub async fn lookup(&self, parent: u64, name: Name) -> Result<Found> {
         self.look_up(parent, name).await.inspect_err(|_| {
             // The `open` that was to create a file has ended here.
-            self.process().detours.lock().retain(|(tid, detour)| {
-                *tid != self.tid || !matches!(detour.want, Want::Create { .. })
+            self.process().second_walks.lock().retain(|(tid, second_walk)| {
+                *tid != self.tid || !matches!(second_walk.want, Want::Create { .. })
             });
         })
     }
@@ -48,25 +50,25 @@ impl Call {
         let path = match dir {
             Ok(dir) => match self.place_below(&parent, dir, name).await? {
                 (place, Some(entry)) => {
-                    let seat = self.seat_follower(&place, &entry).await;
-                    return Ok(seat.unwrap_or_else(|| self.found(place, &entry, parent_inode)));
+                    let own_id = self.id_for_follower(&place, &entry).await;
+                    return Ok(own_id.unwrap_or_else(|| self.found(place, &entry, parent_inode)));
                 }
                 (place, None) => place.path,
             },
             Err(missing) => missing.join(&name),
         };
         let mut is_retry = false;
-        let placeholder = match (self.take_detour(), dir) {
+        let placeholder = match (self.take_second_walk(), dir) {
             (None, _) => self.placeholder(path).await,
             // It is kept for the OPEN, since the kernel may ask more than once before that.
-            (Some(detour @ Detour { want: Want::Create { mode }, .. }), Ok(dir))
-                if detour.path == path =>
+            (Some(second_walk @ SecondWalk { want: Want::Create { mode }, .. }), Ok(dir))
+                if second_walk.path == path =>
             {
-                drop(self.detour(detour));
-                Some(Placeholder { path, is_dir: false, stat: Pretence::Creating { dir, mode } })
+                drop(self.second_walk(second_walk));
+                Some(Placeholder { path, is_dir: false, stat: OnStat::Creating { dir, mode } })
             }
-            (Some(detour), _) => {
-                let placeholder = match detour.want {
+            (Some(second_walk), _) => {
+                let placeholder = match second_walk.want {
                     Want::Create { .. } => None,
                     Want::Write | Want::Rewrite
                         if syscall::current(self.tid).await == Syscall::Unknown =>
@@ -75,20 +77,20 @@ impl Call {
                     }
                     _ => self.placeholder(path.clone()).await,
                 };
-                is_retry = detour.leads_to(&path);
+                is_retry = second_walk.leads_to(&path);
                 // The file may have had another name by its first OPEN.
-                let is_beside = detour.path.split().0 == path.split().0;
+                let is_beside = second_walk.path.split().0 == path.split().0;
                 // The kernel's one retry is used up, and the name may be back by its next question.
-                drop(match detour.want {
+                drop(match second_walk.want {
                     Want::Read | Want::Follow
                         if is_retry && (placeholder.is_some() || is_beside) =>
                     {
-                        self.detour(Detour { path, want: Want::Follow, fetched: None })
+                        self.second_walk(SecondWalk { path, want: Want::Follow, fetched: None })
                     }
                     Want::Write | Want::Rewrite if is_beside => {
-                        self.detour(Detour { path, ..detour })
+                        self.second_walk(SecondWalk { path, ..second_walk })
                     }
-                    _ => self.detour_anywhere(Want::Read),
+                    _ => self.second_walk_anywhere(Want::Read),
                 });
                 placeholder
             }
@@ -97,15 +99,15 @@ impl Call {
         let mut attributes = Attributes::of_placeholder(&placeholder);
         // It is to become the id of the file that comes.
         let following = &self.process().following;
-        let is_early = following.is_habit() && placeholder.stat == Pretence::Missing;
-        let is_seat = (is_retry || is_early) && !placeholder.is_dir;
-        if is_seat {
+        let is_early = following.is_habit() && placeholder.stat == OnStat::Missing;
+        let is_own_id = (is_retry || is_early) && !placeholder.is_dir;
+        if is_own_id {
             attributes.size = UNKNOWN_SIZE;
         }
-        let is_shared = !is_seat && !matches!(placeholder.stat, Pretence::Creating { .. });
+        let is_shared = !is_own_id && !matches!(placeholder.stat, OnStat::Creating { .. });
         let key = is_shared.then(|| Key::Placeholder(placeholder.clone()));
         let node_id = self.fs.inodes.look_up(key, || Inode::Placeholder(placeholder));
-        if is_seat {
+        if is_own_id {
             following.reserve(node_id);
         }
         Ok(Found { node_id, attributes, life: Duration::ZERO })
@@ -154,15 +156,15 @@ impl Call {
     /// Counts a lookup of an entry.
     pub fn found(&self, place: Place, entry: &Entry, parent_inode: u64) -> Found {
         let want = {
-            let mut detours = self.process().detours.lock();
-            let mut mine = detours
+            let mut second_walks = self.process().second_walks.lock();
+            let mut mine = second_walks
                 .iter_mut()
-                .find(|(tid, detour)| *tid == self.tid && detour.leads_to(&place.path));
-            if let Some((_, detour)) = mine.as_mut().filter(|_| entry.file().is_some()) {
-                detour.path = place.path.clone();
+                .find(|(tid, second_walk)| *tid == self.tid && second_walk.leads_to(&place.path));
+            if let Some((_, second_walk)) = mine.as_mut().filter(|_| entry.file().is_some()) {
+                second_walk.path = place.path.clone();
             }
             let current = entry.file().map(|file| file.current.id);
-            mine.map(|(_, detour)| match (detour.want, &detour.fetched) {
+            mine.map(|(_, second_walk)| match (second_walk.want, &second_walk.fetched) {
                 (Want::Read, fetched)
                     if fetched.as_ref().map(|reading| reading.id()) != current =>
                 {

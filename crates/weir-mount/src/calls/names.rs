@@ -6,18 +6,20 @@ use weir_core::{DirId, Entry, Kind, Name, Outcome, Refusal, ShardOp, Topic};
 
 use super::{Access, Found};
 use crate::awaiting::{Walk, walk};
-use crate::call::{Call, new_meta};
+use crate::calls::Call;
 use crate::error::{Error, Result, Why};
-use crate::inodes::{Inode, Place, Pretence, ROOT};
-use crate::waits::Awaited;
-use crate::write::Hold;
+use crate::place::Place;
+use crate::state::ids::{Inode, OnStat, ROOT};
+use crate::state::new_meta;
+use crate::state::waits::Awaited;
+use crate::state::write::Hold;
 
 impl Call {
     /// A name's place in a directory that is about to change.
     pub async fn new_place(&self, parent: u64, name: Name) -> Result<Place> {
         let dir = match &*self.reached(parent).await? {
             Inode::Dir(dir) => dir.id,
-            Inode::Placeholder(placeholder) if placeholder.stat == Pretence::Exists => {
+            Inode::Placeholder(placeholder) if placeholder.stat == OnStat::Exists => {
                 self.wait(&name, Awaited::Cluster, self.make_real(&placeholder.path)).await??
             }
             _ => return Err(Error::plain(libc::ENOENT)),

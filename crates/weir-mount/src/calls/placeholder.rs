@@ -1,15 +1,16 @@
 //! Which missing names a listed reader is told exist, so that it comes to a call where it can wait.
 
 use weir_core::{Entry, Name};
+use weir_process::program;
+use weir_process::syscall::{self, Syscall};
 
 use super::habits::CHECKING_PROGRAMS;
 use crate::awaiting::{Source, await_entry};
-use crate::call::Call;
+use crate::calls::Call;
 use crate::error::Result;
-use crate::inodes::{Place, Placeholder, Pretence};
-use crate::os::program;
-use crate::os::syscall::{self, Syscall};
-use crate::waits::Awaited;
+use crate::place::Place;
+use crate::state::ids::{OnStat, Placeholder};
+use crate::state::waits::Awaited;
 
 /// What the rules let a missing name turn out to be, for the caller's step.
 #[derive(Clone, Copy)]
@@ -42,20 +43,20 @@ impl Call {
         let (is_dir, stat) = match syscall::current(self.tid).await {
             Syscall::Other => return None,
             Syscall::Open { flags, path_address } => {
-                (self.for_open(expected, name, flags, path_address).await?, Pretence::Missing)
+                (self.for_open(expected, name, flags, path_address).await?, OnStat::Missing)
             }
             Syscall::Stat { path_address } => {
-                (self.for_stat(expected, name, path_address).await?, Pretence::Waits)
+                (self.for_stat(expected, name, path_address).await?, OnStat::Waits)
             }
             // The caller may be about to make this name, so go by what its step writes.
             Syscall::Unknown if expected.file => {
-                (!expected.is_own).then_some((false, Pretence::Missing))?
+                (!expected.is_own).then_some((false, OnStat::Missing))?
             }
             Syscall::Unknown if file_rule.is_some() => return None,
             Syscall::Unknown if pipeline.files.iter().any(|rule| writes(&rule.writer)) => {
-                (!name.contains(&b'.')).then_some((true, Pretence::Exists))?
+                (!name.contains(&b'.')).then_some((true, OnStat::Exists))?
             }
-            Syscall::Unknown => (true, Pretence::Missing),
+            Syscall::Unknown => (true, OnStat::Missing),
         };
         Some(Placeholder { path, is_dir, stat })
     }

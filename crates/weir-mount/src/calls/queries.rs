@@ -2,11 +2,11 @@
 
 use weir_core::State;
 
-use super::attributes::safe_size;
-use crate::call::Call;
+use crate::calls::Call;
 use crate::error::{Error, Result};
-use crate::handles::Content;
-use crate::inodes::{FileNode, Inode};
+use crate::state::handles::Content;
+use crate::state::ids::{FileNode, Inode};
+use crate::state::sizes::safe_size;
 
 impl Call {
     pub async fn access(&self, node_id: u64, wanted: u16) -> Result<()> {

@@ -6,10 +6,12 @@ use weir_core::{Generation, Kind, Name, Over, Rename, Shape, ShardOp};
 use weir_rules::FileCommit;
 
 use crate::awaiting::are_committed;
-use crate::call::Call;
+use crate::calls::Call;
+use crate::calls::start::Origin;
 use crate::error::{Error, Result, Why};
-use crate::inodes::Place;
-use crate::write::{Hold, Origin, Terms, committed_bytes};
+use crate::place::Place;
+use crate::state::sizes::committed_bytes;
+use crate::state::write::{Hold, Terms};
 
 impl Call {
     pub async fn rename(&self, from: (u64, Name), to: (u64, Name), no_replace: bool) -> Result<()> {
@@ -48,7 +50,7 @@ impl Call {
         if let Kind::Dir(_) = entry.kind {
             self.follow_directory(&from.path, &to.path);
             // Other nodes' kernels may remember the old name.
-            tokio::time::sleep(crate::shortcuts::LONGEST_LIFE).await;
+            tokio::time::sleep(crate::state::ids::shortcuts::LONGEST_LIFE).await;
         }
         Ok(())
     }

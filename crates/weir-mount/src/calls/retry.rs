@@ -11,11 +11,11 @@ use futures_util::future::BoxFuture;
 use weir_core::{DirId, DirView, Entry, File, Kind, Name, ShardOp, State, StepState};
 
 use crate::awaiting::{Source, TROUBLE_LIMIT, Walk, walk};
-use crate::call::Call;
+use crate::calls::Call;
 use crate::error::{Result, Why};
-use crate::identity::Identity;
-use crate::inodes::Place;
-use crate::waits::Awaited;
+use crate::place::Place;
+use crate::state::tasks::identity::Identity;
+use crate::state::waits::Awaited;
 
 /// A directory's names, as a retry finds them.
 #[derive(Default)]

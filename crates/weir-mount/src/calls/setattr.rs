@@ -5,12 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use weir_core::{Meta, MetaChange, Outcome, ShardOp};
 
 use super::attributes::Attributes;
-use super::habits::UNKNOWN_SIZE;
-use crate::call::{Call, now_ns};
+use crate::calls::Call;
 use crate::error::{Error, Result, Why};
-use crate::handles::Content;
-use crate::inodes::{FileNode, Inode, Link};
-use crate::waits::Awaited;
+use crate::state::handles::Content;
+use crate::state::ids::{FileNode, Inode};
+use crate::state::link::Link;
+use crate::state::now_ns;
+use crate::state::sizes::UNKNOWN_SIZE;
+use crate::state::waits::Awaited;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Changes {

@@ -4,14 +4,20 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::Topic;
 use weir_node::{Held, WriteError};
+use weir_process::exit::Exit;
 
-use crate::call::{Call, Fs};
+use crate::calls::Call;
+use crate::calls::start::Origin;
 use crate::error::{Error, Result, Why};
-use crate::handles::{Content, Handle, OpenFile, Pen};
-use crate::inodes::{Detour, Inode, Key, Role, Want};
-use crate::os::exit::Exit;
-use crate::waits::Awaited;
-use crate::write::{Draft, Hold, Origin, committed_bytes};
+use crate::state::Fs;
+use crate::state::handles::{Content, Handle, OpenFile, WriteHandle};
+use crate::state::ids::{Inode, Key, Role, SecondWalk, Want};
+use crate::state::sizes::committed_bytes;
+use crate::state::waits::Awaited;
+use crate::state::write::{Draft, Hold};
+
+/// A ring that takes longer than this to empty is waiting for room.
+const DRAIN_LAG: std::time::Duration = std::time::Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct WriteRequest {
@@ -32,9 +38,12 @@ impl Fs {
     /// Makes a write that needs no waiting and no bookkeeping. Otherwise it does nothing, and
     /// [`Call::write`] must.
     pub fn try_write(&self, tid: u32, handle: &Handle, write: WriteRequest, bytes: &[u8]) -> bool {
-        let Some(pen @ Pen { draft, .. }) = handle.pen.get() else { return false };
-        let is_routine =
-            !write.from_cache && pen.last_tid.load(Relaxed) == tid && !draft.tap.is_attached();
+        let Some(write_handle @ WriteHandle { draft, .. }) = handle.write_handle.get() else {
+            return false;
+        };
+        let is_routine = !write.from_cache
+            && write_handle.last_tid.load(Relaxed) == tid
+            && !draft.ring_slot.is_attached();
         if !is_routine
             || draft.check_offset(write.offset).is_err()
             || draft.is_decided()
@@ -46,8 +55,8 @@ impl Fs {
         if matches!(appending, Some(Err(_))) {
             return false;
         }
-        if pen.flushed.load(Relaxed) {
-            draft.set_flushed(pen, false);
+        if write_handle.flushed.load(Relaxed) {
+            draft.set_flushed(write_handle, false);
         }
         let is_written = draft.writer.try_write(write.offset.unwrap_or_else(|| draft.len()), bytes);
         is_written.map(|()| handle.wrote(draft, bytes.len())).is_ok()
@@ -65,8 +74,8 @@ impl Handle {
     }
 
     pub fn refuse_write(&self, why: Why) -> Error {
-        match self.pen.get() {
-            Some(pen) => pen.draft.refuse(why),
+        match self.write_handle.get() {
+            Some(write_handle) => write_handle.draft.refuse(why),
             None => why.at_output(&self.file.link.path()),
         }
     }
@@ -102,14 +111,15 @@ impl Call {
         if write.from_cache && handle.file.has_outdated_pages() {
             return Err(self.refuse_update(handle, Why::Outdated.at(&handle.file.link.path())));
         }
-        let pen = self.pen(handle, Edit::Write { offset: write.offset, len }).await?;
-        let (draft, path) = (&pen.draft, handle.file.link.path());
+        let write_handle =
+            self.write_handle(handle, Edit::Write { offset: write.offset, len }).await?;
+        let (draft, path) = (&write_handle.draft, handle.file.link.path());
         self.drain(draft).await?;
         draft.check_offset(write.offset).map_err(|why| draft.refuse(why))?;
         if write.from_cache {
-            pen.mapped.store(true, Relaxed);
+            write_handle.mapped.store(true, Relaxed);
         } else {
-            self.sign(pen);
+            write_handle.sign(self.process(), self.tid);
         }
         let written = async {
             let _appending = match write.offset {
@@ -140,32 +150,32 @@ impl Call {
             return Err(Error::plain(libc::ENOENT));
         };
         let path = node.link.path();
-        let is_retry = self.take_detour().is_some_and(|detour| detour.path == path);
+        let is_retry = self.take_second_walk().is_some_and(|second_walk| second_walk.path == path);
         // The kernel is about to cut this node id's pages and size, which readers may be using.
         let is_readers =
             matches!(node.open_file().map(|file| file.content()), Some(Content::Reader(_)));
         if node.role != Role::Private || is_readers && !is_retry {
-            return Err(self.detour(Detour { path, want: Want::Rewrite, fetched: None }));
+            return Err(self.second_walk(SecondWalk { path, want: Want::Rewrite, fetched: None }));
         }
         self.permit(node.link.last_entry().meta.mode, 0o2)?;
         let file = OpenFile::new(node.link.clone(), node_id, Content::Unreadable(Why::Gone));
         let handle = Handle::new(file, self.process().clone(), true);
         let resized = self.resize(&handle, size).await;
-        if let Some(pen) = handle.pen.get() {
-            pen.draft.release(pen);
+        if let Some(write_handle) = handle.write_handle.get() {
+            write_handle.draft.release(write_handle);
         }
         resized.map(|()| size)
     }
 
     async fn resize(&self, handle: &Handle, size: u64) -> Result<()> {
-        let pen = self.pen(handle, Edit::Resize(size)).await?;
-        let draft = &pen.draft;
+        let write_handle = self.write_handle(handle, Edit::Resize(size)).await?;
+        let draft = &write_handle.draft;
         self.drain(draft).await?;
         // Many programs finish by cutting a file to the size that it has.
         if size == draft.len() && draft.failure().is_none() {
             return Ok(());
         }
-        self.sign(pen);
+        write_handle.sign(self.process(), self.tid);
         draft.check_open(size)?;
         let resized =
             self.wait(&draft.link.path(), Awaited::Room, draft.writer.truncate(size)).await?;
@@ -179,28 +189,30 @@ impl Call {
         if end > handle.size() { self.resize(handle, end).await } else { Ok(()) }
     }
 
-    pub fn sign(&self, pen: &Pen) {
-        pen.draft.add_author(self.process());
-        pen.last_tid.store(self.tid, Relaxed);
-        if pen.flushed.load(Relaxed) {
-            pen.draft.set_flushed(pen, false);
+    /// Puts every write that has returned into the draft. That is quick, unless memory is full.
+    pub async fn drain(&self, draft: &Draft) -> Result<()> {
+        if draft.ring_slot.is_attached()
+            && tokio::time::timeout(DRAIN_LAG, draft.ring_slot.drain()).await.is_err()
+        {
+            self.wait(&draft.link.path(), Awaited::Room, draft.ring_slot.drain()).await?;
         }
+        Ok(())
     }
 
-    async fn pen<'a>(&self, handle: &'a Handle, edit: Edit) -> Result<&'a Pen> {
+    async fn write_handle<'a>(&self, handle: &'a Handle, edit: Edit) -> Result<&'a WriteHandle> {
         self.serving(&handle.file.link.path()).await?;
-        match handle.pen.get() {
-            Some(pen) => Ok(pen),
+        match handle.write_handle.get() {
+            Some(write_handle) => Ok(write_handle),
             // Boxed, or each of thousands of stalled writes would have room for it.
             None => Box::pin(self.first_pen(handle, edit)).await,
         }
     }
 
-    async fn first_pen<'a>(&self, handle: &'a Handle, edit: Edit) -> Result<&'a Pen> {
+    async fn first_pen<'a>(&self, handle: &'a Handle, edit: Edit) -> Result<&'a WriteHandle> {
         let (file, path) = (&handle.file, handle.file.link.path());
         let _starting = self.wait(&path, Awaited::Room, file.link.starting.lock()).await?;
-        if let Some(pen) = handle.pen.get() {
-            return Ok(pen);
+        if let Some(write_handle) = handle.write_handle.get() {
+            return Ok(write_handle);
         }
         let joined = match file.content() {
             Content::Draft(draft) if draft.failure().is_some() => {
@@ -218,7 +230,7 @@ impl Call {
         };
         file.move_to(Content::Draft(hold.draft().clone()));
         handle.joined(hold.draft());
-        Ok(handle.pen.get_or_init(|| hold.pen(&handle.opener)))
+        Ok(handle.write_handle.get_or_init(|| hold.write_handle(&handle.opener)))
     }
 
     /// Fails a task whose write is refused because of another's, as its own file would have failed:

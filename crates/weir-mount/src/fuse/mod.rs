@@ -15,12 +15,14 @@ use fuser::{
     KernelConfig, MountOption, Request, Session, SessionACL,
 };
 
-pub(crate) use self::pruning::Pruning;
 use self::turns::{Turn, Turns};
 use crate::Options;
-use crate::call::{Call, Fs};
-use crate::calls::{Attributes, BLOCK_BYTES, FileKind, Opened};
+use crate::calls::{Attributes, BLOCK_BYTES, Call, Opened};
 use crate::error::Result;
+use crate::state::Fs;
+use crate::state::listing::FileKind;
+
+pub(crate) use self::pruning::Pruning;
 
 /// Answers depend on the caller, so the kernel may keep none of them, but see `shortcuts`.
 const NO_CACHING: &Duration = &Duration::ZERO;
@@ -90,12 +92,12 @@ impl Edge {
 
     /// Runs a handler on this thread as far as it goes without waiting, and the rest elsewhere.
     fn run(&self, handler: impl Future<Output = ()> + Send + 'static) {
-        self.0.errands.start(handler);
+        self.0.eager.start(handler);
     }
 
     /// Counts this thread as busy with a request that moves `bytes`.
     fn turn(&self, bytes: usize) -> Option<Turn<'_>> {
-        self.1.take(&self.0.errands, bytes)
+        self.1.take(&self.0.eager, bytes)
     }
 }
 
@@ -155,7 +157,7 @@ fn system_time(ns: i64) -> SystemTime {
 fn nanoseconds(time: fuser::TimeOrNow) -> i64 {
     let clamp = |distance: Duration| i64::try_from(distance.as_nanos()).unwrap_or(i64::MAX);
     match time {
-        fuser::TimeOrNow::Now => crate::call::now_ns(),
+        fuser::TimeOrNow::Now => crate::state::now_ns(),
         fuser::TimeOrNow::SpecificTime(time) => (time.duration_since(SystemTime::UNIX_EPOCH))
             .map_or_else(|before| -clamp(before.duration()), clamp),
     }

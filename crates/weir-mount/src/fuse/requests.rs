@@ -15,15 +15,16 @@ use fuser::{
 };
 use weir_core::{MetaChange, Name};
 use weir_preload::ring;
+use weir_process::syscall;
 
 use super::{Edge, NO_CACHING, Refusable, file_type, nanoseconds, negotiate, open_flags};
-use crate::call::{Call, now_ns};
-use crate::calls::{Access, Changes, Found, ReadRequest, WriteRequest};
+use crate::calls::{Access, Call, Changes, Found, WriteRequest};
 use crate::error::{Result, Why};
-use crate::locks::Lock;
-use crate::os::syscall;
-use crate::uring::Part;
-use crate::waits::Patience;
+use crate::state::locks::Lock;
+use crate::state::now_ns;
+use crate::state::reading::ReadRequest;
+use crate::state::uring::Part;
+use crate::state::waits::Patience;
 
 /// Runs `$body` with `$call` bound to the request.
 macro_rules! serve {
@@ -459,7 +460,7 @@ impl Filesystem for Edge {
         if order.writes == 0 {
             handle.file.note_look(false);
         }
-        serve!(self, request, |call| match call.lend_ring(&handle, order).await {
+        serve!(self, request, |call| match call.fs.lend_ring((call.process(), call.tid, call.uid), &handle, order).await {
             Some(order) => reply.ioctl(0, &order.to_bytes()),
             None => reply.error(Errno::EAGAIN),
         });

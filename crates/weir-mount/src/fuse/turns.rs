@@ -13,9 +13,9 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use weir_node::Linger;
+use weir_process::takers::Aside;
 
-use crate::eager::Errands;
-use crate::os::takers::Aside;
+use crate::eager::Eager;
 
 /// A request that moves more than this keeps its thread busy for longer than a wake-up takes.
 const SMALL_BYTES: usize = 16 << 10;
@@ -54,7 +54,7 @@ struct State {
 /// One request's use of a thread. Drop it last: that can take a while.
 pub(super) struct Turn<'a> {
     turns: &'a Turns,
-    errands: &'a Errands,
+    eager: &'a Eager,
     is_small: bool,
 }
 
@@ -65,7 +65,7 @@ impl Turns {
     }
 
     /// `None` if this thread's request has its turn already.
-    pub fn take<'a>(&'a self, errands: &'a Errands, bytes: usize) -> Option<Turn<'a>> {
+    pub fn take<'a>(&'a self, eager: &'a Eager, bytes: usize) -> Option<Turn<'a>> {
         if HAS_TURN.replace(true) {
             return None;
         }
@@ -79,7 +79,7 @@ impl Turns {
             drop(state);
             self.called.notify_one();
         }
-        Some(Turn { turns: self, errands, is_small })
+        Some(Turn { turns: self, eager, is_small })
     }
 
     /// Also true once the mount is gone.
@@ -88,7 +88,7 @@ impl Turns {
         poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
     }
 
-    fn await_next(&self, errands: &Errands) {
+    fn await_next(&self, eager: &Eager) {
         let mut state = self.state.lock();
         if !state.linger.begin(Instant::now()) {
             state.listening += 1;
@@ -105,14 +105,14 @@ impl Turns {
         } else {
             state.is_lingering = true;
             drop(state);
-            self.linger(errands);
+            self.linger(eager);
             let mut state = self.state.lock();
             (state.is_lingering, state.listening) = (false, state.listening + 1);
         }
     }
 
-    fn linger(&self, errands: &Errands) {
-        let shift = errands.attend();
+    fn linger(&self, eager: &Eager) {
+        let shift = eager.attend();
         loop {
             let times = Linger::give_way();
             let goes_on = self.state.lock().linger.goes_on(times);
@@ -130,7 +130,7 @@ impl Turns {
     }
 
     fn stand_aside(&self, state: &mut MutexGuard<'_, State>) {
-        let (_aside, until) = (Aside::new(), Instant::now() + LONGEST_ASIDE);
+        let (_aside, until) = (Aside::step(), Instant::now() + LONGEST_ASIDE);
         let mut watches = false;
         state.aside += 1;
         while state.called == 0 {
@@ -160,7 +160,7 @@ impl Drop for Turn<'_> {
     fn drop(&mut self) {
         HAS_TURN.set(false);
         match self.is_small {
-            true => self.turns.await_next(self.errands),
+            true => self.turns.await_next(self.eager),
             false => self.turns.state.lock().listening += 1,
         }
     }

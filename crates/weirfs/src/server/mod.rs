@@ -131,8 +131,8 @@ async fn serve(
     let mount = mountpoint::take_over(&spec.mount, |path| {
         Mount::start(node.clone(), path, &spec.mount, mount_options())
     })?;
-    let witness = record.clone();
-    mount.set_witness(move |event| witness.add_file_event(event));
+    let recorder = record.clone();
+    mount.on_file_event(move |event| recorder.add_file_event(event));
     let server = Arc::new(Server {
         node,
         mount,

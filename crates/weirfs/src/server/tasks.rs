@@ -105,7 +105,7 @@ async fn begin(
     }) {
         return Err(format!("node {} is being drained; run the task on another", spec.name));
     }
-    if !weir_mount::has_room_for_task(socket) {
+    if !weir_process::descriptors::has_room_for_task(socket) {
         return Err(format!(
             "node {} is short of file descriptors; run fewer tasks on it, \
              or raise its server's limit (`ulimit -Hn`)",

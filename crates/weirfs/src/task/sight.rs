@@ -21,7 +21,7 @@ pub fn lend(data_dir: &Path) -> io::Result<()> {
     let socket = UnixStream::connect(SocketPath::new(data_dir)?.of(SOCKET_NAME))?;
     // The thread inherits this, and so leaves every signal to the first.
     let inherited = SigSet::all().thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
-    let lent = weir_mount::lend_sight(socket);
+    let lent = weir_process::sight::lend_sight(socket);
     inherited.thread_set_mask()?;
     lent
 }
@@ -34,7 +34,7 @@ pub async fn borrow(listener: UnixListener) {
             continue;
         };
         if let Some(pid) = socket.peer_cred().ok().and_then(|caller| caller.pid()) {
-            tokio::spawn(weir_mount::borrow_sight(pid as u32, socket));
+            tokio::spawn(weir_process::sight::borrow_sight(pid as u32, socket));
         }
     }
 }

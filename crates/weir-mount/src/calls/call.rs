@@ -1,0 +1,187 @@
+//! One request from a program: who makes it, how it waits, and how it looks at the catalog.
+
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use futures_util::future::poll_immediate;
+use weir_core::{DirId, DirView, Entry, Name, Outcome, Request, ShardOp, Topic};
+
+use crate::error::{Error, Result, Why};
+use crate::place::Place;
+use crate::state::Fs;
+use crate::state::ids::{SecondWalk, Want};
+use crate::state::link::Link;
+use crate::state::tasks::callers::{Bar, Process};
+use crate::state::waits::{Awaited, Patience, Waiter};
+
+/// One request from a program.
+pub(crate) struct Call {
+    pub fs: Arc<Fs>,
+    pub request: u64,
+    pub tid: u32,
+    pub uid: u32,
+    pub patience: Patience,
+    process: OnceLock<Arc<Process>>,
+}
+
+impl Call {
+    pub fn new(fs: Arc<Fs>, request: u64, tid: u32, uid: u32) -> Self {
+        Self { fs, request, tid, uid, patience: Patience::None, process: OnceLock::new() }
+    }
+
+    pub fn process(&self) -> &Arc<Process> {
+        self.process.get_or_init(|| self.fs.callers.process(self.tid))
+    }
+
+    /// The caller's step, if `is_listed` holds for it.
+    pub fn is_step(&self, is_listed: impl FnOnce(&str) -> bool) -> bool {
+        self.process().task.step.as_deref().is_some_and(is_listed)
+    }
+
+    /// Awaits `future` where `weir status` can see it and a signal can end it.
+    pub async fn wait<T>(
+        &self,
+        path: &Name,
+        awaited: Awaited,
+        future: impl Future<Output = T>,
+    ) -> Result<T> {
+        let patience = match (self.patience, awaited) {
+            // Cutting a copy short would fail its file.
+            (Patience::Full, _) | (_, Awaited::Copy) => Patience::Full,
+            (_, Awaited::Lock(_)) => Patience::Lock,
+            (_, Awaited::Cluster | Awaited::Room) => Patience::Brief,
+            (patience, _) => patience,
+        };
+        self.wait_with(patience, path, awaited, future).await
+    }
+
+    /// Awaits the catalog's answer to a change, which runs to its end even if its caller is killed.
+    pub async fn logged<T>(&self, path: &Name, change: impl Future<Output = T>) -> Result<T> {
+        self.wait_with(Patience::Change, path, Awaited::Cluster, change).await
+    }
+
+    async fn wait_with<T>(
+        &self,
+        patience: Patience,
+        path: &Name,
+        awaited: Awaited,
+        future: impl Future<Output = T>,
+    ) -> Result<T> {
+        struct Leave<'a>(&'a Call);
+        impl Drop for Leave<'_> {
+            fn drop(&mut self) {
+                self.0.fs.waiters.waiting.remove(&self.0.request);
+            }
+        }
+        let mut future = pin!(future);
+        if let Some(value) = poll_immediate(&mut future).await {
+            return Ok(value);
+        }
+        let (interrupt, interrupted) = tokio::sync::oneshot::channel();
+        let waiter = Waiter {
+            path: path.clone(),
+            tid: self.tid,
+            awaited,
+            since: Instant::now(),
+            patience,
+            interrupt: Box::new(move |why| drop(interrupt.send(why))),
+        };
+        self.fs.waiters.waiting.insert(self.request, waiter);
+        let _leave = Leave(self);
+        tokio::select! {
+            biased;
+            value = future => Ok(value),
+            why = interrupted => Err(why.unwrap_or(Why::Interrupted).at(path)),
+        }
+    }
+
+    pub async fn serving(&self, path: &Name) -> Result<()> {
+        if self.fs.node.is_serving() {
+            return Ok(());
+        }
+        self.wait(path, Awaited::Cluster, self.fs.node.serving()).await
+    }
+
+    /// Every use of a name passes here.
+    async fn admit(&self, path: &Name) -> Result<()> {
+        match self.process().bar {
+            Some(Bar::Remnant) => return Err(Why::Remnant.at(path)),
+            Some(Bar::Unidentified) => return Err(Why::Unidentified.at(path)),
+            None => {}
+        }
+        self.serving(path).await?;
+        self.check_locks(path)
+    }
+
+    /// Looks at a directory. The task's first look brings this node's view of it up to date.
+    pub async fn look<R>(
+        &self,
+        dir: DirId,
+        path: &Name,
+        mut look: impl FnMut(&DirView) -> R + Send,
+    ) -> Result<R> {
+        let (node, task) = (&self.fs.node, &self.process().task);
+        self.admit(path).await?;
+        if !task.has_synced(dir) {
+            self.wait(path, Awaited::Cluster, node.sync(Topic::Dir(dir))).await?;
+            task.note_synced(dir);
+        }
+        match node.try_look(dir, &mut look) {
+            Some(seen) => Ok(seen),
+            None => self.wait(path, Awaited::Cluster, node.look(dir, look)).await,
+        }
+    }
+
+    /// What is at a place now, to the caller.
+    pub async fn entry_at(&self, place: &Place) -> Result<Option<Entry>> {
+        let entry = self.look(place.dir, &place.path, |view| view.get(&place.name)).await?;
+        Ok(self.process().task.identity.sees(entry))
+    }
+
+    /// A link's entry, unless it has been removed, or renamed through another node.
+    pub async fn entry_of(&self, link: &Link) -> Result<Option<Entry>> {
+        if link.unlinked.load(Relaxed) {
+            return Ok(None);
+        }
+        let entry = self.entry_at(&link.place()).await?.filter(|entry| entry.inode == link.inode);
+        Ok(entry.inspect(|entry| link.saw(entry)))
+    }
+
+    /// Logs a change in a place's directory. Once sent, it runs to its end.
+    pub async fn change(&self, place: &Place, change: ShardOp) -> Result<Outcome> {
+        self.admit(&place.path).await?;
+        let request = self.fs.node.call(Request::Shard(place.dir.shard(), change));
+        let answer = self.logged(&place.path, request).await?;
+        answer.map_err(|refusal| Why::from(refusal).at(&place.path))
+    }
+
+    /// The error that makes the kernel look the path up again, once.
+    pub fn second_walk(&self, second_walk: SecondWalk) -> Error {
+        drop(self.take_second_walk());
+        self.process().second_walks.lock().push((self.tid, second_walk));
+        Error::plain(libc::ESTALE)
+    }
+
+    /// As [`Call::second_walk`], where the path that the kernel is walking is not known.
+    pub fn second_walk_anywhere(&self, want: Want) -> Error {
+        self.second_walk(SecondWalk { path: SecondWalk::ANYWHERE.into(), want, fetched: None })
+    }
+
+    pub fn take_second_walk(&self) -> Option<SecondWalk> {
+        let mut second_walks = self.process().second_walks.lock();
+        let position = second_walks.iter().position(|(tid, _)| *tid == self.tid)?;
+        Some(second_walks.swap_remove(position).1)
+    }
+
+    /// Refuses a caller that lacks these `rwx` bits of `mode`.
+    pub fn permit(&self, mode: u16, wanted: u16) -> Result<()> {
+        let granted = match self.uid {
+            0 => 0o6 | u16::from(mode & 0o111 != 0),
+            // With `allow_other`, all users share the one owner's files.
+            _ => mode >> 6,
+        };
+        if wanted & !granted == 0 { Ok(()) } else { Err(Error::plain(libc::EACCES)) }
+    }
+}

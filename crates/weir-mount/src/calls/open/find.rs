@@ -1,0 +1,73 @@
+//! Step 1: what has the name now.
+
+use weir_core::{Entry, Name};
+use weir_process::syscall::{self, Syscall};
+use weir_rules::FileRule;
+
+use super::{Opened, Opening};
+use crate::awaiting::{Walk, walk};
+use crate::error::{Error, Result};
+use crate::place::Place;
+use crate::state::waits::Awaited;
+
+impl Opening<'_> {
+    /// Where the path leads, unless it led to a placeholder. Its file may have been moved since.
+    pub async fn place_of(&self, path: &Name) -> Result<Option<Place>> {
+        let place = self.node.map(|node| node.link.place());
+        if place.as_ref().is_none_or(|place| place.path == *path) {
+            return Ok(place);
+        }
+        let walked = walk(&self.call.fs.node, path, false);
+        let (Walk::Found(place, _) | Walk::Missing(place)) =
+            self.call.wait(path, Awaited::Cluster, walked).await??;
+        Ok(Some(place).filter(|place| place.path == *path))
+    }
+
+    /// What is under the name now. A listed reader waits for there to be something.
+    pub async fn find(
+        &self,
+        place: Option<Place>,
+        path: &Name,
+        rule: Option<&FileRule>,
+    ) -> Result<Option<(Place, Entry)>> {
+        let call = self.call;
+        if let Some(place) = place {
+            // A generation that is being started here is not ready to be joined.
+            if let Some(node) = self.node {
+                drop(call.wait(path, Awaited::Room, node.link.starting.lock()).await?);
+            }
+            let entry = match (self.access.will_write(), self.access.may_write()) {
+                (true, _) => call.writable_entry(&place).await?,
+                (_, true) => call.settled_entry(&place).await?,
+                _ => call.entry_at(&place).await?,
+            };
+            if let Some(entry) = entry {
+                return Ok(Some((place, entry)));
+            }
+        }
+        let can_look_again = self.node.is_some() && !self.is_retry;
+        if self.access.will_write() || can_look_again || self.in_create || !self.is_listed(rule) {
+            return Ok(None);
+        }
+        call.await_entry(path).await.map(Some)
+    }
+
+    /// The name has gone since the kernel looked. `None` if it is back.
+    pub async fn vanished(&mut self, path: &Name) -> Result<Option<Opened>> {
+        let (call, missing) = (self.call, Error::plain(libc::ENOENT));
+        if !self.is_retry {
+            return Err(self.again(path, self.access.want()));
+        }
+        let Some(node) = self.node.filter(|_| self.is_unused()) else {
+            return self.reopen().ok_or(missing).map(Some);
+        };
+        // The kernel leaves `O_CREAT` out of an OPEN.
+        match (syscall::current(call.tid).await, self.place_of(path).await?) {
+            (Syscall::Open { flags, .. }, Some(place)) if flags & libc::O_CREAT != 0 => {
+                let mode = node.link.last_entry().meta.mode;
+                call.create_on(self.node_id, &place, mode, self.access).await
+            }
+            _ => Err(missing),
+        }
+    }
+}

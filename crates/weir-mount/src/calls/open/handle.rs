@@ -1,0 +1,246 @@
+//! Step 4: making the handle.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+
+use weir_core::{Generation, Name, Shape, State};
+use weir_node::ReadError;
+use weir_rules::{FileRule, Keep};
+
+use super::{Access, Opened, Opening, Plan};
+use crate::calls::Call;
+use crate::calls::start::Origin;
+use crate::error::{Error, Result, Why};
+use crate::place::Place;
+use crate::state::events::FileEvent;
+use crate::state::handles::{Content, Handle, OpenFile, Pace, Reader};
+use crate::state::ids::{FileNode, Key, Role, Want};
+use crate::state::link::Link;
+use crate::state::waits::Awaited;
+use crate::state::write::{Draft, Hold};
+
+/// A committed file that is opened more often than this on one node is worth its page cache.
+const OPENS_BEFORE_CACHING: u64 = 2;
+
+impl Opening<'_> {
+    /// `None` if the file changed meanwhile, and a new plan is needed.
+    pub async fn carry_out(
+        &mut self,
+        plan: Plan,
+        place: &Place,
+        link: &Arc<Link>,
+        rule: Option<&FileRule>,
+    ) -> Result<Option<Opened>> {
+        let (call, unbound) = (self.call, FileNode::new(link.clone(), Role::Private, None));
+        let following = &call.process().following;
+        let follows = matches!(&plan, Plan::Read(found, _) if found.state == State::Growing
+            && found.shape.declared_bytes.is_none() && !self.access.may_write());
+        if follows {
+            following.learn();
+        }
+        let has_own_id = self.is_retry || follows && following.has_reserved(self.node_id);
+        let node = match (self.other_id_for(&plan, link), self.node) {
+            (None, Some(node)) => node,
+            _ if has_own_id && self.is_unused() => self.node.unwrap_or(&unbound),
+            _ if self.is_retry => return self.reopen().ok_or(Why::Gone.at(&place.path)).map(Some),
+            (want, _) => {
+                if let (Some(Want::Read), Plan::Read(generation, _)) = (want, &plan) {
+                    self.fetched = self.fetch(place, generation).await?;
+                }
+                // Without a generation in hand, `Want::Read` would not outlast a rename.
+                let want = match want.unwrap_or(Want::Read) {
+                    Want::Read if self.fetched.is_none() && self.node.is_some() => Want::Follow,
+                    want => want,
+                };
+                return Err(self.again(&place.path, want));
+            }
+        };
+        let keep_cache = node.open_file().is_some();
+        let mut attached = None;
+        let (content, hold) = match plan {
+            Plan::Join(draft) => match self.join(&draft).await? {
+                Some(hold) => {
+                    (Content::Draft(draft), Some(hold).filter(|_| self.access.will_write()))
+                }
+                None => return Ok(None),
+            },
+            Plan::Empty => {
+                let _starting = call.wait(&place.path, Awaited::Room, link.starting.lock()).await?;
+                let hold = match call.start(place, place, Origin::Emptied).await {
+                    Err(Error { why: Why::Busy, .. }) => return self.resync(place).await,
+                    started => started?,
+                };
+                let draft = hold.draft();
+                attached = Some(node.attach(
+                    &call.fs,
+                    self.node_id,
+                    &draft.link,
+                    Content::Draft(draft.clone()),
+                ));
+                call.fs.inodes.rekey(self.node_id, Key::Draft(draft.id));
+                (Content::Draft(hold.draft().clone()), Some(hold))
+            }
+            Plan::Unreadable(why) => (Content::Unreadable(why), None),
+            Plan::Read(generation, pace) => {
+                let Some(reading) = self.fetch(place, &generation).await? else { return Ok(None) };
+                let size = generation.state.sum().map(|sum| sum.bytes);
+                let reader = self.reader(reading, (generation.shape, size), pace, rule);
+                return Ok(Some(self.open_reader(node, link, reader, rule)));
+            }
+        };
+        let link = hold.as_ref().map_or(link, |hold| &hold.draft().link);
+        let file = attached.unwrap_or_else(|| node.attach(&call.fs, self.node_id, link, content));
+        if !Arc::ptr_eq(&file.link, link) && hold.is_some() {
+            return Err(self.again(&place.path, self.access.want()));
+        }
+        let handle = call.new_handle(file, hold.as_ref(), self.access);
+        Ok(Some(Opened { handle, direct: true, keep_cache }))
+    }
+
+    pub async fn resync(&self, place: &Place) -> Result<Option<Opened>> {
+        let synced = self.call.fs.node.sync(weir_core::Topic::Dir(place.dir));
+        self.call.wait(&place.path, Awaited::Cluster, synced).await.map(|()| None)
+    }
+
+    /// `None` once the draft's end is logged, if it is too late to join.
+    pub async fn join(&self, draft: &Arc<Draft>) -> Result<Option<Hold>> {
+        let (call, path) = (self.call, draft.link.path());
+        let is_own = draft.is_written_by(call.process());
+        if self.access.truncates() && !is_own && draft.is_left_over() {
+            draft.fail("another task has started to write it again");
+        }
+        let hold = draft.hold();
+        if hold.is_some() && self.access.truncates() && draft.len() > 0 {
+            call.drain(draft).await?;
+            match draft.writer.truncate(0).await.map_err(Why::from) {
+                Ok(()) => draft.wrote(),
+                Err(why) if is_own => return Err(draft.refuse(why)),
+                Err(why) => return Err(why.at(&path)),
+            }
+        }
+        if hold.is_none() {
+            call.wait(&path, Awaited::Cluster, draft.catch_up()).await?;
+        }
+        Ok(hold)
+    }
+
+    /// Opens a generation so that it stays readable. `None` if it was replaced before that.
+    pub async fn fetch(
+        &mut self,
+        place: &Place,
+        generation: &Generation,
+    ) -> Result<Option<weir_node::Reader>> {
+        let call = self.call;
+        let reading = call.fs.node.open(place.dir, generation);
+        let reading = reading.map_err(|error| Why::from(error).at(&place.path))?;
+        if generation.state == State::Growing
+            && call.wait(&place.path, Awaited::Cluster, reading.held_while_growing()).await?
+        {
+            return Ok(Some(reading));
+        }
+        // The first byte alone proves nothing, since it may come from this node's cache.
+        let is_in_doubt = async {
+            match reading.read_vec(0, 1, false).await {
+                Ok(_) => !reading.held().await,
+                Err(error) => error == ReadError::Gone,
+            }
+        };
+        if call.wait(&place.path, Awaited::Cluster, is_in_doubt).await? {
+            self.resync(place).await?;
+            let entry = call.entry_at(place).await?;
+            if entry.as_ref().and_then(|entry| entry.generation(generation.id)) != Some(generation)
+            {
+                return Ok(None);
+            }
+        }
+        Ok(Some(reading))
+    }
+
+    pub fn reader(
+        &self,
+        reading: weir_node::Reader,
+        (shape, size): (Shape, Option<u64>),
+        pace: Pace,
+        rule: Option<&FileRule>,
+    ) -> Reader {
+        let (call, id) = (self.call, reading.id());
+        if call.is_step(|_| true) {
+            call.fs.tell(FileEvent::Opened { file: id, task: call.process().task.key });
+            call.process().task.foresight.opened(&call.fs.node, id);
+        }
+        let counts = rule.is_some_and(|rule| rule.keep == Keep::UntilRead) && self.is_listed(rule);
+        Reader {
+            reading,
+            shape,
+            pace,
+            wait_limit: rule.and_then(|rule| rule.wait_limit),
+            sizes_asked: 0.into(),
+            is_oversized: self.node.is_none_or(|node| node.role == Role::Private),
+            misstated: None.into(),
+            coverage: counts.then(|| call.process().task.reads.open(id, size)).flatten(),
+            broke: OnceLock::new(),
+            is_direct: true,
+            ring_slot: Default::default(),
+        }
+    }
+
+    /// The kernel has come back for the generation that the first attempt chose.
+    pub fn open_fetched(&self, path: &Name) -> Option<Opened> {
+        let (node, reading) = (self.node?, self.fetched.clone()?);
+        let size = node.final_size.filter(|_| node.role == Role::Committed(reading.id()))?;
+        let pipeline = self.call.fs.node.pipeline();
+        let reader = self.reader(
+            reading,
+            (Shape::default(), Some(size)),
+            Pace::FullCount,
+            pipeline.file_rule(path),
+        );
+        let open = || self.open_reader(node, &node.link, reader, pipeline.file_rule(path));
+        (!self.access.may_write()).then(open)
+    }
+
+    pub fn open_reader(
+        &self,
+        node: &FileNode,
+        link: &Arc<Link>,
+        reader: Reader,
+        rule: Option<&FileRule>,
+    ) -> Opened {
+        // Reads from the page cache would not count towards `until-read`.
+        let keep_cache = node.role != Role::Private && reader.coverage.is_none();
+        let is_cold = node.opens.fetch_add(1, Relaxed) < OPENS_BEFORE_CACHING;
+        let direct = match self.call.fs.maps_direct_files.load(Relaxed) {
+            true => {
+                !keep_cache
+                    || matches!(node.role, Role::Growing(_))
+                    || is_cold && self.reads_in_bulk(rule)
+            }
+            // This kernel maps only files that pass through its page cache.
+            false => self.access.may_write() || !matches!(reader.try_size(), Some(Ok(_))),
+        };
+        let reader = Reader { is_direct: direct, ..reader };
+        let file =
+            node.attach(&self.call.fs, self.node_id, link, Content::Reader(Arc::new(reader)));
+        Opened { handle: self.call.new_handle(file, None, self.access), direct, keep_cache }
+    }
+
+    /// A step usually reads its input once, and in large calls that is faster past the page cache.
+    pub fn reads_in_bulk(&self, rule: Option<&FileRule>) -> bool {
+        self.is_listed(rule) && self.call.process().task.totals.reads_in_bulk()
+    }
+}
+
+impl Call {
+    pub fn new_handle(&self, file: Arc<OpenFile>, writes: Option<&Hold>, access: Access) -> u64 {
+        let opener = self.process().clone();
+        let write_handle =
+            writes.map_or_else(OnceLock::new, |hold| hold.write_handle(&opener).into());
+        let handle = Arc::new(Handle {
+            write_handle,
+            may_read: access.reads(),
+            ..Handle::new(file, opener, access.may_write())
+        });
+        self.note_handle(&handle);
+        self.fs.handles.insert(handle)
+    }
+}

@@ -1,0 +1,102 @@
+//! Step 2: the caller's role decides what it waits for, and what its handle is to see.
+
+use std::sync::Arc;
+
+use weir_core::{Entry, Generation, State};
+use weir_rules::FileRule;
+
+use super::Opening;
+use crate::awaiting::await_settled;
+use crate::error::{Result, Why};
+use crate::place::Place;
+use crate::state::handles::Pace;
+use crate::state::ids::{FileNode, Role};
+use crate::state::sizes::committed_bytes;
+use crate::state::waits::Awaited;
+use crate::state::write::Draft;
+
+/// What a handle is to be on.
+pub(crate) enum Plan {
+    /// The caller is among the writers of a file that grows here.
+    Join(Arc<Draft>),
+    Empty,
+    Read(Generation, Pace),
+    /// Nothing to read, but a write from the start will make it good.
+    Unreadable(Why),
+}
+
+impl Opening<'_> {
+    /// `None` means "wait for the commit".
+    pub fn plan(
+        &self,
+        entry: &Entry,
+        current: &Generation,
+        rule: Option<&FileRule>,
+    ) -> std::result::Result<Option<Plan>, Why> {
+        let (call, access, is_listed) = (self.call, self.access, self.is_listed(rule));
+        // It was the name's when the kernel looked, so a newer one need not be waited for.
+        if let Some(FileNode { role: Role::Committed(id), .. }) = self.node
+            && let Some(seen) = entry.generation(*id).filter(|seen| committed_bytes(seen).is_ok())
+            && !access.may_write()
+        {
+            return Ok(Some(Plan::Read(seen.clone(), Pace::FullCount)));
+        }
+        let draft = call.fs.draft_of(entry).filter(|_| current.state == State::Growing);
+        let may_join = access.may_write() && !is_listed;
+        let is_colleague = |draft: &Draft| {
+            let is_writing = |step: &str| {
+                rule.is_some_and(|rule| rule.writer.as_deref() == Some(step))
+                    || draft.has_task(|task| task.step.as_deref() == Some(step))
+            };
+            call.is_step(is_writing) || call.updates_under_lock(&draft.link)
+        };
+        let streams = current.shape.streamed
+            && rule.is_some_and(|rule| call.is_step(|step| rule.streams_to(step)));
+        let read = |pace| Some(Plan::Read(current.clone(), pace));
+        Ok(match (draft, committed_bytes(current)) {
+            (Some(draft), _)
+                if access.will_write()
+                    || may_join && is_colleague(&draft)
+                    || call.shares(&draft) =>
+            {
+                Some(Plan::Join(draft))
+            }
+            (_, Err(Why::Busy)) if access.will_write() => return Err(Why::Busy),
+            (_, Err(Why::Busy)) if streams => match rule.is_some_and(|rule| rule.short_reads) {
+                true => read(Pace::Short),
+                false => read(Pace::FullCount),
+            },
+            // It may be a writer that the commit depends on. If it only reads, it waits there.
+            (_, Err(Why::Busy)) if may_join || self.in_create => read(Pace::AfterCommit),
+            (_, Err(Why::Busy)) => None,
+            _ if access.truncates() => Some(Plan::Empty),
+            (_, Ok(_)) => read(Pace::FullCount),
+            (_, Err(why))
+                if access.appends() || !access.may_write() || access.reads() && is_listed =>
+            {
+                return Err(why);
+            }
+            (_, Err(why)) => Some(Plan::Unreadable(why)),
+        })
+    }
+
+    pub fn is_listed(&self, rule: Option<&FileRule>) -> bool {
+        rule.is_some_and(|rule| self.call.is_step(|step| rule.is_reader(step)))
+    }
+
+    pub async fn await_commit(
+        &mut self,
+        place: &Place,
+        growing: &Generation,
+        rule: Option<&FileRule>,
+    ) -> Result<()> {
+        let node = &self.call.fs.node;
+        if self.is_listed(rule) {
+            // Opening it early makes this node the second copy, so the bytes cross only once.
+            self.fetched = node.open(place.dir, growing).ok();
+        }
+        let settled = async { Ok(await_settled(node, place, growing.id).await) };
+        let limit = rule.and_then(|rule| rule.wait_limit);
+        self.call.wait_within(&place.path, Awaited::Commit, limit, settled).await.map(drop)
+    }
+}

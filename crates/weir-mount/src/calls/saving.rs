@@ -1,0 +1,223 @@
+//! What `save_to` needs to know of a task: which names are its own, and which folders it made.
+//!
+//! A task's links and empty folders are saved when it succeeds, under the names that they have by
+//! then. Outside `weir run` they are saved at once, and taken back if their maker renames them.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_core::{Action, Entry, Errand, GenId, Kind, Name, Refusal, State};
+use weir_node::Node;
+
+use crate::calls::Call;
+use crate::error::{Result, Why};
+use crate::place::Place;
+use crate::state::Fs;
+use crate::state::link::Link;
+use crate::state::tasks::TaskState;
+use crate::state::tasks::made::*;
+use crate::state::waits::Awaited;
+
+/// How many of a new folder's files are looked for in what is saved, to tell an earlier version.
+const SAMPLED_FILES: usize = 64;
+
+/// A name and all that is below it, parents first, by their paths from it.
+type Tree = Vec<(Name, Entry)>;
+
+impl Call {
+    /// Notes a new folder or link.
+    pub async fn made(&self, place: &Place, entry: &Entry) -> Result<()> {
+        let (node, task) = (&self.fs.node, &self.process().task);
+        if node.pipeline().files.iter().all(|rule| rule.save_to.is_none()) {
+            return Ok(());
+        }
+        let is_remembered = {
+            let others = &mut task.identity.made.0.lock().others;
+            let link = self.fs.inodes.link(place.clone(), entry);
+            others.len() < REMEMBERED && others.insert(entry.inode, link).is_none()
+        };
+        if is_remembered && task.step.is_some() {
+            return Ok(());
+        }
+        self.add_errands(&place.path, Vec::from_iter(to_make(node, &place.path, entry))).await
+    }
+
+    /// Follows the removal of a name.
+    pub async fn unmade(&self, place: &Place, entry: &Entry) -> Result<()> {
+        if matches!(entry.kind, Kind::Dir(_)) && self.fs.node.save_to(&place.path).is_some() {
+            let removed = &mut self.process().task.identity.made.0.lock().removed_folders;
+            removed.extend((removed.len() < REMEMBERED).then(|| place.path.clone()));
+        }
+        self.add_errands(&place.path, Vec::from_iter(self.to_withdraw(&place.path, entry))).await
+    }
+
+    /// Comes before a rename. Another task's files that would not be saved under their new names are
+    /// first saved under the old. Gives what is to be told to [`Call::moved`].
+    pub async fn will_move(&self, from: &Name, to: &Name, entry: &Entry) -> Result<Tree> {
+        let (node, made) = (&self.fs.node, &self.process().task.identity.made);
+        if !saves_within(node, from) && !saves_within(node, to) {
+            return Ok(Tree::new());
+        }
+        let tree = self.wait(from, Awaited::Cluster, tree(node, entry)).await?;
+        let would_be_lost = |(below, entry): &(Name, Entry)| {
+            entry.generations().any(|it| matches!(it.state, State::Committed(_)) && !it.saved)
+                && !made.has(entry)
+                && self.fs.draft_of(entry).is_none()
+                && node.save_to(&join(from, below)).is_some()
+                && node.save_to(&join(to, below)).is_none()
+        };
+        if tree.iter().any(would_be_lost) {
+            drop(self.wait(from, Awaited::Cluster, node.await_saved(from)).await?);
+        }
+        Ok(tree)
+    }
+
+    pub async fn moved(&self, from: &Name, to: &Name, tree: &Tree) -> Result<()> {
+        let (node, task) = (&self.fs.node, &self.process().task);
+        let withdrawn =
+            tree.iter().rev().filter_map(|(below, it)| self.to_withdraw(&join(from, below), it));
+        let made = (tree.iter())
+            .filter(|(_, entry)| task.step.is_none() || !task.identity.made.has(entry))
+            .filter_map(|(below, entry)| to_make(node, &join(to, below), entry));
+        self.add_errands(to, withdrawn.chain(made).collect()).await
+    }
+
+    /// Takes back what may have been saved of one of this task's own names.
+    fn to_withdraw(&self, path: &Name, entry: &Entry) -> Option<Errand> {
+        let task = &self.process().task;
+        let action = match &entry.kind {
+            _ if !task.identity.made.has(entry) => return None,
+            Kind::File(file) => Action::WithdrawFile {
+                bytes: file.current.state.sum()?.bytes,
+                mtime_ns: entry.meta.mtime_ns,
+            },
+            Kind::Dir(_) => Action::WithdrawFolder,
+            Kind::Symlink(target) if task.step.is_none() => {
+                Action::WithdrawLink { target: target.clone() }
+            }
+            _ => return None,
+        };
+        errand(&self.fs.node, path, action)
+    }
+
+    async fn add_errands(&self, path: &Name, errands: Vec<Errand>) -> Result<()> {
+        if errands.is_empty() {
+            return Ok(());
+        }
+        let added = self.logged(path, self.fs.node.add_errands(&errands)).await?;
+        added.map_err(|refusal| Why::from(refusal).at_output(path))
+    }
+}
+
+impl Fs {
+    /// For a task that has exited 0, before its files commit.
+    pub async fn save_folders(&self, task: &TaskState) -> std::result::Result<(), Refusal> {
+        let Names { others, removed_folders, .. } =
+            &std::mem::take(&mut *task.identity.made.0.lock());
+        let dir_of = |link: &Arc<Link>| match link.last_entry().kind {
+            Kind::Dir(dir) => Some(dir),
+            _ => None,
+        };
+        let dirs: HashSet<_> = others.values().filter_map(dir_of).collect();
+        let (node, mut errands) = (&self.node, Vec::new());
+        for link in
+            others.values().filter(|it| !it.unlinked.load(Relaxed) && !dirs.contains(&it.dir()))
+        {
+            let Place { dir, name, .. } = link.place();
+            let (top, entry) =
+                node.look(dir, |view| (view.info().path.join(&name), view.get(&name))).await;
+            let Some(entry) = entry.filter(|it| it.inode == link.inode && saves_within(node, &top))
+            else {
+                continue;
+            };
+            let mut tree = tree(node, &entry).await;
+            tree.iter_mut().for_each(|(path, _)| *path = join(&top, path));
+            let is_own = |entry: &Entry| match self.draft_of(entry) {
+                Some(draft) => draft.has_task(|writer| writer.key == task.key),
+                None => others.contains_key(&entry.inode),
+            };
+            for (folder, files) in products(node, &tree, is_own) {
+                let was_removed = removed_folders.contains(&folder);
+                // One file more in a folder of results is no new version of that folder.
+                if !was_removed && files.len() < 2 {
+                    continue;
+                }
+                let unsaved = node.unsaved(&folder).await.into_iter().flat_map(|it| it.files);
+                let (mut earlier, paths): (Vec<GenId>, HashSet<Name>) = unsaved.unzip();
+                // The commit of a new file drops an unsaved one at its path, which is then not found.
+                let is_sure =
+                    was_removed || files.iter().any(|it| paths.contains(&folder.join(it)));
+                let if_it_has = if is_sure { vec![Name::default()] } else { files };
+                earlier.sort_unstable();
+                let at_ns = weir_node::wall_ns();
+                errands.extend(errand(
+                    node,
+                    &folder,
+                    Action::ReplaceFolder { if_it_has, earlier, at_ns },
+                ));
+            }
+            let parents: HashSet<&[u8]> = tree.iter().map(|(path, _)| path.split().0).collect();
+            let leaves =
+                tree.iter().filter(|(path, it)| is_own(it) && !parents.contains(&path[..]));
+            errands.extend(leaves.filter_map(|(path, entry)| to_make(node, path, entry)));
+        }
+        node.add_errands(&errands).await
+    }
+}
+
+/// The topmost saved folders that hold only what `is_own`, each with its first few files.
+fn products(node: &Node, tree: &Tree, is_own: impl Fn(&Entry) -> bool) -> HashMap<Name, Vec<Name>> {
+    let ancestors = |path: &Name| {
+        let ends = (0..path.len()).filter(|&end| path[end] == b'/').chain([path.len()]);
+        ends.map(|end| Name::from(&path[..end])).collect::<Vec<_>>()
+    };
+    let foreign = tree.iter().filter(|(_, entry)| !is_own(entry));
+    let shared: HashSet<Name> = foreign.flat_map(|(path, _)| ancestors(path)).collect();
+    let mut products = HashMap::<Name, Vec<Name>>::new();
+    for (path, entry) in tree.iter().filter(|(path, _)| !shared.contains(path)) {
+        let top = ancestors(path).into_iter().find(|folder| products.contains_key(folder));
+        match (top, &entry.kind) {
+            (None, Kind::Dir(_)) if node.save_to(path).is_some() => {
+                products.insert(path.clone(), Vec::new());
+            }
+            (Some(top), Kind::File(_)) => {
+                let below = path[top.len() + 1..].into();
+                let files = products.entry(top).or_default();
+                files.extend((files.len() < SAMPLED_FILES).then_some(below));
+            }
+            _ => {}
+        }
+    }
+    products
+}
+
+async fn tree(node: &Node, top: &Entry) -> Tree {
+    let mut tree = vec![(Name::default(), top.clone())];
+    if let Kind::Dir(dir) = top.kind {
+        node.walk(dir, |found| tree.push((found.path, found.entry))).await;
+    }
+    tree
+}
+
+fn join(top: &Name, below: &Name) -> Name {
+    if below.is_empty() { top.clone() } else { top.join(below) }
+}
+
+fn saves_within(node: &Node, path: &Name) -> bool {
+    let pipeline = node.pipeline();
+    let mut saving = pipeline.files.iter().filter(|rule| rule.save_to.is_some());
+    saving.any(|rule| rule.path.matches(path) || rule.path.can_match_below(path))
+}
+
+fn to_make(node: &Node, path: &Name, entry: &Entry) -> Option<Errand> {
+    match &entry.kind {
+        Kind::Dir(_) => errand(node, path, Action::MakeFolder),
+        Kind::Symlink(target) => errand(node, path, Action::MakeLink { target: target.clone() }),
+        _ => None,
+    }
+}
+
+fn errand(node: &Node, path: &Name, action: Action) -> Option<Errand> {
+    Some(Errand { path: path.clone(), save_to: node.save_to(path)?, action })
+}

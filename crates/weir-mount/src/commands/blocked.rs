@@ -1,0 +1,172 @@
+//! This node's part in finding circles of waits: which of its tasks are blocked, and on what.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use weir_core::{Kind, Name};
+use weir_process::idleness;
+use weir_rules::{FileCommit, Pipeline};
+use weir_tasks::{Blocked, Lack, Need, Output};
+
+use crate::Mount;
+use crate::awaiting::{Walk, walk};
+use crate::calls::Call;
+use crate::error::{Error, Why};
+use crate::state::Fs;
+use crate::state::tasks::TaskState;
+use crate::state::waits::Awaited;
+
+/// A shorter wait is no sign of anything.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
+const OUTPUTS_TOLD: usize = 4096;
+/// The kernel's requests have lower numbers than these, which are for `weir wait`.
+const FIRST_COMMAND: u64 = 3 << 62;
+
+/// A task's waits, each with its thread.
+struct Held {
+    work: Arc<TaskState>,
+    waits: Vec<(u32, Need)>,
+    shortest: Duration,
+}
+
+impl Mount {
+    /// How long the latest task to wait against the pipeline's flow has done so, if any does.
+    pub fn suspect_wait(&self) -> Option<Duration> {
+        let (pipeline, mut ranks) = (self.fs.node.pipeline(), HashMap::new());
+        let held = self.fs.held().into_iter();
+        let suspects = held.filter(|held| held.is_suspect(&pipeline, &mut ranks));
+        suspects.map(|held| held.shortest).min()
+    }
+
+    pub async fn blocked(&self) -> Vec<Blocked> {
+        let (fs, mut all) = (self.fs.clone(), self.fs.held());
+        for (_, need) in all.iter_mut().flat_map(|held| &mut held.waits) {
+            if need.request >= FIRST_COMMAND {
+                need.lacks = match walk(&fs.node, &need.path, false).await {
+                    Ok(Walk::Missing(_)) => Lack::Name,
+                    Ok(Walk::Found(_, entry)) if matches!(entry.kind, Kind::Dir(_)) => Lack::Firing,
+                    _ => Lack::Commit,
+                };
+            }
+        }
+        let describe = move || {
+            let (pipeline, mut ranks) = (fs.node.pipeline(), HashMap::new());
+            all.into_iter().map(|held| held.describe(&fs, &pipeline, &mut ranks)).collect()
+        };
+        tokio::task::spawn_blocking(describe).await.unwrap_or_default()
+    }
+
+    /// Gives a wait `EDEADLK`. False if it has ended meanwhile.
+    pub fn break_circle(&self, request: u64, circle: &str) -> bool {
+        self.fs.waiters.end(request, Why::Deadlock(circle.into()))
+    }
+
+    /// Runs a command's wait for process `pid`, shown and counted among its task's waits. `wait` is told
+    /// which task that is.
+    pub async fn wait_for<F: Future>(
+        &self,
+        pid: u32,
+        path: &Name,
+        wait: impl FnOnce(Option<weir_core::Attempt>) -> F,
+    ) -> Result<F::Output, Error> {
+        static NEXT: AtomicU64 = AtomicU64::new(FIRST_COMMAND);
+        let call = Call::new(self.fs.clone(), NEXT.fetch_add(1, Relaxed), pid, 0);
+        call.wait(path, Awaited::Commit, wait(call.process().task.identity.attempt)).await
+    }
+}
+
+impl Fs {
+    /// By their numbers.
+    fn held(&self) -> Vec<Held> {
+        let need = |request: u64, waiter: &crate::state::waits::Waiter| {
+            let lacks = match waiter.awaited {
+                Awaited::Missing => Lack::Name,
+                Awaited::Bytes => Lack::Bytes,
+                Awaited::Commit | Awaited::Size => Lack::Commit,
+                Awaited::Directory => Lack::Firing,
+                Awaited::Lock(span) => Lack::Lock(span),
+                _ => return None,
+            };
+            let (path, waited) = (waiter.path.clone(), waiter.since.elapsed());
+            (waited >= LEAST_WAIT).then_some((request, (waiter.tid, path, lacks, waited)))
+        };
+        let waiting = self.waiters.waiting.iter();
+        let needs: BTreeMap<_, _> = waiting.filter_map(|it| need(*it.key(), &it)).collect();
+        let mut tasks = BTreeMap::new();
+        for (request, (tid, path, lacks, waited)) in needs {
+            let process = self.callers.process(tid);
+            let new = || Held { work: process.task.clone(), waits: Vec::new(), shortest: waited };
+            let held = tasks.entry(process.task.key).or_insert_with(new);
+            held.waits.push((tid, Need { request, pid: process.pid, path, lacks }));
+            held.shortest = held.shortest.min(waited);
+        }
+        tasks.into_values().collect()
+    }
+}
+
+impl Held {
+    /// Along any other chain of waits the steps get ever earlier. `ranks` remembers theirs.
+    fn is_suspect<'p>(&self, pipeline: &'p Pipeline, ranks: &mut HashMap<&'p str, u8>) -> bool {
+        let writer_of = |path: &Name| match pipeline.dir_rule(path) {
+            Some(rule) => rule.writer.as_deref(),
+            None => pipeline.file_rule(path)?.writer.as_deref(),
+        };
+        let mut rank_of = |path: &Name| {
+            let step = writer_of(path)?;
+            Some(*ranks.entry(step).or_insert_with(|| weir_node::rank(pipeline, step)))
+        };
+        let (work, outputs) = (&self.work, self.work.drafts(OUTPUTS_TOLD));
+        let step = work.step.as_deref().and_then(|step| pipeline.steps.get(step));
+        let may_be_awaited = !outputs.is_empty()
+            || !work.locks.spans(1).is_empty()
+            || step.is_some_and(|step| step.tasks.is_some());
+        let goes_against = |(_, need): &(u32, Need)| {
+            matches!(need.lacks, Lack::Lock(_))
+                || rank_of(&need.path).is_none_or(|writer| writer >= work.rank)
+        };
+        may_be_awaited
+            && (self.waits.iter().any(goes_against)
+                || (outputs.iter())
+                    .any(|draft| rank_of(&draft.link.path()).is_some_and(|rank| rank < work.rank)))
+    }
+
+    fn describe<'p>(
+        self,
+        fs: &Fs,
+        pipeline: &'p Pipeline,
+        ranks: &mut HashMap<&'p str, u8>,
+    ) -> Blocked {
+        let (is_suspect, work) = (self.is_suspect(pipeline, ranks), &self.work);
+        let output = |draft: Arc<crate::state::write::Draft>| {
+            let path = draft.link.path();
+            let needs_exit = work.step.is_some()
+                && pipeline.file_rule(&path).is_some_and(|rule| rule.commit == FileCommit::Exit);
+            let is_sole = !draft.has_task(|task| task.key != work.key);
+            let is_wanted = needs_exit || draft.is_open();
+            (is_wanted && !draft.link.unlinked.load(Relaxed)).then_some(Output {
+                path,
+                needs_exit,
+                is_sole,
+            })
+        };
+        let (threads, waits): (Vec<_>, Vec<_>) = self.waits.into_iter().unzip();
+        let run = fs
+            .callers
+            .tasks
+            .iter()
+            .find(|task| task.value().key == work.key)
+            .map(|task| *task.key());
+        let top = run.unwrap_or(waits[0].pid);
+        Blocked {
+            id: (fs.node.spec().id, work.key),
+            step: work.step.clone(),
+            is_idle: idleness::is_idle(top, run.is_some(), &threads, self.shortest),
+            is_suspect,
+            waits,
+            locks: work.locks.spans(OUTPUTS_TOLD),
+            outputs: work.drafts(OUTPUTS_TOLD).into_iter().filter_map(output).collect(),
+        }
+    }
+}

@@ -1,0 +1,4 @@
+//! What weir's own commands ask of the mount.
+
+mod blocked;
+pub mod run;

@@ -1,0 +1,165 @@
+//! The rings that a node has lent. Each belongs to one process, and has a thread while it lasts.
+//!
+//! A process keeps its ring from one file to the next, because touching new pages is slow. No ring
+//! ever passes to another process, so the first cannot reach a later one's bytes.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, Thread};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use weir_node::Loan;
+use weir_preload::Memory;
+use weir_preload::ring::Order;
+
+use super::flow::{Flow, IDLE_LIMIT, MAX_OFFSET, Space};
+use super::inlet::Inlet;
+use super::outlet::Outlet;
+use crate::error::Why;
+use crate::state::Fs;
+use crate::state::handles::Handle;
+use crate::state::reading::ReadRequest;
+use crate::state::tasks::callers::Process;
+
+/// Rings take at most this fraction of a node's memory.
+const MEMORY_SHARE: u64 = 16;
+const MAX_RINGS: usize = 64;
+const MIN_RING_BYTES: usize = 512 << 10;
+const LEAST_USED_BYTES: usize = 1 << 20;
+/// Room for two calls of 1 MiB. Larger ones are cheap through the mount.
+const MAX_RING_BYTES: usize = 2 << 20;
+
+/// By the inode of their memory.
+#[derive(Default)]
+pub(crate) struct Rings(Mutex<HashMap<u64, Lent>>);
+
+struct Lent {
+    process: Arc<Process>,
+    memory: Arc<Memory>,
+    /// Its latest use.
+    flow: Option<Arc<Flow>>,
+    /// For its thread to take up.
+    job: Option<Job>,
+    thread: Thread,
+}
+
+enum Job {
+    In(Inlet),
+    Out(Arc<Outlet>),
+}
+
+impl Fs {
+    /// Answers [`weir_preload::ring::LEND`]. A refusal only leaves the program on the mount.
+    pub async fn lend_ring(
+        self: &Arc<Self>,
+        (process, tid, uid): (&Arc<Process>, u32, u32),
+        handle: &Arc<Handle>,
+        order: Order,
+    ) -> Option<Order> {
+        let fs = self;
+        if order.writes == Order::INTERRUPTED {
+            fs.report_read(tid, &Why::Interrupted.at(&handle.file.link.path()));
+            return Some(order);
+        }
+        let (ring_bytes, most_rings) = limits(fs);
+        let (offset, len) = (order.offset, order.call_bytes as usize);
+        if uid != fs.owner.0 || len > ring_bytes / 2 || offset >= MAX_OFFSET {
+            return None;
+        }
+        let is_mine = |lent: &&Lent| Arc::ptr_eq(&lent.process, process);
+        let last = fs.rings.0.lock().get(&order.ring.inode).filter(is_mine).map(Lent::last_flow);
+        if let Some(flow) = last.flatten() {
+            flow.close();
+            tokio::time::timeout(IDLE_LIMIT, flow.finished.wait()).await.ok()?;
+        }
+        let read = ReadRequest { offset, len, for_cache: false };
+        let reader = match order.writes {
+            0 => Some(Outlet::admit(fs, handle)?),
+            _ => Inlet::admits(fs, handle, offset).then_some(None)?,
+        };
+        let mut rings = fs.rings.0.lock();
+        let inode = match rings.get(&order.ring.inode).filter(is_mine) {
+            Some(lent) if lent.last_flow().is_none() => order.ring.inode,
+            None if rings.len() < most_rings => {
+                let lent = Lent::new(fs, process, ring_bytes)?;
+                *rings.entry(lent.memory.address().inode).insert_entry(lent).key()
+            }
+            _ => return None,
+        };
+        let lent = rings.get_mut(&inode)?;
+        let capacity = (4 * len).next_power_of_two().max(LEAST_USED_BYTES) as u64;
+        lent.memory.ring().header.interrupts.store(fs.policy(&process.task).interrupts, Relaxed);
+        let space = Space { memory: lent.memory.clone(), capacity };
+        let job = match reader {
+            Some(reader) => Job::Out(Outlet::open(handle, reader, read, space)?),
+            None => Job::In(Inlet::open(fs, (process, tid), handle, offset, space)?),
+        };
+        lent.flow = Some(match &job {
+            Job::In(inlet) => inlet.flow.clone(),
+            Job::Out(outlet) => outlet.flow.clone(),
+        });
+        lent.job = Some(job);
+        fs.keep_direct(handle);
+        lent.thread.unpark();
+        Some(Order { ring: lent.memory.address(), ..order })
+    }
+}
+
+/// The size of a ring on this node, and how many there may be.
+fn limits(fs: &Fs) -> (usize, usize) {
+    let share_bytes = (fs.node.net().settings().memory_bytes / MEMORY_SHARE) as usize;
+    let ring_bytes = 1 << (share_bytes / 4).clamp(MIN_RING_BYTES, MAX_RING_BYTES).ilog2();
+    (ring_bytes, MAX_RINGS.min(share_bytes / ring_bytes))
+}
+
+impl Lent {
+    fn new(fs: &Arc<Fs>, process: &Arc<Process>, ring_bytes: usize) -> Option<Self> {
+        let loan = fs.node.lend(ring_bytes)?;
+        let memory = Arc::new(Memory::for_ring(ring_bytes).ok()?);
+        let (fs, served) = (fs.clone(), memory.clone());
+        let thread = thread::Builder::new().name("weir-ring".into());
+        let thread = thread.spawn(move || serve(&fs, &served, loan)).ok()?.thread().clone();
+        Some(Self { process: process.clone(), memory, flow: None, job: None, thread })
+    }
+
+    fn last_flow(&self) -> Option<Arc<Flow>> {
+        self.flow.clone().filter(|flow| !flow.finished.initialized())
+    }
+}
+
+/// A ring's thread. It ends, and frees the ring, when no use has followed the last for a while.
+fn serve(fs: &Fs, memory: &Memory, loan: Loan) {
+    let _runtime = fs.runtime.enter();
+    let (inode, mut idle_since) = (memory.address().inode, Instant::now());
+    let stalled = loop {
+        let mut rings = fs.rings.0.lock();
+        let job = rings.get_mut(&inode).and_then(|lent| lent.job.take());
+        if job.is_none() && idle_since.elapsed() >= IDLE_LIMIT {
+            rings.remove(&inode);
+            break None;
+        }
+        drop(rings);
+        match job {
+            Some(Job::Out(outlet)) => memory.tend(|| outlet.run(fs)),
+            Some(Job::In(mut inlet)) => match memory.tend(|| inlet.run(fs)) {
+                rest if rest.is_empty() => inlet.finish(),
+                rest => break Some((inlet, fs.node.hold(&rest))),
+            },
+            None => {
+                thread::park_timeout(IDLE_LIMIT);
+                continue;
+            }
+        }
+        idle_since = Instant::now();
+    };
+    memory.release_pages();
+    // The loan may be the very room that a stalled file lacks.
+    drop(loan);
+    if let Some((inlet, rest)) = stalled {
+        fs.runtime.block_on(inlet.write_rest(&rest));
+        fs.rings.0.lock().remove(&inode);
+        inlet.finish();
+    }
+}

@@ -1,0 +1,82 @@
+//! Which task a `weir run` is: whose retry, and what it has written, by which its repeats are known.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use weir_core::{Attempt, Ending, MAX_OUTPUTS, Started, StepState, digest};
+
+use crate::state::link::Link;
+
+/// How many files a task may go on to write before it gives one its last name.
+const FOLLOWED_OUTPUTS: usize = 64;
+const MOST_MENDED: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Identity {
+    /// `None` outside `weir run`.
+    pub attempt: Option<Attempt>,
+    pub is_retry: bool,
+    /// Whether its step had a failed task when it started.
+    pub may_mend: bool,
+    pub waits_for_retries: bool,
+    pub made: crate::state::tasks::made::Made,
+    outputs: Mutex<Outputs>,
+}
+
+/// Tasks that share a temporary name are not repeats for that. So the latest files are followed
+/// through their renames and removals.
+#[derive(Default)]
+struct Outputs {
+    latest: VecDeque<Arc<Link>>,
+    /// The least digests of the others' paths.
+    digests: BTreeSet<u64>,
+    /// The attempts whose failed files it has written again.
+    mended: BTreeSet<u64>,
+}
+
+impl Identity {
+    pub fn of(started: Started, waits_for_retries: bool) -> Self {
+        let Started { attempt, is_retry, step } = started;
+        let may_mend = step == StepState::Troubled;
+        Self { attempt: Some(attempt), is_retry, may_mend, waits_for_retries, ..Self::default() }
+    }
+
+    /// Whether this is a retry, and `other` an earlier attempt of its task.
+    pub fn follows(&self, other: Option<Attempt>) -> bool {
+        self.is_retry && other.zip(self.attempt).is_some_and(|(other, own)| other.precedes(own))
+    }
+
+    pub fn mends(&self, failed: Attempt) {
+        let mended = &mut self.outputs.lock().mended;
+        mended.extend((mended.len() < MOST_MENDED).then_some(failed.number));
+    }
+
+    pub fn wrote(&self, link: &Arc<Link>) {
+        if self.attempt.is_some() {
+            let mut outputs = self.outputs.lock();
+            outputs.latest.push_back(link.clone());
+            outputs.follow_only(FOLLOWED_OUTPUTS);
+        }
+    }
+
+    /// Without the cause of a failure.
+    pub fn ending(&self) -> Ending {
+        let mut outputs = std::mem::take(&mut *self.outputs.lock());
+        outputs.follow_only(0);
+        let [outputs, mended] = [outputs.digests, outputs.mended].map(Vec::from_iter);
+        Ending { outputs, mended, at_ns: weir_node::wall_ns(), ..Ending::default() }
+    }
+}
+
+impl Outputs {
+    fn follow_only(&mut self, latest: usize) {
+        let older = self.latest.drain(..self.latest.len().saturating_sub(latest));
+        let named = older.filter(|link| !link.unlinked.load(Relaxed));
+        self.digests.extend(named.map(|link| digest(0, [&link.path()[..]])));
+        while self.digests.len() > MAX_OUTPUTS {
+            self.digests.pop_last();
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! What Linux can tell about the process behind a request.
+
+pub mod descriptors;
+pub mod executable;
+pub mod exit;
+pub mod idleness;
+pub mod life;
+pub mod mappings;
+pub mod remnants;
+pub mod sight;
+pub mod signals;
+pub mod site;
+pub mod submissions;
+pub mod syscall;
+pub mod tag;
+pub mod takers;
+
+use std::fs::File;
+use std::io::{self, Read};
+
+use procfs::FromRead;
+use procfs::process::Status;
+
+/// One file of `/proc/<tid>/task/<tid>`, or `None` if the thread is gone or hidden.
+///
+/// `status` and `statm` never block. `stat` and `syscall` wait for an `exec` in progress, and an
+/// `exec` waits for this mount while it closes files.
+fn proc_file(tid: u32, name: &str) -> Option<String> {
+    text_of(&format!("/proc/{tid}/task/{tid}/{name}")).ok()
+}
+
+/// A program's name need not be UTF-8, which `procfs` would refuse.
+fn text_of(path: &str) -> io::Result<String> {
+    let mut bytes = Vec::with_capacity(4096);
+    File::open(path)?.take(u64::MAX).read_to_end(&mut bytes)?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+fn parsed<T: FromRead>(path: &str) -> io::Result<T> {
+    T::from_read(text_of(path)?.as_bytes()).map_err(io::Error::other)
+}
+
+fn status(tid: u32) -> io::Result<Status> {
+    parsed(&format!("/proc/{tid}/task/{tid}/status"))
+}
+
+/// The process that a thread belongs to, and that process's parent.
+pub fn family(tid: u32) -> io::Result<(u32, u32)> {
+    status(tid).map(|status| (status.tgid.cast_unsigned(), status.ppid.cast_unsigned()))
+}
+
+/// Whether there is such a thread, even if `/proc` does not show it.
+pub fn exists(tid: u32) -> bool {
+    let tid = rustix::process::Pid::from_raw(tid.cast_signed());
+    tid.is_some_and(|tid| rustix::process::test_kill_process(tid) != Err(rustix::io::Errno::SRCH))
+}
+
+/// The name of the program that a thread runs.
+pub fn program(tid: u32) -> String {
+    proc_file(tid, "comm").unwrap_or_default().trim_end().into()
+}
+
+/// Whether thread `tid` exists in process `pid`. Both numbers are reused over time.
+pub fn is_thread_of(tid: u32, pid: u32) -> bool {
+    // SAFETY: signal 0 is never delivered, and the call takes no pointers.
+    let sent = unsafe { libc::syscall(libc::SYS_tgkill, pid, tid, 0) };
+    sent == 0 || std::io::Error::last_os_error().raw_os_error() == Some(libc::EPERM)
+}
