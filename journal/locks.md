@@ -33,6 +33,9 @@ These were reasoned. The last was built.
 A lock is not granted while a file that it may guard grows on another node, since those bytes cannot be read here. The waiter holds nothing
 meanwhile. After 10 s it gets `EBUSY`: the other task may be waiting for it at a barrier, and an error is better than a hang.
 
+That limit does not cover a holder that opens such a file read-only, and waits in `open` while the writer waits for the lock. A limit there would
+also hit HDF5 programs that hold one file and rightly wait for another. So held and wanted locks are part of the search for circles.
+
 A lock that must not wait still tries for half a second, because an unlock is logged after it returns. HDF5 calls `fstat` and then
 locks, so a lock that was granted late gave it a file of another size. Such a lock is now refused if the file changed while it was held.
 

@@ -135,6 +135,32 @@ fn two_nodes_that_both_upgrade_a_flock_do_not_wait_for_each_other() {
 }
 
 #[test]
+fn a_circle_through_a_lock_ends_in_an_error() {
+    let cluster = start();
+    cluster.task(0, "w", "touch one two").succeeds();
+    let two_locks = [("one", "two"), ("two", "one")].map(|(held, wanted)| {
+        python(&format!(
+            r#"a, b = open("{held}", "r+"), open("{wanted}", "r+")
+fcntl.lockf(a, fcntl.LOCK_EX); print("ready"); input(); fcntl.lockf(b, fcntl.LOCK_EX)"#
+        ))
+    });
+    let lock_and_commit = [
+        "flock one sh -c 'echo 1 > a.exit'; echo ready; read -r; flock one true".into(),
+        "flock one bash -c 'echo ready; read -r; cat a.exit'".into(),
+    ];
+    for (lines, node) in [(&two_locks, 0), (&two_locks, 1), (&lock_and_commit, 1)] {
+        let mut tasks = [(0, &lines[0]), (node, &lines[1])].map(|(node, line)| {
+            let mut task = cluster.task(node, "w", line);
+            task.wait_for_output("ready");
+            task
+        });
+        tasks.iter_mut().for_each(|task| task.send_line(""));
+        let told = tasks.map(|task| task.wait().stderr).concat();
+        assert!(told.contains("Resource deadlock avoided"), "{told}");
+    }
+}
+
+#[test]
 fn a_lost_nodes_lock_is_freed_and_its_holder_changes_nothing_more() {
     let rules = "[[files]]\npath = '*/fixed'\ncommit = { bytes = 4 }
         [[files]]\npath = '*/closed'\ncommit = 'close'";

@@ -181,7 +181,9 @@ meet("wrote"); print(refusal or os.pread(fd, 6, 0).hex())"#;
                 0 => (["414241424142\n"; 2], "ABABAB"),
                 _ => (["4100410041\n", "EBUSY\n"], "A\0A\0A"),
             };
-            assert_eq!(site.pair(node, step, name, code).map(Running::succeeds), printed, "{name}");
+            let ends = site.pair(node, step, name, code).map(Running::wait);
+            assert_eq!(ends.each_ref().map(|end| &end.stdout), printed, "{name}");
+            assert_eq!(ends.map(|end| end.status.success()), [true, node == 0], "{name}");
             assert_eq!(site.task(2, "look", &format!("cat {name}")).succeeds(), bytes);
         }
     });
