@@ -6,6 +6,7 @@
 
 mod answers;
 mod rules;
+mod saving;
 mod settled;
 mod sights;
 
@@ -72,6 +73,7 @@ enum Act {
         copy: GenId,
     },
     Restores,
+    Unlinks,
     #[default]
     Replaces,
 }
@@ -185,8 +187,12 @@ impl Ledger {
                 self.touch(from, ticket, act);
                 self.touch(to, ticket, act);
             }
-            ShardOp::Unlink { dir, name } => {
-                self.touch((*dir, name.clone()), ticket, Act::Replaces)
+            ShardOp::Unlink { dir, name } => self.touch((*dir, name.clone()), ticket, Act::Unlinks),
+            ShardOp::Clear { dir } => {
+                let slots = self.slots.keys().filter(|(other, _)| other == dir);
+                for slot in slots.cloned().collect::<Vec<_>>() {
+                    self.touch(slot, ticket, Act::Unlinks);
+                }
             }
             ShardOp::Restore { dir, name } => {
                 self.touch((*dir, name.clone()), ticket, Act::Restores);
@@ -272,7 +278,7 @@ impl Ledger {
                 Act::Moves(source) | Act::Regrows { source, .. } => source != id,
                 Act::Creates(other) => self.may_be_committed(other),
                 Act::Restores => false,
-                Act::Replaces => true,
+                Act::Replaces | Act::Unlinks => true,
             })
     }
 
@@ -296,7 +302,7 @@ impl Ledger {
 
     /// Whether its bytes must be kept, if it is committed.
     fn is_needed(&self, id: GenId) -> bool {
-        !self.may_be_deleted(id) && !self.may_be_freed(id)
+        self.is_owed(id) || !self.may_be_deleted(id) && !self.may_be_freed(id)
     }
 
     pub fn wrote(&mut self, id: GenId, bytes: u64) {

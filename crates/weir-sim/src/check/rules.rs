@@ -79,7 +79,7 @@ impl Ledger {
                 self.may_be_committed(copy)
                     || (self.may_be_committed(source) && asks.any(|ask| ask.act == Act::Restores))
             }
-            Act::Restores | Act::Replaces => false,
+            Act::Restores | Act::Replaces | Act::Unlinks => false,
         })
     }
 

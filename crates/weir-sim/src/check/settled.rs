@@ -40,11 +40,16 @@ impl World {
                 format!("programs on node {} still wait, for {own:?}", pid.node.0)
             })?;
         }
-        let mut listed = BTreeSet::new();
+        if let Some(id) = self.ledger.unsaved() {
+            return Err(format!("{id} is not saved"));
+        }
+        let (mut listed, mut named) = (BTreeSet::new(), BTreeSet::new());
         for listing in tree.values() {
             self.check_rules(pids[0], listing, tree)?;
             self.check_paths(listing, tree)?;
             for generation in listing.entries.values().flat_map(Entry::generations) {
+                let is_once = named.insert(generation.id) || self.ledger.may_forget;
+                require(is_once, || format!("{} has two names", generation.id))?;
                 self.check_holders(generation, pids)?;
                 listed.extend(generation.holders.iter().map(|it| (generation.id, it.node())));
             }

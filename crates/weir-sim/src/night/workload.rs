@@ -40,7 +40,7 @@ impl Server {
     pub async fn work(&self) {
         while !self.sim.with(|world| world.is_closing) {
             self.serving().await;
-            let _: Tried = match self.roll(32) {
+            let _: Tried = match self.roll(36) {
                 0..10 => self.write_somewhere().await,
                 10..17 => self.read_somewhere().await,
                 17..21 => self.poll_somewhere().await,
@@ -48,6 +48,8 @@ impl Server {
                 24..27 => self.meddle().await,
                 27..29 => self.work_alone().await,
                 29..31 => self.run_task().await,
+                31..33 => self.write_then_delete().await,
+                33..35 => self.carry_around().await,
                 _ => self.operate().await,
             };
             self.sim.sleep_up_to(ms(500)).await;
@@ -142,11 +144,12 @@ impl Server {
 
     async fn write_then_rename(&self) -> Tried {
         let (dir, from, to) = (self.some_dir().await?, self.own_name(), self.some_name());
-        let id = self.create(dir, from.clone(), Over::Nothing, None).await?;
+        let from_dir = if self.roll(2) == 0 { self.some_dir().await? } else { dir };
+        let id = self.create(from_dir, from.clone(), Over::Nothing, None).await?;
         if self.roll(3) == 0 {
             self.append(id, 100);
             self.sim.sleep_up_to(ms(600)).await;
-            self.rename(dir, from, dir, to).await.ok();
+            self.rename(from_dir, from, dir, to).await.ok();
             return self.write(id).await;
         }
         self.write(id).await?;
@@ -154,7 +157,37 @@ impl Server {
             let again = self.create(dir, to, Over::Anything, Some(id)).await?;
             return self.write(again).await;
         }
-        self.rename(dir, from, dir, to).await.map(drop)
+        self.rename(from_dir, from, dir, to).await.map(drop)
+    }
+
+    /// Deletes a file under `save_to` just after its commit.
+    async fn write_then_delete(&self) -> Tried {
+        let dir = self.make_dirs(&format!("mid/{}", self.own_name())).await?;
+        let name = Name::from(&format!("{}.vis", self.own_name())[..]);
+        let id = self.create(dir, name.clone(), Over::Nothing, None).await?;
+        self.write(id).await?;
+        let op =
+            if self.roll(2) == 0 { ShardOp::Clear { dir } } else { ShardOp::Unlink { dir, name } };
+        self.alter(dir.shard(), op).await.map(drop)
+    }
+
+    /// Moves a folder from one parent to another, and so from shard to shard.
+    async fn carry_around(&self) -> Tried {
+        let top = async || self.make_dirs(&format!("top{}", self.roll(4))).await;
+        let (mut parent, mut name) = (top().await?, self.own_name());
+        let path = self.look(parent, |view| view.info().path.join(&name)).await;
+        let folder = self.make_dir(parent, name.clone(), path.clone()).await?;
+        self.make_dir(folder, "inner".into(), path.join(b"inner")).await?;
+        for _ in 0..3 {
+            let (to_dir, to) = (top().await?, self.own_name());
+            self.rename(parent, name, to_dir, to.clone()).await?;
+            // Its shard's leader finishes it too, and may do so after the next move.
+            if self.roll(2) == 0 {
+                finish_move(to_dir, to.clone(), |request| self.call(request)).await?;
+            }
+            (parent, name) = (to_dir, to);
+        }
+        Ok(())
     }
 
     async fn rename(&self, from_dir: DirId, from: Name, to_dir: DirId, to: Name) -> Answer {
