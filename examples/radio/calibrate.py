@@ -10,6 +10,7 @@ from casacore import tables
 EPOCH_S = 5.2e9
 SITE_M = np.array([3828763, 442449, 5064923])
 BASELINES = len(telescope.FIRST)
+RECORD_BYTES = BASELINES * telescope.CHANNELS * 8
 
 
 def add_row(path: str, **cells: object) -> None:
@@ -42,7 +43,11 @@ def calibrate(source: str, path: str) -> None:
     with open(source, "rb") as raw, tables.default_ms(path, tables.maketabdesc(column)) as table:
         header = fits.Header.fromfile(raw)
         for integration in range(header["NAXIS4"]):
-            seen = np.frombuffer(raw.read(BASELINES * telescope.CHANNELS * 8), ">c8")
+            record = raw.read(RECORD_BYTES)
+            if len(record) < RECORD_BYTES:
+                # A scan that was cut short ends early only if the operator has accepted it.
+                break
+            seen = np.frombuffer(record, ">c8")
             true = seen.reshape(BASELINES, -1) / telescope.BASELINE_GAINS
             data = np.dstack([true, true])
             time_s = telescope.seconds(header["SCAN"], integration)

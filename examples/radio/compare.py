@@ -1,4 +1,4 @@
-"""compare.py FITS FITS: checks that two images are the same, and show the sky."""
+"""compare.py FITS [FITS]: checks that an image shows the sky, and that another is the same."""
 
 import sys
 
@@ -6,8 +6,8 @@ import numpy as np
 import telescope
 from astropy.io import fits
 
-first, second = (fits.getdata(path).squeeze() for path in sys.argv[1:])
-if not np.array_equal(first, second):
+first, *others = (fits.getdata(path).squeeze() for path in sys.argv[1:])
+if not all(np.array_equal(first, other) for other in others):
     sys.exit("The images differ.")
 centre = len(first) // 2
 for east, north, flux in telescope.SOURCES:
@@ -15,4 +15,5 @@ for east, north, flux in telescope.SOURCES:
     print(f"A source of {flux} Jy shows as {found:.2f}.")
     if abs(found - flux) > 0.1:
         sys.exit("That is wrong.")
-print("The images are the same.")
+if others:
+    print("The images are the same.")

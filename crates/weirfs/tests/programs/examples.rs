@@ -24,6 +24,22 @@ fn radio() {
 }
 
 #[test]
+fn nights() {
+    let printed = run("nights");
+    let story = [
+        "== tuesday",
+        "its node n1 was lost",
+        "Accepted 1 failed file",
+        "Written off: task",
+        "== wednesday",
+        "The images are the same.",
+        "healthy: 4 of 4 nodes up; 0 files committed",
+    ];
+    let rest = story.iter().try_fold(&*printed, |rest, line| Some(rest.split_once(line)?.1));
+    assert!(rest.is_some_and(|rest| rest.contains("0 growing, 0 failed, 0 freed")), "{printed}");
+}
+
+#[test]
 fn shell() {
     let with_a_seven = (1..=1_000_000).filter(|number| number.to_string().contains('7')).count();
     assert!(run("shell").contains(&format!("\n{with_a_seven}\n")));
