@@ -5,15 +5,16 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
-use weir_core::{Failure, Fate, GenId, Generation, Incarnation, NodeId, Progress, Shape, Sum};
+use weir_core::{Fate, GenId, Generation, Incarnation, NodeId, Progress, Shape, Sum};
 use weir_net::{Conn, Net};
 use weir_store::Store;
+use weir_transfer::{Host, Resting};
 
 use crate::engine::Engine;
+use crate::file::Decider;
 use crate::link::Link;
-use crate::table::Resting;
 use crate::wire::Message;
-use crate::{Folder, Reading, Writing, durable, repair};
+use crate::{Folder, Gather, ReadError, Reading, Writing, durable};
 
 /// The node's knowledge of the cluster.
 ///
@@ -46,38 +47,6 @@ pub enum Source {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ReadError {
-    #[error("it has failed: {}", .0.cause)]
-    Failed(Arc<Failure>),
-    #[error("it has been deleted or freed")]
-    Gone,
-    #[error("no node that can be reached holds it")]
-    Lost,
-    #[error("every copy of these bytes is damaged")]
-    Damaged,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum WriteError {
-    #[error("this node has no room for it yet")]
-    Full,
-    #[error("this node has no room for it, and nowhere for it to wait")]
-    Crowded,
-    #[error("the bytes of a streamed file are final once written")]
-    Rewrite,
-    #[error("it would be longer than its rule allows")]
-    TooBig,
-    #[error("its rule has been met, so it takes no more writes")]
-    Sealed,
-    #[error("it has failed")]
-    Abandoned,
-    #[error("it has been deleted")]
-    Deleted,
-    #[error("bytes of it were damaged on this node's disk")]
-    Damaged,
-}
-
 /// Counts since this server started. Bytes include the framing, but not TLS's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stats {
@@ -89,6 +58,14 @@ pub struct Stats {
     pub seconds_replaced: u64,
     /// Frames that arrived damaged, and copies found damaged on disk.
     pub damaged: u64,
+}
+
+/// The nodes that files' bytes are being steered around.
+#[derive(Clone, Debug, Default)]
+pub struct Troubles {
+    /// Members that have lately refused a connection or been silent on one.
+    pub unreachable: Vec<NodeId>,
+    pub slow: Vec<NodeId>,
 }
 
 /// One node's data plane. Its methods may run readers' callbacks before they return.
@@ -128,18 +105,18 @@ impl Data {
     /// This node's incarnation is over, so every file growing here has failed.
     pub fn retired(&self) {
         for file in self.0.growing_files() {
-            file.update(|state| state.abandon(&file));
+            file.update(|file, cx| file.abandon(cx));
         }
     }
 
     /// Drops this node's copy, once nobody has it open here or on another node.
     pub fn discard(&self, id: GenId) {
-        self.0.update(id, |state, file| state.discard(file));
+        self.0.update(id, |file, cx| file.discard(cx));
     }
 
     /// Says what became of a generation that was opened while it grew.
     pub fn settle(&self, id: GenId, fate: Fate) {
-        self.0.update(id, |state, _| state.settle(fate));
+        self.0.update(id, |file, _| file.settle(fate));
     }
 
     /// Starts a generation whose home is this node. `rank` is its step's place in the pipeline.
@@ -149,13 +126,24 @@ impl Data {
 
     /// Opens a generation. Opening one that grows offers this node for its second copy.
     pub fn open(&self, id: GenId, shape: Shape, source: Source) -> Reading {
-        Reading::open(&self.0, id, shape, source)
+        Reading::open(&self.0, id, shape, source, None)
+    }
+
+    /// Has a generation sent here for as long as the handle lives, and before anybody reads it. Its
+    /// writer never waits for that. Another call with more bytes asks for the rest.
+    pub fn gather(&self, id: GenId, shape: Shape, source: Source, gather: Gather) -> Reading {
+        Reading::open(&self.0, id, shape, source, Some(gather))
+    }
+
+    /// How much of memory can be had for caches, by spilling if need be.
+    pub fn cache_room_bytes(&self) -> u64 {
+        self.0.room().cache_bytes()
     }
 
     /// Asks `home` to send here the second copies of what it writes in these folders.
     pub fn expect(&self, home: NodeId, folders: &[Folder]) {
         match self.0.net.me() == Some(home) {
-            true => self.0.placement.expects(home, folders),
+            true => self.0.node.expects(home, folders),
             false => self.0.link_to(home).send(&Message::Expects(folders.to_vec())),
         }
     }
@@ -167,7 +155,12 @@ impl Data {
         sum: Sum,
         from: Vec<Incarnation>,
     ) -> Result<(), ReadError> {
-        repair::fetch_copy(&self.0, id, sum, from).await
+        let (reply, outcome) = tokio::sync::oneshot::channel();
+        self.0.visit(id, |state, cx| {
+            state.repairs.push(reply);
+            state.decider.repair(cx, sum, from);
+        });
+        outcome.await.unwrap_or(Err(ReadError::Lost))
     }
 
     /// Whether a restart would find a whole generation on one of its holders.
@@ -183,18 +176,25 @@ impl Data {
     /// The files that are being written here.
     pub fn growing(&self) -> Vec<(GenId, Progress)> {
         let files = self.0.growing_files();
-        files.iter().filter_map(|file| Some((file.id, file.lock().progress()?))).collect()
+        let progress = |file: &Decider| file.progress().filter(|_| file.is_growing());
+        files.iter().filter_map(|file| Some((file.id, file.look(progress)?))).collect()
     }
 
     pub fn stats(&self) -> Stats {
-        let counts = &self.0.counts;
         Stats {
-            sent_bytes: counts.sent_bytes.load(Relaxed),
-            received_bytes: counts.received_bytes.load(Relaxed),
+            sent_bytes: self.0.sent_bytes.load(Relaxed),
+            received_bytes: self.0.received_bytes.load(Relaxed),
             links: self.0.links.all().len() as u64,
-            seconds_replaced: counts.seconds_replaced.load(Relaxed),
-            damaged: counts.damaged.load(Relaxed),
+            seconds_replaced: self.0.node.seconds_replaced.load(Relaxed),
+            damaged: self.0.node.damaged.load(Relaxed),
         }
+    }
+
+    pub fn troubles(&self) -> Troubles {
+        let members = self.0.members();
+        let nodes = members.iter().map(|member| member.node());
+        let unreachable = nodes.filter(|&node| self.0.is_suspect(node)).collect();
+        Troubles { unreachable, slow: self.0.node.slow_peers(self.0.now()) }
     }
 
     /// Closes every connection, and fails the reads that are waiting.

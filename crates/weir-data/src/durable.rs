@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::timeout;
 use weir_core::{GenId, Incarnation};
+use weir_transfer::Host;
 
 use crate::engine::Engine;
 use crate::salvage::{ask, remains};

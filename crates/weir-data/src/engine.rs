@@ -1,103 +1,79 @@
 //! What all files on a node share: the table of them, the links, and the timers.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::LocalPoolHandle;
-use weir_core::GenId;
+use weir_core::{GenId, Incarnation, NodeId};
 use weir_net::Net;
-use weir_store::Store;
+use weir_store::{Blob, Class, Room, Store};
+use weir_transfer::{Host, Node, ReadError, Settings, Timer};
 
-use crate::file::{File, State};
-use crate::link::{Links, Loans};
-use crate::placement::Placement;
+use crate::Catalog;
+use crate::file::{Context, Decider, File, State};
+use crate::link::{Link, Links, Loans};
 use crate::table::Table;
-use crate::{Catalog, ReadError, repair};
 
-/// How soon something that could not be done is tried again.
-pub const TICK: Duration = Duration::from_millis(100);
-/// How long a cache outlives its last reader, unless its memory is needed first.
-pub const LINGER: Duration = Duration::from_secs(60);
-/// How long a copy goes unused before it rests.
-const REST: Duration = Duration::from_secs(1);
 /// Timers that are due close together ring together, so that a run of files wakes no thread for each.
 const RING_GAP: Duration = Duration::from_millis(10);
 const MAX_LINK_THREADS: usize = 8;
+/// The first tends a file at once.
+const TIMERS: [Option<Timer>; 4] =
+    [None, Some(Timer::Tick), Some(Timer::Rest), Some(Timer::Linger)];
 
 pub struct Engine {
+    pub node: Node,
     pub store: Store,
     pub net: Net,
     pub catalog: Arc<dyn Catalog>,
     pub links: Links,
     pub loans: Loans,
-    pub placement: Placement,
-    pub counts: Counts,
+    pub sent_bytes: AtomicU64,
+    pub received_bytes: AtomicU64,
     pub started_at: Instant,
-    pub repairs_in: Semaphore,
-    pub repairs_out: Arc<Semaphore>,
     pub files: Table,
     /// The files that have a writer here.
     pub growing: Mutex<HashMap<GenId, Arc<File>>>,
-    /// A file is in each of these at most once.
-    timers: [mpsc::UnboundedSender<(Instant, GenId)>; 3],
+    timers: [mpsc::UnboundedSender<(Instant, GenId)>; TIMERS.len()],
     runtime: Handle,
     link_threads: LocalPoolHandle,
     stopped: watch::Sender<bool>,
-    tokens: AtomicU64,
-}
-
-#[derive(Default)]
-pub struct Counts {
-    pub sent_bytes: AtomicU64,
-    pub received_bytes: AtomicU64,
-    pub seconds_replaced: AtomicU64,
-    pub damaged: AtomicU64,
-    pub open_readings: AtomicU64,
-    /// Files whose linger timer is set.
-    pub lingering: AtomicU64,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Timer {
-    Tick,
-    Linger,
-    Rest,
+    this: Weak<Self>,
 }
 
 impl Engine {
     pub fn start(store: Store, net: Net, catalog: Arc<dyn Catalog>) -> Arc<Self> {
-        let (ticks, ticks_due) = mpsc::unbounded_channel();
-        let (lingers, lingers_due) = mpsc::unbounded_channel();
-        let (rests, rests_due) = mpsc::unbounded_channel();
+        let channels = TIMERS.map(|_| mpsc::unbounded_channel());
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let engine = Arc::new(Self {
+        let id = net.me().expect("a data plane runs on a node");
+        let (memory_bytes, timeout) = (net.settings().memory_bytes, net.settings().timeout());
+        let engine = Arc::new_cyclic(|this| Self {
+            node: Node::new(Settings { id, memory_bytes, timeout }),
             store,
             net,
             catalog,
             links: Links::default(),
             loans: Loans::default(),
-            placement: Placement::default(),
-            counts: Counts::default(),
+            sent_bytes: 0.into(),
+            received_bytes: 0.into(),
             started_at: Instant::now(),
-            repairs_in: Semaphore::new(repair::PERMITS as usize),
-            repairs_out: Arc::new(Semaphore::new(repair::PERMITS as usize)),
             files: Table::default(),
             growing: Mutex::default(),
-            timers: [ticks, lingers, rests],
+            timers: channels.each_ref().map(|channel| channel.0.clone()),
             runtime: Handle::current(),
             link_threads: LocalPoolHandle::new(cores.min(MAX_LINK_THREADS)),
             stopped: watch::Sender::new(false),
-            tokens: AtomicU64::new(1),
+            this: this.clone(),
         });
-        engine.spawn(engine.clone().run_timer(Timer::Tick, ticks_due));
-        engine.spawn(engine.clone().run_timer(Timer::Linger, lingers_due));
-        engine.spawn(engine.clone().run_timer(Timer::Rest, rests_due));
+        for (timer, (_, queue)) in TIMERS.into_iter().zip(channels) {
+            engine.spawn(engine.clone().run_timer(timer, queue));
+        }
         engine
     }
 
@@ -118,13 +94,8 @@ impl Engine {
         self.links.all().iter().for_each(|link| link.close());
         self.growing.lock().clear();
         for file in self.files.clear() {
-            file.update(|state| state.fail_reads(ReadError::Lost));
+            file.update(|file, cx| file.fail_reads(cx, &ReadError::Lost));
         }
-    }
-
-    /// A number that this node has not used before, and greater than all that it has.
-    pub fn token(&self) -> u64 {
-        self.tokens.fetch_add(1, Relaxed)
     }
 
     pub fn file(self: &Arc<Self>, id: GenId) -> Option<Arc<File>> {
@@ -135,37 +106,42 @@ impl Engine {
         self.growing.lock().values().cloned().collect()
     }
 
-    /// Changes a generation's state, which is blank if nothing was known of it.
-    pub fn update<R>(
+    /// Changes a generation, which is blank if nothing was known of it.
+    pub fn update(self: &Arc<Self>, id: GenId, change: impl FnOnce(&mut Decider, &mut Context)) {
+        self.visit(id, |state, cx| change(&mut state.decider, cx));
+    }
+
+    /// As [`update`](Self::update), for a caller that keeps the file.
+    pub fn visit<R>(
         self: &Arc<Self>,
         id: GenId,
-        change: impl FnOnce(&mut State, &Arc<File>) -> R,
-    ) -> R {
+        change: impl FnOnce(&mut State, &mut Context) -> R,
+    ) -> (Arc<File>, R) {
         loop {
             let file = self.files.get_or_new(self, id);
-            let mut state = file.lock();
-            if !state.forgotten {
-                let result = change(&mut state, &file);
-                file.finish(state);
-                return result;
+            let (mut state, mut cx) = (file.lock(), file.context());
+            if !state.decider.is_forgotten() {
+                let result = change(&mut state, &mut cx);
+                file.tend(state, cx);
+                return (file, result);
             }
         }
     }
 
     /// Has these files look again at their links and peers.
     pub fn tend_all(self: &Arc<Self>, ids: Vec<GenId>) {
-        ids.into_iter().filter_map(|id| self.file(id)).for_each(|file| file.update(|_| ()));
+        ids.into_iter().filter_map(|id| self.file(id)).for_each(|file| file.update(|_, _| ()));
     }
 
-    pub fn set_timer(&self, timer: Timer, id: GenId) {
-        let delay = [TICK, LINGER, REST][timer as usize];
-        self.counts.lingering.fetch_add(u64::from(timer == Timer::Linger), Relaxed);
-        let _ = self.timers[timer as usize].send((Instant::now() + delay, id));
+    pub fn set_timer(&self, timer: Option<Timer>, id: GenId) {
+        let (index, delay) = timer.map_or((0, Duration::ZERO), |it| (1 + it as usize, it.delay()));
+        self.node.lingering.fetch_add(u64::from(timer == Some(Timer::Linger)), Relaxed);
+        let _ = self.timers[index].send((Instant::now() + delay, id));
     }
 
     async fn run_timer(
         self: Arc<Self>,
-        timer: Timer,
+        timer: Option<Timer>,
         mut queue: mpsc::UnboundedReceiver<(Instant, GenId)>,
     ) {
         let mut woken_at = Instant::now();
@@ -174,14 +150,69 @@ impl Engine {
                 woken_at = due.max(woken_at + RING_GAP);
                 sleep_until(woken_at).await;
             }
-            self.counts.lingering.fetch_sub(u64::from(timer == Timer::Linger), Relaxed);
-            if timer == Timer::Rest && self.files.lay_to_rest(id) {
-                continue;
-            }
-            if let Some(file) = self.file(id) {
-                file.update(|state| state.timer_rang(timer));
+            self.node.lingering.fetch_sub(u64::from(timer == Some(Timer::Linger)), Relaxed);
+            if !(timer == Some(Timer::Rest) && self.files.lay_to_rest(id, self.now())) {
+                // One that has been forgotten or laid to rest has no use for it.
+                self.files.awake(id).into_iter().for_each(|file| file.timer_rang(timer));
             }
         }
+    }
+}
+
+impl Host for Engine {
+    type Blob = Blob;
+    type Link = Link;
+
+    fn node(&self) -> &Node {
+        &self.node
+    }
+
+    fn now(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    fn me(&self) -> Option<Incarnation> {
+        self.catalog.me()
+    }
+
+    fn members(&self) -> Arc<[Incarnation]> {
+        self.catalog.candidates()
+    }
+
+    fn is_retired(&self, who: Incarnation) -> bool {
+        self.catalog.is_retired(who)
+    }
+
+    fn link_to(&self, peer: NodeId) -> Arc<Link> {
+        self.links.to(&self.this.upgrade().expect("it is in use"), peer)
+    }
+
+    fn open_link(&self, peer: NodeId) -> Option<Arc<Link>> {
+        self.links.any_with(peer)
+    }
+
+    fn load(&self, peer: NodeId) -> usize {
+        self.links.load(peer)
+    }
+
+    fn is_suspect(&self, peer: NodeId) -> bool {
+        self.links.is_suspect(peer)
+    }
+
+    fn room(&self) -> Room {
+        self.store.room()
+    }
+
+    fn create(&self, id: GenId, class: Class) -> Arc<Blob> {
+        if class == Class::Cache {
+            self.store.detached(id, class)
+        } else {
+            self.store.create(id, class)
+        }
+    }
+
+    fn discard(&self, id: GenId) {
+        self.store.discard(id);
     }
 }
 

@@ -1,353 +1,258 @@
-//! Everything that this node knows and is doing about one generation.
+//! One generation's decisions under their lock, and carrying them out.
 
+use std::io::IoSlice;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
-use tokio::sync::Notify;
-use weir_core::{Fate, GenId, Sum};
-use weir_store::{Blob, Buffer};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::timeout;
+use weir_core::GenId;
+use weir_store::{Blob, Buffer, Class, MAX_CALL_BYTES, Slices};
+use weir_transfer::message::Purpose;
+use weir_transfer::{Blob as _, Effect, ReadError, Timer};
 
-use crate::ReadError;
-use crate::engine::{Engine, LINGER, Timer};
-use crate::fetch::Fetch;
-use crate::keep::Keeping;
-use crate::link::{Batch, Link};
-use crate::parked::ParkedRead;
-use crate::push::Push;
-use crate::repair::Repair;
-use crate::second::Home;
-use crate::serve::{Askers, Serve};
-use crate::table::Resting;
-use crate::wire::Bytes;
+use crate::engine::Engine;
+use crate::link::{Batch, Binding, Link};
+use crate::wire::{Bytes, Message};
 
-/// The store caps cached bytes, but not the records of many tiny files. One may linger for
-/// each of these bytes of the node's memory, up to a limit.
-const BYTES_PER_LINGERING: u64 = 16 << 10;
-const MAX_LINGERING: u64 = 32_000;
+const LOCATE_LIMIT: Duration = Duration::from_secs(2);
+
+pub type Decider = weir_transfer::File<Engine>;
+pub type Context<'a> = weir_transfer::Context<'a, Engine>;
+pub type Answer = weir_transfer::Answer<Engine>;
+pub type Done = Box<dyn FnOnce(Result<&[IoSlice<'_>], ReadError>) + Send>;
 
 pub struct File {
     pub id: GenId,
     pub engine: Arc<Engine>,
     state: Mutex<State>,
-    /// Rung after anything but the arrival of bytes.
+    /// Rung whenever it has been tended.
     changed: Notify,
 }
 
-#[derive(Default)]
 pub struct State {
-    /// It has left the engine's table, so whoever found it there must look again.
-    pub forgotten: bool,
-    /// What the catalog has told readers here. None while it grows, or if nobody has asked.
-    pub fate: Option<Fate>,
-    pub copy: Option<Copy>,
-    /// Present while a writer has it.
-    pub home: Option<Box<Home>>,
-    pub fetch: Option<Box<Fetch>>,
-    pub repair: Option<Box<Repair>>,
-    pub pushes: Vec<Push>,
-    pub serves: Vec<Serve>,
-    pub askers: Option<Box<Askers>>,
-    /// The series that it was written in here, until somebody has opened it.
-    pub series: Option<u64>,
-    pub readers: usize,
-    pub parked: Vec<ParkedRead>,
-    /// A reader's link has broken. It has until then to come back, even if the file is deleted.
-    pub spared_until: Option<Instant>,
-    timers_set: [bool; 3],
-    unused_since: Option<Instant>,
+    pub decider: Decider,
+    /// The callbacks of parked reads, by their tokens.
+    pub reads: Vec<(u64, Done)>,
+    pub repairs: Vec<oneshot::Sender<Result<(), ReadError>>>,
+    bindings: Vec<Binding>,
 }
 
-/// Bytes that this node keeps for the cluster, as opposed to a cache.
-pub struct Copy {
-    pub blob: Arc<Blob>,
-    pub role: Role,
-    /// The catalog no longer counts it. It stays only for those who have it open.
-    pub discarded: bool,
-    /// Where each piece that was found damaged starts.
-    pub mended: Vec<u64>,
+/// What is left to do once the lock is free.
+#[derive(Default)]
+#[must_use]
+pub struct Rest {
+    answers: SmallVec<[(Done, Answer); 1]>,
+    ready: SmallVec<[Arc<Link>; 2]>,
 }
 
-pub enum Role {
-    /// Written here, and not sealed.
-    Written {
-        streamed: bool,
-    },
-    /// Received in part.
-    Keeping(Box<Keeping>),
-    Whole(Sum),
-}
-
-impl Copy {
-    pub fn new(blob: Arc<Blob>, role: Role) -> Self {
-        Self { blob, role, discarded: false, mended: Vec::new() }
-    }
-
-    /// How far its bytes are there and will never change.
-    pub fn final_bytes(&self) -> u64 {
-        match &self.role {
-            Role::Whole(sum) => sum.bytes,
-            Role::Written { streamed: true } => self.blob.prefix(),
-            Role::Keeping(keeping) if keeping.streamed => self.blob.prefix(),
-            Role::Written { .. } | Role::Keeping(_) => 0,
+pub fn deliver(answer: Answer, done: impl FnOnce(Result<&[IoSlice<'_>], ReadError>)) {
+    match answer {
+        Ok(slices) => {
+            let parts: SmallVec<[_; 4]> = slices.iter().map(|slice| IoSlice::new(slice)).collect();
+            done(Ok(&parts));
         }
+        Err(error) => done(Err(error)),
+    }
+}
+
+impl Rest {
+    pub fn finish(self, file: &Arc<File>) {
+        self.finish_by(|link| link.enqueue(file));
     }
 
-    pub fn sum(&self) -> Option<Sum> {
-        if let Role::Whole(sum) = self.role { Some(sum) } else { None }
+    /// `send` gets each link that the file has bytes for.
+    pub fn finish_by(self, send: impl FnMut(&Arc<Link>)) {
+        self.answers.into_iter().for_each(|(done, answer)| deliver(answer, done));
+        self.ready.iter().for_each(send);
     }
 }
 
 impl File {
-    pub fn new(engine: &Arc<Engine>, id: GenId) -> Arc<Self> {
-        Arc::new(Self {
-            id,
-            engine: engine.clone(),
-            state: Mutex::default(),
-            changed: Notify::new(),
-        })
-    }
-
-    pub fn woken(engine: &Arc<Engine>, id: GenId, resting: &Resting) -> Arc<Self> {
-        let file = Self::new(engine, id);
-        let mut state = file.lock();
-        state.copy = Some(Copy::new(resting.blob.clone(), Role::Whole(resting.sum)));
-        state.series = resting.series;
-        state.set_timer(&file, Timer::Rest);
-        drop(state);
-        file
+    pub fn new(engine: &Arc<Engine>, id: GenId, decider: Decider) -> Arc<Self> {
+        let (reads, repairs, bindings) = Default::default();
+        let state = Mutex::new(State { decider, reads, repairs, bindings });
+        Arc::new(Self { id, engine: engine.clone(), state, changed: Notify::new() })
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock()
     }
 
+    pub fn context(&self) -> Context<'_> {
+        Context::new(&self.engine, self.id)
+    }
+
+    pub fn look<R>(&self, look: impl FnOnce(&Decider) -> R) -> R {
+        look(&self.lock().decider)
+    }
+
     /// Makes a change, and then does whatever follows from it.
-    pub fn update<R>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> R) -> R {
-        let mut state = self.lock();
-        let result = change(&mut state);
-        self.finish(state);
+    pub fn update<R>(self: &Arc<Self>, change: impl FnOnce(&mut Decider, &mut Context) -> R) -> R {
+        let (mut state, mut cx) = (self.lock(), self.context());
+        let result = change(&mut state.decider, &mut cx);
+        self.tend(state, cx);
         result
     }
 
-    pub fn finish(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        state.tend(self);
-        self.answer_reads(state);
+    pub fn tend(self: &Arc<Self>, mut state: MutexGuard<State>, mut cx: Context) {
+        state.decider.tend(&mut cx);
+        self.perform(state, cx, None).finish(self);
         self.changed.notify_waiters();
     }
 
     /// Waits until `check` has an answer.
-    pub async fn wait<R>(&self, mut check: impl FnMut(&mut State) -> Option<R>) -> R {
+    pub async fn wait<R>(&self, mut check: impl FnMut(&Decider) -> Option<R>) -> R {
         loop {
             let changed = self.changed.notified();
-            if let Some(answer) = check(&mut self.lock()) {
+            if let Some(answer) = self.look(&mut check) {
                 return answer;
             }
             changed.await;
         }
     }
 
+    /// Adds to `batch` a little of what this file has to send on `link`.
+    pub fn transmit(self: &Arc<Self>, link: &Arc<Link>, batch: &mut Batch) {
+        let (mut state, mut cx) = (self.lock(), self.context());
+        // What the file has said so far must arrive before what it sends now.
+        link.take_messages(batch);
+        state.decider.transmit(&mut cx, link);
+        self.perform(state, cx, Some((link, batch))).finish(self);
+    }
+
     /// Publishes a frame that has been received and checked, unless it is no longer wanted.
+    /// Without `buffers`, there was no room for it.
     pub fn land(
         self: &Arc<Self>,
-        link: &Link,
+        link: &Arc<Link>,
         head: &Bytes,
         blob: &Arc<Blob>,
-        buffers: SmallVec<[Buffer; 2]>,
+        buffers: Option<SmallVec<[Buffer; 2]>>,
     ) {
-        let mut state = self.lock();
-        if !state.landing_place(link, head).is_some_and(|(place, _)| Arc::ptr_eq(&place, blob)) {
+        let (mut state, mut cx) = (self.lock(), self.context());
+        let place = state.decider.landing_place(link, head.purpose);
+        if !place.is_some_and(|(place, _)| Arc::ptr_eq(place, blob)) {
             return;
         }
         // Publishing waits only to overwrite spilled bytes. They can be loaded and sent again.
         let publish = |buffer| matches!(blob.publish(buffer, None).now_or_never(), Some(Ok(_)));
-        if !buffers.into_iter().all(publish) {
-            state.missed(self, blob, head);
-            return self.finish(state);
+        if !buffers.is_some_and(|buffers| buffers.into_iter().all(publish)) {
+            state.decider.missed(&mut cx, head.purpose, head.range());
+            return self.tend(state, cx);
         }
-        if let (None, Some(fetch)) = (head.session, &mut state.fetch) {
-            fetch.received(head.range());
+        state.decider.landed(&mut cx, head.purpose, head.range());
+        let is_gathered = state.decider.is_gathered();
+        self.perform(state, cx, None).finish(self);
+        if is_gathered {
+            self.changed.notify_waiters();
         }
-        state.wake_serves().iter().for_each(|link| link.enqueue(self));
-        self.answer_reads(state);
+    }
+
+    /// Carries out the effects that must keep their order. `sending` is a batch that is being filled.
+    pub fn perform(
+        self: &Arc<Self>,
+        mut state: MutexGuard<State>,
+        cx: Context,
+        mut sending: Option<(&Arc<Link>, &mut Batch)>,
+    ) -> Rest {
+        let (engine, id, mut rest) = (&self.engine, self.id, Rest::default());
+        state.bind_links(id);
+        for effect in state.decider.effects(cx) {
+            match (effect, &mut sending) {
+                (Effect::Send(to, message), Some((link, batch))) if Arc::ptr_eq(&to, link) => {
+                    batch.message(&Message::File(id, message));
+                }
+                (Effect::Send(to, message), _) => to.send(&Message::File(id, message)),
+                (Effect::Frames { purpose, offset, bytes }, Some((_, batch))) => {
+                    batch.frames(id, purpose, offset, bytes);
+                }
+                (Effect::Frames { .. }, None) => unreachable!("only `transmit` gives frames"),
+                (Effect::Ready(link), _) => rest.ready.push(link),
+                (Effect::Timer(timer), _) => engine.set_timer(Some(timer), id),
+                (Effect::Wake(other), _) => engine.set_timer(None, other),
+                (Effect::Load { token, blob, range }, _) => {
+                    engine.spawn(self.clone().load(token, blob, range))
+                }
+                (Effect::AwaitRoom { purpose, blob, range }, _) => {
+                    engine.spawn(self.clone().await_room(purpose, blob, range));
+                }
+                (Effect::Locate, _) => engine.spawn(self.clone().locate()),
+                (Effect::Holding(sum), _) => engine.catalog.holding(id, sum),
+                (Effect::Dropped, _) => engine.catalog.dropped(id),
+                (Effect::Answer(token, answer), _) => {
+                    rest.answers.extend(state.take_read(token).map(|done| (done, answer)));
+                }
+                (Effect::Repaired(outcome), _) => {
+                    std::mem::take(&mut state.repairs)
+                        .into_iter()
+                        .for_each(|to| drop(to.send(outcome.clone())));
+                }
+                (Effect::Forget, _) => engine.files.forget(id),
+            }
+        }
+        rest
+    }
+
+    async fn load(self: Arc<Self>, token: u64, blob: Arc<Blob>, range: Range<u64>) {
+        let load = async {
+            let mut slices = Slices::new();
+            for offset in range.clone().step_by(MAX_CALL_BYTES) {
+                if range.start + Blob::count(&slices) == offset {
+                    let len = (range.end - offset) as usize;
+                    slices.extend(crate::mend::read(&self, &blob, offset, len).await.ok()?);
+                }
+            }
+            Some(slices)
+        };
+        let slices = load.await;
+        self.update(|file, cx| file.loaded(cx, token, (&blob, range), slices));
+    }
+
+    async fn await_room(self: Arc<Self>, purpose: Purpose, blob: Arc<Blob>, range: Range<u64>) {
+        // Room is set aside in the blob that waits. A cache may not ask for those bytes again soon.
+        let waiter = match purpose {
+            Purpose::Copy(_) => blob.clone(),
+            _ => self.engine.store.detached(self.id, Class::Cache),
+        };
+        let room = tokio::select! {
+            room = waiter.room(range.start, (range.end - range.start) as usize) => room,
+            () = self.wait(|file| (!file.awaits_room(purpose, &blob)).then_some(())) => return,
+        };
+        self.update(|file, cx| match room {
+            Ok(()) => file.found_room(cx, purpose, &blob),
+            Err(_) => file.found_damaged(cx, &blob),
+        });
+    }
+
+    async fn locate(self: Arc<Self>) {
+        let answer = timeout(LOCATE_LIMIT, self.engine.catalog.locate(self.id)).await;
+        self.update(|file, cx| file.located(cx, answer.ok()));
+    }
+
+    pub fn timer_rang(self: &Arc<Self>, timer: Option<Timer>) {
+        self.update(|file, cx| timer.into_iter().for_each(|timer| file.timer_rang(cx, timer)));
     }
 }
 
 impl State {
-    /// Brings every part in line with the others, and with the links and the roster. It can be
-    /// called at any time, so no event needs to know which parts it concerns.
-    fn tend(&mut self, file: &Arc<File>) {
-        if self.forgotten {
-            return;
-        }
-        self.tend_keeping(file);
-        self.tend_repair();
-        self.tend_second(file);
-        self.tend_pushes(file);
-        self.tend_fetch(file);
-        self.tend_serves(file);
-        self.tidy(file);
+    pub fn take_read(&mut self, token: u64) -> Option<Done> {
+        let index = self.reads.iter().position(|read| read.0 == token)?;
+        Some(self.reads.swap_remove(index).1)
     }
 
-    fn tidy(&mut self, file: &File) {
-        if self.is_read() || self.home.is_some() || self.repair.is_some() {
-            self.unused_since = None;
-            return;
-        }
-        // A node holds hundreds of thousands of files that nobody is using.
-        self.parked.shrink_to_fit();
-        self.pushes.shrink_to_fit();
-        self.serves.shrink_to_fit();
-        let is_discarded = self.copy.as_ref().is_some_and(|copy| copy.discarded);
-        if is_discarded && self.spared_until.is_some_and(|until| Instant::now() < until) {
-            return self.set_timer(file, Timer::Tick);
-        }
-        self.copy.take_if(|_| is_discarded);
-        if self.fetch.is_some() || self.askers.is_some() {
-            let places = file.engine.net.settings().memory_bytes / BYTES_PER_LINGERING;
-            let has_place = self.timers_set[Timer::Linger as usize]
-                || file.engine.counts.lingering.load(Relaxed) < places.min(MAX_LINGERING);
-            if has_place && self.unused_since.get_or_insert_with(Instant::now).elapsed() < LINGER {
-                return self.set_timer(file, Timer::Linger);
+    fn bind_links(&mut self, id: GenId) {
+        let Self { decider, bindings, .. } = self;
+        bindings.retain(|binding| decider.links().any(|link| binding.is(link)));
+        for link in decider.links() {
+            if !bindings.iter().any(|binding| binding.is(link)) {
+                bindings.reserve_exact(1);
+                bindings.push(link.bind(id));
             }
-            (self.fetch, self.askers) = (None, None);
-        }
-        if self.copy.is_none() && self.pushes.is_empty() {
-            self.forgotten = true;
-            file.engine.files.forget(file.id);
-        } else if self.kept_sum().is_some() && self.copy.iter().all(|copy| copy.mended.is_empty()) {
-            self.set_timer(file, Timer::Rest);
-        }
-    }
-
-    /// All that need be remembered, if it is a whole copy and nothing is being done with it.
-    pub fn resting(&self) -> Option<Resting> {
-        let is_busy = self.is_read()
-            || self.home.is_some()
-            || self.repair.is_some()
-            || self.fetch.is_some()
-            || self.askers.is_some()
-            || !self.pushes.is_empty()
-            || self.spared_until.is_some_and(|until| Instant::now() < until);
-        let copy = self.copy.as_ref().filter(|copy| !is_busy && copy.mended.is_empty())?;
-        Some(Resting { blob: copy.blob.clone(), sum: self.kept_sum()?, series: self.series })
-    }
-
-    /// Whether a program here, or another node, has it open.
-    pub fn is_read(&self) -> bool {
-        self.readers > 0 || !self.parked.is_empty() || !self.serves.is_empty()
-    }
-
-    pub fn set_timer(&mut self, file: &File, timer: Timer) {
-        if !std::mem::replace(&mut self.timers_set[timer as usize], true) {
-            file.engine.set_timer(timer, file.id);
-        }
-    }
-
-    pub fn timer_rang(&mut self, timer: Timer) {
-        self.timers_set[timer as usize] = false;
-    }
-
-    /// Whether every byte is here, or will be written here.
-    pub fn is_holder(&self) -> bool {
-        self.copy.as_ref().is_some_and(|copy| !matches!(copy.role, Role::Keeping(_)))
-    }
-
-    pub fn committed_sum(&self) -> Option<Sum> {
-        if let Some(Fate::Committed { sum, .. }) = self.fate { Some(sum) } else { None }
-    }
-
-    /// The sum of a whole copy that the catalog has not discarded.
-    pub fn kept_sum(&self) -> Option<Sum> {
-        self.copy.as_ref().filter(|copy| !copy.discarded)?.sum()
-    }
-
-    /// Where to look for `range`, and how far: the copy if that has `least_bytes`, else the cache.
-    pub fn source(&self, range: Range<u64>, least_bytes: u64) -> Option<(&Arc<Blob>, u64)> {
-        let copy = self.copy.as_ref().map(|copy| (&copy.blob, copy.final_bytes().min(range.end)));
-        let cache = || Some((&self.fetch.as_ref()?.cache, range.end));
-        copy.filter(|(_, end)| *end >= range.start + least_bytes).or_else(cache)
-    }
-
-    pub fn settle(&mut self, fate: Fate) {
-        match (&self.fate, &fate) {
-            (None | Some(Fate::Gone), _)
-            | (Some(Fate::Committed { .. }), Fate::Committed { .. }) => {
-                self.fate = Some(fate);
-            }
-            _ => {}
-        }
-    }
-
-    /// The error that every read gets, if there is one.
-    pub fn doom(&self) -> Option<ReadError> {
-        match self.fate.as_ref()? {
-            Fate::Committed { .. } => None,
-            Fate::Failed(failure) => Some(ReadError::Failed(failure.clone())),
-            Fate::Gone => Some(ReadError::Gone),
-        }
-    }
-
-    pub fn discard(&mut self, file: &File) {
-        file.engine.store.discard(file.id);
-        self.decline(file, false);
-        self.copy.take_if(|copy| matches!(copy.role, Role::Keeping(_)));
-        if let Some(copy) = &mut self.copy {
-            copy.discarded = true;
-        }
-    }
-
-    /// Gives up the copy without having been told to.
-    pub fn drop_copy(&mut self, file: &File) {
-        if self.copy.take().is_some_and(|copy| !copy.discarded) {
-            file.engine.store.discard(file.id);
-            file.engine.catalog.dropped(file.id);
-        }
-    }
-
-    /// Deals with a blob that could not be read back from disk.
-    pub fn found_damaged(&mut self, file: &File, blob: &Arc<Blob>) {
-        if !self.copy.as_ref().is_some_and(|copy| Arc::ptr_eq(&copy.blob, blob)) {
-            return;
-        }
-        tracing::error!("this node's copy of generation {} is damaged on its disk", file.id);
-        file.engine.counts.damaged.fetch_add(1, Relaxed);
-        self.refuse_serves(file, true, |_| true);
-        self.decline(file, false);
-        let is_committed = self.committed_sum().is_some();
-        match &mut self.home {
-            // The writer may need the rest of it, and its second may have these bytes already.
-            Some(home) if !is_committed => home.damaged = true,
-            _ => self.drop_copy(file),
-        }
-    }
-
-    /// The blob that a frame is for, and whether to wait a moment for room in it.
-    pub fn landing_place(&self, link: &Link, head: &Bytes) -> Option<(Arc<Blob>, bool)> {
-        match head.session {
-            Some(session) => self.copy.as_ref()?.landing_place(link, session),
-            None => self.fetch.as_ref()?.landing_place(link),
-        }
-    }
-
-    /// There was no room for a frame. It is asked for again once there is.
-    pub fn missed(&mut self, file: &Arc<File>, blob: &Arc<Blob>, head: &Bytes) {
-        match head.session {
-            Some(session) => self.missed_push(file, session, head.range()),
-            None => self.missed_fetch(file, blob, head.range()),
-        }
-    }
-
-    /// Adds to `batch` a little of what this file has to send on `link`.
-    pub fn produce(&mut self, file: &Arc<File>, link: &Link, batch: &mut Batch) {
-        let pushing = self.produce_pushes(file, link, batch);
-        let serving = self.produce_serves(file, link, batch);
-        if pushing || serving {
-            link.enqueue(file);
         }
     }
 }

@@ -9,14 +9,13 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use weir_core::{Incarnation, State, Sum};
 use weir_store::{Blob, Damaged, MAX_CALL_BYTES, PIECE_BYTES, Slices};
+use weir_transfer::Host;
 
-use crate::engine::TICK;
 use crate::file::File;
 
-/// A copy with more damaged pieces than this is on a bad disk, and is made again elsewhere.
-const MAX_PIECES: usize = 16;
-/// So is one on a node that has no room for the piece.
+/// A copy on a node that has no room for the piece is made again elsewhere.
 const ROOM_LIMIT: Duration = Duration::from_secs(5);
+const RETRY: Duration = Duration::from_millis(100);
 const PIECE: u64 = PIECE_BYTES as u64;
 
 /// As [`Blob::read`], but it fails only for damage that cannot be mended.
@@ -29,7 +28,7 @@ pub async fn read(
     if let Ok(slices) = blob.read(offset, len).await {
         return Ok(slices);
     }
-    let is_first = file.lock().copy.as_ref().is_some_and(|copy| copy.mended.is_empty());
+    let is_first = file.look(|file| !file.is_mended());
     let slices = mend_and_read(file, blob, offset, len).await?;
     if is_first {
         file.engine.spawn(scrub(file.clone(), blob.clone()));
@@ -42,7 +41,7 @@ async fn scrub(file: Arc<File>, blob: Arc<Blob>) {
     let runs = blob.present(0..blob.len());
     for offset in runs.into_iter().flat_map(|run| run.step_by(PIECE_BYTES)) {
         if mend_and_read(&file, &blob, offset, PIECE_BYTES).await.is_err() {
-            return file.update(|state| state.found_damaged(&file, &blob));
+            return file.update(|file, cx| file.found_damaged(cx, &blob));
         }
     }
 }
@@ -63,23 +62,12 @@ async fn mend_and_read(
 }
 
 async fn mend(file: &File, blob: &Arc<Blob>, start: u64) -> Option<()> {
-    let sum = admit(file, blob, start)?;
+    let sum = file.lock().decider.may_mend(blob, start)?;
     let bytes = fetch_piece(file, sum, start).await?;
     timeout(ROOM_LIMIT, blob.write_all(start, &bytes)).await.ok()?.ok()?;
-    file.engine.counts.damaged.fetch_add(1, Relaxed);
+    file.engine.node.damaged.fetch_add(1, Relaxed);
     tracing::warn!("mended generation {} at byte {start} from its other holder", file.id);
     (blob.seal() == sum).then_some(())
-}
-
-/// Counts a damaged piece. Gives the copy's sum, if it is a whole one and worth mending.
-fn admit(file: &File, blob: &Arc<Blob>, start: u64) -> Option<Sum> {
-    let mut state = file.lock();
-    let copy = state.copy.as_mut().filter(|copy| Arc::ptr_eq(&copy.blob, blob))?;
-    let sum = copy.sum()?;
-    if !copy.mended.contains(&start) {
-        copy.mended.push(start);
-    }
-    (copy.mended.len() <= MAX_PIECES).then_some(sum)
 }
 
 /// The other holder may be paused or cut off, so it is given the cluster's timeout. Just after a
@@ -111,7 +99,7 @@ async fn fetch_piece(file: &File, sum: Sum, start: u64) -> Option<Vec<u8>> {
                 }
             }
         }
-        sleep(TICK).await;
+        sleep(RETRY).await;
     }
     None
 }

@@ -1,9 +1,7 @@
 //! A reader's handle on a generation, wherever its bytes are.
 
 use std::io::IoSlice;
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,19 +9,13 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use weir_core::{Fate, GenId, Shape};
 use weir_store::MAX_CALL_BYTES;
+use weir_transfer::{Gather, ReadAhead, Request, Supply};
 
 use crate::engine::Engine;
-use crate::fetch::Supply;
-use crate::file::File;
-use crate::parked::{Attempt, ParkedRead, Request, deliver};
+use crate::file::{File, deliver};
 use crate::salvage::Salvage;
-use crate::wire::MAX_FILE_BYTES;
 use crate::{ReadError, Source};
 
-/// Read-ahead starts at the first of these, and doubles up to the second while reads run on.
-const WINDOW_BYTES: Range<u64> = (256 << 10)..(8 << 20);
-/// All readers together read ahead by at most this fraction of the node's memory.
-const MEMORY_SHARE: u64 = 8;
 const READY_LIMIT: Duration = Duration::from_secs(1);
 
 /// It stays on the generation that it opened, whatever becomes of the name.
@@ -35,56 +27,35 @@ struct Handle {
     shape: Shape,
     ahead: Mutex<ReadAhead>,
     salvage: Option<Salvage>,
+    gathers: bool,
 }
 
 /// A read that is waiting. Dropping this does not cancel it.
 pub struct Parked(Option<(Arc<File>, u64)>);
 
-#[derive(Default)]
-struct ReadAhead {
-    /// Where the last read began and ended.
-    last: Range<u64>,
-    asked_to: u64,
-    window_bytes: u64,
-}
-
-impl ReadAhead {
-    /// What to ask for now. Asking waits until half the window is used, so that wants are few.
-    fn after(&mut self, read: Range<u64>, limit_bytes: u64) -> Option<Range<u64>> {
-        let runs_on = (self.last.start..=self.last.end.max(self.asked_to)).contains(&read.start);
-        self.last = read.clone();
-        if !runs_on {
-            (self.asked_to, self.window_bytes) = (0, 0);
-            return None;
-        }
-        if self.asked_to > read.end + self.window_bytes / 2 {
-            return None;
-        }
-        let wanted_bytes = (self.window_bytes * 2).max((read.end - read.start).saturating_mul(2));
-        self.window_bytes =
-            wanted_bytes.min(limit_bytes).clamp(WINDOW_BYTES.start, WINDOW_BYTES.end);
-        let from = self.asked_to.max(read.end);
-        let to = (read.end + self.window_bytes).next_multiple_of(WINDOW_BYTES.start);
-        self.asked_to = to.min(MAX_FILE_BYTES);
-        Some(from..self.asked_to)
-    }
-}
-
 impl Reading {
-    pub(crate) fn open(engine: &Arc<Engine>, id: GenId, shape: Shape, source: Source) -> Self {
+    pub(crate) fn open(
+        engine: &Arc<Engine>,
+        id: GenId,
+        shape: Shape,
+        source: Source,
+        gather: Option<Gather>,
+    ) -> Self {
         let (fate, salvage) = match source {
             Source::Growing => (None, None),
             Source::Committed { sum, holders } => (Some(Fate::Committed { sum, holders }), None),
             Source::Failed { holders } => (None, Some(Salvage::new(holders))),
         };
-        engine.counts.open_readings.fetch_add(1, Relaxed);
-        let file = engine.update(id, |state, file| {
-            state.readers += usize::from(salvage.is_none());
-            state.home.iter_mut().for_each(|home| home.is_read_here = true);
-            fate.into_iter().for_each(|fate| state.settle(fate));
-            file.clone()
+        let (file, ()) = engine.visit(id, |state, _| {
+            fate.into_iter().for_each(|fate| state.decider.settle(fate));
+            match gather {
+                _ if salvage.is_some() => {}
+                Some(gather) => state.decider.start_gathering(gather),
+                None => state.decider.open(),
+            }
         });
-        Self(Arc::new(Handle { file, shape, ahead: Mutex::default(), salvage }))
+        let (ahead, gathers) = (Mutex::default(), gather.is_some());
+        Self(Arc::new(Handle { file, shape, ahead, salvage, gathers }))
     }
 
     pub fn id(&self) -> GenId {
@@ -103,11 +74,10 @@ impl Reading {
         short: bool,
         done: impl FnOnce(Result<&[IoSlice<'_>], ReadError>) + Send + 'static,
     ) -> Option<Parked> {
-        let Handle { file, shape, ahead, salvage } = &*self.0;
-        let engine = &file.engine;
+        let Handle { file, shape, ahead, salvage, .. } = &*self.0;
         if salvage.is_some() {
             let reading = self.clone();
-            engine.spawn(async move {
+            file.engine.spawn(async move {
                 match reading.read_vec(offset, len, short).await {
                     Ok(bytes) => done(Ok(&[IoSlice::new(&bytes)])),
                     Err(error) => done(Err(error)),
@@ -116,26 +86,24 @@ impl Reading {
             return Some(Parked(None));
         }
         let request = Request { offset, len, short, shape: *shape };
-        let mut state = file.lock();
-        let attempt = state.attempt(file, &request);
-        if state.fetch.is_some() {
-            let readers = engine.counts.open_readings.load(Relaxed).max(1);
-            let limit_bytes = engine.net.settings().memory_bytes / MEMORY_SHARE / readers;
-            if let Some(range) = ahead.lock().after(request.range(), limit_bytes) {
-                state.demand(file, range);
+        let (mut state, mut cx) = (file.lock(), file.context());
+        let outcome = state.decider.read(&mut cx, request, &mut ahead.lock());
+        match outcome {
+            Ok(answer) => {
+                file.perform(state, cx, None).finish(file);
+                deliver(answer, done);
+                None
+            }
+            Err(token) => {
+                state.reads.push((token, Box::new(done)));
+                if state.decider.supply() == Supply::Held {
+                    file.perform(state, cx, None).finish(file);
+                } else {
+                    file.tend(state, cx);
+                }
+                Some(Parked(Some((file.clone(), token))))
             }
         }
-        if let Attempt::Answered(answer) = attempt {
-            drop(state);
-            deliver(answer, done);
-            return None;
-        }
-        let token = engine.token();
-        state.parked.push(ParkedRead::new(token, request, Box::new(done)));
-        if matches!(attempt, Attempt::OnDisk(..)) || state.supply() == Supply::Sought {
-            file.finish(state);
-        }
-        Some(Parked(Some((file.clone(), token))))
     }
 
     /// [`read`](Self::read), into a vector.
@@ -172,7 +140,17 @@ impl Reading {
     /// Asks for the first `bytes`, which no read wants yet. It does not wait for them.
     pub async fn fetch_ahead(&self, bytes: u64) {
         self.ready().await;
-        self.0.file.lock().demand(&self.0.file, 0..bytes);
+        self.0.file.update(|file, cx| file.fetch_ahead(cx, bytes));
+    }
+
+    /// Waits until nothing that was to be [gathered](crate::Data::gather) is on its way any more.
+    pub async fn gathered(&self) {
+        self.0.file.wait(|file| file.is_gathered().then_some(())).await;
+    }
+
+    /// How much is on this node from the start on, whether or not it may be read yet.
+    pub fn cached_bytes(&self) -> u64 {
+        self.0.file.look(|file| file.local_bytes())
     }
 
     /// Waits for the answer of the holder that has been asked: one round trip, or a second if none
@@ -187,7 +165,7 @@ impl Reading {
         let file = &self.0.file;
         let answer = file.wait(|state| match state.supply() {
             Supply::Asked => None,
-            _ if state.pins().is_some_and(|pins| !pins.are_answered(file)) => None,
+            _ if !state.is_pinned(&file.engine) => None,
             supply => Some(supply == Supply::Held),
         });
         timeout(file.engine.net.settings().timeout(), answer).await.unwrap_or(false)
@@ -196,7 +174,7 @@ impl Reading {
     /// Waits until a holder of a growing file has heard of this handle. False if it has stopped
     /// growing by then.
     pub async fn held_while_growing(&self) -> bool {
-        let known = self.0.file.wait(|state| match state.fate {
+        let known = self.0.file.wait(|state| match state.fate() {
             Some(_) => Some(false),
             None => (state.supply() == Supply::Held).then_some(true),
         });
@@ -205,29 +183,27 @@ impl Reading {
 
     /// Whether this node has the file, or is being sent all of it to keep.
     pub fn is_kept(&self) -> bool {
-        self.0.file.lock().copy.is_some()
+        self.0.file.look(|file| file.is_kept())
     }
 
     /// How much of the file this node has seen to be final.
     pub fn safe_bytes(&self) -> u64 {
-        let state = self.0.file.lock();
-        match state.committed_sum() {
-            Some(sum) => sum.bytes,
-            None if self.0.shape.streamed => {
-                let kept = state.copy.as_ref().map_or(0, |copy| copy.final_bytes());
-                kept.max(state.fetch.as_ref().map_or(0, |fetch| fetch.final_bytes))
-            }
-            None => 0,
-        }
+        self.0.file.look(|file| file.final_bytes())
+    }
+
+    /// How much can be read of a generation that was opened as [`Source::Failed`].
+    pub async fn surviving_bytes(&self) -> Result<u64, ReadError> {
+        let Handle { file, salvage, .. } = &*self.0;
+        salvage.as_ref().ok_or(ReadError::Lost)?.surviving_bytes(&file.engine, file.id).await
     }
 
     /// None while the file grows.
     pub fn try_fate(&self) -> Option<Fate> {
-        self.0.file.lock().fate.clone()
+        self.0.file.look(|file| file.fate().cloned())
     }
 
     pub async fn fate(&self) -> Fate {
-        self.0.file.wait(|state| state.fate.clone()).await
+        self.0.file.wait(|state| state.fate().cloned()).await
     }
 }
 
@@ -235,10 +211,10 @@ impl Parked {
     /// Returns true if the read was still waiting. Its callback is then dropped without a call.
     pub fn cancel(&self) -> bool {
         let Some((file, token)) = &self.0 else { return false };
-        let read = file.update(|state| {
-            let index = state.parked.iter().position(|read| read.token == *token)?;
-            Some(state.parked.remove(index))
-        });
+        let mut state = file.lock();
+        state.decider.cancel(*token);
+        let read = state.take_read(*token);
+        file.tend(state, file.context());
         read.is_some()
     }
 }
@@ -253,9 +229,10 @@ impl Drop for Canceller {
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        self.file.engine.counts.open_readings.fetch_sub(1, Relaxed);
-        if self.salvage.is_none() {
-            self.file.update(|state| state.readers -= 1);
+        match (&self.salvage, self.gathers) {
+            (Some(_), _) => {}
+            (None, true) => self.file.update(|file, _| file.stop_gathering()),
+            (None, false) => self.file.update(|file, _| file.close()),
         }
     }
 }

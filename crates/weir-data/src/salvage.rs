@@ -6,12 +6,12 @@ use futures_util::future::join_all;
 use tokio::sync::OnceCell;
 use weir_core::{GenId, Incarnation, NodeId};
 use weir_store::{Blob, Damaged};
+use weir_transfer::Host;
+use weir_transfer::message::{FRAME_BYTES, MAX_FILE_BYTES};
 
 use crate::ReadError;
 use crate::engine::Engine;
-use crate::file::{Copy, Role};
-use crate::keep::Synced;
-use crate::wire::{FRAME_BYTES, MAX_FILE_BYTES, Remains};
+use crate::wire::Remains;
 
 pub struct Salvage {
     holders: Vec<Incarnation>,
@@ -45,6 +45,11 @@ impl Salvage {
         Ok(bytes)
     }
 
+    pub async fn surviving_bytes(&self, engine: &Arc<Engine>, id: GenId) -> Result<u64, ReadError> {
+        let node = *self.chosen.get_or_try_init(|| self.choose(engine, id)).await?;
+        Ok(ask(engine, node, id, 0, 0).await.ok_or(ReadError::Lost)?.extent_bytes)
+    }
+
     async fn choose(&self, engine: &Arc<Engine>, id: GenId) -> Result<NodeId, ReadError> {
         let probes = self.holders.iter().map(|&holder| async move {
             let remains = ask(engine, holder.node(), id, 0, 0).await?;
@@ -71,29 +76,8 @@ pub async fn ask(
 
 /// What this node has of a generation, up to the first byte that it cannot vouch for.
 pub async fn remains(engine: &Arc<Engine>, id: GenId, offset: u64, len: u32) -> Option<Remains> {
-    let (blob, extent_bytes, recency) = {
-        let file = engine.file(id)?;
-        let state = file.lock();
-        let Copy { blob, role, .. } = state.copy.as_ref()?;
-        match role {
-            Role::Whole(_) | Role::Written { streamed: false } => {
-                (blob.clone(), blob.len(), u64::MAX)
-            }
-            Role::Written { streamed: true } => (blob.clone(), blob.prefix(), u64::MAX),
-            Role::Keeping(keeping) => match &keeping.synced {
-                Some(Synced { token, blob, len }) if !keeping.streamed => {
-                    let after = blob.present(*len..blob.len()).into_iter().next();
-                    let end = after.filter(|run| run.start == *len).map_or(*len, |run| run.end);
-                    (blob.clone(), end, *token)
-                }
-                // Final bytes only grow in number, so the longest copy is the latest.
-                Some(synced) if synced.blob.prefix() > blob.prefix() => {
-                    (synced.blob.clone(), synced.blob.prefix(), u64::MAX)
-                }
-                _ => (blob.clone(), blob.prefix(), if keeping.streamed { u64::MAX } else { 0 }),
-            },
-        }
-    };
+    let weir_transfer::Remains { blob, len: extent_bytes, recency } =
+        engine.file(id)?.look(|file| file.remains())?;
     let mut bytes = vec![0; extent_bytes.saturating_sub(offset).min(len.into()) as usize];
     for run in blob.present(offset..offset + bytes.len() as u64) {
         let found = copy_out(&blob, run.start, (run.end - run.start) as usize).await.ok()?;

@@ -12,7 +12,7 @@ use futures_util::future::poll_immediate;
 use tokio::time::{Instant, sleep};
 use weir_core::{Answer, Effect, FetchJob, GenId, Input, Now, Refusal, RequestId};
 
-use crate::rank::last_rank;
+use crate::rank::ranks;
 use crate::shell::{Asker, Known, State};
 use crate::watchers::Woken;
 use crate::{Linger, Node, clock};
@@ -132,7 +132,7 @@ impl Node {
             }
         }
         if !Arc::ptr_eq(&self.pipeline(), &known.roster.rules.pipeline) {
-            self.0.store.set_last_rank(last_rank(&known.roster.rules.pipeline));
+            self.0.store.set_ranks(ranks(&known.roster.rules.pipeline));
         }
         *self.0.shell.known.write() = known;
     }

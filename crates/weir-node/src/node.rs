@@ -23,7 +23,7 @@ use weir_store::{Store, Usage};
 use crate::clock;
 use crate::links::Links;
 use crate::log::{Log, Owner};
-use crate::rank::last_rank;
+use crate::rank::ranks;
 use crate::replacing::Replacing;
 use crate::save::Saves;
 use crate::shell::Shell;
@@ -91,7 +91,7 @@ impl Node {
         let core = Core::new(config(&cluster, &spec, catalog_bytes(&net)), disk, clock::now());
         let shell = Arc::new(Shell::new(core.map_err(io::Error::other)?));
 
-        store.set_last_rank(last_rank(&shell.known.read().roster.rules.pipeline));
+        store.set_ranks(ranks(&shell.known.read().roster.rules.pipeline));
 
         let (tasks, to_core) = (Tasks::new(), shell.clone());
         let tell = move |input| to_core.input(input);

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use weir_rules::{FileRule, Keep, Pipeline};
+use weir_store::Ranks;
 
 /// Stands for the writers of a rule that names none. No step has this name.
 const ANYONE: &str = "";
@@ -37,20 +38,23 @@ pub fn rank(pipeline: &Pipeline, step: &str) -> u8 {
     std::iter::successors(Some(BTreeSet::from([step])), upstream).skip(1).take(most).count() as u8
 }
 
-/// The highest rank of any step. One that only reads, by the rules, may still have to write a result
-/// before it can succeed and free its input.
-pub(crate) fn last_rank(pipeline: &Pipeline) -> u8 {
-    pipeline.step_names().into_iter().map(|step| rank(pipeline, step)).max().unwrap_or(0)
+pub(crate) fn ranks(pipeline: &Pipeline) -> Ranks {
+    let writers: BTreeSet<_> = pipeline.files.iter().flat_map(|rule| &rule.writer).collect();
+    let last_writer = writers.into_iter().map(|step| rank(pipeline, step)).max().unwrap_or(0);
+    let has_later =
+        pipeline.step_names().into_iter().any(|step| rank(pipeline, step) > last_writer);
+    Ranks { last_writer, has_later }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn ranks(text: &str) -> ([u8; 4], u8) {
+    fn ranks(text: &str) -> ([u8; 4], u8, bool) {
         let pipeline = Pipeline::parse("pipeline.toml", text).unwrap();
         let ranks = ["ingest", "calibrate", "image", "other"].map(|step| rank(&pipeline, step));
-        (ranks, last_rank(&pipeline))
+        let Ranks { last_writer, has_later } = super::ranks(&pipeline);
+        (ranks, last_writer, has_later)
     }
 
     #[test]
@@ -59,12 +63,15 @@ mod tests {
             { path = "a/*", writer = "ingest", readers = ["calibrate", "image", "ingest"] },
             { path = "b/*", writer = "calibrate", readers = ["image"] },
         ]"#;
-        assert_eq!(ranks(text), ([0, 1, 2, 0], 2));
+        assert_eq!(ranks(text), ([0, 1, 2, 0], 1, true));
     }
 
     #[test]
     fn a_reader_comes_after_a_writer_that_is_not_named() {
-        assert_eq!(ranks(r#"files = [{ path = "a/*", readers = ["image"] }]"#), ([0, 0, 1, 0], 1));
+        assert_eq!(
+            ranks(r#"files = [{ path = "a/*", readers = ["image"] }]"#),
+            ([0, 0, 1, 0], 0, true)
+        );
     }
 
     #[test]
@@ -73,6 +80,6 @@ mod tests {
             { path = "a/*.vis", writer = "ingest", keep = { until = "b/{1}.vis" } },
             { path = "b/*.vis", writer = "calibrate" },
         ]"#;
-        assert_eq!(ranks(text), ([0, 1, 0, 0], 1));
+        assert_eq!(ranks(text), ([0, 1, 0, 0], 1, false));
     }
 }

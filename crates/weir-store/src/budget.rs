@@ -1,42 +1,27 @@
 //! Who may take memory, and how those who may not wait their turn.
 //!
-//! There are two tests. A *share* of memory and spill together limits the bytes that cannot be
-//! dropped, and is larger for later steps of the pipeline, so that the step which frees a file can
-//! always write its own. A *floor* of free pieces keeps memory for reads whatever writers do.
+//! There are two tests. A class's share of the [`Room`] limits the bytes that cannot be dropped. A
+//! *floor* of free pieces keeps memory for reads whatever writers do.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex as Queue, Notify};
 use weir_core::GenId;
+use weir_transfer::room::{Class, MAX_RANK, Ranks, Room};
 
 use crate::PIECE_BYTES;
 use crate::free_list::{FreeList, Pool};
 use crate::workers::Bell;
 
-/// Later steps than this share its rank.
-pub const MAX_RANK: u8 = 7;
 const QUEUES: usize = 3 + 2 * (MAX_RANK as usize + 1);
 /// The whole pieces that writers leave free. The largest call needs five.
 pub const RESERVED_PIECES: usize = 8;
-
-/// Why a node holds a blob. A rank is its writer's depth in the pipeline, from 0 for the first step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Class {
-    /// It was written here.
-    Home { rank: u8 },
-    /// It is the second copy, taken while it was written.
-    Second { rank: u8 },
-    /// It replaces a copy that was lost.
-    Repair,
-    /// It is here for a reader, and any part of it may be dropped at any time.
-    Cache,
-}
 
 /// What a waiting call lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,7 +98,8 @@ pub struct Budget {
     /// What may be spilled in all: the allowance, or less while the disk is full or failing.
     pub spill_limit_bytes: AtomicU64,
     pub repair_bytes: AtomicU64,
-    pub last_rank: AtomicU8,
+    pub last_writer: AtomicU8,
+    pub has_later: AtomicBool,
     pub keeper: Bell,
     queues: [Queue<()>; QUEUES],
     queued: [AtomicUsize; QUEUES],
@@ -131,29 +117,24 @@ impl Budget {
         Self { memory_bytes: memory_bytes / PIECE_BYTES * PIECE_BYTES, ..Self::default() }
     }
 
+    pub fn room(&self) -> Room {
+        let spill_bytes = self.spill_limit_bytes.load(Relaxed);
+        Room {
+            memory_bytes: (self.memory_bytes - RESERVED_PIECES * PIECE_BYTES) as u64,
+            spill_bytes,
+            kept_bytes: self.kept_memory_bytes.load(Relaxed)
+                + self.spilled_bytes.load(Relaxed).min(spill_bytes),
+            repair_bytes: self.repair_bytes.load(Relaxed),
+            ranks: Ranks {
+                last_writer: self.last_writer.load(Relaxed),
+                has_later: self.has_later.load(Relaxed),
+            },
+        }
+    }
+
     /// How much more `class` may keep, in memory and spill together.
     pub fn room_bytes(&self, class: Class) -> u64 {
-        let spill_limit = self.spill_limit_bytes.load(Relaxed);
-        let memory = (self.memory_bytes - RESERVED_PIECES * PIECE_BYTES) as u64;
-        let capacity = memory.saturating_add(spill_limit);
-        let kept = self.kept_memory_bytes.load(Relaxed)
-            + self.spilled_bytes.load(Relaxed).min(spill_limit);
-        let step = capacity / 32;
-        let repair_room = step.saturating_sub(self.repair_bytes.load(Relaxed));
-        let last_rank = u64::from(self.last_rank.load(Relaxed).min(MAX_RANK));
-        let rank_reserve = if last_rank > 1 { capacity / 5 * 2 / last_rank } else { capacity / 4 };
-        let share = |rank: u8| {
-            capacity - repair_room - rank_reserve * last_rank.saturating_sub(rank.into())
-        };
-        match class {
-            Class::Home { rank } => (share(rank) - step).saturating_sub(kept),
-            Class::Second { rank } => share(rank).saturating_sub(kept),
-            Class::Repair => {
-                let own = repair_room.min(capacity.saturating_sub(kept));
-                (share(0) + repair_room).saturating_sub(kept).max(own)
-            }
-            Class::Cache => u64::MAX,
-        }
+        self.room().bytes_for(class)
     }
 
     pub fn admit(&self, claim: Claim, bytes: usize) -> Result<(), Shortage> {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parking_lot::Mutex;
+use weir_transfer::eviction::Outlook;
 
 use crate::budget::RESERVED_PIECES;
 use crate::depth::{Depth, SPILLERS};
@@ -14,7 +15,7 @@ use crate::disk::MAX_BATCH_BYTES;
 use crate::overhead::{self, Overhead};
 use crate::spill::Batch;
 use crate::store::Shared;
-use crate::victims::Victims;
+use crate::victims::{Victim, Victims};
 use crate::{Blob, Class, PIECE_BYTES};
 
 /// How long a choice of victims, or a figure for the disk's free space, is trusted.
@@ -187,19 +188,24 @@ impl Keeper {
         may_spill && self.spill()
     }
 
-    /// The last resort, when calls wait and no spill will help them in time.
+    /// The last resort, when calls wait or are about to, and no spill will help them in time.
     fn drop_wanted(&mut self) -> bool {
         let Shared { arena, budget, errands, .. } = &*self.shared;
-        let is_stuck = budget.writers_wait_for_memory() && errands.batches.load(SeqCst) == 0;
-        let goal_pieces = match (is_stuck, budget.readers_wait()) {
-            (true, _) => RESERVED_PIECES + 5,
-            (false, true) => RESERVED_PIECES + 2,
-            (false, false) => 0,
+        let is_spilling = errands.batches.load(SeqCst) > 0;
+        let is_needed = |victim: &mut Victim| {
+            let free = arena.free.lock();
+            let is_below = |spare_pieces| free.whole_pieces() < RESERVED_PIECES + spare_pieces;
+            let writers_wait = budget.writers_wait_for_memory() && !is_spilling && is_below(5);
+            let readers_wait = budget.readers_wait() && is_below(2);
+            match victim.outlook() {
+                Outlook::Unread => budget.is_pressed(&free),
+                Outlook::Awaited => writers_wait || readers_wait && !is_spilling,
+                _ => writers_wait || readers_wait,
+            }
         };
         let mut dropped_bytes = 0;
-        while arena.free.lock().whole_pieces() < goal_pieces
-            && dropped_bytes < PIECE_BYTES
-            && let Some(victim) = self.victims.wanted.pop()
+        while dropped_bytes < PIECE_BYTES
+            && let Some(victim) = self.victims.wanted.pop_if(is_needed)
         {
             dropped_bytes += victim.drop_memory();
         }

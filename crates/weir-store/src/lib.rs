@@ -32,16 +32,15 @@ mod writeback;
 
 pub use arena::Slice;
 pub use blob::{Blob, Buffer, Slices};
-pub use budget::{Class, Shortage, Stall};
+pub use budget::{Shortage, Stall};
 pub use crc::{Byte, crc, crc_join};
 pub use defaults::{Limits, default_limits, host_memory_bytes};
 pub use held::Held;
 pub use loan::Loan;
 pub use process::keep_heap_tight;
 pub use store::{Store, Usage};
+pub use weir_transfer::room::{Class, PIECE_BYTES, Ranks, Room};
 
-/// The grid on which blobs are cut. No [`Slice`] or [`Buffer`] crosses it.
-pub const PIECE_BYTES: usize = 512 << 10;
 /// The most that one write takes, or one read returns.
 pub const MAX_CALL_BYTES: usize = 4 * PIECE_BYTES;
 /// The smallest memory cap that leaves room for writers beside the reserves.

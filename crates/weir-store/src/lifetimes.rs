@@ -4,8 +4,7 @@
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::Class;
-use crate::budget::MAX_RANK;
+use weir_transfer::room::{Class, MAX_RANK};
 
 /// A moving average for each rank in milliseconds, or 0 until one of its files has been freed.
 #[derive(Default)]

@@ -174,6 +174,10 @@ impl Store {
         self.0.shared.budget.room_bytes(class)
     }
 
+    pub fn room(&self) -> crate::Room {
+        self.0.shared.budget.room()
+    }
+
     /// Counts `bytes` of other memory against the cap, if they can be spared now.
     pub fn lend(&self, bytes: usize) -> Option<crate::Loan> {
         crate::Loan::take(&self.0.shared, bytes)
@@ -184,9 +188,9 @@ impl Store {
         Held::new(&self.0.shared, bytes)
     }
 
-    /// Says how deep the pipeline is. Each rank leaves room for those after it, up to this one.
-    pub fn set_last_rank(&self, rank: u8) {
-        self.0.shared.budget.last_rank.store(rank, Relaxed);
+    pub fn set_ranks(&self, ranks: crate::Ranks) {
+        self.0.shared.budget.last_writer.store(ranks.last_writer, Relaxed);
+        self.0.shared.budget.has_later.store(ranks.has_later, Relaxed);
         self.0.shared.budget.freed();
     }
 

@@ -6,6 +6,8 @@
 //! So while a step is ahead of its readers and a later step's copies arrive too, its connections are
 //! held to a window of what the node can take in two round trips, and the others to a few times that.
 //! Any of them can still fill a network that is free. In a queue, their shares go with their windows.
+//!
+//! Repair gets the small window whenever any step's copies arrive.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
@@ -67,7 +69,11 @@ impl Intake {
     ) -> Arriving<'_> {
         let rank = if let Class::Second { rank } = class { Some(rank) } else { None };
         let now = Instant::now();
-        let weight = self.0.lock().begin(rank, is_read, bytes, now);
+        let mut ledger = self.0.lock();
+        let weight = ledger.begin(rank, is_read, bytes, now);
+        let weight =
+            if class == Class::Repair && !ledger.ranks.is_empty() { Some(1) } else { weight };
+        drop(ledger);
         let size = |weight| {
             let path = window.path()?;
             Some(self.0.lock().window_bytes(peer, path, now)?.saturating_mul(weight))

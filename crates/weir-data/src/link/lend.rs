@@ -17,9 +17,10 @@ use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_store::Slice;
+use weir_transfer::message::FRAME_BYTES;
 
 use super::Link;
-use crate::wire::{FRAME_BYTES, Message};
+use crate::wire::Message;
 
 /// Less than this is copied sooner than the extra calls are made.
 const LEAST_BYTES: usize = 128 << 10;

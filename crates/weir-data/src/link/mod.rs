@@ -10,11 +10,10 @@ mod send;
 mod staging;
 mod window;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::io::{self, ErrorKind};
-use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -23,6 +22,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 use weir_core::{GenId, NodeId};
 use weir_net::{Conn, Lane};
+use weir_transfer::{Moved, SILENT};
 
 use self::lend::Lent;
 pub use self::lend::Loans;
@@ -30,14 +30,15 @@ pub use self::pool::Links;
 pub use self::send::Batch;
 use self::send::{Outgoing, Socket};
 use self::window::Window;
-use crate::engine::{Engine, TICK, Timer};
+use crate::engine::Engine;
 use crate::file::File;
 use crate::wire::{Message, Remains};
 
 /// Silence is counted in ticks, so that this node's own pause is not taken for its peer's.
+const TICK: Duration = Duration::from_millis(100);
 const PING_TICKS: u32 = 2;
 /// After this, whoever is waiting for the peer turns to another.
-pub const SILENT_TICKS: u32 = 8;
+const SILENT_TICKS: u32 = (SILENT.as_millis() / TICK.as_millis()) as u32;
 /// After this, a new connection is likely to get through before TCP's next attempt on this one.
 const DEAD_TICKS: u32 = 50;
 /// An unused link is watched this long, so that a run of short files does not wake it for each.
@@ -55,9 +56,8 @@ pub struct Link {
     outgoing: Mutex<Option<Outgoing>>,
     lent: Mutex<Lent>,
     dead: AtomicBool,
-    /// Whether any byte has come in, or gone out, since the last tick.
-    heard: AtomicBool,
-    spoke: AtomicBool,
+    sent_bytes: AtomicU64,
+    received_bytes: AtomicU64,
     /// Whether a frame is half sent, or half received. Either pins memory.
     sending: AtomicBool,
     receiving: AtomicBool,
@@ -74,8 +74,7 @@ struct Queue {
     ready: VecDeque<Arc<File>>,
     /// Set while the sending task has nothing to do.
     sleeper: Option<Waker>,
-    /// How many bindings each file has.
-    bound: HashMap<GenId, u32>,
+    bound: HashSet<GenId>,
     calls: HashMap<u64, oneshot::Sender<Option<Remains>>>,
     dozing: bool,
 }
@@ -96,8 +95,8 @@ impl Link {
             outgoing: Mutex::default(),
             lent: Mutex::default(),
             dead: false.into(),
-            heard: false.into(),
-            spoke: false.into(),
+            sent_bytes: 0.into(),
+            received_bytes: 0.into(),
             sending: false.into(),
             receiving: false.into(),
             quiet_ticks: 0.into(),
@@ -121,7 +120,7 @@ impl Link {
         };
         match result {
             Err(cause) if cause.kind() == ErrorKind::InvalidData => {
-                self.engine.counts.damaged.fetch_add(1, Relaxed);
+                self.engine.node.damaged.fetch_add(1, Relaxed);
                 tracing::warn!("closed a data connection with node {}: {cause}", self.peer.0);
             }
             Err(cause) => tracing::debug!("lost a data link with node {}: {cause}", self.peer.0),
@@ -139,7 +138,8 @@ impl Link {
                 io::Error::other(cause)
             })?,
         };
-        self.heard.store(true, Relaxed);
+        // The greeting counts as hearing from it.
+        self.received_bytes.fetch_add(1, Relaxed);
         self.engine.links.acquit(self.peer);
         let window = Window::of(conn.tcp());
         match conn {
@@ -158,16 +158,17 @@ impl Link {
 
     /// Pings a quiet peer while the link is in use. Ends when it is given up or no longer needed.
     async fn watch(&self) -> io::Result<()> {
-        let (mut unused_ticks, mut mute_ticks) = (0, 0);
+        let (mut unused_ticks, mut mute_ticks, mut moved) = (0, 0, Moved::default());
         loop {
             sleep(TICK).await;
             self.mark_after(1);
-            let heard = self.heard.swap(false, Relaxed);
+            let before = std::mem::replace(&mut moved, weir_transfer::Link::moved(self));
+            let heard = moved.received_bytes > before.received_bytes;
             if heard && self.quiet_ticks() >= SILENT_TICKS {
                 self.engine.links.acquit(self.peer);
             }
             let quiet_ticks = if heard { 0 } else { self.quiet_ticks() + 1 };
-            mute_ticks = if self.spoke.swap(false, Relaxed) { 0 } else { mute_ticks + 1 };
+            mute_ticks = if moved.sent_bytes > before.sent_bytes { 0 } else { mute_ticks + 1 };
             // A silent peer is watched until it answers, even when everyone has left it.
             if quiet_ticks < SILENT_TICKS && !self.is_used(&self.queue.lock()) {
                 self.quiet_ticks.store(0, Relaxed);
@@ -238,20 +239,20 @@ impl Link {
     }
 
     /// How long the peer has been silent, though it was pinged.
-    pub fn quiet_ticks(&self) -> u32 {
+    fn quiet_ticks(&self) -> u32 {
         self.quiet_ticks.load(Relaxed)
     }
 
     pub fn bound(&self) -> Vec<GenId> {
-        self.queue.lock().bound.keys().copied().collect()
+        self.queue.lock().bound.iter().copied().collect()
     }
 
     pub fn bind(self: &Arc<Self>, id: GenId) -> Binding {
         let mut queue = self.queue.lock();
-        *queue.bound.entry(id).or_default() += 1;
+        queue.bound.insert(id);
         self.rouse(&mut queue);
         if self.is_dead() {
-            self.engine.set_timer(Timer::Tick, id);
+            self.engine.set_timer(None, id);
         }
         Binding { link: self.clone(), id }
     }
@@ -289,7 +290,7 @@ impl Link {
 
     /// Sends a message that is answered with [`Message::Salvaged`].
     pub async fn call(&self, message: impl FnOnce(u64) -> Message) -> Option<Remains> {
-        let (token, (reply, replied)) = (self.engine.token(), oneshot::channel());
+        let (token, (reply, replied)) = (self.engine.node.token(), oneshot::channel());
         {
             let mut queue = self.queue.lock();
             queue.calls.insert(token, reply);
@@ -306,20 +307,28 @@ impl Binding {
     }
 }
 
-impl Deref for Binding {
-    type Target = Arc<Link>;
-
-    fn deref(&self) -> &Arc<Link> {
-        &self.link
+impl Drop for Binding {
+    fn drop(&mut self) {
+        self.link.queue.lock().bound.remove(&self.id);
     }
 }
 
-impl Drop for Binding {
-    fn drop(&mut self) {
-        let bound = &mut self.link.queue.lock().bound;
-        match bound.get_mut(&self.id) {
-            Some(count @ 2..) => *count -= 1,
-            _ => drop(bound.remove(&self.id)),
-        }
+impl weir_transfer::Link for Link {
+    fn peer(&self) -> NodeId {
+        self.peer
+    }
+
+    fn is_dead(&self) -> bool {
+        self.is_dead()
+    }
+
+    fn quiet(&self) -> Duration {
+        TICK * self.quiet_ticks()
+    }
+
+    fn moved(&self) -> Moved {
+        let (sent_bytes, received_bytes) =
+            (self.sent_bytes.load(Relaxed), self.received_bytes.load(Relaxed));
+        Moved { sent_bytes, received_bytes }
     }
 }

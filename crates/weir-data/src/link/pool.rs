@@ -68,10 +68,10 @@ impl Link {
     }
 }
 
-impl Engine {
+impl Links {
     /// The least used link to `peer`. It takes messages at once, even while it is being dialled.
-    pub fn link_to(self: &Arc<Self>, peer: NodeId) -> Arc<Link> {
-        let mut open = self.links.open.lock();
+    pub fn to(&self, engine: &Arc<Engine>, peer: NodeId) -> Arc<Link> {
+        let mut open = self.open.lock();
         let links = open.entry(peer).or_default();
         let usable = || links.iter().filter(|link| link.dialled && !link.is_dead());
         if let Some((load, link)) = usable().map(|link| (link.load(), link)).min_by_key(|x| x.0)
@@ -79,9 +79,9 @@ impl Engine {
         {
             return link.clone();
         }
-        let link = Link::new(self, peer, true);
+        let link = Link::new(engine, peer, true);
         links.push(link.clone());
-        self.spawn_link(link.clone().run(None));
+        engine.spawn_link(link.clone().run(None));
         link
     }
 }

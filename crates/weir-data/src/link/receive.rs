@@ -10,11 +10,13 @@ use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
 use weir_store::{Blob, Buffer, crc_join};
+use weir_transfer::message::FRAME_BYTES;
 
 use super::Link;
 use super::staging::{STAGE_BYTES, Stage};
 use super::window::Window;
-use crate::wire::{self, Bytes, FRAME_BYTES, HEAD_BYTES, Message};
+use crate::file::Decider;
+use crate::wire::{self, Bytes, HEAD_BYTES, Message};
 use crate::{durable, salvage};
 
 const BUFFER_BYTES: usize = 16 << 10;
@@ -87,8 +89,8 @@ impl<R: AsyncRead + Unpin> Incoming<'_, R> {
 
 impl Link {
     fn count(&self, received: usize) -> io::Result<usize> {
-        self.heard.store(true, Relaxed);
-        self.engine.counts.received_bytes.fetch_add(received as u64, Relaxed);
+        self.received_bytes.fetch_add(received as u64, Relaxed);
+        self.engine.received_bytes.fetch_add(received as u64, Relaxed);
         if received == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(received) }
     }
 
@@ -125,18 +127,9 @@ impl Link {
             Message::Mark(mark) => self.send(&Message::Marked(mark)),
             Message::Marked(mark) => self.take_back(mark),
             Message::Pong | Message::Bytes(_) => {}
-            Message::Expects(folders) => engine.placement.expects(self.peer, &folders),
-            Message::ToServer(id, message) => {
-                engine.update(id, |state, file| state.hear_fetcher(file, self, message));
-            }
-            Message::ToFetcher(id, message) => {
-                engine.update(id, |state, file| state.hear_server(file, self, message));
-            }
-            Message::ToKeeper(id, session, message) => {
-                engine.update(id, |state, file| state.hear_pusher(file, self, session, message));
-            }
-            Message::ToPusher(id, session, message) => {
-                engine.update(id, |state, file| state.hear_keeper(file, self, session, message));
+            Message::Expects(folders) => engine.node.expects(self.peer, &folders),
+            Message::File(id, message) => {
+                engine.update(id, |file, cx| file.hear(cx, self, message))
             }
             Message::Salvage { token, id, offset, len } => {
                 let link = self.clone();
@@ -165,12 +158,16 @@ impl Link {
         incoming: &mut Incoming<'_, impl AsyncRead + Unpin>,
         head: Bytes,
     ) -> io::Result<()> {
-        let file = self.engine.file(head.id);
-        let place = file.as_ref().and_then(|file| file.lock().landing_place(self, &head));
-        let (Some(file), Some((blob, may_wait))) = (file, place) else {
+        let file = self.engine.files.awake(head.id);
+        let look = |file: &Decider| {
+            let (blob, may_wait) = file.landing_place(self, head.purpose)?;
+            Some((blob.clone(), may_wait, file.is_awaited(), file.is_read()))
+        };
+        let place = file.as_ref().and_then(|file| file.look(look));
+        let (Some(file), Some((blob, may_wait, is_awaited, is_read))) = (file, place) else {
             return incoming.skip(head.len as usize).await;
         };
-        let mut stage = Stage::take(head.len as usize).filter(|_| !file.lock().is_awaited());
+        let mut stage = Stage::take(head.len as usize).filter(|_| !is_awaited);
         let part_bytes = if stage.is_some() { STAGE_BYTES } else { FRAME_BYTES };
         let mut buffers = reserve(&blob, head.range(), part_bytes);
         if buffers.is_none()
@@ -183,10 +180,9 @@ impl Link {
             incoming.waited_in_vain_at = buffers.is_none().then(Instant::now);
         }
         let Some(mut buffers) = buffers else {
-            file.update(|state| state.missed(&file, &blob, &head));
+            file.land(self, &head, &blob, None);
             return incoming.skip(head.len as usize).await;
         };
-        let is_read = file.lock().is_read();
         let arriving = self.engine.links.intake.admit(
             self.peer,
             blob.class(),
@@ -204,7 +200,7 @@ impl Link {
         if crc != Some(head.crc) {
             return Err(wire::nonsense("bytes with a wrong checksum"));
         }
-        file.land(self, &head, &blob, buffers);
+        file.land(self, &head, &blob, Some(buffers));
         Ok(())
     }
 }

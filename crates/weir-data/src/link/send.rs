@@ -13,8 +13,10 @@ use std::time::{Duration, Instant};
 use smallvec::SmallVec;
 use tokio::io::{AsyncWrite, WriteHalf};
 use tokio::net::tcp::OwnedWriteHalf;
+use weir_core::GenId;
 use weir_net::Conn;
-use weir_store::Slice;
+use weir_store::{Slice, Slices};
+use weir_transfer::message::Purpose;
 
 use super::Link;
 use super::lend::{Piped, poll_head};
@@ -61,10 +63,14 @@ impl Batch {
         self.extend(|out| message.encode(out));
     }
 
-    pub fn bytes(&mut self, head: Bytes, slice: Slice) {
-        self.message(&Message::Bytes(head));
-        self.bytes += slice.len();
-        self.parts.push_back(Part::Slice(slice));
+    pub fn frames(&mut self, id: GenId, purpose: Purpose, mut offset: u64, slices: Slices) {
+        for slice in slices {
+            let (len, crc) = (slice.len() as u32, slice.crc());
+            self.message(&Message::Bytes(Bytes { id, purpose, offset, len, crc }));
+            offset += u64::from(len);
+            self.bytes += slice.len();
+            self.parts.push_back(Part::Slice(slice));
+        }
     }
 
     fn extend(&mut self, add: impl FnOnce(&mut Vec<u8>)) {
@@ -160,21 +166,14 @@ impl Link {
         self.take_messages(batch);
         while !batch.is_full() {
             let Some(file) = self.queue.lock().ready.pop_front() else { return };
-            self.take_turn(&file, batch);
+            file.transmit(self, batch);
         }
     }
 
-    fn take_messages(&self, batch: &mut Batch) {
+    pub fn take_messages(&self, batch: &mut Batch) {
         let queued = &mut self.queue.lock().messages;
         batch.extend(|out| out.append(queued));
         queued.shrink_to(4096);
-    }
-
-    fn take_turn(self: &Arc<Self>, file: &Arc<File>, batch: &mut Batch) {
-        let mut state = file.lock();
-        // What the file has said so far must arrive before what it sends now.
-        self.take_messages(batch);
-        state.produce(file, self, batch);
     }
 
     fn poll_write(
@@ -190,8 +189,8 @@ impl Link {
                 return Poll::Ready(Err(closed()));
             }
             batch.advance(written);
-            self.spoke.store(true, Relaxed);
-            self.engine.counts.sent_bytes.fetch_add(written as u64, Relaxed);
+            self.sent_bytes.fetch_add(written as u64, Relaxed);
+            self.engine.sent_bytes.fetch_add(written as u64, Relaxed);
         }
         if let Socket::Encrypted(tls) = socket {
             ready!(Pin::new(tls).poll_flush(cx))?;
@@ -238,7 +237,7 @@ impl Link {
             && !self.sending.load(Relaxed)
             && last_write.elapsed() > LONE_GAP
         {
-            self.take_turn(file, batch);
+            file.transmit(self, batch);
             let result = self.poll_write(socket, batch, &mut Context::from_waker(waker));
             *last_write = Instant::now();
             if let Poll::Ready(Err(_)) = result {

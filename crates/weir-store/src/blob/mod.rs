@@ -11,14 +11,14 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Sum};
+use weir_transfer::eviction::{Awaited, Readers};
 
 pub use self::read::Slices;
 pub use self::write::Buffer;
-use crate::Class;
 use crate::extents::{Extents, PIECE};
 use crate::free_list::Pool;
 use crate::store::Shared;
-use crate::victims::Cursors;
+use crate::{Class, MAX_CALL_BYTES};
 
 /// A sparse file whose bytes are in memory or spilled.
 pub struct Blob {
@@ -40,7 +40,7 @@ pub(crate) struct State {
     pub crc: Option<u32>,
     /// Memory set aside for the offsets that will probably be written next.
     spares: Vec<Buffer>,
-    pub cursors: Cursors,
+    pub readers: Readers,
     /// What it has taken from the reserve for repair.
     repair_bytes: u64,
     /// Whether it is in the store's set of blobs with bytes in memory.
@@ -66,7 +66,7 @@ impl Blob {
             prefix: 0,
             crc: None,
             spares: Vec::new(),
-            cursors: Cursors::default(),
+            readers: Readers::default(),
             repair_bytes: 0,
             is_resident: false,
             is_saved: false,
@@ -212,6 +212,49 @@ impl Blob {
         if !std::mem::replace(&mut state.is_resident, true) {
             self.shared.resident.lock().insert(self.serial, self.this.clone());
         }
+    }
+}
+
+impl weir_transfer::Blob for Blob {
+    type Bytes = Slices;
+
+    fn count(slices: &Slices) -> u64 {
+        slices.iter().map(|slice| slice.len() as u64).sum()
+    }
+
+    fn size(&self) -> u64 {
+        self.len()
+    }
+
+    fn prefix(&self) -> u64 {
+        self.prefix()
+    }
+
+    fn present(&self, range: Range<u64>) -> Vec<Range<u64>> {
+        self.present(range)
+    }
+
+    fn bytes(&self, range: Range<u64>) -> Option<Slices> {
+        let mut slices = Slices::new();
+        for offset in range.clone().step_by(MAX_CALL_BYTES) {
+            if range.start + Self::count(&slices) < offset {
+                break;
+            }
+            slices.extend(self.try_read(offset, (range.end - offset) as usize).ok()?);
+        }
+        Some(slices)
+    }
+
+    fn resize(&self, len: u64) -> bool {
+        self.try_truncate(len).is_ok()
+    }
+
+    fn seal(&self) -> Sum {
+        self.seal()
+    }
+
+    fn set_awaited(&self, awaited: Option<Awaited>) {
+        self.state.lock().readers.awaited = awaited.map(Box::new);
     }
 }
 

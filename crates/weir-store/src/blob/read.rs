@@ -69,7 +69,7 @@ impl Blob {
 
     /// Notes a read, and says whether its reader seems to be going through in order.
     fn moved_on(&self, state: &mut State, range: &Range<u64>) -> bool {
-        state.cursors.advance(range, self.shared.now_ms()) || range.start == 0
+        state.readers.advance(range, self.shared.now_ms()) || range.start == 0
     }
 
     /// On the first read since it was spilled, loads the beginnings of the files that came next.
@@ -85,7 +85,7 @@ impl Blob {
                 break;
             }
             // Or its bytes would be the first to be dropped.
-            state.cursors.advance(&(0..0), self.shared.now_ms());
+            state.readers.advance(&(0..0), self.shared.now_ms());
         }
     }
 

@@ -193,7 +193,7 @@ async fn stalled_writers_are_listed_and_resume_in_order() {
 async fn each_class_leaves_room_for_those_that_drain_it() {
     for spill_mib in [0, 100] {
         let (store, dir) = open(64, spill_mib);
-        store.set_last_rank(2);
+        store.set_ranks(weir_store::Ranks { last_writer: 2, has_later: false });
         let classes = (0..=2).flat_map(|rank| [Class::Home { rank }, Class::Second { rank }]);
         let mut blobs: Vec<Arc<Blob>> = Vec::new();
         for (serial, class) in (0..).zip(classes.chain([Class::Repair])) {

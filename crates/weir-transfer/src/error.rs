@@ -1,0 +1,37 @@
+//! Why a read or a write cannot be done.
+
+use std::sync::Arc;
+
+use weir_core::Failure;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    #[error("it has failed: {}", .0.cause)]
+    Failed(Arc<Failure>),
+    #[error("it has been deleted or freed")]
+    Gone,
+    #[error("no node that can be reached holds it")]
+    Lost,
+    #[error("every copy of these bytes is damaged")]
+    Damaged,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriteError {
+    #[error("this node has no room for it yet")]
+    Full,
+    #[error("this node has no room for it, and nowhere for it to wait")]
+    Crowded,
+    #[error("the bytes of a streamed file are final once written")]
+    Rewrite,
+    #[error("it would be longer than its rule allows")]
+    TooBig,
+    #[error("its rule has been met, so it takes no more writes")]
+    Sealed,
+    #[error("it has failed")]
+    Abandoned,
+    #[error("it has been deleted")]
+    Deleted,
+    #[error("bytes of it were damaged on this node's disk")]
+    Damaged,
+}

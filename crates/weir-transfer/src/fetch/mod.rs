@@ -1,0 +1,394 @@
+//! The receiving end of a remote read. It asks one node at a time, its *upstream*, for ranges.
+
+mod cache;
+mod pins;
+mod search;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use weir_core::{Generation, Incarnation, NodeId};
+
+use self::cache::Cache;
+use self::pins::Pins;
+use self::search::{Fault, Next, Search};
+use crate::error::ReadError;
+use crate::host::{Context, Host, Link, SILENT, Timer};
+use crate::message::{Message, Open, Purpose, Route, ToFetcher, ToServer};
+use crate::peers::scatter;
+use crate::ranges::Ranges;
+use crate::watch::Watch;
+
+/// A holder that owes bytes and has stopped for this many ticks is left, if there is another.
+const STUCK_TICKS: u32 = 4;
+
+pub struct Fetch<H: Host> {
+    pub cache: Cache<H>,
+    /// How many bytes are known to be final.
+    pub final_bytes: u64,
+    pub pins: Pins<H>,
+    upstream: Option<Upstream<H>>,
+    search: Search,
+    /// A relay has let this node down.
+    shuns_relays: bool,
+    /// Going back to the same holder keeps this node from being a relay in both holders' trees.
+    last_holder: Option<Incarnation>,
+    /// Counts it among those that share the node's read-ahead.
+    counted: Option<Arc<()>>,
+}
+
+/// Whether a node knows that this one reads the file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Supply {
+    /// Nobody is being asked: it is between one holder and the next.
+    Sought,
+    /// One has been asked, and has not answered.
+    Asked,
+    /// One keeps it for this node's readers, or none has to.
+    Held,
+}
+
+struct Upstream<H: Host> {
+    link: Arc<H::Link>,
+    route: Route,
+    /// None for a relay.
+    holder: Option<Incarnation>,
+    is_open: bool,
+    /// A push is bringing the whole file.
+    is_pushed: bool,
+    /// How much it has been asked for on behalf of those who gather.
+    gathered_bytes: u64,
+    /// It will say when this many bytes are final.
+    notifies_at: Option<u64>,
+    watch: Watch,
+}
+
+/// What the rest of the file asks of its fetch.
+pub struct Needs<'a> {
+    /// Those of a committed file.
+    pub holders: Option<&'a [Incarnation]>,
+    /// The holder that another node has asked this one to relay from.
+    pub relays_from: Option<Incarnation>,
+    /// Whether programs here have it open, and whether any of their reads is waiting.
+    pub has_readers: bool,
+    pub has_parked: bool,
+    pub has_serves: bool,
+    /// It is open only to be gathered.
+    pub gathers: bool,
+    /// This node would keep the second copy.
+    pub offers: bool,
+    /// What to ask for along with the open.
+    pub first: Range<u64>,
+}
+
+impl<H: Host> Fetch<H> {
+    pub fn new(cx: &Context<H>) -> Self {
+        Self {
+            cache: Cache::new(cx),
+            final_bytes: 0,
+            pins: Pins::new(),
+            upstream: None,
+            search: Search::default(),
+            shuns_relays: false,
+            last_holder: None,
+            counted: None,
+        }
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = &Arc<H::Link>> {
+        self.upstream.iter().map(|upstream| &upstream.link).chain(self.pins.links())
+    }
+
+    pub fn route(&self) -> Option<Route> {
+        Some(self.upstream.as_ref()?.route)
+    }
+
+    pub fn supply(&self) -> Supply {
+        match &self.upstream {
+            _ if self.cache.is_locked() => Supply::Held,
+            None => Supply::Sought,
+            Some(Upstream { is_open: false, .. }) => Supply::Asked,
+            Some(_) => Supply::Held,
+        }
+    }
+
+    /// Whether what is asked for now is likely to come.
+    pub fn is_flowing(&self) -> bool {
+        let is_heard = |upstream: &Upstream<H>| upstream.is_open && upstream.link.quiet() < SILENT;
+        !self.cache.is_stalled && self.upstream.as_ref().is_some_and(is_heard)
+    }
+
+    fn is_on(&self, link: &Arc<H::Link>) -> bool {
+        self.upstream.as_ref().is_some_and(|upstream| Arc::ptr_eq(&upstream.link, link))
+    }
+
+    /// The blob that a frame is for, and whether the fetch is running freely.
+    pub fn landing_place(
+        &self,
+        link: &Arc<H::Link>,
+        purpose: Purpose,
+    ) -> Option<(&Arc<H::Blob>, bool)> {
+        let cache = &self.cache;
+        (self.is_on(link) && cache.takes(purpose)).then_some((&cache.blob, !cache.is_stalled))
+    }
+
+    pub fn landed(&mut self, purpose: Purpose, range: Range<u64>) {
+        if purpose == Purpose::Cache {
+            self.final_bytes = self.final_bytes.max(range.end);
+        }
+        self.cache.asked.remove(range);
+        self.search.since = None;
+    }
+
+    /// Asks for whatever part of `range` is neither here nor on its way.
+    pub fn want(&mut self, cx: &mut Context<H>, range: Range<u64>) {
+        let upstream = self.upstream.as_ref().filter(|it| it.is_open && !self.cache.is_stalled);
+        let Some(upstream) = upstream else { return };
+        for lacking in self.cache.lacks(range) {
+            cx.send(&upstream.link, Message::ToServer(ToServer::Want(lacking.clone())));
+            self.cache.asked.add(lacking);
+        }
+    }
+
+    /// Asks each upstream for the first `bytes` once. What is then dropped or missed waits for a reader.
+    pub fn gather(&mut self, cx: &mut Context<H>, bytes: u64, is_committed: bool) {
+        if let Some(upstream) = self.upstream.as_mut().filter(|it| it.is_open)
+            && (is_committed || !upstream.is_pushed)
+        {
+            let from = std::mem::replace(&mut upstream.gathered_bytes, bytes);
+            self.want(cx, from..bytes);
+        }
+    }
+
+    /// Whether any of the first `bytes` are on their way.
+    pub fn expects(&self, bytes: u64) -> bool {
+        self.supply() == Supply::Asked
+            || self.cache.asked.first().is_some_and(|it| it.start < bytes)
+    }
+
+    /// Has `final_bytes` kept up until it reaches `bytes`.
+    pub fn await_final(&mut self, cx: &mut Context<H>, bytes: u64) {
+        if let Some(upstream) = self.upstream.as_mut().filter(|it| it.is_open)
+            && upstream.notifies_at.is_none_or(|at| bytes < at)
+        {
+            upstream.notifies_at = Some(bytes);
+            cx.send(&upstream.link, Message::ToServer(ToServer::Notify(bytes)));
+        }
+    }
+
+    /// How much it may ask for beyond what is being read.
+    pub fn read_ahead_bytes(&mut self, cx: &Context<H>) -> u64 {
+        self.counted.get_or_insert_with(|| cx.node.fetches.clone());
+        cx.node.read_ahead_bytes()
+    }
+
+    pub fn hear(
+        &mut self,
+        cx: &mut Context<H>,
+        link: &Arc<H::Link>,
+        message: ToFetcher,
+        needs: &Needs,
+    ) {
+        let Some(upstream) = self.upstream.as_mut().filter(|it| Arc::ptr_eq(&it.link, link)) else {
+            return self.pins.hear(link, &message);
+        };
+        match message {
+            ToFetcher::Opened { pushed, early } => {
+                (upstream.is_open, upstream.is_pushed) = (true, pushed);
+                (upstream.gathered_bytes, upstream.notifies_at) = (0, None);
+                self.cache.drop_early(cx);
+                self.cache.early = early;
+                if pushed {
+                    (self.cache.asked, self.counted) = Default::default();
+                }
+                self.search.since.take_if(|_| !needs.has_parked);
+            }
+            ToFetcher::Reached(bytes) => {
+                upstream.notifies_at = None;
+                self.final_bytes = self.final_bytes.max(bytes);
+            }
+            ToFetcher::Final { early, .. } if self.cache.early != Some(early) => {}
+            ToFetcher::Final { intact: true, .. } => self.cache.early = None,
+            ToFetcher::Final { intact: false, .. } => {
+                upstream.gathered_bytes = 0;
+                self.cache.drop_early(cx);
+            }
+            ToFetcher::Redirect { relay, ticket } if upstream.route == Route::Any => {
+                self.connect(cx, relay, None, Route::Ticket(ticket), needs);
+            }
+            ToFetcher::Redirect { .. } => self.fail(cx, Fault::Absent),
+            ToFetcher::Absent { damaged } => {
+                self.search.saw_damage |= damaged;
+                self.fail(cx, Fault::Absent);
+            }
+        }
+    }
+
+    fn connect(
+        &mut self,
+        cx: &mut Context<H>,
+        node: NodeId,
+        holder: Option<Incarnation>,
+        route: Route,
+        needs: &Needs,
+    ) {
+        self.forget_asked(cx);
+        let limit = match needs.gathers || needs.first.is_empty() {
+            true => u64::MAX,
+            false => self.read_ahead_bytes(cx),
+        };
+        let first = self.cache.lacks(0..needs.first.end.min(limit)).pop().unwrap_or_default();
+        self.cache.asked.add(first.clone());
+        self.last_holder = holder.or(self.last_holder);
+        let may_offer = needs.holders.is_none() && needs.offers;
+        let me = cx.host.me().filter(|me| may_offer && cx.host.members().contains(me));
+        let offer = holder.and(me).map(|me| (me, cx.host.room().used()));
+        // A redirect would make the holder let go of a file that only this node has open.
+        let (link, route) = match self.pins.take(node) {
+            Some(pinned) => (pinned, Route::Direct),
+            None => (cx.host.link_to(node), route),
+        };
+        let open = Open { first, route, offer, gathers: needs.gathers };
+        cx.send(&link, Message::ToServer(ToServer::Open(open)));
+        let (is_open, is_pushed, gathered_bytes, notifies_at, watch) = Default::default();
+        self.upstream = Some(Upstream {
+            link,
+            route,
+            holder,
+            is_open,
+            is_pushed,
+            gathered_bytes,
+            notifies_at,
+            watch,
+        });
+    }
+
+    fn forget_asked(&mut self, cx: &Context<H>) {
+        self.cache.drop_early(cx);
+        self.cache.asked = Ranges::default();
+    }
+
+    /// Lets go of every holder. The cache stays.
+    pub fn close(&mut self, cx: &mut Context<H>) {
+        if let Some(upstream) = self.upstream.take() {
+            cx.send(&upstream.link, Message::ToServer(ToServer::Close));
+        }
+        self.pins.close(cx);
+        self.forget_asked(cx);
+        (self.search, self.counted) = Default::default();
+    }
+
+    fn fail(&mut self, cx: &mut Context<H>, fault: Fault) {
+        let Some(Upstream { link, holder, is_open, .. }) = self.upstream.take() else { return };
+        match (fault, holder) {
+            (Fault::Unreachable, Some(holder)) => self.pins.adopt(cx, holder, link, is_open),
+            _ => cx.send(&link, Message::ToServer(ToServer::Close)),
+        }
+        self.shuns_relays |= holder.is_none();
+        self.search.failed(holder, fault, cx.now);
+        self.forget_asked(cx);
+    }
+
+    /// The other members that should have it, best first.
+    fn holders(&self, cx: &Context<H>, needs: &Needs) -> SmallVec<[Incarnation; 2]> {
+        let only = [needs.relays_from.unwrap_or(cx.id.home)];
+        let mut holders = SmallVec::<[Incarnation; 2]>::from_slice(needs.holders.unwrap_or(&only));
+        holders.retain(|holder| cx.is_other(*holder));
+        holders.sort_by_cached_key(|&holder| {
+            let node = holder.node();
+            let trouble = (cx.host.is_suspect(node), cx.peer(node).is_slow(cx.now));
+            (
+                trouble,
+                Some(holder) != self.last_holder,
+                scatter((cx.node.settings.id, cx.id, holder)),
+            )
+        });
+        holders
+    }
+
+    /// Whether the upstream owes final bytes that somebody is waiting for.
+    fn is_owed(&self, needs: &Needs) -> bool {
+        needs.holders.is_some() && needs.has_parked && self.cache.asked.first().is_some()
+    }
+
+    pub fn tick(&mut self, needs: &Needs) {
+        let is_owed = self.is_owed(needs);
+        if let Some(upstream) = &mut self.upstream {
+            upstream.watch.tick(is_owed.then(|| upstream.link.moved()));
+        }
+    }
+
+    /// Returns false if there is nobody left to ask, for now.
+    pub fn tend(&mut self, cx: &mut Context<H>, needs: &Needs) -> bool {
+        if self.upstream.as_ref().is_some_and(|upstream| self.must_leave(cx, upstream, needs)) {
+            self.fail(cx, Fault::Unreachable);
+        }
+        let has_prospects = self.upstream.is_some() || self.find_upstream(cx, needs);
+        if let Some(holders) = needs.holders.filter(|_| !needs.gathers) {
+            // A relay may have become a holder. A second open on its link would replace the first.
+            let read_from = self.upstream.as_ref().map(|upstream| upstream.link.peer());
+            let mut others = SmallVec::<[_; 2]>::from_slice(holders);
+            others.retain(|holder| cx.is_other(*holder) && Some(holder.node()) != read_from);
+            self.pins.tend(cx, &others);
+        }
+        has_prospects
+    }
+
+    fn must_leave(&self, cx: &mut Context<H>, upstream: &Upstream<H>, needs: &Needs) -> bool {
+        let Upstream { link, holder, is_open, watch, .. } = upstream;
+        if link.is_dead() || holder.is_some_and(|holder| cx.host.is_retired(holder)) {
+            return true;
+        }
+        if !is_open && cx.host.is_suspect(link.peer()) {
+            cx.set(Timer::Tick);
+            return link.quiet() >= SILENT / 4;
+        }
+        let is_better = |other: &Incarnation| {
+            let node = other.node();
+            node != link.peer()
+                && self.search.is_untried(*other)
+                && !(cx.host.is_suspect(node) || cx.peer(node).is_slow(cx.now))
+        };
+        if watch.stuck_ticks >= STUCK_TICKS && self.holders(cx, needs).iter().any(is_better) {
+            cx.node.peers.lock().get_mut(link.peer()).was_slow(cx.now);
+            return true;
+        }
+        link.quiet() >= SILENT && (!is_open || needs.has_parked || needs.has_serves)
+    }
+
+    fn find_upstream(&mut self, cx: &mut Context<H>, needs: &Needs) -> bool {
+        let holders = self.holders(cx, needs);
+        match self.search.next(cx, &holders, needs.has_readers) {
+            Next::Wait => {}
+            Next::Holder(holder) => {
+                let is_direct = self.shuns_relays || needs.gathers || needs.relays_from.is_some();
+                let route = if is_direct { Route::Direct } else { Route::Any };
+                self.connect(cx, holder.node(), Some(holder), route, needs);
+            }
+            Next::Relay(relay, holder) => self.connect(cx, relay, None, Route::OnTo(holder), needs),
+            Next::Nobody => {
+                let has_hope = needs.holders.is_some() && self.search.has_hope(cx);
+                // As with a pin, a redirect could lose the file.
+                self.shuns_relays |= has_hope;
+                // The catalog will settle a growing file whose home is gone. Until then, keep trying.
+                if needs.holders.is_none() || has_hope && !needs.has_parked {
+                    self.search.rest(cx);
+                } else if needs.has_parked {
+                    self.search.locate(cx);
+                }
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Returns the error for the reads that wait, if it is time to give up.
+    pub fn located(
+        &mut self,
+        cx: &mut Context<H>,
+        answer: Option<Option<&Generation>>,
+    ) -> Option<ReadError> {
+        self.search.located(cx, answer)
+    }
+}

@@ -1,0 +1,123 @@
+//! What the handles of a file's readers call.
+
+use weir_core::Fate;
+
+use super::File;
+use crate::error::ReadError;
+use crate::fetch::Supply;
+use crate::host::{Answer, Blob, Context, Effect, Host};
+use crate::message::MAX_FILE_BYTES;
+use crate::reads::{Parked, ReadAhead, Request};
+
+/// Having a file sent here before anybody reads it, even while its bytes may still change.
+#[derive(Clone, Copy, Default)]
+pub struct Gather {
+    /// How much, from the start.
+    pub bytes: u64,
+    /// Whether this node offers to keep the second copy, and fills a cache only if that is refused.
+    pub offers: bool,
+}
+
+impl<H: Host> File<H> {
+    /// Opening a file that grows offers this node for its second copy.
+    pub fn open(&mut self) {
+        self.readers += 1;
+        self.writer.iter_mut().for_each(|writer| writer.second.is_read_here = true);
+    }
+
+    pub fn close(&mut self) {
+        self.readers -= 1;
+    }
+
+    pub fn start_gathering(&mut self, Gather { bytes, offers }: Gather) {
+        self.gatherers += 1;
+        self.gather.bytes = self.gather.bytes.max(bytes.min(MAX_FILE_BYTES));
+        self.gather.offers |= offers;
+    }
+
+    pub fn stop_gathering(&mut self) {
+        self.gatherers -= 1;
+        if self.gatherers == 0 {
+            self.gather = Gather::default();
+        }
+    }
+
+    /// Whether nothing that is to be gathered is on its way. Of a growing file, more always may be.
+    pub fn is_gathered(&self) -> bool {
+        let bytes = self.sources.committed_sum().map_or(u64::MAX, |sum| sum.bytes);
+        let is_pushed = self.sources.holding.link().is_some();
+        self.gatherers > 0
+            && !(is_pushed
+                || self.sources.fetch.iter().any(|it| it.expects(bytes.min(self.gather.bytes))))
+    }
+
+    /// Gives the answer, or else the token of a later [`Effect::Answer`]. It needs tending
+    /// afterwards only if it waits and its [`supply`](Self::supply) is not held.
+    pub fn read(
+        &mut self,
+        cx: &mut Context<H>,
+        request: Request,
+        ahead: &mut ReadAhead,
+    ) -> Result<Answer<H>, u64> {
+        let mut read = Parked::new(cx.node.token(), request);
+        let answer = read.advance(cx, &mut self.sources);
+        if let Some(fetch) =
+            self.sources.fetch.as_mut().filter(|_| self.sources.holding.link().is_none())
+            && let limit_bytes = fetch.read_ahead_bytes(cx) / u64::from(self.readers.max(1))
+            && let Some(range) = ahead.after(request.range(), limit_bytes)
+        {
+            self.sources.want(cx, range);
+        }
+        let token = read.token;
+        if answer.is_none() {
+            self.parked.push(read);
+        }
+        answer.ok_or(token)
+    }
+
+    pub fn cancel(&mut self, token: u64) {
+        self.parked.retain(|read| read.token != token);
+    }
+
+    /// Fails the reads that are waiting now. Later ones try again.
+    pub fn fail_reads(&mut self, cx: &mut Context<H>, error: &ReadError) {
+        self.parked
+            .drain(..)
+            .for_each(|read| cx.emit(Effect::Answer(read.token, Err(error.clone()))));
+    }
+
+    /// Asks for the first `bytes`, which no read wants yet.
+    pub fn fetch_ahead(&mut self, cx: &mut Context<H>, bytes: u64) {
+        self.sources.want(cx, 0..bytes.min(MAX_FILE_BYTES));
+    }
+
+    pub fn supply(&self) -> Supply {
+        self.sources.fetch.as_ref().map_or(Supply::Held, |fetch| fetch.supply())
+    }
+
+    /// Whether the holders that are not read from have heard of the readers here, or seem to be lost.
+    pub fn is_pinned(&self, host: &H) -> bool {
+        self.sources.fetch.as_ref().is_none_or(|fetch| fetch.pins.are_answered(host))
+    }
+
+    /// None while it grows.
+    pub fn fate(&self) -> Option<&Fate> {
+        self.sources.fate.as_ref()
+    }
+
+    /// How many bytes this node knows to be final.
+    pub fn final_bytes(&self) -> u64 {
+        self.sources.final_bytes()
+    }
+
+    /// Whether this node has the file, or is being sent all of it to keep.
+    pub fn is_kept(&self) -> bool {
+        self.sources.holding.0.is_some()
+    }
+
+    /// How much is here from the start on, whether or not it may be read yet.
+    pub fn local_bytes(&self) -> u64 {
+        let kept = self.sources.holding.0.as_ref().map(|copy| copy.blob.prefix());
+        kept.max(self.sources.fetch.as_ref().map(|fetch| fetch.cache.blob.prefix())).unwrap_or(0)
+    }
+}

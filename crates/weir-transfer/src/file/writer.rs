@@ -1,0 +1,212 @@
+//! What the handle of a file's writer calls. The host changes the blob itself, and then says so.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use weir_core::{Incarnation, Progress, Shape, Sum};
+
+use super::File;
+use crate::error::WriteError;
+use crate::holding::{Copy, Role};
+use crate::host::{Blob, Context, Effect, Host, Link};
+use crate::message::MAX_FILE_BYTES;
+use crate::peers::Folder;
+use crate::room::{Class, Used};
+use crate::second::Second;
+use crate::serve::Serve;
+
+pub struct Writer<H: Host> {
+    pub second: Second<H>,
+    /// Some of its bytes cannot be read back.
+    pub is_damaged: bool,
+    /// Its second needed those bytes.
+    is_unsendable: bool,
+    is_sealed: bool,
+    is_abandoned: bool,
+}
+
+impl<H: Host> Writer<H> {
+    /// The load with this token has failed.
+    pub fn cannot_load(&mut self, cx: &mut Context<H>, token: u64) {
+        if self.second.pushes().any(|push| push.flow.token == token) {
+            self.is_unsendable = true;
+            self.second.drop_nodes(cx, "cannot be sent damaged bytes", |_| true);
+        }
+    }
+}
+
+impl<H: Host> File<H> {
+    /// Starts a generation whose home is this node. `rank` is its step's place in the pipeline.
+    pub fn create(&mut self, cx: &mut Context<H>, shape: Shape, rank: u8) -> Arc<H::Blob> {
+        let blob = cx.host.create(cx.id, Class::Home { rank });
+        let role = Role::Written { streamed: shape.streamed };
+        self.sources.holding.0 = Some(Copy::new(blob.clone(), role));
+        let second = Second::new(blob.clone(), shape, rank);
+        let [is_damaged, is_unsendable, is_sealed, is_abandoned] = [false; 4];
+        self.writer =
+            Some(Box::new(Writer { second, is_damaged, is_unsendable, is_sealed, is_abandoned }));
+        blob
+    }
+
+    fn live_writer(&self) -> Result<&Writer<H>, WriteError> {
+        self.writer.as_deref().filter(|writer| !writer.is_abandoned).ok_or(WriteError::Abandoned)
+    }
+
+    /// Says which run of files this one belongs to, and where it is.
+    pub fn set_series(&mut self, series: u64, folder: Folder) {
+        self.series = Some(series);
+        self.writer.iter_mut().for_each(|writer| writer.second.folder = Some(folder));
+    }
+
+    pub fn shape(&self) -> Option<Shape> {
+        Some(self.writer.as_ref()?.second.shape)
+    }
+
+    pub fn is_growing(&self) -> bool {
+        self.live_writer().is_ok()
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        let Second { blob, shape, .. } = &self.writer.as_ref()?.second;
+        let safe_bytes = if shape.streamed { blob.prefix() } else { 0 };
+        Some(Progress { safe_bytes, written_bytes: blob.size() })
+    }
+
+    /// The node that has, or is getting, the second copy.
+    pub fn second(&self) -> Option<Incarnation> {
+        self.writer.as_ref()?.second.node()
+    }
+
+    /// Whether `changed` may be changed and the file reach `len`, and if so whether that is a rewrite.
+    pub fn admit(&self, changed: Range<u64>, len: u64) -> Result<bool, WriteError> {
+        let Writer { second: Second { blob, shape, .. }, is_sealed, .. } = self.live_writer()?;
+        if len > shape.declared_bytes.unwrap_or(MAX_FILE_BYTES) {
+            return Err(WriteError::TooBig);
+        } else if *is_sealed {
+            return Err(WriteError::Sealed);
+        }
+        let is_rewrite = changed.start < blob.size() && !blob.present(changed).is_empty();
+        if is_rewrite && shape.streamed { Err(WriteError::Rewrite) } else { Ok(is_rewrite) }
+    }
+
+    /// It needs no tending afterwards.
+    pub fn wrote(&mut self, cx: &mut Context<H>, range: Range<u64>, is_rewrite: bool) {
+        if self.writer.as_mut().is_some_and(|writer| writer.second.wrote(cx, range, is_rewrite)) {
+            self.tend_writer(cx);
+        }
+        self.serves.iter_mut().filter(|_| is_rewrite).for_each(Serve::rewritten);
+        self.pass_on(cx);
+    }
+
+    /// `cut` is the new length, if written bytes were removed.
+    pub fn truncated(&mut self, cut: Option<u64>) {
+        self.writer.iter_mut().for_each(|writer| writer.second.truncated(cut));
+        self.serves.iter_mut().filter(|_| cut.is_some()).for_each(Serve::rewritten);
+    }
+
+    /// Follows a rename. A file that has been streamed stays so, since readers may have its bytes.
+    pub fn reshape(&mut self, cx: &mut Context<H>, shape: Shape) -> Result<(), WriteError> {
+        let second = &mut self.writer.as_mut().ok_or(WriteError::Abandoned)?.second;
+        if shape.declared_bytes.is_some_and(|declared| second.blob.size() > declared) {
+            return Err(WriteError::TooBig);
+        }
+        let was_streamed = second.shape.streamed;
+        second.shape = Shape { streamed: shape.streamed || was_streamed, ..shape };
+        if shape.streamed && !was_streamed {
+            if let Some(Copy { role: Role::Written { streamed }, .. }) = &mut self.sources.holding.0
+            {
+                *streamed = true;
+            }
+            second.became_streamed(cx);
+        }
+        Ok(())
+    }
+
+    /// Ends the writing, with the sum that the blob was sealed with.
+    pub fn seal(&mut self, cx: &mut Context<H>, sum: Sum) -> Result<(), WriteError> {
+        let was_sealed = self.live_writer()?.is_sealed;
+        self.writer.iter_mut().for_each(|writer| writer.is_sealed = true);
+        if let Some(copy) = self.sources.holding.0.as_mut().filter(|_| !was_sealed) {
+            copy.role = Role::Whole(sum);
+            if !copy.discarded {
+                cx.emit(Effect::Holding(Some(sum)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks for the bytes so far to be confirmed, and the sum if there is one. Returns their version.
+    pub fn add_waiter(&mut self, cx: &Context<H>, sum: Option<Sum>) -> u64 {
+        self.writer.as_mut().map_or(0, |writer| writer.second.add_waiter(cx.now, sum))
+    }
+
+    pub fn remove_waiter(&mut self) {
+        self.writer.iter_mut().for_each(|writer| writer.second.remove_waiter());
+    }
+
+    /// What a waiter is to be told, once there is anything: the node that has confirmed, or why none will.
+    pub fn confirmation(
+        &self,
+        version: u64,
+        sum: Option<Sum>,
+    ) -> Option<Result<Incarnation, WriteError>> {
+        match self.live_writer().map(|it| (it.second.confirmed(version, sum), it.is_unsendable)) {
+            Err(error) => Some(Err(error)),
+            Ok((Some(node), _)) => Some(Ok(node)),
+            _ if self.sources.holding.is_deleted() => Some(Err(WriteError::Deleted)),
+            Ok((None, is_unsendable)) => is_unsendable.then_some(Err(WriteError::Damaged)),
+        }
+    }
+
+    /// The catalog has refused a commit that named `retired`, so the next seal must find another.
+    pub fn replace_second(&mut self, cx: &mut Context<H>, retired: Incarnation) {
+        if let Some(writer) = &mut self.writer {
+            writer.second.drop_nodes(cx, "was retired", |node| node == retired);
+        }
+    }
+
+    /// The file has failed. Its bytes stay for salvage until they are discarded.
+    pub fn abandon(&mut self, cx: &mut Context<H>) {
+        if let Some(writer) = &mut self.writer {
+            writer.is_abandoned = true;
+            writer.second.stop(cx);
+        }
+    }
+
+    /// The writer's handle has gone.
+    pub fn stop_writing(&mut self, cx: &mut Context<H>) {
+        self.abandon(cx);
+        if self.writer.take().is_some_and(|writer| writer.is_damaged && writer.is_sealed) {
+            self.sources.holding.give_up(cx);
+        }
+    }
+
+    /// Takes up a reader's offer if it can. Returns whether the second copy is going to that node.
+    pub(super) fn offered(
+        &mut self,
+        cx: &mut Context<H>,
+        link: &Arc<H::Link>,
+        offer: Option<(Incarnation, Used)>,
+    ) -> bool {
+        let is_deleted = self.sources.holding.is_deleted();
+        let wants_second =
+            |it: &&mut Box<Writer<H>>| !(it.is_abandoned || it.is_unsendable || is_deleted);
+        let Some(writer) = self.writer.as_mut().filter(wants_second) else { return false };
+        if let Some((reader, used)) = offer {
+            cx.node.peers.lock().get_mut(link.peer()).has_used(used, cx.now);
+            writer.second.offered(cx, link, reader, writer.is_sealed);
+        }
+        writer.second.goes_to(link.peer())
+    }
+
+    pub(super) fn tend_writer(&mut self, cx: &mut Context<H>) {
+        match self.writer.as_deref_mut() {
+            Some(writer) if writer.is_abandoned || writer.is_unsendable => {}
+            Some(Writer { second, .. }) if self.sources.holding.is_deleted() => {
+                second.drop_nodes(cx, "holds a deleted file", |_| true);
+            }
+            Some(writer) => writer.second.tend(cx, self.series, writer.is_sealed),
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,373 @@
+//! The copy that this node keeps for the cluster, and the receiving end of the push that brings it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_core::Sum;
+
+use crate::host::{Blob, Context, Effect, Host, Link, RETRY, Timer};
+use crate::message::{Keep, Message, Purpose, ToKeeper, ToPusher};
+use crate::ranges::Ranges;
+use crate::room::{Class, PIECE_BYTES};
+
+/// A reader this near the end of a push waits for it, rather than fetch the same bytes.
+const NEAR_BYTES: u64 = 8 << 20;
+
+pub struct Holding<H: Host>(pub Option<Copy<H>>);
+
+pub struct Copy<H: Host> {
+    pub blob: Arc<H::Blob>,
+    pub role: Role<H>,
+    /// The catalog no longer counts it. It stays only for those who have it open.
+    pub discarded: bool,
+    /// Where each piece that was found damaged starts.
+    pub mended: Vec<u64>,
+}
+
+pub enum Role<H: Host> {
+    /// Written here, and not sealed.
+    Written {
+        streamed: bool,
+    },
+    /// Received in part.
+    Keeping(Box<Keeping<H>>),
+    Whole(Sum),
+}
+
+pub struct Keeping<H: Host> {
+    class: Class,
+    streamed: bool,
+    session: u64,
+    /// None once the push has ended or its link has broken.
+    link: Option<Arc<H::Link>>,
+    paused_since: Option<Duration>,
+    /// The frames that there was no room for, until they have come again.
+    missed: Ranges,
+    synced: Option<Remains<H>>,
+}
+
+/// What a node can vouch for of a generation that may have failed.
+pub struct Remains<H: Host> {
+    pub blob: Arc<H::Blob>,
+    /// What is absent below this is a hole that the writer left.
+    pub len: u64,
+    /// Of two copies, the one with the greater holds what a later `fsync` covered.
+    pub recency: u64,
+}
+
+impl<H: Host> Keeping<H> {
+    /// Notes what a writer may now be told is here. That outlives the push which brought it.
+    fn checked(&mut self, token: u64, blob: &Arc<H::Blob>) {
+        // The home ignores the answer to a check that a missed frame went before, and asks again.
+        if self.missed.first().is_none_or(|range| range.start >= blob.size()) {
+            self.synced = Some(Remains { blob: blob.clone(), len: blob.size(), recency: token });
+        }
+    }
+
+    fn is_on(&self, link: &Arc<H::Link>, session: u64) -> bool {
+        self.session == session && self.link.as_ref().is_some_and(|ours| Arc::ptr_eq(ours, link))
+    }
+
+    fn say(&self, cx: &mut Context<H>, message: ToPusher) {
+        if let Some(link) = &self.link {
+            cx.send(link, Message::ToPusher(self.session, message));
+        }
+    }
+
+    fn is_stalled(&self, cx: &Context<H>) -> bool {
+        self.link.is_none() || self.paused_since.is_some_and(|since| cx.since(since) >= RETRY)
+    }
+}
+
+impl<H: Host> Copy<H> {
+    pub fn new(blob: Arc<H::Blob>, role: Role<H>) -> Self {
+        Self { blob, role, discarded: false, mended: Vec::new() }
+    }
+
+    /// How far its bytes are there and will never change.
+    pub fn final_bytes(&self) -> u64 {
+        match &self.role {
+            Role::Whole(sum) => sum.bytes,
+            Role::Written { streamed: true } => self.blob.prefix(),
+            Role::Keeping(keeping) if keeping.streamed => self.blob.prefix(),
+            Role::Written { .. } | Role::Keeping(_) => 0,
+        }
+    }
+
+    pub fn remains(&self) -> Remains<H> {
+        let of = |blob: &Arc<H::Blob>, len, recency| Remains { blob: blob.clone(), len, recency };
+        let keeping = match &self.role {
+            Role::Written { streamed: true } => {
+                return of(&self.blob, self.blob.prefix(), u64::MAX);
+            }
+            Role::Written { .. } | Role::Whole(_) => {
+                return of(&self.blob, self.blob.size(), u64::MAX);
+            }
+            Role::Keeping(keeping) => keeping,
+        };
+        match &keeping.synced {
+            Some(Remains { blob, len, recency }) if !keeping.streamed => {
+                let after = blob.present(*len..blob.size()).into_iter().next();
+                of(
+                    blob,
+                    after.filter(|run| run.start == *len).map_or(*len, |run| run.end),
+                    *recency,
+                )
+            }
+            // Final bytes only grow in number, so the longest copy is the latest.
+            Some(Remains { blob, .. }) if blob.prefix() > self.blob.prefix() => {
+                of(blob, blob.prefix(), u64::MAX)
+            }
+            _ => of(&self.blob, self.blob.prefix(), if keeping.streamed { u64::MAX } else { 0 }),
+        }
+    }
+
+    pub fn sum(&self) -> Option<Sum> {
+        if let Role::Whole(sum) = self.role { Some(sum) } else { None }
+    }
+}
+
+impl<H: Host> Holding<H> {
+    fn keeping(&self) -> Option<(&Keeping<H>, &Arc<H::Blob>)> {
+        let Copy { role: Role::Keeping(keeping), blob, .. } = self.0.as_ref()? else { return None };
+        Some((keeping, blob))
+    }
+
+    fn keeping_mut(&mut self) -> Option<(&mut Keeping<H>, &Arc<H::Blob>)> {
+        let Copy { role: Role::Keeping(keeping), blob, .. } = self.0.as_mut()? else { return None };
+        Some((keeping, blob))
+    }
+
+    /// The link on which a push is arriving.
+    pub fn link(&self) -> Option<&Arc<H::Link>> {
+        self.keeping()?.0.link.as_ref()
+    }
+
+    /// What a repair has brought so far.
+    pub fn repairing(&self) -> Option<&Arc<H::Blob>> {
+        self.keeping().filter(|(keeping, _)| keeping.class == Class::Repair).map(|(_, blob)| blob)
+    }
+
+    pub fn has(&self, blob: &Arc<H::Blob>) -> bool {
+        self.0.as_ref().is_some_and(|copy| Arc::ptr_eq(&copy.blob, blob))
+    }
+
+    /// Whether every byte is here, or will be written here.
+    pub fn is_holder(&self) -> bool {
+        self.0.is_some() && self.keeping().is_none()
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.0.as_ref().is_none_or(|copy| copy.discarded)
+    }
+
+    /// The sum of a whole copy that the catalog has not discarded.
+    pub fn kept_sum(&self) -> Option<Sum> {
+        self.0.as_ref().filter(|copy| !copy.discarded)?.sum()
+    }
+
+    /// The blob that is being written here, if its bytes may still change.
+    pub fn changing(&self) -> Option<&Arc<H::Blob>> {
+        let copy = self.0.as_ref()?;
+        matches!(copy.role, Role::Written { streamed: false }).then_some(&copy.blob)
+    }
+
+    /// Whether the home's push will soon bring the bytes from `offset` on.
+    pub fn is_fed(&self, cx: &Context<H>, offset: u64) -> bool {
+        self.keeping().is_some_and(|(keeping, blob)| {
+            !(keeping.class == Class::Repair || keeping.is_stalled(cx))
+                && (!keeping.streamed || offset <= blob.prefix() + NEAR_BYTES)
+        })
+    }
+
+    /// The blob that a frame is for, and whether its push is running freely.
+    pub fn landing_place(
+        &self,
+        link: &Arc<H::Link>,
+        session: u64,
+    ) -> Option<(&Arc<H::Blob>, bool)> {
+        let (keeping, blob) = self.keeping().filter(|kept| kept.0.is_on(link, session))?;
+        Some((blob, keeping.paused_since.is_none()))
+    }
+
+    /// Returns the answer, if there is one. A new push is accepted only if it `is_invited`.
+    pub fn hear(
+        &mut self,
+        cx: &mut Context<H>,
+        (link, session): (&Arc<H::Link>, u64),
+        message: ToKeeper,
+        is_invited: impl FnOnce(&Keep) -> bool,
+    ) -> Option<ToPusher> {
+        let is_current = self.landing_place(link, session).is_some();
+        let declined = Some(ToPusher::Declined { full: false });
+        match message {
+            ToKeeper::Keep(Keep { to, .. }) | ToKeeper::Check { to, .. }
+                if cx.host.me() != Some(to) =>
+            {
+                return declined;
+            }
+            ToKeeper::Keep(keep) if is_invited(&keep) => {
+                return Some(self.keep(cx, link, session, &keep));
+            }
+            ToKeeper::Check { token, sum, .. } if let Some(kept) = self.kept_sum() => {
+                cx.emit(Effect::Holding(Some(kept)));
+                return Some(ToPusher::Checked {
+                    token,
+                    matches: sum.is_none_or(|sum| sum == kept),
+                });
+            }
+            ToKeeper::Check { token, sum, .. } if is_current => {
+                self.keeping_mut().map(|(keeping, blob)| keeping.checked(token, blob))?;
+                let matches = sum.is_none_or(|sum| self.complete(cx, sum));
+                return Some(ToPusher::Checked { token, matches });
+            }
+            ToKeeper::Keep(_) | ToKeeper::Check { .. } => return declined,
+            ToKeeper::Cut(len) if is_current => self.cut(cx, len),
+            ToKeeper::Release { retain } if is_current => self.release(cx, retain),
+            ToKeeper::Cut(_) | ToKeeper::Release { .. } => {}
+        }
+        None
+    }
+
+    fn keep(
+        &mut self,
+        cx: &mut Context<H>,
+        link: &Arc<H::Link>,
+        session: u64,
+        keep: &Keep,
+    ) -> ToPusher {
+        let room = cx.host.room();
+        let kept = |prefix_bytes| ToPusher::Kept { prefix_bytes, used: room.used() };
+        if let Some(sum) = self.kept_sum() {
+            return kept(sum.bytes);
+        }
+        let class = keep.rank.map_or(Class::Repair, |rank| Class::Second { rank });
+        let (streamed, link) = (keep.streamed, Some(link.clone()));
+        let (paused_since, missed, synced) = Default::default();
+        let mut fresh = Keeping { class, streamed, session, link, paused_since, missed, synced };
+        match self.keeping_mut() {
+            Some((keeping, _)) if class != Class::Repair && keeping.session > session => {
+                return ToPusher::Declined { full: false };
+            }
+            Some((keeping, blob)) if keep.resumes == Some(keeping.session) => {
+                *keeping = Keeping { synced: keeping.synced.take(), ..fresh };
+                return kept(blob.prefix());
+            }
+            _ => {}
+        }
+        if room.bytes_for(class) < keep.expected_bytes.max(1) {
+            return ToPusher::Declined { full: true };
+        }
+        fresh.synced = self.keeping_mut().and_then(|(keeping, _)| keeping.synced.take());
+        self.0 = Some(Copy::new(cx.host.create(cx.id, class), Role::Keeping(Box::new(fresh))));
+        if class != Class::Repair {
+            cx.emit(Effect::Holding(None));
+        }
+        kept(0)
+    }
+
+    /// From here on the copy is dropped only on the catalog's word, or if it is found damaged.
+    fn complete(&mut self, cx: &mut Context<H>, sum: Sum) -> bool {
+        let Some(copy) = &mut self.0 else { return false };
+        if !copy.blob.resize(sum.bytes) || copy.blob.seal() != sum {
+            return false;
+        }
+        copy.role = Role::Whole(sum);
+        cx.emit(Effect::Holding(Some(sum)));
+        true
+    }
+
+    fn cut(&mut self, cx: &mut Context<H>, len: u64) {
+        let Some((keeping, blob)) = self.keeping_mut() else { return };
+        let piece_start = len - len % PIECE_BYTES as u64;
+        keeping.missed.remove(len..u64::MAX);
+        if let Some(synced) = keeping.synced.as_mut().filter(|it| Arc::ptr_eq(&it.blob, blob)) {
+            synced.len = synced.len.min(piece_start);
+        }
+        if len >= blob.size() || blob.resize(len) {
+            return;
+        }
+        // The cut is inside a spilled piece. Having that sent again is quicker than loading it.
+        if blob.resize(piece_start) {
+            self.missed(cx, piece_start..len);
+        } else {
+            self.decline(cx, true);
+        }
+    }
+
+    fn release(&mut self, cx: &mut Context<H>, retain: bool) {
+        let Some((keeping, blob)) = self.keeping_mut() else { return };
+        keeping.link = None;
+        let has_earlier = keeping.synced.as_ref().is_some_and(|it| !Arc::ptr_eq(&it.blob, blob));
+        if !(retain || has_earlier) {
+            self.give_up(cx);
+        }
+    }
+
+    pub fn landed(&mut self, range: Range<u64>) {
+        self.keeping_mut()
+            .into_iter()
+            .for_each(|(keeping, _)| keeping.missed.remove(range.clone()));
+    }
+
+    /// Ends the push that is arriving, if one is.
+    pub fn decline(&mut self, cx: &mut Context<H>, full: bool) {
+        if let Some((keeping, _)) = self.keeping_mut() {
+            keeping.say(cx, ToPusher::Declined { full });
+            keeping.link = None;
+        }
+    }
+
+    /// There was no room for a frame. The push pauses until there is.
+    pub fn missed(&mut self, cx: &mut Context<H>, range: Range<u64>) {
+        let Some((keeping, blob)) = self.keeping_mut() else { return };
+        let full = cx.host.room().bytes_for(keeping.class) < range.end - range.start;
+        keeping.say(cx, ToPusher::Missed { range: range.clone(), full });
+        keeping.missed.add(range.clone());
+        if keeping.paused_since.is_none() {
+            keeping.paused_since = Some(cx.now);
+            let purpose = Purpose::Copy(keeping.session);
+            cx.emit(Effect::AwaitRoom { purpose, blob: blob.clone(), range });
+        }
+    }
+
+    pub fn awaits_room(&self, session: u64) -> bool {
+        self.keeping()
+            .is_some_and(|(keeping, _)| keeping.session == session && keeping.link.is_some())
+    }
+
+    pub fn found_room(&mut self, cx: &mut Context<H>) {
+        if let Some((keeping, _)) = self.keeping_mut() {
+            keeping.paused_since = None;
+            keeping.say(cx, ToPusher::Room);
+        }
+    }
+
+    /// The catalog no longer counts it.
+    pub fn discard(&mut self, cx: &mut Context<H>) {
+        cx.host.discard(cx.id);
+        self.decline(cx, false);
+        self.0.take_if(|copy| matches!(copy.role, Role::Keeping(_)));
+        self.0.iter_mut().for_each(|copy| copy.discarded = true);
+    }
+
+    /// Drops the copy without having been told to.
+    pub fn give_up(&mut self, cx: &mut Context<H>) {
+        if self.0.take().is_some_and(|copy| !copy.discarded) {
+            cx.host.discard(cx.id);
+            cx.emit(Effect::Dropped);
+        }
+    }
+
+    pub fn tend(&mut self, cx: &mut Context<H>, committed: Option<Sum>) {
+        if committed.zip(self.kept_sum()).is_some_and(|(committed, kept)| committed != kept) {
+            self.give_up(cx);
+        }
+        let Some((keeping, _)) = self.keeping_mut() else { return };
+        keeping.link.take_if(|link| link.is_dead());
+        if keeping.paused_since.is_some() && !keeping.is_stalled(cx) {
+            cx.set(Timer::Tick);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! What all the files on one node share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use weir_core::{GenId, NodeId};
+
+use crate::peers::{Folder, Peers};
+use crate::turns::Turns;
+
+/// All fetches together read ahead by at most this fraction of the node's memory.
+const READ_AHEAD_SHARE: u64 = 8;
+
+#[derive(Clone, Copy)]
+pub struct Settings {
+    pub id: NodeId,
+    pub memory_bytes: u64,
+    /// How long the cluster lets a member be silent.
+    pub timeout: Duration,
+}
+
+pub struct Node {
+    pub settings: Settings,
+    /// Second copies that were started again on another node.
+    pub seconds_replaced: AtomicU64,
+    /// Frames that arrived damaged, and copies found damaged on disk.
+    pub damaged: AtomicU64,
+    /// How many [`Timer::Linger`](crate::Timer::Linger)s are set. The host counts them.
+    pub lingering: AtomicU64,
+    pub(crate) peers: Mutex<Peers>,
+    /// Reads whose bytes are being fetched, and those that asked before their bytes were written.
+    pub(crate) reads: Turns,
+    pub(crate) early_reads: Turns,
+    /// Small caches that are locked in memory.
+    pub(crate) locked: Turns,
+    pub(crate) repairs_in: Turns,
+    pub(crate) repairs_out: Turns,
+    /// Each fetch that programs are reading through has a clone.
+    pub(crate) fetches: Arc<()>,
+    tokens: AtomicU64,
+}
+
+impl Node {
+    pub fn new(settings: Settings) -> Self {
+        Self {
+            settings,
+            seconds_replaced: 0.into(),
+            damaged: 0.into(),
+            lingering: 0.into(),
+            peers: Mutex::default(),
+            reads: Turns::default(),
+            early_reads: Turns::default(),
+            locked: Turns::default(),
+            repairs_in: Turns::default(),
+            repairs_out: Turns::default(),
+            fetches: Arc::default(),
+            tokens: 1.into(),
+        }
+    }
+
+    /// A number that this node has not used before, and greater than all that it has.
+    pub fn token(&self) -> u64 {
+        self.tokens.fetch_add(1, Relaxed)
+    }
+
+    /// `reader` expects to read all that is written in these folders.
+    pub fn expects(&self, reader: NodeId, folders: &[Folder]) {
+        self.peers.lock().expects(reader, folders);
+    }
+
+    /// The nodes that are being passed over for their slowness.
+    pub fn slow_peers(&self, now: Duration) -> Vec<NodeId> {
+        self.peers.lock().slow(now)
+    }
+
+    /// How much one fetch may ask for beyond what is being read.
+    pub(crate) fn read_ahead_bytes(&self) -> u64 {
+        let fetches = Arc::strong_count(&self.fetches) as u64 - 1;
+        self.settings.memory_bytes / READ_AHEAD_SHARE / fetches.max(1)
+    }
+
+    pub(crate) fn take_due(&self) -> impl Iterator<Item = GenId> {
+        [&self.reads, &self.repairs_in, &self.repairs_out].into_iter().flat_map(Turns::take_due)
+    }
+}

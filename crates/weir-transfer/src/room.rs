@@ -1,0 +1,104 @@
+//! How a node's memory and spill are shared out.
+//!
+//! A *share* of the two together limits the bytes that cannot be dropped. It is larger for later
+//! steps of the pipeline, so that the step which frees a file can always write its own.
+
+use serde::{Deserialize, Serialize};
+
+/// The grid on which blobs are cut, spilled and dropped.
+pub const PIECE_BYTES: usize = 512 << 10;
+/// Later steps than this share its rank.
+pub const MAX_RANK: u8 = 7;
+
+/// Why a node holds a blob. A rank is its writer's depth in the pipeline, from 0 for the first step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// It was written here.
+    Home { rank: u8 },
+    /// It is the second copy, taken while it was written.
+    Second { rank: u8 },
+    /// It replaces a copy that was lost.
+    Repair,
+    /// It is here for a reader, and any part of it may be dropped at any time.
+    Cache,
+}
+
+/// How full a node is, in 255ths of its capacity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Used(pub u8);
+
+/// How deep a pipeline is. Each rank leaves room for those after it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Ranks {
+    /// The last that a rule names as a writer.
+    pub last_writer: u8,
+    /// Whether a step comes after that. It may have to write a result before it can free its input.
+    pub has_later: bool,
+}
+
+/// A node's memory and spill at one moment.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// Less what is set aside for reads.
+    pub memory_bytes: u64,
+    pub spill_bytes: u64,
+    /// What cannot be dropped, in the two together.
+    pub kept_bytes: u64,
+    /// The part of that which repair has brought.
+    pub repair_bytes: u64,
+    pub ranks: Ranks,
+}
+
+impl Room {
+    fn capacity(&self) -> u64 {
+        self.memory_bytes.saturating_add(self.spill_bytes)
+    }
+
+    /// What repair may always take, and what second copies may take beyond their writers.
+    fn margin(&self) -> u64 {
+        self.capacity() / 32
+    }
+
+    fn repair_reserve(&self) -> u64 {
+        self.margin().saturating_sub(self.repair_bytes)
+    }
+
+    fn share(&self, rank: u8) -> u64 {
+        let (capacity, last) = (self.capacity(), self.ranks.last_writer.min(MAX_RANK));
+        let gap = if last > 1 { capacity / 5 * 2 / u64::from(last) } else { capacity / 4 };
+        let results = capacity / 16 * u64::from(self.ranks.has_later && rank <= last);
+        capacity - self.repair_reserve() - results - gap * u64::from(last.saturating_sub(rank))
+    }
+
+    /// How much more `class` may keep.
+    pub fn bytes_for(&self, class: Class) -> u64 {
+        let left = |limit: u64| limit.saturating_sub(self.kept_bytes);
+        match class {
+            Class::Home { rank } => left(self.share(rank) - self.margin()),
+            Class::Second { rank } => left(self.share(rank)),
+            Class::Repair => {
+                let reserve = self.repair_reserve();
+                left(self.share(0) + reserve).max(reserve.min(left(self.capacity())))
+            }
+            Class::Cache => u64::MAX,
+        }
+    }
+
+    /// How much of memory can be had for caches, by spilling if need be.
+    pub fn cache_bytes(&self) -> u64 {
+        self.capacity().saturating_sub(self.kept_bytes).min(self.memory_bytes)
+    }
+
+    pub fn used(&self) -> Used {
+        self.fraction(self.kept_bytes)
+    }
+
+    /// From here on, a node is a poor place for a new second copy of this rank.
+    pub fn nearly_full(&self, rank: u8) -> Used {
+        self.fraction(self.share(rank) / 16 * 15)
+    }
+
+    fn fraction(&self, bytes: u64) -> Used {
+        Used((bytes / (self.capacity() / 255).max(1)).min(255) as u8)
+    }
+}

@@ -1,0 +1,114 @@
+//! One node's part in getting a file its second copy, and whether it is holding the writer back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_core::Incarnation;
+
+use crate::host::{Context, Host, Link, SILENT};
+use crate::message::Keep;
+use crate::push::{Check, Push};
+use crate::watch::Watch;
+
+/// A second whose link keeps breaking is given up.
+const MAX_RESUMES: u32 = 8;
+/// It is raced after this many ticks with nothing moving: sooner if a writer is waiting.
+const STUCK_TICKS: u32 = 5;
+const AWAITED_STUCK_TICKS: u32 = 2;
+/// With this much unsent, the network is what holds it back.
+const BACKLOG_BYTES: u64 = 4 << 20;
+/// How long repair then yields.
+const BUSY_FOR: Duration = Duration::from_millis(200);
+
+pub struct Attempt<H: Host> {
+    pub node: Incarnation,
+    /// None once the node has the whole file, or the file has failed.
+    pub push: Option<Push<H>>,
+    /// The latest state that it has confirmed having.
+    pub confirmed: Option<Check>,
+    pub has_reader: bool,
+    /// What its link had sent when the race began.
+    pub raced_from_bytes: u64,
+    resumes: u32,
+    watch: Watch,
+}
+
+impl<H: Host> Attempt<H> {
+    pub fn start(cx: &mut Context<H>, link: &Arc<H::Link>, blob: Arc<H::Blob>, keep: Keep) -> Self {
+        let (confirmed, has_reader, resumes, watch) = Default::default();
+        let (node, raced_from_bytes) = (keep.to, link.moved().sent_bytes);
+        let push = Some(Push::start(cx, link, blob, keep));
+        Self { node, push, confirmed, has_reader, raced_from_bytes, resumes, watch }
+    }
+
+    /// Says why it must be given up, if it must. A broken link is only replaced.
+    pub fn keep_up(
+        &mut self,
+        cx: &mut Context<H>,
+        keep: impl FnOnce() -> Keep,
+    ) -> Option<&'static str> {
+        let push = self.push.as_mut()?;
+        if cx.host.is_retired(self.node) {
+            return Some("was retired");
+        }
+        if push.flow.link.is_dead() {
+            self.resumes += 1;
+            if self.resumes > MAX_RESUMES || cx.host.is_suspect(self.node.node()) {
+                return Some("cannot be reached");
+            }
+            push.resume(cx, &cx.host.link_to(self.node.node()), keep());
+            (self.raced_from_bytes, self.watch) =
+                (push.flow.link.moved().sent_bytes, Watch::default());
+        }
+        None
+    }
+
+    /// Has it confirm `check`, unless it has.
+    pub fn want(&mut self, check: Check) {
+        if let Some(push) = self.push.as_mut().filter(|_| self.confirmed != Some(check)) {
+            push.want(check);
+        }
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.push.as_ref().is_some_and(Push::waits_for_peer)
+    }
+
+    pub fn tick(&mut self, cx: &Context<H>) {
+        let Some(push) = &self.push else { return };
+        self.watch.tick(push.waits_for_peer().then(|| push.flow.link.moved()));
+        let has_backlog =
+            push.flow.owed.first().is_some_and(|it| it.end - it.start >= BACKLOG_BYTES);
+        if has_backlog && push.pause.is_none() && !self.has_stopped() {
+            cx.node.peers.lock().busy_until = cx.now + BUSY_FOR;
+        }
+    }
+
+    /// What its link has sent in all.
+    pub fn link_bytes(&self) -> u64 {
+        self.push.as_ref().map_or(self.raced_from_bytes, |push| push.flow.link.moved().sent_bytes)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.push.as_ref().and_then(|push| push.pause).is_some_and(|pause| pause.is_full)
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        self.watch.stuck_ticks > 0 || self.is_silent()
+    }
+
+    fn is_silent(&self) -> bool {
+        self.is_awaited() && self.push.as_ref().is_some_and(|push| push.flow.link.quiet() >= SILENT)
+    }
+
+    /// Whether nothing is to be expected of it soon.
+    pub fn is_stuck(&self, has_waiters: bool, patience: u32) -> bool {
+        let ticks = if has_waiters { AWAITED_STUCK_TICKS } else { STUCK_TICKS };
+        self.is_full() || self.is_silent() || self.watch.stuck_ticks >= ticks * patience
+    }
+
+    /// With `retain`, its node keeps what it has.
+    pub fn stop(&mut self, cx: &mut Context<H>, retain: bool) {
+        self.push.take().into_iter().for_each(|push| push.end(cx, retain));
+    }
+}

@@ -1,0 +1,85 @@
+//! Which of the nodes that may hold a second copy is asked to.
+
+use weir_core::{Incarnation, NodeId};
+
+use crate::host::{Context, Host};
+use crate::peers::{Peer, scatter};
+
+/// Copies that no reader draws go to this many nodes. More would spread repair wider, and cost more
+/// connections.
+const PARTNERS: usize = 16;
+/// Nodes whose fullness differs by less than this many 255ths are chosen by how busy they are.
+const USED_STEP: u8 = 32;
+
+/// What is against a node, with the worst first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Drawbacks {
+    is_suspect: bool,
+    is_nearly_full: bool,
+    is_slow: bool,
+}
+
+type Candidate = (Incarnation, Peer);
+
+/// Those with least against them, and what that is.
+fn fittest<H: Host>(
+    cx: &Context<H>,
+    rank: u8,
+    is_avoided: impl Fn(Incarnation) -> bool,
+) -> (Vec<Candidate>, Drawbacks) {
+    let (members, nearly_full) = (cx.host.members(), cx.host.room().nearly_full(rank));
+    let others = members.iter().filter(|&&it| it.node() != cx.node.settings.id && !is_avoided(it));
+    let peers = cx.node.peers.lock();
+    let mut all: Vec<_> = others.map(|&member| (member, peers.get(member.node()))).collect();
+    drop(peers);
+    all.retain(|(_, peer)| !peer.refuses(rank, cx.now));
+    let drawbacks = |(member, peer): &Candidate| Drawbacks {
+        is_suspect: cx.host.is_suspect(member.node()),
+        is_nearly_full: peer.used(cx.now) >= nearly_full,
+        is_slow: peer.is_slow(cx.now),
+    };
+    let judged: Vec<_> = all.iter().map(|candidate| (drawbacks(candidate), *candidate)).collect();
+    let least = judged.iter().map(|it| it.0).min().unwrap_or_default();
+    (judged.into_iter().filter(|it| it.0 == least).map(|it| it.1).collect(), least)
+}
+
+/// Whether a reader's node that offers itself is as fit as any.
+pub fn is_fit<H: Host>(cx: &Context<H>, rank: u8, reader: Incarnation) -> bool {
+    fittest(cx, rank, |_| false).0.iter().any(|(member, _)| *member == reader)
+}
+
+/// The expected reader, or else the emptiest and least busy of the recent readers or of this node's
+/// partners. One that is silent is chosen only if `is_needed`, and there is no other.
+///
+/// If the expected reader is this node, the copy is for safety alone. It then keeps away from
+/// readers, whose links are wanted for what they read.
+pub fn choose<H: Host>(
+    cx: &Context<H>,
+    rank: u8,
+    expected: Option<NodeId>,
+    is_needed: bool,
+    is_avoided: impl Fn(Incarnation) -> bool,
+) -> Option<Incarnation> {
+    let (me, now) = (cx.node.settings.id, cx.now);
+    let (mut nodes, drawbacks) = fittest(cx, rank, is_avoided);
+    let is_reader = |(_, peer): &Candidate| peer.is_reader(now);
+    if drawbacks.is_suspect && !is_needed {
+        return None;
+    } else if let Some((reader, _)) = nodes.iter().find(|(it, _)| Some(it.node()) == expected) {
+        return Some(*reader);
+    } else if expected != Some(me) && nodes.iter().any(is_reader) {
+        nodes.retain(is_reader);
+    } else {
+        if !nodes.iter().all(is_reader) {
+            nodes.retain(|node| !is_reader(node));
+        }
+        nodes.sort_by_cached_key(|(member, _)| scatter((me, member.node())));
+        nodes.truncate(PARTNERS);
+    }
+    let burden = |(member, peer): &Candidate| {
+        (peer.used(now).0 / USED_STEP, cx.host.load(member.node()), peer.picked_at)
+    };
+    let (chosen, _) = nodes.into_iter().min_by_key(burden)?;
+    cx.node.peers.lock().get_mut(chosen.node()).picked_at = now;
+    Some(chosen)
+}

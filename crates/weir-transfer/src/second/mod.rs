@@ -1,0 +1,392 @@
+//! The home's care for a second copy: when to start one, and when to race another against it.
+//!
+//! The home does not wait to be sure that a second is in trouble. It starts a copy elsewhere, asks
+//! both to confirm the file as it is then, and keeps whichever does so first. The one that it had
+//! loses nothing by this, so a file still commits when every node is slow.
+
+mod attempt;
+mod choice;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use weir_core::{Incarnation, NodeId, Shape, Sum};
+
+use self::attempt::Attempt;
+use crate::host::{Blob, Context, Host, Link, RETRY, Timer};
+use crate::message::{Keep, ToPusher};
+use crate::peers::Folder;
+use crate::push::{Check, Outcome, Push};
+
+/// A file waits for a reader's node to offer itself for this long, or until it has this much.
+const UNPLACED_FOR: Duration = Duration::from_millis(100);
+const UNPLACED_BYTES: u64 = 16 << 20;
+/// While nobody is waiting for them, writes are batched for a tick, or until they come to this.
+const BATCH_BYTES: u64 = 256 << 10;
+/// Two rivals, since the first may have been lost along with the second.
+const MAX_ATTEMPTS: usize = 3;
+/// A second that is moving is raced once a writer has waited for it this long, or it has been
+/// spilling for twice that. The fault may be this node's own, so it tries one file at a time.
+const TRIAL_AFTER: Duration = Duration::from_millis(400);
+
+pub struct Second<H: Host> {
+    pub blob: Arc<H::Blob>,
+    pub shape: Shape,
+    pub rank: u8,
+    pub folder: Option<Folder>,
+    /// It has been opened for reading on this node.
+    pub is_read_here: bool,
+    /// The second, and then its rivals.
+    attempts: Vec<Attempt<H>>,
+    /// The version that wins the race, while there is one.
+    race: Option<u64>,
+    /// Counts writes and truncations, from 1.
+    version: u64,
+    first_write: Option<Duration>,
+    batched_bytes: u64,
+    /// Callers of `sync` and `seal`, and since when there have been any.
+    waiters: usize,
+    waited_since: Duration,
+    /// What is to be confirmed.
+    wanted: Option<Check>,
+    /// Nodes that have been given up, until no other is left.
+    avoided: Vec<Incarnation>,
+    retry_at: Duration,
+}
+
+impl<H: Host> Second<H> {
+    pub fn new(blob: Arc<H::Blob>, shape: Shape, rank: u8) -> Self {
+        Self {
+            blob,
+            shape,
+            rank,
+            folder: None,
+            is_read_here: false,
+            attempts: Vec::new(),
+            race: None,
+            version: 1,
+            first_write: None,
+            batched_bytes: 0,
+            waiters: 0,
+            waited_since: Duration::ZERO,
+            wanted: None,
+            avoided: Vec::new(),
+            retry_at: Duration::ZERO,
+        }
+    }
+
+    /// The node that has, or is getting, the second copy.
+    pub fn node(&self) -> Option<Incarnation> {
+        Some(self.attempts.first()?.node)
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = &Arc<H::Link>> {
+        self.attempts.iter().filter_map(|attempt| Some(&attempt.push.as_ref()?.flow.link))
+    }
+
+    pub fn pushes(&mut self) -> impl Iterator<Item = &mut Push<H>> {
+        self.attempts.iter_mut().filter_map(|attempt| attempt.push.as_mut())
+    }
+
+    fn keep(blob: &H::Blob, shape: Shape, rank: u8, to: Incarnation) -> Keep {
+        let (rank, expected_bytes) = (Some(rank), blob.prefix());
+        Keep { to, rank, streamed: shape.streamed, expected_bytes, resumes: None }
+    }
+
+    fn start(&mut self, cx: &mut Context<H>, link: &Arc<H::Link>, to: Incarnation) {
+        let keep = Self::keep(&self.blob, self.shape, self.rank, to);
+        // A `Vec` would make room for four, in each of thousands of open files.
+        self.attempts.reserve_exact(1);
+        self.attempts.push(Attempt::start(cx, link, self.blob.clone(), keep));
+    }
+
+    /// Notes a write. Returns whether it is time to see to the first attempt.
+    pub fn wrote(&mut self, cx: &mut Context<H>, range: Range<u64>, is_rewrite: bool) -> bool {
+        let had_bytes = self.batched_bytes;
+        self.version += 1;
+        self.batched_bytes += range.end - range.start;
+        let is_first = self.first_write.is_none();
+        self.first_write.get_or_insert(cx.now);
+        cx.set(Timer::Tick);
+        let Some(second) = self.attempts.first() else {
+            return is_first || had_bytes < UNPLACED_BYTES && self.batched_bytes >= UNPLACED_BYTES;
+        };
+        let is_due = self.shape.streamed && second.has_reader || self.batched_bytes >= BATCH_BYTES;
+        self.batched_bytes *= u64::from(!is_due);
+        for push in self.pushes() {
+            push.wrote(range.clone(), is_rewrite);
+            if is_due {
+                push.wake(cx);
+            }
+        }
+        false
+    }
+
+    pub fn truncated(&mut self, cut: Option<u64>) {
+        self.version += 1;
+        cut.into_iter().for_each(|len| self.pushes().for_each(|push| push.cut(len)));
+    }
+
+    /// The bytes have become final. What the second has may be older, so it starts again.
+    pub fn became_streamed(&mut self, cx: &mut Context<H>) {
+        let Some((to, link)) = self.node().zip(self.links().next().cloned()) else { return };
+        self.stop(cx);
+        self.attempts.clear();
+        self.start(cx, &link, to);
+    }
+
+    /// Stops sending. The nodes keep what they have, for salvage.
+    pub fn stop(&mut self, cx: &mut Context<H>) {
+        self.attempts.iter_mut().for_each(|attempt| attempt.stop(cx, true));
+        self.attempts.truncate(1);
+        self.race = None;
+    }
+
+    fn want_all(&mut self, sum: Option<Sum>) {
+        let sum = sum.or(self.wanted.and_then(|wanted| wanted.sum));
+        self.wanted = Some(Check { version: self.version, len: self.blob.size(), sum });
+    }
+
+    /// A caller starts to wait for the file as it is. Returns its version.
+    pub fn add_waiter(&mut self, now: Duration, sum: Option<Sum>) -> u64 {
+        self.want_all(sum);
+        self.waiters += 1;
+        if self.waiters == 1 {
+            self.waited_since = now;
+        }
+        self.version
+    }
+
+    pub fn remove_waiter(&mut self) {
+        self.waiters -= 1;
+    }
+
+    /// The node that has confirmed `version` or a later one, and `sum` if there is one.
+    pub fn confirmed(&self, version: u64, sum: Option<Sum>) -> Option<Incarnation> {
+        let is_enough = |it: Check| it.version >= version && sum.is_none_or(|_| it.sum == sum);
+        Some(self.attempts.iter().find(|attempt| attempt.confirmed.is_some_and(is_enough))?.node)
+    }
+
+    pub fn goes_to(&self, node: NodeId) -> bool {
+        self.attempts.first().is_some_and(|it| it.node.node() == node && it.push.is_some())
+    }
+
+    /// A reader's node offers to be the second.
+    pub fn offered(
+        &mut self,
+        cx: &mut Context<H>,
+        link: &Arc<H::Link>,
+        reader: Incarnation,
+        is_sealed: bool,
+    ) {
+        match self.attempts.first_mut() {
+            Some(second) if second.node == reader => return second.has_reader = true,
+            Some(second) if second.has_reader || self.race.is_some() => return,
+            // Moving the copy saves sending the rest twice, but makes a close wait for the start again.
+            Some(Attempt { push, .. })
+                if (is_sealed || self.waiters > 0)
+                    && push.as_ref().is_none_or(|push| push.sent_bytes * 2 >= self.blob.size()) =>
+            {
+                return;
+            }
+            _ => {}
+        }
+        if reader.node() == link.peer()
+            && !self.avoided.contains(&reader)
+            && choice::is_fit(cx, self.rank, reader)
+        {
+            self.attempts.drain(..).for_each(|mut old| old.stop(cx, old.confirmed.is_some()));
+            self.start(cx, link, reader);
+            self.attempts[0].has_reader = true;
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        cx: &mut Context<H>,
+        link: &Arc<H::Link>,
+        session: u64,
+        message: ToPusher,
+    ) {
+        let is_meant =
+            |it: &Attempt<H>| it.push.as_ref().is_some_and(|push| push.is(link, session));
+        let Some(index) = self.attempts.iter().position(is_meant) else { return };
+        match message {
+            ToPusher::Kept { used, .. } => {
+                cx.node.peers.lock().get_mut(link.peer()).has_used(used, cx.now)
+            }
+            ToPusher::Declined { full: true } | ToPusher::Missed { full: true, .. } => {
+                let used = cx.host.room().nearly_full(self.rank);
+                cx.node.peers.lock().get_mut(link.peer()).has_refused(self.rank, used, cx.now);
+            }
+            _ => {}
+        }
+        match self.attempts[index].push.as_mut().and_then(|push| push.hear(cx, message)) {
+            Some(Outcome::Confirmed(check)) => self.has_confirmed(cx, index, check),
+            Some(Outcome::Failed(why)) => self.give_up(cx, index, why),
+            None => {}
+        }
+    }
+
+    fn has_confirmed(&mut self, cx: &mut Context<H>, mut index: usize, check: Check) {
+        if self.race.take_if(|version| *version <= check.version).is_some() {
+            self.learn_from_race(cx, index);
+            let winner = self.attempts.remove(index);
+            for mut loser in std::mem::replace(&mut self.attempts, vec![winner]) {
+                // The winner has all that a writer can have been told of.
+                loser.stop(cx, false);
+                self.avoided.push(loser.node);
+            }
+            index = 0;
+        }
+        let attempt = &mut self.attempts[index];
+        attempt.confirmed = Some(check);
+        attempt.push.take_if(|_| check.sum.is_some());
+    }
+
+    fn learn_from_race(&self, cx: &Context<H>, winner: usize) {
+        let raced_bytes = |it: &Attempt<H>| it.link_bytes().saturating_sub(it.raced_from_bytes);
+        let (mut peers, mut in_vain) = (cx.node.peers.lock(), true);
+        for overtaken in &self.attempts[..winner] {
+            tracing::debug!("generation {} has a faster second than {}", cx.id, overtaken.node);
+            cx.node.seconds_replaced.fetch_add(1, Relaxed);
+            if overtaken.is_full() {
+                in_vain = false;
+            } else if overtaken.has_stopped()
+                || raced_bytes(overtaken) * 2 < raced_bytes(&self.attempts[winner])
+            {
+                peers.get_mut(overtaken.node.node()).was_slow(cx.now);
+                in_vain = false;
+            }
+        }
+        peers.raced(in_vain, cx.now);
+    }
+
+    /// `why` is a clause about the node. It keeps any bytes that a writer was told it has.
+    fn give_up(&mut self, cx: &mut Context<H>, index: usize, why: &str) {
+        let mut attempt = self.attempts.remove(index);
+        tracing::debug!("generation {} gives up a second: node {} {why}", cx.id, attempt.node);
+        cx.node.seconds_replaced.fetch_add(u64::from(index == 0), Relaxed);
+        attempt.stop(cx, attempt.confirmed.is_some());
+        self.avoided.push(attempt.node);
+        self.race.take_if(|_| self.attempts.len() < 2);
+    }
+
+    /// Gives up the nodes for which `which` is true.
+    pub fn drop_nodes(
+        &mut self,
+        cx: &mut Context<H>,
+        why: &str,
+        which: impl Fn(Incarnation) -> bool,
+    ) {
+        while let Some(index) = self.attempts.iter().position(|attempt| which(attempt.node)) {
+            self.give_up(cx, index, why);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &Context<H>) {
+        self.attempts.iter_mut().for_each(|attempt| attempt.tick(cx));
+    }
+
+    /// `series` is the run of files that this one belongs to, if nobody has opened it yet.
+    pub fn tend(&mut self, cx: &mut Context<H>, series: Option<u64>, is_sealed: bool) {
+        for index in (0..self.attempts.len()).rev() {
+            let attempt = &mut self.attempts[index];
+            let to = attempt.node;
+            let why = attempt.keep_up(cx, || Self::keep(&self.blob, self.shape, self.rank, to));
+            // Two parts of a copy could take the room in which one would have been finished.
+            if let Some(why) = why.or((index > 0 && attempt.is_full()).then_some("has no room")) {
+                self.give_up(cx, index, why);
+            }
+        }
+        if self.attempts.is_empty() {
+            self.place(cx, series, is_sealed);
+        } else if self.retry_at <= cx.now && self.needs_rival(cx) {
+            self.start_rival(cx);
+        }
+        for attempt in &mut self.attempts {
+            self.wanted.into_iter().for_each(|wanted| attempt.want(wanted));
+            attempt.push.iter_mut().for_each(|push| push.wake(cx));
+        }
+        let is_unplaced = self.attempts.is_empty() && self.first_write.is_some() && !is_sealed;
+        if is_unplaced || self.waiters > 0 || self.attempts.iter().any(Attempt::is_awaited) {
+            cx.set(Timer::Tick);
+        }
+    }
+
+    fn place(&mut self, cx: &mut Context<H>, series: Option<u64>, is_sealed: bool) {
+        let Some(age) = self
+            .first_write
+            .map(|at| cx.since(at))
+            .filter(|_| !is_sealed)
+            .or((self.waiters > 0).then_some(Duration::MAX))
+        else {
+            return;
+        };
+        let peers = cx.node.peers.lock();
+        // A streamed file is left to those who follow it.
+        let expected = (self.folder.filter(|_| !self.shape.streamed))
+            .and_then(|folder| peers.reader_of(folder))
+            .or_else(|| peers.regular_reader(series?))
+            .or(self.is_read_here.then_some(cx.id.home.node()));
+        drop(peers);
+        let is_due = self.waiters > 0
+            || expected.is_some()
+            || age >= UNPLACED_FOR
+            || self.batched_bytes >= UNPLACED_BYTES;
+        if is_due && self.retry_at <= cx.now {
+            self.start_chosen(cx, expected);
+        }
+    }
+
+    fn start_chosen(&mut self, cx: &mut Context<H>, expected: Option<NodeId>) -> bool {
+        let is_avoided = |node: Incarnation| {
+            self.avoided.contains(&node)
+                || self.attempts.iter().any(|it| it.node.node() == node.node())
+        };
+        let chosen = choice::choose(cx, self.rank, expected, self.attempts.is_empty(), is_avoided);
+        match chosen {
+            Some(node) => self.start(cx, &cx.host.link_to(node.node()), node),
+            None => (self.avoided, self.retry_at) = (Vec::new(), cx.now + RETRY),
+        }
+        chosen.is_some()
+    }
+
+    fn needs_rival(&self, cx: &Context<H>) -> bool {
+        if !self.attempts.iter().all(Attempt::is_awaited) {
+            return false;
+        }
+        let mut peers = cx.node.peers.lock();
+        let (patience, has_waiters) = (peers.patience(cx.now), self.waiters > 0);
+        if self.attempts.iter().all(|attempt| attempt.is_stuck(has_waiters, patience)) {
+            return true;
+        }
+        let [second] = &self.attempts[..] else { return false };
+        let paused =
+            second.push.as_ref().and_then(|push| push.pause).map(|it| cx.since(it.since) / 2);
+        let waited =
+            paused.max(has_waiters.then(|| cx.since(self.waited_since))).unwrap_or_default();
+        let limit = TRIAL_AFTER * patience;
+        match peers.get(second.node.node()).is_slow(cx.now) {
+            true => second.has_stopped() || waited >= Timer::Tick.delay(),
+            false => waited >= limit && peers.begin_trial(limit, cx.now),
+        }
+    }
+
+    fn start_rival(&mut self, cx: &mut Context<H>) {
+        if !self.start_chosen(cx, None) {
+            return;
+        }
+        if self.race.is_none() {
+            self.attempts[0].raced_from_bytes = self.attempts[0].link_bytes();
+            self.race = Some(self.version);
+            self.want_all(None);
+        }
+        if self.attempts.len() > MAX_ATTEMPTS {
+            self.give_up(cx, MAX_ATTEMPTS - 1, "is silent");
+            cx.node.peers.lock().raced(true, cx.now);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! The sending end of a fetch, on a holder or on a relay.
+//!
+//! A holder serves the first few nodes that ask, and sends each later one to an earlier one. These
+//! relays form a tree, and each fetches on behalf of those below it, whatever its own readers do.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_core::NodeId;
+
+use crate::flow::{Flow, one_frame};
+use crate::host::{Blob, Context, Host, Timer};
+use crate::message::{Message, Purpose, Route, ToFetcher};
+use crate::sources::Sources;
+
+/// How many nodes a holder serves itself, and how many each relay does.
+const FAN_OUT: usize = 3;
+/// Sending less than this costs no more than the connection that a redirect would need.
+pub const RELAYED_BYTES: u64 = 32 << 10;
+
+pub struct Serve<H: Host> {
+    pub flow: Flow<H>,
+    pub route: Route,
+    /// The fetcher is to be told when this many bytes are final.
+    pub notifies_at: Option<u64>,
+    /// Set while it sends bytes that are not final, to whether none has been rewritten yet.
+    early: Option<bool>,
+}
+
+/// The nodes that have asked this holder lately, in order.
+#[derive(Default)]
+pub struct Askers {
+    nodes: Vec<NodeId>,
+    asked_at: Duration,
+}
+
+impl Askers {
+    pub fn redirect(&mut self, node: NodeId, now: Duration) -> Option<ToFetcher> {
+        if now.saturating_sub(std::mem::replace(&mut self.asked_at, now))
+            > Timer::Linger.delay() / 2
+        {
+            self.nodes.clear();
+        }
+        let place = self.nodes.iter().position(|&asker| asker == node).unwrap_or_else(|| {
+            self.nodes.push(node);
+            self.nodes.len() - 1
+        });
+        let relay = self.nodes[place.checked_sub(FAN_OUT)? / FAN_OUT];
+        Some(ToFetcher::Redirect { relay, ticket: place as u32 })
+    }
+}
+
+/// Whether this node may serve one that came by `route`, without a ring of relays coming of it.
+pub fn can_serve<H: Host>(sources: &Sources<H>, route: Route) -> bool {
+    let own = sources.fetch.as_ref().map(|fetch| fetch.route());
+    sources.holding.is_holder()
+        || match (route, own) {
+            (Route::Ticket(theirs), Some(Some(Route::Ticket(ours)))) => ours < theirs,
+            (Route::Ticket(_), own) => own.is_some(),
+            (Route::OnTo(_), Some(Some(Route::Ticket(_) | Route::OnTo(_)))) => false,
+            (Route::OnTo(_), _) => sources.error().is_none(),
+            (Route::Any | Route::Direct, _) => false,
+        }
+}
+
+impl<H: Host> Serve<H> {
+    pub fn new(cx: &Context<H>, link: &Arc<H::Link>, route: Route, is_early: bool) -> Self {
+        Self {
+            flow: Flow::new(cx, link),
+            route,
+            notifies_at: None,
+            early: is_early.then_some(true),
+        }
+    }
+
+    /// The number that its bytes carry while they are not final.
+    pub fn early(&self) -> Option<u64> {
+        self.early.map(|_| self.flow.token)
+    }
+
+    pub fn say(&self, cx: &mut Context<H>, message: ToFetcher) {
+        cx.send(&self.flow.link, Message::ToFetcher(message));
+    }
+
+    /// Bytes that it may have sent early have been changed.
+    pub fn rewritten(&mut self) {
+        self.early = self.early.map(|_| false);
+    }
+
+    /// Passes on what has become final, and joins the link's queue if there may be bytes to send.
+    pub fn wake(&mut self, cx: &mut Context<H>, sources: &Sources<H>) {
+        if let Some(intact) = self.early.take_if(|_| sources.holding.changing().is_none()) {
+            self.say(cx, ToFetcher::Final { early: self.flow.token, intact });
+            if !intact {
+                self.flow = Flow::new(cx, &self.flow.link);
+            }
+        }
+        if self.notifies_at.take_if(|at| *at <= sources.final_bytes()).is_some() {
+            self.say(cx, ToFetcher::Reached(sources.final_bytes()));
+        }
+        if self.early != Some(false) && (self.flow.has_loaded() || self.flow.owed.first().is_some())
+        {
+            self.flow.queue(cx);
+        }
+    }
+
+    /// Sends a little, and goes to the back of the queue.
+    pub fn transmit(&mut self, cx: &mut Context<H>, sources: &mut Sources<H>) {
+        self.flow.is_queued = false;
+        if !self.flow.is_loading()
+            && self.send(cx, sources)
+            && !self.flow.is_loading()
+            && self.flow.owed.first().is_some()
+        {
+            self.flow.queue(cx);
+        }
+    }
+
+    fn send(&mut self, cx: &mut Context<H>, sources: &mut Sources<H>) -> bool {
+        let purpose = self.early().map_or(Purpose::Cache, Purpose::Early);
+        if self.flow.send_loaded(cx, purpose) {
+            return true;
+        }
+        let Some(owed) = self.flow.owed.first().map(one_frame) else { return false };
+        if let Some((blob, range)) = self.find(sources, owed.clone())
+            && self.flow.send(cx, purpose, blob, range) > owed.start
+        {
+            return true;
+        }
+        sources.want(cx, owed);
+        false
+    }
+
+    fn find<'a>(
+        &self,
+        sources: &'a Sources<H>,
+        range: Range<u64>,
+    ) -> Option<(&'a Arc<H::Blob>, Range<u64>)> {
+        match (self.early, sources.holding.changing()) {
+            (Some(_), Some(blob)) => Some((blob, range.start..range.end.min(blob.prefix())))
+                .filter(|it| !it.1.is_empty()),
+            _ => sources.find(range, 1),
+        }
+    }
+}
