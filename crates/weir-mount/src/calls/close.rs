@@ -58,7 +58,9 @@ impl Call {
             {
                 write_handle.mapped.store(true, Relaxed);
             }
-            if exit == Exit::Running || draft.failure().is_none() {
+            // The signal that has killed it would end the wait, as if its task had been interrupted.
+            let is_killed = exit == Exit::Hidden { is_killed: true };
+            if exit == Exit::Running || !is_killed && draft.failure().is_none() {
                 finished = finish.await;
             }
         }

@@ -49,7 +49,7 @@ fn status_and_ls_show_each_state() {
         .task(
             0,
             "calibrate",
-            "mkdir -p cal/1 raw/1; echo good > raw/1/whole.vis; echo bad > cal/1/a.vis; exit 1",
+            "mkdir -p cal/1 raw/1 raw/2; echo good > raw/2/whole.vis; echo bad > cal/1/a.vis; exit 1",
         )
         .fails();
     let _writer = cluster.task(1, "ingest", "exec > raw/1/a.vis; echo 12345; read -r");
@@ -66,7 +66,7 @@ fn status_and_ls_show_each_state() {
     let growing =
         json!([{ "path": "raw/1/a.vis", "state": "growing", "bytes": 6, "nodes": ["n2"] }]);
     wait_until("the size so far", || ls("raw/1") == growing);
-    let whole = ls(cluster.path(2, "whole").to_str().unwrap());
+    let whole = ls(cluster.path(2, "raw/2/whole.vis").to_str().unwrap());
     assert_eq!((&whole[0]["bytes"], whole[0]["nodes"].as_array().unwrap().len()), (&json!(5), 2));
     assert_eq!(ls("cal/1/a.vis")[0]["state"], "failed");
     assert_says(&cluster.weir(&["ls"]).succeeds(), &["cal/1/a.vis", "raw/1/a.vis", "whole"]);

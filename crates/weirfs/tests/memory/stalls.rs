@@ -25,7 +25,8 @@ pub fn wait_until_full(cluster: &Cluster, count: u64) {
 
 #[test]
 fn a_stalled_writer_is_explained_and_can_be_interrupted_and_resumes() {
-    let cluster = start(small("", "16MiB"));
+    let step = "[steps.ingest]\nhandles_errors = true\ninterrupts = ['USR1']";
+    let cluster = start(small(step, "16MiB"));
     shell(&cluster, 0, "bytes 1 30M > old").succeeds();
     let script = r#"
 import os, signal

@@ -24,7 +24,7 @@ fn a_writer_may_seek_back() {
 
 #[test]
 fn a_refused_write_and_a_failed_file_are_errors_of_the_stream() {
-    let cluster = cluster();
+    let cluster = crate::builder_with("handles_errors = true").start();
     let past_end = python(&cluster, 0, "w", "write_by_stdio('a.sized', 5 * MIB)");
     assert_eq!(past_end.wait().stdout, "EFBIG\n");
 

@@ -41,3 +41,10 @@ fn cluster(pipeline: &str) -> Builder {
         .env("SOURCES", SOURCES)
         .env("OPENBLAS_NUM_THREADS", "1")
 }
+
+/// Before Linux 6.6, a file that is being written cannot be mapped.
+fn maps_files_that_are_written() -> bool {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let mut numbers = release.split(['.', '-']).map(|number| number.trim().parse::<u32>().unwrap());
+    (numbers.next(), numbers.next()) >= (Some(6), Some(6))
+}

@@ -68,7 +68,8 @@ fn a_file_that_a_child_inherited_is_freed_once_it_is_unlinked() {
 
 #[test]
 fn a_traced_program_waits_and_survives_signals() {
-    let cluster = crate::cluster(PIPELINE).start();
+    let step = "[steps.r]\nhandles_errors = true\ninterrupts = ['ALRM']";
+    let cluster = crate::cluster(&format!("{step}\n{PIPELINE}")).start();
     let writer = cluster.task(0, "w", "mkdir in; { printf a; read -r; printf b; } > in/f");
     let code = r#"import signal, sys
 signal.signal(signal.SIGALRM, lambda *_: print("tick", file=sys.stderr))

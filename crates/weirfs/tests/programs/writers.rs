@@ -140,6 +140,8 @@ fn a_crash_that_looks_like_a_close_commits_nothing() {
     let cluster = start();
     let every: &[&str] = &["exit", "stream-exit", "bytes", "stream-bytes", "close", "stream"];
     let mapped: &[&str] = &["exit", "bytes", "close"];
+    // Where `mmap` is refused, Python raises an exception before it can be killed.
+    let killed = if crate::maps_files_that_are_written() { mapped } else { &mapped[..2] };
     // gfortran closes its files before it exits, and only the preloaded library sees why.
     let unwound = if std::env::var_os("WEIR_NO_PRELOAD").is_some() { &every[..4] } else { every };
     let cases = [
@@ -147,7 +149,7 @@ fn a_crash_that_looks_like_a_close_commits_nothing() {
         ("py write interrupt out", &every[..4]),
         ("py write exception-unclosed out", &every[..4]),
         ("fortran error-stop out", unwound),
-        ("py write mapped-kill out", mapped),
+        ("py write mapped-kill out", killed),
         ("py write mapped-exception out", &mapped[..2]),
         ("{ head -c 700000 /dev/zero; kill -KILL $BASHPID; } | cat > out", &every[..4]),
     ];

@@ -38,14 +38,11 @@ fn with_only_an_io_urings_table_keeping_it_open() {
 
 #[test]
 fn with_only_a_mapping_keeping_it_open() {
-    // Before Linux 6.6, a file that is being written cannot be mapped at all.
-    let cluster = crate::cluster(PIPELINE).start();
-    let can_map = cluster.task(0, "w", "$BIN/die untouched 0 a").wait().status.success();
-    let version = cluster.shell(0, "printf '%s\n' 6.6 $(uname -r) | sort -V | head -1").succeeds();
-    assert_eq!(can_map, version == "6.6\n");
-    drop(cluster);
-    let ways = ["untouched", "dirty", "synced"];
-    ways.into_iter().filter(|_| can_map).for_each(only_a_healthy_writer_commits);
+    if crate::maps_files_that_are_written() {
+        ["untouched", "dirty", "synced"].into_iter().for_each(only_a_healthy_writer_commits);
+    } else {
+        only_a_healthy_writer_commits("refused");
+    }
 }
 
 #[test]

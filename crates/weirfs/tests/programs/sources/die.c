@@ -54,6 +54,7 @@ int main(int count, char **arguments) {
     assert(write(fd, "half", 4) == 4);
     if (strcmp(how, "joined") == 0) join_a_thread();
     else if (strcmp(how, "hidden") == 0) assert(prctl(PR_SET_DUMPABLE, 0) == 0);
+    else if (strcmp(how, "refused") == 0) assert(mmap(NULL, SIZE, PROT_WRITE, MAP_SHARED, fd, 0) == MAP_FAILED);
     else if (strcmp(how, "fixed") == 0) write_through_a_fixed_file(fd);
     else map_and_close(fd, how);
     if (strcmp(end, "kill") == 0) kill(getpid(), SIGKILL);
