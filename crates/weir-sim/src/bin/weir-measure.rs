@@ -9,8 +9,8 @@ use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
 use weir_core::Config;
 use weir_sim::Violation;
 use weir_sim::measure::death::{self, Aftermath, Mishap};
-use weir_sim::measure::{ROUND_TRIP, directory, size};
-use weir_sim::world::Cost;
+use weir_sim::measure::{ROUND_TRIP, directory, scans, size};
+use weir_sim::{ms, world::Cost};
 
 #[global_allocator]
 static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
@@ -32,12 +32,25 @@ enum Command {
         watchers: u16,
         #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(160..))]
         files: u32,
-        /// Processor time to send or receive a message, in microseconds
+        #[command(flatten)]
+        cost: CostArgs,
+    },
+    /// Scans that all writers start and end together, 144 s apart
+    Scans {
+        #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u16).range(10..))]
+        nodes: u16,
+        #[arg(long, default_value_t = 3)]
+        scans: usize,
+        /// How far apart a scan's closes are
+        #[arg(long, default_value_t = 20)]
+        spread_ms: u64,
+        /// What loses power during the last scan
+        #[arg(long)]
+        loss: Option<scans::Loss>,
         #[arg(long, default_value_t = 0)]
-        message_us: u16,
-        /// And for each of its bytes, in nanoseconds
-        #[arg(long, default_value_t = 0)]
-        byte_ns: u16,
+        seed: u64,
+        #[command(flatten)]
+        cost: CostArgs,
     },
     /// A night's files on a large cluster, then the crash of the root group's leader
     Night {
@@ -56,14 +69,39 @@ enum Command {
     },
 }
 
+#[derive(clap::Args)]
+struct CostArgs {
+    /// Processor time to send or receive a packet of messages, in microseconds
+    #[arg(long, default_value_t = 0)]
+    message_us: u16,
+    /// And for each of its bytes, in nanoseconds
+    #[arg(long, default_value_t = 0)]
+    byte_ns: u16,
+    /// And for each end of a new connection, in microseconds
+    #[arg(long, default_value_t = 0)]
+    handshake_us: u16,
+}
+
+impl From<CostArgs> for Cost {
+    fn from(args: CostArgs) -> Self {
+        Self {
+            per_message: Duration::from_micros(args.message_us.into()),
+            per_byte: Duration::from_nanos(args.byte_ns.into()),
+            per_handshake: Duration::from_micros(args.handshake_us.into()),
+        }
+    }
+}
+
 fn main() -> Result<(), Violation> {
     println!("round trip: {ROUND_TRIP:?}");
     match Command::parse() {
         Command::Death { seeds, files } => deaths(seeds, files),
-        Command::Directory { watchers, files, message_us, byte_ns } => {
-            let per_message = Duration::from_micros(message_us.into());
-            let cost = Cost { per_message, per_byte: Duration::from_nanos(byte_ns.into()) };
-            directory::measure(0, watchers, files as usize, cost).map(print)
+        Command::Directory { watchers, files, cost } => {
+            directory::measure(0, watchers, files as usize, cost.into()).map(print)
+        }
+        Command::Scans { nodes, scans, spread_ms, loss, seed, cost } => {
+            let scans = scans::measure((seed, nodes, cost.into()), scans, ms(spread_ms), loss);
+            scans.map(|scans| scans.into_iter().for_each(print))
         }
         Command::Night { nodes, shards, files } => {
             let shards = shards.unwrap_or(Config::default_shards(nodes.into()));

@@ -3,6 +3,7 @@
 
 pub mod death;
 pub mod directory;
+pub mod scans;
 pub mod size;
 
 use std::cell::Cell;

@@ -41,7 +41,10 @@ pub struct Setup {
 /// travel as bytes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {
+    /// Messages that leave for one node at one moment share this.
     pub per_message: Duration,
+    /// At each end of a new connection, which then takes three more round trips.
+    pub per_handshake: Duration,
     pub per_byte: Duration,
 }
 

@@ -50,8 +50,11 @@ pub struct Network {
 struct Link {
     /// When the last message in order arrives.
     busy_until: Duration,
+    /// When a message last left on it.
+    used_at: Option<Duration>,
     dials_at: Duration,
     failed_dials: u32,
+    has_carried: bool,
 }
 
 impl Network {
@@ -99,7 +102,7 @@ impl World {
                 return self.reset_link(to, from.node);
             };
             message = decoded;
-            cost = self.setup.cost.per_message + self.setup.cost.per_byte * bytes;
+            cost = self.cost_of(from.node, to, bytes);
         }
         let Some(receiver) = self.pid(to) else { return self.dial_later(from, to) };
         if self.network.cuts.contains(&(from.node, to)) {
@@ -112,6 +115,21 @@ impl World {
             }
             self.carry(from, receiver, message, cost);
         }
+    }
+
+    fn cost_of(&mut self, from: NodeId, to: NodeId, bytes: u32) -> Duration {
+        let (cost, now, round_trip) = (self.setup.cost, self.now, self.latency() * 2);
+        let link = self.network.links.entry((from, to)).or_default();
+        let used_at = link.used_at.replace(now).filter(|&at| now - at < ms(60_000));
+        let mut total = cost.per_byte * bytes;
+        if used_at != Some(now) {
+            total += cost.per_message;
+        }
+        if used_at.is_none() && !cost.per_handshake.is_zero() {
+            link.busy_until = link.busy_until.max(now + round_trip * 3);
+            total += cost.per_handshake;
+        }
+        total
     }
 
     fn through_bytes(
@@ -138,7 +156,7 @@ impl World {
         let (weather, from) = (self.network.weather, sender.node);
         let mut at = self.occupy(sender, cost) + self.latency();
         let link = self.network.links.entry((from, to.node)).or_default();
-        let is_new = link.busy_until.is_zero();
+        let is_new = !std::mem::replace(&mut link.has_carried, true);
         at = at.max(link.busy_until);
         (link.busy_until, link.failed_dials) = (at, 0);
         if self.chance(weather.late) {
