@@ -53,7 +53,8 @@ pub async fn wipe(data_dir: &Path) -> Result<()> {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     crate::server::record::delete(&data_dir.join(crate::server::record::NAME));
-    for name in [crate::task::SOCKET_NAME, SERVED_NAME, FILE_NAME] {
+    for name in [crate::task::SOCKET_NAME, crate::task::sight::SOCKET_NAME, SERVED_NAME, FILE_NAME]
+    {
         let _ = std::fs::remove_file(data_dir.join(name));
     }
     crate::task::preload::uninstall(data_dir);

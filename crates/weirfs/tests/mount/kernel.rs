@@ -201,9 +201,14 @@ fn a_first_fstat_is_never_the_size_so_far() {
     let cluster = start_with("r", CAREFUL);
     let writer = half_written(&cluster, 0, "a.stream");
     let code = r#"
-        fd = os.open("a.stream", os.O_RDONLY); first = os.fstat(fd)
-        print(first.st_size >= 1 << 62, first.st_blocks * 512 >= first.st_size)
-        print(errno_of(lambda: os.pread(fd, 3, first.st_size - 3)), os.read(fd, 5))
+        import ctypes
+        libc = ctypes.CDLL(None); libc.fopen.restype = ctypes.c_void_p
+        stream = ctypes.c_void_p(libc.fopen(b"a.stream", b"r")); fd = libc.fileno(stream)
+        libc.setvbuf(stream, None, 0, 0) # It calls fstat to choose a buffer.
+        told = ["stat", "-L", "--cached=always", "-c", "%s %b", f"/proc/{os.getpid()}/fd/{fd}"]
+        size, blocks = map(int, subprocess.check_output(told).split())
+        print(size >= 1 << 62, blocks * 512 >= size)
+        print(errno_of(lambda: os.pread(fd, 3, size - 3)), os.read(fd, 5))
         print(os.fstat(fd).st_size)"#;
     let mut reader = cluster.task(1, "r", &python(code));
     reader.wait_for_output("hello");
