@@ -21,6 +21,8 @@ const RUNTIMES: &[Known] =
     &[(&["perl", "libperl."], "Perl_do_open"), (&["libjava."], "Java_java_io_FileInputStream")];
 /// These call `stat` on their way to an extended attribute or to a change of name.
 const SIZE_BLIND: &[Known] = &[(&["getfattr"], "--only-values"), (&["rm", "mv"], "GNU coreutils")];
+/// It lists a directory only to remove it.
+const REMOVER: &[Known] = &[(&["rm"], "GNU coreutils")];
 /// It calls `stat` on the file that it is to replace, and opens any that it is to read.
 const COPIER: &[Known] = &[(&["cp"], "GNU coreutils")];
 
@@ -69,6 +71,10 @@ impl Call {
     /// Whether the caller makes no use of the size of a file that grows, or that `has_failed`.
     pub(super) async fn ignores_size(&self, has_failed: bool) -> bool {
         self.runs(SIZE_BLIND).await || has_failed && self.runs(COPIER).await
+    }
+
+    pub(super) async fn is_remover(&self) -> bool {
+        self.runs(REMOVER).await
     }
 
     async fn runs(&self, programs: &[Known]) -> bool {

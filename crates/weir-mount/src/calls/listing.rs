@@ -40,6 +40,7 @@ impl Call {
         if rule.is_some() {
             self.await_retry(&path).await?;
         }
+        self.will_list(dir.id, &path).await?;
         let has_fired = self.look(dir.id, &path, |view| view.info().fired).await?;
         let names = match (rule, dir.link.as_ref().filter(|_| dir.private)) {
             (None, _) => Names::Current(Mutex::default()),

@@ -13,6 +13,7 @@ mod open;
 mod placeholder;
 mod queries;
 mod read;
+mod removing;
 mod rename;
 mod repeats;
 mod retry;

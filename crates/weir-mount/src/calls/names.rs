@@ -1,6 +1,4 @@
-//! `mkdir`, `rmdir`, `unlink` and `symlink`.
-
-use std::sync::atomic::Ordering::Relaxed;
+//! `mkdir`, `mknod` and `symlink`.
 
 use weir_core::{DirId, Entry, Kind, Name, Outcome, Refusal, ShardOp, Topic};
 
@@ -116,47 +114,6 @@ impl Call {
             Some(Kind::Symlink(target)) => Ok(target),
             _ => Err(Error::plain(libc::EINVAL)),
         }
-    }
-
-    pub async fn rmdir(&self, parent: u64, name: Name) -> Result<()> {
-        let place = self.new_place(parent, name).await?;
-        let entry = self.entry_at(&place).await?;
-        self.roll_back(&place).await?;
-        let removed = self.fs.node.rmdir(place.dir, place.name.clone());
-        let removed = self.logged(&place.path, removed).await?;
-        removed.map_err(|refusal| Why::from(refusal).at(&place.path))?;
-        self.deleted(&place, entry).await
-    }
-
-    pub async fn unlink(&self, parent: u64, name: Name) -> Result<()> {
-        let place = self.new_place(parent, name.clone()).await?;
-        // Readers that have it open are owed the commit of a file that was closed before this.
-        let (entry, _hold) = self.held_entry(&place, false).await?;
-        let unlink =
-            match entry.as_ref().is_some_and(|it| self.process().task.identity.made.has(it)) {
-                true => ShardOp::Retract { dir: place.dir, name },
-                false => ShardOp::Unlink { dir: place.dir, name },
-            };
-        self.change(&place, unlink).await?;
-        self.deleted(&place, entry).await
-    }
-
-    async fn deleted(&self, place: &Place, entry: Option<Entry>) -> Result<()> {
-        self.removed(place, entry.as_ref()).await;
-        match entry {
-            Some(entry) => self.unmade(place, &entry).await,
-            None => Ok(()),
-        }
-    }
-
-    /// What is open of it lives on as scratch space, until it is closed.
-    pub(super) async fn removed(&self, place: &Place, entry: Option<&Entry>) {
-        let Some(entry) = entry else { return };
-        self.fs.inodes.link(place.clone(), entry).unlinked.store(true, Relaxed);
-        if let Some(draft) = self.fs.draft_of(entry) {
-            draft.delete();
-        }
-        self.untwin(place, entry).await;
     }
 
     /// What is at a place. If it grows here, it goes on doing so while the hold lasts.

@@ -43,7 +43,9 @@ impl Call {
             self.move_entry(&from, &to, no_replace, hold.as_ref(), &mut terms).await?;
             self.fs.inodes.link(to.clone(), &entry);
         }
-        self.removed(&to, replaced.as_ref().filter(|replaced| replaced.inode != entry.inode)).await;
+        if let Some(replaced) = replaced.filter(|replaced| replaced.inode != entry.inode) {
+            self.removed(&to, &replaced).await;
+        }
         if from != to {
             self.moved(&from.path, &to.path, &tree).await?;
         }

@@ -37,6 +37,7 @@ pub(crate) struct Process {
     /// Whether the program that had this name is a `tar`.
     is_tar: Mutex<Option<(Arc<str>, bool)>>,
     pub following: crate::state::ids::Following,
+    pub removals: super::removals::Removals,
     /// The threads that have been sent to look a path up again.
     pub second_walks: Mutex<Vec<(u32, SecondWalk)>>,
 }
@@ -142,6 +143,7 @@ impl Callers {
             is_tar,
             following,
             second_walks,
+            removals: Default::default(),
         })
     }
 

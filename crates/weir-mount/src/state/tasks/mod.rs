@@ -3,6 +3,7 @@
 pub mod callers;
 pub mod identity;
 pub mod made;
+pub mod removals;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

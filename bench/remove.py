@@ -1,0 +1,90 @@
+#!/usr/bin/env python3
+"""Times the removal of a night on a local cluster, with `rm -r` and with `weir rm -r`.
+
+With --round-trip it must be root, and alone in a network namespace: `unshare --net bench/remove.py …`.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+CHUNKS = 1600
+PIPELINE = """
+[[files]]
+path = "*/*/*.vis"
+commit = "close"
+"""
+WRITE = f"""
+import os, sys
+os.makedirs(sys.argv[1])
+for chunk in range({CHUNKS}):
+    with open(f"{{sys.argv[1]}}/{{chunk}}.vis", "w") as file: file.write("x" * 100)
+"""
+
+
+def run(*words: str | Path) -> str:
+    return subprocess.run(words, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def status(weir: str) -> Any:
+    return json.loads(run(weir, "status", "--json"))
+
+
+def measure(weir: str, how: str, scans: int, round_trip_ms: float) -> None:
+    nodes = status(weir)["nodes"]
+
+    def write(scan: int) -> None:
+        node = nodes[scan % len(nodes)]
+        folder = f"{node['mount']}/night/{scan}"
+        run(weir, "run", "--step", "w", "--node", node["name"], "--", sys.executable, "-c", WRITE, folder)
+
+    Path(nodes[0]["mount"], "night").mkdir()
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(write, range(scans)))
+    files = status(weir)["files"]["committed"]
+    assert files == scans * CHUNKS
+    if round_trip_ms:
+        run("tc", "qdisc", "add", "dev", "lo", "root", "netem", "limit", "100000", "delay", f"{round_trip_ms / 2}ms")
+    began = time.monotonic()
+    run(*([weir, "rm"] if how == "weir" else ["rm"]), "-r", f"{nodes[-1]['mount']}/night")
+    seconds = time.monotonic() - began
+    if round_trip_ms:
+        run("tc", "qdisc", "del", "dev", "lo", "root")
+    after = status(weir)
+    assert after["healthy"] and after["files"]["committed"] == 0 and not list(Path(nodes[0]["mount"]).iterdir())
+    print(f"{how}: {files} files in {seconds:.2f} s, {seconds / files * 1000:.4f} ms a file", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("how", nargs="+", choices=["rm", "weir"])
+    parser.add_argument("--weir", default="target/release/weir")
+    parser.add_argument("--scans", type=int, default=10, help=f"directories of {CHUNKS} files")
+    parser.add_argument("--nodes", default="8")
+    parser.add_argument("--round-trip", type=float, default=0, metavar="MS", help="added while it removes")
+    args = parser.parse_args()
+    if args.round_trip:
+        if len(run("ip", "-oneline", "link", "show", "up").splitlines()) > 0:
+            sys.exit("--round-trip needs a fresh network namespace")
+        run("ip", "link", "set", "lo", "up")
+    with tempfile.TemporaryDirectory() as folder:
+        os.environ["WEIR_CLUSTER"] = f"{folder}/cluster"
+        pipeline = Path(folder, "pipeline.toml")
+        pipeline.write_text(PIPELINE)
+        run(args.weir, "up", "--pipeline", pipeline, "--nodes", args.nodes, "--memory", "1GiB", "--spill", "1GiB")
+        try:
+            for how in args.how:
+                measure(args.weir, how, args.scans, args.round_trip)
+        finally:
+            run(args.weir, "down", "--discard")
+
+
+if __name__ == "__main__":
+    main()
