@@ -258,6 +258,8 @@ impl<H: Host> Holding<H> {
         }
         if room.bytes_for(class) < keep.expected_bytes.max(1) {
             return ToPusher::Declined { full: true };
+        } else if keep.most_used.is_some_and(|most| room.used() > most) {
+            return ToPusher::Fuller(room.used());
         }
         fresh.synced = self.keeping_mut().and_then(|(keeping, _)| keeping.synced.take());
         self.0 = Some(Copy::new(cx.host.create(cx.id, class), Role::Keeping(Box::new(fresh))));

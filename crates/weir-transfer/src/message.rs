@@ -125,6 +125,8 @@ pub struct Keep {
     pub expected_bytes: u64,
     /// The session whose bytes this one goes on from.
     pub resumes: Option<u64>,
+    /// It was chosen for its room, so it is to decline if it is fuller than this.
+    pub most_used: Option<Used>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -137,6 +139,8 @@ pub enum ToPusher {
     Declined {
         full: bool,
     },
+    /// Declines a push for its `most_used` alone.
+    Fuller(Used),
     /// There was no room for these. Send nothing until `Room`, and then these again.
     Missed {
         range: Range<u64>,

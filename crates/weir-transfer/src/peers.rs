@@ -13,7 +13,7 @@ use crate::room::Used;
 const READER_FOR: Duration = Duration::from_secs(10);
 const REFUSING_FOR: Duration = Duration::from_millis(300);
 /// News of how full a node is fades by a 255th in this time, so that it is tried again in the end.
-const FADE: Duration = Duration::from_millis(100);
+const FADE: Duration = Duration::from_millis(400);
 /// A slow node is passed over for this long, and twice as long each time that it is still slow.
 const SLOW_FOR: Duration = Duration::from_secs(1);
 const MAX_SLOW_FOR: Duration = Duration::from_secs(16);

@@ -4,6 +4,7 @@ use weir_core::{Incarnation, NodeId};
 
 use crate::host::{Context, Host};
 use crate::peers::{Peer, scatter};
+use crate::room::Used;
 
 /// Copies that no reader draws go to this many nodes. More would spread repair wider, and cost more
 /// connections.
@@ -46,6 +47,13 @@ fn fittest<H: Host>(
 /// Whether a reader's node that offers itself is as fit as any.
 pub fn is_fit<H: Host>(cx: &Context<H>, rank: u8, reader: Incarnation) -> bool {
     fittest(cx, rank, |_| false).0.iter().any(|(member, _)| *member == reader)
+}
+
+/// How full a chosen node may turn out to be, before it is worth choosing again. No limit is set
+/// on a reader.
+pub fn most_used<H: Host>(cx: &Context<H>, chosen: NodeId) -> Option<Used> {
+    let peer = cx.peer(chosen);
+    (!peer.is_reader(cx.now)).then(|| Used(peer.used(cx.now).0.saturating_add(USED_STEP)))
 }
 
 /// The expected reader, or else the emptiest and least busy of the recent readers or of this node's

@@ -19,6 +19,7 @@ use crate::host::{Blob, Context, Host, Link, RETRY, Timer};
 use crate::message::{Keep, ToPusher};
 use crate::peers::Folder;
 use crate::push::{Check, Outcome, Push};
+use crate::room::Used;
 
 /// A file waits for a reader's node to offer itself for this long, or until it has this much.
 const UNPLACED_FOR: Duration = Duration::from_millis(100);
@@ -27,6 +28,8 @@ const UNPLACED_BYTES: u64 = 16 << 20;
 const BATCH_BYTES: u64 = 256 << 10;
 /// Two rivals, since the first may have been lost along with the second.
 const MAX_ATTEMPTS: usize = 3;
+/// Each node that turns out fuller than was thought costs the file a round trip.
+const MAX_SURPRISES: u8 = 3;
 /// A second that is moving is raced once a writer has waited for it this long, or it has been
 /// spilling for twice that. The fault may be this node's own, so it tries one file at a time.
 const TRIAL_AFTER: Duration = Duration::from_millis(400);
@@ -40,6 +43,10 @@ pub struct Second<H: Host> {
     pub is_read_here: bool,
     /// The second, and then its rivals.
     attempts: Vec<Attempt<H>>,
+    /// Idle pushes to nodes that a reader has taken over from. Each keeps what it has confirmed,
+    /// until another node has confirmed as much.
+    replaced: Vec<(Push<H>, u64)>,
+    surprises: u8,
     /// The version that wins the race, while there is one.
     race: Option<u64>,
     /// Counts writes and truncations, from 1.
@@ -65,6 +72,8 @@ impl<H: Host> Second<H> {
             folder: None,
             is_read_here: false,
             attempts: Vec::new(),
+            replaced: Vec::new(),
+            surprises: 0,
             race: None,
             version: 1,
             first_write: None,
@@ -92,11 +101,11 @@ impl<H: Host> Second<H> {
 
     fn keep(blob: &H::Blob, shape: Shape, rank: u8, to: Incarnation) -> Keep {
         let (rank, expected_bytes) = (Some(rank), blob.prefix());
-        Keep { to, rank, streamed: shape.streamed, expected_bytes, resumes: None }
+        Keep { to, rank, streamed: shape.streamed, expected_bytes, resumes: None, most_used: None }
     }
 
-    fn start(&mut self, cx: &mut Context<H>, link: &Arc<H::Link>, to: Incarnation) {
-        let keep = Self::keep(&self.blob, self.shape, self.rank, to);
+    fn start(&mut self, cx: &mut Context<H>, link: &Arc<H::Link>, to: Incarnation, most_used: Option<Used>) {
+        let keep = Keep { most_used, ..Self::keep(&self.blob, self.shape, self.rank, to) };
         // A `Vec` would make room for four, in each of thousands of open files.
         self.attempts.reserve_exact(1);
         self.attempts.push(Attempt::start(cx, link, self.blob.clone(), keep));
@@ -134,13 +143,14 @@ impl<H: Host> Second<H> {
         let Some((to, link)) = self.node().zip(self.links().next().cloned()) else { return };
         self.stop(cx);
         self.attempts.clear();
-        self.start(cx, &link, to);
+        self.start(cx, &link, to, None);
     }
 
     /// Stops sending. The nodes keep what they have, for salvage.
     pub fn stop(&mut self, cx: &mut Context<H>) {
         self.attempts.iter_mut().for_each(|attempt| attempt.stop(cx, true));
         self.attempts.truncate(1);
+        self.replaced.drain(..).for_each(|(push, _)| push.end(cx, true));
         self.race = None;
     }
 
@@ -197,8 +207,13 @@ impl<H: Host> Second<H> {
             && !self.avoided.contains(&reader)
             && choice::is_fit(cx, self.rank, reader)
         {
-            self.attempts.drain(..).for_each(|mut old| old.stop(cx, old.confirmed.is_some()));
-            self.start(cx, link, reader);
+            if let Some(mut old) = self.attempts.pop() {
+                match old.confirmed.and_then(|check| Some((old.push.take()?, check.version))) {
+                    Some(replaced) => self.replaced.push(replaced),
+                    None => old.stop(cx, false),
+                }
+            }
+            self.start(cx, link, reader, None);
             self.attempts[0].has_reader = true;
         }
     }
@@ -216,6 +231,12 @@ impl<H: Host> Second<H> {
         match message {
             ToPusher::Kept { used, .. } => {
                 cx.node.peers.lock().get_mut(link.peer()).has_used(used, cx.now)
+            }
+            ToPusher::Fuller(used) => {
+                cx.node.peers.lock().get_mut(link.peer()).has_used(used, cx.now);
+                self.surprises += 1;
+                self.attempts.remove(index);
+                return self.race = self.race.filter(|_| self.attempts.len() > 1);
             }
             ToPusher::Declined { full: true } | ToPusher::Missed { full: true, .. } => {
                 let used = cx.host.room().nearly_full(self.rank);
@@ -241,6 +262,8 @@ impl<H: Host> Second<H> {
             }
             index = 0;
         }
+        let is_covered = |(_, version): &mut (Push<H>, u64)| *version <= check.version;
+        self.replaced.extract_if(.., is_covered).for_each(|(push, _)| push.end(cx, false));
         let attempt = &mut self.attempts[index];
         attempt.confirmed = Some(check);
         attempt.push.take_if(|_| check.sum.is_some());
@@ -348,7 +371,11 @@ impl<H: Host> Second<H> {
         };
         let chosen = choice::choose(cx, self.rank, expected, self.attempts.is_empty(), is_avoided);
         match chosen {
-            Some(node) => self.start(cx, &cx.host.link_to(node.node()), node),
+            Some(node) => {
+                let is_choosy = Some(node.node()) != expected && self.surprises < MAX_SURPRISES;
+                let most_used = choice::most_used(cx, node.node()).filter(|_| is_choosy);
+                self.start(cx, &cx.host.link_to(node.node()), node, most_used);
+            }
             None => (self.avoided, self.retry_at) = (Vec::new(), cx.now + RETRY),
         }
         chosen.is_some()
