@@ -24,6 +24,8 @@ pub trait Catalog: Send + Sync + 'static {
     fn me(&self) -> Option<Incarnation>;
     /// The members that may be given new copies.
     fn candidates(&self) -> Arc<[Incarnation]>;
+    /// Those of them that may hold the second copy of a file which is written here.
+    fn second_holders(&self) -> Arc<[Incarnation]>;
     fn is_retired(&self, who: Incarnation) -> bool;
     /// This node keeps a copy, which is whole if there is a sum.
     fn holding(&self, generation: GenId, sum: Option<Sum>);

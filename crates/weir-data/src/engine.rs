@@ -179,6 +179,10 @@ impl Host for Engine {
         self.catalog.candidates()
     }
 
+    fn second_holders(&self) -> Arc<[Incarnation]> {
+        self.catalog.second_holders()
+    }
+
     fn is_retired(&self, who: Incarnation) -> bool {
         self.catalog.is_retired(who)
     }

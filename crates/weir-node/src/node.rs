@@ -242,6 +242,11 @@ impl Node {
         self.0.data.growing().len()
     }
 
+    /// The nodes that files' bytes are being steered around.
+    pub fn troubles(&self) -> weir_data::Troubles {
+        self.0.data.troubles()
+    }
+
     pub fn traffic(&self) -> weir_data::Stats {
         self.0.data.stats()
     }

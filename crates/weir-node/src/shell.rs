@@ -59,12 +59,15 @@ pub(crate) struct Known {
     pub me: Option<Incarnation>,
     pub roster: Arc<Roster>,
     staying: Arc<[Incarnation]>,
+    second_holders: Arc<[Incarnation]>,
 }
 
 impl Known {
     pub fn of(core: &Core) -> Self {
         let roster = Arc::new(core.roster().clone());
-        Self { me: core.incarnation(), staying: roster.staying().collect(), roster }
+        let (me, staying) = (core.incarnation(), roster.staying().collect::<Arc<[_]>>());
+        let apart = me.map(|me| core.racks().second_holders(me.node(), &staying));
+        Self { me, roster, staying, second_holders: apart.unwrap_or_default().into() }
     }
 }
 
@@ -217,6 +220,10 @@ impl weir_data::Catalog for Shell {
 
     fn candidates(&self) -> Arc<[Incarnation]> {
         self.known.read().staying.clone()
+    }
+
+    fn second_holders(&self) -> Arc<[Incarnation]> {
+        self.known.read().second_holders.clone()
     }
 
     fn is_retired(&self, who: Incarnation) -> bool {

@@ -32,6 +32,8 @@ pub trait Host: Sized {
     fn me(&self) -> Option<Incarnation>;
     /// The members that may be given new copies.
     fn members(&self) -> Arc<[Incarnation]>;
+    /// Those of them that may hold the second copy of a file which is written here.
+    fn second_holders(&self) -> Arc<[Incarnation]>;
     fn is_retired(&self, who: Incarnation) -> bool;
 
     /// The least used link to `peer`. It takes messages at once, even while it is being made.

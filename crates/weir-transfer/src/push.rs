@@ -203,7 +203,9 @@ impl<H: Host> Push<H> {
                 (self.pause, self.asked) = (Some(Pause { since, is_full: full }), None);
             }
             ToPusher::Room => self.pause = None,
-            ToPusher::Declined { .. } | ToPusher::Fuller(_) => return Some(Outcome::Failed("declined it")),
+            ToPusher::Declined { .. } | ToPusher::Fuller(_) => {
+                return Some(Outcome::Failed("declined it"));
+            }
             ToPusher::Checked { token, matches } => {
                 let (_, check) = self.asked.take_if(|asked| asked.0 == token)?;
                 self.wanted.take_if(|wanted| *wanted == check);

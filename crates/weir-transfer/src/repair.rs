@@ -139,7 +139,14 @@ impl<H: Host> Sending<H> {
                 return false;
             };
             let (to, expected_bytes) = (self.to, copy.blob.prefix());
-            let keep = Keep { to, rank: None, streamed: true, expected_bytes, resumes: None, most_used: None };
+            let keep = Keep {
+                to,
+                rank: None,
+                streamed: true,
+                expected_bytes,
+                resumes: None,
+                most_used: None,
+            };
             let push = self.push.insert(Push::start(cx, &self.link, copy.blob.clone(), keep));
             push.want(Check { version: 0, len: self.sum.bytes, sum: Some(self.sum) });
         }

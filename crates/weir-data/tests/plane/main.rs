@@ -4,4 +4,5 @@ mod copies;
 mod faults;
 mod reads;
 mod rig;
+mod stalls;
 mod wiretap;

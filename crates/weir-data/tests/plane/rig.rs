@@ -11,7 +11,7 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
-use weir_core::{Fate, GenId, Generation, Incarnation, NodeId, Shape, State, Sum};
+use weir_core::{Fate, GenId, Generation, Incarnation, NodeId, Racks, Shape, State, Sum};
 use weir_data::{Catalog, Data, ReadError, Reading, Source, Writing};
 use weir_net::{Cluster, Net, Settings};
 use weir_store::Store;
@@ -40,6 +40,7 @@ pub struct Node {
 #[derive(Default)]
 pub struct Book {
     pub members: Vec<Incarnation>,
+    pub racks: Racks,
     pub retired: HashSet<Incarnation>,
     pub committed: HashMap<GenId, (Sum, Vec<Incarnation>)>,
     pub holdings: HashMap<(GenId, Incarnation), Option<Sum>>,
@@ -55,6 +56,11 @@ impl Catalog for View {
     fn candidates(&self) -> Arc<[Incarnation]> {
         let book = self.1.lock();
         book.members.iter().copied().filter(|member| !book.retired.contains(member)).collect()
+    }
+
+    fn second_holders(&self) -> Arc<[Incarnation]> {
+        let members = self.candidates();
+        self.1.lock().racks.second_holders(self.0.node(), &members).into()
     }
 
     fn is_retired(&self, who: Incarnation) -> bool {

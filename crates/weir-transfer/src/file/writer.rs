@@ -203,7 +203,7 @@ impl<H: Host> File<H> {
         match self.writer.as_deref_mut() {
             Some(writer) if writer.is_abandoned || writer.is_unsendable => {}
             Some(Writer { second, .. }) if self.sources.holding.is_deleted() => {
-                second.drop_nodes(cx, "holds a deleted file", |_| true);
+                second.deleted(cx);
             }
             Some(writer) => writer.second.tend(cx, self.series, writer.is_sealed),
             None => {}

@@ -1,4 +1,6 @@
 //! Which of the nodes that may hold a second copy is asked to.
+//!
+//! Which those are is decided by [`Racks`](weir_core::Racks) alone.
 
 use weir_core::{Incarnation, NodeId};
 
@@ -28,8 +30,8 @@ fn fittest<H: Host>(
     rank: u8,
     is_avoided: impl Fn(Incarnation) -> bool,
 ) -> (Vec<Candidate>, Drawbacks) {
-    let (members, nearly_full) = (cx.host.members(), cx.host.room().nearly_full(rank));
-    let others = members.iter().filter(|&&it| it.node() != cx.node.settings.id && !is_avoided(it));
+    let (members, nearly_full) = (cx.host.second_holders(), cx.host.room().nearly_full(rank));
+    let others = members.iter().filter(|&&it| !is_avoided(it));
     let peers = cx.node.peers.lock();
     let mut all: Vec<_> = others.map(|&member| (member, peers.get(member.node()))).collect();
     drop(peers);

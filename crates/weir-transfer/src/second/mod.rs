@@ -104,7 +104,13 @@ impl<H: Host> Second<H> {
         Keep { to, rank, streamed: shape.streamed, expected_bytes, resumes: None, most_used: None }
     }
 
-    fn start(&mut self, cx: &mut Context<H>, link: &Arc<H::Link>, to: Incarnation, most_used: Option<Used>) {
+    fn start(
+        &mut self,
+        cx: &mut Context<H>,
+        link: &Arc<H::Link>,
+        to: Incarnation,
+        most_used: Option<Used>,
+    ) {
         let keep = Keep { most_used, ..Self::keep(&self.blob, self.shape, self.rank, to) };
         // A `Vec` would make room for four, in each of thousands of open files.
         self.attempts.reserve_exact(1);
@@ -152,6 +158,12 @@ impl<H: Host> Second<H> {
         self.attempts.truncate(1);
         self.replaced.drain(..).for_each(|(push, _)| push.end(cx, true));
         self.race = None;
+    }
+
+    /// No copy of it is wanted any more.
+    pub fn deleted(&mut self, cx: &mut Context<H>) {
+        self.attempts.drain(..).for_each(|mut attempt| attempt.stop(cx, false));
+        self.replaced.drain(..).for_each(|(push, _)| push.end(cx, false));
     }
 
     fn want_all(&mut self, sum: Option<Sum>) {

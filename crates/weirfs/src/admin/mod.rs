@@ -4,6 +4,7 @@
 //! `T` that the ask names. Closing the connection calls the ask off.
 
 mod client;
+mod stalls;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -84,6 +85,11 @@ pub struct Vitals {
     /// The nodes that it can reach only through another.
     #[serde(default)]
     pub cut_links: Vec<NodeId>,
+    /// Whether a writer here has had its share of this node's memory and spill.
+    pub is_full: bool,
+    /// The nodes that files' bytes are being steered around.
+    pub unreachable: Vec<NodeId>,
+    pub slow: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -103,36 +103,8 @@ pub fn problems(survey: &Survey) -> Vec<String> {
     problems.extend(
         of_disks.take(10).map(|(name, problem)| format!("{name}: {}", text::printable(problem))),
     );
-    problems.extend(stalls(survey));
+    problems.extend(survey.stalls());
     problems
-}
-
-/// Where writers are stalled, and what will let them go on.
-pub fn stalls(survey: &Survey) -> Vec<String> {
-    let mut rules = survey.overview.iter().flat_map(|overview| &overview.rules.pipeline.files);
-    let has_nothing_to_free = (survey.overview.iter())
-        .any(|overview| overview.is_complete() && overview.files().committed_bytes < 1 << 20);
-    let has_keep = rules.any(|rule| rule.keep != weir_rules::Keep::UntilDeleted);
-    let full = if has_keep && has_nothing_to_free {
-        "for room for two copies. What fills the cluster is still growing or has failed, so no rule can free it: \
-         stop a writer and delete its file, or add a node with `weir add`"
-    } else if has_keep {
-        "for room for two copies. They go on once `keep` rules free files, files are deleted, or `weir add` adds a node"
-    } else {
-        "for room for two copies. No rule frees any file, so once memory and spill are full nothing will make room \
-         until files are deleted, `weir apply` adds a `keep` rule, or `weir add` adds a node"
-    };
-    let sentence = |(disk_bound, cause): (bool, &str)| {
-        let stalled = survey.answering().filter(|(_, vitals)| {
-            vitals.usage.stalled_writers > 0 && vitals.usage.disk_bound == disk_bound
-        });
-        let names = text::some_of(stalled.map(|(node, _)| &node.name));
-        (!names.is_empty()).then(|| format!("{names}: writers are stalled {cause}"))
-    };
-    [(false, full), (true, "while memory is spilled, and go at the disk's speed")]
-        .into_iter()
-        .filter_map(sentence)
-        .collect()
 }
 
 fn catalog_problems(overview: &Overview) -> Vec<String> {

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, timeout_at};
 use weir_core::{Name, Outcome, Query, Request, Topic};
 use weir_mount::Awaited;
-use weir_store::Shortage;
+use weir_store::{Class, Shortage, Stall};
 
 use super::Server;
 use crate::admin::{Notes, Overview, Traffic, Usage, Vitals, Wait, Wanted};
@@ -53,6 +53,10 @@ impl Server {
             written_bytes: totals.bytes_written,
             read_bytes: totals.bytes_read,
         };
+        let troubles = self.node.troubles();
+        let is_full = |stall: &Stall| {
+            stall.lacks == Shortage::Room && matches!(stall.class, Class::Home { .. })
+        };
         let spill_problem = store.disk_error.map(|error| format!("cannot spill to disk: {error}"));
         Vitals {
             pid: std::process::id(),
@@ -68,6 +72,9 @@ impl Server {
                 .chain(self.circles.problems())
                 .collect(),
             cannot_save: self.node.cannot_save(),
+            is_full: store.stalls.iter().any(is_full),
+            unreachable: troubles.unreachable,
+            slow: troubles.slow,
             cut_links: self.node.cut_links(),
         }
     }

@@ -148,3 +148,24 @@ fn a_full_cluster_drains_though_no_rule_names_the_last_steps_results() {
     ingest.succeeds();
     assert_eq!(cluster.shell(1, "cat *.sum | sort -u | wc -l").succeeds(), "30\n");
 }
+
+#[test]
+fn a_full_readers_node_stops_no_writer_while_others_have_room() {
+    let rules = r#"files = [
+        { path = "*.raw", writer = "ingest", readers = ["sum"], commit = "close", stream = true },
+    ]"#;
+    let cluster = start(small(rules, "32MiB").nodes(6));
+    let each = |node, action| format!("for n in $(seq {node} 2 79); do {action}; done");
+    let readers = [0, 1].map(|it| task(&cluster, 2, "sum", &each(it, "check $n.raw $n 1M")));
+    let writers = [0, 1].map(|it| task(&cluster, it, "ingest", &each(it, "bytes $n 1M > $n.raw")));
+    writers.into_iter().chain(readers).for_each(|task| drop(task.succeeds()));
+}
+
+#[test]
+fn a_writer_that_has_filled_its_own_node_is_told_where_there_is_room() {
+    let cluster = start(small("", "16MiB").nodes(6));
+    let _writer = shell(&cluster, 0, "for n in $(seq 99); do bytes $n 1M > $n; done");
+    wait_until_full(&cluster, 1);
+    let status = cluster.weir(&["status"]).stdout;
+    assert!(status.contains("stays on its writer's node; writers on n2"), "{status}");
+}

@@ -266,7 +266,7 @@ impl Case<'_> {
         self.lines.extend(lines);
         self.remedies.extend(advice);
         if is_stalled {
-            self.remedies.extend(status::stalls(survey));
+            self.remedies.extend(survey.stalls());
         }
     }
 }
