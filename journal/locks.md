@@ -36,6 +36,9 @@ meanwhile. After 10 s it gets `EBUSY`: the other task may be waiting for it at a
 That limit does not cover a holder that opens such a file read-only, and waits in `open` while the writer waits for the lock. A limit there would
 also hit HDF5 programs that hold one file and rightly wait for another. So held and wanted locks are part of the search for circles.
 
+That search misses a writer that polls. SQLite calls `stat` on the journal under a shared lock, while the journal's writer on another node keeps
+trying for the exclusive one. A test that had passed once met this, and was still running after 60 s. Such a `stat` now gets `EBUSY` after 2 s.
+
 A lock that must not wait still tries for half a second, because an unlock is logged after it returns. HDF5 calls `fstat` and then
 locks, so a lock that was granted late gave it a file of another size. Such a lock is now refused if the file changed while it was held.
 

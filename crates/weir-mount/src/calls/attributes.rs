@@ -20,6 +20,8 @@ use crate::state::write::Draft;
 
 /// The buffer that C's and Python's libraries will use. A follower's read waits for all of it.
 pub(crate) const BLOCK_BYTES: u32 = 64 << 10;
+/// How long `stat` waits for another node's commit, if the caller's lock may be in the way of that.
+const PATIENCE_UNDER_LOCK: std::time::Duration = std::time::Duration::from_secs(2);
 /// How long `stat` waits for the commit that follows a `close` on this node.
 const COMMIT_LAG: std::time::Duration = std::time::Duration::from_millis(500);
 
@@ -228,7 +230,17 @@ impl Call {
 
     /// Waits until generation `id` has committed or failed, or has lost its name.
     async fn await_size(&self, place: &Place, id: GenId, rule: Option<&FileRule>) -> Result<()> {
-        let settled = async { Ok(await_settled(&self.fs.node, place, id).await) };
+        let is_listed = rule.is_some_and(|rule| self.is_step(|step| rule.is_reader(step)));
+        // SQLite looks for a journal under a shared lock, while its writer polls for an exclusive one.
+        let gives_way = !is_listed
+            && self.process().task.locks.holds(|claim| claim.is_record_in(place.dir))
+            && self.fs.node.incarnation() != Some(id.home);
+        let settled = async {
+            tokio::select! {
+                entry = await_settled(&self.fs.node, place, id) => Ok(entry),
+                () = tokio::time::sleep(PATIENCE_UNDER_LOCK), if gives_way => Err(Why::Busy.at(&place.path)),
+            }
+        };
         let limit = rule.and_then(|rule| rule.wait_limit);
         self.wait_within(&place.path, Awaited::Size, limit, settled).await.map(drop)
     }

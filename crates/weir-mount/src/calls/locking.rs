@@ -63,7 +63,7 @@ impl Call {
             if !link.locks.try_set(lock, &Some(claim.clone())) {
                 continue;
             }
-            link.sharers.locked(&claim);
+            self.fs.locked_files.add(link, &claim);
             handle.opener.task.locks.took(&claim);
             drop(claim);
             let renewal = self.renew_all(&handle).await;

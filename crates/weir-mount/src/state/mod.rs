@@ -61,6 +61,7 @@ pub(crate) struct Fs {
     pub repeats: crate::state::waits::repeats::Repeats,
     pub errors: ErrorLog,
     pub lost_holders: crate::state::locks::LostHolders,
+    pub locked_files: crate::state::locks::LockedFiles,
     pub kernel: OnceLock<fuser::Notifier>,
     pub event_hook: OnceLock<EventHook>,
     /// Set once the kernel has ended the session.
@@ -91,6 +92,7 @@ impl Fs {
             repeats: Default::default(),
             errors: ErrorLog::default(),
             lost_holders: Default::default(),
+            locked_files: Default::default(),
             kernel: OnceLock::new(),
             event_hook: OnceLock::new(),
             disconnected: Default::default(),

@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use weir_core::{DirId, LockSpan, Name};
 use weir_node::NodeLock;
 
-pub(crate) use self::sharing::{LostHolders, Seen, Sharers, TaskLocks};
+pub(crate) use self::sharing::{LockedFiles, LostHolders, Seen, Sharers, TaskLocks};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Lock {

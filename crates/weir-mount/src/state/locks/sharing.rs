@@ -4,7 +4,7 @@
 //! once that is committed. A program that takes a lock expects to see what the last holder wrote,
 //! so its handles *track* their files: they move to each new generation.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -13,6 +13,7 @@ use weir_core::{DirId, GenId, Name};
 
 use crate::error::Why;
 use crate::state::handles::{Content, Handle, OpenFile};
+use crate::state::link::Link;
 use crate::state::locks::Claim;
 use crate::state::tasks::callers::Process;
 use crate::state::write::Draft;
@@ -20,6 +21,7 @@ use crate::state::write::Draft;
 /// A file is taken to be guarded by at most this many of its writers' latest locks.
 const GUARDS_REMEMBERED: usize = 16;
 const DIRECTORIES_REMEMBERED: usize = 1 << 16;
+const LOCKED_FILES_REMEMBERED: usize = 1024;
 const ANCESTORS_SEARCHED: usize = 256;
 
 /// A task's locks, and the files that its next lock brings up to date.
@@ -67,6 +69,10 @@ pub(crate) struct LostHolders {
     is_used: AtomicBool,
     processes: Mutex<Vec<Arc<Process>>>,
 }
+
+/// The latest files to be kept under locks here. The kernel forgets a file as soon as it is closed.
+#[derive(Default)]
+pub(crate) struct LockedFiles(Mutex<VecDeque<Arc<Link>>>);
 
 /// Drops the dead whenever the list would otherwise have to grow.
 fn push_pruning<T>(list: &mut Vec<T>, item: T, is_live: impl FnMut(&T) -> bool) {
@@ -149,12 +155,20 @@ impl LostHolders {
     }
 }
 
-impl Sharers {
-    pub fn locked(&self, claim: &Claim) {
-        self.has_had_record_lock.fetch_or(!claim.is_flock, Relaxed);
-        self.has_had_exclusive_lock.fetch_or(claim.is_exclusive, Relaxed);
+impl LockedFiles {
+    pub fn add(&self, link: &Arc<Link>, claim: &Claim) {
+        let (sharers, mut links) = (&link.sharers, self.0.lock());
+        let was_known = sharers.is_kept_under_lock();
+        sharers.has_had_record_lock.fetch_or(!claim.is_flock, Relaxed);
+        sharers.has_had_exclusive_lock.fetch_or(claim.is_exclusive, Relaxed);
+        if !was_known && sharers.is_kept_under_lock() {
+            links.truncate(LOCKED_FILES_REMEMBERED - 1);
+            links.push_front(link.clone());
+        }
     }
+}
 
+impl Sharers {
     /// A shared `flock` says nothing: HDF5 takes one on whatever it reads.
     pub fn is_kept_under_lock(&self) -> bool {
         self.has_had_record_lock.load(Relaxed) || self.has_had_exclusive_lock.load(Relaxed)
