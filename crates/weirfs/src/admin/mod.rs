@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::{
-    DirInfo, Entry, FileCounts, GroupId, Incarnation, Member, Name, NodeId, Progress, RootOp,
-    Rules, ShardStats, StepReport,
+    DirInfo, Entry, FileCounts, Generation, GroupId, Incarnation, Member, Name, NodeId, Progress,
+    RootOp, Rules, ShardStats, StepReport,
 };
 
 pub use client::{Client, NoQuorum, Refused, next_frame};
@@ -65,6 +65,8 @@ pub enum Ask {
     FailedTasks { after: u64 },
     /// `Vec<Result<u64, String>>`: each file's size, now that it is committed as cut short.
     Accept(Vec<Name>),
+    /// `Vec<Option<u64>>`: how much survives of each failed generation, if a holder says so in time.
+    Survivors(Vec<Generation>),
 }
 
 /// How one server is.

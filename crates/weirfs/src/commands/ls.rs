@@ -4,10 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde::Serialize;
-use weir_core::{Kind, Name, State};
+use weir_core::{Generation, Kind, Name, State};
 
-use crate::admin::{Client, Listed, Overview};
+use crate::admin::{Ask, Client, Listed, Overview};
 use crate::{paths, text};
+
+const MEASURED_AT_ONCE: usize = 1024;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,6 +28,7 @@ struct Row {
     #[serde(serialize_with = "lossy")]
     path: Name,
     state: &'static str,
+    /// Of a failed file, what survives.
     bytes: Option<u64>,
     /// The nodes with a copy, or the one writing it.
     nodes: Vec<String>,
@@ -37,6 +40,8 @@ struct Row {
     /// The part of the catalog that holds a directory's entries.
     #[serde(skip_serializing_if = "Option::is_none")]
     shard: Option<u16>,
+    #[serde(skip)]
+    failed: Option<Generation>,
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
@@ -48,6 +53,12 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     client
         .walk(node, &top, is_deep, |path, listed| rows.push(row(path, listed, &overview)))
         .await?;
+    let mut failed: Vec<_> = rows.iter_mut().filter(|row| row.failed.is_some()).collect();
+    for page in failed.chunks_mut(MEASURED_AT_ONCE) {
+        let ask = Ask::Survivors(page.iter_mut().filter_map(|row| row.failed.take()).collect());
+        let sizes: Vec<Option<u64>> = client.ask_catalog(node, &ask).await?;
+        page.iter_mut().zip(sizes).for_each(|(row, bytes)| row.bytes = bytes);
+    }
     rows.sort_by(|a, b| a.path.cmp(&b.path));
     if args.json {
         println!("{}", serde_json::to_string_pretty(&rows)?);
@@ -66,6 +77,7 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
         cause: None,
         cut_short: false,
         shard: None,
+        failed: None,
     };
     let generation = match &listed.entry.kind {
         Kind::Dir(dir) => return Row { shard: Some(dir.shard().0), ..plain("directory") },
@@ -81,11 +93,19 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
         State::Committed(sum) => {
             (if generation.is_lost() { "lost" } else { "committed" }, sum.bytes, None)
         }
-        State::Failed(failure) => ("failed", failure.safe_bytes, Some(failure.cause.clone())),
+        State::Failed(failure) => ("failed", 0, Some(failure.cause.clone())),
         State::Freed(sum) => ("freed", sum.bytes, None),
     };
     let nodes = holders.into_iter().map(|holder| overview.name_of(holder.node())).collect();
-    Row { bytes: Some(bytes), nodes, cause, cut_short: generation.is_cut_short(), ..plain(state) }
+    let failed = (cause.is_some() && !generation.holders.is_empty()).then(|| generation.clone());
+    Row {
+        bytes: Some(bytes),
+        nodes,
+        cause,
+        failed,
+        cut_short: generation.is_cut_short(),
+        ..plain(state)
+    }
 }
 
 fn cells(row: &Row) -> Vec<String> {

@@ -1,20 +1,32 @@
-//! The server's end of `weir accept`.
+//! What survives of failed files, and the server's end of `weir accept`.
 //!
 //! What survives of a file is copied under a temporary name, and the entry that commits the copy also
 //! moves it to the file's name. So the only bytes that there are stay until two nodes hold them.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail, ensure};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use tokio::time::timeout;
 use weir_core::{Author, Generation, Kind, Name, Over, Refusal, Request, Shape, ShardOp, State};
 use weir_node::Writer;
 
 use super::Server;
 
+const HOLDER_LIMIT: Duration = Duration::from_secs(2);
 const FILES_AT_ONCE: usize = 16;
 const PIECE_BYTES: usize = 256 << 10;
 const TEMPORARY: &str = ".weir-accept-";
 
 impl Server {
+    pub(super) async fn survivors(&self, failed: &[Generation]) -> Vec<Option<u64>> {
+        let each = async |failed| {
+            timeout(HOLDER_LIMIT, self.node.salvage(failed).surviving_bytes()).await.ok()?.ok()
+        };
+        join_all(failed.iter().map(each)).await
+    }
+
     /// Each file's size, or why it is still failed.
     pub(super) async fn accept(&self, paths: Vec<Name>) -> Vec<Result<u64, String>> {
         let each = |path: Name| async move {

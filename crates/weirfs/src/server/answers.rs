@@ -68,6 +68,7 @@ impl Server {
             Ask::FailedTasks { after } => {
                 return reply.send(&self.failed_tasks(after).await?).await;
             }
+            Ask::Survivors(failed) => return reply.send(&self.survivors(&failed).await).await,
             Ask::Accept(paths) => return reply.send(&self.accept(paths).await).await,
             Ask::Restore(path) => return reply.send(&self.restore(&path).await?).await,
             Ask::Remove { path, recursive } => {
@@ -105,6 +106,7 @@ impl Server {
     }
 
     async fn change(&self, change: RootOp) -> Result<()> {
+        let begins_night = matches!(&change, RootOp::Reset { steps } if steps.is_empty());
         match &change {
             RootOp::Apply { .. } => tracing::info!("the operator applies new rules"),
             RootOp::Finish { step, succeeded } => {
@@ -119,6 +121,9 @@ impl Server {
             _ => bail!("that change is not a command's to make"),
         }
         self.node.call(Request::Root(change)).await?;
+        if begins_night {
+            self.record.add(record::Event::Reset);
+        }
         Ok(())
     }
 

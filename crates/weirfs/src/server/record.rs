@@ -91,6 +91,8 @@ pub enum Event {
     Dropped {
         events: u64,
     },
+    /// Of every step.
+    Reset,
 }
 
 enum Queued {

@@ -1,6 +1,7 @@
 //! Finishing a night after a failure.
 
 use serde_json::Value;
+use weir_testkit::wait_until;
 
 use crate::why::why;
 use crate::*;
@@ -41,6 +42,7 @@ fn a_lost_node_is_found_from_the_image_and_three_commands_finish_the_night() {
     image.fails();
 
     why(&cluster, "sky", &["raw/a failed", "its node n1 was lost", "weir accept raw/a"]);
+    wait_until("its survivor's size", || json(&cluster, &["ls", "raw/a"])[0]["bytes"] == 5);
     let steps = || Vec::from_iter(json(&cluster, &["retries"]).iter().map(|it| it["step"].clone()));
     assert_eq!(steps(), ["ingest", "calibrate", "image"]);
     assert_eq!(step_state(&cluster, "ingest"), "troubled");
@@ -86,6 +88,7 @@ fn accepted_files_fire_their_directories_and_no_committed_version_is_destroyed()
     let line = "for f in raw/{1,2}/{1..300} old other; do echo $f > $f; done; : > raw/2/1; exit 1";
     cluster.task(0, "ingest", line).fails();
     cluster.task(1, "image", "ls raw/1").fails();
+    assert_eq!(json(&cluster, &["ls", "raw/1/7"])[0]["bytes"], 8);
 
     let accepted = cluster.weir(&["accept", "raw", "old"]);
     assert_says(&accepted.stdout, &["Accepted 600 ", "Nothing survived of 1 "]);

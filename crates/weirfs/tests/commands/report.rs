@@ -150,3 +150,20 @@ fn hostile_names_stay_text() {
     assert_eq!(column(&seen["chain"], 0), [r"not\xffUTF-8<b>"]);
     assert_eq!((&seen["active"], &seen["overflows"]), (&0.into(), &false.into()));
 }
+
+#[test]
+fn time_in_weir_wait_is_not_work_and_a_reset_begins_another_night() {
+    let cluster = night();
+    cluster.task(0, "yesterday", "mkdir -p cal/1; echo > old").succeeds();
+    cluster.weir(&["reset"]).succeeds();
+    let image = cluster.task(1, "image", "$WEIR wait cal/1/a.vis");
+    for command in [&["top", "--once"][..], &["why", "cal/1/a.vis"]] {
+        wait_until("the wait to show", || cluster.weir(command).succeeds().contains("image (pid"));
+    }
+    cluster.task(0, "calibrate", "sleep 4; echo > cal/1/a.vis").succeeds();
+    image.succeeds();
+    let seen = in_browser(&cluster);
+    assert_eq!(column(&seen["steps"], 0), ["calibrate", "image"]);
+    let waiting: u32 = column(&seen["steps"], 7)[1].trim_end_matches('%').parse().unwrap();
+    assert!(waiting > 50, "{seen}");
+}

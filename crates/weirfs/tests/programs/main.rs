@@ -5,6 +5,7 @@ mod examples;
 mod model;
 mod old_kernels;
 mod readers;
+mod retries;
 mod sizes;
 mod small_things;
 mod suites;

@@ -66,7 +66,8 @@ pub struct Gathered {
     /// Ids start again when a cluster is discarded, so one may come up twice.
     files: Vec<(GenId, File)>,
     stalls: Vec<Stall>,
-    discards_ns: Vec<i64>,
+    /// When the files were discarded, or every step was reset.
+    fresh_starts_ns: Vec<i64>,
     /// The last event of each server that did not stop in order.
     crashes: Vec<(i64, Arc<str>)>,
 }
@@ -139,8 +140,9 @@ impl Gathered {
             Event::Started => open.node = Some(now.node),
             Event::Stopped { discard } => {
                 open.node = None;
-                self.discards_ns.extend(discard.then_some(at_ns));
+                self.fresh_starts_ns.extend(discard.then_some(at_ns));
             }
+            Event::Reset => self.fresh_starts_ns.push(at_ns),
             Event::Dropped { .. } => {}
             Event::TaskBegan { task, step } => {
                 open.tasks.insert(task, Task { run: now, step, waited_ns: 0, inputs: Vec::new() });
@@ -192,8 +194,8 @@ impl Gathered {
     /// `failed` is what the catalog says of files that are failed now.
     pub fn finish(mut self, since_ns: i64, now_ns: i64, failed: Vec<Mishap>) -> Night {
         let last_start_ns = self.runs().map(|run| run.span.start).max().unwrap_or(0);
-        let discards = self.discards_ns.iter().filter(|at_ns| **at_ns < last_start_ns);
-        let since_ns = discards.fold(since_ns, |since_ns, at_ns| since_ns.max(*at_ns));
+        let earlier = self.fresh_starts_ns.iter().filter(|at_ns| **at_ns < last_start_ns);
+        let since_ns = earlier.fold(since_ns, |since_ns, at_ns| since_ns.max(*at_ns));
         for run in self.runs().filter(|run| run.outcome.is_none()) {
             run.span.end = now_ns.max(run.span.start);
         }
