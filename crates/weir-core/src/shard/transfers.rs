@@ -250,3 +250,91 @@ impl Shard {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Create, Following, Meta, NodeId, Over, Rename, Shape, State};
+
+    const HOME: Incarnation = Incarnation::new(NodeId(0), 2);
+    const FILE: GenId = GenId { home: HOME, serial: 1 << 16 };
+    const THERE: DirId = DirId { maker: HOME, serial: 2 << 16 | 1 };
+
+    fn apply(shard: &mut Shard, version: u64, op: ShardOp) -> Answer {
+        shard.apply(Some(HOME), op, &mut Output { version, ..Output::default() })
+    }
+
+    fn follow(shard: &mut Shard, version: u64, floor: Incarnation) {
+        let floors = [(floor.node(), ("n1".into(), floor))].into();
+        let following = Following { version, floors, edition: 1, ..Following::default() };
+        drop(apply(shard, version, ShardOp::Upkeep(Upkeep::Follow(following.into()))));
+    }
+
+    /// Two shards, and a growing file that has begun to leave the first.
+    fn under_way() -> (Shard, Shard, Transfer) {
+        let [mut source, mut target] = [0, 1].map(|id| Shard::new(ShardId(id)));
+        [&mut source, &mut target].into_iter().for_each(|shard| follow(shard, 1, HOME));
+        let make = ShardOp::MakeDir { dir: THERE, path: "d".into(), made_at: 0, maker: None };
+        apply(&mut target, 2, make).unwrap();
+        let create = Create {
+            dir: DirId::ROOT,
+            name: "a".into(),
+            generation: FILE,
+            shape: Shape::default(),
+            meta: Meta::default(),
+            over: Over::Nothing,
+            moved_from: None,
+            author: None,
+        };
+        apply(&mut source, 2, ShardOp::Create(create)).unwrap();
+        let rename = Rename {
+            from_dir: DirId::ROOT,
+            from: "a".into(),
+            to_dir: THERE,
+            to: "b".into(),
+            no_replace: false,
+            replaces_dir: None,
+            shape: None,
+        };
+        let Ok(Outcome::Leaving(transfer)) = apply(&mut source, 3, ShardOp::Rename(rename)) else {
+            panic!("no transfer began")
+        };
+        (source, target, *transfer)
+    }
+
+    fn has_failed(shard: &Shard) -> bool {
+        matches!(shard.generation(FILE).unwrap().state, State::Failed(_))
+    }
+
+    #[test]
+    fn a_file_whose_home_is_retired_on_its_way_fails_wherever_it_ends_up() {
+        let (mut source, mut target, transfer) = under_way();
+        let successor = Incarnation::new(HOME.node(), 9);
+        [&mut source, &mut target].into_iter().for_each(|shard| follow(shard, 4, successor));
+        apply(&mut target, 5, ShardOp::Arrive(transfer.into())).unwrap();
+        assert!(has_failed(&target));
+        let refused = ShardOp::SeeOff { id: 3, answer: Err(Refusal::Exists).into() };
+        assert_eq!(apply(&mut source, 5, refused), Err(Refusal::Exists));
+        assert!(has_failed(&source));
+    }
+
+    #[test]
+    fn a_name_is_frozen_until_it_has_left_and_its_forward_goes_with_the_file() {
+        let (mut source, mut target, transfer) = under_way();
+        let unlink = |dir, name: &str| ShardOp::Unlink { dir, name: name.into() };
+        assert_eq!(apply(&mut source, 4, unlink(DirId::ROOT, "a")), Err(Refusal::Leaving));
+        let Ok(Outcome::Arrived(answer)) = apply(&mut target, 4, ShardOp::Arrive(transfer.into()))
+        else {
+            panic!("it did not arrive")
+        };
+        apply(&mut source, 5, ShardOp::SeeOff { id: 3, answer }).unwrap();
+        assert_eq!(source.check_here(FILE), Err(Refusal::Elsewhere(ShardId(1))));
+        assert_eq!(target.absent(&[FILE]), []);
+
+        apply(&mut target, 5, unlink(THERE, "b")).unwrap();
+        let (ids, up_to) = source.transfers.next_forwards(&mut None).remove(&ShardId(1)).unwrap();
+        let generations = target.absent(&ids);
+        apply(&mut source, 6, ShardOp::ForgetForwards { generations, up_to }).unwrap();
+        assert_eq!(source.transfers.heap_bytes(), 0);
+    }
+}

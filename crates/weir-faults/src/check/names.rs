@@ -1,11 +1,11 @@
 //! What each name may hold at any time, as files are created, renamed and deleted.
 
-use nix::libc::{ENOENT, EXDEV};
+use nix::libc::ENOENT;
 
 use super::history::{Call, Handle, History, Task};
 use crate::record::{Op, Outcome};
 
-/// A rename or a delete. One that never returned, or gave any error but `EXDEV`, may have happened.
+/// A rename or a delete. One that never returned, or gave an error, may have happened.
 #[derive(Clone, Copy)]
 pub struct Move<'a> {
     pub source: &'a Handle,
@@ -19,7 +19,7 @@ impl<'a> Move<'a> {
     /// Every one in the record, in the order in which they began.
     pub fn all(history: &'a History) -> Vec<Move<'a>> {
         let of = |source: &'a Handle| {
-            let call = source.calls.first().filter(|call| call.errno() != Some(EXDEV))?;
+            let call = source.calls.first()?;
             let target = match call.op {
                 Op::Rename { to } => Some(history.handles.get(&to)?.path.as_str()),
                 Op::Delete => None,

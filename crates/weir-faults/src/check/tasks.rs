@@ -1,6 +1,6 @@
 //! Writers' calls, exit statuses, and waits that never ended.
 
-use nix::libc::{EBUSY, EXDEV};
+use nix::libc::EBUSY;
 
 use super::attempt::{Attempt, Attempts};
 use super::history::{Call, Handle, History, NEVER, Task, clock};
@@ -16,7 +16,6 @@ pub fn check(history: &History, attempts: &Attempts, verdict: &mut Verdict) {
         for call in &handle.calls {
             let is_fair = call.errno().is_none()
                 || history.is_excused(handle, call)
-                || (matches!(call.op, Op::Rename { .. }) && call.errno() == Some(EXDEV))
                 || may_be_busy(history, attempts, handle, call);
             verdict.require(Promise::HealthyWritersSucceed, is_fair, || {
                 history.describe(handle, call)

@@ -49,7 +49,6 @@ impl Churn<'_> {
         // The look goes in this order too, from a rename's old name to its new one.
         self.rng.shuffle(&mut self.names);
         let (path, other) = (self.names[0].clone(), self.names[1].clone());
-        // Most renames between folders get `EXDEV`, which ends the steps.
         let is_near = Path::new(&path).parent() == Path::new(&other).parent();
         let to = Some(other).filter(|_| self.rng.u32(..6) < if is_near { 5 } else { 2 });
         let is_present = self.present.contains(&path);
