@@ -9,6 +9,9 @@ use weir_rules::Pipeline;
 use crate::change::Change;
 use crate::{DirInfo, GroupId, Incarnation, NodeId, ShardId};
 
+/// With more nodes than this, a leader's time goes on packets, and fewer are worth a short wait.
+pub(crate) const SMALL_CLUSTER: usize = 32;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster {
     /// The latest incarnation of every node that has joined.
@@ -138,6 +141,10 @@ impl Roster {
             .values()
             .filter(|member| member.standing == Standing::Up)
             .map(|member| member.incarnation)
+    }
+
+    pub(crate) fn is_large(&self) -> bool {
+        self.members.len() > SMALL_CLUSTER
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {

@@ -26,6 +26,10 @@ const LONG_WAIT: Duration = Duration::from_secs(10);
 /// A request is sent again after this long without an answer, or half its age if that is more.
 const RESEND_AFTER: Duration = Duration::from_millis(700);
 
+/// In a large cluster, a request waits this long at most for the answer to the last ones that went
+/// to its group, so that those of a node's many writers share a packet.
+const SHARE_FOR: Duration = Duration::from_millis(15);
+
 /// Who is waiting for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Asker {
@@ -62,6 +66,8 @@ pub(crate) struct Client {
     /// The core's own askers that have a request out.
     asking: BTreeSet<Asker>,
     unsent: BTreeMap<GroupId, Vec<RequestId>>,
+    /// The last request sent to each group, and when.
+    last_sent: BTreeMap<GroupId, (RequestId, Duration)>,
     next_id: u64,
     warned_at: Duration,
 }
@@ -73,6 +79,7 @@ impl Client {
             pending: BTreeMap::new(),
             asking: BTreeSet::new(),
             unsent: BTreeMap::new(),
+            last_sent: BTreeMap::new(),
             warned_at: Duration::ZERO,
             // So that an answer meant for this node's last process matches nothing.
             next_id: out.rng.u64(..1 << 62),
@@ -165,15 +172,22 @@ impl Client {
         }
     }
 
-    pub fn advance(&mut self, sender: Option<Incarnation>, out: &mut Outbox) {
+    pub fn advance(&mut self, sender: Option<Incarnation>, is_large: bool, out: &mut Outbox) {
         self.unsent.retain(|&group, ids| {
             let Some(leader) = self.routes.leader(group, out) else { return true };
             let requests = self.pending.entry(group).or_default();
             let Some(&oldest) = requests.keys().next() else { return false };
+            if let Some((last, at)) = self.last_sent.get(&group).filter(|_| is_large)
+                && requests.contains_key(last)
+                && !out.is_due(*at + SHARE_FOR)
+            {
+                return true;
+            }
             ids.retain(|&id| match requests.get_mut(&id) {
                 Some(pending) if sender.is_none() && pending.needs_incarnation() => true,
                 Some(pending) => {
                     pending.sent_at = Some(out.now);
+                    self.last_sent.insert(group, (id, out.now));
                     pending.first_sent_at.get_or_insert(out.now);
                     let ask = Ask { id, sender, oldest, request: pending.request.clone() };
                     out.send(leader, Body::Leader(group, ToLeader::Ask(Box::new(ask))));

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use crate::message::{Body, ToLeader};
 use crate::outbox::Outbox;
+use crate::roster::SMALL_CLUSTER;
 use crate::{Config, GroupId, MAX_VOTERS, NodeId, Roster};
 
 /// The first and the longest pause between two rounds of asking.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
-/// In a larger cluster, each round asks one seat instead of all. A leader that is only slow would
-/// otherwise be buried, with its followers, under the questions of every node.
-const SMALL_CLUSTER: usize = 32;
+/// A leader is greeted after this many ticks, on average.
+const GREETING_TICKS: usize = 40;
 
 #[derive(Default)]
 pub(crate) struct Routes {
@@ -26,6 +26,8 @@ struct Route {
     /// The highest term that any leader has claimed.
     term: u64,
     search: Option<Search>,
+    /// The leader by the roster, when that was last followed.
+    announced: Option<NodeId>,
 }
 
 struct Search {
@@ -117,6 +119,24 @@ impl Routes {
         led.collect()
     }
 
+    /// Greets each leader that the roster announces, so that the connection is made before it is
+    /// needed. All nodes start a scan at once, and its shard's leader would otherwise spend that
+    /// moment on hundreds of handshakes. These are spread out, unless the leader is being sought.
+    pub fn follow(&mut self, roster: &Roster, out: &mut Outbox) {
+        for (&group, seats) in &roster.seats {
+            let route = self.routes.entry(group).or_default();
+            if let Some(&first) = seats.first()
+                && route.announced != Some(first)
+                && (route.search.is_some() || out.rng.usize(..GREETING_TICKS) == 0)
+            {
+                route.announced = Some(first);
+                if route.leader != Some(first) {
+                    out.send(first, Body::Leader(group, ToLeader::WhoLeads));
+                }
+            }
+        }
+    }
+
     /// `peers` gives the nodes that this node's own seat in a group knows of.
     pub fn advance(
         &mut self,
@@ -141,8 +161,10 @@ impl Routes {
             } else {
                 nodes.extend(peers(group));
             }
-            let is_large = config.nodes.len().max(roster.members.len()) > SMALL_CLUSTER;
+            let is_large = config.nodes.len() > SMALL_CLUSTER || roster.is_large();
             if is_large {
+                // A leader that is only slow would be buried, with its followers, under the
+                // questions of every node.
                 nodes = Vec::from_iter(out.rng.choice(nodes));
             }
             if !is_large || search.rounds.is_multiple_of(4) {

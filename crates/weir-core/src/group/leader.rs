@@ -28,6 +28,10 @@ const MAX_UNAPPLIED: u64 = 2;
 /// How long new names are refused after a node has said that it is full.
 const FULL_FOR: Duration = Duration::from_millis(700);
 
+/// In a large cluster, replies wait this long at most while more requests are being logged. Those
+/// then go first, and a node's replies share a packet.
+const REPLIES_WAIT: Duration = Duration::from_millis(30);
+
 /// What may be answered only once a quorum has confirmed that this node still leads.
 enum Read {
     Query(NodeId, Box<Ask>),
@@ -56,6 +60,8 @@ pub(super) struct Leader {
     confirming: Vec<Read>,
     round: u64,
     full_until: Duration,
+    /// Those that are yet to be sent, and since when the first has waited.
+    replies: (Vec<(NodeId, Reply)>, Duration),
 }
 
 impl Leader {
@@ -80,6 +86,7 @@ impl Leader {
             confirming: Vec::new(),
             round: 0,
             full_until: Duration::ZERO,
+            replies: Default::default(),
         }
     }
 
@@ -211,6 +218,13 @@ impl Leader {
         };
         self.commands.extend(requests.into_iter().map(Command::Own));
         self.send(output, machine, around.out);
+        let is_busy = !self.commands.is_empty() || replica.unapplied() > 0;
+        let may_wait = is_busy && around.views.roster().is_large() && !self.replies.0.is_empty();
+        if !may_wait || around.out.is_due(self.replies.1 + REPLIES_WAIT) {
+            for (node, reply) in std::mem::take(&mut self.replies.0) {
+                self.reply(node, reply, around.out);
+            }
+        }
         self.answer_reads(replica, machine, around);
         self.propose(replica, around.out) | self.confirm_reads(replica)
     }
@@ -225,9 +239,10 @@ impl Leader {
             size.into_iter().for_each(|size| self.publisher.add(topic, size));
         }
         self.publisher.push(machine, out);
-        for (node, reply) in output.replies {
-            self.reply(node, reply, out);
+        if self.replies.0.is_empty() {
+            self.replies.1 = out.now;
         }
+        self.replies.0.extend(output.replies);
         let mut releases = BTreeMap::<NodeId, Vec<GenId>>::new();
         for (node, generation) in output.releases {
             releases.entry(node).or_default().push(generation);

@@ -250,7 +250,12 @@ impl Core {
         if std::mem::replace(&mut self.was_serving, is_serving) != is_serving {
             self.out.emit(Effect::RosterChanged);
         }
-        let effects = self.out.take().into_iter();
+        let mut effects = self.out.take();
+        // Hundreds of nodes wait for an entry or a push, and only one for a reply.
+        effects.sort_by_key(|effect| {
+            matches!(effect, Effect::Send { message: crate::Message(Body::Reply(_)), .. })
+        });
+        let effects = effects.into_iter();
         effects.map(|effect| self.bypasses.route(effect, self.out.now)).collect()
     }
 
@@ -261,6 +266,7 @@ impl Core {
             self.next_tick = self.out.now + TICK;
             self.founding.tick(&self.config, &mut self.out);
             self.client.tick(&mut self.out);
+            self.client.routes.follow(self.views.roster(), &mut self.out);
             self.views.tick(self.config.timeout, &mut self.client, &mut self.out);
             let has_lease = self.out.now < self.membership.lease_until;
             self.copies.tick(has_lease, &mut self.client, &self.out);
@@ -296,7 +302,11 @@ impl Core {
             false
         });
         self.views.advance(&mut self.client, &mut self.out);
-        self.client.advance(self.membership.incarnation, &mut self.out);
+        self.client.advance(
+            self.membership.incarnation,
+            self.views.roster().is_large(),
+            &mut self.out,
+        );
         let peers = |id| self.groups.get(&id).map(Group::peers).unwrap_or_default();
         self.client.routes.advance(&self.config, self.views.roster(), peers, &mut self.out);
 

@@ -7,7 +7,7 @@ use itertools::{EitherOrBoth, Itertools};
 use rustc_hash::FxHashMap;
 
 use crate::change::{Change, most_single_changes};
-use crate::{DirInfo, Entries, Entry, GenId, Name, Progress, State};
+use crate::{DirInfo, Entries, Entry, GenId, Kind, Name, Progress, State};
 
 #[derive(Default)]
 pub struct DirView {
@@ -19,6 +19,7 @@ pub struct DirView {
     /// The sizes of the growing and failed generations in `entries`.
     sizes: FxHashMap<GenId, Size>,
     changed_ns: i64,
+    pub(super) has_had_subdirectory: bool,
 }
 
 struct Size {
@@ -158,6 +159,7 @@ impl DirView {
         {
             self.changed_ns = wall_ns;
         }
+        self.has_had_subdirectory |= entry.is_some_and(|entry| matches!(entry.kind, Kind::Dir(_)));
         if let Some(current) = entry.and_then(|entry| entry.file()).map(|file| &file.current) {
             let mut progress =
                 taken.remove(&current.id).unwrap_or_else(|| self.progress(current.id));

@@ -27,6 +27,8 @@ use crate::{
 
 /// A view that nobody uses is dropped after this long.
 const UNUSED_FOR: Duration = Duration::from_secs(30);
+/// Unless it is of a directory of directories. The next scan will be looked for there.
+const PARENT_UNUSED_FOR: Duration = Duration::from_secs(900);
 /// A night passes through hundreds of directories a second, and each view costs memory and pulses.
 /// So among more than this many, a small one goes sooner.
 const MANY_VIEWS: usize = 256;
@@ -344,11 +346,15 @@ impl Views {
                 self.roster.members.get(child).is_none_or(|member| member.is_live())
                     || topic == Topic::Roster
             });
-            let is_small = are_many && view.dir.len() <= SMALL_ENTRIES;
+            let limit = match are_many {
+                true if view.dir.len() <= SMALL_ENTRIES => briefly,
+                false if view.dir.has_had_subdirectory => PARENT_UNUSED_FOR,
+                _ => UNUSED_FOR,
+            };
             let is_used = view.pins > 0
                 || !view.held.is_empty()
                 || !view.feed.children.is_empty()
-                || out.since(view.used_at) < if is_small { briefly } else { UNUSED_FOR };
+                || out.since(view.used_at) < limit;
             if let (false, Topic::Dir(dir)) = (is_used, topic) {
                 self.old_sizes.retain(|(of, ..)| *of != dir || view.feed.version.is_none());
                 self.old_sizes.extend(view.dir.sizes().map(|(id, progress)| (dir, id, progress)));

@@ -119,13 +119,14 @@ impl World {
 
     fn cost_of(&mut self, from: NodeId, to: NodeId, bytes: u32) -> Duration {
         let (cost, now, round_trip) = (self.setup.cost, self.now, self.latency() * 2);
+        let is_open = self.network.links.get(&(to, from)).is_some_and(|it| it.used_at.is_some());
         let link = self.network.links.entry((from, to)).or_default();
-        let used_at = link.used_at.replace(now).filter(|&at| now - at < ms(60_000));
+        let used_at = link.used_at.replace(now);
         let mut total = cost.per_byte * bytes;
         if used_at != Some(now) {
             total += cost.per_message;
         }
-        if used_at.is_none() && !cost.per_handshake.is_zero() {
+        if used_at.is_none() && !is_open && !cost.per_handshake.is_zero() {
             link.busy_until = link.busy_until.max(now + round_trip * 3);
             total += cost.per_handshake;
         }
