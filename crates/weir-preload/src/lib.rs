@@ -2,7 +2,7 @@
 //!
 //! It only ever takes short cuts. Files are opened and closed through the mount, the kernel keeps
 //! their offsets, and every wait, error and end-of-file comes from the mount. A server lends a
-//! [`ring`] for a run of reads or appends that it already knows the answers to, and takes it back
+//! [`ring`] for a run of reads or writes that it already knows the answers to, and takes it back
 //! as soon as anything else happens to the file. Repeated calls of `stat` go to its [`board`].
 //!
 //! `build.rs` compiles this crate again with `--cfg preloaded`, without the standard library, and
@@ -11,6 +11,7 @@
 #![cfg_attr(preloaded, no_std)]
 
 pub mod board;
+pub mod log;
 #[cfg(not(preloaded))]
 mod memory;
 // The ordinary build includes it only to have it checked.

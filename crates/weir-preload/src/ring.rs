@@ -1,6 +1,9 @@
-//! A ring: a window on one file, which one process reads or appends to without the kernel.
+//! A ring: memory through which one process reads or writes one file without the kernel.
 //!
-//! Both sides count in file offsets. The program may move its *position* up to the server's *bound*.
+//! Either the server fills it with the file's bytes in order, and positions are the file's offsets,
+//! or the program does, and it is a [`crate::log`].
+//!
+//! The program may move its *position* up to the server's *bound*.
 //! It copies first and moves afterwards, by one compare-and-swap, so a call has happened wholly or
 //! not at all. Either side closes the ring by setting a bit in the same word, and that fixes for
 //! good which calls went through it.
@@ -11,11 +14,12 @@ use core::ptr;
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
 use core::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
+use crate::log::Log;
 use crate::{Address, sys};
 
-pub const HEADER_BYTES: usize = 4096;
+pub const HEADER_BYTES: usize = size_of::<Header>().next_multiple_of(4096);
 /// The `ioctl` that takes an [`Order`] and fills in its ring. A new layout takes a new number.
-pub const LEND: u32 = 3 << 30 | (size_of::<Order>() as u32) << 16 | (b'w' as u32) << 8 | 0xe3;
+pub const LEND: u32 = 3 << 30 | (size_of::<Order>() as u32) << 16 | (b'w' as u32) << 8 | 0xe4;
 /// On AMD processors glibc copies at half the speed once a run is as large as a core's cache.
 const COPY_BYTES: usize = 256 << 10;
 const CLOSED: u64 = 1 << 63;
@@ -24,8 +28,8 @@ const CLOSED: u64 = 1 << 63;
 #[repr(C)]
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Order {
-    /// 0 to read, 1 to write, or [`Order::INTERRUPTED`].
-    pub writes: u64,
+    /// One of the constants below.
+    pub kind: u64,
     pub offset: u64,
     /// The size of the program's last call.
     pub call_bytes: u64,
@@ -34,8 +38,12 @@ pub struct Order {
 }
 
 impl Order {
+    pub const READS: u64 = 0;
+    pub const WRITES: u64 = 1;
     /// Asks for no ring, and says that a signal has ended a read's wait in one.
     pub const INTERRUPTED: u64 = 2;
+    /// Reads, in no order that the server could foresee.
+    pub const SEEKS: u64 = 3;
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         // SAFETY: the length is right, and any bytes make an order.
@@ -111,6 +119,7 @@ pub struct Header {
     pub is_committed: AtomicU32,
     /// The server's thread. The kernel changes it if that dies, before the mount goes.
     pub(crate) tender: AtomicU32,
+    pub log: Log,
 }
 
 impl Header {
@@ -178,11 +187,22 @@ impl<'a> Ring<'a> {
         self.header.end.store(range.end, Relaxed);
         self.header.short_reads.store(short_reads.into(), Relaxed);
         self.header.is_committed.store(0, Relaxed);
+        self.header.log.is_on.store(0, Relaxed);
         self.header.position.0.store(range.start, SeqCst);
     }
 
     pub fn capacity(&self) -> u64 {
         self.capacity as u64
+    }
+
+    pub fn is_log(&self) -> bool {
+        self.header.log.is_on.load(Relaxed) != 0
+    }
+
+    /// Where `len` bytes at `offset` lie, before the ring wraps and after.
+    pub fn parts(&self, offset: u64, len: usize) -> [(*mut u8, usize); 2] {
+        let first = self.run(offset, len);
+        [first, self.run(offset + first.1 as u64, len - first.1)]
     }
 
     /// Where the bytes at `offset` lie, and how many of `len` come before the ring wraps.

@@ -40,6 +40,7 @@ impl Call {
         let handle = self.fs.handles.get(lock.handle)?;
         let (link, busy) = (&handle.file.link, || Error::plain(libc::EAGAIN));
         let Some(is_exclusive) = lock.exclusive else {
+            handle.opener.task.locks.before_unlock();
             link.locks.unlock(lock);
             return Ok(());
         };
@@ -70,7 +71,10 @@ impl Call {
             match renewal {
                 // It came while the lock was held, by one who went on to write.
                 Ok(Renewal::Moved) if was_held && !sleep => {}
-                Ok(Renewal::Current | Renewal::Moved) => return Ok(()),
+                Ok(Renewal::Current | Renewal::Moved) => {
+                    link.locks.vouch(&lock, || handle.vouch(self.process(), &lock));
+                    return Ok(());
+                }
                 _ => {}
             }
             link.locks.restore(&lock, before);

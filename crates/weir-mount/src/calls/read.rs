@@ -21,7 +21,9 @@ impl Call {
             Content::Reader(reader) => reader,
             Content::Unreadable(why) => return Err(why.at(&path)),
             Content::Draft(draft) => {
-                self.drain(&draft).await?;
+                if read.for_cache || !draft.ring_slot.catch_up() {
+                    self.drain(&draft).await?;
+                }
                 if let Some(write_handle) = handle.write_handle.get().filter(|_| read.for_cache) {
                     write_handle.mapped.store(true, Relaxed);
                 }
@@ -32,7 +34,7 @@ impl Call {
                 return draft.failure().map_or(bytes, Err).map_err(|why| why.at(&path));
             }
         };
-        reader.ring_slot.close();
+        reader.ring_slot.close_unless_log();
         let bytes = async {
             if read.is_misled(&reader) {
                 return Err(Why::SizeUnknown);

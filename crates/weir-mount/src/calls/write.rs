@@ -80,7 +80,13 @@ impl Handle {
         }
     }
 
-    pub fn wrote(&self, draft: &Draft, len: usize) {
+    /// A ring that was lent while this write was under way may hold the old bytes.
+    fn wrote(&self, draft: &Draft, len: usize) {
+        draft.ring_slot.close();
+        self.note_write(draft, len);
+    }
+
+    pub fn note_write(&self, draft: &Draft, len: usize) {
         self.opener.task.totals.bytes_written.fetch_add(len as u64, Relaxed);
         self.note_change(draft);
         draft.wrote();

@@ -324,6 +324,9 @@ impl Filesystem for Edge {
         let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         serve!(self, request, |mut call| {
             call.patience = Patience::Full;
+            if handle.file.link.locks.are_held() {
+                handle.opener.task.locks.before_unlock();
+            }
             call.done(reply, call.flush(&handle, owner.0).await);
         });
     }
@@ -457,7 +460,7 @@ impl Filesystem for Edge {
         let Some((order, handle)) = order.zip(self.0.handles.get(fh.0).ok()) else {
             return reply.error(Errno::ENOTTY);
         };
-        if order.writes == 0 {
+        if order.kind != ring::Order::WRITES {
             handle.file.note_look(false);
         }
         serve!(self, request, |call| match call.fs.lend_ring((call.process(), call.tid, call.uid), &handle, order).await {

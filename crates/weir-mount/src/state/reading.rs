@@ -120,7 +120,7 @@ impl Fs {
         read: ReadRequest,
         answer: impl FnOnce(Result<&[IoSlice<'_>]>) + Send + 'static,
     ) {
-        reader.ring_slot.close();
+        reader.ring_slot.close_unless_log();
         // Whichever takes the answer first, the bytes or a signal, gives it.
         let pending =
             Arc::new(Mutex::new((Some(answer), None::<Arc<crate::state::waits::Waiters>>)));

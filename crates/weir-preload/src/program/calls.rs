@@ -7,6 +7,7 @@ use core::ptr::null_mut;
 use core::sync::atomic::Ordering::Relaxed;
 use core::sync::atomic::{AtomicBool, AtomicPtr};
 
+use super::controls;
 use super::kernel::{self, AT_FDCWD};
 use super::polls::{Question, STAT, STATX};
 use super::slots::{self, Stream};
@@ -116,6 +117,8 @@ originals! {
     statx = c"statx"(fd: c_int, path: *const c_char, flags: u32, mask: u32, answer: *mut u64) -> c_int;
     mmap = c"mmap"(at: usize, len: usize, access: c_int, flags: c_int, fd: c_int, offset: i64) -> isize;
     mmap64 = c"mmap64"(at: usize, len: usize, access: c_int, flags: c_int, fd: c_int, offset: i64) -> isize;
+    fcntl = c"fcntl"(fd: c_int, command: c_int, argument: usize) -> c_int;
+    fcntl64 = c"fcntl64"(fd: c_int, command: c_int, argument: usize) -> c_int;
     close = c"close"(fd: c_int) -> c_int;
     exit = c"exit"(status: c_int) -> c_int;
     version = c"gnu_get_libc_version"() -> isize;
@@ -207,7 +210,7 @@ macro_rules! seeks {
         pub unsafe extern "C" fn $name(fd: c_int, offset: i64, whence: c_int) -> i64 {
             // SAFETY: the call takes no pointer.
             let moved = unsafe { original::$name(fd, offset, whence) };
-            slots::close_rings_unless_at(fd, moved as u64);
+            slots::has_moved(fd, moved as u64);
             moved
         }
     )*};
@@ -233,9 +236,13 @@ macro_rules! maps {
                 }
                 sys::syscall(sys::MMAP, at, len, access as isize, flags as isize, fd as isize, offset) as isize
             };
+            // The kernel cuts a mapping at the size that it knows, which a ring makes false.
+            if fd >= 0 && super::device().is_some() && kernel::is_marked(fd) {
+                kernel::refresh_size(fd);
+            }
             match map(flags) {
                 -1 if sys::errno() == sys::ENODEV && flags & (SHARED | PRIVATE) == SHARED
-                    && is_mounts(fd) && kernel::is_plain(fd, false) => map(flags ^ (SHARED | PRIVATE)),
+                    && is_mounts(fd) && kernel::is_read_only(fd) => map(flags ^ (SHARED | PRIVATE)),
                 result => result,
             }
         }
@@ -248,6 +255,18 @@ fn is_mounts(fd: c_int) -> bool {
     super::device()
         .is_some_and(|ours| kernel::identify(fd, c"").is_some_and(|it| it.device() == ours))
 }
+
+macro_rules! controls {
+    ($($name:ident)*) => {$(
+        #[cfg_attr(preloaded, unsafe(no_mangle))]
+        pub unsafe extern "C" fn $name(fd: c_int, command: c_int, argument: usize) -> c_int {
+            // SAFETY: passed on to the caller.
+            unsafe { controls::run(fd, command, argument, || original::$name(fd, command, argument)) }
+        }
+    )*};
+}
+
+controls!(fcntl fcntl64);
 
 /// Flags with which `stat` and `lstat` of a file's own path give the same answer.
 const NO_FOLLOW_OR_AUTOMOUNT: u32 = 0x900;

@@ -1,11 +1,12 @@
 //! What the library asks the kernel. None of it reaches a server, except [`order_ring`],
-//! [`refresh_size`] and [`watch`].
+//! [`read_at`], [`refresh_size`] and [`watch`].
 
 use core::ffi::{CStr, c_int, c_void};
 use core::mem::MaybeUninit;
 use core::sync::atomic::AtomicPtr;
 use core::sync::atomic::Ordering::Relaxed;
 
+use super::transfer::Part;
 use crate::Address;
 use crate::board::{WATCH, Watch};
 use crate::ring::{LEND, Order};
@@ -14,6 +15,7 @@ use crate::sys::{self, call};
 pub const AT_FDCWD: c_int = -100;
 const AT_EMPTY_PATH: usize = 0x1000;
 const AT_STATX_DONT_SYNC: usize = 0x4000;
+const ACCESS_MODE: usize = 0o3;
 const F_GETFL: usize = 3;
 const F_SETSIG: usize = 10;
 const F_GETSIG: usize = 11;
@@ -76,17 +78,30 @@ fn fcntl(fd: c_int, command: usize, value: usize) -> Option<usize> {
     unsafe { call(sys::FCNTL, [fd as usize, command, value]) }.ok()
 }
 
-/// Whether the file was opened for this direction alone, with nothing that a ring would ignore.
-/// The kernel does not see a ring's bytes, so it must not be asked to map, send or append to them.
-pub fn is_plain(fd: c_int, writes: bool) -> bool {
-    const ACCESS_MODE: usize = 0o3;
-    const APPEND_SYNC_ASYNC: usize = 0o2000 | 0o10000 | 0o20000;
+/// Whether a ring may read the file, and whether it may write it. `None` if the kernel would do
+/// something for a call that a ring would not.
+pub fn plain_access(fd: c_int) -> Option<(bool, bool)> {
+    const APPEND_SYNC: usize = 0o2000 | 0o10000;
+    const ASYNC: usize = 0o20000;
     const RLIMIT_FSIZE: usize = 1;
     let mut limit = [0u64; 2];
     // SAFETY: the call only fills in `limit`.
     let _ = unsafe { call(sys::GETRLIMIT, [RLIMIT_FSIZE, &raw mut limit as usize]) };
-    let flags = fcntl(fd, F_GETFL, 0).map(|flags| flags & (ACCESS_MODE | APPEND_SYNC_ASYNC));
-    flags == Some(writes.into()) && (!writes || limit[0] == u64::MAX)
+    let flags = fcntl(fd, F_GETFL, 0).filter(|flags| flags & ASYNC == 0)?;
+    let may_write = flags & APPEND_SYNC == 0 && limit[0] == u64::MAX;
+    Some((matches!(flags & ACCESS_MODE, 0 | 2), may_write && matches!(flags & ACCESS_MODE, 1 | 2)))
+}
+
+pub fn is_read_only(fd: c_int) -> bool {
+    fcntl(fd, F_GETFL, 0).is_some_and(|flags| flags & ACCESS_MODE == 0)
+}
+
+/// # Safety
+/// The parts must be the caller's to fill.
+pub unsafe fn read_at(fd: c_int, parts: &[Part], offset: u64) -> Option<usize> {
+    let arguments = [fd as usize, parts.as_ptr() as usize, parts.len(), offset as usize];
+    // SAFETY: passed on to the caller.
+    unsafe { call(sys::PREADV, arguments) }.ok()
 }
 
 /// Marks an open file. A descriptor's number is free for another thread to take before the server

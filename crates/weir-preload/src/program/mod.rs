@@ -5,6 +5,8 @@
 //! passes the call on.
 
 mod calls;
+mod controls;
+mod edits;
 mod guarded;
 mod kernel;
 mod polls;

@@ -1,8 +1,9 @@
 //! Which descriptors have rings, and when one is worth asking for.
 
 use core::ffi::c_int;
+use core::ops::Range;
 use core::sync::atomic::Ordering::Relaxed;
-use core::sync::atomic::{AtomicI32, AtomicU8, AtomicU32};
+use core::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU32};
 
 use super::guarded::{Guarded, Lazy};
 use super::kernel;
@@ -20,8 +21,10 @@ const PAUSE: i32 = 256;
 const LOOKS_AT_FIRST: u8 = 4;
 /// A ring that served fewer calls than this did not repay the asking.
 const WORTHWHILE_CALLS: u32 = 4;
+/// A reader that leaves the server's order sooner than this is better served by a log.
+const ORDERLY_CALLS: u32 = 32;
 
-/// A descriptor, in one direction.
+/// A descriptor, and the direction of a call on it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Stream {
     pub fd: c_int,
@@ -33,20 +36,35 @@ struct Habit {
     /// One more than the index of its slot.
     slot: AtomicU8,
     looks: AtomicU8,
+    seeks: AtomicBool,
     calls: AtomicI32,
     inode: AtomicU32,
 }
 
+/// What a process knows of a descriptor while it has a ring.
+#[derive(Default)]
+pub struct Cursor {
+    pub may_read: bool,
+    pub may_write: bool,
+    /// A guess at the descriptor's offset.
+    pub offset: u64,
+    /// Where its last call ended.
+    pub end: u64,
+    /// What was last fetched into its log.
+    pub loaded: Range<u64>,
+}
+
 /// A mapped ring, which is kept from one file to the next.
 struct Lease {
-    stream: Stream,
+    fd: c_int,
     base: *mut u8,
     address: Address,
     calls: u32,
+    cursor: Cursor,
 }
 
 // SAFETY: zeros are valid for atomics.
-static HABIT: [[Habit; 2]; HABITS] = unsafe { core::mem::zeroed() };
+static HABIT: [Habit; HABITS] = unsafe { core::mem::zeroed() };
 static TABLE: Lazy<[Guarded<Lease>; SLOTS]> = Lazy::new();
 
 impl Lease {
@@ -70,35 +88,40 @@ impl Lease {
     }
 }
 
+fn habit(fd: c_int) -> &'static Habit {
+    &HABIT[fd as usize % HABITS]
+}
+
+/// Runs `work` on the descriptor's ring, if it has one. Unless that answers the call, the ring is
+/// closed, since the call is about to move the offset past it.
+pub fn with_ring<R>(fd: c_int, work: impl FnOnce(Ring<'_>, &mut Cursor) -> Option<R>) -> Option<R> {
+    let habit = habit(fd);
+    let index = usize::from(habit.slot.load(Relaxed)).checked_sub(1)?;
+    TABLE.get()?.get(index)?.with(|lease| {
+        let ring = lease.ring().filter(|_| lease.fd == fd)?;
+        let ring = ring.narrowed(ring.header.capacity.load(Relaxed));
+        let was_open = !ring.header.position().1;
+        let answer =
+            super::device().filter(|_| was_open).and_then(|_| work(ring, &mut lease.cursor));
+        if answer.is_some() {
+            lease.calls = lease.calls.saturating_add(1);
+            return answer;
+        }
+        let has_strayed = was_open && !ring.is_log() && lease.calls < ORDERLY_CALLS;
+        let is_news = has_strayed && !habit.seeks.swap(true, Relaxed);
+        ring.header.close();
+        habit.slot.store(0, Relaxed);
+        let was_wasted = lease.calls < WORTHWHILE_CALLS && !is_news;
+        habit.calls.store(if was_wasted { -PAUSE } else { 0 }, Relaxed);
+        None
+    })
+}
+
 impl Stream {
-    fn habit(self) -> &'static Habit {
-        &HABIT[self.fd as usize % HABITS][usize::from(self.writes)]
-    }
-
-    /// Runs `work` on the stream's ring, if it has one. Unless that answers the call, the ring is
-    /// closed, since the call is about to move the offset past it.
-    pub fn with_ring<R>(self, work: impl FnOnce(Ring<'_>) -> Option<R>) -> Option<R> {
-        let habit = self.habit();
-        let index = usize::from(habit.slot.load(Relaxed)).checked_sub(1)?;
-        TABLE.get()?.get(index)?.with(|lease| {
-            let ring = lease.ring().filter(|_| lease.stream == self)?;
-            let answer = super::device()
-                .and_then(|_| work(ring.narrowed(ring.header.capacity.load(Relaxed))));
-            if answer.is_some() {
-                lease.calls = lease.calls.saturating_add(1);
-            } else {
-                ring.header.close();
-                habit.slot.store(0, Relaxed);
-                habit.calls.store(if lease.calls < WORTHWHILE_CALLS { -PAUSE } else { 0 }, Relaxed);
-            }
-            answer
-        })
-    }
-
     /// Counts a call that the kernel has answered with `bytes`, which ended at `end` if it named
     /// an offset.
     pub fn count(self, bytes: usize, end: Option<u64>) {
-        let habit = self.habit();
+        let habit = habit(self.fd);
         let calls = habit.calls.load(Relaxed) + (bytes / 8192).clamp(1, 8) as i32;
         let is_due = calls >= LOOK_AFTER;
         habit.calls.store(if is_due { 0 } else { calls }, Relaxed);
@@ -109,23 +132,32 @@ impl Stream {
 
     /// Asks for a ring once the stream has shown that its file is not small.
     fn look(self, call_bytes: u64, end: Option<u64>) -> Option<()> {
-        let (device, habit) = (super::device()?, self.habit());
+        let (device, habit) = (super::device()?, habit(self.fd));
         let file = kernel::identify(self.fd, c"").filter(|file| file.device() == device)?;
         super::calls::is_last().then_some(())?;
         let is_same = habit.inode.swap(file.inode as u32, Relaxed) == file.inode as u32;
         let looks = if is_same { habit.looks.load(Relaxed).saturating_add(1) } else { 1 };
         habit.looks.store(looks, Relaxed);
+        let seeks = habit.seeks.fetch_and(is_same, Relaxed) && is_same;
         let offset = end.or_else(|| kernel::move_offset(self.fd, 0))?;
         let is_likely_large = TABLE.get().is_some() && offset > call_bytes.max(32 << 10);
         if looks < LOOKS_AT_FIRST && !is_likely_large {
             return Some(());
         }
-        (kernel::is_plain(self.fd, self.writes) && kernel::mark(self.fd)).then_some(())?;
-        let order = Order { writes: self.writes.into(), offset, call_bytes, ..Order::default() };
+        let (may_read, may_write) = kernel::plain_access(self.fd)?;
+        ((may_write || !self.writes) && kernel::mark(self.fd)).then_some(())?;
+        let kind = match (self.writes, seeks) {
+            (true, _) => Order::WRITES,
+            (_, true) => Order::SEEKS,
+            _ => Order::READS,
+        };
+        let order = Order { kind, offset, call_bytes, ..Order::default() };
         let mut slots = (1..).zip(TABLE.get_or_make()?);
         slots.find_map(|(number, slot)| {
             slot.with(|lease| {
                 (!lease.is_in_use()).then(|| {
+                    lease.cursor =
+                        Cursor { may_read, may_write, offset, end: offset, loaded: 0..0 };
                     self.borrow(lease, order)?;
                     habit.slot.store(number, Relaxed);
                     Some(())
@@ -136,7 +168,7 @@ impl Stream {
 
     fn borrow(self, lease: &mut Lease, order: Order) -> Option<()> {
         let address = kernel::order_ring(self.fd, Order { ring: lease.address, ..order })?;
-        (lease.stream, lease.calls) = (self, 0);
+        (lease.fd, lease.calls) = (self.fd, 0);
         if address != lease.address && lease.replace(address).is_none() {
             super::turn_off();
         }
@@ -145,8 +177,9 @@ impl Stream {
 }
 
 /// For after a seek. The next call would find out by itself, but only once it had claimed its range.
-pub fn close_rings_unless_at(fd: c_int, offset: u64) {
-    for writes in [false, true] {
-        Stream { fd, writes }.with_ring(|ring| (ring.header.position().0 == offset).then_some(()));
-    }
+pub fn has_moved(fd: c_int, offset: u64) {
+    with_ring(fd, |ring, cursor| {
+        cursor.offset = offset;
+        (ring.is_log() || ring.header.position().0 == offset).then_some(())
+    });
 }

@@ -96,6 +96,6 @@ unsafe extern "C" fn empty(file: *mut File, start: *mut u8, len: isize) -> isize
 unsafe extern "C" fn seek(file: *mut File, offset: i64, whence: c_int) -> i64 {
     // SAFETY: stdio passes a stream that this thread may use.
     let (fd, moved) = unsafe { ((*file).fd, file_seek(file, offset, whence)) };
-    slots::close_rings_unless_at(fd, moved as u64);
+    slots::has_moved(fd, moved as u64);
     moved
 }

@@ -10,7 +10,7 @@ use core::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use super::calls::original::{pread, pwrite};
 use super::kernel;
-use super::slots::Stream;
+use super::slots::{self, Stream};
 use crate::ring::{Order, Ring};
 use crate::sys;
 
@@ -34,8 +34,13 @@ pub struct Transfer {
     pub offset: Option<i64>,
 }
 
-enum Outcome {
+/// Set if the file's offset has been moved past a range that the ring then could not serve.
+pub type Claim = Option<(u64, usize)>;
+
+pub enum Outcome {
     Done(usize),
+    /// The call is for the kernel, and leaves the ring as it is.
+    Passed,
     Interrupted,
 }
 
@@ -45,15 +50,23 @@ impl Transfer {
     /// # Safety
     /// The parts must be valid for that call.
     pub unsafe fn run(self, ask_kernel: impl FnOnce() -> isize) -> isize {
-        // Set if the file's offset has been moved past a range that the ring then could not serve.
         let mut claimed = None;
         super::calls::test_cancel();
         // SAFETY: passed on to the caller.
-        match self.stream.with_ring(|ring| unsafe { self.through(ring, &mut claimed) }) {
+        let outcome = slots::with_ring(self.stream.fd, |ring, cursor| unsafe {
+            match (self.len()?, ring.is_log(), self.stream.writes) {
+                (len, true, true) => self.write_log(ring, cursor, len, &mut claimed),
+                (len, true, false) => self.read_log(ring, cursor, len, &mut claimed),
+                (len, false, false) => self.read_in_order(ring, len, &mut claimed),
+                (_, false, true) => None,
+            }
+        });
+        match outcome {
             Some(Outcome::Done(len)) => return len as isize,
+            Some(Outcome::Passed) => return ask_kernel(),
             Some(Outcome::Interrupted) => {
                 // Its task must have failed before the program can close what it has written.
-                let order = Order { writes: Order::INTERRUPTED, ..Order::default() };
+                let order = Order { kind: Order::INTERRUPTED, ..Order::default() };
                 kernel::order_ring(self.stream.fd, order);
                 sys::set_errno(sys::EINTR);
                 return -1;
@@ -84,7 +97,7 @@ impl Transfer {
     }
 
     /// The memory for the call's bytes in `range`, with each piece's place among them.
-    unsafe fn pieces(self, range: Range<usize>) -> impl Iterator<Item = (u64, Part)> {
+    pub unsafe fn pieces(self, range: Range<usize>) -> impl Iterator<Item = (u64, Part)> {
         let mut end = 0;
         // SAFETY: passed on to the caller.
         unsafe { &*self.parts }.iter().filter_map(move |part| {
@@ -96,10 +109,13 @@ impl Transfer {
         })
     }
 
-    unsafe fn through(self, ring: Ring<'_>, claimed: &mut Option<(u64, usize)>) -> Option<Outcome> {
-        let (fd, (position, _)) = (self.stream.fd, ring.header.position());
-        // SAFETY: passed on to the caller.
-        let len = unsafe { self.len() }?;
+    unsafe fn read_in_order(
+        self,
+        ring: Ring<'_>,
+        len: usize,
+        claimed: &mut Claim,
+    ) -> Option<Outcome> {
+        let (position, _) = ring.header.position();
         if len as u64 > ring.capacity() / 2
             || self.offset.is_some_and(|offset| offset as u64 != position)
         {
@@ -109,41 +125,36 @@ impl Transfer {
             Ok(len) => len,
             Err(errno) => return (errno == sys::EINTR).then_some(Outcome::Interrupted),
         };
-        if sys::coarse_ns() > ring.header.valid_until_ns.load(Relaxed) || !self.is_same_file(ring) {
+        if !self.may_use(ring, true)
+            || self.offset.is_none() && self.claim(len, claimed)? != position
+        {
             return None;
         }
-        if self.stream.writes {
-            // SAFETY: each piece is memory of the caller's.
-            unsafe {
-                for (at, Part { start, len }) in self.pieces(0..len) {
-                    ring.put_from(position + at, start, len);
-                }
-            }
-        }
-        if self.offset.is_none() {
-            let offset = kernel::move_offset(fd, len as isize)?.wrapping_sub(len as u64);
-            *claimed = Some((offset, len));
-            (offset == position).then_some(())?;
-        }
-        if !self.stream.writes {
-            // SAFETY: as above.
-            unsafe {
-                self.pieces(0..len).for_each(|(at, to)| ring.get(position + at, to.start, to.len));
-            }
+        // SAFETY: each piece is memory of the caller's.
+        unsafe {
+            self.pieces(0..len).for_each(|(at, to)| ring.get(position + at, to.start, to.len));
         }
         ring.header.advance(position, position + len as u64).then_some(Outcome::Done(len))
     }
 
-    /// Whether the descriptor still means the ring's file. A live server closes the ring before any
-    /// `close` returns, so only another thread could have had the number again sooner. Even so, the
-    /// check is left out only where the offset will be a second witness.
-    fn is_same_file(self, ring: Ring<'_>) -> bool {
-        self.offset.is_none() && super::has_one_thread() && ring.header.is_tended()
-            || kernel::is_marked(self.stream.fd)
+    /// Moves the file's offset past the call, and returns where it was.
+    pub fn claim(self, len: usize, claimed: &mut Claim) -> Option<u64> {
+        let offset = kernel::move_offset(self.stream.fd, len as isize)?.wrapping_sub(len as u64);
+        *claimed = Some((offset, len)).filter(|_| len > 0);
+        Some(offset)
+    }
+
+    /// Whether the ring is valid, and the descriptor still means its file. A live server closes the
+    /// ring before any `close` returns, so only another thread could have had the number again sooner.
+    /// Even so, the check is left out only where an offset that `runs_on` is a second witness.
+    pub fn may_use(self, ring: Ring<'_>, runs_on: bool) -> bool {
+        let is_alone = super::has_one_thread() && ring.header.is_tended();
+        sys::coarse_ns() <= ring.header.valid_until_ns.load(Relaxed)
+            && (self.offset.is_none() && runs_on && is_alone || kernel::is_marked(self.stream.fd))
     }
 
     /// Waits until the ring has the bytes or the room, and returns how many to move.
-    fn await_bound(self, ring: Ring<'_>, position: u64, len: usize) -> Result<usize, c_int> {
+    pub fn await_bound(self, ring: Ring<'_>, position: u64, len: usize) -> Result<usize, c_int> {
         let header = ring.header;
         let least = if header.short_reads.load(Relaxed) != 0 { 1 } else { len as u64 };
         let (wanted, mut until_ns) = (position + least, None);
@@ -152,7 +163,7 @@ impl Transfer {
             let (end, bound) = (header.end.load(SeqCst), header.bound.load(SeqCst));
             if is_hopeless() {
                 // A reader's ring ends only where a committed file does, so a short read is certain.
-                let is_last = !self.stream.writes && !header.position().1 && end == bound;
+                let is_last = !ring.is_log() && !header.position().1 && end == bound;
                 let rest = end.checked_sub(position).filter(|&rest| is_last && rest > 0);
                 return rest.map(|rest| len.min(rest as usize)).ok_or(sys::EAGAIN);
             } else if bound >= wanted {
@@ -161,7 +172,7 @@ impl Transfer {
             let until_ns = *until_ns.get_or_insert_with(|| sys::steady_ns() + WAIT_NS);
             let is_over = || header.bound.load(SeqCst) >= wanted || is_hopeless();
             let wait = || header.program_bell.wait(wanted, until_ns, is_over);
-            if !self.stream.writes && header.is_committed.load(Relaxed) == 0 {
+            if !ring.is_log() && header.is_committed.load(Relaxed) == 0 {
                 sys::allowing(header.interrupts.load(Relaxed), wait)?;
             } else {
                 // Room, and a committed file's bytes, are only on their way, as with a disk.

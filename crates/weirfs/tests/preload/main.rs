@@ -2,6 +2,7 @@
 //!
 //! The programs are the functions of `programs.py`.
 
+mod edits;
 mod faults;
 mod launching;
 mod neighbours;

@@ -2,6 +2,8 @@
 
 import ctypes
 import errno
+import fcntl
+import mmap
 import os
 import platform
 import random
@@ -9,6 +11,7 @@ import resource
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -530,3 +533,113 @@ def append_raw(path: str) -> None:
     part = (ctypes.c_size_t * 2)(ctypes.addressof(end), 3)
     pwritev2, zero = 328 if RAW_READ == 0 else 287, ctypes.c_long(0)
     assert LIBC.syscall(pwritev2, fd, part, 1, zero, zero, os.RWF_APPEND) == -1
+
+
+def edit_as_on_disk(path: str, seed: int) -> None:
+    """Seeks, reads and writes at random, among calls that the library never sees, and does the same to a local file."""
+    names = [path, os.environ["SCRATCH"] + "/model"]
+    fds, chance = [os.open(name, os.O_RDWR | os.O_CREAT) for name in names], random.Random(seed)
+
+    def sent(fd: int, at: int) -> bytes:
+        with tempfile.TemporaryFile() as to:
+            while os.sendfile(to.fileno(), fd, at + to.seek(0, os.SEEK_END), MIB):
+                pass
+            return os.pread(to.fileno(), 9 * MIB, 0)
+
+    def by_another(fd: int, at: int, data: bytes) -> None:
+        with open(names[fds.index(fd)], "r+b") as other:
+            os.pwrite(other.fileno(), data, at)
+
+    def appended(fd: int, data: bytes) -> None:
+        fcntl.fcntl(fd, fcntl.F_SETFL, os.O_APPEND)
+        os.write(fd, data)
+        fcntl.fcntl(fd, fcntl.F_SETFL, 0)
+        os.lseek(fd, 0, os.SEEK_END)
+
+    usual: list[Callable[[int, int, bytes], object]] = [
+        lambda fd, at, data: (os.lseek(fd, at, os.SEEK_SET), os.write(fd, data)),
+        lambda fd, at, data: (os.lseek(fd, at, os.SEEK_SET), os.read(fd, len(data))),
+        lambda fd, at, data: os.pwrite(fd, data, at),
+        lambda fd, at, data: os.pread(fd, len(data), at),
+        lambda fd, at, data: os.writev(fd, [data[:5], data[5:]]),
+        lambda fd, at, data: (os.readv(fd, parts := [bytearray(3), bytearray(len(data))]), parts),
+        lambda fd, at, data: os.read(fd, len(data)),
+    ]
+    rare: list[Callable[[int, int, bytes], object]] = [
+        lambda fd, at, data: raw(RAW_WRITE, fd, data),
+        lambda fd, at, data: (raw(RAW_READ, fd, got := ctypes.create_string_buffer(len(data))), got.raw),
+        lambda fd, at, data: LIBC.syscall(RAW_SEEK, fd, ctypes.c_long(at), os.SEEK_SET),
+        lambda fd, at, data: os.ftruncate(fd, at),
+        lambda fd, at, data: os.fstat(fd).st_size,
+        lambda fd, at, data: os.lseek(fd, 0, os.SEEK_END),
+        lambda fd, at, data: os.pread(fd, MIB, at),
+        lambda fd, at, data: os.pwrite(fd, NOISE, at),
+        lambda fd, at, data: join(in_child(lambda: os.write(fd, data))),
+        lambda fd, at, data: appended(fd, data),
+        by_another,
+    ]
+    at, reads, writes = 0, kernel_calls("syscr"), kernel_calls("syscw")
+    for turn in range(turns := 30_000):
+        at = chance.randrange(3 * MIB) if chance.random() < 0.02 else abs(at + chance.randrange(-9000, 9000))
+        data = pattern(turn, chance.choice([1, 100, 4228, chance.randrange(1, 40_000)]))
+        call = chance.choice(rare if chance.random() < 0.002 else usual)
+        seen = [(call(fd, at, data), os.lseek(fd, 0, os.SEEK_CUR)) for fd in fds]
+        assert seen[0] == seen[1], turn
+    # The local file alone takes one call a turn.
+    assert kernel_calls("syscr") - reads + kernel_calls("syscw") - writes < 1.6 * turns
+    for fd in fds:
+        os.lseek(fd, 0, os.SEEK_END)
+    until_in_ring("syscw", lambda: append(fds[0], 1000))
+    fill(fds[1], os.lseek(fds[0], 0, os.SEEK_CUR))
+    assert sent(fds[0], 777) == sent(fds[1], 777)
+    # Once the kernel has pages of it, they must follow each write.
+    with mmap.mmap(fds[0], 0, mmap.MAP_PRIVATE) as mapped:
+        for turn in range(500):
+            for fd in fds:
+                os.pwrite(fd, pattern(turn, 9), 0)
+            assert mapped[:9] == pattern(turn, 9)
+    for fd in fds:
+        os.close(fd)
+
+
+def read_here_and_there(path: str) -> None:
+    fd, chance, size = os.open(path, os.O_RDWR), random.Random(6), os.stat(path).st_size
+
+    def get() -> None:
+        os.lseek(fd, at := size - chance.randrange(20) * 1000, os.SEEK_SET)
+        assert take(fd) == min(PAGE, size - at)
+
+    for _ in range(20):
+        until_in_ring("syscr", get)
+    os.pwrite(fd, b"new", size - 1000)
+    assert os.pread(fd, 3, size - 1000) == b"new"
+
+
+def lock_again(path: str) -> None:
+    """A lock is taken again without the mount only while the process really holds it."""
+    fd = os.open(path, os.O_RDWR | os.O_CREAT)
+
+    def lock() -> None:
+        fcntl.lockf(fd, fcntl.LOCK_EX, 1)
+
+    def is_held() -> bool:
+        return os.waitpid(in_child(lambda: fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB, 1)), 0)[1] != 0
+
+    def sleeps_in_locking() -> bool:
+        before = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+        for _ in range(20):
+            lock()
+        return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw != before
+
+    other = os.open(path, os.O_RDWR)
+    endings: list[Callable[[], object]] = [
+        lambda: fcntl.lockf(fd, fcntl.LOCK_UN, 1),
+        lambda: fcntl.lockf(other, fcntl.LOCK_UN, 1),
+        lambda: LIBC.syscall(RAW_CLOSE, other),
+    ]
+    for ending in endings:
+        until_in_ring("syscw", lambda: append(fd, 10))
+        assert not all(sleeps_in_locking() for _ in range(200))
+        ending()
+        lock()
+        assert is_held()

@@ -13,6 +13,8 @@ use tokio_util::task::AbortOnDropHandle;
 use weir_core::{DirId, LockSpan, Name};
 use weir_node::NodeLock;
 
+use crate::state::shared::Voucher;
+
 pub(crate) use self::sharing::{LockedFiles, LostHolders, Seen, Sharers, TaskLocks};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +73,8 @@ impl Lock {
 #[derive(Default)]
 pub(crate) struct Locks {
     held: Mutex<Vec<Held>>,
+    /// By owner. Each goes when its owner's locks change.
+    vouchers: Mutex<Vec<(u64, Voucher)>>,
     changed: Notify,
     /// A descriptor has been closed while locks were held. If it was its handle's last, their
     /// RELEASE is on its way.
@@ -92,6 +96,7 @@ impl Locks {
         let mut held = self.held.lock();
         held.retain(|held| !held.0.is_like(lock));
         held.extend(before);
+        self.end_voucher(lock);
         self.changed.notify_waiters();
     }
 
@@ -100,6 +105,7 @@ impl Locks {
         if held.iter().any(|held| held.0.blocks(&wanted)) {
             return false;
         }
+        self.end_voucher(&wanted);
         let replaced = |(held, _): &mut Held| held.is_like(&wanted) && held.overlaps(&wanted);
         for (old, claim) in held.extract_if(.., replaced).collect::<Vec<_>>() {
             if old.first < wanted.first {
@@ -112,6 +118,23 @@ impl Locks {
         held.extend(wanted.exclusive.map(|_| (wanted, claim.clone())));
         self.changed.notify_waiters();
         true
+    }
+
+    pub fn are_held(&self) -> bool {
+        !self.held.lock().is_empty()
+    }
+
+    /// Keeps the library's word for `lock`, if that is still held.
+    pub fn vouch(&self, lock: &Lock, voucher: impl FnOnce() -> Option<Voucher>) {
+        let held = self.held.lock();
+        if held.iter().any(|held| held.0 == *lock) {
+            self.end_voucher(lock);
+            self.vouchers.lock().extend(voucher().map(|voucher| (lock.owner, voucher)));
+        }
+    }
+
+    fn end_voucher(&self, lock: &Lock) {
+        self.vouchers.lock().retain(|(owner, _)| *owner != lock.owner);
     }
 
     pub fn unlock(&self, lock: Lock) {
@@ -145,7 +168,9 @@ impl Locks {
     }
 
     pub fn release(&self, released: impl Fn(&Lock) -> bool) {
-        if self.held.lock().extract_if(.., |held| released(&held.0)).count() > 0 {
+        let mut held = self.held.lock();
+        let gone = held.extract_if(.., |held| released(&held.0));
+        if gone.inspect(|held| self.end_voucher(&held.0)).count() > 0 {
             self.changed.notify_waiters();
         }
     }

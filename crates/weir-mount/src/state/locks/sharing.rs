@@ -121,6 +121,14 @@ impl TaskLocks {
         handles
     }
 
+    /// Lets the writes that are still in rings count as made under its locks.
+    pub fn before_unlock(&self) {
+        let handles: Vec<_> = self.handles.lock().iter().filter_map(Weak::upgrade).collect();
+        for writer in handles.iter().filter_map(|handle| handle.write_handle.get()) {
+            writer.draft.ring_slot.catch_up();
+        }
+    }
+
     pub fn lost(&self) -> Option<Name> {
         if !self.is_used.load(Relaxed) {
             return None;
@@ -211,6 +219,10 @@ impl OpenFile {
             && self.content().generation().is_some_and(|id| id != current)
     }
 
+    pub fn has_pages(&self) -> bool {
+        self.seen.cached_at.get().is_some()
+    }
+
     /// The kernel keeps pages for each node id apart, and writes them back whole.
     pub fn has_outdated_pages(&self) -> bool {
         self.seen.cached_at.get().is_some_and(|&changes| changes != self.foreign_changes())
@@ -220,9 +232,10 @@ impl OpenFile {
         if let Content::Reader(_) = content {
             self.link.sharers.changes.fetch_add(1, Relaxed);
         }
+        let generation = content.generation();
         let old = std::mem::replace(&mut *self.content.write(), content);
-        if let Content::Reader(reader) = old {
-            reader.ring_slot.close();
+        if !matches!(&old, Content::Draft(draft) if Some(draft.id) == generation) {
+            old.ring_slot().inspect(|slot| slot.close());
         }
     }
 

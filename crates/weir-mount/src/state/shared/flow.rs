@@ -2,16 +2,15 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
-use weir_preload::ring::Ring;
+use weir_preload::ring::{Header, Ring};
 use weir_preload::{Memory, steady_ns};
 
 use crate::state::Fs;
-use crate::state::handles::{Content, Handle};
 
 /// How long a program may go on using a ring after its server has last been seen to work.
 const VALID_FOR: Duration = Duration::from_millis(100);
@@ -92,11 +91,15 @@ impl Flow {
         self.observe(false)
     }
 
-    /// Once this use is closed, the ring may be another file's.
     pub fn tell_committed(&self) {
+        self.tell(|header| header.is_committed.store(1, Relaxed));
+    }
+
+    /// Once this use is closed, the ring may be another file's.
+    pub fn tell(&self, change: impl FnOnce(&Header)) {
         let state = self.state.lock();
         if !state.is_closed {
-            self.ring().header.is_committed.store(1, Relaxed);
+            change(self.ring().header);
         }
     }
 
@@ -154,62 +157,6 @@ impl Flow {
         });
         if waited.is_err_and(|errno| ![libc::ETIMEDOUT, libc::EINTR].contains(&errno)) {
             self.close();
-        }
-    }
-}
-
-/// Where a file's ring is found, while it has one.
-#[derive(Default)]
-pub(crate) struct RingSlot {
-    flow: Mutex<Option<Arc<Flow>>>,
-    /// The kernel has been given a false size: see [`super::kernel_size`].
-    pub(super) has_misled: AtomicBool,
-}
-
-impl RingSlot {
-    /// False if it has one already.
-    pub(super) fn attach(&self, flow: &Arc<Flow>) -> bool {
-        Arc::ptr_eq(self.flow.lock().get_or_insert_with(|| flow.clone()), flow)
-    }
-
-    pub(super) fn detach(&self) {
-        let flow = self.flow.lock().take();
-        let _ = flow.map(|flow| flow.finished.set(()));
-    }
-
-    fn flow(&self) -> Option<Arc<Flow>> {
-        self.flow.lock().clone()
-    }
-
-    pub fn is_attached(&self) -> bool {
-        self.flow.lock().is_some()
-    }
-
-    /// How far the program has got, or 0.
-    pub fn offset(&self) -> u64 {
-        self.flow().map_or(0, |flow| flow.position().offset)
-    }
-
-    /// Sends the program's next call to the mount.
-    pub fn close(&self) {
-        self.flow().map(|flow| flow.close());
-    }
-
-    /// Closes it, and waits until the calls that went through it have taken effect.
-    pub async fn drain(&self) {
-        if let Some(flow) = self.flow() {
-            flow.close();
-            flow.finished.wait().await;
-        }
-    }
-}
-
-impl Handle {
-    pub fn close_ring(&self) {
-        match self.file.content() {
-            Content::Reader(reader) => reader.ring_slot.close(),
-            Content::Draft(draft) => draft.ring_slot.close(),
-            Content::Unreadable(_) => {}
         }
     }
 }

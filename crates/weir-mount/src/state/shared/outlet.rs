@@ -59,7 +59,7 @@ impl Outlet {
         if reader.try_size().is_some() {
             flow.tell_committed();
         }
-        if !reader.ring_slot.attach(&flow) {
+        if !reader.ring_slot.attach(&flow, None) {
             flow.close();
             return None;
         }

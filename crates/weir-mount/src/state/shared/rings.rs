@@ -46,7 +46,7 @@ struct Lent {
 }
 
 enum Job {
-    In(Inlet),
+    In(Arc<Inlet>),
     Out(Arc<Outlet>),
 }
 
@@ -59,7 +59,7 @@ impl Fs {
         order: Order,
     ) -> Option<Order> {
         let fs = self;
-        if order.writes == Order::INTERRUPTED {
+        if order.kind == Order::INTERRUPTED {
             fs.report_read(tid, &Why::Interrupted.at(&handle.file.link.path()));
             return Some(order);
         }
@@ -75,10 +75,14 @@ impl Fs {
             tokio::time::timeout(IDLE_LIMIT, flow.finished.wait()).await.ok()?;
         }
         let read = ReadRequest { offset, len, for_cache: false };
-        let reader = match order.writes {
-            0 => Some(Outlet::admit(fs, handle)?),
-            _ => Inlet::admits(fs, handle, offset).then_some(None)?,
+        let is_log = Inlet::admits(fs, handle);
+        let reader = match order.kind {
+            Order::READS => Outlet::admit(fs, handle),
+            Order::SEEKS if !is_log => Outlet::admit(fs, handle),
+            _ => None,
         };
+        (reader.is_some() || is_log).then_some(())?;
+        let start = (offset, order.kind == Order::WRITES);
         let mut rings = fs.rings.0.lock();
         let inode = match rings.get(&order.ring.inode).filter(is_mine) {
             Some(lent) if lent.last_flow().is_none() => order.ring.inode,
@@ -94,7 +98,7 @@ impl Fs {
         let space = Space { memory: lent.memory.clone(), capacity };
         let job = match reader {
             Some(reader) => Job::Out(Outlet::open(handle, reader, read, space)?),
-            None => Job::In(Inlet::open(fs, (process, tid), handle, offset, space)?),
+            None => Job::In(Inlet::open(fs, (process, tid), handle, start, space)?),
         };
         lent.flow = Some(match &job {
             Job::In(inlet) => inlet.flow.clone(),
@@ -143,9 +147,9 @@ fn serve(fs: &Fs, memory: &Memory, loan: Loan) {
         drop(rings);
         match job {
             Some(Job::Out(outlet)) => memory.tend(|| outlet.run(fs)),
-            Some(Job::In(mut inlet)) => match memory.tend(|| inlet.run(fs)) {
+            Some(Job::In(inlet)) => match memory.tend(|| inlet.run(fs)) {
                 rest if rest.is_empty() => inlet.finish(),
-                rest => break Some((inlet, fs.node.hold(&rest))),
+                rest => break Some((inlet, rest)),
             },
             None => {
                 thread::park_timeout(IDLE_LIMIT);

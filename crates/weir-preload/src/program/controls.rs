@@ -1,0 +1,58 @@
+//! `fcntl`. casacore takes a lock that it already holds before every row that it reads.
+
+use core::ffi::c_int;
+
+use super::{kernel, slots};
+use crate::sys;
+
+const F_SETFL: c_int = 4;
+const F_SETLK: c_int = 6;
+const F_SETLKW: c_int = 7;
+const F_OFD_SETLK: c_int = 37;
+const F_OFD_SETLKW: c_int = 38;
+
+/// A `struct flock`.
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct Request {
+    kind: i16,
+    whence: i16,
+    start: i64,
+    len: i64,
+}
+
+impl Request {
+    /// As in [`crate::log::HeldLock`].
+    fn terms(self) -> Option<[u64; 3]> {
+        let (first, len) = (u64::try_from(self.start).ok()?, u64::try_from(self.len).ok()?);
+        let last = if len == 0 { i64::MAX as u64 } else { first + (len - 1) };
+        (self.whence == 0).then_some([first, last, self.kind as u64])
+    }
+}
+
+/// # Safety
+/// The argument must be valid for the call, which `ask_kernel` makes.
+pub unsafe fn run(
+    fd: c_int,
+    command: c_int,
+    argument: usize,
+    ask_kernel: impl FnOnce() -> c_int,
+) -> c_int {
+    let is_held = || {
+        slots::with_ring(fd, |ring, _| {
+            // SAFETY: passed on to the caller.
+            let terms = unsafe { (argument as *const Request).as_ref() }.and_then(|it| it.terms());
+            let is_held = |terms| ring.is_log() && ring.header.log.lock.is(terms, sys::coarse_ns());
+            Some(terms.is_some_and(is_held) && kernel::is_marked(fd))
+        })
+    };
+    if matches!(command, F_SETLK | F_SETLKW) && is_held() == Some(true) {
+        return 0;
+    }
+    let result = ask_kernel();
+    // A ring knows nothing of `O_APPEND`, and the server cannot tell the two kinds of record lock apart.
+    if matches!(command, F_SETFL | F_OFD_SETLK | F_OFD_SETLKW) {
+        slots::with_ring(fd, |_, _| None::<()>);
+    }
+    result
+}
