@@ -275,3 +275,16 @@ fcntl.flock(fd, fcntl.LOCK_EX); print(errno_of(lambda: os.pread(fd, 2, 0)) or os
         assert_eq!(reader.wait().stdout.trim(), read);
     }
 }
+
+#[test]
+fn a_databases_reader_gives_way_to_another_nodes_open_transaction() {
+    let code = r#"import sqlite3; db = sqlite3.connect(name, timeout=20, isolation_level=None); meet("open")
+if me == 0: db.execute("begin immediate"); db.execute("insert into t values(1)")
+meet("begun")
+if me == 1: print(*db.execute("select count(*) from t"))
+meet("read")
+if me == 0: db.execute("commit")"#;
+    let site = Site { cluster: &start(), folder: "." };
+    site.alone(0, "db", r#"import sqlite3; sqlite3.connect(name).execute("create table t(n)")"#);
+    assert_eq!(site.pair(1, "b", "db", code).map(Running::succeeds), ["", "(0,)\n"]);
+}
