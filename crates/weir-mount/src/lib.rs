@@ -9,7 +9,7 @@
 //! | `calls` | What each file call does, for whom, and when it waits |
 //! | `state` | What is remembered between requests: node ids, handles, growing files, tasks |
 //! | `awaiting` | Waiting for a path to exist, to commit or to fire |
-//! | `error`, `failures`, `place`, `eager`, `foresight` | Small things that stand alone |
+//! | `error`, `failures`, `place`, `eager` | Small things that stand alone |
 
 mod awaiting;
 mod calls;
@@ -17,7 +17,6 @@ mod commands;
 mod eager;
 mod error;
 mod failures;
-mod foresight;
 mod fuse;
 mod place;
 mod state;
@@ -30,6 +29,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use weir_core::Launch;
 use weir_core::Refusal;
 use weir_node::Node;
+use weir_rules::Pattern;
 
 pub use awaiting::await_commit;
 pub use commands::run::{Task, TaskEnd};
@@ -96,6 +96,15 @@ impl Mount {
     /// Has `hook`, which must not block, told what becomes of files from now on. There can be one.
     pub fn on_file_event(&self, hook: impl Fn(FileEvent) + Send + Sync + 'static) {
         drop(self.fs.event_hook.set(Box::new(hook)));
+    }
+
+    /// Says what the task that process `pid` belongs to will read. False if it belongs to none.
+    pub fn will_read(&self, pid: u32, patterns: Vec<Pattern>) -> bool {
+        let _runtime = self.fs.runtime.enter();
+        let process = self.fs.callers.process(pid);
+        let Some(gatherer) = process.task.gatherer.get() else { return false };
+        patterns.into_iter().for_each(|pattern| gatherer.will_read(pattern));
+        true
     }
 
     pub fn waits(&self) -> Vec<Wait> {

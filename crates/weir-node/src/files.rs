@@ -8,7 +8,7 @@ use weir_core::{
     Answer, Author, Create, DirId, Entry, Failure, Fate, GenId, Generation, Input, Meta, Name,
     Over, PROGRESS_EVERY, Refusal, Request, Shape, ShardOp, State, Sum,
 };
-use weir_data::{Catalog, ReadError, Reading, Source, WriteError, Writing};
+use weir_data::{Catalog, Gather, ReadError, Reading, Source, WriteError, Writing};
 
 use crate::names::entry_of;
 use crate::shell::Shell;
@@ -89,6 +89,33 @@ impl Node {
 
     /// Opens a generation that was found in `dir`.
     pub fn open(&self, dir: DirId, generation: &Generation) -> Result<Reader, ReadError> {
+        self.reader(dir, generation, |source| {
+            self.0.data.open(generation.id, generation.shape, source)
+        })
+    }
+
+    /// Has its first `bytes` sent here, even while it grows, for as long as the handle lives.
+    pub(crate) fn gather(
+        &self,
+        dir: DirId,
+        generation: &Generation,
+        bytes: u64,
+    ) -> Result<Reader, ReadError> {
+        // A streamed file's second copy is left to those who follow it.
+        let offers =
+            std::env::var_os("WEIR_GATHER_AS_SECONDS").is_some() && !generation.shape.streamed;
+        let gather = Gather { bytes, offers };
+        self.reader(dir, generation, |source| {
+            self.0.data.gather(generation.id, generation.shape, source, gather)
+        })
+    }
+
+    fn reader(
+        &self,
+        dir: DirId,
+        generation: &Generation,
+        open: impl FnOnce(Source) -> Reading,
+    ) -> Result<Reader, ReadError> {
         let source = match &generation.state {
             State::Growing => Source::Growing,
             &State::Committed(sum) => {
@@ -97,7 +124,7 @@ impl Node {
             State::Failed(failure) => return Err(ReadError::Failed(failure.clone())),
             State::Freed(_) => return Err(ReadError::Gone),
         };
-        let reading = self.0.data.open(generation.id, generation.shape, source);
+        let reading = open(source);
         let is_growing = generation.state == State::Growing;
         Ok(Reader { reading, _tracking: is_growing.then(|| self.track(dir, generation.id)) })
     }

@@ -3,11 +3,11 @@
 //! Any thread may give the core an input or read its views, under one mutex (`shell`). One task
 //! (`driver`) then polls it and carries out its effects in order.
 
-mod attract;
 mod clock;
 mod driver;
 mod errands;
 mod files;
+mod gather;
 mod linger;
 mod links;
 mod locks;
@@ -25,6 +25,7 @@ mod watchers;
 
 pub use clock::wall_ns;
 pub use files::{Reader, Writer};
+pub use gather::Gatherer;
 pub use linger::Linger;
 pub use locks::NodeLock;
 pub use node::{Node, discard};

@@ -47,6 +47,7 @@ pub(crate) struct Parts {
     pub data: Data,
     pub store: Store,
     pub saves: Saves,
+    pub gathering: crate::gather::Room,
     pub replacing: Replacing,
     /// The renames of directories that this node is finishing for others.
     pub adopted_moves: parking_lot::Mutex<rustc_hash::FxHashSet<(DirId, Name)>>,
@@ -105,7 +106,7 @@ impl Node {
         #[rustfmt::skip]
         let node = Self(Arc::new(Parts {
             shell, links, log, data, store, saves, adopted_moves, created, repairs_from, tasks, net, cluster,
-            spec, data_dir, replacing: Replacing::default(),
+            spec, data_dir, replacing: Replacing::default(), gathering: crate::gather::Room::new(memory_bytes),
         }));
 
         let served = node.clone();

@@ -160,33 +160,6 @@ async fn a_save_that_fails_is_reported_and_tried_again() {
     assert_eq!(std::fs::read_dir(&results).unwrap().count(), 1);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_node_that_waits_for_a_directory_gets_its_second_copies() {
-    let top = tempfile::tempdir().unwrap();
-    let rules = "[[directories]]\npath = 'scan'\nwriter = 'w'\ncommit = { files = 3 }";
-    let nodes = start(&cluster(top.path(), 4, rules)).await;
-    let dir = mkdir(&nodes[0], DirId::ROOT, "scan").await;
-    let write = async {
-        for (node, name) in nodes.iter().zip(["a", "b", "c"]) {
-            let shape = Shape::default();
-            let created = node.create(dir, name.into(), shape, META, Over::Nothing, None, 0, None);
-            let writer = created.await.unwrap().0;
-            // With nothing written, only an offer can give it a second.
-            while writer.second().is_none() {
-                tokio::time::sleep(Duration::from_millis(5)).await;
-            }
-            writer.write(0, b"chunk").await.unwrap();
-            writer.commit(None).await.unwrap();
-            assert_eq!(writer.second(), nodes[3].incarnation());
-        }
-    };
-    tokio::select! {
-        () = write => {}
-        () = tokio::time::sleep(Duration::from_secs(60)) => panic!("no offer came"),
-        never = nodes[3].attract(dir) => match never {},
-    }
-}
-
 fn renaming(from_dir: DirId, from: &str, to_dir: DirId, to: &str) -> Rename {
     let (from, to) = (from.into(), to.into());
     Rename { from_dir, from, to_dir, to, no_replace: false, replaces_dir: None, shape: None }

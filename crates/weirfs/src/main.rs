@@ -56,6 +56,8 @@ enum Command {
     Up(up::Args),
     /// Run a command as a task of a step
     Run(run::Args),
+    /// Inside a task, say what it will read, to have that brought to its node as it is written
+    WillRead(run::WillReadArgs),
     /// Show the nodes, the files, the steps and what is stalled
     Status(status::Args),
     /// Save the committed files, then stop and unmount every node
@@ -127,6 +129,7 @@ fn main() -> ExitCode {
 fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
     match command {
         Command::Run(args) => return run::run(dir, args),
+        Command::WillRead(args) => run::will_read(dir, args),
         Command::Node(args) => server::run(dir, args),
         Command::Demo(args) => weir_bench::demo(args, &std::env::current_exe()?),
         Command::Bench(args) => weir_bench::bench(args, &std::env::current_exe()?),

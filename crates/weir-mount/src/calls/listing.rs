@@ -9,7 +9,6 @@ use weir_rules::DirRule;
 use crate::awaiting::await_fired;
 use crate::calls::Call;
 use crate::error::{Error, Result, Why};
-use crate::foresight;
 use crate::state::ids::{Dir, Inode, SecondWalk, Want};
 use crate::state::link::Link;
 use crate::state::listing::{FileKind, Item, Listing, Names, Snapshot, Stream};
@@ -42,6 +41,9 @@ impl Call {
         }
         self.will_list(dir.id, &path).await?;
         let has_fired = self.look(dir.id, &path, |view| view.info().fired).await?;
+        if let Some(gatherer) = self.process().task.gatherer.get().filter(|_| rule.is_some()) {
+            gatherer.lists(dir.id, dir.inode(), has_fired);
+        }
         let names = match (rule, dir.link.as_ref().filter(|_| dir.private)) {
             (None, _) => Names::Current(Mutex::default()),
             (Some(rule), Some(link)) if streams && !has_fired => {
@@ -50,23 +52,14 @@ impl Call {
             (Some(_), _) if streams && !has_fired && !is_retry => return Err(again()),
             // Also for a streaming reader that opened ".", which the kernel does not look up.
             (Some(rule), _) => {
-                let fired = async {
-                    tokio::select! {
-                        biased;
-                        end = await_fired(node, dir.id, &path, rule) => end,
-                        never = node.attract(dir.id) => match never {},
-                    }
-                };
+                let fired = await_fired(node, dir.id, &path, rule);
                 let end =
                     match self.wait_within(&path, Awaited::Directory, rule.wait_limit, fired).await
                     {
                         end @ (Ok(()) | Err(Error { why: Why::MemberFailed, .. })) => end,
                         Err(error) => return Err(error),
                     };
-                let seen =
-                    self.look(dir.id, &path, |view| (Snapshot::of(view), foresight::members(view)));
-                let (snapshot, members) = seen.await?;
-                self.process().task.foresight.listed(node, dir.id, &path, members);
+                let snapshot = self.look(dir.id, &path, Snapshot::of).await?;
                 Names::Awaited(snapshot.into(), end)
             }
         };

@@ -70,6 +70,7 @@ impl Task {
             fs.callers.totals(&step),
             true,
         );
+        work.gatherer.get_or_init(|| fs.node.gatherer(step.clone()));
         fs.callers.tasks.insert(pid, work.clone());
         let tag = fs.callers.remnants.tag(pid);
         Ok(Self { fs, id, pid, tag, step, work, started })
@@ -177,6 +178,7 @@ impl Task {
 impl Drop for Task {
     fn drop(&mut self) {
         self.fs.callers.tasks.remove_if(&self.pid, |_, work| Arc::ptr_eq(work, &self.work));
+        self.work.gatherer.get().inspect(|gatherer| gatherer.stop());
         self.work.conclude(|| Some("lost its `weir run`".into()));
     }
 }

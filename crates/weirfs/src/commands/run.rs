@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 use std::time::Duration;
 
@@ -14,12 +14,15 @@ use weir_net::{Cluster, NodeSpec};
 
 use crate::task::supervise::{Supervised, supervise};
 use crate::task::{
-    Begin, Begun, Ending, Report, SOCKET_NAME, SocketPath, launch, preload, sight, to_line,
+    Begin, Begun, Ending, Report, SOCKET_NAME, SocketPath, WillRead, launch, preload, sight,
+    to_line,
 };
-use crate::{folder, text};
+use crate::{folder, paths, text};
 
 /// The exit status when the fault is not the command's.
 pub const FAILED: u8 = 125;
+const MOST_PATTERNS: usize = 64;
+const MOST_PATTERN_BYTES: usize = 8192;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,6 +33,10 @@ pub struct Args {
     /// [default: its command line, and its launcher's rank or array index]
     #[arg(long, value_name = "ID")]
     task: Option<OsString>,
+    /// Files or directories that the task will read, to be brought to its node as they are written.
+    /// A pattern as in the pipeline file, in quotes. Give the flag again for more
+    #[arg(long, value_name = "PATTERN")]
+    will_read: Vec<PathBuf>,
     /// Wait for failed inputs to be written again, for 10 minutes or their rule's wait_limit
     #[arg(long)]
     wait_for_retries: bool,
@@ -44,17 +51,53 @@ pub struct Args {
     command: Vec<OsString>,
 }
 
+#[derive(clap::Args)]
+pub struct WillReadArgs {
+    /// Files or directories, as patterns like those of the pipeline file, in quotes
+    #[arg(value_name = "PATTERN", required = true)]
+    patterns: Vec<PathBuf>,
+}
+
+pub fn will_read(dir: &Path, args: WillReadArgs) -> Result<()> {
+    let mount = std::env::var_os("WEIR_MOUNT").context("this works only inside `weir run`")?;
+    let cluster = Cluster::load(dir)?;
+    let patterns = patterns(&cluster, &args.patterns)?;
+    let (node, socket) = (cluster.nodes.iter().filter(|node| node.mount == mount))
+        .find_map(|node| Some((node, dial(node).ok()?)))
+        .context("this task's node is not running")?;
+    let mut server = Server { name: &node.name, socket: BufReader::new(socket) };
+    server.ask::<Result<(), String>>(&WillRead { patterns })?.map_err(|refusal| anyhow!(refusal))
+}
+
+/// Each from the top of the mount.
+fn patterns(cluster: &Cluster, typed: &[PathBuf]) -> Result<Vec<String>> {
+    let bytes: usize = typed.iter().map(|path| path.as_os_str().len()).sum();
+    ensure!(
+        typed.len() <= MOST_PATTERNS && bytes <= MOST_PATTERN_BYTES,
+        "at most {MOST_PATTERNS} patterns can be given, of {MOST_PATTERN_BYTES} bytes in all; quote their wildcards"
+    );
+    let checked = |path: &PathBuf| {
+        let inside = paths::inside(cluster, path)?;
+        let text = if inside.is_empty() { "." } else { str::from_utf8(&inside)? };
+        anyhow::Ok(weir_rules::Pattern::new(text)?.as_str().to_owned())
+    };
+    let named = |path| checked(path).with_context(|| format!("{} is no pattern", text::path(path)));
+    typed.iter().map(named).collect()
+}
+
 pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     ensure!((1..=255).contains(&args.step.len()), "a step's name has from 1 to 255 bytes");
     let is_fit = |id: &OsString| (1..=255).contains(&id.len());
     ensure!(args.task.as_ref().is_none_or(is_fit), "a task's ID has from 1 to 255 bytes");
     let cluster = Cluster::load(dir)?;
     refuse_launchers(&cluster, &args.command[0])?;
+    let will_read = patterns(&cluster, &args.will_read)?;
     let (node, socket) = connect(&cluster, args.node.as_deref())?;
     let mut server = Server { name: &node.name, socket: BufReader::new(socket) };
     let mut launch = launch::describe(&args.step, args.task.as_deref(), &args.command);
     launch.waits_for_retries = args.wait_for_retries;
-    let begun: Result<Begun, String> = server.ask(&Begin { step: args.step.clone(), launch })?;
+    let begun: Result<Begun, String> =
+        server.ask(&Begin { step: args.step.clone(), launch, will_read })?;
     let begun = begun.map_err(|refusal| anyhow!(refusal))?;
     if begun.is_late {
         let step = text::safe(&args.step);
@@ -127,8 +170,6 @@ fn tell(report: &Report) -> bool {
 
 /// Only a node on this host has a socket that takes a connection.
 fn connect<'c>(cluster: &'c Cluster, name: Option<&str>) -> Result<(&'c NodeSpec, UnixStream)> {
-    let dial =
-        |node: &NodeSpec| UnixStream::connect(SocketPath::new(&node.data_dir)?.of(SOCKET_NAME));
     if let Some(name) = name {
         let node = folder::node_named(cluster, name)?;
         return match dial(node) {
@@ -144,6 +185,10 @@ fn connect<'c>(cluster: &'c Cluster, name: Option<&str>) -> Result<(&'c NodeSpec
     (here.map(|(node, _)| node).into_iter().chain(&cluster.nodes))
         .find_map(|node| Some((node, dial(node).ok()?)))
         .context("no node is running on this host; start one with `weir up`")
+}
+
+fn dial(node: &NodeSpec) -> std::io::Result<UnixStream> {
+    UnixStream::connect(SocketPath::new(&node.data_dir)?.of(SOCKET_NAME))
 }
 
 struct Server<'n> {

@@ -14,9 +14,10 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
 use weir_core::{Launch, Standing, StepState};
 use weir_mount::{Task, TaskEnd, TaskReport};
+use weir_rules::Pattern;
 
 use super::Server;
-use crate::task::{Begin, Begun, Ending, Report, SocketPath, to_line};
+use crate::task::{Begin, Begun, Ending, FirstLine, Report, SocketPath, WillRead, to_line};
 use crate::text;
 
 const LINE_BYTES: u64 = 64 << 10;
@@ -55,7 +56,13 @@ pub(super) async fn serve(server: Arc<Server>, listener: UnixListener) {
 }
 
 async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
-    let Begin { step, launch } = receive(&mut socket).await?;
+    let Begin { step, launch, will_read: patterns } = match receive(&mut socket).await? {
+        FirstLine::Begin(begin) => begin,
+        FirstLine::WillRead(WillRead { patterns }) => {
+            let answer = will_read(server, &patterns, socket.get_ref());
+            return send(&mut socket, &answer).await;
+        }
+    };
     // A task that was given up while the node was not serving must not count as failed later.
     tokio::select! {
         () = server.node.serving() => {}
@@ -65,6 +72,10 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
         Ok(task) => task,
         Err(refusal) => return send(&mut socket, &Err::<Begun, _>(refusal)).await,
     };
+    if !patterns.is_empty() {
+        // `weir run` has checked them, and is its own task's first process.
+        drop(will_read(server, &patterns, socket.get_ref()));
+    }
     let key = task.key();
     server.record.begin_task(key, &step);
     let run = async {
@@ -83,6 +94,14 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
         .record
         .end_task(key, end.mishap().map(|mishap| format!("it {mishap}")).or(ended.cause.clone()));
     send(&mut socket, &report(ended)).await
+}
+
+fn will_read(server: &Server, patterns: &[String], socket: &UnixStream) -> Result<(), String> {
+    let parse = |text: &String| Pattern::new(text).map_err(|error| error.to_string());
+    let patterns = patterns.iter().map(parse).collect::<Result<_, _>>()?;
+    let pid = socket.peer_cred().ok().and_then(|caller| u32::try_from(caller.pid()?).ok());
+    let is_told = pid.is_some_and(|pid| server.mount.will_read(pid, patterns));
+    is_told.then_some(()).ok_or_else(|| "this process is part of no task on its node".into())
 }
 
 async fn begin(

@@ -15,11 +15,25 @@ use serde::{Deserialize, Serialize};
 
 pub const SOCKET_NAME: &str = "control.sock";
 
+#[derive(Deserialize)]
+#[serde(untagged)]
+pub enum FirstLine {
+    Begin(Begin),
+    WillRead(WillRead),
+}
+
+/// The only line from `weir will-read`. The server answers with a `Result<(), String>`.
+#[derive(Serialize, Deserialize)]
+pub struct WillRead {
+    pub patterns: Vec<String>,
+}
+
 /// The first line from `weir run`. The server answers with a `Result<Begun, String>`.
 #[derive(Serialize, Deserialize)]
 pub struct Begin {
     pub step: String,
     pub launch: weir_core::Launch,
+    pub will_read: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]

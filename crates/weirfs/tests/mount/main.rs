@@ -3,7 +3,7 @@
 mod busy;
 mod calls;
 mod directories;
-mod foresight;
+mod gathering;
 mod kernel;
 mod locks;
 mod races;

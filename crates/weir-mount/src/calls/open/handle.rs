@@ -166,7 +166,9 @@ impl Opening<'_> {
         let (call, id) = (self.call, reading.id());
         if call.is_step(|_| true) {
             call.fs.tell(FileEvent::Opened { file: id, task: call.process().task.key });
-            call.process().task.foresight.opened(&call.fs.node, id);
+            if let (Some(gatherer), Some(node)) = (call.process().task.gatherer.get(), self.node) {
+                gatherer.opened(node.link.place().dir, id);
+            }
         }
         let counts = rule.is_some_and(|rule| rule.keep == Keep::UntilRead) && self.is_listed(rule);
         Reader {

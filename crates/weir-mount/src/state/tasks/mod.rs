@@ -74,7 +74,8 @@ pub(crate) struct TaskState {
     pub identity: Identity,
     pub reads: Reads,
     pub totals: Arc<Totals>,
-    pub foresight: crate::foresight::Foresight,
+    /// Set under `weir run`.
+    pub gatherer: OnceLock<weir_node::Gatherer>,
     pub locks: crate::state::locks::TaskLocks,
     /// The first path whose error failed it.
     pub failed_input: OnceLock<Name>,
@@ -110,7 +111,7 @@ impl TaskState {
         remembers: bool,
     ) -> Arc<Self> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
-        let (key, (foresight, synced, checked, ledger)) =
+        let (key, (gatherer, synced, checked, ledger)) =
             (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
         Arc::new(Self {
             key,
@@ -119,7 +120,7 @@ impl TaskState {
             identity,
             reads: Reads::default(),
             totals,
-            foresight,
+            gatherer,
             locks: Default::default(),
             failed_input: OnceLock::new(),
             turns_to_commit: Semaphore::new(ENDED_AT_ONCE),

@@ -1,0 +1,157 @@
+//! The files that a task has yet to open, and which of them to ask for next. Nothing here does I/O.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use tokio::sync::OwnedSemaphorePermit;
+use weir_core::{DirId, GenId, Generation, Name};
+
+use crate::Reader;
+
+/// A file's place in the order of reading: its directory's turn, then its name.
+pub(super) type Place = (u64, Name);
+
+/// Keeps a file's bytes here, and counts them against the node's room.
+pub(super) struct Hold {
+    pub _reader: Reader,
+    pub room: Option<OwnedSemaphorePermit>,
+}
+
+impl Hold {
+    /// Adds the room of an earlier hold on the same file.
+    pub fn take_over(&mut self, earlier: &mut Self) {
+        if let (Some(room), Some(more)) = (&mut self.room, earlier.room.take()) {
+            room.merge(more);
+        }
+    }
+}
+
+/// Holds are handed back and not dropped, since a plan is used under a lock.
+pub(super) struct Plan<H> {
+    files: FxHashMap<GenId, File<H>>,
+    /// The committed files of which more is wanted than has been asked for.
+    queue: BTreeMap<Place, GenId>,
+    last_opened: Option<Place>,
+    turns: u64,
+    pub opens: usize,
+    asks: usize,
+    /// Whether only the opens so far justify asking.
+    is_wary: bool,
+}
+
+struct File<H> {
+    place: Place,
+    dir: DirId,
+    generation: Generation,
+    asked_bytes: u64,
+    wanted_bytes: u64,
+    hold: Option<H>,
+}
+
+pub(super) struct Next {
+    pub id: GenId,
+    pub more_bytes: u64,
+}
+
+pub(super) struct Ask {
+    pub dir: DirId,
+    pub generation: Generation,
+    pub bytes: u64,
+}
+
+impl<H> Default for Plan<H> {
+    fn default() -> Self {
+        let (files, queue, last_opened, turns, opens, asks, is_wary) = Default::default();
+        Self { files, queue, last_opened, turns, opens, asks, is_wary }
+    }
+}
+
+impl<H> Plan<H> {
+    pub fn allow_all(&mut self) {
+        self.is_wary = false;
+    }
+
+    /// From now on, asks for a quarter of the square of the files opened. A task that reads 5 of
+    /// 1,600 costs 6 more, and one that reads them all, in any order, has them asked for after 80.
+    pub fn allow_by_opens(&mut self, opens: usize) {
+        (self.is_wary, self.opens, self.asks) = (true, opens, 0);
+    }
+
+    pub fn is_wary(&self) -> bool {
+        self.is_wary
+    }
+
+    /// The turn of one more directory, after all the others.
+    pub fn next_turn(&mut self) -> u64 {
+        self.turns += 1;
+        self.turns
+    }
+
+    pub fn has(&self, id: GenId) -> bool {
+        self.files.contains_key(&id)
+    }
+
+    /// Notes a file, of which `asked_bytes` have been asked for already.
+    pub fn add(&mut self, place: Place, dir: DirId, generation: Generation, asked_bytes: u64) {
+        let id = generation.id;
+        let file = File { place, dir, generation, asked_bytes, wanted_bytes: 0, hold: None };
+        self.files.entry(id).or_insert(file);
+    }
+
+    /// Queues a file that has committed, if need be. Gives its hold, and the bytes that it covers.
+    pub fn committed(
+        &mut self,
+        generation: Generation,
+        wanted_bytes: u64,
+    ) -> Option<(&mut H, u64)> {
+        let file = self.files.get_mut(&generation.id)?;
+        if wanted_bytes > file.asked_bytes {
+            self.queue.insert(file.place.clone(), generation.id);
+        }
+        (file.generation, file.wanted_bytes) = (generation, wanted_bytes);
+        Some((file.hold.as_mut()?, file.asked_bytes.min(wanted_bytes)))
+    }
+
+    /// The first after the last one opened, else the first of its directory, else the first of all.
+    pub fn next(&self) -> Option<Next> {
+        if self.is_wary && self.asks >= self.opens.saturating_mul(self.opens) / 4 {
+            return None;
+        }
+        let near = self.last_opened.as_ref().and_then(|last| {
+            let first_from =
+                |from: &Place| self.queue.range(from..).next().filter(|it| it.0.0 == last.0);
+            first_from(last).or_else(|| first_from(&(last.0, Name::default())))
+        });
+        let (_, &id) = near.or(self.queue.first_key_value())?;
+        let file = self.files.get(&id)?;
+        Some(Next { id, more_bytes: file.wanted_bytes - file.asked_bytes })
+    }
+
+    /// Takes a file off the queue, unless it has been opened or removed meanwhile.
+    pub fn ask(&mut self, id: GenId) -> Option<Ask> {
+        let file = self.files.get_mut(&id)?;
+        self.queue.remove(&file.place)?;
+        self.asks += 1;
+        file.asked_bytes = file.wanted_bytes;
+        Some(Ask { dir: file.dir, generation: file.generation.clone(), bytes: file.asked_bytes })
+    }
+
+    /// Keeps `hold` until the file is opened. Gives back the one that is not needed.
+    pub fn hold(&mut self, id: GenId, mut hold: H, take_over: fn(&mut H, &mut H)) -> Option<H> {
+        let Some(file) = self.files.get_mut(&id) else { return Some(hold) };
+        file.hold.iter_mut().for_each(|earlier| take_over(&mut hold, earlier));
+        file.hold.replace(hold)
+    }
+
+    pub fn opened(&mut self, id: GenId) -> Option<H> {
+        self.last_opened = Some(self.files.get(&id)?.place.clone());
+        self.opens += 1;
+        self.remove(id)
+    }
+
+    pub fn remove(&mut self, id: GenId) -> Option<H> {
+        let file = self.files.remove(&id)?;
+        self.queue.remove(&file.place);
+        file.hold
+    }
+}

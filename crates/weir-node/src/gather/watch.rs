@@ -1,0 +1,195 @@
+//! Following one directory's view, and keeping a task's plan in step with its files.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, timeout};
+use weir_core::{DirId, DirView, Entry, GenId, Generation, Kind, Name, State};
+use weir_rules::{DirCommit, Pattern};
+
+use super::Gatherer;
+use super::plan::Hold;
+
+/// How often a directory that has fired is checked for being done with.
+const CHECK_EVERY: Duration = Duration::from_secs(5);
+/// How long its files are kept for a task that opens none: as a guess, and when it said so.
+const GUESS_PATIENCE: Duration = Duration::from_secs(60);
+const DECLARED_PATIENCE: Duration = Duration::from_secs(600);
+/// Less than this is not worth asking for while a file grows.
+const LEAST_SHARE_BYTES: u64 = 4 << 10;
+
+pub(super) enum Wanted {
+    AllBut(Vec<GenId>),
+    /// What matches, in the directory of this path and below it.
+    Matching(Arc<Pattern>, Name),
+}
+
+pub(super) struct Watch {
+    gatherer: Gatherer,
+    dir: DirId,
+    wanted: Wanted,
+    turn: u64,
+    seen: FxHashMap<Name, Seen>,
+    followed: FxHashSet<DirId>,
+}
+
+struct Seen {
+    id: GenId,
+    is_committed: bool,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Watch {
+    pub fn new(gatherer: &Gatherer, dir: DirId, wanted: Wanted) -> Self {
+        let (turn, (seen, followed)) =
+            (gatherer.0.state.lock().plan.next_turn(), Default::default());
+        Self { gatherer: gatherer.clone(), dir, wanted, turn, seen, followed }
+    }
+
+    /// Ends when the directory is gone, or has fired and the task is done with it.
+    pub fn run(self) -> BoxFuture<'static, ()> {
+        self.follow().boxed()
+    }
+
+    async fn follow(mut self) {
+        let node = self.gatherer.0.node.clone();
+        let (mut changes, mut names) = (node.changed_names(self.dir), None::<Vec<Name>>);
+        let mut idle = (0, Instant::now());
+        loop {
+            let view = node.look(self.dir, DirView::snapshot).await;
+            let share_bytes = self.share_bytes(&view);
+            match names {
+                Some(names) => {
+                    names.into_iter().for_each(|it| self.note(view.get(&it), it, share_bytes))
+                }
+                None => {
+                    let gone = self.seen.keys().filter(|name| view.get(name).is_none()).cloned();
+                    gone.collect::<Vec<_>>().into_iter().for_each(|it| self.note(None, it, 0));
+                    view.entries()
+                        .for_each(|(name, entry)| self.note(Some(entry), name, share_bytes));
+                }
+            }
+            self.gatherer.keep_asking();
+            if !view.info().exists || self.is_done(view.info().fired, &mut idle) {
+                return;
+            }
+            drop(view);
+            names = timeout(CHECK_EVERY, changes.next()).await.unwrap_or(Some(Vec::new()));
+        }
+    }
+
+    /// `idle` is the task's count of opens, and since when it has stood there.
+    fn is_done(&self, has_fired: bool, idle: &mut (usize, Instant)) -> bool {
+        let plan = &self.gatherer.0.state.lock().plan;
+        if !has_fired || plan.opens != idle.0 {
+            *idle = (plan.opens, Instant::now());
+        }
+        let patience = match self.wanted {
+            Wanted::AllBut(_) => GUESS_PATIENCE,
+            Wanted::Matching(..) => DECLARED_PATIENCE,
+        };
+        has_fired && (idle.1.elapsed() > patience || self.seen.values().all(|it| !plan.has(it.id)))
+    }
+
+    fn share_bytes(&self, view: &DirView) -> u64 {
+        let (node, info) = (&self.gatherer.0.node, view.info());
+        let ruled = node.pipeline().dir_rule(&info.path).and_then(|rule| match rule.commit {
+            DirCommit::Files { count, .. } => Some(info.expected_files.unwrap_or(count)),
+            DirCommit::Exit | DirCommit::After(_) => None,
+        });
+        let to_come = ruled.map_or(0, |count| count.saturating_sub(info.tally.committed));
+        let unknown = self.seen.len() as u64 * u64::from(ruled.is_none());
+        node.0.gathering.share_bytes(to_come.max(info.tally.growing).max(unknown))
+    }
+
+    fn note(&mut self, entry: Option<Entry>, name: Name, share_bytes: u64) {
+        let current = match entry.map(|entry| entry.kind) {
+            Some(Kind::File(file)) => Some(file.current),
+            Some(Kind::Dir(child)) => return self.follow_below(child, &name),
+            _ => None,
+        };
+        let current = current.filter(|it| matches!(it.state, State::Growing | State::Committed(_)));
+        if self
+            .seen
+            .get(&name)
+            .is_some_and(|seen| Some(seen.id) != current.as_ref().map(|it| it.id))
+            && let Some(seen) = self.seen.remove(&name)
+        {
+            let hold = self.gatherer.0.state.lock().plan.remove(seen.id);
+            drop(hold);
+        }
+        let Some(generation) = current else { return };
+        if !self.seen.contains_key(&name) && self.wants(&name, &generation) {
+            self.add(name.clone(), &generation, share_bytes);
+        }
+        if let (Some(seen), Some(sum)) = (self.seen.get_mut(&name), generation.state.sum())
+            && !std::mem::replace(&mut seen.is_committed, true)
+        {
+            self.committed(generation, sum.bytes);
+        }
+    }
+
+    fn wants(&self, name: &Name, generation: &Generation) -> bool {
+        let me = self.gatherer.0.node.incarnation();
+        let is_here =
+            Some(generation.id.home) == me || generation.holders.iter().any(|&it| Some(it) == me);
+        !is_here
+            && match &self.wanted {
+                Wanted::AllBut(opened) => !opened.contains(&generation.id),
+                Wanted::Matching(pattern, path) => {
+                    pattern.matches(path) || pattern.matches(&path.join(name))
+                }
+            }
+    }
+
+    fn add(&mut self, name: Name, generation: &Generation, share_bytes: u64) {
+        let (node, state, id) = (&self.gatherer.0.node, &self.gatherer.0.state, generation.id);
+        let Some(place) = node.0.gathering.try_remember() else { return };
+        self.seen.insert(name.clone(), Seen { id, is_committed: false, _place: place });
+        let is_early = generation.state == State::Growing
+            && share_bytes >= LEAST_SHARE_BYTES
+            && !state.lock().plan.is_wary();
+        let reader =
+            is_early.then(|| node.gather(self.dir, generation, share_bytes).ok()).flatten();
+        let mut state = state.lock();
+        let asked_bytes = reader.as_ref().map_or(0, |_| share_bytes);
+        state.plan.add((self.turn, name), self.dir, generation.clone(), asked_bytes);
+        let hold = reader.map(|reader| Hold { _reader: reader, room: None });
+        let unwanted = hold.and_then(|hold| state.plan.hold(id, hold, Hold::take_over));
+        drop((state, unwanted));
+    }
+
+    fn committed(&self, generation: Generation, bytes: u64) {
+        let (node, mut state) = (&self.gatherer.0.node, self.gatherer.0.state.lock());
+        let is_here = node.incarnation().is_some_and(|me| generation.holders.contains(&me));
+        let wanted_bytes = if is_here { 0 } else { bytes.min(node.0.gathering.most_bytes()) };
+        if let Some((hold, bytes)) = state.plan.committed(generation, wanted_bytes) {
+            hold.room = node.0.gathering.try_take(bytes);
+        }
+    }
+
+    fn follow_below(&mut self, child: DirId, name: &Name) {
+        let Wanted::Matching(pattern, path) = &self.wanted else { return };
+        let path = path.join(name);
+        if (pattern.matches(&path) || pattern.can_match_below(&path))
+            && !self.followed.contains(&child)
+            && let Some(place) = self.gatherer.0.node.0.gathering.try_remember()
+        {
+            self.followed.insert(child);
+            let watch = Watch::new(&self.gatherer, child, Wanted::Matching(pattern.clone(), path));
+            self.gatherer.spawn(&self.gatherer.0.stopped, watch.run().map(|()| drop(place)));
+        }
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        let mut state = self.gatherer.0.state.lock();
+        let holds: Vec<_> = self.seen.values().filter_map(|it| state.plan.remove(it.id)).collect();
+        drop((state, holds));
+    }
+}

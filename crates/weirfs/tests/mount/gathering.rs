@@ -1,0 +1,143 @@
+//! Bytes reach a reader's node before it asks for them, and do not reach nodes that will not read them.
+
+use crate::*;
+
+const KB: u64 = 1000;
+/// Each has 100 KB. Two more, which are empty, fire their directory.
+const FILES: u64 = 120;
+const ALL_BYTES: u64 = FILES * 100 * KB;
+
+fn start_six() -> Cluster {
+    Cluster::builder(env!("CARGO_BIN_EXE_weir"), PIPELINE).nodes(6).memory("1GiB").start()
+}
+
+fn received_bytes(cluster: &Cluster, node: usize) -> u64 {
+    cluster.status().nodes[node].more["received_bytes"].as_u64().unwrap()
+}
+
+/// Holds all of a set's files open and whole until it gets a line. It first runs `then` on each.
+fn grow_set(cluster: &Cluster, set: &str, then: &str) -> Running {
+    let code = format!(
+        r#"
+        os.makedirs("sets/{set}", exist_ok=True)
+        files = [open(f"sets/{set}/{{n:03}}", "wb", 0) for n in range({FILES})]
+        for n, file in enumerate(files): file.write(bytes([n]) * 100_000)
+        print("written"); input()
+        for n, file in enumerate(files): {then}; file.close()
+        for name in "ab": open(f"sets/{set}/{{name}}.dat", "w").close()"#
+    );
+    let mut writer = cluster.task(0, "w", &python(&code));
+    writer.wait_for_output("written");
+    writer
+}
+
+/// Reads the `chosen` of a set's files in a shuffled order, and checks them against `expected`.
+fn read_set(set: &str, chosen: &str, expected: &str) -> String {
+    python(&format!(
+        r#"
+        import random
+        names = sorted(name for name in os.listdir("sets/{set}") if name.isdigit())[{chosen}]
+        random.Random(1).shuffle(names)
+        for n in map(int, names): assert open(f"sets/{set}/{{n:03}}", "rb").read() == {expected}
+        print(len(names))"#
+    ))
+}
+
+const AS_WRITTEN: &str = "bytes([n]) * 100_000";
+
+#[test]
+fn a_directory_is_gathered_while_it_grows_and_is_not_sent_again() {
+    let cluster = start_six();
+    let reader = cluster.task(5, "r", &read_set("a", ":", AS_WRITTEN));
+    let writer = grow_set(&cluster, "a", "pass");
+    wait_until("the growing files", || received_bytes(&cluster, 5) >= ALL_BYTES);
+    finish(writer);
+    assert_eq!(reader.succeeds(), format!("{FILES}\n"));
+    assert!(received_bytes(&cluster, 5) < ALL_BYTES * 3 / 2);
+}
+
+#[test]
+fn gathered_bytes_that_are_then_rewritten_or_cut_are_never_read() {
+    let cluster = start_six();
+    let expected = "bytes([255] * 3) + bytes([n]) * (99_997 - n % 2 * 50_000)";
+    let reader = cluster.task(5, "r", &read_set("a", ":", expected));
+    let change =
+        "file.seek(0); file.write(bytes([255] * 3)); file.truncate(100_000 - n % 2 * 50_000)";
+    let writer = grow_set(&cluster, "a", change);
+    wait_until("the growing files", || received_bytes(&cluster, 5) >= ALL_BYTES);
+    finish(writer);
+    assert_eq!(reader.succeeds(), format!("{FILES}\n"));
+}
+
+#[test]
+fn of_many_nodes_that_wait_for_a_directory_only_one_pulls_it_all() {
+    let cluster = start_six();
+    let part =
+        |node: usize| cluster.task(node, "r", &read_set("a", &format!("{node}::60"), AS_WRITTEN));
+    let readers: Vec<_> = (1..6).map(part).collect();
+    let writer = grow_set(&cluster, "a", "pass");
+    wait_until("one to have it", || (1..6).any(|node| received_bytes(&cluster, node) >= ALL_BYTES));
+    finish(writer);
+    readers.into_iter().for_each(|reader| assert_eq!(reader.succeeds(), "2\n"));
+    // Once for the second copies, and once for that node.
+    assert!((1..6).map(|node| received_bytes(&cluster, node)).sum::<u64>() < ALL_BYTES * 5 / 2);
+}
+
+#[test]
+fn a_task_is_sent_what_it_says_that_it_will_read_and_no_more() {
+    let cluster = start_six();
+    finish(grow_set(&cluster, "early", "pass"));
+    let before = received_bytes(&cluster, 5);
+    let line = format!(
+        "cd $WEIR_MOUNT; read -r; \"$WEIR\" will-read sets/late; echo told; read -r; {}",
+        read_set("late", ":", AS_WRITTEN)
+    );
+    let run = ["run", "--step", "r", "--node", "n6", "--will-read", "sets/*/0[0-5]?", "--"];
+    let mut reader = cluster.spawn_weir(&[&run[..], &["bash", "-ec", &line]].concat());
+    wait_until("the half that it named", || received_bytes(&cluster, 5) >= ALL_BYTES / 2);
+    assert!(received_bytes(&cluster, 5) < before + ALL_BYTES * 6 / 10);
+    reader.send_line("");
+    reader.wait_for_output("told");
+    let (before, writer) = (received_bytes(&cluster, 5), grow_set(&cluster, "late", "pass"));
+    wait_until("the later set", || received_bytes(&cluster, 5) >= before + ALL_BYTES);
+    finish(writer);
+    reader.send_line("");
+    assert_eq!(reader.succeeds(), format!("told\n{FILES}\n"));
+}
+
+#[test]
+fn a_bad_pattern_and_a_caller_outside_a_task_are_refused() {
+    let cluster = start();
+    let run = ["run", "--step", "r", "--will-read", "sets/{a", "--", "true"];
+    assert!(cluster.weir(&run).fails().contains("sets/{a is no pattern"));
+    assert!(cluster.weir(&["will-read", "sets/a"]).fails().contains("only inside `weir run`"));
+}
+
+#[test]
+fn a_late_reader_that_has_opened_many_files_is_sent_the_rest() {
+    let cluster = start_six();
+    finish(grow_set(&cluster, "a", "pass"));
+    let line = format!(
+        "({}); read -r; {}",
+        read_set("a", "::4", AS_WRITTEN),
+        read_set("a", ":", AS_WRITTEN)
+    );
+    let mut reader = cluster.task(5, "r", &line);
+    reader.wait_for_output("30\n");
+    wait_until("files that are not open yet", || received_bytes(&cluster, 5) >= ALL_BYTES);
+    reader.send_line("");
+    assert_eq!(reader.succeeds(), format!("30\n{FILES}\n"));
+}
+
+#[test]
+fn a_directory_of_several_times_the_readers_memory_crosses_about_once() {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_weir"), PIPELINE)
+        .nodes(6)
+        .memory("32MiB")
+        .spill("1GiB")
+        .start();
+    let reader = cluster.task(5, "r", &read_set("a", ":", "bytes([n]) * 1_000_000"));
+    finish(grow_set(&cluster, "a", "file.write(bytes([n]) * 900_000)"));
+    assert_eq!(reader.succeeds(), format!("{FILES}\n"));
+    assert!(received_bytes(&cluster, 5) < ALL_BYTES * 13);
+}
