@@ -37,7 +37,8 @@ struct Habit {
     slot: AtomicU8,
     looks: AtomicU8,
     seeks: AtomicBool,
-    calls: AtomicI32,
+    /// Reads and writes apart: a program may have read many local files under this number.
+    calls: [AtomicI32; 2],
     inode: AtomicU32,
 }
 
@@ -112,7 +113,7 @@ pub fn with_ring<R>(fd: c_int, work: impl FnOnce(Ring<'_>, &mut Cursor) -> Optio
         ring.header.close();
         habit.slot.store(0, Relaxed);
         let was_wasted = lease.calls < WORTHWHILE_CALLS && !is_news;
-        habit.calls.store(if was_wasted { -PAUSE } else { 0 }, Relaxed);
+        habit.calls.iter().for_each(|it| it.store(if was_wasted { -PAUSE } else { 0 }, Relaxed));
         None
     })
 }
@@ -121,12 +122,12 @@ impl Stream {
     /// Counts a call that the kernel has answered with `bytes`, which ended at `end` if it named
     /// an offset.
     pub fn count(self, bytes: usize, end: Option<u64>) {
-        let habit = habit(self.fd);
-        let calls = habit.calls.load(Relaxed) + (bytes / 8192).clamp(1, 8) as i32;
+        let count = &habit(self.fd).calls[usize::from(self.writes)];
+        let calls = count.load(Relaxed) + (bytes / 8192).clamp(1, 8) as i32;
         let is_due = calls >= LOOK_AFTER;
-        habit.calls.store(if is_due { 0 } else { calls }, Relaxed);
+        count.store(if is_due { 0 } else { calls }, Relaxed);
         if is_due && self.look(bytes as u64, end).is_none() {
-            habit.calls.store(-PAUSE, Relaxed);
+            count.store(-PAUSE, Relaxed);
         }
     }
 
