@@ -71,10 +71,12 @@ impl Conn {
     /// Makes the kernel give up on a peer that has vanished.
     pub(crate) fn tune(&self, lane: Lane, timeout: Duration) -> io::Result<()> {
         let socket = SockRef::from(self.tcp());
-        let patience = if lane == Lane::Catalog { CATALOG_PATIENCE } else { timeout };
+        // A leader keeps an idle connection with every node, and each probe is a packet.
+        let (patience, idle_s) =
+            if lane == Lane::Catalog { (CATALOG_PATIENCE, 120) } else { (timeout, 15) };
         socket.set_tcp_user_timeout(Some(patience))?;
         let probes = TcpKeepalive::new()
-            .with_time(Duration::from_secs(15))
+            .with_time(Duration::from_secs(idle_s))
             .with_interval(Duration::from_secs(3));
         socket.set_tcp_keepalive(&probes)
     }

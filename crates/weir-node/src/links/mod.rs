@@ -1,20 +1,22 @@
-//! The catalog's connections. A node sends on those that it dials, and receives on the others.
+//! The catalog's connections. A node receives on all that it has with a peer, and sends on the
+//! newest. So an answer needs no handshake of its own, and carries TCP's acknowledgement.
 //!
-//! A link is dialled for its first message and closed when it has been idle. When one breaks, in
-//! either direction, the peer is dialled at once: a refusal is how a crash is noticed.
+//! A link is dialled for its first message and then kept, since scans are minutes apart. When one
+//! breaks, the peer is dialled at once: a refusal is how a crash is noticed.
 
 #[cfg(test)]
 mod tests;
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::timeout;
 use weir_core::{Input, Message, NodeId};
 use weir_net::{Conn, DialError, Lane, Net, encode_frame, read_frame, write_frame};
 
@@ -29,7 +31,6 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// Buffers that a burst has grown past this are freed.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
 const MAX_ADDRESS_BYTES: usize = 512;
-const IDLE_LIMIT: Duration = Duration::from_secs(60);
 /// A dying process may still accept a call and then reset it, so a few more are made unasked.
 const EAGER_DIALS: u32 = 8;
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -42,13 +43,22 @@ pub(crate) struct Links {
     outgoing: Mutex<FxHashMap<NodeId, Arc<Link>>>,
 }
 
-/// On the wire: the sender's address, any number of `Some(message)`, and `None` for a goodbye.
+/// On the wire: the dialler's address, and then messages both ways.
 #[derive(Default)]
 struct Link {
     queue: Mutex<Queue>,
     queued: Notify,
-    /// The peer has called, or a call from it has broken, so it is worth dialling now.
+    /// The peer has called, so there is no need to pause.
     news: Notify,
+    /// A connection that the peer has made, and that is not sent on yet.
+    offered: Mutex<Option<Outlet>>,
+}
+
+/// The sending half of a connection.
+struct Outlet {
+    half: WriteHalf<Conn>,
+    /// Closed when the other half has ended.
+    ended: oneshot::Receiver<()>,
 }
 
 #[derive(Default)]
@@ -91,6 +101,27 @@ impl Link {
             }
         }
     }
+
+    /// Sends what is queued until the connection that it is on breaks.
+    async fn transmit(&self, mut outlet: Outlet) {
+        let mut sending = Vec::new();
+        loop {
+            outlet = self.offered.lock().take().unwrap_or(outlet);
+            self.queue.lock().swap(&mut sending);
+            if !sending.is_empty() {
+                let Outlet { half, .. } = &mut outlet;
+                if half.write_all(&sending).await.is_err() || half.flush().await.is_err() {
+                    return;
+                }
+                sending.clear();
+                sending.shrink_to(KEPT_BUFFER_BYTES);
+            }
+            tokio::select! {
+                () = self.queued.notified() => {}
+                _ = &mut outlet.ended => return,
+            }
+        }
+    }
 }
 
 impl Links {
@@ -100,7 +131,7 @@ impl Links {
 
     pub fn send(self: &Arc<Self>, to: NodeId, message: &Message) {
         let is_lost = self.with_link(to, |link| {
-            let is_queued = link.queue.lock().push(|frames| encode_frame(frames, &Some(message)));
+            let is_queued = link.queue.lock().push(|frames| encode_frame(frames, message));
             link.queued.notify_one();
             !is_queued
         });
@@ -110,29 +141,64 @@ impl Links {
         }
     }
 
-    pub fn accept(self: &Arc<Self>, peer: NodeId, conn: Conn) {
+    pub fn accept(self: &Arc<Self>, peer: NodeId, mut conn: Conn) {
         let links = self.clone();
         self.tasks.spawn(async move {
-            let Err(cause) = links.receive(peer, conn).await else { return };
-            if cause.kind() == io::ErrorKind::InvalidData {
-                tracing::warn!("closed a connection from node {}: {cause}", peer.0);
+            let address = async {
+                conn.move_here()?;
+                read_frame::<String>(&mut conn, MAX_ADDRESS_BYTES).await
+            };
+            match address.await {
+                // A node that was added later is in no folder or roster until it has joined.
+                Ok(address) => links.net.learn(peer, &address),
+                Err(cause) => return links.broke(peer, &cause),
             }
-            (links.tell)(Input::LinkBroke(peer));
-            links.with_link(peer, |link| link.news.notify_one());
+            let outlet = links.open(peer, conn);
+            links.with_link(peer, |link| {
+                *link.offered.lock() = Some(outlet);
+                link.queued.notify_one();
+                link.news.notify_one();
+            });
         });
     }
 
-    async fn receive(&self, from: NodeId, mut conn: Conn) -> io::Result<()> {
-        conn.move_here()?;
-        // A node that was added later is in no folder or roster until its join has been answered.
-        self.net.learn(from, &read_frame::<String>(&mut conn, MAX_ADDRESS_BYTES).await?);
-        if let Some(link) = self.outgoing.lock().get(&from) {
-            link.news.notify_one();
-        }
-        while let Some(message) = read_frame(&mut conn, MAX_MESSAGE_BYTES).await? {
+    /// Starts receiving on a connection.
+    fn open(self: &Arc<Self>, peer: NodeId, conn: Conn) -> Outlet {
+        let ((mut inlet, half), (end, ended)) = (tokio::io::split(conn), oneshot::channel());
+        let links = self.clone();
+        self.tasks.spawn(async move {
+            let Err(cause) = links.receive(peer, &mut inlet).await;
+            links.broke(peer, &cause);
+            drop(end);
+        });
+        Outlet { half, ended }
+    }
+
+    async fn receive(&self, from: NodeId, inlet: &mut ReadHalf<Conn>) -> io::Result<Infallible> {
+        loop {
+            let message = read_frame(inlet, MAX_MESSAGE_BYTES).await?;
             (self.tell)(Input::Message { from, message });
         }
-        Ok(())
+    }
+
+    fn broke(self: &Arc<Self>, peer: NodeId, cause: &io::Error) {
+        if cause.kind() == io::ErrorKind::InvalidData {
+            tracing::warn!("closed a connection with node {}: {cause}", peer.0);
+        }
+        tracing::debug!("a connection with node {} broke: {cause}", peer.0);
+        (self.tell)(Input::LinkBroke(peer));
+        self.with_link(peer, |_| ());
+    }
+
+    async fn connect(self: &Arc<Self>, peer: NodeId, link: &Link) -> Result<Outlet, DialError> {
+        if let Some(outlet) = link.offered.lock().take() {
+            return Ok(outlet);
+        }
+        let mut conn = self.net.dial(peer, Lane::Catalog).await?;
+        let me = self.net.me().and_then(|me| self.net.address(me));
+        // If this fails, so does receiving.
+        let _ = write_frame(&mut conn, &me.unwrap_or_default()).await;
+        Ok(self.open(peer, conn))
     }
 
     /// `work` runs under the map's lock, so that the link cannot close under it.
@@ -150,18 +216,14 @@ impl Links {
         let mut was_rejected = false;
         loop {
             let dialled = clock::steady();
-            let is_in_doubt = match self.net.dial(peer, Lane::Catalog).await {
-                Ok(conn) => {
+            let is_in_doubt = match self.connect(peer, &link).await {
+                Ok(outlet) => {
                     was_rejected = false;
-                    let ended = self.transmit(&link, conn).await;
+                    link.transmit(outlet).await;
                     if clock::steady() - dialled > LONGEST_PAUSE {
                         failures = 0;
                     }
-                    if let Err(cause) = &ended {
-                        tracing::debug!("the link to node {} broke: {cause}", peer.0);
-                        (self.tell)(Input::LinkBroke(peer));
-                    }
-                    ended.is_err()
+                    true
                 }
                 Err(cause) => {
                     let is_rejected = matches!(cause, DialError::Rejected { .. });
@@ -204,36 +266,8 @@ impl Links {
 
     fn close_if_empty(&self, peer: NodeId, link: &Link) -> bool {
         let mut outgoing = self.outgoing.lock();
-        link.queue.lock().is_empty() && outgoing.remove(&peer).is_some()
-    }
-
-    /// Sends what is queued until the link has been idle for long, or breaks.
-    async fn transmit(&self, link: &Link, mut conn: Conn) -> io::Result<()> {
-        let me = self.net.me().and_then(|me| self.net.address(me));
-        write_frame(&mut conn, &me.unwrap_or_default()).await?;
-        let mut sending = Vec::new();
-        let mut last_used = Instant::now();
-        let mut idle = std::pin::pin!(tokio::time::sleep(IDLE_LIMIT));
-        loop {
-            link.queue.lock().swap(&mut sending);
-            if !sending.is_empty() {
-                conn.write_all(&sending).await?;
-                conn.flush().await?;
-                sending.clear();
-                sending.shrink_to(KEPT_BUFFER_BYTES);
-                last_used = Instant::now();
-            }
-            tokio::select! {
-                () = link.queued.notified() => {}
-                // The peer never writes here, so whatever comes is the end.
-                end = conn.read_u8() => return end.and(Err(io::ErrorKind::InvalidData.into())),
-                () = &mut idle => {
-                    if last_used.elapsed() >= IDLE_LIMIT {
-                        return write_frame(&mut conn, &None::<Message>).await;
-                    }
-                    idle.as_mut().reset(last_used + IDLE_LIMIT);
-                }
-            }
-        }
+        link.queue.lock().is_empty()
+            && link.offered.lock().is_none()
+            && outgoing.remove(&peer).is_some()
     }
 }

@@ -1,3 +1,6 @@
+use std::collections::BTreeMap;
+
+use tokio::io::AsyncReadExt;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::task::JoinHandle;
 use weir_net::{Cluster, Settings};
@@ -9,6 +12,7 @@ const PEER: NodeId = NodeId(1);
 
 /// Real links, and a peer that the test plays by hand.
 struct Rig {
+    links: Arc<Links>,
     inputs: UnboundedReceiver<Input>,
     /// From the peer, which has said where it listens.
     conn: Conn,
@@ -35,8 +39,10 @@ async fn rig() -> Rig {
         Settings { memory_bytes: 0, spill_bytes: 0, encryption: true, timeout_ms: 9000, shards: 1 };
     let cluster = Cluster::create(dir.path(), settings, Vec::new(), String::new()).unwrap();
     let ((tell, inputs), (called, calls_to_peer)) = (unbounded_channel(), unbounded_channel());
+    let mut made = None;
     let (me, _) = listen(&cluster, ME, |net| {
         let links = Links::new(net, Tasks::new(), move |input| drop(tell.send(input)));
+        made = Some(links.clone());
         Box::new(move |conn| links.accept(PEER, conn))
     })
     .await;
@@ -45,12 +51,12 @@ async fn rig() -> Rig {
     peer.learn(ME, &me.address(ME).unwrap());
     let mut conn = peer.dial(ME, Lane::Catalog).await.unwrap();
     write_frame(&mut conn, &peer.address(PEER).unwrap()).await.unwrap();
-    Rig { inputs, conn, peer_port, calls_to_peer }
+    Rig { links: made.unwrap(), inputs, conn, peer_port, calls_to_peer }
 }
 
 #[tokio::test]
 async fn a_crash_is_noticed_though_the_dying_server_takes_one_more_call() {
-    let Rig { mut inputs, conn, peer_port, mut calls_to_peer } = rig().await;
+    let Rig { mut inputs, conn, peer_port, mut calls_to_peer, .. } = rig().await;
     drop(conn);
     assert!(matches!(inputs.recv().await, Some(Input::LinkBroke(PEER))));
     let last_call = calls_to_peer.recv().await.unwrap();
@@ -64,11 +70,13 @@ async fn a_crash_is_noticed_though_the_dying_server_takes_one_more_call() {
 }
 
 #[tokio::test]
-async fn a_goodbye_is_no_fault() {
+async fn an_answer_goes_back_on_the_callers_connection() {
     let mut rig = rig().await;
-    write_frame(&mut rig.conn, &None::<Message>).await.unwrap();
-    rig.conn.read_u8().await.unwrap_err();
-    assert!(rig.inputs.try_recv().is_err());
+    write_frame(&mut rig.conn, &BTreeMap::from([("Genesis", "Probe")])).await.unwrap();
+    let Some(Input::Message { from: PEER, message }) = rig.inputs.recv().await else { panic!() };
+    rig.links.send(PEER, &message);
+    read_frame::<Message>(&mut rig.conn, 100).await.unwrap();
+    assert!(rig.calls_to_peer.try_recv().is_err());
 }
 
 #[tokio::test]
