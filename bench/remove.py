@@ -1,8 +1,5 @@
 #!/usr/bin/env python3
-"""Times the removal of a night on a local cluster, with `rm -r` and with `weir rm -r`.
-
-With --round-trip it must be root, and alone in a network namespace: `unshare --net bench/remove.py …`.
-"""
+"""Times the removal of a night on a local cluster, with `rm -r` and with `weir rm -r`."""
 
 import argparse
 import json
@@ -37,7 +34,7 @@ def status(weir: str) -> Any:
     return json.loads(run(weir, "status", "--json"))
 
 
-def measure(weir: str, how: str, scans: int, round_trip_ms: float) -> None:
+def measure(weir: str, how: str, scans: int) -> None:
     nodes = status(weir)["nodes"]
 
     def write(scan: int) -> None:
@@ -50,13 +47,9 @@ def measure(weir: str, how: str, scans: int, round_trip_ms: float) -> None:
         list(pool.map(write, range(scans)))
     files = status(weir)["files"]["committed"]
     assert files == scans * CHUNKS
-    if round_trip_ms:
-        run("tc", "qdisc", "add", "dev", "lo", "root", "netem", "limit", "100000", "delay", f"{round_trip_ms / 2}ms")
     began = time.monotonic()
     run(*([weir, "rm"] if how == "weir" else ["rm"]), "-r", f"{nodes[-1]['mount']}/night")
     seconds = time.monotonic() - began
-    if round_trip_ms:
-        run("tc", "qdisc", "del", "dev", "lo", "root")
     after = status(weir)
     assert after["healthy"] and after["files"]["committed"] == 0 and not list(Path(nodes[0]["mount"]).iterdir())
     print(f"{how}: {files} files in {seconds:.2f} s, {seconds / files * 1000:.4f} ms a file", flush=True)
@@ -68,12 +61,7 @@ def main() -> None:
     parser.add_argument("--weir", default="target/release/weir")
     parser.add_argument("--scans", type=int, default=10, help=f"directories of {CHUNKS} files")
     parser.add_argument("--nodes", default="8")
-    parser.add_argument("--round-trip", type=float, default=0, metavar="MS", help="added while it removes")
     args = parser.parse_args()
-    if args.round_trip:
-        if len(run("ip", "-oneline", "link", "show", "up").splitlines()) > 0:
-            sys.exit("--round-trip needs a fresh network namespace")
-        run("ip", "link", "set", "lo", "up")
     with tempfile.TemporaryDirectory() as folder:
         os.environ["WEIR_CLUSTER"] = f"{folder}/cluster"
         pipeline = Path(folder, "pipeline.toml")
@@ -81,7 +69,7 @@ def main() -> None:
         run(args.weir, "up", "--pipeline", pipeline, "--nodes", args.nodes, "--memory", "1GiB", "--spill", "1GiB")
         try:
             for how in args.how:
-                measure(args.weir, how, args.scans, args.round_trip)
+                measure(args.weir, how, args.scans)
         finally:
             run(args.weir, "down", "--discard")
 
