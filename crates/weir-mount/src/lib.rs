@@ -28,8 +28,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::Launch;
 use weir_core::Refusal;
-use weir_node::Node;
-use weir_rules::Pattern;
+use weir_node::{Gatherer, Node};
 
 pub use awaiting::await_commit;
 pub use commands::run::{Task, TaskEnd};
@@ -98,13 +97,11 @@ impl Mount {
         drop(self.fs.event_hook.set(Box::new(hook)));
     }
 
-    /// Says what the task that process `pid` belongs to will read. False if it belongs to none.
-    pub fn will_read(&self, pid: u32, patterns: Vec<Pattern>) -> bool {
+    /// That of the task that process `pid` runs or belongs to, if any.
+    pub fn gatherer_of(&self, pid: u32) -> Option<Gatherer> {
         let _runtime = self.fs.runtime.enter();
-        let process = self.fs.callers.process(pid);
-        let Some(gatherer) = process.task.gatherer.get() else { return false };
-        patterns.into_iter().for_each(|pattern| gatherer.will_read(pattern));
-        true
+        let own = self.fs.callers.tasks.get(&pid).map(|task| task.clone());
+        own.unwrap_or_else(|| self.fs.callers.process(pid).task.clone()).gatherer.get().cloned()
     }
 
     pub fn waits(&self) -> Vec<Wait> {

@@ -17,15 +17,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use weir_core::{DirId, GenId, LockSpan, Name};
 use weir_rules::Pattern;
 
-use self::plan::{Hold, Plan};
+use self::plan::{Extent, Hold, Plan};
 pub(crate) use self::room::Room;
 use self::watch::{Wanted, Watch};
-use crate::{Node, NodeLock};
+use crate::{Node, NodeLock, Reader};
 
 /// A task has at most this much of committed files on the way, so that they come in order.
 const IN_FLIGHT_KIB: usize = 64 << 10;
@@ -51,7 +51,7 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    plan: Plan<Hold>,
+    plan: Plan,
     is_asking: bool,
     has_declared: bool,
     guess: Option<Guess>,
@@ -143,7 +143,7 @@ impl Gatherer {
     }
 
     /// None if the guess has changed, or has its watch already.
-    fn start_guess(&self, dir: DirId, allow: impl FnOnce(&mut Plan<Hold>)) -> Option<Watch> {
+    fn start_guess(&self, dir: DirId, allow: impl FnOnce(&mut Plan)) -> Option<Watch> {
         let mut state = self.0.state.lock();
         let opened = state.guess.as_mut().filter(|guess| guess.dir == dir)?.opened.take()?;
         allow(&mut state.plan);
@@ -165,6 +165,14 @@ impl Gatherer {
         }
     }
 
+    fn ask(&self, id: GenId, extent: Extent, room: Option<OwnedSemaphorePermit>) -> Option<Reader> {
+        let ask = self.0.state.lock().plan.ask(id, extent)?;
+        let reader = self.0.node.gather(ask.dir, &ask.generation, ask.bytes).ok()?;
+        let unwanted = self.0.state.lock().plan.hold(id, Hold { _reader: reader.clone(), room });
+        drop(unwanted);
+        Some(reader)
+    }
+
     async fn ask_in_turn(self) {
         let Shared { node, state, changed, stopped, .. } = &*self.0;
         let in_flight = Arc::new(Semaphore::new(IN_FLIGHT_KIB));
@@ -178,11 +186,7 @@ impl Gatherer {
             let (Ok(turn), Some(room)) = (turn.await, node.0.gathering.take(more_kib).await) else {
                 return;
             };
-            let Some(ask) = state.lock().plan.ask(next.id) else { continue };
-            let Ok(reader) = node.gather(ask.dir, &ask.generation, ask.bytes) else { continue };
-            let hold = Hold { _reader: reader.clone(), room: Some(room) };
-            let unwanted = state.lock().plan.hold(next.id, hold, Hold::take_over);
-            drop(unwanted);
+            let Some(reader) = self.ask(next.id, Extent::Queued, Some(room)) else { continue };
             self.spawn(stopped, async move {
                 let _ = tokio::time::timeout(ARRIVAL_LIMIT, reader.gathered()).await;
                 drop(turn);

@@ -17,18 +17,10 @@ pub(super) struct Hold {
     pub room: Option<OwnedSemaphorePermit>,
 }
 
-impl Hold {
-    /// Adds the room of an earlier hold on the same file.
-    pub fn take_over(&mut self, earlier: &mut Self) {
-        if let (Some(room), Some(more)) = (&mut self.room, earlier.room.take()) {
-            room.merge(more);
-        }
-    }
-}
-
 /// Holds are handed back and not dropped, since a plan is used under a lock.
-pub(super) struct Plan<H> {
-    files: FxHashMap<GenId, File<H>>,
+#[derive(Default)]
+pub(super) struct Plan {
+    files: FxHashMap<GenId, File>,
     /// The committed files of which more is wanted than has been asked for.
     queue: BTreeMap<Place, GenId>,
     last_opened: Option<Place>,
@@ -39,13 +31,20 @@ pub(super) struct Plan<H> {
     is_wary: bool,
 }
 
-struct File<H> {
+struct File {
     place: Place,
     dir: DirId,
     generation: Generation,
     asked_bytes: u64,
     wanted_bytes: u64,
-    hold: Option<H>,
+    hold: Option<Hold>,
+}
+
+pub(super) enum Extent {
+    /// This much of a file that is still growing.
+    WhileGrowing(u64),
+    /// All that is wanted of one in the queue.
+    Queued,
 }
 
 pub(super) struct Next {
@@ -59,14 +58,7 @@ pub(super) struct Ask {
     pub bytes: u64,
 }
 
-impl<H> Default for Plan<H> {
-    fn default() -> Self {
-        let (files, queue, last_opened, turns, opens, asks, is_wary) = Default::default();
-        Self { files, queue, last_opened, turns, opens, asks, is_wary }
-    }
-}
-
-impl<H> Plan<H> {
+impl Plan {
     pub fn allow_all(&mut self) {
         self.is_wary = false;
     }
@@ -75,10 +67,6 @@ impl<H> Plan<H> {
     /// 1,600 costs 6 more, and one that reads them all, in any order, has them asked for after 80.
     pub fn allow_by_opens(&mut self, opens: usize) {
         (self.is_wary, self.opens, self.asks) = (true, opens, 0);
-    }
-
-    pub fn is_wary(&self) -> bool {
-        self.is_wary
     }
 
     /// The turn of one more directory, after all the others.
@@ -91,10 +79,9 @@ impl<H> Plan<H> {
         self.files.contains_key(&id)
     }
 
-    /// Notes a file, of which `asked_bytes` have been asked for already.
-    pub fn add(&mut self, place: Place, dir: DirId, generation: Generation, asked_bytes: u64) {
+    pub fn add(&mut self, place: Place, dir: DirId, generation: Generation) {
         let id = generation.id;
-        let file = File { place, dir, generation, asked_bytes, wanted_bytes: 0, hold: None };
+        let file = File { place, dir, generation, asked_bytes: 0, wanted_bytes: 0, hold: None };
         self.files.entry(id).or_insert(file);
     }
 
@@ -103,7 +90,7 @@ impl<H> Plan<H> {
         &mut self,
         generation: Generation,
         wanted_bytes: u64,
-    ) -> Option<(&mut H, u64)> {
+    ) -> Option<(&mut Hold, u64)> {
         let file = self.files.get_mut(&generation.id)?;
         if wanted_bytes > file.asked_bytes {
             self.queue.insert(file.place.clone(), generation.id);
@@ -127,29 +114,37 @@ impl<H> Plan<H> {
         Some(Next { id, more_bytes: file.wanted_bytes - file.asked_bytes })
     }
 
-    /// Takes a file off the queue, unless it has been opened or removed meanwhile.
-    pub fn ask(&mut self, id: GenId) -> Option<Ask> {
+    /// Notes that a file is being asked for. None if it has changed or been opened meanwhile.
+    pub fn ask(&mut self, id: GenId, extent: Extent) -> Option<Ask> {
         let file = self.files.get_mut(&id)?;
-        self.queue.remove(&file.place)?;
+        file.asked_bytes = match extent {
+            Extent::Queued => self.queue.remove(&file.place).map(|_| file.wanted_bytes)?,
+            Extent::WhileGrowing(_) if self.is_wary || file.generation.state.sum().is_some() => {
+                return None;
+            }
+            Extent::WhileGrowing(bytes) => bytes,
+        };
         self.asks += 1;
-        file.asked_bytes = file.wanted_bytes;
         Some(Ask { dir: file.dir, generation: file.generation.clone(), bytes: file.asked_bytes })
     }
 
     /// Keeps `hold` until the file is opened. Gives back the one that is not needed.
-    pub fn hold(&mut self, id: GenId, mut hold: H, take_over: fn(&mut H, &mut H)) -> Option<H> {
+    pub fn hold(&mut self, id: GenId, mut hold: Hold) -> Option<Hold> {
         let Some(file) = self.files.get_mut(&id) else { return Some(hold) };
-        file.hold.iter_mut().for_each(|earlier| take_over(&mut hold, earlier));
+        let earlier = file.hold.as_mut().and_then(|earlier| earlier.room.take());
+        if let (Some(room), Some(earlier)) = (&mut hold.room, earlier) {
+            room.merge(earlier);
+        }
         file.hold.replace(hold)
     }
 
-    pub fn opened(&mut self, id: GenId) -> Option<H> {
+    pub fn opened(&mut self, id: GenId) -> Option<Hold> {
         self.last_opened = Some(self.files.get(&id)?.place.clone());
         self.opens += 1;
         self.remove(id)
     }
 
-    pub fn remove(&mut self, id: GenId) -> Option<H> {
+    pub fn remove(&mut self, id: GenId) -> Option<Hold> {
         let file = self.files.remove(&id)?;
         self.queue.remove(&file.place);
         file.hold

@@ -12,13 +12,15 @@ use weir_core::{DirId, DirView, Entry, GenId, Generation, Kind, Name, State};
 use weir_rules::{DirCommit, Pattern};
 
 use super::Gatherer;
-use super::plan::Hold;
+use super::plan::Extent;
 
 /// How often a directory that has fired is checked for being done with.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 /// How long its files are kept for a task that opens none: as a guess, and when it said so.
 const GUESS_PATIENCE: Duration = Duration::from_secs(60);
 const DECLARED_PATIENCE: Duration = Duration::from_secs(600);
+/// With no new file for this long, all that are to grow together are taken to be there.
+const SETTLE: Duration = Duration::from_millis(200);
 /// Less than this is not worth asking for while a file grows.
 const LEAST_SHARE_BYTES: u64 = 4 << 10;
 
@@ -34,6 +36,9 @@ pub(super) struct Watch {
     wanted: Wanted,
     turn: u64,
     seen: FxHashMap<Name, Seen>,
+    /// The growing files that have yet to be asked for, and when the last was found.
+    unasked: Vec<(Name, GenId)>,
+    added_at: Instant,
     followed: FxHashSet<DirId>,
 }
 
@@ -45,9 +50,18 @@ struct Seen {
 
 impl Watch {
     pub fn new(gatherer: &Gatherer, dir: DirId, wanted: Wanted) -> Self {
-        let (turn, (seen, followed)) =
+        let (turn, (seen, unasked, followed)) =
             (gatherer.0.state.lock().plan.next_turn(), Default::default());
-        Self { gatherer: gatherer.clone(), dir, wanted, turn, seen, followed }
+        Self {
+            gatherer: gatherer.clone(),
+            dir,
+            wanted,
+            turn,
+            seen,
+            unasked,
+            added_at: Instant::now(),
+            followed,
+        }
     }
 
     /// Ends when the directory is gone, or has fired and the task is done with it.
@@ -61,24 +75,22 @@ impl Watch {
         let mut idle = (0, Instant::now());
         loop {
             let view = node.look(self.dir, DirView::snapshot).await;
-            let share_bytes = self.share_bytes(&view);
             match names {
-                Some(names) => {
-                    names.into_iter().for_each(|it| self.note(view.get(&it), it, share_bytes))
-                }
+                Some(names) => names.into_iter().for_each(|name| self.note(view.get(&name), name)),
                 None => {
                     let gone = self.seen.keys().filter(|name| view.get(name).is_none()).cloned();
-                    gone.collect::<Vec<_>>().into_iter().for_each(|it| self.note(None, it, 0));
-                    view.entries()
-                        .for_each(|(name, entry)| self.note(Some(entry), name, share_bytes));
+                    gone.collect::<Vec<_>>().into_iter().for_each(|name| self.note(None, name));
+                    view.entries().for_each(|(name, entry)| self.note(Some(entry), name));
                 }
             }
+            self.ask_for_growing(&view);
             self.gatherer.keep_asking();
             if !view.info().exists || self.is_done(view.info().fired, &mut idle) {
                 return;
             }
             drop(view);
-            names = timeout(CHECK_EVERY, changes.next()).await.unwrap_or(Some(Vec::new()));
+            let rest = if self.unasked.is_empty() { CHECK_EVERY } else { SETTLE };
+            names = timeout(rest, changes.next()).await.unwrap_or(Some(Vec::new()));
         }
     }
 
@@ -95,18 +107,34 @@ impl Watch {
         has_fired && (idle.1.elapsed() > patience || self.seen.values().all(|it| !plan.has(it.id)))
     }
 
-    fn share_bytes(&self, view: &DirView) -> u64 {
+    /// Files that grow together share the room. Those that the directory's rule counts are asked for
+    /// at once. How many others there will be is known only when no more come.
+    fn ask_for_growing(&mut self, view: &DirView) {
+        if self.unasked.is_empty() {
+            return;
+        }
         let (node, info) = (&self.gatherer.0.node, view.info());
-        let ruled = node.pipeline().dir_rule(&info.path).and_then(|rule| match rule.commit {
-            DirCommit::Files { count, .. } => Some(info.expected_files.unwrap_or(count)),
+        let pipeline = node.pipeline();
+        let counted = pipeline.dir_rule(&info.path).and_then(|rule| match rule.commit {
+            DirCommit::Files { count, .. } => Some((rule, info.expected_files.unwrap_or(count))),
             DirCommit::Exit | DirCommit::After(_) => None,
         });
-        let to_come = ruled.map_or(0, |count| count.saturating_sub(info.tally.committed));
-        let unknown = self.seen.len() as u64 * u64::from(ruled.is_none());
-        node.0.gathering.share_bytes(to_come.max(info.tally.growing).max(unknown))
+        let mut files = counted.map_or(0, |(_, count)| count.saturating_sub(info.tally.committed));
+        let has_settled = self.added_at.elapsed() >= SETTLE;
+        if has_settled {
+            files = files.max(self.seen.values().filter(|seen| !seen.is_committed).count() as u64);
+        }
+        let share_bytes = node.0.gathering.share_bytes(files.max(info.tally.growing));
+        let is_due =
+            |name: &Name| has_settled || counted.is_some_and(|(rule, _)| rule.counts(name));
+        for (_, id) in self.unasked.extract_if(.., |(name, _)| is_due(name)) {
+            if share_bytes >= LEAST_SHARE_BYTES {
+                self.gatherer.ask(id, Extent::WhileGrowing(share_bytes), None);
+            }
+        }
     }
 
-    fn note(&mut self, entry: Option<Entry>, name: Name, share_bytes: u64) {
+    fn note(&mut self, entry: Option<Entry>, name: Name) {
         let current = match entry.map(|entry| entry.kind) {
             Some(Kind::File(file)) => Some(file.current),
             Some(Kind::Dir(child)) => return self.follow_below(child, &name),
@@ -124,7 +152,7 @@ impl Watch {
         }
         let Some(generation) = current else { return };
         if !self.seen.contains_key(&name) && self.wants(&name, &generation) {
-            self.add(name.clone(), &generation, share_bytes);
+            self.add(name.clone(), &generation);
         }
         if let (Some(seen), Some(sum)) = (self.seen.get_mut(&name), generation.state.sum())
             && !std::mem::replace(&mut seen.is_committed, true)
@@ -146,21 +174,15 @@ impl Watch {
             }
     }
 
-    fn add(&mut self, name: Name, generation: &Generation, share_bytes: u64) {
-        let (node, state, id) = (&self.gatherer.0.node, &self.gatherer.0.state, generation.id);
+    fn add(&mut self, name: Name, generation: &Generation) {
+        let (node, id) = (&self.gatherer.0.node, generation.id);
         let Some(place) = node.0.gathering.try_remember() else { return };
         self.seen.insert(name.clone(), Seen { id, is_committed: false, _place: place });
-        let is_early = generation.state == State::Growing
-            && share_bytes >= LEAST_SHARE_BYTES
-            && !state.lock().plan.is_wary();
-        let reader =
-            is_early.then(|| node.gather(self.dir, generation, share_bytes).ok()).flatten();
-        let mut state = state.lock();
-        let asked_bytes = reader.as_ref().map_or(0, |_| share_bytes);
-        state.plan.add((self.turn, name), self.dir, generation.clone(), asked_bytes);
-        let hold = reader.map(|reader| Hold { _reader: reader, room: None });
-        let unwanted = hold.and_then(|hold| state.plan.hold(id, hold, Hold::take_over));
-        drop((state, unwanted));
+        if generation.state == State::Growing && self.unasked.len() < self.seen.len() {
+            self.unasked.push((name.clone(), id));
+            self.added_at = Instant::now();
+        }
+        self.gatherer.0.state.lock().plan.add((self.turn, name), self.dir, generation.clone());
     }
 
     fn committed(&self, generation: Generation, bytes: u64) {

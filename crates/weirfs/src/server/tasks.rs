@@ -59,7 +59,7 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
     let Begin { step, launch, will_read: patterns } = match receive(&mut socket).await? {
         FirstLine::Begin(begin) => begin,
         FirstLine::WillRead(WillRead { patterns }) => {
-            let answer = will_read(server, &patterns, socket.get_ref());
+            let answer = will_read(server, socket.get_ref(), &patterns);
             return send(&mut socket, &answer).await;
         }
     };
@@ -72,10 +72,8 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
         Ok(task) => task,
         Err(refusal) => return send(&mut socket, &Err::<Begun, _>(refusal)).await,
     };
-    if !patterns.is_empty() {
-        // `weir run` has checked them, and is its own task's first process.
-        drop(will_read(server, &patterns, socket.get_ref()));
-    }
+    // `weir run` has checked them.
+    drop(will_read(server, socket.get_ref(), &patterns));
     let key = task.key();
     server.record.begin_task(key, &step);
     let run = async {
@@ -96,12 +94,14 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
     send(&mut socket, &report(ended)).await
 }
 
-fn will_read(server: &Server, patterns: &[String], socket: &UnixStream) -> Result<(), String> {
-    let parse = |text: &String| Pattern::new(text).map_err(|error| error.to_string());
-    let patterns = patterns.iter().map(parse).collect::<Result<_, _>>()?;
-    let pid = socket.peer_cred().ok().and_then(|caller| u32::try_from(caller.pid()?).ok());
-    let is_told = pid.is_some_and(|pid| server.mount.will_read(pid, patterns));
-    is_told.then_some(()).ok_or_else(|| "this process is part of no task on its node".into())
+fn will_read(server: &Server, socket: &UnixStream, patterns: &[String]) -> Result<(), String> {
+    let pid = socket.peer_cred().ok().and_then(|caller| caller.pid()?.try_into().ok());
+    let gatherer = pid.and_then(|pid| server.mount.gatherer_of(pid));
+    let gatherer = gatherer.ok_or("this process is part of no task on its node")?;
+    for text in patterns {
+        gatherer.will_read(Pattern::new(text).map_err(|error| error.to_string())?);
+    }
+    Ok(())
 }
 
 async fn begin(

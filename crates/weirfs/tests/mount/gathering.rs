@@ -139,5 +139,6 @@ fn a_directory_of_several_times_the_readers_memory_crosses_about_once() {
     let reader = cluster.task(5, "r", &read_set("a", ":", "bytes([n]) * 1_000_000"));
     finish(grow_set(&cluster, "a", "file.write(bytes([n]) * 900_000)"));
     assert_eq!(reader.succeeds(), format!("{FILES}\n"));
-    assert!(received_bytes(&cluster, 5) < ALL_BYTES * 13);
+    let bytes = received_bytes(&cluster, 5);
+    assert!(bytes < ALL_BYTES * 13, "{bytes}");
 }
