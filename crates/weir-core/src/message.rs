@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::change::Change;
 use crate::consensus::{RaftMessage, Seat};
 use crate::roll::Report;
+use crate::view::Update;
 use crate::{
     Answer, DirId, Entry, FetchJob, GenId, GroupId, Incarnation, Name, NodeId, Progress, Request,
     RequestId, SaveJob, ShardId, Topic,
@@ -169,14 +169,6 @@ pub(crate) enum ToView {
         /// How many nodes it has passed through.
         hops: u8,
     },
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Update {
-    /// The version that the changes apply to. Without one they are the whole topic.
-    pub from: Option<u64>,
-    pub to: u64,
-    pub changes: Vec<Change>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

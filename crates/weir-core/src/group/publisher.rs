@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use super::machine::Machine;
 use crate::change::Change;
-use crate::message::{Body, ToView, Update};
+use crate::message::{Body, ToView};
 use crate::outbox::Outbox;
-use crate::view::{PULSE_EVERY, Views};
+use crate::view::{PULSE_EVERY, Update, Views};
 use crate::{NodeId, PROGRESS_EVERY, Racks, Roster, Topic};
 
 /// The most children that a node below the leader has while none has failed.
@@ -132,7 +132,7 @@ impl Published {
                 summaries == 0
             }
         });
-        let update = Arc::new(Update { from: self.version.replace(to), to, changes });
+        let update = Arc::new(Update::new(self.version.replace(to), to, changes));
         self.pushed_at = out.now;
         out.send(
             out.me,

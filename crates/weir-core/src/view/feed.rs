@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::Update;
 use crate::change::Change;
 use crate::client::Client;
-use crate::message::{Body, ToLeader, ToView, Update};
+use crate::message::{Body, ToLeader, ToView};
 use crate::outbox::Outbox;
 use crate::{NodeId, Topic};
 
@@ -193,11 +194,7 @@ impl Feed {
     pub fn tick(&mut self, client: &mut Client, out: &mut Outbox) -> bool {
         if out.every(KEEPALIVE_AFTER, &mut self.sent_at) {
             match self.version {
-                Some(to) => self.forward(
-                    &Arc::new(Update { from: Some(to), to, changes: Vec::new() }),
-                    0,
-                    out,
-                ),
+                Some(to) => self.forward(&Arc::new(Update::new(Some(to), to, Vec::new())), 0, out),
                 None => {
                     for &child in &self.children {
                         out.send(child, Body::View(self.topic, ToView::Patience(Duration::ZERO)));

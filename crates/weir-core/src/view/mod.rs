@@ -6,6 +6,7 @@
 mod dir;
 mod feed;
 mod tracker;
+mod update;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,9 +17,10 @@ pub(crate) use self::dir::contents;
 pub(crate) use self::feed::PULSE_EVERY;
 use self::feed::{Feed, STALE_AFTER};
 use self::tracker::Tracker;
+pub(crate) use self::update::Update;
 use crate::change::Change;
 use crate::client::Client;
-use crate::message::{Body, ToLeader, ToView, Update};
+use crate::message::{Body, ToLeader, ToView};
 use crate::outbox::Outbox;
 use crate::{
     Answer, DirId, Effect, Entry, Fate, GenId, GroupId, Kind, Located, Name, NodeId, Progress,
@@ -237,7 +239,7 @@ impl Views {
                 (Topic::Dir(_), None) => (None, view.dir.contents()),
                 (Topic::Roster, _) => (None, self.roster.snapshot()),
             };
-            view.feed.send(child, Arc::new(Update { from, to, changes }), 0, out);
+            view.feed.send(child, Arc::new(Update::new(from, to, changes)), 0, out);
         }
     }
 
@@ -252,11 +254,7 @@ impl Views {
         let Some(view) = self.views.get_mut(&topic) else { return };
         let (was_fresh, from) = (view.feed.is_fresh(out), view.feed.version);
         if update.from.is_none() && from.is_some() && topic != Topic::Roster {
-            update = Arc::new(Update {
-                from,
-                to: update.to,
-                changes: view.dir.difference(&update.changes),
-            });
+            update = Arc::new(Update::new(from, update.to, view.dir.difference(&update.changes)));
         }
         view.feed.version = Some(update.to);
         view.feed.vouched_at = view.feed.vouched_at.max(out.now.checked_sub(age));
