@@ -201,6 +201,11 @@ impl Pack for Entry {
 }
 
 impl Generation {
+    pub(crate) fn growing(id: GenId, shape: Shape, author: Option<Author>) -> Self {
+        let (holders, read_by, twins) = Default::default();
+        Self { id, shape, state: State::Growing, holders, read_by, saved: false, author, twins }
+    }
+
     /// The task that started it, if it has failed.
     pub fn failed_attempt(&self) -> Option<Attempt> {
         match (&self.state, self.author) {

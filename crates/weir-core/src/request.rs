@@ -226,6 +226,19 @@ pub struct Create {
     pub moved_from: Option<GenId>,
     #[serde(default, deserialize_with = "crate::added")]
     pub author: Option<Author>,
+    /// [`GenId::inode`], from a home that may show the file before this is logged. The file then
+    /// has this inode whatever it replaces.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub inode: Option<u64>,
+}
+
+impl Create {
+    /// The entry that it makes under a new name, if it has an `inode`.
+    pub fn entry(&self) -> Entry {
+        let current = crate::Generation::growing(self.generation, self.shape, self.author);
+        let kind = crate::Kind::File(crate::File { current, previous: None });
+        Entry { inode: self.inode.unwrap_or_default(), version: 0, meta: self.meta, kind }
+    }
 }
 
 /// What a create may replace.

@@ -120,6 +120,7 @@ impl Cluster {
             over: Over::Anything,
             moved_from: None,
             author: None,
+            inode: None,
         };
         self.call(node, Request::Shard(dir.shard(), ShardOp::Create(create))).map(|_| generation)
     }

@@ -83,6 +83,11 @@ pub(crate) enum Why {
          it is short of file descriptors, or /proc hides the caller from it"
     )]
     Unidentified,
+    #[error(
+        "{0} files are growing on this node, which is all that its memory can keep track of; \
+         give it more, or have them commit sooner with `commit = \"close\"`"
+    )]
+    TooManyGrowing(u64),
     #[error("another node is writing it")]
     Busy,
     #[error(
@@ -145,7 +150,9 @@ impl Why {
             Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,
             Self::SizeUnknown => libc::ESPIPE,
-            Self::Crowded | Self::Refused(Refusal::CatalogFull) => libc::ENOSPC,
+            Self::Crowded | Self::TooManyGrowing(_) | Self::Refused(Refusal::CatalogFull) => {
+                libc::ENOSPC
+            }
             Self::Refused(Refusal::Fired) => libc::EPERM,
             Self::Refused(Refusal::CrossShard) => libc::EXDEV,
             Self::Refused(Refusal::Changed) => libc::EBUSY,

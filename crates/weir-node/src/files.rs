@@ -58,23 +58,23 @@ impl Node {
         rank: u8,
         author: Option<Author>,
     ) -> Result<(Writer, Entry), Refusal> {
-        let shell = &self.0.shell;
-        let generation = shell.when_serving(|core| core.new_generation(dir)).await;
-        let writing = self.0.data.create(generation, shape, rank);
-        let create = Create { dir, name, generation, shape, meta, over, moved_from, author };
-        let (_, answer) = shell.submit(Request::Shard(dir.shard(), ShardOp::Create(create)));
-        let writer = Writer { node: self.clone(), writing };
-        let mut creating = Creating { writer, answer: Some(answer) };
-        let entry = creating.finish().await?;
-        Ok((creating.writer.clone(), entry))
+        let writer = self.begin(dir, shape, rank).await;
+        let (generation, inode) = (writer.id(), None);
+        let create = Create { dir, name, generation, shape, meta, over, moved_from, author, inode };
+        writer.log_create(create).await.map(|entry| (writer, entry))
+    }
+
+    /// Starts a generation in `dir`'s shard. [`Writer::log_create`] or [`Writer::discard`] must follow.
+    pub async fn begin(&self, dir: DirId, shape: Shape, rank: u8) -> Writer {
+        let generation = self.0.shell.when_serving(|core| core.new_generation(dir)).await;
+        Writer { node: self.clone(), writing: self.0.data.create(generation, shape, rank) }
     }
 
     /// Starts a generation that is deleted from the first: scratch space for its writer alone.
     pub async fn create_deleted(&self, dir: DirId, rank: u8) -> Writer {
-        let generation = self.0.shell.when_serving(|core| core.new_generation(dir)).await;
-        let writing = self.0.data.create(generation, Shape::default(), rank);
-        self.0.data.discard(generation);
-        Writer { node: self.clone(), writing }
+        let writer = self.begin(dir, Shape::default(), rank).await;
+        writer.discard();
+        writer
     }
 
     /// Has the size logged of a generation that grew here and was failed from outside. Returns once
@@ -208,6 +208,22 @@ impl Drop for Creating {
 }
 
 impl Writer {
+    /// Has its create logged. If that is refused, its bytes are discarded.
+    pub async fn log_create(&self, create: Create) -> Result<Entry, Refusal> {
+        let request = Request::Shard(create.dir.shard(), ShardOp::Create(create));
+        let (_, answer) = self.node.0.shell.submit(request);
+        let entry = Creating { writer: self.clone(), answer: Some(answer) }.finish().await?;
+        // A second that took bytes before now may have asked the log about them, and been told to
+        // drop them.
+        self.second().inspect(|&early| self.replace_second(early));
+        Ok(entry)
+    }
+
+    /// Frees its bytes once it is closed. The log must not know of it.
+    pub fn discard(&self) {
+        self.node.0.data.discard(self.id());
+    }
+
     /// Returns once the bytes so far are on two members. A node that was cut off meanwhile may hear
     /// from its second before it hears that it has been retired, and its files failed.
     pub async fn sync(&self) -> Result<(), WriteError> {

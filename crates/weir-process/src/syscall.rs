@@ -27,6 +27,9 @@ pub enum Syscall {
     Stat {
         path_address: u64,
     },
+    Mkdir {
+        path_address: u64,
+    },
     Other,
     /// The server may not look, or the arguments are out of sight.
     Unknown,
@@ -72,6 +75,9 @@ impl Raw {
             libc::SYS_statx | libc::SYS_newfstatat | libc::SYS_faccessat | libc::SYS_faccessat2 => {
                 Syscall::Stat { path_address: self.arguments[1] }
             }
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_mkdir => Syscall::Mkdir { path_address: self.arguments[0] },
+            libc::SYS_mkdirat => Syscall::Mkdir { path_address: self.arguments[1] },
             ..0 | libc::SYS_openat2 | libc::SYS_io_uring_enter | libc::SYS_io_uring_setup => {
                 Syscall::Unknown
             }
@@ -92,11 +98,16 @@ pub async fn declines_to_append(tid: u32) -> Option<bool> {
     Some(call.number == libc::SYS_pwritev2 && call.arguments[5] & RWF_NOAPPEND != 0)
 }
 
-/// The last name of the path that the thread passed. It is empty after a trailing slash.
+/// The path that the thread passed.
+pub async fn path(tid: u32, path_address: u64) -> Option<Vec<u8>> {
+    let mut path = sight::memory(tid, path_address, libc::PATH_MAX as usize).await?;
+    path.truncate(path.iter().position(|&byte| byte == 0).unwrap_or(path.len()));
+    Some(path)
+}
+
+/// Its last name, which is empty after a trailing slash.
 pub async fn last_name(tid: u32, path_address: u64) -> Option<Vec<u8>> {
-    let path = sight::memory(tid, path_address, libc::PATH_MAX as usize).await?;
-    let path = path.split(|&byte| byte == 0).next()?;
-    path.rsplit(|&byte| byte == b'/').next().map(<[u8]>::to_vec)
+    path(tid, path_address).await?.rsplit(|&byte| byte == b'/').next().map(<[u8]>::to_vec)
 }
 
 #[cfg(test)]
@@ -109,7 +120,8 @@ mod tests {
         let parse = |line: &str| Raw::parse(line).map(Raw::meaning);
         let open = Syscall::Open { flags: 0x80042, path_address: 0x7f00 };
         assert_eq!(parse(&line(libc::SYS_openat)), Some(open));
-        assert_eq!(parse(&line(libc::SYS_mkdirat)), Some(Syscall::Other));
+        assert_eq!(parse(&line(libc::SYS_mkdirat)), Some(Syscall::Mkdir { path_address: 0x7f00 }));
+        assert_eq!(parse(&line(libc::SYS_unlinkat)), Some(Syscall::Other));
         assert_eq!(parse("-1 0x7ffd 0x7f"), None);
     }
 }

@@ -76,7 +76,17 @@ impl Server {
         self.serving().await;
         let generation = self.core(|core, _| core.new_generation(dir)).ok_or(Refusal::Retired)?;
         let (shape, meta) = (Shape { streamed: true, declared_bytes: None }, Meta::default());
-        let create = Create { dir, name, generation, shape, meta, over, moved_from, author: None };
+        let create = Create {
+            dir,
+            name,
+            generation,
+            shape,
+            meta,
+            over,
+            moved_from,
+            author: None,
+            inode: None,
+        };
         self.alter(dir.shard(), ShardOp::Create(create)).await?;
         self.sim.with(|world| {
             world.hold(self.pid, generation, None);

@@ -265,6 +265,7 @@ mod tests {
             over: Over::Anything,
             moved_from: None,
             author: None,
+            inode: None,
         })
     }
 

@@ -134,7 +134,17 @@ impl Shard {
         create: Create,
         output: &mut Output,
     ) -> Answer {
-        let Create { dir, name, generation: id, shape, meta, over, moved_from, author } = create;
+        let Create {
+            dir,
+            name,
+            generation: id,
+            shape,
+            meta,
+            over,
+            moved_from,
+            author,
+            inode: chosen,
+        } = create;
         if id.home != sender {
             return Err(Refusal::Retired);
         }
@@ -175,16 +185,7 @@ impl Shard {
             }
             (None, None) => (self.new_inode(output), meta, None),
         };
-        let current = Generation {
-            id,
-            shape,
-            state: State::Growing,
-            holders: Vec::new(),
-            read_by: Vec::new(),
-            saved: false,
-            author,
-            twins: Vec::new(),
-        };
+        let (inode, current) = (chosen.unwrap_or(inode), Generation::growing(id, shape, author));
         self.enter(
             dir,
             &name,

@@ -285,6 +285,7 @@ mod tests {
             over: Over::Nothing,
             moved_from: None,
             author: None,
+            inode: None,
         };
         apply(&mut source, 2, ShardOp::Create(create)).unwrap();
         let rename = Rename {

@@ -55,6 +55,10 @@ impl Attributes {
         Self { inode: entry.inode, kind: FileKind::of(entry), size, meta: entry.meta, links: 1 }
     }
 
+    pub fn of_root(fs: &crate::state::Fs) -> Self {
+        Self { inode: ROOT, kind: FileKind::Dir, size: 4096, meta: *fs.root_meta.lock(), links: 1 }
+    }
+
     pub fn of_placeholder(placeholder: &Placeholder) -> Self {
         let kind = if placeholder.is_dir { FileKind::Dir } else { FileKind::File };
         let meta = Meta { mode: 0o755, ..Meta::default() };
@@ -65,7 +69,7 @@ impl Attributes {
         Self { links: (!link.unlinked.load(Relaxed)).into(), ..Self::of(entry) }
     }
 
-    fn of_draft(self, draft: &Draft) -> Self {
+    pub(super) fn of_draft(self, draft: &Draft) -> Self {
         // As its commit will leave them, or `tar` would see it change.
         let mtime_ns = draft.mtime_ns.load(Relaxed);
         let meta = Meta { mtime_ns, ctime_ns: mtime_ns.max(self.meta.ctime_ns), ..self.meta };
@@ -102,10 +106,7 @@ impl Call {
     async fn stat_dir(&self, dir: &Dir) -> Result<Attributes> {
         let mut attributes = match &dir.link {
             Some(link) => self.stat_link(link).await?,
-            None => {
-                let meta = *self.fs.root_meta.lock();
-                Attributes { inode: ROOT, kind: FileKind::Dir, size: 4096, meta, links: 1 }
-            }
+            None => Attributes::of_root(&self.fs),
         };
         let changed_ns = self.look(dir.id, &dir.path(), |view| view.changed_ns()).await?;
         if changed_ns > attributes.meta.ctime_ns {

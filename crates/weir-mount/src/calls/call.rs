@@ -1,7 +1,7 @@
 //! One request from a program: who makes it, how it waits, and how it looks at the catalog.
 
 use std::pin::pin;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -29,6 +29,13 @@ pub(crate) struct Call {
 impl Call {
     pub fn new(fs: Arc<Fs>, request: u64, tid: u32, uid: u32) -> Self {
         Self { fs, request, tid, uid, patience: Patience::None, process: OnceLock::new() }
+    }
+
+    /// For work on the caller's behalf that goes on after its request has been answered.
+    pub fn detached(&self) -> Self {
+        static NEXT_REQUEST: AtomicU64 = AtomicU64::new(u64::MAX);
+        let call = Self::new(self.fs.clone(), NEXT_REQUEST.fetch_sub(1, Relaxed), 0, self.uid);
+        Self { process: self.process().clone().into(), ..call }
     }
 
     pub fn process(&self) -> &Arc<Process> {
@@ -105,7 +112,7 @@ impl Call {
     }
 
     /// Every use of a name passes here.
-    async fn admit(&self, path: &Name) -> Result<()> {
+    pub(super) async fn admit(&self, path: &Name) -> Result<()> {
         match self.process().bar {
             Some(Bar::Remnant) => return Err(Why::Remnant.at(path)),
             Some(Bar::Unidentified) => return Err(Why::Unidentified.at(path)),
@@ -136,6 +143,7 @@ impl Call {
 
     /// What is at a place now, to the caller.
     pub async fn entry_at(&self, place: &Place) -> Result<Option<Entry>> {
+        self.await_logged(&place.path).await?;
         let entry = self.look(place.dir, &place.path, |view| view.get(&place.name)).await?;
         Ok(self.process().task.identity.sees(entry))
     }
@@ -144,6 +152,10 @@ impl Call {
     pub async fn entry_of(&self, link: &Link) -> Result<Option<Entry>> {
         if link.unlinked.load(Relaxed) {
             return Ok(None);
+        }
+        let last = link.last_entry();
+        if self.fs.draft_of(&last).is_some_and(|draft| draft.is_unlogged()) {
+            return Ok(Some(last));
         }
         let entry = self.entry_at(&link.place()).await?.filter(|entry| entry.inode == link.inode);
         Ok(entry.inspect(|entry| link.saw(entry)))

@@ -33,7 +33,16 @@ impl Call {
             };
             return failure.map_or(Ok(()), |why| Err(why.at(&link.path())));
         };
-        self.close(handle, write_handle, self.sync(&write_handle.draft)).await
+        let draft = &write_handle.draft;
+        let finish = async {
+            if self.process().task.step.is_none() {
+                return self.sync(draft).await;
+            }
+            // A task's proof is its `weir run`'s status, so it need not wait for the second copy.
+            self.drain(draft).await?;
+            draft.failure().map_or(Ok(()), |why| Err(why.at_output(&link.path())))
+        };
+        self.close(handle, write_handle, finish).await
     }
 
     /// Judges the caller of a FLUSH, and runs `finish` unless the file has failed for its death.
@@ -97,6 +106,7 @@ impl Call {
     async fn sync(&self, draft: &Draft) -> Result<()> {
         let path = draft.link.path();
         let mut synced = Ok(());
+        self.wait(&path, Awaited::Cluster, draft.created()).await?;
         self.drain(draft).await?;
         if draft.len() > 0 && draft.failure().is_none() && !draft.link.unlinked.load(Relaxed) {
             self.serving(&path).await?;

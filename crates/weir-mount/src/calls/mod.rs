@@ -1,5 +1,6 @@
 //! What each file call does. Nothing here knows the kernel's protocol.
 
+mod ahead;
 mod attributes;
 mod call;
 mod close;

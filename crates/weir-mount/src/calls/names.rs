@@ -51,7 +51,7 @@ impl Call {
         }
     }
 
-    fn inode_number(&self, node_id: u64) -> u64 {
+    pub(super) fn inode_number(&self, node_id: u64) -> u64 {
         self.fs.inodes.get(node_id).ok().and_then(|inode| Some(inode.link()?.inode)).unwrap_or(ROOT)
     }
 
@@ -65,19 +65,17 @@ impl Call {
 
     pub async fn mkdir(&self, parent: u64, name: Name, mode: u16) -> Result<Found> {
         let place = self.new_place(parent, name).await?;
-        self.roll_back(&place).await?;
-        let made = self.fs.node.mkdir(
-            place.dir,
-            place.name.clone(),
-            new_meta(mode),
-            self.process().task.identity.attempt,
-        );
+        let entry = self.make_dir(&place, mode).await?;
+        Ok(self.found(place, &entry, self.inode_number(parent)))
+    }
+
+    pub(super) async fn make_dir(&self, place: &Place, mode: u16) -> Result<Entry> {
+        self.roll_back(place).await?;
+        let maker = self.process().task.identity.attempt;
+        let made = self.fs.node.mkdir(place.dir, place.name.clone(), new_meta(mode), maker);
         match self.logged(&place.path, made).await? {
-            Ok(entry) => {
-                self.made(&place, &entry).await?;
-                Ok(self.found(place, &entry, self.inode_number(parent)))
-            }
-            Err(refusal) => Err(self.refused(&place, refusal).await),
+            Ok(entry) => self.made(place, &entry).await.map(|()| entry),
+            Err(refusal) => Err(self.refused(place, refusal).await),
         }
     }
 

@@ -41,7 +41,7 @@ impl Call {
         }
         let name = path.split().1;
         let (is_dir, stat) = match syscall::current(self.tid).await {
-            Syscall::Other => return None,
+            Syscall::Mkdir { .. } | Syscall::Other => return None,
             Syscall::Open { flags, path_address } => {
                 (self.for_open(expected, name, flags, path_address).await?, OnStat::Missing)
             }

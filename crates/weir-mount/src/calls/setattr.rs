@@ -84,6 +84,7 @@ impl Call {
     }
 
     async fn set_meta(&self, link: &Link, change: MetaChange) -> Result<()> {
+        self.await_logged(&link.path()).await?;
         let place = link.place();
         let mut entry = link.last_entry();
         // A commit sets the time of the last write, so it must not overtake this.

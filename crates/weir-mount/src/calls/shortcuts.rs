@@ -17,7 +17,11 @@ impl Call {
     /// What a path has led the kernel to. If it took a shortcut that is out of date, this gives
     /// `ESTALE`, and the kernel walks the whole path again.
     pub async fn reached(&self, node_id: u64) -> Result<Arc<Inode>> {
-        let inode = self.fs.inodes.get(node_id)?;
+        let mut inode = self.fs.inodes.get(node_id)?;
+        if let Inode::Placeholder(placeholder) = &*inode {
+            self.await_logged(&placeholder.path).await?;
+            inode = self.fs.inodes.get(node_id)?;
+        }
         let &Inode::Dir(Dir { id: mut dir, .. }) = &*inode else { return Ok(inode) };
         let task = &self.process().task;
         for _ in 0..MAX_DEPTH {

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use weir_core::{Author, Entry, Generation, Kind, Name, Over, State};
-use weir_node::Reading;
+use weir_node::{Reading, Writer};
 use weir_tasks::{Start, Terms};
 
 use crate::awaiting::await_settled;
@@ -18,6 +18,9 @@ use crate::state::sizes::committed_bytes;
 use crate::state::waits::Awaited;
 use crate::state::write::{Draft, Hold};
 
+/// What a node needs to keep track of a growing file, and what it has for that beside `--memory`.
+const GROWING_FILE_BYTES: u64 = 5 << 10;
+const SPARE_BYTES: u64 = 32 << 20;
 const COPY_PIECE_BYTES: usize = 1 << 20;
 /// A copy leaves a hole for each block that is like this.
 static ZEROS: [u8; 64 << 10] = [0; _];
@@ -81,19 +84,16 @@ impl Call {
             None => None,
         };
         self.serving(path).await?;
+        self.check_growing(path)?;
         let rank = self.process().task.rank;
         self.will_write_over(place);
         let author = self.process().task.identity.attempt.map(Author::Task);
         let name = place.name.clone();
         let created =
             node.create(place.dir, name, terms.shape, meta, over, moved_from, rank, author);
-        let created = self.logged(path, created).await?;
+        let created = self.in_order(self.logged(path, created)).await?;
         let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
-        writer.set_series(self.process().task.key, weir_node::Folder::at(path.split().0));
-        let task = self.process().task.key;
-        self.fs.tell(FileEvent::Created { file: writer.id(), path: path.clone(), task });
-        let link = self.fs.inodes.link(place.clone(), &entry);
-        let hold = Draft::spawn(&self.fs, writer, link, terms, start);
+        let hold = self.follow(writer, place.clone(), &entry, terms, start);
         if let Some((reading, bytes)) = source {
             let copied = self.wait(path, Awaited::Copy, copy(&reading, hold.draft(), bytes));
             if let Err(why) = copied.await.unwrap_or_else(|error| Err(error.why)) {
@@ -102,6 +102,28 @@ impl Call {
             }
         }
         Ok(hold)
+    }
+
+    /// Makes a new generation the caller's task's, to be judged by `terms`.
+    pub(super) fn follow(
+        &self,
+        writer: Writer,
+        place: Place,
+        entry: &Entry,
+        terms: Terms,
+        start: Start,
+    ) -> Hold {
+        let (task, path) = (self.process().task.key, place.path.clone());
+        writer.set_series(task, weir_node::Folder::at(path.split().0));
+        self.fs.tell(FileEvent::Created { file: writer.id(), path, task });
+        Draft::spawn(&self.fs, writer, self.fs.inodes.link(place, entry), terms, start)
+    }
+
+    /// Refuses a new file that this node's memory has no room to keep track of.
+    pub(super) fn check_growing(&self, path: &Name) -> Result<()> {
+        let most = (self.fs.node.net().settings().memory_bytes + SPARE_BYTES) / GROWING_FILE_BYTES;
+        let has_room = (self.fs.drafts.len() as u64) < most;
+        if has_room { Ok(()) } else { Err(Why::TooManyGrowing(most).at(path)) }
     }
 
     /// Starts scratch space for a file that was unlinked before its handle's first write.

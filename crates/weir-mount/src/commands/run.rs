@@ -83,6 +83,9 @@ impl Task {
 
     /// Settles the task's files, waits until that is logged, and then logs the task's end.
     pub async fn end(self, end: TaskEnd) -> TaskReport {
+        if end == TaskEnd::Exited(0) {
+            self.fs.unlogged.logged_for(self.work.key).await;
+        }
         if end == TaskEnd::Exited(0)
             && self.work.failure().is_none()
             && let Err(refusal) = self.while_member(self.fs.save_folders(&self.work)).await

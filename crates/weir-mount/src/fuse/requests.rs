@@ -87,7 +87,7 @@ impl Filesystem for Edge {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = named(name);
-        serve!(self, request, |call| call.entry(reply, call.lookup(parent.0, name).await));
+        serve!(self, request, |call| call.entry(reply, call.lookup_ahead(parent.0, name).await));
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
@@ -105,7 +105,7 @@ impl Filesystem for Edge {
             handle.file.note_look(false);
         }
         serve!(self, request, |call| {
-            let found = call.getattr(ino.0, fh.is_some()).await;
+            let found = call.getattr_ahead(ino.0, fh.is_some()).await;
             call.answer(reply, found, |reply, found| {
                 reply.attr(NO_CACHING, &call.file_attr(found, None));
             });
@@ -156,7 +156,7 @@ impl Filesystem for Edge {
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let (name, mode) = (named(name), mode.bits());
-        serve!(self, request, |call| call.entry(reply, call.mkdir(parent.0, name, mode).await));
+        serve!(self, request, |call| call.entry(reply, call.mkdir_ahead(parent.0, name, mode).await));
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -166,7 +166,7 @@ impl Filesystem for Edge {
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = named(name);
-        serve!(self, request, |call| call.done(reply, call.rmdir(parent.0, name).await));
+        serve!(self, request, |call| call.done(reply, call.in_order(call.rmdir(parent.0, name)).await));
     }
 
     fn symlink(
@@ -186,7 +186,7 @@ impl Filesystem for Edge {
         }
         let (from, to) = ((from_dir.0, named(from)), (to_dir.0, named(to)));
         let no_replace = !flags.is_empty();
-        serve!(self, request, |call| call.done(reply, call.rename(from, to, no_replace).await));
+        serve!(self, request, |call| call.done(reply, call.in_order(call.rename(from, to, no_replace)).await));
     }
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -350,7 +350,7 @@ impl Filesystem for Edge {
 
     fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         serve!(self, request, |call| {
-            call.answer(reply, call.opendir(ino.0).await, |reply, handle| {
+            call.answer(reply, call.in_order(call.opendir(ino.0)).await, |reply, handle| {
                 reply.opened(FileHandle(handle), FopenFlags::empty());
             });
         });
@@ -376,9 +376,9 @@ impl Filesystem for Edge {
         reply.ok();
     }
 
-    /// Changes to names are logged before their calls return.
-    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        reply.ok();
+    /// Other changes to names are logged before their calls return.
+    fn fsyncdir(&self, request: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        serve!(self, request, |call| call.done(reply, call.in_order(async { Ok(()) }).await));
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
@@ -409,7 +409,7 @@ impl Filesystem for Edge {
 
     fn access(&self, request: &Request, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
         let wanted = mask.bits() as u16 & 0o7;
-        serve!(self, request, |call| call.done(reply, call.access(ino.0, wanted).await));
+        serve!(self, request, |call| call.done(reply, call.access_ahead(ino.0, wanted).await));
     }
 
     fn setxattr(
@@ -491,7 +491,7 @@ impl Filesystem for Edge {
         last: u64, kind: LockType, pid: u32, sleep: bool, reply: ReplyEmpty,
     ) {
         let lock = new_lock(fh, owner, Some((first, last)), kind, pid);
-        serve!(self, request, |call| call.done(reply, call.lock(lock, sleep).await));
+        serve!(self, request, |call| call.done(reply, call.in_order(call.lock(lock, sleep)).await));
     }
 
     fn flock(
@@ -499,6 +499,6 @@ impl Filesystem for Edge {
         pid: u32, sleep: bool, reply: ReplyEmpty,
     ) {
         let lock = new_lock(fh, owner, None, kind, pid);
-        serve!(self, request, |call| call.done(reply, call.lock(lock, sleep).await));
+        serve!(self, request, |call| call.done(reply, call.in_order(call.lock(lock, sleep)).await));
     }
 }

@@ -6,6 +6,7 @@
 //! | [`link`] | One file or directory, through all its renames and generations |
 //! | [`handles`], [`reading`], [`listing`], [`locks`] | What programs have open, and their locks |
 //! | [`write`] | Files that grow here, until they commit or fail |
+//! | [`unlogged`] | Names that writers here have made, and that the log does not have yet |
 //! | [`tasks`] | Who is calling: threads, processes and tasks |
 //! | [`waits`] | The requests that are waiting |
 //! | [`shared`] | The memory that is shared with the preloaded library |
@@ -22,6 +23,7 @@ pub mod reporting;
 pub mod shared;
 pub mod sizes;
 pub mod tasks;
+pub mod unlogged;
 pub mod uring;
 pub mod waits;
 pub mod write;
@@ -57,6 +59,7 @@ pub(crate) struct Fs {
     pub drafts: DashMap<GenId, Arc<Draft>>,
     /// The safe bytes of files that grew here and were failed from outside, until those are logged.
     pub unlogged_sizes: DashMap<GenId, u64>,
+    pub unlogged: unlogged::Unlogged,
     pub waiters: Arc<Waiters>,
     pub repeats: crate::state::waits::repeats::Repeats,
     pub errors: ErrorLog,
@@ -88,6 +91,7 @@ impl Fs {
             listings: Table::default(),
             drafts: DashMap::new(),
             unlogged_sizes: DashMap::new(),
+            unlogged: Default::default(),
             waiters: Arc::default(),
             repeats: Default::default(),
             errors: ErrorLog::default(),

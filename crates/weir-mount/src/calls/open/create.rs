@@ -29,14 +29,25 @@ impl Call {
         access: Access,
     ) -> Result<(Found, Opened)> {
         let is_retry = self.take_second_walk().is_some();
-        let place = self.new_place(parent, name).await?;
-        if self.is_crowded(parent, access) && !is_retry {
-            let want = Want::Create { mode };
-            return Err(self.second_walk(SecondWalk { path: place.path, want, fetched: None }));
-        }
-        let hold = match self.start(&place, &place, Origin::New { mode }).await {
+        let ahead = match is_retry {
+            false => self.start_ahead(parent, &name, mode, access).await.transpose(),
+            true => None,
+        };
+        let started = match ahead {
+            Some(started) => started,
+            None => {
+                let place = self.new_place(parent, name.clone()).await?;
+                if self.is_crowded(parent, access) && !is_retry {
+                    let (path, want) = (place.path, Want::Create { mode });
+                    return Err(self.second_walk(SecondWalk { path, want, fetched: None }));
+                }
+                self.start(&place, &place, Origin::New { mode }).await
+            }
+        };
+        let hold = match started {
             // Another node made it after the kernel had looked.
             Err(Error { why: Why::Plain(libc::EEXIST), .. }) if access.0 & libc::O_EXCL == 0 => {
+                let place = self.new_place(parent, name).await?;
                 let synced = self.fs.node.sync(weir_core::Topic::Dir(place.dir));
                 self.wait(&place.path, Awaited::Cluster, synced).await?;
                 if is_retry {

@@ -97,6 +97,10 @@ impl Inodes {
         ids
     }
 
+    pub fn id_of(&self, key: &Key) -> Option<u64> {
+        self.keys.get(key).map(|id| *id)
+    }
+
     /// Makes `id` the answer to lookups of `key`, in place of its old key.
     pub fn rekey(&self, id: u64, key: Key) {
         let Some(old) = self.slots.get_mut(&id).map(|mut slot| slot.key.replace(key.clone()))

@@ -1,7 +1,7 @@
 //! One growing generation: who writes it, and what happens to it. [`Growth`] judges it.
 
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -18,6 +18,7 @@ use crate::state::handles::WriteHandle;
 use crate::state::link::Link;
 use crate::state::tasks::TaskState;
 use crate::state::tasks::callers::Process;
+use crate::state::unlogged::Pending;
 use crate::state::{Fs, now_ns};
 
 /// How long after a `close` its RELEASE is expected. The kernel queues it before `close` returns,
@@ -40,6 +41,8 @@ pub(crate) struct Draft {
     /// The end of the last zeros that were left as a hole when it was copied, or 0. They count as
     /// written, but a stream could not pass them.
     pub zeros_end: AtomicU64,
+    /// Set if it began to grow before its create was logged.
+    pub unlogged: OnceLock<Arc<Pending>>,
     fs: Weak<Fs>,
     this: Weak<Self>,
     /// Copies of parts of `state`, for the write path.
@@ -75,7 +78,7 @@ impl Drop for Hold {
 }
 
 impl Draft {
-    /// Begins to follow a generation whose create is logged.
+    /// Begins to follow a new generation.
     pub fn spawn(
         fs: &Arc<Fs>,
         writer: Writer,
@@ -91,6 +94,7 @@ impl Draft {
             appending: tokio::sync::Mutex::default(),
             ring_slot: Default::default(),
             zeros_end: 0.into(),
+            unlogged: OnceLock::new(),
             fs: Arc::downgrade(fs),
             this: this.clone(),
             is_decided: false.into(),
@@ -173,6 +177,17 @@ impl Draft {
 
     pub fn len(&self) -> u64 {
         self.ring_slot.offset().max(self.writer.progress().written_bytes)
+    }
+
+    pub fn is_unlogged(&self) -> bool {
+        self.unlogged.get().is_some_and(|pending| !pending.has_ended())
+    }
+
+    /// Returns once its create is logged, or it has failed for the refusal.
+    pub async fn created(&self) {
+        if let Some(pending) = self.unlogged.get() {
+            pending.ended().await;
+        }
     }
 
     pub fn is_decided(&self) -> bool {

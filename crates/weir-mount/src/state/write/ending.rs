@@ -62,6 +62,7 @@ impl Draft {
     }
 
     pub(super) async fn log(self: Arc<Self>, fs: Arc<Fs>, decided: Ending) {
+        self.created().await;
         let task = self.first_task();
         let _turn = match (&task, &decided) {
             (Some(task), Ok(())) => task.turns_to_commit.acquire().await.ok(),
