@@ -36,6 +36,10 @@ use crate::state::{Fs, new_meta};
 /// A healthy catalog answers well within this, and then its answer is the one that programs get.
 const GRACE: Duration = Duration::from_millis(25);
 
+pub(super) fn always_waits() -> bool {
+    grace() > Duration::from_secs(60)
+}
+
 fn grace() -> Duration {
     static GRACE_MS: std::sync::LazyLock<Option<u64>> =
         std::sync::LazyLock::new(|| std::env::var("WEIR_GRACE_MS").ok()?.parse().ok());
@@ -318,7 +322,7 @@ impl Call {
 }
 
 fn lets_ahead(rule: &FileRule, step: &str) -> bool {
-    rule.writer.as_deref() == Some(step) && !rule.readers.is_empty()
+    rule.writer.as_deref() == Some(step) && !rule.readers.is_empty() && !always_waits()
 }
 
 fn placeholder(path: &Name) -> Placeholder {

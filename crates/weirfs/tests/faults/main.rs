@@ -1,5 +1,6 @@
 //! Real servers, mounts and sockets, broken under load. `docs/testing.md` maps tests to promises.
 
+mod ahead;
 mod changes;
 mod contract;
 mod crashes;

@@ -304,7 +304,8 @@ fn a_server_short_of_descriptors_refuses_tasks_and_serves_those_that_it_has() {
 fn a_caller_that_cannot_be_identified_gets_an_error_and_its_task_fails() {
     let cluster = start();
     cluster.task(0, "w", "mkdir -p sets/a; echo > sets/a/1.dat").succeeds();
-    let line = r#"echo up; read -r; python3 -Ic 'import glob; print(glob.glob("sets/a/*"))'; true"#;
+    let line = r#"cd /; echo up; read -r
+        python3 -Ic 'import glob, sys; print(glob.glob(sys.argv[1]))' "$WEIR_MOUNT/sets/a/*""#;
     let mut lister = cluster.task(1, "r", line);
     lister.wait_for_output("up");
     limit_descriptors(&cluster, 1, 3);
