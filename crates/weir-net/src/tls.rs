@@ -17,7 +17,7 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, SigningKey};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
-    SignatureScheme,
+    SignatureScheme, SupportedCipherSuite,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -32,7 +32,7 @@ const WRONG_KEY: Error =
 
 pub(crate) fn endpoints(secret: &Secret) -> Result<(TlsConnector, TlsAcceptor), Error> {
     let (public, private) = key_pair(secret)?;
-    configure(CertifiedKey::new(vec![public.clone().into()], private), public)
+    configure(CertifiedKey::new(vec![public.clone().into()], private), public, fastest_cipher())
 }
 
 fn key_pair(secret: &Secret) -> Result<(Vec<u8>, Arc<dyn SigningKey>), Error> {
@@ -41,10 +41,24 @@ fn key_pair(secret: &Secret) -> Result<(Vec<u8>, Arc<dyn SigningKey>), Error> {
     Ok((private.public_key().ok_or(WRONG_KEY)?.to_vec(), private))
 }
 
+/// One cipher, from either of two libraries. aws-lc has wide AES-GCM only for AVX-512, and ring
+/// only for AVX2.
+fn fastest_cipher() -> SupportedCipherSuite {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") {
+        return rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
+    }
+    backend::cipher_suite::TLS13_AES_128_GCM_SHA256
+}
+
 /// Presents `key`, and accepts only `public`.
-fn configure(key: CertifiedKey, public: Vec<u8>) -> Result<(TlsConnector, TlsAcceptor), Error> {
+fn configure(
+    key: CertifiedKey,
+    public: Vec<u8>,
+    cipher: SupportedCipherSuite,
+) -> Result<(TlsConnector, TlsAcceptor), Error> {
     let provider = Arc::new(CryptoProvider {
-        cipher_suites: vec![backend::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        cipher_suites: vec![cipher],
         kx_groups: vec![backend::kx_group::X25519],
         ..backend::default_provider()
     });
@@ -165,6 +179,24 @@ impl ClientCertVerifier for SameKey {
 mod tests {
     use super::*;
 
+    #[tokio::test]
+    async fn nodes_with_different_processors_understand_each_other() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let (public, private) = key_pair(&Secret::generate().unwrap()).unwrap();
+        let [caller, server] = [
+            rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+            backend::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        ]
+        .map(|cipher| {
+            let key = CertifiedKey::new(vec![public.clone().into()], private.clone());
+            configure(key, public.clone(), cipher).unwrap()
+        });
+        let ((near, far), name) = (tokio::io::duplex(1 << 16), "weir".try_into().unwrap());
+        let (near, far) = tokio::join!(caller.0.connect(name, near), server.1.accept(far));
+        near.unwrap().write_u64(7).await.unwrap();
+        assert_eq!(far.unwrap().read_u64().await.unwrap(), 7);
+    }
+
     /// The public key is no secret: any caller is shown it.
     #[tokio::test]
     async fn a_caller_that_trusts_the_server_must_still_hold_the_secret() {
@@ -173,8 +205,10 @@ mod tests {
         let (theirs, private) = key_pair(&Secret::generate().unwrap()).unwrap();
         for presented in [theirs, ours.clone()] {
             let key = CertifiedKey::new(vec![presented.into()], private.clone());
-            let (caller, server) =
-                (configure(key, ours.clone()).unwrap().0, endpoints(&secret).unwrap().1);
+            let (caller, server) = (
+                configure(key, ours.clone(), fastest_cipher()).unwrap().0,
+                endpoints(&secret).unwrap().1,
+            );
             let (near, far) = tokio::io::duplex(1 << 16);
             let name = ServerName::try_from("weir").unwrap();
             let (_, accepted) = tokio::join!(caller.connect(name, near), server.accept(far));
