@@ -156,6 +156,10 @@ impl Node {
         problems
     }
 
+    pub fn longest_heartbeat_wait(&self) -> std::time::Duration {
+        self.0.shell.state.lock().core.longest_wait()
+    }
+
     /// The nodes that it can reach only through another.
     pub fn cut_links(&self) -> Vec<NodeId> {
         self.0.shell.state.lock().core.cut_links()

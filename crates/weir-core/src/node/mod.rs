@@ -27,6 +27,9 @@ use crate::{
 /// cluster whose nodes mostly hold nothing could be founded a second time.
 const MEMBER_MARK: &[u8] = b"member";
 
+/// Half of what a leader may be silent for before another is elected.
+const LONG_WAIT: Duration = Duration::from_millis(500);
+
 /// The protocol as one node runs it. Call [`poll`](Self::poll) after anything else that takes the
 /// time, and at the [`deadline`](Self::deadline).
 pub struct Core {
@@ -49,6 +52,7 @@ pub struct Core {
     unseated_at: BTreeMap<GroupId, Duration>,
     serial: u64,
     next_tick: Duration,
+    longest_wait: Duration,
     roster_seen: u64,
     /// Whether this incarnation has done all that comes before serving.
     is_ready: bool,
@@ -84,6 +88,7 @@ impl Core {
             // A cluster that is founded again gives the same incarnations, and may meet an old disk.
             serial: config.seed >> 17,
             next_tick: now.steady,
+            longest_wait: Duration::ZERO,
             roster_seen: 0,
             is_ready: false,
             was_serving: false,
@@ -112,6 +117,11 @@ impl Core {
 
     pub fn roster(&self) -> &Roster {
         self.views.roster()
+    }
+
+    /// The longest that its heartbeats have waited, for other work or for a processor.
+    pub fn longest_wait(&self) -> Duration {
+        self.longest_wait
     }
 
     pub fn racks(&self) -> &crate::Racks {
@@ -263,6 +273,13 @@ impl Core {
     fn set_time(&mut self, now: Now) {
         self.out.set_time(now);
         if self.out.now >= self.next_tick {
+            let waited = self.out.since(self.next_tick);
+            if self.is_ready {
+                self.longest_wait = self.longest_wait.max(waited);
+                if waited >= LONG_WAIT {
+                    tracing::warn!("this node's heartbeats were held up for {waited:.1?}");
+                }
+            }
             self.next_tick = self.out.now + TICK;
             self.founding.tick(&self.config, &mut self.out);
             self.client.tick(&mut self.out);

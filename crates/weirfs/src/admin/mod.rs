@@ -118,6 +118,9 @@ pub struct Usage {
     /// Whether writers wait only for spilling to catch up, and not for files to go.
     pub disk_bound: bool,
     pub waiting_readers: u64,
+    /// The longest that its heartbeats have been held up. A leader is replaced after a second.
+    #[serde(default)]
+    pub longest_heartbeat_wait_ms: u64,
 }
 
 /// A program's call that is blocked.

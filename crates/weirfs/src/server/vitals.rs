@@ -45,6 +45,7 @@ impl Server {
             stalled_writers: count(Wanted::is_stall),
             disk_bound: !store.stalls.is_empty()
                 && store.stalls.iter().all(|stall| stall.lacks == Shortage::Memory),
+            longest_heartbeat_wait_ms: self.node.longest_heartbeat_wait().as_millis() as u64,
             waiting_readers: count(|wanted| !wanted.is_stall()),
         };
         waits.truncate(WAITS_IN_VITALS);
