@@ -133,6 +133,12 @@ impl Entries {
         &self.whole
     }
 
+    /// How many are condensed, and their names.
+    pub fn condensed(&self) -> (u64, impl Iterator<Item = Name>) {
+        let count = self.runs.values().map(|(_, count)| u64::from(count)).sum();
+        (count, self.runs_from(&[]).flat_map(|run| (0..run.count).map(move |nth| run.name(nth))))
+    }
+
     /// Inserts or, with `None`, removes. Returns what was there.
     pub fn set(&mut self, name: &[u8], entry: Option<&Entry>) -> Option<Entry> {
         let trace = entry.and_then(|entry| Trace::of(entry, name));

@@ -73,7 +73,8 @@ pub enum StepState {
     Failed,
 }
 
-/// The pipeline file in force. It is stored and sent as text.
+/// The pipeline file in force. It is stored and sent as text, and compiled only if the process has
+/// no other of the same text. That can take seconds, so servers are given new rules beforehand.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(try_from = "(u64, Arc<str>)", into = "(u64, Arc<str>)")]
 pub struct Rules {
@@ -88,12 +89,18 @@ impl TryFrom<(u64, Arc<str>)> for Rules {
 
     fn try_from((version, text): (u64, Arc<str>)) -> Result<Self, String> {
         // A node's seats and its roster all get the same text, and a rule compiles to kilobytes.
-        static LAST: Mutex<Option<(Arc<str>, Weak<Pipeline>)>> = Mutex::new(None);
-        let mut last = LAST.lock().unwrap_or_else(PoisonError::into_inner);
-        let shared = last.as_ref().filter(|last| last.0 == text).and_then(|last| last.1.upgrade());
-        let read = || Pipeline::reread(&text).map(Arc::new).map_err(|invalid| invalid.to_string());
-        let pipeline = shared.map_or_else(read, Ok)?;
-        *last = Some((text.clone(), Arc::downgrade(&pipeline)));
+        static IN_USE: Mutex<Vec<(Arc<str>, Weak<Pipeline>)>> = Mutex::new(Vec::new());
+        let in_use = || IN_USE.lock().unwrap_or_else(PoisonError::into_inner);
+        in_use().retain(|(_, pipeline)| pipeline.strong_count() > 0);
+        let shared = in_use().iter().filter(|it| it.0 == text).find_map(|it| it.1.upgrade());
+        let pipeline = match shared {
+            Some(pipeline) => pipeline,
+            None => {
+                let read = Arc::new(Pipeline::reread(&text).map_err(|it| it.to_string())?);
+                in_use().push((text.clone(), Arc::downgrade(&read)));
+                read
+            }
+        };
         Ok(Self { version, text, pipeline })
     }
 }

@@ -107,9 +107,14 @@ impl Pipeline {
         self.directories.iter().find(|rule| rule.path.matches(path))
     }
 
+    /// The file rules that can match a direct child of `dir`, in order.
+    pub fn rules_in(&self, dir: &[u8]) -> impl Iterator<Item = &FileRule> {
+        self.files.iter().filter(|rule| rule.path.can_match_child(dir))
+    }
+
     /// Whether `dir` has a directory rule, or some file rule can match a direct child of it.
     pub fn rules_children(&self, dir: &[u8]) -> bool {
-        self.dir_rule(dir).is_some() || self.files.iter().any(|rule| rule.path.can_match_child(dir))
+        self.dir_rule(dir).is_some() || self.rules_in(dir).next().is_some()
     }
 
     /// The `writer` of each rule that lists `step` as a reader and can match `dir` itself or

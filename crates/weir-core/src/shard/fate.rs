@@ -167,15 +167,19 @@ impl Shard {
             return Ok(());
         }
         let new_rules = following.rules_version != self.rules.version;
+        let mut is_judged_anew = false;
         if new_rules {
-            self.rules = Rules::try_from((following.rules_version, following.rules.clone()))
-                .map_err(Refusal::Invalid)?;
+            let rules = Rules::try_from((following.rules_version, following.rules.clone()));
+            let old = std::mem::replace(&mut self.rules, rules.map_err(Refusal::Invalid)?);
+            is_judged_anew = !self.is_judged_as_by(&old.pipeline);
             self.touched.extend(self.dirs.keys());
         }
         let old = std::mem::replace(&mut self.following, following);
-        if new_rules || old.draining != self.following.draining || old.racks != self.following.racks
-        {
+        if is_judged_anew {
             self.reindex();
+        } else if old.draining != self.following.draining || old.racks != self.following.racks {
+            let entries = self.dirs.values().flat_map(|dir| dir.entries.whole().values());
+            self.index.judge_holders_anew(&self.following, entries);
         }
         if new_rules {
             self.drop_all_settled(output);

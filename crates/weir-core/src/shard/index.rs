@@ -121,12 +121,8 @@ impl Index {
     }
 
     fn account_generation(&mut self, judged: &Judged<'_>, generation: &Generation, add: bool) {
-        if matches!(generation.state, State::Committed(_)) && !generation.is_lost() {
-            if judged.following.staying(generation).count() < 2 {
-                mark(&mut self.needy, generation.id, add);
-            } else if !judged.following.has_apart(generation) {
-                mark(&mut self.together, generation.id, add);
-            }
+        if is_held(generation) {
+            self.judge_holders(judged.following, generation, add);
             for &holder in &generation.holders {
                 let count = self.copies.entry(holder).or_default();
                 *count = count.saturating_add_signed(if add { 1 } else { -1 });
@@ -138,6 +134,30 @@ impl Index {
                 mark(&mut self.unsaved, generation.id, add);
             }
         }
+    }
+
+    fn judge_holders(&mut self, following: &Following, generation: &Generation, add: bool) {
+        if following.staying(generation).count() < 2 {
+            mark(&mut self.needy, generation.id, add);
+        } else if !following.has_apart(generation) {
+            mark(&mut self.together, generation.id, add);
+        }
+    }
+
+    /// For when nodes have been added or are being drained. It takes all the shard's `entries`.
+    pub fn judge_holders_anew(&mut self, by: &Following, entries: impl Iterator<Item = Entry>) {
+        (self.needy, self.together) = Default::default();
+        for entry in entries {
+            entry
+                .generations()
+                .filter(|it| is_held(it))
+                .for_each(|it| self.judge_holders(by, it, true));
+        }
+    }
+
+    pub fn add_condensed(&mut self, count: u64) {
+        self.tally.committed += count;
+        self.freed += count;
     }
 
     pub fn account_dir(&mut self, pipeline: &Pipeline, dir: DirId, info: &DirInfo) {
@@ -185,6 +205,10 @@ impl Following {
     fn has_apart(&self, generation: &Generation) -> bool {
         self.staying(generation).any(|holder| self.apart_from(holder, generation).is_some())
     }
+}
+
+fn is_held(generation: &Generation) -> bool {
+    matches!(generation.state, State::Committed(_)) && !generation.is_lost()
 }
 
 fn mark<T: Ord>(set: &mut BTreeSet<T>, item: T, present: bool) {

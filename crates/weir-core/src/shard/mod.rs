@@ -454,12 +454,31 @@ impl Shard {
         self.reindex();
     }
 
+    /// Whether the index would be the same under `other` rules. Most changes of rules leave it so,
+    /// and building it holds up the node for as long as it takes to judge every name.
+    fn is_judged_as_by(&self, other: &weir_rules::Pipeline) -> bool {
+        let ours = &self.rules.pipeline;
+        self.dirs.values().filter(|dir| !dir.entries.is_empty()).all(|Dir { info, .. }| {
+            let [ours, theirs] = [ours, other].map(|pipeline| {
+                let files = pipeline.rules_in(&info.path);
+                let files = files.map(|rule| (&rule.path, &rule.keep, &rule.save_to));
+                (Vec::from_iter(files), pipeline.dir_rule(&info.path).map(|rule| &rule.commit))
+            });
+            info.exists && ours == theirs
+        })
+    }
+
     /// Builds the index, and each directory's tally, from the entries alone.
     fn reindex(&mut self) {
         self.index = Index::default();
         for (&id, dir) in &mut self.dirs {
             dir.info.tally = Tally::default();
-            for (name, entry) in dir.entries.iter() {
+            let rule = self.rules.pipeline.dir_rule(&dir.info.path);
+            let (count, names) = dir.entries.condensed();
+            self.index.add_condensed(count);
+            dir.info.tally.committed =
+                rule.map_or(0, |rule| names.filter(|name| rule.counts(name)).count() as u64);
+            for (name, entry) in dir.entries.whole().iter() {
                 let judged = Judged::new(&self.rules.pipeline, &self.following, &dir.info, &name);
                 self.index.account(&judged, Some(&entry), true, &mut dir.info.tally);
             }

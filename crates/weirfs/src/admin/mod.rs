@@ -67,6 +67,8 @@ pub enum Ask {
     Accept(Vec<Name>),
     /// `Vec<Option<u64>>`: how much survives of each failed generation, if a holder says so in time.
     Survivors(Vec<Generation>),
+    /// `()`, once this server has compiled these rules, which it keeps until the caller hangs up.
+    Compile(Arc<str>),
 }
 
 /// How one server is.

@@ -62,6 +62,7 @@ impl Server {
             Ask::Inspect(path) => return reply.send(&self.inspect(&path).await).await,
             Ask::List(path) => return self.list(&path, reply).await,
             Ask::Salvage { path, partial } => return self.salvage(&path, partial, reply).await,
+            Ask::Compile(rules) => return compile(rules, reply).await,
             Ask::Ballast { mib } => return send_ballast(mib, reply).await,
             Ask::Record => return self.send_record(reply).await,
             Ask::Blocked => return reply.send(&self.mount.blocked().await).await,
@@ -238,6 +239,14 @@ impl Server {
 fn listed(view: &DirView, name: Name, entry: Entry) -> Listed {
     let progress = entry.file().map(|file| view.progress(file.current.id)).unwrap_or_default();
     Listed { name, entry, progress }
+}
+
+/// Off the catalog's thread, which then finds them ready.
+async fn compile(text: std::sync::Arc<str>, reply: &mut Reply) -> Result<()> {
+    let compiled = tokio::task::spawn_blocking(|| weir_core::Rules::try_from((0, text))).await?;
+    let _kept = compiled.map_err(anyhow::Error::msg)?;
+    reply.send(&()).await?;
+    std::future::pending().await
 }
 
 async fn send_ballast(mib: u8, reply: &mut Reply) -> Result<()> {
