@@ -26,6 +26,9 @@ pub(crate) use self::pruning::Pruning;
 
 /// Answers depend on the caller, so the kernel may keep none of them, but see `shortcuts`.
 const NO_CACHING: &Duration = &Duration::ZERO;
+/// Except a committed generation's attributes. Each use of its path renews them, so this is only
+/// how long `fstat` may miss a `chmod` on another node.
+const COMMITTED_LIFE: &Duration = &Duration::from_millis(500);
 /// The most that a kernel with default settings puts in one request.
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 
@@ -109,8 +112,8 @@ impl Call {
         }
     }
 
-    /// A LOOKUP's answer has no room for an inode number apart from the node id. Programs never
-    /// see that one, since `stat` always asks again.
+    /// A LOOKUP's answer has no room for an inode number apart from the node id. Where they
+    /// differ, the kernel may not keep the answer, so programs never see it.
     fn file_attr(&self, attributes: Attributes, node_id: Option<u64>) -> FileAttr {
         let Attributes { inode, kind, size, meta, links } = attributes;
         FileAttr {
@@ -146,6 +149,7 @@ fn open_flags(opened: &Opened) -> FopenFlags {
     let mut flags = FopenFlags::empty();
     flags.set(FopenFlags::FOPEN_DIRECT_IO, opened.direct);
     flags.set(FopenFlags::FOPEN_KEEP_CACHE, opened.keep_cache);
+    flags.set(FopenFlags::FOPEN_NOFLUSH, !opened.flushes);
     flags
 }
 

@@ -17,7 +17,9 @@ use weir_core::{MetaChange, Name};
 use weir_preload::ring;
 use weir_process::syscall;
 
-use super::{Edge, NO_CACHING, Refusable, file_type, nanoseconds, negotiate, open_flags};
+use super::{
+    COMMITTED_LIFE, Edge, NO_CACHING, Refusable, file_type, nanoseconds, negotiate, open_flags,
+};
 use crate::calls::{Access, Call, Changes, Found, WriteRequest};
 use crate::error::{Result, Why};
 use crate::state::locks::Lock;
@@ -46,7 +48,9 @@ impl Call {
     fn entry(&self, reply: ReplyEntry, found: Result<Found>) {
         self.answer(reply, found, |reply, found| {
             let attr = self.file_attr(found.attributes, Some(found.node_id));
-            reply.entry_with_ttls(NO_CACHING, &found.life, &attr, Generation(0));
+            let is_committed = found.node_id == found.attributes.inode;
+            let life = if is_committed { COMMITTED_LIFE } else { NO_CACHING };
+            reply.entry_with_ttls(life, &found.life, &attr, Generation(0));
         });
     }
 

@@ -2,6 +2,7 @@
 
 mod busy;
 mod calls;
+mod committed;
 mod directories;
 mod gathering;
 mod kernel;

@@ -100,7 +100,7 @@ impl Call {
         }
         let file = node.attach(&self.fs, node_id, &hold.draft().link, Content::Draft(draft));
         let handle = self.new_handle(file, Some(hold).filter(|_| access.may_write()), access);
-        Ok(Opened { handle, direct: true, keep_cache: false })
+        Ok(Opened { handle, direct: true, keep_cache: false, flushes: true })
     }
 
     /// Whether this CREATE is better left to an OPEN.

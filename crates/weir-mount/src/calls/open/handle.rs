@@ -94,7 +94,7 @@ impl Opening<'_> {
             return Err(self.again(&place.path, self.access.want()));
         }
         let handle = call.new_handle(file, hold.as_ref(), self.access);
-        Ok(Some(Opened { handle, direct: true, keep_cache }))
+        Ok(Some(Opened { handle, direct: true, keep_cache, flushes: true }))
     }
 
     pub async fn resync(&self, place: &Place) -> Result<Option<Opened>> {
@@ -136,6 +136,10 @@ impl Opening<'_> {
         if generation.state == State::Growing
             && call.wait(&place.path, Awaited::Cluster, reading.held_while_growing()).await?
         {
+            return Ok(Some(reading));
+        }
+        // Its holders are still told of the handle, in case these bytes are dropped.
+        if generation.state.sum().is_some_and(|sum| reading.cached_bytes() == sum.bytes) {
             return Ok(Some(reading));
         }
         // The first byte alone proves nothing, since it may come from this node's cache.
@@ -215,7 +219,7 @@ impl Opening<'_> {
             true => {
                 !keep_cache
                     || matches!(node.role, Role::Growing(_))
-                    || is_cold && self.reads_in_bulk(rule)
+                    || is_cold && node.small_size().is_none() && self.reads_in_bulk(rule)
             }
             // This kernel maps only files that pass through its page cache.
             false => self.access.may_write() || !matches!(reader.try_size(), Some(Ok(_))),
@@ -223,7 +227,12 @@ impl Opening<'_> {
         let reader = Reader { is_direct: direct, ..reader };
         let file =
             node.attach(&self.call.fs, self.node_id, link, Content::Reader(Arc::new(reader)));
-        Opened { handle: self.call.new_handle(file, None, self.access), direct, keep_cache }
+        // Such a handle has no ring, and a failed read has failed its task.
+        let task = &self.call.process().task;
+        let flushes =
+            direct || task.step.is_none() || !self.call.fs.policy(task).fails_on(libc::EIO, true);
+        let handle = self.call.new_handle(file, None, self.access);
+        Opened { handle, direct, keep_cache, flushes }
     }
 
     /// A step usually reads its input once, and in large calls that is faster past the page cache.

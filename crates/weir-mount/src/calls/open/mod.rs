@@ -1,15 +1,17 @@
-//! OPEN, in four steps, which are repeated if the file changes meanwhile:
+//! OPEN, in steps, which are repeated if the file changes meanwhile:
 //!
 //! 1. [`find`] the entry, or wait for there to be one.
 //! 2. [`plan`] what the handle is to see, or wait for a commit.
 //! 3. Check that the kernel's [`node_id`] suits that, or have it walk the path again.
 //! 4. Make the [`handle`].
+//! 5. Give the kernel the bytes of a [`small`] file.
 
 mod create;
 mod find;
 mod handle;
 mod node_id;
 mod plan;
+mod small;
 
 use weir_core::Name;
 
@@ -62,6 +64,8 @@ pub(crate) struct Opened {
     pub direct: bool,
     /// What the kernel has cached under this node id is still right.
     pub keep_cache: bool,
+    /// Each `close` comes here, and not only the last.
+    pub flushes: bool,
 }
 
 pub(super) struct Opening<'a> {
@@ -79,7 +83,9 @@ pub(super) struct Opening<'a> {
 
 impl Call {
     pub async fn open(&self, node_id: u64, access: Access) -> Result<Opened> {
-        self.open_node(node_id, access, false).await
+        let opened = self.open_node(node_id, access, false).await?;
+        self.fill_cache(node_id, &opened).await;
+        Ok(opened)
     }
 
     pub async fn open_node(&self, node_id: u64, access: Access, in_create: bool) -> Result<Opened> {

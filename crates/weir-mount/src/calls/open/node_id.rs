@@ -83,7 +83,7 @@ impl Opening<'_> {
             _ => None,
         };
         let handle = self.call.new_handle(file, hold.as_ref(), self.access);
-        Some(Opened { handle, direct: true, keep_cache: true })
+        Some(Opened { handle, direct: true, keep_cache: true, flushes: true })
     }
 
     /// Through `/proc/self/fd`.

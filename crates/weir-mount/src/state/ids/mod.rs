@@ -59,6 +59,8 @@ pub(crate) struct FileNode {
     /// Of a shared id, if it was committed or declared when the id was made.
     pub final_size: Option<u64>,
     pub opens: AtomicU64,
+    /// Set once its bytes have been offered to the page cache.
+    pub filled: tokio::sync::OnceCell<()>,
     /// What was last opened through it, while that is open.
     pub open: Mutex<Weak<OpenFile>>,
 }
@@ -112,6 +114,14 @@ impl Inode {
         Self::File(FileNode::new(link, role, final_size))
     }
 
+    /// Its file, if it stands for a committed generation.
+    pub fn committed(&self) -> Option<&Arc<Link>> {
+        match self {
+            Self::File(FileNode { link, role: Role::Committed(_), .. }) => Some(link),
+            _ => None,
+        }
+    }
+
     pub fn link(&self) -> Option<&Arc<Link>> {
         match self {
             Self::Dir(dir) => dir.link.as_ref(),
@@ -133,7 +143,8 @@ impl Dir {
 
 impl FileNode {
     pub fn new(link: Arc<Link>, role: Role, final_size: Option<u64>) -> Self {
-        Self { link, role, final_size, opens: 0.into(), open: Mutex::default() }
+        let (opens, filled, open) = Default::default();
+        Self { link, role, final_size, opens, filled, open }
     }
 
     /// Which generation it stands for while nothing is open through it.

@@ -21,11 +21,15 @@ const FRESH_IDS: u64 = 4096;
 /// Stale ids are looked for each time that this many have been made.
 const SWEEP_EVERY_IDS: u64 = 1024;
 
+/// Ids are counted from here, and so differ from all inode numbers.
+const FIRST_ID: u64 = 1 << 62;
+
 struct Slot {
     inode: Arc<Inode>,
     lookups: u64,
     /// The next id to be made, when it was last looked up.
     looked_up_at: u64,
+    made_at: u64,
     key: Option<Key>,
 }
 
@@ -48,13 +52,13 @@ impl Inodes {
             crowd: Default::default(),
         };
         let inode = Arc::new(Inode::Dir(root));
-        let root = Slot { inode, lookups: u64::MAX, looked_up_at: u64::MAX, key: None };
+        let root = Slot { inode, lookups: u64::MAX, looked_up_at: u64::MAX, made_at: 0, key: None };
         let slots = DashMap::from_iter([(ROOT, root)]);
         Self {
             slots,
             keys: DashMap::new(),
             links: Arc::default(),
-            next: (ROOT + 1).into(),
+            next: FIRST_ID.into(),
             sweep_is_due: Notify::new(),
             shortcuts: Shortcuts::default(),
         }
@@ -65,6 +69,9 @@ impl Inodes {
     }
 
     /// Counts one more lookup of the id under `key`, or of a new one.
+    ///
+    /// A committed file gets its inode number if that is free. The answer to a LOOKUP has one field
+    /// for both, so only then can the kernel show its attributes without asking again.
     pub fn look_up(&self, key: Option<Key>, make: impl FnOnce() -> Inode) -> u64 {
         let mut known = key.clone().map(|key| self.keys.entry(key).or_default());
         if let Some(mut slot) = known.as_ref().and_then(|id| self.slots.get_mut(&**id)) {
@@ -72,9 +79,12 @@ impl Inodes {
             slot.looked_up_at = self.next.load(Relaxed);
             return *slot.key();
         }
-        let id = self.next.fetch_add(1, Relaxed);
-        self.slots.insert(id, Slot { inode: Arc::new(make()), lookups: 1, looked_up_at: id, key });
-        if id.is_multiple_of(SWEEP_EVERY_IDS) {
+        let (made_at, inode) = (self.next.fetch_add(1, Relaxed), Arc::new(make()));
+        let own = inode.committed().map(|link| self.slots.entry(link.inode));
+        let place = own.filter(|place| matches!(place, dashmap::Entry::Vacant(_)));
+        let slot = Slot { inode, lookups: 1, looked_up_at: made_at, made_at, key };
+        let id = *place.unwrap_or_else(|| self.slots.entry(made_at)).insert(slot).key();
+        if made_at.is_multiple_of(SWEEP_EVERY_IDS) {
             self.sweep_is_due.notify_one();
         }
         if let Some(known) = &mut known {
@@ -92,9 +102,9 @@ impl Inodes {
     pub fn stale(&self) -> Vec<u64> {
         let fresh_from = self.next.load(Relaxed).saturating_sub(FRESH_IDS);
         let stale = self.slots.iter().filter(|slot| slot.looked_up_at < fresh_from);
-        let mut ids: Vec<u64> = stale.map(|slot| *slot.key()).collect();
-        ids.sort_unstable_by_key(|&id| std::cmp::Reverse(id));
-        ids
+        let mut ids = Vec::from_iter(stale.map(|slot| (slot.made_at, *slot.key())));
+        ids.sort_unstable();
+        ids.into_iter().rev().map(|(_, id)| id).collect()
     }
 
     pub fn id_of(&self, key: &Key) -> Option<u64> {

@@ -1,0 +1,40 @@
+//! Step 5, for a small committed file: its bytes go into the kernel's page cache with the OPEN.
+//!
+//! A request costs more than copying such a file, and now its reads make none.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::Opened;
+use crate::calls::Call;
+use crate::state::ids::{FileNode, Inode, Role};
+use crate::state::waits::Awaited;
+
+/// Above this, the extra copy costs more than the requests that it saves.
+const SMALL_BYTES: u64 = 256 << 10;
+
+impl FileNode {
+    pub(super) fn small_size(&self) -> Option<u64> {
+        let is_committed = matches!(self.role, Role::Committed(_));
+        self.final_size.filter(|&size| is_committed && size <= SMALL_BYTES)
+    }
+}
+
+impl Call {
+    /// What fails here is left to the reads.
+    pub(super) async fn fill_cache(&self, node_id: u64, opened: &Opened) -> Option<()> {
+        let inode =
+            self.fs.inodes.get(node_id).ok().filter(|_| opened.keep_cache && !opened.direct)?;
+        let Inode::File(node) = &*inode else { return None };
+        let (size, handle) = (node.small_size()?, self.fs.handles.get(opened.handle).ok()?);
+        let (reader, kernel) = (handle.file.reader()?, self.fs.kernel.get()?);
+        // Other opens wait for this, since it would block on a page that one of them is reading.
+        let filled = node.filled.get_or_init(async || {
+            if let Ok(bytes) = reader.reading.read_vec(0, size as usize, false).await
+                && kernel.store(fuser::INodeNo(node_id), 0, &bytes).is_ok()
+            {
+                handle.opener.task.totals.bytes_read.fetch_add(size, Relaxed);
+            }
+        });
+        self.wait(&node.link.path(), Awaited::Cluster, filled).await.ok().copied()
+    }
+}
