@@ -13,8 +13,7 @@ use weir_transfer::{Host, Resting};
 use crate::engine::Engine;
 use crate::file::Decider;
 use crate::link::Link;
-use crate::wire::Message;
-use crate::{Folder, Gather, ReadError, Reading, Writing, durable};
+use crate::{Gather, ReadError, Reading, Writing, durable};
 
 /// The node's knowledge of the cluster.
 ///
@@ -140,14 +139,6 @@ impl Data {
     /// How much of memory can be had for caches, by spilling if need be.
     pub fn cache_room_bytes(&self) -> u64 {
         self.0.room().cache_bytes()
-    }
-
-    /// Asks `home` to send here the second copies of what it writes in these folders.
-    pub fn expect(&self, home: NodeId, folders: &[Folder]) {
-        match self.0.net.me() == Some(home) {
-            true => self.0.node.expects(home, folders),
-            false => self.0.link_to(home).send(&Message::Expects(folders.to_vec())),
-        }
     }
 
     /// Gets a whole copy to keep from one of `from`. Only a few run at a time.

@@ -9,7 +9,6 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use weir_core::GenId;
 use weir_store::crc;
-use weir_transfer::Folder;
 use weir_transfer::message::{self, FRAME_BYTES, MAX_FILE_BYTES, Purpose};
 
 pub const HEAD_BYTES: usize = 12;
@@ -35,8 +34,6 @@ pub enum Message {
         token: u64,
         remains: Option<Remains>,
     },
-    /// The sender expects to read all that is written in these folders.
-    Expects(Vec<Folder>),
     /// Answered with `Salvaged`, once this whole copy is on disk or cannot be.
     PutOnDisk {
         token: u64,

@@ -8,7 +8,7 @@ use weir_store::{Blob, Byte, Held, MAX_CALL_BYTES};
 
 use crate::engine::Engine;
 use crate::file::{Decider, File};
-use crate::{Folder, ReadError, WriteError};
+use crate::{ReadError, WriteError};
 
 /// A write of more than this is worth the wake-up of a thread that sends it beside the next one.
 const SEND_INLINE_BYTES: usize = 32 << 10;
@@ -36,10 +36,9 @@ impl Writing {
     }
 
     /// Says which run of files this one belongs to, such as its writer's. When one node keeps
-    /// reading a series, the second copies go there even before it has opened them. So they do when
-    /// a node expects to read the folder.
-    pub fn set_series(&self, series: u64, folder: Folder) {
-        self.0.file.lock().decider.set_series(series, folder);
+    /// reading a series, the second copies go there even before it has opened them.
+    pub fn set_series(&self, series: u64) {
+        self.0.file.lock().decider.set_series(series);
     }
 
     /// Whether `len` bytes may be written at `offset`, and if so whether that is a rewrite.

@@ -1,20 +1,20 @@
-//! A seeded simulator for weir's protocol. It runs many [`weir_core::Core`]s on one thread, in
-//! virtual time, through their public interface. The same seed gives the same run.
+//! A seeded simulator for weir's protocol. It runs many [`weir_core::Core`]s and their data planes on
+//! one thread, in virtual time, through their public interfaces. The same seed gives the same run.
 //!
 //! | Module | Its job |
 //! |---|---|
 //! | `world` | Machines, clocks, disks, the network, and the programs that run on them |
-//! | `data` | The data plane: where copies are, and how they get there |
+//! | `plane` | The data plane's own decisions, on simulated memory and links |
 //! | `night` | One seed's workload and faults, then healing |
 //! | `check` | The promises, judged at every step and at the end |
 //! | `fuzz` | Nights in which messages and log records are garbled |
 //! | `measure` | Scenarios that give figures: deaths, a polled directory, a large cluster |
 
 mod check;
-mod data;
 pub mod fuzz;
 pub mod measure;
 pub mod night;
+pub mod plane;
 pub mod world;
 
 use std::fmt;

@@ -111,7 +111,7 @@ fn a_removed_seat_outlasts_the_doubt_about_its_removal() {
         night.start_all().await;
         night.recover().await;
         // A writer that has lost its own membership meanwhile may be refused.
-        writer.commit(file, None).await.ok();
+        writer.commit(file).await.ok();
     });
 }
 
@@ -305,7 +305,7 @@ fn a_node_that_is_cut_from_the_leaders_goes_round_and_says_so() {
         });
         night.sim.world().spawn(server.pid, async |writer| {
             let file = writer.create(DirId::ROOT, "a".into(), Over::Nothing, None).await.unwrap();
-            writer.commit(file, None).await.unwrap();
+            writer.commit(file).await.unwrap();
         });
         night.sim.sleep(done - night.sim.now()).await;
         let shows = |core: &mut Core, now| core.directory(now, DirId::ROOT)?.get(b"a");

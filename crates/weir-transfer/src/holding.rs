@@ -8,7 +8,6 @@ use weir_core::Sum;
 
 use crate::host::{Blob, Context, Effect, Host, Link, RETRY, Timer};
 use crate::message::{Keep, Message, Purpose, ToKeeper, ToPusher};
-use crate::ranges::Ranges;
 use crate::room::{Class, PIECE_BYTES};
 
 /// A reader this near the end of a push waits for it, rather than fetch the same bytes.
@@ -42,8 +41,9 @@ pub struct Keeping<H: Host> {
     /// None once the push has ended or its link has broken.
     link: Option<Arc<H::Link>>,
     paused_since: Option<Duration>,
-    /// The frames that there was no room for, until they have come again.
-    missed: Ranges,
+    /// How many frames of this session there was no room for.
+    misses: u32,
+    /// What a writer may have been told is here. It outlives the push that brought it.
     synced: Option<Remains<H>>,
 }
 
@@ -57,14 +57,6 @@ pub struct Remains<H: Host> {
 }
 
 impl<H: Host> Keeping<H> {
-    /// Notes what a writer may now be told is here. That outlives the push which brought it.
-    fn checked(&mut self, token: u64, blob: &Arc<H::Blob>) {
-        // The home ignores the answer to a check that a missed frame went before, and asks again.
-        if self.missed.first().is_none_or(|range| range.start >= blob.size()) {
-            self.synced = Some(Remains { blob: blob.clone(), len: blob.size(), recency: token });
-        }
-    }
-
     fn is_on(&self, link: &Arc<H::Link>, session: u64) -> bool {
         self.session == session && self.link.as_ref().is_some_and(|ours| Arc::ptr_eq(ours, link))
     }
@@ -217,8 +209,10 @@ impl<H: Host> Holding<H> {
                     matches: sum.is_none_or(|sum| sum == kept),
                 });
             }
-            ToKeeper::Check { token, sum, .. } if is_current => {
-                self.keeping_mut().map(|(keeping, blob)| keeping.checked(token, blob))?;
+            ToKeeper::Check { token, sum, misses, .. } if is_current => {
+                let (keeping, blob) = self.keeping_mut().filter(|kept| kept.0.misses == misses)?;
+                keeping.synced =
+                    Some(Remains { blob: blob.clone(), len: blob.size(), recency: token });
                 let matches = sum.is_none_or(|sum| self.complete(cx, sum));
                 return Some(ToPusher::Checked { token, matches });
             }
@@ -244,8 +238,8 @@ impl<H: Host> Holding<H> {
         }
         let class = keep.rank.map_or(Class::Repair, |rank| Class::Second { rank });
         let (streamed, link) = (keep.streamed, Some(link.clone()));
-        let (paused_since, missed, synced) = Default::default();
-        let mut fresh = Keeping { class, streamed, session, link, paused_since, missed, synced };
+        let (paused_since, misses, synced) = Default::default();
+        let mut fresh = Keeping { class, streamed, session, link, paused_since, misses, synced };
         match self.keeping_mut() {
             Some((keeping, _)) if class != Class::Repair && keeping.session > session => {
                 return ToPusher::Declined { full: false };
@@ -283,7 +277,6 @@ impl<H: Host> Holding<H> {
     fn cut(&mut self, cx: &mut Context<H>, len: u64) {
         let Some((keeping, blob)) = self.keeping_mut() else { return };
         let piece_start = len - len % PIECE_BYTES as u64;
-        keeping.missed.remove(len..u64::MAX);
         if let Some(synced) = keeping.synced.as_mut().filter(|it| Arc::ptr_eq(&it.blob, blob)) {
             synced.len = synced.len.min(piece_start);
         }
@@ -307,12 +300,6 @@ impl<H: Host> Holding<H> {
         }
     }
 
-    pub fn landed(&mut self, range: Range<u64>) {
-        self.keeping_mut()
-            .into_iter()
-            .for_each(|(keeping, _)| keeping.missed.remove(range.clone()));
-    }
-
     /// Ends the push that is arriving, if one is.
     pub fn decline(&mut self, cx: &mut Context<H>, full: bool) {
         if let Some((keeping, _)) = self.keeping_mut() {
@@ -326,7 +313,7 @@ impl<H: Host> Holding<H> {
         let Some((keeping, blob)) = self.keeping_mut() else { return };
         let full = cx.host.room().bytes_for(keeping.class) < range.end - range.start;
         keeping.say(cx, ToPusher::Missed { range: range.clone(), full });
-        keeping.missed.add(range.clone());
+        keeping.misses += 1;
         if keeping.paused_since.is_none() {
             keeping.paused_since = Some(cx.now);
             let purpose = Purpose::Copy(keeping.session);

@@ -25,7 +25,7 @@ pub trait Host: Sized {
     type Link: Link;
 
     fn node(&self) -> &Node;
-    /// On a steady clock.
+    /// Since the server started, on a steady clock.
     fn now(&self) -> Duration;
 
     /// None while this node is not a member.

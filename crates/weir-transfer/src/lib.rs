@@ -49,5 +49,4 @@ pub use file::{File, Gather, Resting};
 pub use holding::Remains;
 pub use host::{Answer, Blob, Context, Effect, Host, Link, Moved, SILENT, Timer};
 pub use node::{Node, Settings};
-pub use peers::Folder;
 pub use reads::{ReadAhead, Request};

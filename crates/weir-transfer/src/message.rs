@@ -107,6 +107,9 @@ pub enum ToKeeper {
         token: u64,
         to: Incarnation,
         sum: Option<Sum>,
+        /// How many `Missed` the pusher has heard in this session. If more are on their way, there
+        /// is no answer, and it asks again.
+        misses: u32,
     },
     /// The push is over. With `retain`, the writer was told that these bytes are on two nodes.
     Release {

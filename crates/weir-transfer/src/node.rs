@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use weir_core::{GenId, NodeId};
 
-use crate::peers::{Folder, Peers};
+use crate::peers::Peers;
 use crate::turns::Turns;
 
 /// All fetches together read ahead by at most this fraction of the node's memory.
@@ -27,6 +27,8 @@ pub struct Node {
     pub seconds_replaced: AtomicU64,
     /// Frames that arrived damaged, and copies found damaged on disk.
     pub damaged: AtomicU64,
+    /// Copies whose sum was not the home's, though each frame had its own. Only a bug makes one.
+    pub wrong_copies: AtomicU64,
     /// How many [`Timer::Linger`](crate::Timer::Linger)s are set. The host counts them.
     pub lingering: AtomicU64,
     pub(crate) peers: Mutex<Peers>,
@@ -48,6 +50,7 @@ impl Node {
             settings,
             seconds_replaced: 0.into(),
             damaged: 0.into(),
+            wrong_copies: 0.into(),
             lingering: 0.into(),
             peers: Mutex::default(),
             reads: Turns::default(),
@@ -63,11 +66,6 @@ impl Node {
     /// A number that this node has not used before, and greater than all that it has.
     pub fn token(&self) -> u64 {
         self.tokens.fetch_add(1, Relaxed)
-    }
-
-    /// `reader` expects to read all that is written in these folders.
-    pub fn expects(&self, reader: NodeId, folders: &[Folder]) {
-        self.peers.lock().expects(reader, folders);
     }
 
     /// The nodes that are being passed over for their slowness.

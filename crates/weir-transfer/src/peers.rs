@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use weir_core::NodeId;
 
 use crate::room::Used;
@@ -23,19 +22,12 @@ const MAX_DOUBLINGS: u32 = 5;
 
 /// Past this many, all are forgotten and learnt again.
 const MAX_SERIES: usize = 4096;
-const MAX_FOLDERS: usize = 4096;
-
-/// A hash of a directory's path, which can be known before the directory exists.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Folder(u32);
 
 #[derive(Default)]
 pub struct Peers {
     peers: HashMap<NodeId, Peer>,
     /// Who was first to read each series' latest file, and whether it was for the one before too.
     series: HashMap<u64, (NodeId, bool)>,
-    /// The node that last said that it expects to read each folder.
-    folders: HashMap<Folder, NodeId>,
     patient_until: Duration,
     next_trial_at: Duration,
     /// Until then, repair yields to second copies that are behind.
@@ -52,12 +44,6 @@ pub struct Peer {
     slow_until: Duration,
     slow_for: Duration,
     pub picked_at: Duration,
-}
-
-impl Folder {
-    pub fn at(path: &[u8]) -> Self {
-        Self(scatter(path) as u32)
-    }
 }
 
 /// The same on every call, and unrelated from one value to the next.
@@ -136,17 +122,6 @@ impl Peers {
     /// The node that keeps reading this series, and so is expected to read its next file.
     pub fn regular_reader(&self, series: u64) -> Option<NodeId> {
         self.series.get(&series).and_then(|&(node, is_habit)| is_habit.then_some(node))
-    }
-
-    pub fn expects(&mut self, node: NodeId, folders: &[Folder]) {
-        if self.folders.len() >= MAX_FOLDERS {
-            self.folders.clear();
-        }
-        self.folders.extend(folders.iter().take(MAX_FOLDERS).map(|&folder| (folder, node)));
-    }
-
-    pub fn reader_of(&self, folder: Folder) -> Option<NodeId> {
-        self.folders.get(&folder).copied()
     }
 
     /// How many times its usual patience this node has with a second. When every node is slow,

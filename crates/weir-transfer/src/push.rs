@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use weir_core::{Incarnation, Sum};
@@ -24,6 +25,7 @@ pub struct Push<H: Host> {
     to: Incarnation,
     blob: Arc<H::Blob>,
     stage: Stage,
+    misses: u32,
     /// The lowest length that the file has been cut to, and that the keeper has yet to hear of.
     cut: Option<u64>,
     /// Below this, no byte has changed since the keeper first got it.
@@ -73,6 +75,7 @@ impl<H: Host> Push<H> {
             to: keep.to,
             blob,
             stage: Stage::Offered,
+            misses: 0,
             cut: None,
             stable_bytes: u64::MAX,
             wanted: None,
@@ -87,7 +90,7 @@ impl<H: Host> Push<H> {
     pub fn resume(&mut self, cx: &mut Context<H>, link: &Arc<H::Link>, keep: Keep) {
         let resumes = Some(self.flow.token);
         self.flow = Flow::new(cx, link);
-        (self.stage, self.pause, self.asked) = (Stage::Resuming, None, None);
+        (self.stage, self.pause, self.asked, self.misses) = (Stage::Resuming, None, None, 0);
         self.say(cx, ToKeeper::Keep(Keep { resumes, ..keep }));
     }
 
@@ -176,7 +179,10 @@ impl<H: Host> Push<H> {
         if let Some(check) = self.next_check().filter(|_| self.can_send()) {
             let token = cx.node.token();
             self.asked = Some((token, check));
-            self.say(cx, ToKeeper::Check { token, to: self.to, sum: check.sum });
+            self.say(
+                cx,
+                ToKeeper::Check { token, to: self.to, sum: check.sum, misses: self.misses },
+            );
         }
         self.wake(cx);
     }
@@ -198,6 +204,7 @@ impl<H: Host> Push<H> {
         match message {
             ToPusher::Kept { prefix_bytes, .. } => self.accepted(prefix_bytes),
             ToPusher::Missed { range, full } => {
+                self.misses += 1;
                 self.flow.owed.add(range);
                 let since = self.pause.map_or(cx.now, |pause| pause.since);
                 (self.pause, self.asked) = (Some(Pause { since, is_full: full }), None);
@@ -212,6 +219,7 @@ impl<H: Host> Push<H> {
                 if matches {
                     return Some(Outcome::Confirmed(check));
                 }
+                cx.node.wrong_copies.fetch_add(1, Relaxed);
                 tracing::warn!("node {} has wrong bytes of generation {}", self.to, cx.id);
                 return Some(Outcome::Failed("got wrong bytes"));
             }

@@ -127,7 +127,6 @@ impl Link {
             Message::Mark(mark) => self.send(&Message::Marked(mark)),
             Message::Marked(mark) => self.take_back(mark),
             Message::Pong | Message::Bytes(_) => {}
-            Message::Expects(folders) => engine.node.expects(self.peer, &folders),
             Message::File(id, message) => {
                 engine.update(id, |file, cx| file.hear(cx, self, message))
             }

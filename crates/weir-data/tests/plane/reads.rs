@@ -197,7 +197,7 @@ async fn a_reader_that_lags_behind_one_writer_gets_its_second_copies() {
     for _ in 0..12 {
         for reader in [2, 3, 4] {
             let writing = rig.create(0, STREAMED);
-            writing.set_series(reader as u64, weir_data::Folder::at(b"raw"));
+            writing.set_series(reader as u64);
             pour(&writing, 0, &bytes).await;
             misses[reader] += usize::from(rig.commit(&writing).await != reader);
             assert!(misses[reader] <= 2, "{misses:?}");

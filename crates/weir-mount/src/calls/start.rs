@@ -114,7 +114,7 @@ impl Call {
         start: Start,
     ) -> Hold {
         let (task, path) = (self.process().task.key, place.path.clone());
-        writer.set_series(task, weir_node::Folder::at(path.split().0));
+        writer.set_series(task);
         self.fs.tell(FileEvent::Created { file: writer.id(), path, task });
         Draft::spawn(&self.fs, writer, self.fs.inodes.link(place, entry), terms, start)
     }

@@ -133,6 +133,10 @@ impl Ledger {
         Ticket(self.asks.len())
     }
 
+    pub fn is_committed(&self, id: GenId) -> bool {
+        self.generations.get(&id).is_some_and(Record::is_committed)
+    }
+
     pub fn commits(&self) -> usize {
         self.generations.values().filter(|record| record.is_committed()).count()
     }
@@ -306,7 +310,7 @@ impl Ledger {
     }
 
     pub fn wrote(&mut self, id: GenId, bytes: u64) {
-        self.edit(id, |record| record.written_bytes = bytes);
+        self.edit(id, |record| record.written_bytes = record.written_bytes.max(bytes));
     }
 
     pub fn copied(&mut self, id: GenId, node: NodeId) {

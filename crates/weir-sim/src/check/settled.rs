@@ -34,6 +34,7 @@ impl World {
         let trees = trees.into_iter().collect::<Result<Vec<Tree>, String>>()?;
         let tree = &trees[0];
         for &pid in pids {
+            self.check_plane(pid)?;
             // The one that is left reports sizes.
             require(self.programs_on(pid) <= 1, || {
                 let own = self.process(pid).map(|own| (own.answers.keys(), own.fates.keys()));

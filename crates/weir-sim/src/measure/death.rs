@@ -93,7 +93,7 @@ async fn strike(night: &Night, victim: NodeId, mishap: Mishap, open: Open) {
             sim.sleep(sim.with(|world| world.setup.timeout)).await;
             Crew::default().spawn(&night.on(victim), async move |server| {
                 for &(_, id) in open.iter() {
-                    server.commit(id, None).await.expect("a pause fails nothing");
+                    server.commit(id).await.expect("a pause fails nothing");
                 }
             });
         }

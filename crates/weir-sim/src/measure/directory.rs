@@ -130,7 +130,7 @@ async fn commit_all(
         let files = files.take();
         crew.spawn(&night.on(node), async move |server| {
             for id in files {
-                server.commit(id, None).await.expect("a healthy writer commits");
+                server.commit(id).await.expect("a healthy writer commits");
             }
         });
     }
@@ -143,9 +143,9 @@ async fn commit_all(
         });
     }
     let writer = night.on(writers[0]);
-    let second = writer.start_second(last);
+    writer.sync(last).await.expect("a healthy cluster has a second");
     let closed_at = sim.now();
-    writer.commit(last, second).await.expect("a healthy writer commits");
+    writer.commit(last).await.expect("a healthy writer commits");
     crew.join(night).await;
     fired_at.take() - closed_at
 }

@@ -127,6 +127,6 @@ impl Server {
     async fn write_new(&self, dir: DirId, name: String) {
         let id = self.create_new(dir, name).await;
         self.append(id, 150_000_000);
-        self.commit(id, None).await.expect("a healthy writer's commit is not refused");
+        self.commit(id).await.expect("a healthy writer's commit is not refused");
     }
 }

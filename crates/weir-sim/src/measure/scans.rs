@@ -180,7 +180,7 @@ impl Server {
         self.grow_until(id, work.closes_at).await;
         self.sim.sleep_up_to(work.spread).await;
         work.closed_at.borrow_mut()[chunk] = self.sim.now();
-        self.commit(id, None).await.expect("a healthy writer commits");
+        self.commit(id).await.expect("a healthy writer commits");
     }
 
     async fn calibrate(&self, from: DirId, to: DirId, chunk: usize, work: &Work) {
@@ -191,7 +191,7 @@ impl Server {
         self.grow_until(id, work.closes_at).await;
         self.fate(raw).await;
         work.ends.borrow_mut().push(self.sim.now() - work.closed_at.borrow()[chunk]);
-        self.commit(id, None).await.expect("a healthy writer commits");
+        self.commit(id).await.expect("a healthy writer commits");
     }
 
     async fn grow_until(&self, id: GenId, end: Duration) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use weir_core::{GenId, Input, NodeId, Request, RootOp, Standing};
+use weir_core::{GenId, NodeId, Request, RootOp, Standing};
 
 use super::Night;
 use crate::ms;
@@ -127,6 +127,7 @@ impl Night {
             }
             ResetLinks => self.sim.with(|world| {
                 for peer in world.nodes().filter(|&peer| peer != node) {
+                    world.break_links(node, peer);
                     world.reset_link(node, peer);
                     world.reset_link(peer, node);
                 }
@@ -259,8 +260,7 @@ impl Night {
         let held =
             world.machine(node).copies.keys().filter(|id| needed.contains(id) || is_second(id));
         for id in held.copied().step_by(2).collect::<Vec<_>>() {
-            world.destroy_copy(node, id);
-            world.input(pid, Input::Dropped(id));
+            world.damage_copy(pid, id);
         }
     }
 

@@ -1,5 +1,6 @@
 //! One seed's night: a cluster at work, faults, then healing and the demand for progress.
 
+mod bytes;
 mod faults;
 mod workload;
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use weir_core::{
-    Answer, DirId, Entry, Fate, GenId, Kind, Launch, Meta, MetaChange, Name, Over, Query, Refusal,
-    Rename, Request, RootOp, ShardOp, State, Sum, Topic, finish_move,
+    Answer, DirId, Entry, GenId, Kind, Launch, Meta, MetaChange, Name, Over, Query, Refusal,
+    Rename, Request, RootOp, Shape, ShardOp, Sum, Topic, finish_move,
 };
 use weir_tasks::{Event, Growth, Phase, Seen, Start, Terms};
 
@@ -56,7 +56,7 @@ impl Server {
         }
     }
 
-    fn roll(&self, sides: u32) -> u32 {
+    pub(super) fn roll(&self, sides: u32) -> u32 {
         self.sim.world().rng.u32(..sides)
     }
 
@@ -107,31 +107,30 @@ impl Server {
             (1, Some(old)) => Over::Generation(old),
             _ => Over::Nothing,
         };
-        let id = self.create(dir, name, over, None).await?;
+        let shape = Shape { streamed: self.roll(2) == 0, declared_bytes: None };
+        let id = self.create_as(shape, dir, name, over, None).await?;
         // A task is killed just as it closes the file, so a failure and a commit race.
         if self.roll(16) == 0 {
             self.sim.world().spawn(self.pid, async move |server| {
+                // It is sent as the second confirms, or a moment later.
+                server.sync(id).await.ok();
                 server.sim.sleep_up_to(ms(1)).await;
-                server.fail(id, None).await.ok();
+                server.fail(id).await.ok();
             });
-            return self.commit(id, None).await;
+            return self.commit(id).await;
         }
         self.write(id).await
     }
 
     /// Grows a file for a while, then commits or fails it.
     async fn write(&self, id: GenId) -> Tried {
-        let mut second = None;
         for _ in 0..self.roll(5) {
-            self.append(id, self.roll(1 << 20).into());
-            if self.roll(3) == 0 {
-                second = self.start_second(id);
-            }
+            self.scribble(id).await;
             self.sim.sleep_up_to(ms(500)).await;
         }
         let luck = self.roll(24);
         if !commits(luck) {
-            return self.fail(id, second).await;
+            return self.fail(id).await;
         }
         // A shell that names its own node as the second must be refused.
         if luck == 3 {
@@ -139,7 +138,7 @@ impl Server {
             let op = ShardOp::Commit { generation: id, sum, second: id.home, mtime_ns: None };
             self.alter(id.shard(), op).await.ok();
         }
-        self.commit(id, second).await
+        self.commit(id).await
     }
 
     async fn write_then_rename(&self) -> Tried {
@@ -147,7 +146,7 @@ impl Server {
         let from_dir = if self.roll(2) == 0 { self.some_dir().await? } else { dir };
         let id = self.create(from_dir, from.clone(), Over::Nothing, None).await?;
         if self.roll(3) == 0 {
-            self.append(id, 100);
+            self.write_at(id, 0..100).await.ok();
             self.sim.sleep_up_to(ms(600)).await;
             self.rename(from_dir, from, dir, to).await.ok();
             return self.write(id).await;
@@ -203,17 +202,16 @@ impl Server {
         }
         let files = self.look(dir, |view| {
             let files = view.entries().filter_map(|(_, entry)| entry.file().cloned());
-            files.map(|file| (file.current.id, file.current.state)).collect::<Vec<_>>()
+            files.map(|file| file.current).collect::<Vec<_>>()
         });
         let files = files.await;
-        let Some((id, state)) = self.sim.with(|world| world.rng.choice(files)) else {
+        let Some(generation) = self.sim.with(|world| world.rng.choice(files)) else {
             return Ok(());
         };
-        if state == State::Growing {
-            self.sim.sleep_up_to(ms(20)).await;
-            if !self.track(dir, id) || !matches!(self.fate(id).await, Fate::Committed { .. }) {
-                return Ok(());
-            }
+        let id = generation.id;
+        self.sim.sleep_up_to(ms(20)).await;
+        if !self.read_some(dir, &generation).await {
+            return Ok(());
         }
         self.call(Request::Query(Query::Locate(id))).await?;
         for step in ["calibrate", "flag"].into_iter().filter(|_| self.roll(3) > 0) {
@@ -264,7 +262,7 @@ impl Server {
         let dir = self.make_dir(top, name.clone(), path).await?;
         let (first, last, link) = (self.own_name(), self.own_name(), self.own_name());
         let id = self.create(dir, first.clone(), Over::Nothing, None).await?;
-        self.append(id, 100);
+        self.write_at(id, 0..100).await.ok();
         self.sim.sleep_up_to(ms(500)).await;
         let (old_name, name) = (name, self.own_name());
         self.rename(top, old_name, top, name.clone()).await.ok();

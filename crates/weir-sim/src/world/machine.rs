@@ -1,6 +1,7 @@
 //! One host and its server process: clocks, starting, stopping and pausing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -14,6 +15,7 @@ use super::program::ProgramId;
 use super::{Disk, Event, World};
 use crate::check::Sights;
 use crate::ms;
+use crate::plane::{Hardware, Plane};
 
 /// How far a steady clock may run fast or slow, in parts per million.
 const DRIFT_PPM: i64 = 2000;
@@ -27,12 +29,15 @@ pub struct Pid {
 
 pub struct Machine {
     pub process: Option<Process>,
+    /// It comes and goes with the process.
+    pub plane: Option<Rc<Plane>>,
+    pub hardware: Hardware,
     pub disk: Disk,
     /// The copies in memory or on disk, whole where there is a sum.
     pub copies: BTreeMap<GenId, Option<Sum>>,
     /// A host that is on refuses connections while it has no server. One that is off is silent.
     pub is_on: bool,
-    /// With no room, it takes no second copies and its fetches fail.
+    /// With no room, its writers stall, and it takes no second copies or repairs.
     pub is_full: bool,
     /// The longest that a sync takes.
     pub sync_limit: Duration,
@@ -78,6 +83,8 @@ impl Machine {
     pub fn new(rng: &mut Rng) -> Self {
         Self {
             process: None,
+            plane: None,
+            hardware: Hardware::default(),
             disk: Disk::default(),
             copies: BTreeMap::new(),
             is_on: true,
@@ -202,6 +209,7 @@ impl World {
             waiters: Vec::new(),
             poll_at: Duration::MAX,
         });
+        self.start_plane(pid);
         self.poll_soon(pid);
         self.spawn(pid, async |server| server.report_progress().await);
         Some(pid)
@@ -211,6 +219,7 @@ impl World {
         let Some(process) = self.machine_mut(node).process.take() else { return };
         tracing::info!(t = ?self.now, "stopping node {}: {how:?}", node.0);
         self.programs.kill(process.pid);
+        self.stop_plane(node, how != Stop::PowerCut);
         let machine = &mut self.machines[usize::from(node.0)];
         machine.disk.crash(&mut self.rng);
         machine.is_on = how != Stop::PowerCut;

@@ -1,20 +1,21 @@
 //! The simulated machines, and the one queue of events that moves them all.
 
 mod disk;
+mod duties;
 mod machine;
 mod network;
 mod program;
 
 use std::cell::RefCell;
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::hash::{Hash, Hasher};
 use std::rc::Weak;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use weir_core::{Effect, FetchJob, Input, NodeId, SaveJob};
+use weir_core::{Effect, FetchJob, GenId, Input, NodeId, SaveJob};
 
 pub use self::disk::Disk;
 pub use self::machine::{Machine, Pid, Process, Stop};
@@ -22,6 +23,7 @@ pub use self::network::{Network, Traffic, Weather};
 use self::program::{ProgramId, Programs};
 pub use self::program::{Server, Sim};
 use crate::check::Ledger;
+use crate::plane::Content;
 
 /// What a simulated cluster is started with.
 #[derive(Clone, Debug)]
@@ -61,6 +63,15 @@ enum Event {
     Synced,
     Dial(NodeId),
     Wake(ProgramId),
+    Work(Work),
+}
+
+struct Work(Box<dyn FnOnce(&mut World)>);
+
+impl std::fmt::Debug for Work {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Work")
+    }
 }
 
 pub struct World {
@@ -70,6 +81,10 @@ pub struct World {
     pub machines: Vec<Machine>,
     pub network: Network,
     pub ledger: Ledger,
+    /// What each file's writer has written.
+    pub written: BTreeMap<GenId, Content>,
+    /// Whether some commits wait after their second has confirmed, so that it can die first.
+    pub holds_up_commits: bool,
     /// Tells the workload to finish what it is doing.
     pub is_closing: bool,
     /// How many events have happened, and a hash of them all.
@@ -92,6 +107,8 @@ impl World {
             machines: (0..setup.nodes).map(|_| Machine::new(&mut rng)).collect(),
             network: Network::new(setup.weather),
             ledger: Ledger::new(setup.timeout),
+            written: BTreeMap::new(),
+            holds_up_commits: true,
             is_closing: false,
             events: 0,
             digest: rustc_hash::FxHasher::default(),
@@ -129,6 +146,16 @@ impl World {
         self.queue.push(Reverse((at.max(self.now), self.scheduled, place)));
     }
 
+    /// Does `work` after a while: as part of a process if there is one, so not while that is paused.
+    pub fn later(
+        &mut self,
+        pid: Option<Pid>,
+        wait: Duration,
+        work: impl FnOnce(&mut Self) + 'static,
+    ) {
+        self.schedule(self.now + wait, pid, Event::Work(Work(Box::new(work))));
+    }
+
     /// Handles the next event, unless it wakes a program, which is then returned.
     fn step(&mut self) -> Option<ProgramId> {
         let Some(Reverse((at, _, place))) = self.queue.pop() else {
@@ -151,6 +178,7 @@ impl World {
         }
         match (pid, event) {
             (_, Event::Wake(program)) => return Some(program),
+            (_, Event::Work(Work(work))) => work(self),
             (Some(pid), Event::Poll) => {
                 if self.process(pid)?.poll_at <= at {
                     self.poll(pid);
@@ -266,24 +294,31 @@ impl World {
             Effect::NameChanged { .. } | Effect::Wanted(_) => {}
             Effect::DirChanged { dir, .. } if self.setup.is_checked => self.inspect(pid, dir),
             Effect::DirChanged { .. } => {}
-            Effect::RosterChanged if self.setup.is_checked => self.check_roster(pid),
-            Effect::RosterChanged => {}
+            Effect::RosterChanged => {
+                if self.setup.is_checked {
+                    self.check_roster(pid);
+                }
+                self.roster_changed(pid);
+            }
             Effect::Retired => {
-                self.process_mut(pid)?.growing.clear();
+                self.retired(pid);
                 self.ledger.retired.insert(pid.node);
             }
             Effect::Settled { generation, fate } => {
                 if self.setup.is_checked {
                     self.check_fate(generation, &fate);
                 }
+                self.update(pid, generation, |file, _| file.settle(fate.clone()));
                 match self.process_mut(pid)?.fates.get_mut(&generation) {
                     Some(slot @ None) => *slot = Some(fate),
                     _ => self.ledger.broken("fate", format!("{generation} was settled untracked")),
                 }
             }
-            Effect::Discard(generation) => self.discard(pid, generation),
+            Effect::Discard(generation) => {
+                self.update(pid, generation, |file, cx| file.discard(cx))?
+            }
             Effect::Fetch(FetchJob { generation, sum, from }) => {
-                self.spawn(pid, async move |server| server.fetch(generation, sum, from).await);
+                self.update(pid, generation, |file, cx| file.repair(cx, sum, from));
             }
             Effect::Save(SaveJob { generation, sum, path, .. }) => {
                 self.spawn(pid, async move |server| server.save(generation, sum, path).await);

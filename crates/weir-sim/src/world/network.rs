@@ -73,7 +73,7 @@ impl Network {
         self.cuts.insert((from, to));
     }
 
-    pub(super) fn is_open(&self, one: NodeId, other: NodeId) -> bool {
+    pub fn is_open(&self, one: NodeId, other: NodeId) -> bool {
         !self.cuts.contains(&(one, other)) && !self.cuts.contains(&(other, one))
     }
 }

@@ -130,7 +130,14 @@ impl Search {
                     self.retry_at = cx.now;
                 }
                 let lost = if self.saw_damage { ReadError::Damaged } else { ReadError::Lost };
-                (holders.is_empty() || is_denied && spent >= ABSENT_LIMIT).then_some(lost)
+                // When a whole cluster starts, its holders may have yet to claim their copies.
+                let may_be_claimed = cx.now < cx.node.settings.timeout;
+                let is_hopeless = if holders.is_empty() {
+                    !may_be_claimed
+                } else {
+                    is_denied && spent >= ABSENT_LIMIT
+                };
+                is_hopeless.then_some(lost)
             }
             Some(_) => (!has_hope).then_some(ReadError::Gone),
             None => None,

@@ -145,9 +145,10 @@ impl<H: Host> File<H> {
 
     /// It needs no tending afterwards.
     pub fn landed(&mut self, cx: &mut Context<H>, purpose: Purpose, range: Range<u64>) {
-        match (purpose, &mut self.sources.fetch) {
-            (Purpose::Copy(_), _) | (_, None) => self.sources.holding.landed(range),
-            (_, Some(fetch)) => fetch.landed(purpose, range),
+        if let (Purpose::Cache | Purpose::Early(_), Some(fetch)) =
+            (purpose, &mut self.sources.fetch)
+        {
+            fetch.landed(purpose, range);
         }
         let was_read = self.is_read();
         self.pass_on(cx);

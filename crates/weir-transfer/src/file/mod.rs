@@ -124,6 +124,11 @@ impl<H: Host> File<H> {
         self.is_read() || self.writer.is_some() || self.repair.is_some()
     }
 
+    /// This node's copy.
+    pub fn blob(&self) -> Option<&Arc<H::Blob>> {
+        self.sources.holding.0.as_ref().map(|copy| &copy.blob)
+    }
+
     /// What this node's copy is good for, whether or not it is whole.
     pub fn remains(&self) -> Option<Remains<H>> {
         self.sources.holding.0.as_ref().map(Copy::remains)

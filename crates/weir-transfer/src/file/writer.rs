@@ -10,7 +10,6 @@ use crate::error::WriteError;
 use crate::holding::{Copy, Role};
 use crate::host::{Blob, Context, Effect, Host, Link};
 use crate::message::MAX_FILE_BYTES;
-use crate::peers::Folder;
 use crate::room::{Class, Used};
 use crate::second::Second;
 use crate::serve::Serve;
@@ -52,10 +51,9 @@ impl<H: Host> File<H> {
         self.writer.as_deref().filter(|writer| !writer.is_abandoned).ok_or(WriteError::Abandoned)
     }
 
-    /// Says which run of files this one belongs to, and where it is.
-    pub fn set_series(&mut self, series: u64, folder: Folder) {
+    /// Says which run of files this one belongs to.
+    pub fn set_series(&mut self, series: u64) {
         self.series = Some(series);
-        self.writer.iter_mut().for_each(|writer| writer.second.folder = Some(folder));
     }
 
     pub fn shape(&self) -> Option<Shape> {

@@ -17,7 +17,6 @@ use weir_core::{Incarnation, NodeId, Shape, Sum};
 use self::attempt::Attempt;
 use crate::host::{Blob, Context, Host, Link, RETRY, Timer};
 use crate::message::{Keep, ToPusher};
-use crate::peers::Folder;
 use crate::push::{Check, Outcome, Push};
 use crate::room::Used;
 
@@ -38,7 +37,6 @@ pub struct Second<H: Host> {
     pub blob: Arc<H::Blob>,
     pub shape: Shape,
     pub rank: u8,
-    pub folder: Option<Folder>,
     /// It has been opened for reading on this node.
     pub is_read_here: bool,
     /// The second, and then its rivals.
@@ -69,7 +67,6 @@ impl<H: Host> Second<H> {
             blob,
             shape,
             rank,
-            folder: None,
             is_read_here: false,
             attempts: Vec::new(),
             replaced: Vec::new(),
@@ -360,13 +357,8 @@ impl<H: Host> Second<H> {
         else {
             return;
         };
-        let peers = cx.node.peers.lock();
-        // A streamed file is left to those who follow it.
-        let expected = (self.folder.filter(|_| !self.shape.streamed))
-            .and_then(|folder| peers.reader_of(folder))
-            .or_else(|| peers.regular_reader(series?))
-            .or(self.is_read_here.then_some(cx.id.home.node()));
-        drop(peers);
+        let regular = series.and_then(|series| cx.node.peers.lock().regular_reader(series));
+        let expected = regular.or(self.is_read_here.then_some(cx.id.home.node()));
         let is_due = self.waiters > 0
             || expected.is_some()
             || age >= UNPLACED_FOR

@@ -1,0 +1,233 @@
+//! What a writer calls, and the checks on what it is told.
+
+use std::ops::Range;
+
+use weir_core::{
+    Create, DirId, Failure, Fate, GenId, Incarnation, Input, Meta, Name, Over, PROGRESS_EVERY,
+    Progress, Refusal, Shape, ShardOp, Sum,
+};
+use weir_transfer::{Blob as _, Context, File, WriteError};
+
+use super::content::Part;
+use super::host::Plane;
+use crate::ms;
+use crate::world::{Server, World};
+
+pub const STREAMED: Shape = Shape { streamed: true, declared_bytes: None };
+
+/// The share of commits that are held up after the second has confirmed, so that it can die first.
+const HELD_UP: f64 = 0.12;
+
+impl Server {
+    fn update<R>(
+        &self,
+        id: GenId,
+        change: impl FnOnce(&mut File<Plane>, &mut Context<Plane>) -> R,
+    ) -> R {
+        self.sim.world().update(self.pid, id, change).expect("programs end with their server")
+    }
+
+    pub fn look_at<R>(&self, id: GenId, look: impl FnOnce(&File<Plane>) -> R) -> Option<R> {
+        self.sim.with(|world| world.plane(self.pid))?.look(id, look)
+    }
+
+    pub async fn create(
+        &self,
+        dir: DirId,
+        name: Name,
+        over: Over,
+        moved_from: Option<GenId>,
+    ) -> Result<GenId, Refusal> {
+        self.create_as(STREAMED, dir, name, over, moved_from).await
+    }
+
+    pub async fn create_as(
+        &self,
+        shape: Shape,
+        dir: DirId,
+        name: Name,
+        over: Over,
+        moved_from: Option<GenId>,
+    ) -> Result<GenId, Refusal> {
+        self.serving().await;
+        let generation = self.core(|core, _| core.new_generation(dir)).ok_or(Refusal::Retired)?;
+        self.update(generation, |file, cx| file.create(cx, shape, 0));
+        let meta = Meta::default();
+        let create = Create {
+            dir,
+            name,
+            generation,
+            shape,
+            meta,
+            over,
+            moved_from,
+            author: None,
+            inode: None,
+        };
+        if let Err(refusal) = self.alter(dir.shard(), ShardOp::Create(create)).await {
+            self.update(generation, |file, cx| file.discard(cx));
+            self.stop_writing(generation);
+            return Err(refusal);
+        }
+        self.sim.with(|world| {
+            world.machine(self.pid.node).copies.get(&generation)?;
+            world.input(self.pid, Input::Holding { generation, sum: None });
+            world.machine(self.pid.node).copies.get(&generation)?;
+            world.process_mut(self.pid)?.growing.insert(generation, Progress::default());
+            world.wake_waiters(self.pid);
+            Some(())
+        });
+        Ok(generation)
+    }
+
+    /// Makes a file longer by a hole, and reports that as written. It is for measuring the catalog,
+    /// in runs too large to move bytes in.
+    pub fn append(&self, id: GenId, bytes: u64) -> Option<u64> {
+        let blob = self.look_at(id, |file| file.blob().cloned())??;
+        let size = blob.size() + bytes;
+        blob.truncate(size);
+        self.sim.world().has_grown(self, id, Progress { safe_bytes: size, written_bytes: size })?;
+        Some(size)
+    }
+
+    /// It stalls while the node is full.
+    pub async fn write_at(&self, id: GenId, range: Range<u64>) -> Result<(), WriteError> {
+        let part = Part::written(range.clone(), self.sim.world().rng.u32(1..));
+        loop {
+            let admit = |file: &File<Plane>| {
+                Ok((file.admit(range.clone(), range.end)?, file.blob().cloned()))
+            };
+            let (is_rewrite, blob) = self.look_at(id, admit).ok_or(WriteError::Abandoned)??;
+            if blob.is_some_and(|blob| blob.write(&part)) {
+                let world = &mut *self.sim.world();
+                world.written.entry(id).or_default().put(&part);
+                world.visit(self.pid, id, None, |file, cx| file.wrote(cx, range, is_rewrite));
+                break;
+            }
+            self.sim.sleep(ms(50)).await;
+        }
+        self.report(id);
+        Ok(())
+    }
+
+    pub fn truncate(&self, id: GenId, len: u64) -> Result<(), WriteError> {
+        self.update(id, |file, _| {
+            let blob = file.blob().cloned().ok_or(WriteError::Abandoned)?;
+            let is_cut = file.admit(len..blob.size(), len)?;
+            blob.truncate(len);
+            file.truncated(is_cut.then_some(len));
+            Ok(())
+        })?;
+        self.sim.world().written.entry(id).or_default().resize(len);
+        self.report(id);
+        Ok(())
+    }
+
+    fn report(&self, id: GenId) {
+        let progress = self.look_at(id, File::progress).flatten();
+        progress.and_then(|progress| self.sim.world().has_grown(self, id, progress));
+    }
+
+    async fn confirm(&self, id: GenId, sum: Option<Sum>) -> Result<Incarnation, WriteError> {
+        let version = self.update(id, |file, cx| file.add_waiter(cx, sum));
+        let told = self.until(|world| {
+            let told = world.plane(self.pid)?.look(id, |file| file.confirmation(version, sum));
+            told.unwrap_or(Some(Err(WriteError::Abandoned)))
+        });
+        let told = told.await;
+        self.update(id, |file, _| file.remove_waiter());
+        told
+    }
+
+    /// Returns the node that has confirmed the bytes so far.
+    pub async fn sync(&self, id: GenId) -> Result<Incarnation, WriteError> {
+        let second = self.confirm(id, None).await?;
+        self.sim.world().check_confirmed(id, second);
+        Ok(second)
+    }
+
+    /// Seals a file, has a second confirm it, and has the commit logged.
+    pub async fn commit(&self, id: GenId) -> Result<(), Refusal> {
+        let sum = self.update(id, |file, cx| {
+            let sum = file.blob().filter(|_| file.is_growing())?.seal();
+            file.seal(cx, sum).ok().map(|()| sum)
+        });
+        let result = loop {
+            if self.core(|core, _| core.incarnation()) != Some(id.home) {
+                break Err(Refusal::Retired);
+            }
+            let Some(sum) = sum else { break Err(Refusal::NotFound) };
+            let Ok(second) = self.confirm(id, Some(sum)).await else {
+                break Err(Refusal::NotFound);
+            };
+            if self.sim.with(|world| {
+                world.setup.is_checked && world.holds_up_commits && world.chance(HELD_UP)
+            }) {
+                self.sim.sleep_up_to(ms(4000)).await;
+            }
+            let commit = ShardOp::Commit { generation: id, sum, second, mtime_ns: None };
+            match self.alter(id.shard(), commit).await {
+                Err(Refusal::SecondRetired) => {
+                    self.update(id, |file, cx| file.replace_second(cx, second))
+                }
+                Err(refusal) => break Err(refusal),
+                Ok(_) => {
+                    let holders = vec![id.home, second];
+                    self.update(id, |file, _| file.settle(Fate::Committed { sum, holders }));
+                    break Ok(());
+                }
+            }
+        };
+        self.stop_writing(id);
+        result
+    }
+
+    pub async fn fail(&self, id: GenId) -> Result<(), Refusal> {
+        let (second, progress) =
+            self.look_at(id, |file| (file.second(), file.progress())).unwrap_or_default();
+        self.stop_writing(id);
+        let safe_bytes = progress.unwrap_or_default().safe_bytes;
+        let failure = Failure { cause: "its writer was killed".into(), at_ns: 0, safe_bytes };
+        self.alter(id.shard(), ShardOp::Fail { generation: id, failure, second }).await.map(drop)
+    }
+
+    fn stop_writing(&self, id: GenId) {
+        self.sim.world().process_mut(self.pid).and_then(|own| own.growing.remove(&id));
+        self.update(id, |file, cx| file.stop_writing(cx));
+        self.sim.with(|world| world.setup.is_checked.then(|| world.wake_waiters(self.pid)));
+    }
+
+    pub async fn report_progress(&self) {
+        loop {
+            self.until(|world| world.process(self.pid)?.growing.first_key_value().map(drop)).await;
+            self.sim.sleep(PROGRESS_EVERY).await;
+            let mut world = self.sim.world();
+            let growing = world.process(self.pid).into_iter().flat_map(|own| &own.growing);
+            let growing = growing.map(|(&id, &progress)| (id, progress)).collect();
+            world.input(self.pid, Input::Growing(growing));
+        }
+    }
+}
+
+impl World {
+    fn has_grown(&mut self, server: &Server, id: GenId, progress: Progress) -> Option<()> {
+        self.ledger.wrote(id, progress.written_bytes);
+        *self.process_mut(server.pid)?.growing.get_mut(&id)? = progress;
+        Some(())
+    }
+
+    /// If `second` still has anything of the file, that is all that was written.
+    fn check_confirmed(&mut self, id: GenId, second: Incarnation) {
+        let plane = self.pid(second.node()).and_then(|pid| self.plane(pid));
+        let Some(remains) = plane.and_then(|plane| plane.look(id, File::remains)).flatten() else {
+            return;
+        };
+        let written = self.written.get(&id).cloned().unwrap_or_default();
+        let mut kept = remains.blob.content();
+        kept.resize(remains.len);
+        if kept.part(0..u64::MAX) != written.part(0..u64::MAX) {
+            self.ledger
+                .broken("sync", format!("{second} confirmed {kept:?} of {id}, for {written:?}"));
+        }
+    }
+}
