@@ -18,7 +18,7 @@ its own and the version lower. The shard lets its create replace what it has not
 
 Folders were the surprise, twice. casacore refuses to make a table in a folder that has subfolders and no `table.dat`, which is just what hiding the files leaves. Hiding such folders altogether would break a retry with the same ID and
 another command line, which may not make them again. So at first they were only left out of listings. Then the test with real tools ran `cp -r tree part; mv part out`: `mv` found `out`, moved the tree into it, and the task exited 0 with its
-product still failed. Now a folder is absent altogether if the command line is the same, and `mkdir` takes it over.
+product still failed. Now a folder is absent altogether if the command line is the same, and `mkdir` takes it over. That in turn made `rm -rf out` do nothing, and left a failed file with a random name in the new product. So `rm` is still shown the folder.
 
 ## Accepting what survives
 

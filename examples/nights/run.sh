@@ -17,8 +17,8 @@ task() { env -C "$mounts/$1/$night" weir run --step "$2" --task "$3" -- "${@:4}"
 observe() { task "$1" observe "$2" "$python" "$radio/observe.py" "$2" "raw/scan$2.fits" "${@:3}"; }
 calibrate() { task "$1" calibrate "$2" "$python" "$radio/calibrate.py" "raw/scan$2.fits" "cal/scan$2.ms"; }
 image() {
-  task n4 image sky sh -c 'wsclean -quiet -j 1 -size 256 256 -scale 5asec -niter 500 -mgain 0.8 \
-    -no-update-model-required -temp-dir images -name images/sky cal/*.ms'
+  task n4 image sky sh -c 'wsclean -quiet -j 1 -size 256 256 -scale 5asec -niter 1000 \
+    -temp-dir images -name images/sky cal/*.ms'
 }
 
 # Takes scans from the queue until it is empty. A scan is claimed by removing its ticket.

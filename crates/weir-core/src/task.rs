@@ -57,6 +57,9 @@ pub struct Started {
     pub is_retry: bool,
     /// Its step's state, now that it runs.
     pub step: StepState,
+    /// Whether it has the command line of a failed task that it repeats.
+    #[serde(default)]
+    pub is_same_command: bool,
 }
 
 /// What a task's node says of it at its end.

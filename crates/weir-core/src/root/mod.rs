@@ -44,10 +44,12 @@ impl Root {
                     number: output.version,
                     step: crate::digest(0, [step.as_bytes()]),
                 };
+                let is_same_command =
+                    launch.as_ref().is_some_and(|it| self.steps.has_failed(&step, it));
                 let is_retry = self.steps.start(task, step.clone(), launch, output.version);
                 self.publish_step(step.clone(), output);
                 let step = self.roster.step(&step);
-                return Ok(Outcome::Started(Started { attempt, is_retry, step }));
+                return Ok(Outcome::Started(Started { attempt, is_retry, step, is_same_command }));
             }
             RootOp::EndTask { task, succeeded, ending } => {
                 let pipeline = &self.roster.rules.pipeline;

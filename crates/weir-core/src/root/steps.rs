@@ -76,6 +76,12 @@ impl Steps {
         is_retry
     }
 
+    /// Whether this task has failed under this very command line.
+    pub fn has_failed(&self, step: &str, launch: &Launch) -> bool {
+        let mut failed = self.steps.get(step).into_iter().flat_map(|step| &step.failures.tasks);
+        failed.any(|it| it.launch.key == launch.key && it.launch.command == launch.command)
+    }
+
     /// Returns its step.
     pub fn end(
         &mut self,

@@ -120,7 +120,11 @@ impl Call {
         });
         // A directory that another node has removed may have been made again.
         let (path, entry) = seen.await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
-        Ok((Place { dir, name, path }, self.process().task.identity.sees(entry)))
+        let entry = match self.is_absent_dir(entry.as_ref(), &path).await? {
+            true => None,
+            false => self.process().task.identity.sees(entry),
+        };
+        Ok((Place { dir, name, path }, entry))
     }
 
     /// As [`Call::place_in`], for a directory that may disagree with the path that led to it.

@@ -70,7 +70,9 @@ impl Call {
     }
 
     pub(super) async fn make_dir(&self, place: &Place, mode: u16) -> Result<Entry> {
-        self.roll_back(place).await?;
+        if let Some(entry) = self.make_again(place).await? {
+            return self.made(place, &entry).await.map(|()| entry);
+        }
         let maker = self.process().task.identity.attempt;
         let made = self.fs.node.mkdir(place.dir, place.name.clone(), new_meta(mode), maker);
         match self.logged(&place.path, made).await? {

@@ -1,9 +1,12 @@
 //! What a retry sees of its task's failed files, and how a reader waits for another task's retry.
 //!
 //! To a retry, a file that an earlier attempt failed is as it was before: its last committed version,
-//! or absent. Nothing changes for anyone else until the retry writes or removes it. The directories
-//! that an earlier attempt made are still there, as on a disk. But one with nothing else in it is left
-//! out of listings, or casacore would take a table's folder for a stranger's.
+//! or absent. Nothing changes for anyone else until the retry writes or removes it.
+//!
+//! A directory that an earlier attempt made, and that holds only such files, is left out of listings:
+//! casacore would take a table's folder for a stranger's. If the command line is the same, it is absent
+//! altogether until it is made again: `mv new.ms x.ms` would move into it. Another command line may
+//! rely on finding it.
 
 use std::collections::HashSet;
 
@@ -25,6 +28,8 @@ struct Contents {
     /// Those among them that listings leave out: all but directories with no file below them.
     hidden: HashSet<Name>,
     has_others: bool,
+    /// Whether an earlier attempt made it.
+    is_own: bool,
 }
 
 impl Identity {
@@ -58,6 +63,38 @@ impl Call {
         }
     }
 
+    /// Whether `entry` is a directory that the caller is not to find.
+    pub async fn is_absent_dir(&self, entry: Option<&Entry>, path: &Name) -> Result<bool> {
+        let Some(&Entry { kind: Kind::Dir(dir), .. }) = entry else { return Ok(false) };
+        if !self.identity().is_same_command || self.identity().known_dirs.lock().contains(&dir) {
+            return Ok(false);
+        }
+        // After `rm -rf`, none of its failed files must be left, whatever their names.
+        if self.is_remover().await {
+            return Ok(false);
+        }
+        let Contents { has_others, hidden, is_own, .. } = self.contents(dir, path, false).await?;
+        let is_absent = !has_others && !hidden.is_empty();
+        self.identity().known_dirs.lock().extend((is_own && !is_absent).then_some(dir));
+        Ok(is_absent)
+    }
+
+    /// For `mkdir`: the directory that was absent to the caller, which it takes over. What has failed
+    /// in it stays so for all others.
+    pub async fn make_again(&self, place: &Place) -> Result<Option<Entry>> {
+        if !self.identity().is_retry {
+            return Ok(None);
+        }
+        match self.raw_entry(place).await? {
+            Some(entry @ Entry { kind: Kind::Dir(dir), .. }) => {
+                let was_absent = self.is_absent_dir(Some(&entry), &place.path).await?;
+                self.identity().known_dirs.lock().extend(was_absent.then_some(dir));
+                Ok(was_absent.then_some(entry))
+            }
+            _ => self.roll_back(place).await.map(|()| None),
+        }
+    }
+
     /// Unless `is_top`, it stops at once in a directory that no earlier attempt made.
     fn contents<'a>(
         &'a self,
@@ -67,9 +104,9 @@ impl Call {
     ) -> BoxFuture<'a, Result<Contents>> {
         Box::pin(async move {
             let view = self.look(dir, path, DirView::snapshot).await?;
-            let mut contents = Contents::default();
             let is_own = self.identity().follows(view.info().maker)
                 && self.fs.node.pipeline().dir_rule(path).is_none();
+            let mut contents = Contents { is_own, ..Contents::default() };
             if !is_top && !is_own {
                 return Ok(Contents { has_others: true, ..contents });
             }
@@ -88,7 +125,10 @@ impl Call {
                 let below = self.contents(child, &path.join(&name), false).await?;
                 contents.has_others |= below.has_others;
                 if !below.has_others {
-                    contents.hidden.extend((!below.hidden.is_empty()).then(|| name.clone()));
+                    let is_known = self.identity().known_dirs.lock().contains(&child);
+                    contents
+                        .hidden
+                        .extend((!below.hidden.is_empty() && !is_known).then(|| name.clone()));
                     contents.leftovers.push((name, Some(child)));
                 }
             }
@@ -123,6 +163,10 @@ impl Call {
         if is_file {
             self.roll_back(from).await?;
         }
+        if self.is_absent_dir(self.entry_at(to).await?.as_ref(), &to.path).await? {
+            self.roll_back(to).await?;
+            return self.remove_dir(to).await;
+        }
         let is_in_the_way = if no_replace { self.entry_at(to).await?.is_none() } else { !is_file };
         if is_in_the_way { self.roll_back(to).await } else { Ok(()) }
     }
@@ -134,12 +178,16 @@ impl Call {
                 let place = Place { dir, path: path.join(&name), name };
                 self.roll_back(&place).await?;
                 if child.is_some() {
-                    let removed = self.logged(path, self.fs.node.rmdir(dir, place.name)).await?;
-                    removed.map_err(|refusal| Why::from(refusal).at(path))?;
+                    self.remove_dir(&place).await?;
                 }
             }
             Ok(())
         })
+    }
+
+    async fn remove_dir(&self, place: &Place) -> Result<()> {
+        let removed = self.fs.node.rmdir(place.dir, place.name.clone());
+        self.logged(&place.path, removed).await?.map_err(|it| Why::from(it).at(&place.path))
     }
 
     /// What is at a place to everyone else.

@@ -32,6 +32,20 @@ fn only_the_retry_sees_failed_files_as_they_were_before() {
 }
 
 #[test]
+fn a_retry_finds_an_earlier_attempts_folder_unless_it_will_make_it_again() {
+    let cluster = Cluster::start(WEIR, "");
+    let line = "mkdir d; echo made; read -r; echo > d/f; exit 1";
+    for node in [0, 1] {
+        let mut attempt = named(&cluster, node, "w", "1", line);
+        attempt.wait_for_output("made");
+        assert_eq!(cluster.state(2, "d/f").is_some(), node == 1);
+        attempt.send_line("");
+        attempt.fails();
+    }
+    named(&cluster, 1, "w", "1", "test ! -e d/f; echo good > d/f").succeeds();
+}
+
+#[test]
 fn a_task_with_the_same_command_that_ran_beside_it_is_no_retry() {
     let cluster = Cluster::start(WEIR, "");
     let line = "echo ready; read -r word; if [ $word = write ]; then echo > f; exit 1; fi; cat f";

@@ -2,7 +2,7 @@
 
 use crate::PRELUDE;
 
-/// Each writes `out`. What it has written is then shown by the second line.
+/// A line that writes `out`, one that shows what is in it, and what that must print.
 const TOOLS: &[(&str, &str, &str)] = &[
     (
         "python 'from casacore.tables import *; t = default_ms(\"out\"); t.addrows(4); t.close()'",
@@ -26,6 +26,8 @@ const TOOLS: &[(&str, &str, &str)] = &[
     ),
     ("rsync -a $SCRATCH/tree/ out", "cat out/a/b", "leaf"),
     ("rm -rf out; cp -r $SCRATCH/tree out", "cat out/a/b", "leaf"),
+    ("cp -r $SCRATCH/tree part; mv part out", "cat out/a/b", "leaf"),
+    ("test -d out || cp -r $SCRATCH/tree out", "cat out/a/b", "leaf"),
     ("echo line >> out", "cat out", "line"),
 ];
 

@@ -1,11 +1,11 @@
 //! Which task a `weir run` is: whose retry, and what it has written, by which its repeats are known.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use weir_core::{Attempt, Ending, MAX_OUTPUTS, Started, StepState, digest};
+use weir_core::{Attempt, DirId, Ending, MAX_OUTPUTS, Started, StepState, digest};
 
 use crate::state::link::Link;
 
@@ -18,6 +18,10 @@ pub(crate) struct Identity {
     /// `None` outside `weir run`.
     pub attempt: Option<Attempt>,
     pub is_retry: bool,
+    /// Whether it is a retry with the same command line, which will make its directories again.
+    pub is_same_command: bool,
+    /// The earlier attempts' directories that it has made again, or has seen something in.
+    pub known_dirs: Mutex<HashSet<DirId>>,
     /// Whether its step had a failed task when it started.
     pub may_mend: bool,
     pub waits_for_retries: bool,
@@ -38,9 +42,16 @@ struct Outputs {
 
 impl Identity {
     pub fn of(started: Started, waits_for_retries: bool) -> Self {
-        let Started { attempt, is_retry, step } = started;
+        let Started { attempt, is_retry, step, is_same_command } = started;
         let may_mend = step == StepState::Troubled;
-        Self { attempt: Some(attempt), is_retry, may_mend, waits_for_retries, ..Self::default() }
+        Self {
+            attempt: Some(attempt),
+            is_retry,
+            is_same_command,
+            may_mend,
+            waits_for_retries,
+            ..Self::default()
+        }
     }
 
     /// Whether this is a retry, and `other` an earlier attempt of its task.
