@@ -34,17 +34,10 @@ use crate::state::write::Hold;
 use crate::state::{Fs, new_meta};
 
 /// A healthy catalog answers well within this, and then its answer is the one that programs get.
-const GRACE: Duration = Duration::from_millis(25);
-
-pub(super) fn always_waits() -> bool {
-    grace() > Duration::from_secs(60)
-}
-
-fn grace() -> Duration {
-    static GRACE_MS: std::sync::LazyLock<Option<u64>> =
-        std::sync::LazyLock::new(|| std::env::var("WEIR_GRACE_MS").ok()?.parse().ok());
-    GRACE_MS.map_or(GRACE, Duration::from_millis)
-}
+const GRACE: Duration = Duration::from_millis(10);
+/// For the view of a directory, when the caller would not empty a file that is already there. To go
+/// ahead without it would fail a task that only meant to append.
+const LONG_GRACE: Duration = Duration::from_millis(200);
 
 impl Call {
     pub async fn lookup_ahead(&self, parent: u64, name: Name) -> Result<Found> {
@@ -206,7 +199,7 @@ impl Call {
         if ready.is_some() || unlogged.is_hurried() {
             return ready;
         }
-        tokio::time::timeout(grace(), future).await.inspect_err(|_| unlogged.note_late()).ok()
+        tokio::time::timeout(GRACE, future).await.inspect_err(|_| unlogged.note_late()).ok()
     }
 
     /// If `ordinary` is late and there is a `guess`, that is the answer.
@@ -239,26 +232,38 @@ impl Call {
                 Some(Ok(self.found(place, &entry, self.inode_number(parent))))
             }
             Some(_) => None,
-            None => self.will_make(path).await.then(|| Err(Error::plain(libc::ENOENT))),
+            None => {
+                let flags = self.will_make(path).await?;
+                if let Some(dir) = dir.filter(|_| flags & libc::O_TRUNC == 0) {
+                    let is_there = self.fs.node.look(dir, |view| view.get(name).is_some());
+                    if tokio::time::timeout(LONG_GRACE, is_there).await == Ok(true) {
+                        return None;
+                    }
+                }
+                Some(Err(Error::plain(libc::ENOENT)))
+            }
         }
     }
 
-    /// Whether the caller is in the very call that makes `path`. Any other would believe `ENOENT`.
-    async fn will_make(&self, path: &Name) -> bool {
-        let path_address = match syscall::current(self.tid).await {
-            Syscall::Mkdir { path_address } if self.leads_ahead(path) => path_address,
+    /// The flags of the very call that makes `path`, if the caller is in it. Any other call would
+    /// believe `ENOENT`. A `mkdir` counts as `O_TRUNC`, since it does no harm if the name is there.
+    async fn will_make(&self, path: &Name) -> Option<i32> {
+        let (flags, path_address) = match syscall::current(self.tid).await {
+            Syscall::Mkdir { path_address } if self.leads_ahead(path) => {
+                (libc::O_TRUNC, path_address)
+            }
             Syscall::Open { flags, path_address }
                 if flags & (libc::O_CREAT | libc::O_EXCL) == libc::O_CREAT
                     && self.writes_ahead(path) =>
             {
-                path_address
+                (flags, path_address)
             }
-            _ => return false,
+            _ => return None,
         };
-        let passed = syscall::path(self.tid, path_address).await.unwrap_or_default();
+        let passed = syscall::path(self.tid, path_address).await?;
         let mut names = passed.rsplit(|&byte| byte == b'/').filter(|name| !name.is_empty());
         let name = path.split().1;
-        names.next() == Some(name) && names.all(|earlier| earlier != name)
+        (names.next() == Some(name) && names.all(|earlier| earlier != name)).then_some(flags)
     }
 
     /// The attributes of a directory that leads to the caller's files, or of such a file while the
@@ -304,7 +309,7 @@ impl Call {
     }
 
     /// Of a directory, or of one that this node is making.
-    fn dir_path(&self, node_id: u64) -> Option<Name> {
+    pub(super) fn dir_path(&self, node_id: u64) -> Option<Name> {
         match &*self.fs.inodes.get(node_id).ok()? {
             Inode::Dir(dir) => Some(dir.path()),
             Inode::Placeholder(dir) => self.fs.unlogged.get(&dir.path).map(|_| dir.path.clone()),
@@ -322,7 +327,7 @@ impl Call {
 }
 
 fn lets_ahead(rule: &FileRule, step: &str) -> bool {
-    rule.writer.as_deref() == Some(step) && !rule.readers.is_empty() && !always_waits()
+    rule.writer.as_deref() == Some(step) && !rule.readers.is_empty()
 }
 
 fn placeholder(path: &Name) -> Placeholder {

@@ -35,7 +35,7 @@ impl Call {
         };
         let draft = &write_handle.draft;
         let finish = async {
-            if self.process().task.step.is_none() || super::ahead::always_waits() {
+            if self.process().task.step.is_none() {
                 return self.sync(draft).await;
             }
             // A task's proof is its `weir run`'s status, so it need not wait for the second copy.

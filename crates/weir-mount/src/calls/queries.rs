@@ -19,6 +19,10 @@ impl Call {
 
     /// weir's own attributes. Asking never waits for a commit.
     pub async fn getxattr(&self, node_id: u64, name: &[u8]) -> Result<Vec<u8>> {
+        // The library asks this before a `stat`, which for a writer must not wait.
+        if self.dir_path(node_id).is_some() {
+            return Err(Error::plain(libc::ENODATA));
+        }
         let inode = self.reached(node_id).await?;
         let (state, safe_bytes) = match &*inode {
             Inode::Placeholder(_) => return Err(Error::plain(libc::ENOENT)),

@@ -305,7 +305,7 @@ fn a_caller_that_cannot_be_identified_gets_an_error_and_its_task_fails() {
     let cluster = start();
     cluster.task(0, "w", "mkdir -p sets/a; echo > sets/a/1.dat").succeeds();
     let line = r#"cd /; echo up; read -r
-        python3 -Ic 'import glob, sys; print(glob.glob(sys.argv[1]))' "$WEIR_MOUNT/sets/a/*""#;
+        python3 -Ic 'import glob, sys; print(glob.glob(sys.argv[1]))' "$WEIR_MOUNT/sets/a/*"; true"#;
     let mut lister = cluster.task(1, "r", line);
     lister.wait_for_output("up");
     limit_descriptors(&cluster, 1, 3);
