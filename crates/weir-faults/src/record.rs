@@ -26,6 +26,13 @@ pub enum Event {
         task: u64,
         step: Step,
         node: String,
+        /// Its `--task`.
+        name: Option<String>,
+    },
+    /// A signal that may fail the task is about to be sent to its program, or to its `weir run`.
+    Signal {
+        task: u64,
+        through_run: bool,
     },
     /// The task's program is about to end, with whatever it has open. A signal is 128 + its number.
     Quit {
@@ -90,6 +97,14 @@ pub enum Op {
     },
     Sync,
     Close,
+    /// Closes the file, and opens it again to append.
+    Reopen,
+    Lock,
+    Unlock,
+    /// Reads all of a ledger.
+    ReadEntries,
+    /// Adds the id of this handle to a ledger.
+    Enter,
     Open,
     Read {
         offset: u64,
@@ -124,6 +139,8 @@ pub enum Outcome {
     Size(u64),
     State(String),
     Holders(Vec<String>),
+    /// A ledger's lines. One that is no id is given as 0.
+    Entries(Vec<u64>),
     /// A listing, and the error that came in place of its end.
     Names {
         names: Vec<String>,
@@ -154,6 +171,8 @@ pub enum Fault {
     Turmoil,
     /// More than weir promises to survive. Excuses any task, and the loss of earlier files.
     Disaster,
+    /// Every node dies, and the disks stay. A disaster, but not for what has had time to reach them.
+    Blackout,
 }
 
 /// Where a record goes.

@@ -8,10 +8,15 @@ use serde::{Deserialize, Serialize};
 pub const DECLARED_BYTES: u64 = 300_007;
 /// The folder for `save_to`, beside the cluster's own.
 pub const RESULTS: &str = "results";
+/// How many files each step of a chain writes, and how many tasks a batch has.
+pub const BANDS: usize = 6;
+/// The same for a chain whose name ends in [`WIDE`].
+const WIDE_BANDS: usize = 1000;
+pub const WIDE: &str = "-wide";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
-    /// Writes every file.
+    /// Writes a scan's files.
     Ingest,
     /// A listed reader that streams, where the rule does.
     Calibrate,
@@ -19,6 +24,16 @@ pub enum Step {
     Image,
     /// Anyone else.
     Watch,
+    /// Begins a chain. This step and the rest have default settings.
+    Observe,
+    /// Follows one of `Observe`'s files, and writes its own.
+    Reduce,
+    /// Lists and reads a chain's or a batch's folder, and writes one file.
+    Combine,
+    /// Fills a batch's folder, and ends by its count of tasks.
+    Survey,
+    /// Adds to a ledger, under a lock.
+    Update,
 }
 
 impl Step {
@@ -28,7 +43,20 @@ impl Step {
             Step::Calibrate => "calibrate",
             Step::Image => "image",
             Step::Watch => "watch",
+            Step::Observe => "observe",
+            Step::Reduce => "reduce",
+            Step::Combine => "combine",
+            Step::Survey => "survey",
+            Step::Update => "update",
         }
+    }
+
+    pub fn handles_errors(self) -> bool {
+        matches!(self, Step::Ingest | Step::Calibrate | Step::Image | Step::Watch)
+    }
+
+    pub fn polls(self) -> bool {
+        matches!(self, Step::Calibrate | Step::Watch)
     }
 }
 
@@ -47,6 +75,10 @@ pub enum Rule {
     Until,
     /// Is saved to [`RESULTS`].
     Saved,
+    /// Commits on its second close. This and the next are only in chains.
+    Twice,
+    /// Commits once it is closed and [`predecessor`] is committed.
+    After,
 }
 
 /// The rules of a scan's files. Its directory fires when all of them are committed.
@@ -75,17 +107,31 @@ impl Rule {
             Rule::Once => "once",
             Rule::Until => "until",
             Rule::Saved => "saved",
+            Rule::Twice => "twice",
+            Rule::After => "after",
         }
     }
 
     /// A file with no rule of its own behaves as `Plain` does.
     pub fn of(path: &str) -> Rule {
         let extension = path.rsplit('.').next().unwrap_or_default();
-        Rule::ALL.into_iter().find(|rule| rule.extension() == extension).unwrap_or(Rule::Plain)
+        let mut rules = Rule::ALL.into_iter().chain([Rule::Twice, Rule::After]);
+        rules.find(|rule| rule.extension() == extension).unwrap_or(Rule::Plain)
     }
 
     pub fn streams_to(self, step: Step) -> bool {
-        step == Step::Calibrate && self != Rule::Plain
+        matches!(step, Step::Calibrate | Step::Reduce) && self != Rule::Plain
+    }
+
+    /// Its `commit` line. `"exit"` is left unsaid, as it is the default.
+    fn commit(self) -> String {
+        match self {
+            Rule::Bytes => format!("commit = {{ bytes = {DECLARED_BYTES} }}"),
+            Rule::Exit => String::new(),
+            Rule::Twice => "commit = { closes = 2 }".to_owned(),
+            Rule::After => "commit = { after = [\"{1}/chain-{2}/raw/0.close\"] }".to_owned(),
+            _ => "commit = \"close\"".to_owned(),
+        }
     }
 }
 
@@ -96,6 +142,29 @@ pub fn scan_folder(night: &str, scan: u32) -> String {
 pub fn scan_files(folder: &str) -> Vec<String> {
     let path = |(index, rule): (usize, &Rule)| format!("{folder}/{index}.{}", rule.extension());
     SCAN.iter().enumerate().map(path).collect()
+}
+
+const RAW: [Rule; BANDS] =
+    [Rule::Close, Rule::After, Rule::Bytes, Rule::Exit, Rule::Twice, Rule::Close];
+const CAL: [Rule; BANDS] =
+    [Rule::Exit, Rule::Close, Rule::Exit, Rule::Bytes, Rule::Exit, Rule::Close];
+
+/// The files of a scan, of a chain's `raw` or `cal`, or of a batch's `out`, by band.
+pub fn members(folder: &str) -> Vec<String> {
+    let rules = match folder.rsplit('/').next() {
+        Some("raw") => RAW,
+        Some("cal") => CAL,
+        Some("out") => [Rule::Exit; BANDS],
+        _ => return scan_files(folder),
+    };
+    let count = if folder.contains(WIDE) { WIDE_BANDS } else { BANDS };
+    let extension = |band| rules.get(band).copied().unwrap_or(Rule::Exit).extension();
+    (0..count).map(|band| format!("{folder}/{band}.{}", extension(band))).collect()
+}
+
+/// The file that this one commits after, under [`Rule::After`].
+pub fn predecessor(path: &str) -> String {
+    path.replace("1.after", "0.close")
 }
 
 /// The file whose commit frees this one, under [`Rule::Until`].
@@ -115,26 +184,71 @@ pub fn pipeline() -> String {
         SCAN.len()
     );
     for rule in Rule::ALL {
-        let commit = match rule {
-            Rule::Bytes => format!("{{ bytes = {DECLARED_BYTES} }}"),
-            Rule::Exit => "\"exit\"".to_owned(),
-            _ => "\"close\"".to_owned(),
-        };
+        let commit = rule.commit();
         let own = match rule {
-            Rule::Close | Rule::Plain | Rule::Bytes | Rule::Exit => String::new(),
             Rule::Short => "short_reads = true".to_owned(),
             Rule::Once => "keep = \"until-read\"".to_owned(),
             Rule::Until => "keep = { until = \"{1}/{2}/{3}.close\" }".to_owned(),
             Rule::Saved => format!("save_to = \"{RESULTS}\""),
+            _ => String::new(),
         };
         let image = if rule == Rule::Once { "" } else { ", \"image\"" };
         let stream = if rule.streams_to(Step::Calibrate) { "[\"calibrate\"]" } else { "false" };
         let _ = write!(
             text,
             "\n[[files]]\npath = \"*/*/*.{}\"\nwriter = \"ingest\"\n\
-             readers = [\"calibrate\"{image}]\ncommit = {commit}\nstream = {stream}\n\
+             readers = [\"calibrate\"{image}]\n{commit}\nstream = {stream}\n\
              poll = [\"calibrate\", \"watch\"]\n{own}\n",
             rule.extension()
+        );
+    }
+    text + &chain_rules()
+}
+
+fn chain_rules() -> String {
+    let mut text = format!(
+        r#"
+[steps.survey]
+tasks = {BANDS}
+
+[[directories]]
+path = "*/batch-*/out"
+writer = "survey"
+readers = ["combine"]
+commit = "exit"
+
+[[files]]
+path = "*/batch-*/out/*"
+writer = "survey"
+readers = ["combine"]
+poll = ["watch"]
+
+[[files]]
+path = "*/*/image/*"
+writer = "combine"
+poll = ["watch"]
+
+[[files]]
+path = "*/ledger-*/*/book.close"
+commit = "close"
+"#
+    );
+    for (name, count) in [(WIDE, WIDE_BANDS), ("", BANDS)] {
+        let _ = write!(
+            text,
+            "\n[[directories]]\npath = \"*/chain-*{name}/cal\"\nwriter = \"reduce\"\n\
+             readers = [\"combine\"]\ncommit = {{ files = {count} }}\n"
+        );
+    }
+    let raw = RAW[..5].iter().map(|rule| (rule, "raw", "observe", "reduce", true));
+    let cal = CAL[1..4].iter().map(|rule| (rule, "cal", "reduce", "combine", false));
+    for (rule, folder, writer, reader, stream) in raw.chain(cal) {
+        let _ = write!(
+            text,
+            "\n[[files]]\npath = \"*/chain-*/{folder}/*.{}\"\nwriter = \"{writer}\"\n\
+             readers = [\"{reader}\"]\n{}\nstream = {stream}\npoll = [\"watch\"]\n",
+            rule.extension(),
+            rule.commit()
         );
     }
     text

@@ -19,6 +19,7 @@ use crate::trial::keep_evidence;
 use crate::workload::Plan;
 
 const FAULTS_A_ROUND: usize = 3;
+const RACK_NODES: usize = 2;
 const MIB: u64 = 1 << 20;
 /// What `docs/memory.md` lets a server use beyond its `--memory`.
 const OVERHEAD_MIB: u64 = 96;
@@ -51,7 +52,16 @@ pub struct Options {
     /// Give each node its own network, and cut those too; needs root
     #[arg(long)]
     partitions: bool,
-    /// Also take the whole cluster down and up, which hides leaks
+    /// Put the nodes in racks of two, and lose whole racks too; needs six nodes
+    #[arg(long, requires = "partitions")]
+    racks: bool,
+    /// Give one scan in so many a chain of 2,000 tasks
+    #[arg(long)]
+    wide_every: Option<u32>,
+    /// Run the tasks without the preloaded library
+    #[arg(long)]
+    no_preload: bool,
+    /// Also take the whole cluster down and up, and kill every server at once, which hides leaks
     #[arg(long)]
     restarts: bool,
     /// Each node's memory, in MiB
@@ -76,6 +86,7 @@ struct Usage {
 }
 
 pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
+    ensure!(!options.racks || options.nodes >= 6, "--racks needs --nodes 6 or more");
     let settings = Trial::cluster(&options.weir, options.nodes.into())
         .memory(&format!("{}MiB", options.memory))
         .spill("1GiB")
@@ -83,6 +94,8 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
         .lifetime(options.duration + Duration::from_secs(1800));
     let settings = if options.partitions { settings.separate_networks() } else { settings };
     let settings = if options.no_encryption { settings.arg("--no-encryption") } else { settings };
+    let settings = if options.racks { settings.racks_of(RACK_NODES) } else { settings };
+    let settings = if options.no_preload { settings.env("WEIR_NO_PRELOAD", "1") } else { settings };
     let mut trial = Trial::new(settings.start(), actor);
     trial.cluster.task(0, "doomed", "false").fails();
     let forsaken = trial.cluster.task(0, "patient", "cat never || echo $SECONDS");
@@ -92,13 +105,17 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
 
     while start.elapsed() < options.duration {
         let night = format!("round-{}", usages.len());
-        let Options { every, largest, .. } = *options;
-        let plan = Plan::endless(&night, rng.u64(..));
-        trial.start_night(Plan { every, largest, churn: 25, kept: 25, streams: 10, ..plan });
+        let Options { every, largest, wide_every, .. } = *options;
+        let plan = Plan::everything(&night, rng.u64(..));
+        trial.start_night(Plan { every, largest, wide_every, ..plan });
         let mut faults = Vec::new();
         for _ in 0..FAULTS_A_ROUND {
             faults.push(inflict_one(&trial, &night, &mut rng, options));
             trial.progress();
+        }
+        if options.restarts && rng.bool() {
+            trial.blackout();
+            faults.push("kill all".to_owned());
         }
         let verdict = trial.judge(Limits { timeout: options.timeout, ..Limits::default() });
         tasks += trial.lines().iter().filter(|l| matches!(l.event, Event::Launch { .. })).count();
@@ -146,9 +163,12 @@ fn inflict_one(trial: &Trial, night: &str, rng: &mut Rng, options: &Options) -> 
     let (victim, others) = ([node], trial.others(&[node]));
     // Short of the timeout, about at it, or well past it.
     let lasting = options.timeout * rng.u32(3000..16_000) / 10_000;
+    if options.racks && rng.u32(..5) == 0 {
+        return lose_rack(trial, node / RACK_NODES, lasting, rng);
+    }
     // The first server is never killed, so that its leaks have the whole soak to show.
     let first_kind = if node == 0 { 2 } else { 0 };
-    let what = match rng.u32(first_kind..if options.partitions { 8 } else { 5 }) {
+    let what = match rng.u32(first_kind..if options.partitions { 10 } else { 6 }) {
         kind @ (0 | 1) => {
             let (what, end): (_, fn(&Cluster, usize)) = match kind {
                 0 if rng.u32(..3) == 0 => ("stop", Cluster::stop),
@@ -173,19 +193,55 @@ fn inflict_one(trial: &Trial, night: &str, rng: &mut Rng, options: &Options) -> 
             trial.fill(node, &folder, options.timeout / 5, || _ = lost.map(|n| trial.crash(n)));
             lost.inspect(|&lost| trial.revive(lost)).map_or("fill", |_| "kill another, and fill")
         }
+        5 => {
+            trial.limp(node, lasting);
+            "limp"
+        }
+        9 => {
+            let mut cut = others;
+            rng.shuffle(&mut cut);
+            cut.truncate(rng.usize(1..=cut.len() / 2));
+            trial.inflict(Fault::Harmless, &victim, |cluster| {
+                cluster.network().partition(&victim, &cut)
+            });
+            sleep(lasting);
+            trial.heal(&victim, |cluster| cluster.network().heal());
+            "cut some links of"
+        }
         kind => {
             trial.inflict(Fault::Silence, &victim, |cluster| match kind {
-                5 => cluster.network().partition(&victim, &others),
-                6 => cluster.network().drop_packets(&victim, &others),
+                6 => cluster.network().partition(&victim, &others),
+                7 => cluster.network().drop_packets(&victim, &others),
                 _ => cluster.network().drop_packets(&others, &victim),
             });
             sleep(lasting);
             trial.heal(&victim, |cluster| cluster.network().heal());
-            ["partition", "mute", "deafen"][kind as usize - 5]
+            ["partition", "mute", "deafen"][kind as usize - 6]
         }
     };
     trial.wait_calm();
     format!("{what} {}", trial.cluster.name(node))
+}
+
+/// Cuts a rack off, or kills its servers, unless the first is among them.
+fn lose_rack(trial: &Trial, rack: usize, lasting: Duration, rng: &mut Rng) -> String {
+    let (nodes, others): (Vec<_>, Vec<_>) =
+        trial.others(&[]).into_iter().partition(|node| node / RACK_NODES == rack);
+    let is_killed = rack > 0 && rng.bool();
+    if is_killed {
+        trial.inflict(Fault::Crash, &nodes, |cluster| cluster.kill_together(&nodes));
+    } else {
+        trial.inflict(Fault::Silence, &nodes, |cluster| {
+            cluster.network().partition(&nodes, &others)
+        });
+    }
+    sleep(lasting);
+    trial.heal(
+        &nodes,
+        |cluster| if is_killed { cluster.restart() } else { cluster.network().heal() },
+    );
+    trial.wait_calm();
+    format!("{} rack {rack}", if is_killed { "kill" } else { "partition" })
 }
 
 /// Judges the reader that has waited on the first node since the start, if it has had the time.

@@ -4,7 +4,8 @@ use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use weir_testkit::{Builder, Cluster, poll, wait_for, wait_until};
 
@@ -145,6 +146,32 @@ impl Trial {
 
     pub fn crash(&self, node: usize) -> i64 {
         self.inflict(Fault::Crash, &[node], |cluster| cluster.kill(node))
+    }
+
+    /// Lets a node's server run a tenth of the time. That excuses no error.
+    #[track_caller]
+    pub fn limp(&self, node: usize, lasting: Duration) {
+        self.inflict(Fault::Harmless, &[node], |_| ());
+        let start = Instant::now();
+        while start.elapsed() < lasting {
+            self.cluster.pause(node);
+            sleep(Duration::from_millis(90));
+            self.cluster.resume(node);
+            sleep(Duration::from_millis(10));
+        }
+        self.heal(&[node], |_| ());
+    }
+
+    /// Kills every server at once and starts them again. The cluster is not healthy afterwards
+    /// until the files that it has lost are deleted, so this ends the night.
+    #[track_caller]
+    pub fn blackout(&mut self) {
+        let all = self.others(&[]);
+        self.inflict(Fault::Blackout, &all, |cluster| cluster.kill_together(&all));
+        self.heal(&all, Cluster::restart);
+        self.progress();
+        self.end_night();
+        self.launcher.note(Event::Calm);
     }
 
     /// Stops the whole cluster with `weir down`, and starts it again. That excuses no loss.

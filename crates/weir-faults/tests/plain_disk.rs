@@ -20,7 +20,8 @@ fn two_merged_records_convict_a_plain_disk_of_false_ends() {
         Running::spawn(&sandbox, command)
     };
 
-    let work = "work --weir ./no-weir --scans 20 --every 20ms --shares 2";
+    let work = "work --weir ./no-weir --scans 20 --every 20ms --shares 2 \
+                --chains 0 --ledgers 0 --no-batches";
     let shares =
         [0, 1].map(|n| start(&format!("{work} --share {n} --node n{n} --record {n}.jsonl")));
     shares.into_iter().for_each(|share| _ = share.succeeds());

@@ -17,6 +17,7 @@ pub struct Builder {
     pub(crate) environment: Vec<(String, String)>,
     pub(crate) lifetime: Duration,
     pub(crate) separate_networks: bool,
+    pub(crate) rack_size: Option<usize>,
 }
 
 impl Builder {
@@ -31,6 +32,7 @@ impl Builder {
             environment: Vec::new(),
             lifetime: Sandbox::TEST_LIFETIME,
             separate_networks: false,
+            rack_size: None,
         }
     }
 
@@ -66,6 +68,11 @@ impl Builder {
     /// Gives each node a network of its own, for [`Cluster::network`]. This needs root.
     pub fn separate_networks(self) -> Builder {
         Builder { separate_networks: true, ..self }
+    }
+
+    /// With separate networks, names a rack for each run of so many nodes.
+    pub fn racks_of(self, nodes: usize) -> Builder {
+        Builder { rack_size: Some(nodes), ..self }
     }
 
     /// Starts the cluster, and returns once it is healthy.

@@ -44,7 +44,15 @@ impl Cluster {
 
         let mut make = cluster.weir_command(None);
         if cluster.namespaces.is_some() {
-            let host = |node| format!("--host=n{}={}:7400", node + 1, network::address(node));
+            let host = |node| {
+                let rack = cluster.settings.rack_size.map(|size| format!(" rack=r{}", node / size));
+                format!(
+                    "--host=n{}={}:7400{}",
+                    node + 1,
+                    network::address(node),
+                    rack.unwrap_or_default()
+                )
+            };
             make.arg("init").args((0..count).map(host));
         } else {
             make.args(["up", "--nodes", &count.to_string()]);

@@ -6,7 +6,7 @@ use super::history::{Call, Handle, History, NEVER, Task};
 use super::names::{Change, Move};
 use crate::pattern::{self, Content};
 use crate::record::{Fault, Op, Outcome};
-use crate::rules::{DECLARED_BYTES, Rule};
+use crate::rules::{DECLARED_BYTES, Rule, predecessor};
 
 pub struct Attempt<'a> {
     pub handle: &'a Handle,
@@ -45,14 +45,17 @@ impl<'a> Attempt<'a> {
         let closed_ns = close.map_or(succeeded_ns, |call| call.began_ns);
         let full = growth.iter().find(|&&(_, size)| size == DECLARED_BYTES);
         let (met_ns, safe_ns) = match Rule::of(&handle.path) {
+            Rule::Exit if task.stopped_ns != NEVER => (NEVER, NEVER),
             Rule::Exit => (succeeded_ns, succeeded_ns),
             // Its writer's death, with it still open, may overtake the commit.
             Rule::Bytes => full.map_or((NEVER, NEVER), |&(at_ns, _)| (at_ns, closed_ns)),
             _ => (closed_ns, closed_ns),
         };
+        let met_ns = if task.condemned_ns < met_ns { NEVER } else { met_ns };
         let refusal = handle.calls.iter().find(|call| call.errno().is_some());
         let doomed_ns = (if safe_ns == NEVER { died_ns } else { NEVER })
             .min(refusal.map_or(NEVER, |call| call.began_ns))
+            .min(task.shaken_ns)
             .min(history.excused_from_ns(task));
         let proved_ns = match task.exit {
             Some((at_ns, 0)) if met_ns != NEVER => at_ns,
@@ -98,7 +101,7 @@ impl<'a> Attempt<'a> {
     /// Whether it may have failed by then, or have been lost in a disaster.
     pub fn may_be_unreadable(&self, history: &History, at_ns: i64) -> bool {
         (self.proved_ns == NEVER && history.may_precede(self.doomed_ns, at_ns))
-            || history.disaster_between(self.create.began_ns, at_ns)
+            || history.disaster_between(self.create.began_ns, self.proved_ns, at_ns)
     }
 
     /// Whether this call on `handle` has to know that this attempt was made.
@@ -139,8 +142,24 @@ impl<'a> Attempts<'a> {
             attempts.by_path.entry(path).or_default().push(Change::Created(*id));
             attempts.by_id.insert(*id, attempt);
         }
+        attempts.tie_to_predecessors();
         Move::all(history).into_iter().for_each(|moved| attempts.follow(history, moved));
         attempts
+    }
+
+    /// A file under `after` waits for some attempt at the other, and fails with its own task's.
+    fn tie_to_predecessors(&mut self) {
+        let waits = |attempt: &&Attempt| Rule::of(&attempt.handle.path) == Rule::After;
+        let handles: Vec<_> = self.all().filter(waits).map(|attempt| attempt.handle).collect();
+        for handle in handles {
+            let path = predecessor(&handle.path);
+            let met_ns = self.at(&path).map(|first| first.met_ns).min().unwrap_or(NEVER);
+            let own = self.at(&path).find(|first| first.handle.task == handle.task);
+            let doomed_ns = own.map_or(NEVER, |first| first.doomed_ns);
+            let attempt = self.get_mut(handle.id);
+            attempt.met_ns = attempt.met_ns.max(met_ns);
+            attempt.doomed_ns = attempt.doomed_ns.min(doomed_ns);
+        }
     }
 
     fn follow(&mut self, history: &History, moved: Move<'a>) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use nix::libc::{EDEADLK, EINTR, EIO, ENODATA, ETIMEDOUT};
 
 use super::Limits;
 use crate::record::{Event, Fault, Line, Op, Outcome};
@@ -15,7 +16,17 @@ pub const NEVER: i64 = i64::MAX;
 pub struct Task {
     pub step: Step,
     pub node: String,
+    /// Its `--task`.
+    pub name: Option<String>,
     pub launched_ns: i64,
+    /// When it was first given, or about to be given, an error or a signal that may fail it.
+    pub shaken_ns: i64,
+    /// When it had been given one that must. It commits nothing afterwards.
+    pub condemned_ns: i64,
+    /// When `weir run` was about to be told to stop it.
+    pub stopped_ns: i64,
+    /// When its program was about to be sent a SIGINT.
+    pub interrupted_ns: i64,
     /// When its program ended, with which status, and whether that was the plan.
     pub quit: Option<(i64, i32, bool)>,
     /// When `weir run` ended, and with which status.
@@ -35,6 +46,15 @@ pub struct Handle {
     pub task: u64,
     pub path: String,
     pub calls: Vec<Call>,
+}
+
+impl Handle {
+    /// Whether it changes something, as opposed to reading its task's input.
+    pub fn is_writing(&self) -> bool {
+        let writes =
+            |op| matches!(op, Op::Create | Op::MakeFolder | Op::Rename { .. } | Op::Delete);
+        self.calls.first().is_some_and(|call| writes(call.op))
+    }
 }
 
 pub struct Call {
@@ -81,16 +101,52 @@ impl History {
         }
         faults.sort_by_key(|line| line.at_ns);
         faults.into_iter().for_each(|line| history.add_fault(line));
+        history.note_input_errors();
         Ok(history)
+    }
+
+    fn note_input_errors(&mut self) {
+        for handle in self.handles.values().filter(|handle| !handle.is_writing()) {
+            let task = self.tasks.get_mut(&handle.task).expect("a launched task");
+            if task.step.handles_errors() || task.step == Step::Update {
+                continue;
+            }
+            for call in &handle.calls {
+                if matches!(call.errno(), Some(EIO | ETIMEDOUT | ENODATA | EDEADLK | EINTR)) {
+                    task.shaken_ns = task.shaken_ns.min(call.began_ns);
+                    task.condemned_ns = task.condemned_ns.min(call.ended_ns);
+                }
+            }
+        }
     }
 
     /// Hands the line back if it is about a fault.
     fn add(&mut self, Line { at_ns, event }: Line) -> Result<Option<Line>> {
         match event {
-            Event::Launch { task: id, step, node } => {
+            Event::Launch { task: id, step, node, name } => {
                 let (quit, exit, stderr, overdue) = Default::default();
-                let task = Task { step, node, launched_ns: at_ns, quit, exit, stderr, overdue };
+                let [shaken_ns, condemned_ns, stopped_ns, interrupted_ns] = [NEVER; 4];
+                let task = Task {
+                    step,
+                    node,
+                    name,
+                    launched_ns: at_ns,
+                    shaken_ns,
+                    condemned_ns,
+                    stopped_ns,
+                    interrupted_ns,
+                    quit,
+                    exit,
+                    stderr,
+                    overdue,
+                };
                 self.tasks.insert(id, task);
+            }
+            Event::Signal { task, through_run } => {
+                let task = self.task_mut(task)?;
+                task.shaken_ns = task.shaken_ns.min(at_ns);
+                *(if through_run { &mut task.stopped_ns } else { &mut task.interrupted_ns }) =
+                    at_ns;
             }
             Event::Quit { task, status, on_purpose } => {
                 self.task_mut(task)?.quit = Some((at_ns, status, on_purpose));
@@ -178,7 +234,7 @@ impl History {
         let excuses = |trouble: &&Trouble| match trouble.fault {
             Fault::Harmless => false,
             Fault::Crash | Fault::Silence => trouble.node == task.node,
-            Fault::Turmoil | Fault::Disaster => true,
+            Fault::Turmoil | Fault::Disaster | Fault::Blackout => true,
         };
         let troubles = self.troubles_during(task.launched_ns, task.exited_ns());
         troubles.filter(excuses).map(|trouble| trouble.since_ns).min().unwrap_or(NEVER)
@@ -186,6 +242,10 @@ impl History {
 
     pub fn is_excused(&self, handle: &Handle, call: &Call) -> bool {
         self.may_precede(self.excused_from_ns(self.task_of(handle)), call.ended_ns)
+    }
+
+    pub fn is_interrupted(&self, handle: &Handle, call: &Call) -> bool {
+        call.errno() == Some(EINTR) && self.task_of(handle).interrupted_ns < call.ended_ns
     }
 
     /// The longest stretch between two times in which no fault may have held up this node's calls.
@@ -205,18 +265,24 @@ impl History {
     fn holds_up_until(&self, trouble: &Trouble, node: &str) -> i64 {
         let overlapping = self.troubles_during(trouble.since_ns, trouble.calm_ns);
         let is_alone = overlapping.filter(|other| other.fault != Fault::Harmless).count() == 1;
+        let given_up_ns = trouble.in_force_ns + self.limits.timeout.as_nanos() as i64;
         match trouble.fault {
+            Fault::Harmless if trouble.node != node => trouble.healed_ns.min(given_up_ns),
             Fault::Harmless => trouble.healed_ns,
             Fault::Crash | Fault::Silence if is_alone && trouble.node != node => {
-                trouble.calm_ns.min(trouble.in_force_ns + self.limits.timeout.as_nanos() as i64)
+                trouble.calm_ns.min(given_up_ns)
             }
             _ => trouble.calm_ns,
         }
     }
 
-    /// Whether what was made at one time may have been lost by another.
-    pub fn disaster_between(&self, from_ns: i64, to_ns: i64) -> bool {
-        self.troubles_during(from_ns, to_ns).any(|trouble| trouble.fault == Fault::Disaster)
+    /// Whether what was begun at one time, and committed by the next, may have been lost by the last.
+    pub fn disaster_between(&self, from_ns: i64, committed_ns: i64, to_ns: i64) -> bool {
+        let on_disk_ns = committed_ns.saturating_add(self.limits.to_disk.as_nanos() as i64);
+        self.troubles_during(from_ns, to_ns).any(|trouble| match trouble.fault {
+            Fault::Blackout => !self.surely_precedes(on_disk_ns, trouble.since_ns),
+            fault => fault == Fault::Disaster,
+        })
     }
 
     /// Says which call this is, in terms that find it in the record and in the servers' logs.

@@ -1,11 +1,15 @@
 //! Sizes, states and listings.
 
+use std::collections::BTreeSet;
+
+use nix::libc::EIO;
+
 use super::attempt::{Attempt, Attempts};
 use super::history::{Call, Handle, History};
 use super::reads::check_error;
 use super::{Promise, Verdict};
 use crate::record::{Op, Outcome};
-use crate::rules::{DECLARED_BYTES, Rule, Step, scan_files};
+use crate::rules::{BANDS, DECLARED_BYTES, Rule, Step, members};
 
 pub fn check(history: &History, attempts: &Attempts, verdict: &mut Verdict) {
     for handle in history.handles.values() {
@@ -54,10 +58,13 @@ impl Look<'_> {
     fn check_size(&self, size: u64, earlier: Option<(&Call, u64)>, verdict: &mut Verdict) {
         let Look { history, attempts, handle, call } = *self;
         let (rule, step) = (Rule::of(&handle.path), history.task_of(handle).step);
-        let waits = step != Step::Watch && !rule.streams_to(step);
         let fits = |attempt: &&Attempt| {
-            if waits || self.knows_commit(attempt) {
-                attempt.may_be_committed(history, call.ended_ns) && size == attempt.size()
+            let is_final =
+                attempt.may_be_committed(history, call.ended_ns) && size == attempt.size();
+            if !step.polls() {
+                is_final || (rule == Rule::Bytes && rule.streams_to(step) && size == DECLARED_BYTES)
+            } else if self.knows_commit(attempt) {
+                is_final
                     || attempt.may_be_unreadable(history, call.ended_ns) && size <= attempt.size()
                     || attempt.may_be_unreadable(history, call.ended_ns) && rule == Rule::Bytes
             } else if rule == Rule::Bytes {
@@ -90,13 +97,31 @@ impl Look<'_> {
         verdict.require(Promise::TrueState, is_true, || self.describe());
     }
 
+    /// Whether this is a batch's folder, each of whose tasks had been begun, and one in vain.
+    fn step_may_have_failed(&self) -> bool {
+        let Look { history, handle, call, .. } = *self;
+        let tasks: Vec<_> = (history.tasks.values())
+            .filter(|task| task.step == Step::Survey)
+            .filter(|task| task.name.as_ref().is_some_and(|name| name.starts_with(&handle.path)))
+            .filter(|task| history.may_precede(task.launched_ns, call.ended_ns))
+            .collect();
+        BTreeSet::from_iter(tasks.iter().map(|task| &task.name)).len() == BANDS
+            && tasks.iter().any(|task| task.exit.is_none_or(|(_, status)| status != 0))
+    }
+
     fn check_listing(&self, names: &[String], errno: Option<i32>, verdict: &mut Verdict) {
         let Look { history, attempts, handle, call } = *self;
-        let members = scan_files(&handle.path);
+        let mut members = members(&handle.path);
+        members.sort();
         let mut listed: Vec<_> =
             names.iter().map(|name| format!("{}/{name}", handle.path)).collect();
         listed.sort();
         if errno.is_some() {
+            if history.is_interrupted(handle, call)
+                || (errno == Some(EIO) && self.step_may_have_failed())
+            {
+                return;
+            }
             let met: Vec<_> = members.iter().flat_map(|path| self.met(path)).collect();
             check_error(history, attempts, &met, handle, call, verdict);
             let names_a_failure = (listed.iter().flat_map(|path| attempts.at(path)))

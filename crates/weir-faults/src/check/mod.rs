@@ -7,6 +7,7 @@
 mod attempt;
 mod history;
 mod keeping;
+mod ledgers;
 mod looks;
 mod names;
 mod reads;
@@ -39,12 +40,16 @@ pub struct Limits {
     /// How long a call may take once it has no writer and no fault to wait for
     #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
     pub stall: Duration,
+    /// How long a committed file may take to reach a disk
+    #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
+    pub to_disk: Duration,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
         let (trail, timeout) = (Duration::from_secs(1), Duration::from_secs(10));
-        Limits { skew: Duration::ZERO, trail, timeout, stall: Duration::from_secs(5) }
+        let (stall, to_disk) = (Duration::from_secs(5), Duration::from_secs(90));
+        Limits { skew: Duration::ZERO, trail, timeout, stall, to_disk }
     }
 }
 
@@ -59,6 +64,7 @@ pub fn judge(lines: Vec<Line>, limits: Limits) -> anyhow::Result<Verdict> {
     reads::check_errors_and_age(&history, &attempts, &readings, &mut verdict);
     looks::check(&history, &attempts, &mut verdict);
     tasks::check(&history, &attempts, &mut verdict);
+    ledgers::check(&history, &mut verdict);
     stalls::check(&history, &attempts, &mut verdict);
     Ok(verdict)
 }

@@ -69,6 +69,10 @@ impl Reading<'_> {
                 .map(|&id| attempts.get(id))
                 .any(|a| is_written(a) && is_whole(a)))
             && matches!(later, [read, close] if read.errno().and(close.errno()).is_some());
+        // So it does for a signal, and then the task must fail.
+        let task = history.task_of(handle);
+        let is_cut_short = is_cut_short
+            || (task.interrupted_ns < now_ns && task.exit.is_none_or(|(_, status)| status != 0));
         let ends = *length == 0
             || (*length < wanted && !(streams && rule == Rule::Short) && !is_cut_short)
             || (rule == Rule::Bytes && end == DECLARED_BYTES);
@@ -130,7 +134,7 @@ pub fn check_error(
     call: &Call,
     verdict: &mut Verdict,
 ) {
-    if history.is_excused(handle, call) {
+    if history.is_excused(handle, call) || history.is_interrupted(handle, call) {
         return;
     }
     let tell = || {

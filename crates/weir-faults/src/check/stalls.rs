@@ -4,13 +4,17 @@ use super::attempt::{Attempt, Attempts};
 use super::history::{Call, Handle, History, NEVER};
 use super::{Promise, Verdict};
 use crate::record::Op;
-use crate::rules::{DECLARED_BYTES, Rule, Step, scan_files};
+use crate::rules::{DECLARED_BYTES, Rule, Step, members};
 
 pub fn check(history: &History, attempts: &Attempts, verdict: &mut Verdict) {
     for handle in history.handles.values() {
         let node = &history.task_of(handle).node;
-        let is_on_mount = |call: &&Call| !matches!(call.op, Op::Locate | Op::ReadSaved { .. });
-        for call in handle.calls.iter().filter(|call| call.outcome.is_some()).filter(is_on_mount) {
+        // A ledger's calls wait for whoever has its lock.
+        let is_timed = |call: &&Call| {
+            history.task_of(handle).step != Step::Update
+                && !matches!(call.op, Op::Locate | Op::ReadSaved { .. } | Op::ReadEntries)
+        };
+        for call in handle.calls.iter().filter(|call| call.outcome.is_some()).filter(is_timed) {
             let mut stall = history.longest_calm(node, call.began_ns, call.ended_ns);
             // Most calls are too short to be worth the search.
             if stall > verdict.longest_stall.min(history.limits.stall) {
@@ -29,17 +33,19 @@ pub fn check(history: &History, attempts: &Attempts, verdict: &mut Verdict) {
 fn ready_ns(history: &History, attempts: &Attempts, handle: &Handle, call: &Call) -> i64 {
     let step = history.task_of(handle).step;
     let paths = match (step, call.op) {
-        (Step::Ingest, _) | (Step::Watch, Op::Stat) | (_, Op::State | Op::Close) => return 0,
-        (_, Op::List) => scan_files(&handle.path),
+        _ if handle.is_writing() => return 0,
+        (Step::Watch, Op::Stat) | (_, Op::State | Op::Close) => return 0,
+        (_, Op::List) => members(&handle.path),
         _ => vec![handle.path.clone()],
     };
     let ready_ns = |attempt: &Attempt| {
         let (rule, calls) = (Rule::of(&attempt.handle.path), &attempt.handle.calls);
         let ends_the_wait = |own: &&Call| match (call.op, own.op) {
             _ if own.errno().is_some() => false,
-            (_, Op::Close) => rule != Rule::Exit,
+            (_, Op::Close) => !matches!(rule, Rule::Exit | Rule::After),
             _ if !rule.streams_to(step) => false,
-            (Op::Open | Op::Stat, Op::Create) => true,
+            (Op::Open, Op::Create) => true,
+            (Op::Stat, Op::Create) => step.polls() || rule == Rule::Bytes,
             (Op::Read { offset, length }, Op::Write { offset: from, length: written }) => {
                 let end = offset + length;
                 end <= from + written && (rule != Rule::Bytes || end < DECLARED_BYTES)

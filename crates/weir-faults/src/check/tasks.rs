@@ -12,10 +12,13 @@ pub fn check(history: &History, attempts: &Attempts, verdict: &mut Verdict) {
     for (&id, task) in &history.tasks {
         check_status(history, id, task, verdict);
     }
-    for handle in history.handles.values().filter(|h| history.task_of(h).step == Step::Ingest) {
+    for handle in history.handles.values().filter(|handle| handle.is_writing()) {
+        let task = history.task_of(handle);
         for call in &handle.calls {
             let is_fair = call.errno().is_none()
                 || history.is_excused(handle, call)
+                || task.shaken_ns < call.ended_ns
+                || task.step == Step::Update
                 || may_be_busy(history, attempts, handle, call);
             verdict.require(Promise::HealthyWritersSucceed, is_fair, || {
                 history.describe(handle, call)
@@ -55,22 +58,36 @@ fn check_status(history: &History, id: u64, task: &Task, verdict: &mut Verdict) 
     );
     if let Some((_, status)) = *exit {
         let own = quit.map(|(_, status, _)| status);
-        let is_true = own == Some(status) || (is_excused && status != 0);
-        verdict.require(Promise::TrueStatus, is_true, || {
-            format!("{}: its program gave {own:?}, and weir run {status}: {stderr:?}", name())
-        });
+        let tell =
+            || format!("{}: its program gave {own:?}, and weir run {status}: {stderr:?}", name());
+        // When a ledger's tasks may fail is judged with the ledger.
+        let may_fail = is_excused || task.shaken_ns != NEVER || *step == Step::Update;
+        verdict.require(
+            Promise::TrueStatus,
+            own == Some(status) || (may_fail && status != 0),
+            tell,
+        );
+        if task.condemned_ns.min(task.stopped_ns) != NEVER {
+            verdict.require(Promise::ErrorFailsTask, status != 0, tell);
+        }
     }
 }
 
 /// A file is busy while it grows, and until the cluster has given up on its writer's broken node.
 fn may_be_busy(history: &History, attempts: &Attempts, handle: &Handle, call: &Call) -> bool {
+    let target = match call.op {
+        Op::Rename { to } => history.handles.get(&to),
+        _ => None,
+    };
     matches!((call.op, call.errno()), (Op::Create | Op::Rename { .. }, Some(EBUSY)))
-        && attempts.at(&handle.path).any(|other| {
-            other.handle.id != handle.id
-                && history.may_precede(other.create.began_ns, call.ended_ns)
-                && (history.excused_from_ns(other.task) != NEVER
-                    || history.may_precede(call.began_ns, other.task.exited_ns()))
-        })
+        && [handle].into_iter().chain(target).flat_map(|name| attempts.at(&name.path)).any(
+            |other| {
+                other.handle.id != handle.id
+                    && history.may_precede(other.create.began_ns, call.ended_ns)
+                    && (history.excused_from_ns(other.task) != NEVER
+                        || history.may_precede(call.began_ns, other.task.exited_ns()))
+            },
+        )
 }
 
 fn check_cut_off(history: &History, attempt: &Attempt, verdict: &mut Verdict) {

@@ -31,7 +31,7 @@ impl Story {
     }
 
     fn launch(&mut self, task: u64, step: Step, path: &str) -> &mut Self {
-        self.note(Event::Launch { task, step, node: format!("n{task}") });
+        self.note(Event::Launch { task, step, node: format!("n{task}"), name: None });
         self.note(Event::Handle { task, handle: task, path: path.to_owned() })
     }
 

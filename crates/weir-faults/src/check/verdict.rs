@@ -22,9 +22,11 @@ pub enum Promise {
     TrueFiring,
     CutOffCommitsNothing,
     NoEndlessWait,
+    ErrorFailsTask = 19,
     FreedByRule = 25,
     SavedWhole,
     NoStall = 38,
+    NoLostUpdate = 44,
 }
 
 impl Promise {
@@ -40,11 +42,15 @@ impl Promise {
             Self::HealthyWritersSucceed => "a healthy writer meets no error",
             Self::TrueStatus => "weir run passes on its command's status",
             Self::Fresh => "a name gives its latest file, or none once it is gone",
-            Self::TrueSizes => "a size never shrinks or runs ahead",
+            Self::TrueSizes => {
+                "a size is final unless the task polls, and never shrinks or runs ahead"
+            }
             Self::TrueState => "user.weir.state tells the truth",
             Self::TrueFiring => "a directory fires when all its files are committed",
             Self::CutOffCommitsNothing => "a node that is cut off commits nothing",
             Self::NoEndlessWait => "every wait ends, and a retry succeeds",
+            Self::ErrorFailsTask => "a task that meets an error or is stopped has failed",
+            Self::NoLostUpdate => "a lock has one holder, and no update is lost silently",
             Self::FreedByRule => "keep frees a file once its rule is met, and not before",
             Self::SavedWhole => "save_to leaves a whole copy of the last commit",
             Self::NoStall => "a call with nothing to wait for returns",

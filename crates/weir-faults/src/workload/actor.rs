@@ -7,15 +7,15 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{env, process, thread};
 
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::signal::{Signal, raise};
 use weir_testkit::{PATIENCE, poll};
 
 use super::channel::Channel;
-use super::job::{Ending, Job, Orders, Writing};
-use super::{keeping, outside};
+use super::job::{Ending, Input, Job, Orders, Refining, Writing};
+use super::{chain, keeping, ledger, outside, signals};
 use crate::pattern;
-use crate::record::{Event, Op, Outcome, Recorder, now_ns};
+use crate::record::{Destination, Event, Op, Outcome, Recorder, now_ns};
 
 /// The environment variable that holds a task's orders.
 pub const JOB_VARIABLE: &str = "WEIR_FAULTS_JOB";
@@ -33,12 +33,24 @@ pub fn act() -> ! {
     let Orders { task, to, job } = serde_json::from_str(&orders).expect("well-formed orders");
     let mount = env::var_os("WEIR_MOUNT").expect("WEIR_MOUNT, from weir run").into();
     let actor = Actor { task, mount, recorder: Recorder::open(&to).expect("open the record") };
-    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE).expect("read a limit");
-    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files).expect("raise a soft limit");
     setrlimit(Resource::RLIMIT_CORE, 0, 0).expect("lower a limit");
 
     let succeeded = match job {
-        Job::Write(writing) => actor.write(&writing),
+        Job::Write(writing) => actor.write(&writing, wait_for_end_of_input),
+        Job::Refine(refining) => actor.refine(&refining, &to),
+        Job::Update(updating) => ledger::update(&actor, &updating).is_some(),
+        Job::ReadLedgers { paths } => {
+            paths.iter().for_each(|path| _ = ledger::read(&actor.handle(path)));
+            true
+        }
+        Job::LookAtChains { folders } => {
+            for paths in folders.iter().map(|folder| chain::files(folder)) {
+                if actor.look(&paths[0]).is_some() {
+                    paths[1..].iter().for_each(|path| _ = actor.look(path));
+                }
+            }
+            true
+        }
         Job::WriteInTurn { paths, bytes } => actor.write_in_turn(&paths, bytes),
         Job::Read { paths, call_bytes } => actor.read_together(&paths, call_bytes),
         Job::ReadInTurn { paths, call_bytes } => {
@@ -90,21 +102,21 @@ pub fn act() -> ! {
     actor.quit(i32::from(!succeeded), false)
 }
 
-struct Actor {
+pub(super) struct Actor {
     task: u64,
     mount: PathBuf,
     recorder: Recorder,
 }
 
 /// A path, and the id under which calls on it are recorded.
-struct Handle<'a> {
-    id: u64,
-    path: PathBuf,
+pub(super) struct Handle<'a> {
+    pub id: u64,
+    pub path: PathBuf,
     recorder: &'a Recorder,
 }
 
 impl Handle<'_> {
-    fn call<T>(
+    pub fn call<T>(
         &self,
         op: Op,
         call: impl FnOnce() -> io::Result<T>,
@@ -118,7 +130,7 @@ impl Handle<'_> {
         result.ok()
     }
 
-    fn plain_call<T>(&self, op: Op, call: impl FnOnce() -> io::Result<T>) -> Option<T> {
+    pub fn plain_call<T>(&self, op: Op, call: impl FnOnce() -> io::Result<T>) -> Option<T> {
         self.call(op, call, |_| Outcome::Done)
     }
 
@@ -147,7 +159,7 @@ impl Handle<'_> {
 
     fn channel(&self, file: File, mode: &CStr) -> Channel {
         let is_long = keeping::is_stream(&self.path.to_string_lossy());
-        if is_long { Channel::any(file, mode) } else { Channel::plain(file) }
+        if is_long { Channel::any(file, self.id, mode) } else { Channel::plain(file) }
     }
 
     fn read_on(&self, file: &mut impl Read, call_bytes: usize, pause: impl Fn()) -> Option<()> {
@@ -171,14 +183,14 @@ impl Handle<'_> {
 }
 
 impl Actor {
-    fn handle(&self, path: &str) -> Handle<'_> {
+    pub fn handle(&self, path: &str) -> Handle<'_> {
         let id = fastrand::u64(..);
         self.recorder.note(Event::Handle { task: self.task, handle: id, path: path.to_owned() });
         Handle { id, path: self.mount.join(path), recorder: &self.recorder }
     }
 
     /// Ends the process without closing anything.
-    fn quit(&self, status: i32, on_purpose: bool) -> ! {
+    pub fn quit(&self, status: i32, on_purpose: bool) -> ! {
         self.recorder.note(Event::Quit { task: self.task, status, on_purpose });
         if let Ok(signal) = Signal::try_from(status - 128) {
             // Rust's own handler swallows the first SIGSEGV or SIGBUS.
@@ -192,7 +204,32 @@ impl Actor {
         result.unwrap_or_else(|| self.quit(1, false))
     }
 
-    fn write(&self, job: &Writing) -> bool {
+    fn refine(&self, job: &Refining, to: &Destination) -> bool {
+        if job.timer {
+            signals::start_timer();
+        }
+        if let Some(after_ms) = job.interrupt_after_ms {
+            let (task, recorder) = (self.task, Recorder::open(to).expect("open the record"));
+            let note = move || recorder.note(Event::Signal { task, through_run: false });
+            signals::interrupt_later(Duration::from_millis(after_ms), note);
+        }
+        let read = || match &job.input {
+            Input::None => {}
+            Input::File { path, call_bytes, asks_size } => {
+                let ask = || _ = asks_size.then(|| self.handle(path).stat());
+                self.handle(path).read_with_pause(*call_bytes, ask);
+            }
+            Input::Folder(folder) => _ = self.gather(folder),
+        };
+        if job.output.hold_after_turns.is_none() {
+            read();
+        }
+        self.write(&job.output, read)
+            && (job.rename_to.as_deref())
+                .is_none_or(|to| self.rename(&self.handle(&job.output.files[0].0), to).is_some())
+    }
+
+    fn write(&self, job: &Writing, hold: impl Fn()) -> bool {
         let mut folders: Vec<_> = job.files.iter().filter_map(|f| f.0.rsplit_once('/')).collect();
         folders.dedup_by_key(|(folder, _)| *folder);
         for (folder, _) in folders {
@@ -209,9 +246,16 @@ impl Actor {
         let largest = job.files.iter().map(|&(_, size)| size).max().unwrap_or(0);
         for turn in 0..=largest.div_ceil(job.call_bytes) {
             if job.hold_after_turns == Some(turn) {
-                wait_for_end_of_input();
+                hold();
             }
-            if matches!(job.ending, Ending::Die { after_turns, .. } if after_turns == turn) {
+            for (to, slot, _) in files.iter_mut().filter(|_| job.reopen_after_turns == Some(turn)) {
+                *slot = slot.take().map(|file| {
+                    let reopen =
+                        || file.close().and_then(|()| File::options().append(true).open(&to.path));
+                    to.channel(self.or_quit(to.plain_call(Op::Reopen, reopen)), c"a")
+                });
+            }
+            if job.ending.cut() == Some(turn) {
                 break;
             }
             for (handle, file, size) in &mut files {
@@ -223,6 +267,10 @@ impl Actor {
             Ending::Clean => true,
             Ending::LeaveOpen => self.quit(0, true),
             Ending::Die { status, .. } => self.quit(status, true),
+            Ending::Stopped { .. } => {
+                self.recorder.note(Event::Signal { task: self.task, through_run: true });
+                self.quit(i32::from(!signals::terminate_through_run()), true)
+            }
         }
     }
 
@@ -251,7 +299,12 @@ impl Actor {
         let length = size.saturating_sub(offset).min(job.call_bytes);
         if let Some(file) = slot.as_mut().filter(|_| length > 0) {
             let data = pattern::bytes(to.id, offset, length as usize);
-            self.or_quit(to.plain_call(Op::Write { offset, length }, || file.write_all(&data)));
+            // Programs do not expect a short count, so here it is an error.
+            let write = || match file.write(&data)? {
+                count if count == data.len() => Ok(()),
+                _ => Err(io::ErrorKind::WriteZero.into()),
+            };
+            self.or_quit(to.plain_call(Op::Write { offset, length }, write));
             if job.sync && (offset..offset + length).contains(&(size / 2)) {
                 self.or_quit(to.plain_call(Op::Sync, || file.sync()));
             }
@@ -310,15 +363,19 @@ impl Actor {
     fn move_file(&self, path: &str, to: Option<&str>) -> Option<()> {
         let from = self.handle(path);
         poll(APPEARING, || from.path.exists().then_some(()))?;
-        let Some(to) = to else {
-            return from.plain_call(Op::Delete, || fs::remove_file(&from.path));
-        };
+        match to {
+            Some(to) => self.rename(&from, to),
+            None => from.plain_call(Op::Delete, || fs::remove_file(&from.path)),
+        }
+    }
+
+    fn rename(&self, from: &Handle, to: &str) -> Option<()> {
         self.make_folder(to.rsplit_once('/')?.0)?;
         let to = self.handle(to);
         from.plain_call(Op::Rename { to: to.id }, || fs::rename(&from.path, &to.path))
     }
 
-    fn make_folder(&self, path: &str) -> Option<()> {
+    pub fn make_folder(&self, path: &str) -> Option<()> {
         let folder = self.handle(path);
         folder.plain_call(Op::MakeFolder, || fs::create_dir_all(&folder.path))
     }

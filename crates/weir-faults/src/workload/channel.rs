@@ -25,9 +25,9 @@ impl Channel {
         Channel { file, way: Way::Plain }
     }
 
-    /// Takes any way. `mode` is as for `fopen`.
-    pub fn any(file: File, mode: &CStr) -> Channel {
-        let way = match fastrand::u32(..3) {
+    /// The way follows from the handle's id, which is in the record. `mode` is as for `fopen`.
+    pub fn any(file: File, handle: u64, mode: &CStr) -> Channel {
+        let way = match handle % 3 {
             0 => Way::Plain,
             1 => Way::Vectored,
             // SAFETY: the descriptor is open, and only `close` ends it or the stream.

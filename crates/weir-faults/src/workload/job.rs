@@ -8,6 +8,16 @@ use crate::record::Destination;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Job {
     Write(Writing),
+    Refine(Refining),
+    Update(Updating),
+    /// Reads each ledger, without its lock.
+    ReadLedgers {
+        paths: Vec<String>,
+    },
+    /// Looks at and reads the files of each chain that was begun.
+    LookAtChains {
+        folders: Vec<String>,
+    },
     /// Writes and closes one file after another, at full speed.
     WriteInTurn {
         paths: Vec<String>,
@@ -86,7 +96,51 @@ pub struct Writing {
     pub sync: bool,
     /// Waits, once this many turns are done, until its input ends.
     pub hold_after_turns: Option<u64>,
+    /// Closes the files and opens them again to append, once this many turns are done.
+    pub reopen_after_turns: Option<u64>,
     pub ending: Ending,
+}
+
+/// A careless program: it takes any error for the end of its input, and goes on to write and exit 0.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Refining {
+    pub input: Input,
+    /// The input is read where this would wait, or else before it begins.
+    pub output: Writing,
+    /// Where the output goes once it is closed.
+    pub rename_to: Option<String>,
+    /// Runs with a fast timer, whose handler does not ask for calls to be restarted.
+    pub timer: bool,
+    /// Catches a SIGINT after this long, and carries on.
+    pub interrupt_after_ms: Option<u64>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Input {
+    None,
+    File { path: String, call_bytes: usize, asks_size: bool },
+    Folder(String),
+}
+
+/// Takes a ledger's lock, reads it, and adds a line.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Updating {
+    pub path: String,
+    pub way: Way,
+    /// Is killed once it has written, with the ledger open.
+    pub dies: bool,
+    /// How long it goes on after it has given up the lock.
+    pub linger_ms: u64,
+}
+
+/// All but the last take `flock` on a file beside the ledger.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Way {
+    Append,
+    Truncate,
+    Rename,
+    /// Opens it read-write, and then takes an `fcntl` lock on it, as a database does.
+    InPlace,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +153,20 @@ pub enum Ending {
         after_turns: u64,
         status: i32,
     },
+    /// Has `weir run` pass it a SIGTERM after so many turns, catches that, and exits 0.
+    Stopped {
+        after_turns: u64,
+    },
+}
+
+impl Ending {
+    /// The turn at which it stops short.
+    pub(super) fn cut(self) -> Option<u64> {
+        match self {
+            Ending::Die { after_turns, .. } | Ending::Stopped { after_turns } => Some(after_turns),
+            Ending::Clean | Ending::LeaveOpen => None,
+        }
+    }
 }
 
 impl Writing {
@@ -110,6 +178,7 @@ impl Writing {
             pause_us: 0,
             sync: false,
             hold_after_turns: None,
+            reopen_after_turns: None,
             ending: Ending::Clean,
         }
     }

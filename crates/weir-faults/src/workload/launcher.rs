@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 
@@ -21,6 +22,13 @@ use crate::rules::Step;
 
 /// How long a task may take, faults and retries of the files that it waits for included.
 pub(super) const TASK_LIMIT: Duration = Duration::from_secs(120);
+
+/// More of `weir run`'s flags.
+#[derive(Default)]
+pub(super) struct Flags {
+    pub task: Option<String>,
+    pub will_read: Option<String>,
+}
 
 pub struct Launcher {
     /// Each node's name, and the bare `weir` command to copy for its tasks.
@@ -41,6 +49,9 @@ impl Launcher {
         to: Destination,
     ) -> Result<Arc<Launcher>> {
         let recorder = Recorder::open(&to)?;
+        // Each running task takes two descriptors here.
+        let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
         let (avoided, cancelled, successes) = Default::default();
         Ok(Arc::new(Launcher { nodes, actor, to, recorder, avoided, cancelled, successes }))
     }
@@ -82,22 +93,47 @@ impl Launcher {
     }
 
     pub fn start(self: &Arc<Self>, node: usize, step: Step, job: Job) -> Task {
-        let (name, model) = &self.nodes[node];
+        self.start_as(node, step, job, &Flags::default())
+    }
+
+    /// Runs `weir ARGUMENTS…` beside a node, and returns whether it succeeded.
+    pub(super) fn weir(&self, node: usize, arguments: &[&str]) -> bool {
+        let output = self.weir_command(node).args(arguments).output();
+        output.is_ok_and(|output| output.status.success())
+    }
+
+    fn weir_command(&self, node: usize) -> Command {
+        let model = &self.nodes[node].1;
+        let mut command = Command::new(model.get_program());
+        command.args(model.get_args());
+        command.envs(model.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        command
+    }
+
+    pub(super) fn start_as(
+        self: &Arc<Self>,
+        node: usize,
+        step: Step,
+        job: Job,
+        flags: &Flags,
+    ) -> Task {
+        let name = &self.nodes[node].0;
         let id = fastrand::u64(..);
         let orders = Orders { task: id, to: self.to.clone(), job };
         let stderr = tempfile::tempfile().expect("make a temporary file");
-        let mut command = Command::new(model.get_program());
+        let mut command = self.weir_command(node);
         command
-            .args(model.get_args())
-            .args(["run", "--step", step.name(), "--node", name, "--"])
+            .args(["run", "--step", step.name(), "--node", name])
+            .args(flags.task.iter().flat_map(|task| ["--task", task]))
+            .args(flags.will_read.iter().flat_map(|folder| ["--will-read", folder]))
+            .arg("--")
             .args(&self.actor)
-            .envs(model.get_envs().filter_map(|(name, value)| Some((name, value?))))
             .env(JOB_VARIABLE, serde_json::to_string(&orders).expect("plain data"))
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .stderr(stderr.try_clone().expect("copy a descriptor"))
             .process_group(0);
-        self.note(Event::Launch { task: id, step, node: name.clone() });
+        self.note(Event::Launch { task: id, step, node: name.clone(), name: flags.task.clone() });
         let child = command.spawn().expect("start weir run");
         Task { id, child, stderr, launcher: self.clone() }
     }

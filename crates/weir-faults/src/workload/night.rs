@@ -8,9 +8,8 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 
 use super::churn::{self, Churn};
-use super::keeping;
-use super::launcher::TASK_LIMIT;
-use super::{Ending, Job, Launcher, Task, Writing};
+use super::launcher::{Flags, TASK_LIMIT};
+use super::{Ending, Job, Launcher, Task, Writing, batch, chain, keeping, ledger};
 use crate::record::Event;
 use crate::rules::{DECLARED_BYTES, Rule, Step, scan_files, scan_folder};
 
@@ -53,6 +52,18 @@ pub struct Plan {
     /// How many come with a stream of up to 48 MiB
     #[arg(long, default_value_t = 10)]
     pub streams: u32,
+    /// How many come with a chain of three steps that have default settings and careless programs
+    #[arg(long, default_value_t = 25)]
+    pub chains: u32,
+    /// How many come with a ledger that tasks update under a lock
+    #[arg(long, default_value_t = 15)]
+    pub ledgers: u32,
+    /// Give one scan in so many a chain of 2,000 tasks
+    #[arg(long)]
+    pub wide_every: Option<u32>,
+    /// Leave out the step that ends and is reset, again and again
+    #[arg(long = "no-batches", action = clap::ArgAction::SetFalse)]
+    pub batches: bool,
     /// How many machines run this night, each with the same options but --share
     #[arg(long, default_value_t = 1)]
     pub shares: u64,
@@ -77,10 +88,20 @@ impl Plan {
             churn: 0,
             kept: 0,
             streams: 0,
+            chains: 0,
+            ledgers: 0,
+            wide_every: None,
+            batches: false,
             shares: 1,
             share: 0,
             take_over: false,
         }
+    }
+
+    /// The same with every kind of load but wide chains.
+    pub fn everything(night: &str, seed: u64) -> Plan {
+        let plan = Plan { chains: 25, ledgers: 15, batches: true, ..Plan::endless(night, seed) };
+        Plan { churn: 25, kept: 25, streams: 10, ..plan }
     }
 }
 
@@ -118,7 +139,11 @@ pub fn audit(launcher: &Arc<Launcher>, folders: &[String]) {
         let paths: Vec<_> = folders.iter().flat_map(beside).collect();
         let saved = paths.iter().filter(|path| Rule::of(path) == Rule::Saved).cloned().collect();
         let gather = Job::Gather { folders: folders.to_vec() };
+        let chains = folders.iter().flat_map(|folder| chain::folders(folder)).collect();
+        let ledgers = folders.iter().flat_map(|folder| ledger::names(folder)).collect();
         for (step, job) in [
+            (Step::Watch, Job::LookAtChains { folders: chains }),
+            (Step::Watch, Job::ReadLedgers { paths: ledgers }),
             (Step::Image, gather),
             (Step::Watch, Job::Look { paths }),
             (Step::Watch, Job::ReadSaved { paths: saved }),
@@ -132,7 +157,11 @@ pub fn audit(launcher: &Arc<Launcher>, folders: &[String]) {
 fn run(launcher: &Arc<Launcher>, plan: &Plan, stop: &AtomicBool) -> Vec<String> {
     let mut folders = Vec::new();
     let mut seeds = Rng::with_seed(plan.seed);
+    let is_over = AtomicBool::new(false);
     thread::scope(|scope| {
+        if plan.batches && plan.share == 0 && !plan.take_over {
+            scope.spawn(|| batch::run(Scan { launcher, plan }, &is_over));
+        }
         let mut scans: Vec<(Instant, thread::ScopedJoinHandle<()>)> = Vec::new();
         let is_stopped = || stop.load(Ordering::Relaxed) || launcher.is_cancelled();
         while folders.len() < plan.scans as usize && !is_stopped() {
@@ -147,6 +176,7 @@ fn run(launcher: &Arc<Launcher>, plan: &Plan, stop: &AtomicBool) -> Vec<String> 
             }
             thread::sleep(plan.every);
         }
+        is_over.store(true, Ordering::Relaxed);
     });
     folders
 }
@@ -159,7 +189,7 @@ fn happens(percent: u32, rng: &mut Rng) -> bool {
 #[derive(Clone, Copy)]
 pub(super) struct Scan<'a> {
     pub launcher: &'a Arc<Launcher>,
-    plan: &'a Plan,
+    pub plan: &'a Plan,
 }
 
 enum Part {
@@ -168,6 +198,8 @@ enum Part {
     Churn(Vec<String>),
     Burst(Vec<String>),
     Relay(String),
+    Chain(chain::Part),
+    Ledger(ledger::Part),
 }
 
 impl Scan<'_> {
@@ -198,6 +230,16 @@ impl Scan<'_> {
                 parts.push(Part::Read(Step::Calibrate, keeping::draw_follower(&path, &mut rng)));
             }
             parts.push(Part::Relay(path));
+        }
+        let [narrow, wide] = chain::folders(&folder);
+        if happens(self.plan.chains, &mut rng) {
+            parts.extend(chain::parts(&narrow).map(Part::Chain));
+        }
+        if self.plan.wide_every.is_some_and(|every| number % every == every / 2) {
+            parts.extend(chain::parts(&wide).map(Part::Chain));
+        }
+        if happens(self.plan.ledgers, &mut rng) {
+            parts.extend(ledger::parts(&folder, &mut rng).into_iter().map(Part::Ledger));
         }
         for pair in files.chunks(2) {
             parts.push(Part::Write(pair.to_vec()));
@@ -230,7 +272,9 @@ impl Scan<'_> {
                         match part {
                             Part::Write(paths) => _ = self.write(paths, rng),
                             Part::Relay(path) => keeping::relay(self, path, rng),
+                            Part::Chain(part) => part.run(self, rng),
                             _ if self.plan.take_over => {}
+                            Part::Ledger(part) => part.run(self, rng),
                             Part::Burst(paths) => self.burst(paths, rng),
                             Part::Churn(names) => Churn::run(self, names, rng),
                             Part::Read(step, job) => self.read(step, &job, rng),
@@ -247,9 +291,20 @@ impl Scan<'_> {
 
     /// Runs a task on any usable node, and sleeps a little if it fails.
     pub(super) fn attempt(self, step: Step, job: Job, tries: u32, rng: &mut Rng) -> bool {
+        self.attempt_as(step, job, &Flags::default(), tries, rng)
+    }
+
+    pub(super) fn attempt_as(
+        self,
+        step: Step,
+        job: Job,
+        flags: &Flags,
+        tries: u32,
+        rng: &mut Rng,
+    ) -> bool {
         let node = rng.choice(self.launcher.usable_nodes());
         let done = self.launcher.is_cancelled()
-            || node.is_some_and(|node| self.launcher.start(node, step, job).succeeded());
+            || node.is_some_and(|node| self.launcher.start_as(node, step, job, flags).succeeded());
         if !done {
             thread::sleep(Duration::from_millis(20 << tries.min(5)));
         }
@@ -280,8 +335,7 @@ impl Scan<'_> {
 
     /// Tries until the files are committed, and returns whether they are.
     pub(super) fn write(self, paths: Vec<String>, mut rng: Rng) -> bool {
-        let are_committed = || Job::AreCommitted { paths: paths.clone() };
-        if self.plan.take_over && self.attempt(Step::Watch, are_committed(), 0, &mut rng) {
+        if self.was_done_by_another(&paths, &mut rng) {
             return true;
         }
         self.persist(&paths, |tries| {
@@ -290,7 +344,12 @@ impl Scan<'_> {
         })
     }
 
-    fn persist(self, paths: &[String], write: impl FnMut(u32) -> bool) -> bool {
+    pub(super) fn was_done_by_another(self, paths: &[String], rng: &mut Rng) -> bool {
+        let are_committed = || Job::AreCommitted { paths: paths.to_vec() };
+        self.plan.take_over && self.attempt(Step::Watch, are_committed(), 0, rng)
+    }
+
+    pub(super) fn persist(self, paths: &[String], write: impl FnMut(u32) -> bool) -> bool {
         let start = Instant::now();
         let done = (0..).take_while(|_| start.elapsed() < TASK_LIMIT).any(write);
         if !done {
