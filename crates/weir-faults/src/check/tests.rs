@@ -102,6 +102,84 @@ fn an_honest_record_passes_and_an_empty_one_does_not() {
 }
 
 #[test]
+fn a_commit_or_a_success_after_an_error_for_its_input_is_caught() {
+    const RAW: &str = "night/chain-0/raw/0.close";
+    const CAL: &str = "night/chain-0/cal/1.close";
+    let mut story = Story::default();
+    story.writer(1, RAW, 200).end(1, 137).reader(2, Step::Reduce, RAW);
+    story.call(2, Op::Read { offset: 0, length: 100 }, FAILED);
+    story.note(Event::Handle { task: 2, handle: 4, path: CAL.to_owned() });
+    story.call(4, Op::Create, Outcome::Done).call(
+        4,
+        Op::Write { offset: 0, length: 50 },
+        Outcome::Done,
+    );
+    story.close(4).note(Event::Quit { task: 2, status: 0, on_purpose: false });
+    let exit = |status| Event::Exit { task: 2, status, stderr: String::new() };
+    assert_eq!(story.clone().note(exit(0)).broken(), [ErrorFailsTask]);
+    story.note(exit(125)).reader(3, Step::Combine, CAL);
+    assert_eq!(story.clone().read(3, 4, 0, 50).broken(), [TrueEnd]);
+    assert_eq!(story.call(3, Op::Read { offset: 0, length: 100 }, FAILED).broken(), []);
+}
+
+#[test]
+fn a_size_that_is_not_final_is_caught_unless_the_task_polls() {
+    let asks = |step| {
+        Story::default()
+            .writer(1, FILE, 200)
+            .launch(2, step, FILE)
+            .call(2, Op::Stat, Outcome::Size(100))
+            .broken()
+    };
+    assert_eq!((asks(Step::Reduce), asks(Step::Calibrate)), (vec![TrueSizes], vec![]));
+}
+
+#[test]
+fn a_lost_update_and_a_lock_with_two_holders_are_caught() {
+    let lock = |story: &mut Story, task, entries: &[u64]| {
+        story.launch(task, Step::Update, "night/ledger-0/a/book").call(
+            task,
+            Op::Lock,
+            Outcome::Done,
+        );
+        story.call(task, Op::ReadEntries, Outcome::Entries(entries.into()));
+    };
+    let finish = |story: &mut Story, task| {
+        story
+            .call(task, Op::Enter, Outcome::Done)
+            .call(task, Op::Unlock, Outcome::Done)
+            .end(task, 0);
+    };
+    let in_turn = |entries: &[u64]| {
+        let mut story = Story::default();
+        for (task, entries) in [(1, &[][..]), (2, entries)] {
+            lock(&mut story, task, entries);
+            finish(&mut story, task);
+        }
+        story.broken()
+    };
+    assert_eq!(in_turn(&[1]), []);
+    assert_eq!(in_turn(&[]), [NoLostUpdate]);
+    assert_eq!(in_turn(&[1, 1]), [RightBytes]);
+
+    let mut at_once = Story::default();
+    [1, 2].into_iter().for_each(|task| lock(&mut at_once, task, &[]));
+    [1, 2].into_iter().for_each(|task| finish(&mut at_once, task));
+    assert_eq!(at_once.broken(), [NoLostUpdate]);
+}
+
+#[test]
+fn a_blackout_excuses_only_the_loss_of_what_was_committed_lately() {
+    let lost_after = |seconds| {
+        let mut story = Story::default();
+        story.committed(1, FILE, 200).pass(seconds).fault(Fault::Blackout, "n1");
+        story.note(Event::Heal { node: "n1".to_owned() }).note(Event::Calm);
+        story.launch(2, Step::Image, FILE).call(2, Op::Open, FAILED).broken()
+    };
+    assert_eq!((lost_after(30), lost_after(120)), (vec![], vec![CommitsSurvive]));
+}
+
+#[test]
 fn wrong_bytes_are_caught() {
     let garbage = Outcome::Data { length: 100, content: Content::Wrong("zeros".to_owned()) };
     let read = Op::Read { offset: 100, length: 100 };

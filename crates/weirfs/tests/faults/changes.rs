@@ -1,11 +1,14 @@
 //! What an operator does in the middle of a night, with every kind of load.
 
+use std::time::Duration;
+
 use weir_faults::Trial;
 use weir_faults::check::Promise;
 use weir_faults::record::Fault;
+use weir_faults::workload::Plan;
 use weir_testkit::{Cluster, wait_until};
 
-use crate::{conclude, full_trial, nodes};
+use crate::{conclude, full_trial, idle_trial, nodes};
 
 #[test]
 fn files_are_freed_saved_and_streamed_while_nodes_are_lost() {
@@ -22,6 +25,31 @@ fn files_are_freed_saved_and_streamed_while_nodes_are_lost() {
             verdict.checks(Promise::FreedByRule) > 0 && verdict.checks(Promise::SavedWhole) > 0
         );
     }
+}
+
+#[test]
+fn chains_batches_and_ledgers_outlast_a_limp_a_crash_and_a_crash_of_all() {
+    let mut trial = idle_trial(nodes(4));
+    trial.start_night(Plan {
+        chains: 100,
+        ledgers: 100,
+        batches: true,
+        ..Plan::endless("night", 65)
+    });
+    trial.limp(1, Duration::from_secs(2));
+    trial.progress();
+    trial.crash(2);
+    trial.progress();
+    trial.revive(2);
+    // What a crash of all may lose is read before it.
+    trial.end_night();
+    trial.audit();
+    trial.start_night(Plan::everything("morning", 66));
+    trial.blackout();
+    let verdict = conclude(trial);
+    assert!(
+        verdict.checks(Promise::ErrorFailsTask) > 0 && verdict.checks(Promise::NoLostUpdate) > 0
+    );
 }
 
 #[test]
