@@ -16,7 +16,7 @@ CHUNKS = 1600
 PIPELINE = """
 [[files]]
 path = "*/*/*.vis"
-commit = "close"
+commit = "exit"
 """
 WRITE = f"""
 import os, sys
@@ -43,7 +43,7 @@ def measure(weir: str, how: str, scans: int) -> None:
         run(weir, "run", "--step", "w", "--node", node["name"], "--", sys.executable, "-c", WRITE, folder)
 
     Path(nodes[0]["mount"], "night").mkdir()
-    with ThreadPoolExecutor(16) as pool:
+    with ThreadPoolExecutor(32) as pool:
         list(pool.map(write, range(scans)))
     files = status(weir)["files"]["committed"]
     assert files == scans * CHUNKS
