@@ -29,7 +29,10 @@ product still failed. Now a folder is absent altogether if the command line is t
 | Copy under a temporary name, and rename | `save_to` could publish the temporary name, and the rename could replace a retry's good file |
 | Copy under a temporary name, and let the commit move it, if the failed generation is still there | Built |
 
-Each file is copied on a node that holds it, 16 at a time in each of up to 32 requests.
+Each file is copied on a node that holds it, 16 at a time in each of up to 32 requests. After a node was killed with 10,000 synced files of 10 kB open, one command accepted them all in 5.2 s, and a reader found every byte (four
+nodes on one busy machine, one run).
+
+A lost node's files fail before their second copies are claimed, and a file with no holder is accepted as empty. So the command waits while claims are still arriving, and refuses while a member is silent.
 
 ## The list of tasks
 

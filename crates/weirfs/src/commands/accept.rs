@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use weir_core::{File, Name, NodeId, State};
 
-use crate::admin::{Ask, Client};
+use crate::admin::{Ask, Client, NodeState, Seen, Survey};
 use crate::{paths, text};
 
 /// How long a lost node's second copies may go without any of them being claimed.
@@ -80,9 +80,28 @@ async fn settled_failures(
                 .await?;
         }
         let unclaimed = failed.values().filter(|file| file.current.holders.is_empty()).count();
-        if unclaimed == 0 || unclaimed >= std::mem::replace(&mut unclaimed_before, unclaimed) {
+        if unclaimed == 0 {
+            return Ok(failed);
+        }
+        let silent = silent_members(client).await;
+        ensure!(
+            silent.is_empty(),
+            "nothing is accepted yet: {silent} may have more of these files, and must first answer or be lost"
+        );
+        if unclaimed >= std::mem::replace(&mut unclaimed_before, unclaimed) {
             return Ok(failed);
         }
         tokio::time::sleep(CLAIM_WAIT).await;
     }
+}
+
+/// The nodes that cannot claim their copies now, and soon may.
+async fn silent_members(client: &Client) -> String {
+    let is_silent = |node: &&Seen| match node.state {
+        NodeState::Joining => true,
+        NodeState::Unreachable => node.member.as_ref().is_none_or(|member| member.is_live()),
+        _ => false,
+    };
+    let survey = Survey::take(client).await;
+    text::some_of(survey.nodes.iter().filter(is_silent).map(|node| &node.spec.name))
 }

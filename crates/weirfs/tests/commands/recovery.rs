@@ -98,3 +98,23 @@ fn accepted_files_fire_their_directories_and_no_committed_version_is_destroyed()
     assert_eq!(cluster.status().files.failed, 2);
     assert_eq!(json(&cluster, &["ls", "raw/1/7"])[0]["cut_short"], true);
 }
+
+#[test]
+fn a_file_is_not_accepted_as_empty_while_its_second_copy_is_silent() {
+    let cluster = Cluster::builder(WEIR, CHAIN).nodes(5).arg("--timeout=40s").start();
+    cluster.shell(1, "mkdir raw").succeeds();
+    let mut reader = cluster.task(4, "calibrate", "cat raw/a");
+    reader.assert_blocked();
+    let line = "exec 3> raw/a; echo part >&3; sync raw/a; echo ready; read -r";
+    let mut lost = cluster.task(3, "ingest", line);
+    lost.wait_for_output("ready");
+    cluster.pause(4);
+    cluster.kill(3);
+    cluster.wait_state(0, "raw/a", "failed");
+    let early = cluster.weir(&["accept", "raw"]);
+    cluster.resume(4);
+    if !early.status.success() {
+        wait_until("its acceptance", || cluster.weir(&["accept", "raw"]).status.success());
+    }
+    assert_eq!(cluster.shell(0, "cat raw/a").succeeds(), "part\n");
+}
