@@ -279,11 +279,13 @@ fn to_json(survey: &Survey) -> Value {
             "for": wait.wanted, "seconds": wait.lasted.as_secs_f64(),
         })
     };
+    let mut files = json!(survey.files());
+    files["short_of_copies"] = json!(overview.map(|it| it.files().under_replicated));
     json!({
         "healthy": survey.is_healthy(),
         "problems": problems(survey),
         "nodes": Value::from_iter(survey.nodes.iter().map(node_json)),
-        "files": survey.files(),
+        "files": files,
         "racks": overview.map(racks_json),
         "lost_paths": paths(overview.into_iter().flat_map(Overview::lost_paths).collect()),
         "failed_paths": paths(overview.into_iter().flat_map(Overview::failed_paths).collect()),

@@ -82,7 +82,10 @@ fn two_ignorant_nodes_return(seed: u64, forget: &str) {
     trial.crash(1);
     commit_files(&trial, 0, "old/rewritten", 4, 2000);
     trial.progress();
-    trial.wait_repaired();
+    // Two nodes of three cannot lose another, so `under_replicated` stays above 0.
+    trial.cluster.wait_status("repair", |status| {
+        status.more["catalog"]["complete"] == true && status.files.more["short_of_copies"] == 0
+    });
 
     trial.inflict(Fault::Silence, &[2], |cluster| cluster.pause(2));
     trial.crash(0);
