@@ -275,7 +275,6 @@ fn voters_move_to_racks_of_their_own_whatever_befalls_a_leader_meanwhile() {
         scenario(6, 1, async move |night| {
             let leader = seats(night, GroupId::Shard(ShardId(0)))[0];
             name_racks(night, "aaaabc").await;
-            night.sim.world().ledger.may_lose = true;
             night.sim.sleep_up_to(ms(2500)).await;
             night.inflict(fault, leader).await;
             night.recover().await;
