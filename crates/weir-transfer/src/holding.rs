@@ -41,6 +41,8 @@ pub struct Keeping<H: Host> {
     /// None once the push has ended or its link has broken.
     link: Option<Arc<H::Link>>,
     paused_since: Option<Duration>,
+    /// The size of the frame that it waits to have room for, unless the pusher knows that it is full.
+    awaited_bytes: Option<u64>,
     /// How many frames of this session there was no room for.
     misses: u32,
     /// What a writer may have been told is here. It outlives the push that brought it.
@@ -238,8 +240,9 @@ impl<H: Host> Holding<H> {
         }
         let class = keep.rank.map_or(Class::Repair, |rank| Class::Second { rank });
         let (streamed, link) = (keep.streamed, Some(link.clone()));
-        let (paused_since, misses, synced) = Default::default();
-        let mut fresh = Keeping { class, streamed, session, link, paused_since, misses, synced };
+        let (paused_since, awaited_bytes, misses, synced) = Default::default();
+        let mut fresh =
+            Keeping { class, streamed, session, link, paused_since, awaited_bytes, misses, synced };
         match self.keeping_mut() {
             Some((keeping, _)) if class != Class::Repair && keeping.session > session => {
                 return ToPusher::Declined { full: false };
@@ -314,6 +317,7 @@ impl<H: Host> Holding<H> {
         let full = cx.host.room().bytes_for(keeping.class) < range.end - range.start;
         keeping.say(cx, ToPusher::Missed { range: range.clone(), full });
         keeping.misses += 1;
+        keeping.awaited_bytes = (!full).then_some(range.end - range.start);
         if keeping.paused_since.is_none() {
             keeping.paused_since = Some(cx.now);
             let purpose = Purpose::Copy(keeping.session);
@@ -328,7 +332,7 @@ impl<H: Host> Holding<H> {
 
     pub fn found_room(&mut self, cx: &mut Context<H>) {
         if let Some((keeping, _)) = self.keeping_mut() {
-            keeping.paused_since = None;
+            (keeping.paused_since, keeping.awaited_bytes) = (None, None);
             keeping.say(cx, ToPusher::Room);
         }
     }
@@ -355,7 +359,17 @@ impl<H: Host> Holding<H> {
         }
         let Some((keeping, _)) = self.keeping_mut() else { return };
         keeping.link.take_if(|link| link.is_dead());
-        if keeping.paused_since.is_some() && !keeping.is_stalled(cx) {
+        // Others may take the room that a spill was to make.
+        if keeping
+            .awaited_bytes
+            .take_if(|bytes| cx.host.room().bytes_for(keeping.class) < *bytes)
+            .is_some()
+        {
+            keeping.say(cx, ToPusher::Missed { range: 0..0, full: true });
+            keeping.misses += 1;
+        }
+        let may_fill = keeping.awaited_bytes.is_some() && keeping.link.is_some();
+        if may_fill || keeping.paused_since.is_some() && !keeping.is_stalled(cx) {
             cx.set(Timer::Tick);
         }
     }

@@ -28,10 +28,18 @@ pub struct Peers {
     peers: HashMap<NodeId, Peer>,
     /// Who was first to read each series' latest file, and whether it was for the one before too.
     series: HashMap<u64, (NodeId, bool)>,
-    patient_until: Duration,
-    next_trial_at: Duration,
+    /// With seconds that have stopped, and with those that are only behind.
+    pub rescues: Patience,
+    pub trials: Patience,
+    pub next_trial_at: Duration,
     /// Until then, repair yields to second copies that are behind.
     pub busy_until: Duration,
+}
+
+/// When every node is slow, or this one is, races only add to the load. So it waits longer.
+#[derive(Clone, Copy, Default)]
+pub struct Patience {
+    until: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -88,6 +96,10 @@ impl Peer {
         now < self.slow_until
     }
 
+    pub fn was_lately_slow(&self, now: Duration) -> bool {
+        now < self.slow_until + self.slow_for * 2
+    }
+
     pub fn was_slow(&mut self, now: Duration) {
         if !self.is_slow(now) {
             let is_still = now < self.slow_until + MAX_SLOW_FOR;
@@ -123,25 +135,16 @@ impl Peers {
     pub fn regular_reader(&self, series: u64) -> Option<NodeId> {
         self.series.get(&series).and_then(|&(node, is_habit)| is_habit.then_some(node))
     }
+}
 
-    /// How many times its usual patience this node has with a second. When every node is slow,
-    /// or this one is, races only add to the load.
-    pub fn patience(&self, now: Duration) -> u32 {
-        1 << self.patient_until.saturating_sub(now).as_millis().div_ceil(PATIENT_FOR.as_millis())
+impl Patience {
+    /// How many times as long as usual to wait.
+    pub fn factor(self, now: Duration) -> u32 {
+        1 << self.until.saturating_sub(now).as_millis().div_ceil(PATIENT_FOR.as_millis())
     }
 
-    pub fn raced(&mut self, in_vain: bool, now: Duration) {
-        let longer =
-            (self.patient_until.max(now) + PATIENT_FOR).min(now + PATIENT_FOR * MAX_DOUBLINGS);
-        self.patient_until = if in_vain { longer } else { now };
-    }
-
-    /// Whether a second that is moving may be raced now. No other may be for `gap`.
-    pub fn begin_trial(&mut self, gap: Duration, now: Duration) -> bool {
-        let may = self.next_trial_at <= now;
-        if may {
-            self.next_trial_at = now + gap;
-        }
-        may
+    pub fn learn(&mut self, raced_in_vain: bool, now: Duration) {
+        let longer = (self.until.max(now) + PATIENT_FOR).min(now + PATIENT_FOR * MAX_DOUBLINGS);
+        self.until = if raced_in_vain { longer } else { now };
     }
 }

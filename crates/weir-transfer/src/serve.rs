@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use weir_core::NodeId;
 
+use crate::fetch::Supply;
 use crate::flow::{Flow, one_frame};
 use crate::host::{Blob, Context, Host, Timer};
 use crate::message::{Message, Purpose, Route, ToFetcher};
@@ -26,6 +27,8 @@ pub struct Serve<H: Host> {
     pub notifies_at: Option<u64>,
     /// Set while it sends bytes that are not final, to whether none has been rewritten yet.
     early: Option<bool>,
+    /// Set until the fetcher has been told that it is open, to whether a push brings it everything.
+    unanswered: Option<bool>,
 }
 
 /// The nodes that have asked this holder lately, in order.
@@ -65,17 +68,24 @@ pub fn can_serve<H: Host>(sources: &Sources<H>, route: Route) -> bool {
 }
 
 impl<H: Host> Serve<H> {
-    pub fn new(cx: &Context<H>, link: &Arc<H::Link>, route: Route, is_early: bool) -> Self {
+    pub fn new(
+        cx: &Context<H>,
+        link: &Arc<H::Link>,
+        route: Route,
+        is_early: bool,
+        pushed: bool,
+    ) -> Self {
         Self {
             flow: Flow::new(cx, link),
             route,
             notifies_at: None,
             early: is_early.then_some(true),
+            unanswered: Some(pushed),
         }
     }
 
     /// The number that its bytes carry while they are not final.
-    pub fn early(&self) -> Option<u64> {
+    fn early(&self) -> Option<u64> {
         self.early.map(|_| self.flow.token)
     }
 
@@ -90,6 +100,11 @@ impl<H: Host> Serve<H> {
 
     /// Passes on what has become final, and joins the link's queue if there may be bytes to send.
     pub fn wake(&mut self, cx: &mut Context<H>, sources: &Sources<H>) {
+        // That answer promises to keep the file, which a relay can do only once a holder has.
+        let is_held = sources.fetch.as_ref().is_none_or(|fetch| fetch.supply() == Supply::Held);
+        if let Some(pushed) = self.unanswered.take_if(|_| is_held) {
+            self.say(cx, ToFetcher::Opened { pushed, early: self.early() });
+        }
         if let Some(intact) = self.early.take_if(|_| sources.holding.changing().is_none()) {
             self.say(cx, ToFetcher::Final { early: self.flow.token, intact });
             if !intact {

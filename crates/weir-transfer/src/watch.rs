@@ -13,6 +13,8 @@ pub struct Watch {
     last: Option<Moved>,
     /// How many in a row have passed with nothing moving.
     pub stuck_ticks: u32,
+    /// What the link sent in the last tick, if the peer was waited for all through it.
+    pub tick_bytes: Option<u64>,
 }
 
 impl Watch {
@@ -22,6 +24,8 @@ impl Watch {
             now.received_bytes == last.received_bytes
                 && now.sent_bytes < last.sent_bytes + TRICKLE_BYTES
         });
-        *self = Self { last: moved, stuck_ticks: if is_stuck { self.stuck_ticks + 1 } else { 0 } };
+        self.stuck_ticks = if is_stuck { self.stuck_ticks + 1 } else { 0 };
+        self.tick_bytes = self.last.zip(moved).map(|(last, now)| now.sent_bytes - last.sent_bytes);
+        self.last = moved;
     }
 }

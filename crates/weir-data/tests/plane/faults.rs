@@ -128,8 +128,7 @@ async fn a_reader_finds_a_repaired_copy_and_is_told_when_none_is_left() {
     rig.crash(second);
     verify(&readings[0], 0, &bytes).await.unwrap();
 
-    // The first reader's node could relay from its cache.
-    [others[0], others[1]].into_iter().for_each(|node| rig.crash(node));
+    rig.crash(others[0]);
     let retire = async {
         stays_blocked(readings[1].read_vec(4 << 20, 1, false)).await;
         [0, second, others[0]].into_iter().for_each(|node| rig.retire(node));

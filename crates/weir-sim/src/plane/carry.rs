@@ -138,7 +138,9 @@ impl World {
                 let place =
                     plane.look(id, |file| Some(file.landing_place(link, purpose)?.0.clone()));
                 let Some(blob) = place.flatten() else { return };
-                if !(self.setup.is_checked && self.chance(MISSED)) && blob.write(&part) {
+                if !(self.setup.is_checked && self.has_hiccups && self.chance(MISSED))
+                    && blob.write(&part)
+                {
                     self.visit(link.owner, id, None, |file, cx| {
                         file.landed(cx, purpose, part.range)
                     });

@@ -160,9 +160,10 @@ impl Server {
             let Ok(second) = self.confirm(id, Some(sum)).await else {
                 break Err(Refusal::NotFound);
             };
-            if self.sim.with(|world| {
-                world.setup.is_checked && world.holds_up_commits && world.chance(HELD_UP)
-            }) {
+            if self
+                .sim
+                .with(|world| world.setup.is_checked && world.has_hiccups && world.chance(HELD_UP))
+            {
                 self.sim.sleep_up_to(ms(4000)).await;
             }
             let commit = ShardOp::Commit { generation: id, sum, second, mtime_ns: None };

@@ -75,8 +75,9 @@ impl<H: Host> File<H> {
         match (message, index) {
             (ToServer::Open(open), _) => {
                 index.map(|index| self.serves.swap_remove(index));
-                let answer = self.open_for(cx, link, open);
-                cx.send(link, Message::ToFetcher(answer));
+                if let Err(refusal) = self.open_for(cx, link, open) {
+                    cx.send(link, Message::ToFetcher(refusal));
+                }
             }
             (ToServer::Want(range), Some(index)) => self.serves[index].flow.owed.add(range),
             (ToServer::Notify(bytes), Some(index)) => self.serves[index].notifies_at = Some(bytes),
@@ -89,10 +90,15 @@ impl<H: Host> File<H> {
         }
     }
 
-    fn open_for(&mut self, cx: &mut Context<H>, link: &Arc<H::Link>, open: Open) -> ToFetcher {
+    fn open_for(
+        &mut self,
+        cx: &mut Context<H>,
+        link: &Arc<H::Link>,
+        open: Open,
+    ) -> Result<(), ToFetcher> {
         let Open { first, route, offer, gathers } = open;
         if !can_serve(&self.sources, route) {
-            return ToFetcher::Absent { damaged: false };
+            return Err(ToFetcher::Absent { damaged: false });
         }
         let pushed = (offer.is_some() || gathers) && self.offered(cx, link, offer);
         let holding = &self.sources.holding;
@@ -108,14 +114,13 @@ impl<H: Host> File<H> {
             && let Some(redirect) =
                 self.askers.get_or_insert_default().redirect(link.peer(), cx.now)
         {
-            return redirect;
+            return Err(redirect);
         }
-        let mut serve = Serve::new(cx, link, route, is_early);
+        let mut serve = Serve::new(cx, link, route, is_early, pushed);
         serve.flow.owed.add(if pushed { 0..0 } else { first });
-        let early = serve.early();
         self.serves.reserve_exact(1);
         self.serves.push(serve);
-        ToFetcher::Opened { pushed, early }
+        Ok(())
     }
 
     /// The home learns from a file's first readers where its next files will be read.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_core::Incarnation;
 
-use crate::host::{Context, Host, Link, SILENT};
+use crate::host::{Context, Host, Link, SILENT, Timer};
 use crate::message::Keep;
 use crate::push::{Check, Push};
 use crate::watch::Watch;
@@ -27,18 +27,18 @@ pub struct Attempt<H: Host> {
     /// The latest state that it has confirmed having.
     pub confirmed: Option<Check>,
     pub has_reader: bool,
-    /// What its link had sent when the race began.
-    pub raced_from_bytes: u64,
+    /// What was unsent at the last tick, and for how many ticks that has grown.
+    backlog: (u64, u32),
     resumes: u32,
     watch: Watch,
 }
 
 impl<H: Host> Attempt<H> {
     pub fn start(cx: &mut Context<H>, link: &Arc<H::Link>, blob: Arc<H::Blob>, keep: Keep) -> Self {
-        let (confirmed, has_reader, resumes, watch) = Default::default();
-        let (node, raced_from_bytes) = (keep.to, link.moved().sent_bytes);
+        let (confirmed, has_reader, backlog, resumes, watch) = Default::default();
+        let node = keep.to;
         let push = Some(Push::start(cx, link, blob, keep));
-        Self { node, push, confirmed, has_reader, raced_from_bytes, resumes, watch }
+        Self { node, push, confirmed, has_reader, backlog, resumes, watch }
     }
 
     /// Says why it must be given up, if it must. A broken link is only replaced.
@@ -57,8 +57,7 @@ impl<H: Host> Attempt<H> {
                 return Some("cannot be reached");
             }
             push.resume(cx, &cx.host.link_to(self.node.node()), keep());
-            (self.raced_from_bytes, self.watch) =
-                (push.flow.link.moved().sent_bytes, Watch::default());
+            self.watch = Watch::default();
         }
         None
     }
@@ -77,16 +76,27 @@ impl<H: Host> Attempt<H> {
     pub fn tick(&mut self, cx: &Context<H>) {
         let Some(push) = &self.push else { return };
         self.watch.tick(push.waits_for_peer().then(|| push.flow.link.moved()));
-        let has_backlog =
-            push.flow.owed.first().is_some_and(|it| it.end - it.start >= BACKLOG_BYTES);
+        let unsent_bytes = push.flow.owed.first().map_or(0, |owed| owed.end - owed.start);
+        let has_backlog = unsent_bytes >= BACKLOG_BYTES && push.waits_for_peer();
+        let has_grown = has_backlog && unsent_bytes > self.backlog.0;
+        self.backlog = (unsent_bytes, if has_grown { self.backlog.1 + 1 } else { 0 });
         if has_backlog && push.pause.is_none() && !self.has_stopped() {
             cx.node.peers.lock().busy_until = cx.now + BUSY_FOR;
         }
     }
 
+    pub fn tick_bytes(&self) -> Option<u64> {
+        self.watch.tick_bytes
+    }
+
+    /// For how long it has been falling behind its writer.
+    pub fn behind_for(&self) -> Duration {
+        Timer::Tick.delay() * self.backlog.1
+    }
+
     /// What its link has sent in all.
     pub fn link_bytes(&self) -> u64 {
-        self.push.as_ref().map_or(self.raced_from_bytes, |push| push.flow.link.moved().sent_bytes)
+        self.push.as_ref().map_or(0, |push| push.flow.link.moved().sent_bytes)
     }
 
     pub fn is_full(&self) -> bool {

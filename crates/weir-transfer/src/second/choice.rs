@@ -4,6 +4,7 @@
 
 use weir_core::{Incarnation, NodeId};
 
+use super::race::Cause;
 use crate::host::{Context, Host};
 use crate::peers::{Peer, scatter};
 use crate::room::Used;
@@ -59,7 +60,7 @@ pub fn most_used<H: Host>(cx: &Context<H>, chosen: NodeId) -> Option<Used> {
 }
 
 /// The expected reader, or else the emptiest and least busy of the recent readers or of this node's
-/// partners. One that is silent is chosen only if `is_needed`, and there is no other.
+/// partners. `race` is why there is to be a rival, which is no use if it is in trouble too.
 ///
 /// If the expected reader is this node, the copy is for safety alone. It then keeps away from
 /// readers, whose links are wanted for what they read.
@@ -67,13 +68,17 @@ pub fn choose<H: Host>(
     cx: &Context<H>,
     rank: u8,
     expected: Option<NodeId>,
-    is_needed: bool,
+    race: Option<Cause>,
     is_avoided: impl Fn(Incarnation) -> bool,
 ) -> Option<Incarnation> {
     let (me, now) = (cx.node.settings.id, cx.now);
     let (mut nodes, drawbacks) = fittest(cx, rank, is_avoided);
     let is_reader = |(_, peer): &Candidate| peer.is_reader(now);
-    if drawbacks.is_suspect && !is_needed {
+    let is_useless = |cause| match cause {
+        Cause::Stuck => drawbacks.is_suspect,
+        Cause::Slow | Cause::Trial => drawbacks != Drawbacks::default(),
+    };
+    if race.is_some_and(is_useless) {
         return None;
     } else if let Some((reader, _)) = nodes.iter().find(|(it, _)| Some(it.node()) == expected) {
         return Some(*reader);

@@ -6,6 +6,7 @@
 
 mod attempt;
 mod choice;
+mod race;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use weir_core::{Incarnation, NodeId, Shape, Sum};
 
 use self::attempt::Attempt;
+use self::race::{Cause, Race};
 use crate::host::{Blob, Context, Host, Link, RETRY, Timer};
 use crate::message::{Keep, ToPusher};
 use crate::push::{Check, Outcome, Push};
@@ -29,9 +31,6 @@ const BATCH_BYTES: u64 = 256 << 10;
 const MAX_ATTEMPTS: usize = 3;
 /// Each node that turns out fuller than was thought costs the file a round trip.
 const MAX_SURPRISES: u8 = 3;
-/// A second that is moving is raced once a writer has waited for it this long, or it has been
-/// spilling for twice that. The fault may be this node's own, so it tries one file at a time.
-const TRIAL_AFTER: Duration = Duration::from_millis(400);
 
 pub struct Second<H: Host> {
     pub blob: Arc<H::Blob>,
@@ -45,8 +44,7 @@ pub struct Second<H: Host> {
     /// until another node has confirmed as much.
     replaced: Vec<(Push<H>, u64)>,
     surprises: u8,
-    /// The version that wins the race, while there is one.
-    race: Option<u64>,
+    race: Option<Race>,
     /// Counts writes and truncations, from 1.
     version: u64,
     first_write: Option<Duration>,
@@ -245,7 +243,7 @@ impl<H: Host> Second<H> {
                 cx.node.peers.lock().get_mut(link.peer()).has_used(used, cx.now);
                 self.surprises += 1;
                 self.attempts.remove(index);
-                return self.race = self.race.filter(|_| self.attempts.len() > 1);
+                return self.race = self.race.take().filter(|_| self.attempts.len() > 1);
             }
             ToPusher::Declined { full: true } | ToPusher::Missed { full: true, .. } => {
                 let used = cx.host.room().nearly_full(self.rank);
@@ -261,8 +259,8 @@ impl<H: Host> Second<H> {
     }
 
     fn has_confirmed(&mut self, cx: &mut Context<H>, mut index: usize, check: Check) {
-        if self.race.take_if(|version| *version <= check.version).is_some() {
-            self.learn_from_race(cx, index);
+        if let Some(race) = self.race.take_if(|race| race.version <= check.version) {
+            race.end(cx, &self.attempts[..index], &self.attempts[index]);
             let winner = self.attempts.remove(index);
             for mut loser in std::mem::replace(&mut self.attempts, vec![winner]) {
                 // The winner has all that a writer can have been told of.
@@ -276,24 +274,6 @@ impl<H: Host> Second<H> {
         let attempt = &mut self.attempts[index];
         attempt.confirmed = Some(check);
         attempt.push.take_if(|_| check.sum.is_some());
-    }
-
-    fn learn_from_race(&self, cx: &Context<H>, winner: usize) {
-        let raced_bytes = |it: &Attempt<H>| it.link_bytes().saturating_sub(it.raced_from_bytes);
-        let (mut peers, mut in_vain) = (cx.node.peers.lock(), true);
-        for overtaken in &self.attempts[..winner] {
-            tracing::debug!("generation {} has a faster second than {}", cx.id, overtaken.node);
-            cx.node.seconds_replaced.fetch_add(1, Relaxed);
-            if overtaken.is_full() {
-                in_vain = false;
-            } else if overtaken.has_stopped()
-                || raced_bytes(overtaken) * 2 < raced_bytes(&self.attempts[winner])
-            {
-                peers.get_mut(overtaken.node.node()).was_slow(cx.now);
-                in_vain = false;
-            }
-        }
-        peers.raced(in_vain, cx.now);
     }
 
     /// `why` is a clause about the node. It keeps any bytes that a writer was told it has.
@@ -318,8 +298,11 @@ impl<H: Host> Second<H> {
         }
     }
 
-    pub fn tick(&mut self, cx: &Context<H>) {
+    pub fn tick(&mut self, cx: &mut Context<H>) {
         self.attempts.iter_mut().for_each(|attempt| attempt.tick(cx));
+        if self.race.as_mut().is_some_and(|race| race.is_in_vain(cx, &self.attempts)) {
+            self.give_up(cx, 1, "is no faster");
+        }
     }
 
     /// `series` is the run of files that this one belongs to, if nobody has opened it yet.
@@ -335,8 +318,11 @@ impl<H: Host> Second<H> {
         }
         if self.attempts.is_empty() {
             self.place(cx, series, is_sealed);
-        } else if self.retry_at <= cx.now && self.needs_rival(cx) {
-            self.start_rival(cx);
+        } else if self.retry_at <= cx.now
+            && let waited = (self.waiters > 0).then(|| cx.since(self.waited_since))
+            && let Some(cause) = race::cause(cx, &self.attempts, waited)
+        {
+            self.start_rival(cx, cause);
         }
         for attempt in &mut self.attempts {
             self.wanted.into_iter().for_each(|wanted| attempt.want(wanted));
@@ -349,31 +335,32 @@ impl<H: Host> Second<H> {
     }
 
     fn place(&mut self, cx: &mut Context<H>, series: Option<u64>, is_sealed: bool) {
-        let Some(age) = self
-            .first_write
-            .map(|at| cx.since(at))
-            .filter(|_| !is_sealed)
-            .or((self.waiters > 0).then_some(Duration::MAX))
-        else {
+        let age = self.first_write.filter(|_| !is_sealed).map(|at| cx.since(at));
+        if age.is_none() && self.waiters == 0 {
             return;
-        };
+        }
         let regular = series.and_then(|series| cx.node.peers.lock().regular_reader(series));
         let expected = regular.or(self.is_read_here.then_some(cx.id.home.node()));
         let is_due = self.waiters > 0
             || expected.is_some()
-            || age >= UNPLACED_FOR
+            || age >= Some(UNPLACED_FOR)
             || self.batched_bytes >= UNPLACED_BYTES;
         if is_due && self.retry_at <= cx.now {
-            self.start_chosen(cx, expected);
+            self.start_chosen(cx, expected, None);
         }
     }
 
-    fn start_chosen(&mut self, cx: &mut Context<H>, expected: Option<NodeId>) -> bool {
+    fn start_chosen(
+        &mut self,
+        cx: &mut Context<H>,
+        expected: Option<NodeId>,
+        race: Option<Cause>,
+    ) -> bool {
         let is_avoided = |node: Incarnation| {
             self.avoided.contains(&node)
                 || self.attempts.iter().any(|it| it.node.node() == node.node())
         };
-        let chosen = choice::choose(cx, self.rank, expected, self.attempts.is_empty(), is_avoided);
+        let chosen = choice::choose(cx, self.rank, expected, race, is_avoided);
         match chosen {
             Some(node) => {
                 let is_choosy = Some(node.node()) != expected && self.surprises < MAX_SURPRISES;
@@ -385,39 +372,18 @@ impl<H: Host> Second<H> {
         chosen.is_some()
     }
 
-    fn needs_rival(&self, cx: &Context<H>) -> bool {
-        if !self.attempts.iter().all(Attempt::is_awaited) {
-            return false;
-        }
-        let mut peers = cx.node.peers.lock();
-        let (patience, has_waiters) = (peers.patience(cx.now), self.waiters > 0);
-        if self.attempts.iter().all(|attempt| attempt.is_stuck(has_waiters, patience)) {
-            return true;
-        }
-        let [second] = &self.attempts[..] else { return false };
-        let paused =
-            second.push.as_ref().and_then(|push| push.pause).map(|it| cx.since(it.since) / 2);
-        let waited =
-            paused.max(has_waiters.then(|| cx.since(self.waited_since))).unwrap_or_default();
-        let limit = TRIAL_AFTER * patience;
-        match peers.get(second.node.node()).is_slow(cx.now) {
-            true => second.has_stopped() || waited >= Timer::Tick.delay(),
-            false => waited >= limit && peers.begin_trial(limit, cx.now),
-        }
-    }
-
-    fn start_rival(&mut self, cx: &mut Context<H>) {
-        if !self.start_chosen(cx, None) {
+    fn start_rival(&mut self, cx: &mut Context<H>, cause: Cause) {
+        if !self.start_chosen(cx, None, Some(cause)) {
             return;
         }
         if self.race.is_none() {
-            self.attempts[0].raced_from_bytes = self.attempts[0].link_bytes();
-            self.race = Some(self.version);
+            let link_bytes = self.attempts[0].link_bytes();
+            self.race = Some(Race { version: self.version, cause, link_bytes, even_ticks: 0 });
             self.want_all(None);
         }
         if self.attempts.len() > MAX_ATTEMPTS {
             self.give_up(cx, MAX_ATTEMPTS - 1, "is silent");
-            cx.node.peers.lock().raced(true, cx.now);
+            cx.node.peers.lock().rescues.learn(true, cx.now);
         }
     }
 }

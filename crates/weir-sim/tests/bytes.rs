@@ -1,0 +1,333 @@
+//! The data plane under pressure. Its targets hold in virtual time, whatever this machine's speed.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use weir_core::{DirId, GenId, Generation, NodeId, Over, Query, Request, Shape, ShardOp};
+use weir_sim::ms;
+use weir_sim::night::{self, Night};
+use weir_sim::plane::{Hardware, STREAMED};
+use weir_sim::world::{Server, Setup, Sim, Stop, Weather};
+use weir_transfer::{File, Gather, Supply};
+
+const MIB: u64 = 1 << 20;
+const ROOMY: Hardware = Hardware { memory_bytes: 4 << 30, spill_bytes: 0, bytes_per_s: 3 << 30 };
+
+/// A healthy cluster of five with nothing to do, and a directory that no rule names.
+#[derive(Clone)]
+struct Stage {
+    night: Night,
+    sim: Sim,
+    dir: DirId,
+    /// Each program that has been started has a clone until it ends.
+    running: Rc<()>,
+}
+
+fn on_stage(hardware: [Hardware; 5], script: impl AsyncFn(&Stage) + Copy + Sync + 'static) {
+    (0..12).into_par_iter().for_each(|seed| {
+        let weather = Weather { latency: Duration::from_micros(100), ..Weather::default() };
+        let setup = Setup { nodes: 5, weather, timeout: ms(10_000), ..night::plan(seed).0 };
+        let ended = Sim::run(setup, async move |sim| {
+            sim.world().has_hiccups = false;
+            sim.world().machines.iter_mut().zip(hardware).for_each(|(it, own)| it.hardware = own);
+            let night = Night::new(sim.clone(), 0);
+            night.start_all().await;
+            night.recover().await;
+            let dir = night.operator().make_dirs("any/stage").await.unwrap();
+            script(&Stage { night: night.clone(), sim, dir, running: Rc::default() }).await;
+            night.finish().await
+        });
+        ended.unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    });
+}
+
+impl Stage {
+    fn on(&self, node: u16) -> Server {
+        self.sim.server(self.sim.with(|world| world.pid(NodeId(node))).unwrap())
+    }
+
+    fn start(&self, node: u16, program: impl AsyncFnOnce(&Self, Server) + 'static) {
+        let (stage, Some(pid)) = (self.clone(), self.sim.with(|world| world.pid(NodeId(node))))
+        else {
+            return;
+        };
+        self.sim.world().spawn(pid, async move |server| program(&stage, server).await);
+    }
+
+    /// Waits for the programs that have been started.
+    async fn join(&self) {
+        let is_done = async || {
+            (Rc::strong_count(&self.running) == 1).then_some(()).ok_or("programs run".into())
+        };
+        self.night.demand("end", is_done).await;
+    }
+
+    async fn create(&self, server: &Server, shape: Shape) -> Generation {
+        let name = weir_core::Name::from(&format!("{:x}", self.sim.world().rng.u64(..))[..]);
+        let id = server.create_as(shape, self.dir, name, Over::Nothing, None).await.unwrap();
+        locate(server, id).await.generation
+    }
+
+    async fn put(&self, node: u16, bytes: u64) -> Generation {
+        let server = self.on(node);
+        let id = self.create(&server, STREAMED).await.id;
+        for offset in (0..bytes).step_by(MIB as usize) {
+            server.write_at(id, offset..offset + MIB).await.unwrap();
+        }
+        server.commit(id).await.unwrap();
+        locate(&server, id).await.generation
+    }
+
+    /// Starts a program that reads all of a file.
+    fn read(&self, node: u16, file: &Generation) {
+        let file = file.clone();
+        self.start(node, async move |stage, server| {
+            let mut reading = server.open(&file, None);
+            let is_tracked = file.state.sum().is_none() && server.track(stage.dir, file.id);
+            reading.read_on(0, MIB, false).await.unwrap();
+            reading.close();
+            if is_tracked {
+                server.fate(file.id).await;
+            }
+        });
+    }
+
+    fn received_mib(&self, node: u16) -> u64 {
+        self.sim.with(|world| world.plane(world.pid(NodeId(node))?)).unwrap().received_bytes.get()
+            / MIB
+    }
+
+    /// Four writers on node 0 write `files` each at 150 MiB/s, and node 2 follows them. Returns the
+    /// longest that one waited for its second copy.
+    async fn record(&self, files: usize, file_mib: u64) -> Duration {
+        let (longest, writing) = (Rc::new(Cell::new(Duration::ZERO)), Rc::new(()));
+        for _ in 0..4 {
+            let (longest, writing) = (longest.clone(), writing.clone());
+            self.start(0, async move |stage, server| {
+                stage.sim.sleep_up_to(ms(1000)).await;
+                for _ in 0..files {
+                    let file = stage.create(&server, STREAMED).await;
+                    stage.read(2, &file);
+                    for offset in (0..file_mib).map(|mib| mib * MIB) {
+                        server.write_at(file.id, offset..offset + MIB).await.unwrap();
+                        stage.sim.sleep(ms(1000) / 150).await;
+                    }
+                    let closed_at = stage.sim.now();
+                    server.sync(file.id).await.unwrap();
+                    longest.set(longest.get().max(stage.sim.now() - closed_at));
+                    server.commit(file.id).await.unwrap();
+                }
+                drop(writing);
+            });
+        }
+        self.night
+            .demand("end", async || {
+                (Rc::strong_count(&writing) == 1).then_some(()).ok_or("writers run".into())
+            })
+            .await;
+        longest.get()
+    }
+}
+
+async fn locate(server: &Server, id: GenId) -> weir_core::Located {
+    match server.call(Request::Query(Query::Locate(id))).await {
+        Ok(weir_core::Outcome::Located(Some(located))) => located,
+        other => panic!("{id} is {other:?}"),
+    }
+}
+
+/// `trouble` befalls node 2, which is reading and so holds the second copies.
+fn no_writer_waits_for(trouble: impl AsyncFn(&Sim, Rc<()>) + Copy + Sync + 'static) {
+    on_stage([ROOMY; 5], async move |stage| {
+        let (sim, lasts) = (stage.sim.clone(), Rc::new(()));
+        let shared = lasts.clone();
+        stage.sim.spawn(async move {
+            sim.sleep(ms(1000)).await;
+            sim.sleep_up_to(ms(1000)).await;
+            trouble(&sim, shared).await;
+        });
+        let longest = stage.record(5, 143).await;
+        assert!(longest < ms(250), "a writer waited for {longest:?}");
+        drop(lasts);
+        stage.sim.sleep(ms(500)).await;
+        let mut world = stage.sim.world();
+        world.heal_cuts();
+        world.resume(NodeId(2));
+        world.machine_mut(NodeId(2)).is_full = false;
+        world.machine_mut(NodeId(2)).hardware = ROOMY;
+        drop(world);
+        stage.night.start(NodeId(2));
+    });
+}
+
+#[test]
+fn no_writer_waits_for_a_second_that_limps() {
+    no_writer_waits_for(async |sim, lasts| {
+        while Rc::strong_count(&lasts) > 1 {
+            sim.world().pause(NodeId(2));
+            sim.sleep(ms(360)).await;
+            sim.world().resume(NodeId(2));
+            sim.sleep(ms(40)).await;
+        }
+    });
+}
+
+#[test]
+fn no_writer_waits_for_a_second_that_has_lost_its_power() {
+    no_writer_waits_for(async |sim, _| sim.world().stop(NodeId(2), Stop::PowerCut));
+}
+
+#[test]
+fn no_writer_waits_for_a_second_that_is_cut_off_from_it() {
+    no_writer_waits_for(async |sim, _| sim.world().network.cut(NodeId(2), NodeId(0)));
+}
+
+#[test]
+fn no_writer_waits_for_a_second_that_is_full() {
+    no_writer_waits_for(async |sim, _| sim.world().machine_mut(NodeId(2)).is_full = true);
+}
+
+#[test]
+fn no_writer_waits_for_a_second_whose_network_is_slow() {
+    no_writer_waits_for(async |sim, _| {
+        sim.world().machine_mut(NodeId(2)).hardware.bytes_per_s = 30 * MIB
+    });
+}
+
+#[test]
+fn a_writer_that_outruns_its_own_network_sends_little_twice() {
+    let mut hardware = [ROOMY; 5];
+    hardware[0].bytes_per_s = 100 * MIB;
+    on_stage(hardware, async |stage| {
+        stage.record(10, 32).await;
+        stage.join().await;
+        let sent_mib: u64 = (1..5).map(|node| stage.received_mib(node)).sum();
+        assert!(sent_mib < 40 * 32 * 11 / 10, "{sent_mib} MiB were sent");
+    });
+}
+
+#[test]
+fn followers_of_far_more_than_fits_fetch_each_byte_about_once() {
+    let mut hardware = [ROOMY; 5];
+    hardware[2].memory_bytes = 32 * MIB;
+    on_stage(hardware, async |stage| {
+        let (writer, mut files) = (stage.on(0), Vec::new());
+        stage.sim.world().machine_mut(NodeId(2)).is_full = true;
+        for _ in 0..100 {
+            files.push(stage.create(&writer, STREAMED).await);
+        }
+        files.iter().for_each(|file| stage.read(2, file));
+        for offset in (0..8).map(|nth| nth * MIB / 4) {
+            stage.sim.sleep(ms(300)).await;
+            for file in &files {
+                writer.write_at(file.id, offset..offset + MIB / 4).await.unwrap();
+            }
+        }
+        stage.sim.sleep(ms(3000)).await;
+        assert!(stage.received_mib(2) >= 200, "they waited for the commits");
+        for file in &files {
+            writer.commit(file.id).await.unwrap();
+        }
+        stage.join().await;
+        assert!(stage.received_mib(2) < 280, "{} MiB came, for 200", stage.received_mib(2));
+        stage.sim.world().machine_mut(NodeId(2)).is_full = false;
+    });
+}
+
+#[test]
+fn what_has_been_gathered_stays_while_there_is_anything_to_spill() {
+    let mut hardware = [ROOMY; 5];
+    hardware[2] = Hardware { memory_bytes: 32 * MIB, ..Hardware::default() };
+    on_stage(hardware, async |stage| {
+        stage.sim.world().machine_mut(NodeId(2)).is_full = true;
+        let file = stage.put(0, 12 * MIB).await;
+        stage.sim.world().machine_mut(NodeId(2)).is_full = false;
+        let gathering = stage.on(2).open(&file, Some(Gather { bytes: u64::MAX, offers: false }));
+        stage.sim.sleep(ms(500)).await;
+        stage.put(2, 64 * MIB).await;
+        let before = stage.received_mib(2);
+        stage.read(2, &file);
+        stage.join().await;
+        gathering.close();
+        assert!(stage.received_mib(2) <= before + 1, "it was fetched again");
+    });
+}
+
+#[test]
+fn a_deleted_file_that_is_open_outlives_either_holder() {
+    on_stage([ROOMY; 5], async |stage| {
+        let file = stage.put(0, 20 * MIB).await;
+        let holds = |node| file.holders.iter().any(|holder| holder.node() == NodeId(node));
+        let reader = stage.on((1..5).find(|&node| !holds(node)).unwrap());
+        let mut reading = reader.open(&file, None);
+        reading.held().await;
+        reader.alter(stage.dir.shard(), ShardOp::Clear { dir: stage.dir }).await.unwrap();
+        stage.sim.sleep(ms(3000)).await;
+        let lost = file.holders[stage.sim.world().rng.usize(..2)].node();
+        stage.sim.world().stop(lost, Stop::Crash);
+        stage.start(reader.pid.node.0, async move |_, _| {
+            reading.read_on(0, MIB, false).await.unwrap();
+            reading.close();
+        });
+        stage.join().await;
+        stage.night.start(lost);
+    });
+}
+
+#[test]
+fn a_follower_that_is_cut_off_from_the_home_is_a_second_or_two_behind() {
+    on_stage([ROOMY; 5], async |stage| {
+        let writer = stage.on(0);
+        let file = stage.create(&writer, STREAMED).await;
+        stage.sim.world().network.cut(NodeId(2), NodeId(0));
+        stage.read(2, &file);
+        writer.write_at(file.id, 0..MIB).await.unwrap();
+        stage.sim.sleep(ms(2000)).await;
+        assert_eq!(stage.received_mib(2), 1);
+        stage.sim.world().heal_cuts();
+        writer.commit(file.id).await.unwrap();
+    });
+}
+
+#[test]
+fn a_relay_does_not_promise_a_file_that_its_holder_has_dropped() {
+    on_stage([ROOMY; 5], async |stage| {
+        let (writer, reader) = (stage.on(0), stage.on(2));
+        let file = stage.create(&writer, STREAMED).await;
+        stage.sim.world().network.cut(NodeId(2), NodeId(0));
+        writer.alter(stage.dir.shard(), ShardOp::Clear { dir: stage.dir }).await.unwrap();
+        writer.fail(file.id).await.ok();
+        stage.sim.sleep(ms(500)).await;
+        let reading = reader.open(&file, None);
+        for _ in 0..20_000 {
+            assert!(reader.look_at(file.id, File::supply) != Some(Supply::Held));
+            stage.sim.sleep(Duration::from_micros(100)).await;
+        }
+        reading.close();
+        stage.sim.world().heal_cuts();
+    });
+}
+
+#[test]
+fn repair_yields_to_the_night() {
+    // The writers need 600 of its 700 MiB/s, and it has the only copies of 2 GiB.
+    let mut hardware = [Hardware { memory_bytes: 16 << 30, ..ROOMY }; 5];
+    hardware[0].bytes_per_s = 700 * MIB;
+    on_stage(hardware, async |stage| {
+        let fill = |is_full| {
+            (2..5).for_each(|it| stage.sim.world().machine_mut(NodeId(it)).is_full = is_full)
+        };
+        fill(true);
+        for _ in 0..32 {
+            stage.put(0, 64 * MIB).await;
+        }
+        fill(false);
+        stage.sim.world().stop(NodeId(1), Stop::PowerCut);
+        stage.sim.sleep(ms(8000)).await;
+        let longest = stage.record(6, 143).await;
+        assert!(longest < ms(250), "a writer waited for {longest:?}");
+        stage.night.start(NodeId(1));
+    });
+}
