@@ -142,7 +142,9 @@ fn a_follower_with_a_fast_timer_gets_an_error_when_its_server_dies() {
     let program = "signal.signal(signal.SIGALRM, lambda *_: None); fd = reading('a.stream')
 signal.setitimer(signal.ITIMER_REAL, 0.002, 0.002)
 while os.lseek(fd, 0, os.SEEK_CUR) < 4 * MIB: take(fd)
-print('following'); take(fd)";
+print('following')
+try: take(fd)
+finally: signal.setitimer(signal.ITIMER_REAL, 0)";
     let mut reader = python(&cluster, 1, "r", program);
     reader.wait_for_output("following");
     cluster.kill(1);
