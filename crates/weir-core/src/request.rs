@@ -186,6 +186,9 @@ pub enum ShardOp {
         generations: Vec<GenId>,
         up_to: u64,
     },
+    /// This unfinished generation holds the bytes of a task that is about to succeed. Should it
+    /// fail, no retry of another task may go back to the version before it.
+    Share(GenId),
 }
 
 /// What a lock covers.

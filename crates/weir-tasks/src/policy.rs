@@ -27,8 +27,9 @@ impl Policy {
     }
 
     /// Whether a task fails when weir chooses this errno for it, on anything but its own output.
-    /// Any error on a read does, since the kernel may turn it into a short count.
-    pub fn fails_on(self, errno: i32, is_read: bool) -> bool {
-        !self.handles_errors && (is_read || FAILING.contains(&errno))
+    /// Whatever the errno, it does if the error `may_go_unseen`, as the kernel may turn a read's into a
+    /// short count.
+    pub fn fails_on(self, errno: i32, may_go_unseen: bool) -> bool {
+        !self.handles_errors && (may_go_unseen || FAILING.contains(&errno))
     }
 }

@@ -90,6 +90,12 @@ impl Shard {
         Ok(())
     }
 
+    pub(super) fn share(&mut self, id: GenId, output: &mut Output) {
+        self.edit(id, output, |generation| {
+            generation.author.take_if(|author| matches!(author, crate::Author::Task(_)));
+        });
+    }
+
     pub(super) fn reached(
         &mut self,
         id: GenId,

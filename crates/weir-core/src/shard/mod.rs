@@ -235,6 +235,7 @@ impl Shard {
             ShardOp::Reached { generation, safe_bytes } => {
                 self.reached(generation, safe_bytes, output)?
             }
+            ShardOp::Share(generation) => self.share(generation, output),
             ShardOp::MarkRead { generations, step } => {
                 self.mark_read(&generations, &step, output);
                 return Ok(self.all_but_moved(generations.into_iter()));

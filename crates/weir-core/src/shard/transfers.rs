@@ -156,6 +156,7 @@ impl Shard {
             | ShardOp::Reached { generation, .. }
             | ShardOp::MarkSaved { generation, .. }
             | ShardOp::Twin { generation, .. }
+            | ShardOp::Share(generation)
             | ShardOp::Upkeep(Upkeep::Disown(generation)) => {
                 self.check_here(*generation)?;
                 return self.elsewhere(*generation).map_or(Ok(None), |_| Err(Refusal::Leaving));

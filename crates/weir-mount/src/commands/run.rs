@@ -94,7 +94,10 @@ impl Task {
         }
         let misled = self.work.failure();
         let drafts = self.work.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
-        self.settle(drafts).await;
+        let unfinished = self.settle(drafts).await;
+        if end == TaskEnd::Exited(0) && misled.is_none() {
+            join_all(unfinished.iter().filter(|it| it.is_shared()).map(|it| self.share(it))).await;
+        }
         let mut report = self.report().await;
         let exited_well = end == TaskEnd::Exited(0);
         report.ok = exited_well && report.failed_count == 0 && misled.is_none();
@@ -137,7 +140,8 @@ impl Task {
     }
 
     /// One commit may be what another file's `after` rule was waiting for, hence the rounds.
-    async fn settle(&self, mut drafts: Vec<Arc<Draft>>) {
+    /// Returns those that grow on.
+    async fn settle(&self, mut drafts: Vec<Arc<Draft>>) -> Vec<Arc<Draft>> {
         join_all(drafts.iter().filter(|draft| draft.is_open()).map(|draft| draft.released())).await;
         loop {
             let before = drafts.len();
@@ -149,9 +153,19 @@ impl Task {
             let mut ended = ended.into_iter();
             drafts.retain(|_| ended.next() == Some(false));
             if drafts.is_empty() || drafts.len() == before {
-                return;
+                return drafts;
             }
         }
+    }
+
+    /// Leaves a file to its other writers. To wait for them could deadlock, so the log is told that
+    /// their retries must not silently drop this task's bytes.
+    async fn share(&self, draft: &Draft) {
+        let share = Request::Shard(draft.id.shard(), weir_core::ShardOp::Share(draft.id));
+        draft.created().await;
+        // Only a retired node is refused, and then the task's end is too.
+        drop(self.fs.node.call(share).await);
+        draft.conclude(&self.fs.node).await;
     }
 
     async fn report(&self) -> TaskReport {
@@ -160,12 +174,16 @@ impl Task {
             (std::mem::take(&mut ledger.report), std::mem::take(&mut ledger.failures))
         };
         let mut failed = Vec::new();
-        for (link, generation, cause) in failures {
+        for (link, generation, cause, is_shared) in failures {
             let place = link.place();
             let is_made_good = self.fs.node.look(place.dir, |view| {
                 let entry = view.get(&place.name);
-                let current = entry.as_ref().and_then(|entry| entry.file());
-                current.map_or(link.unlinked.load(Relaxed), |file| file.current.id != generation)
+                let current = entry.as_ref().and_then(|entry| Some((entry, entry.file()?)));
+                current.map_or(link.unlinked.load(Relaxed), |(entry, file)| {
+                    // Another writer's retry knows nothing of this task's part.
+                    file.current.id != generation
+                        && (!is_shared || self.work.identity.made.has(entry))
+                })
             });
             if !self.fs.node.is_serving() || !is_made_good.await {
                 report.failed_count += 1;

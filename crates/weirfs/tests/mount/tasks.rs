@@ -326,3 +326,46 @@ fn processes_that_have_ended_cost_no_descriptors_while_their_files_wait() {
     wait_until("its descriptors to be closed", || count() < before + 100);
     finish(writer);
 }
+
+fn named(cluster: &Cluster, id: &str, line: &str) -> Running {
+    let mut command = cluster.weir_command(None);
+    command.args([
+        "run",
+        "--step",
+        "w",
+        "--node",
+        cluster.name(0),
+        "--task",
+        id,
+        "--",
+        "bash",
+        "-ec",
+    ]);
+    command.arg(format!("cd $WEIR_MOUNT; {line}"));
+    cluster.spawn(command)
+}
+
+#[test]
+fn a_retry_never_drops_what_another_task_added_to_its_file() {
+    let cluster = start();
+    cluster.shell(0, "echo 0 | tee left stayed").succeeds();
+    let mut first = named(&cluster, "b", "echo b | tee -a left stayed; echo up; read -r; false");
+    first.wait_for_output("up");
+    named(&cluster, "a", "echo a >> left").succeeds();
+    let mut staying = named(&cluster, "c", "echo c >> stayed; echo up; read -r");
+    staying.wait_for_output("up");
+    first.send_line("");
+    first.fails();
+    named(&cluster, "b", "echo b >> left").fails_with(EIO);
+    assert_eq!(cluster.state(1, "left").as_deref(), Some("failed"));
+    named(&cluster, "b", "echo b > stayed").succeeds();
+    staying.send_line("");
+    staying.fails_with("stayed failed");
+}
+
+#[test]
+fn a_name_that_a_fired_directory_refuses_fails_the_task() {
+    let cluster = start();
+    cluster.task(0, "w", "mkdir -p sets/a; echo | tee sets/a/{1,2}.dat").succeeds();
+    cluster.task(0, "w", "echo > sets/a/3.dat || true").fails_with("the task has failed");
+}

@@ -94,7 +94,8 @@ pub(crate) struct TaskState {
 pub(crate) struct Ledger {
     pub drafts: HashMap<GenId, Arc<Draft>>,
     pub report: TaskReport,
-    pub failures: Vec<(Arc<Link>, GenId, Arc<str>)>,
+    /// Each with its cause, and whether other tasks wrote it too.
+    pub failures: Vec<(Arc<Link>, GenId, Arc<str>, bool)>,
     /// Files that another task opened, and that it writes through an inherited descriptor.
     borrowed: HashMap<GenId, Arc<Draft>>,
     /// Completes "it …".
@@ -207,7 +208,7 @@ impl TaskState {
 
     /// Records that a draft's end is in the log.
     pub fn settled(&self, draft: &Draft, failure: Option<&Arc<str>>) {
-        let is_deleted = draft.is_deleted();
+        let (is_deleted, is_shared) = (draft.is_deleted(), draft.is_shared());
         let mut ledger = self.ledger.lock();
         if ledger.borrowed.remove(&draft.id).is_some() & ledger.drafts.remove(&draft.id).is_none() {
             return;
@@ -217,7 +218,7 @@ impl TaskState {
         match failure {
             _ if self.step.is_none() || is_deleted => {}
             Some(cause) if ledger.failures.len() < FAILURES_REMEMBERED => {
-                ledger.failures.push((draft.link.clone(), draft.id, cause.clone()));
+                ledger.failures.push((draft.link.clone(), draft.id, cause.clone(), is_shared));
             }
             Some(_) => ledger.report.failed_count += 1,
             None => {

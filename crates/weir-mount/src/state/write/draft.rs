@@ -215,6 +215,11 @@ impl Draft {
         self.has_task(|task| task.key == process.task.key) || self.has_author(process)
     }
 
+    /// Whether several tasks write it.
+    pub fn is_shared(&self) -> bool {
+        self.state.borrow().tasks.len() > 1
+    }
+
     pub fn has_task(&self, is_it: impl Fn(&TaskState) -> bool) -> bool {
         self.state.borrow().tasks.iter().any(|task| is_it(task))
     }
