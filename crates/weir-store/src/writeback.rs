@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use crate::disk::MAX_BATCH_BYTES;
 use crate::spill::Batch;
 use crate::store::Shared;
-use crate::{Blob, saved};
+use crate::{Blob, PIECE_BYTES, saved};
 
 /// How long a whole copy is kept before it goes to disk.
 const AFTER: Duration = Duration::from_secs(60);
@@ -126,7 +126,12 @@ fn write(
             && room_bytes > batch.disk_bytes() as u64
             && let Some((blob, start)) = pieces.next()
         {
+            let before = batch.disk_bytes();
             batch.add(&blob, start, room_bytes);
+            // Trying all the others for the last of the room would take long, and finish none.
+            if batch.disk_bytes() == before && room_bytes < (before + PIECE_BYTES) as u64 {
+                break;
+            }
         }
         let disk_bytes = batch.disk_bytes();
         if disk_bytes == 0 {

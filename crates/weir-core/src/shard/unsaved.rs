@@ -69,7 +69,7 @@ pub struct Unsaved {
     pub files: Vec<(GenId, Name)>,
     /// Errands, and renames that may bring more.
     pub others: u64,
-    /// A file that was deleted, and whose holders were lost before they had saved it.
+    /// A file whose holders were lost before they had saved it.
     pub lost: Option<Name>,
 }
 
@@ -186,10 +186,18 @@ impl Shard {
         let mut deleted =
             self.dirs.get(&self.nameless()).into_iter().flat_map(|it| it.entries.iter());
         let is_lost = |entry: &Entry| entry.generations().any(crate::Generation::is_lost);
+        let is_owed = |(id, path): &(GenId, Name)| {
+            self.generation(*id).is_some_and(|generation| !generation.saved)
+                && self.rules.pipeline.file_rule(path).is_some_and(|rule| rule.save_to.is_some())
+        };
+        let named = self.index.lost.iter().filter_map(within).find(is_owed).map(|it| it.1);
         Unsaved {
             files: self.index.unsaved.iter().filter_map(within).take(MAX_LISTED).collect(),
             others: (errands.count() + self.moves.open.len() + self.transfers.open_count()) as u64,
-            lost: deleted.find(|(path, it)| path.is_within(top) && is_lost(it)).map(|it| it.0),
+            lost: deleted
+                .find(|(path, it)| path.is_within(top) && is_lost(it))
+                .map(|it| it.0)
+                .or(named),
         }
     }
 }

@@ -7,9 +7,11 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use weir_core::{
-    Attempt, DirId, Entry, Generation, Kind, Name, Query, Refusal, Request, ShardOp, State, Topic,
+    Attempt, Author, DirId, Entry, Generation, Kind, Name, Query, Refusal, Request, ShardOp, State,
+    Topic,
 };
 use weir_node::Walked;
+use weir_rules::FileCommit;
 
 use super::Server;
 use crate::admin::Restored;
@@ -32,7 +34,7 @@ impl Server {
             self.await_folder(path, caller).await?;
         }
         if saved && let Err(lost) = self.node.await_saved(path).await {
-            bail!("{lost} was deleted, and its nodes were lost before they had saved it");
+            bail!("the nodes that held {lost} were lost before they had saved it");
         }
         Ok(())
     }
@@ -51,7 +53,9 @@ impl Server {
                 }
                 None => None,
             };
-            if !matches!(ending, Some(Refusal::Busy { .. })) && self.is_whole(path, dir).await? {
+            if !matches!(ending, Some(Refusal::Busy { .. }))
+                && self.is_whole(path, dir, caller).await?
+            {
                 return ending
                     .map_or(Ok(()), |why| Err(why).context("the task that made it has failed"));
             }
@@ -61,10 +65,18 @@ impl Server {
     }
 
     /// False while a file below it grows, and then an error if one has failed or is lost.
-    async fn is_whole(&self, top: &Name, dir: DirId) -> Result<bool> {
-        let (mut is_growing, mut failed) = (false, Vec::new());
+    async fn is_whole(&self, top: &Name, dir: DirId, caller: Option<Attempt>) -> Result<bool> {
+        let (mut is_growing, mut failed, mut own) = (false, Vec::new(), None);
+        let pipeline = self.node.pipeline();
+        let outlasts_caller = |path: &Name, author: Option<Author>| {
+            caller.is_some_and(|caller| author == Some(Author::Task(caller)))
+                && pipeline.file_rule(path).is_none_or(|rule| rule.commit == FileCommit::Exit)
+        };
         let visit = |Walked { path, entry, .. }| match entry.file().map(|file| &file.current) {
-            Some(Generation { state: State::Growing, .. }) => is_growing = true,
+            Some(&Generation { state: State::Growing, author, .. }) => {
+                is_growing = true;
+                own = own.take().or(Some(top.join(&path)).filter(|it| outlasts_caller(it, author)));
+            }
             Some(Generation { state: State::Failed(failure), .. }) => {
                 failed.push((top.join(&path), failure.cause.clone()))
             }
@@ -74,6 +86,9 @@ impl Server {
             _ => {}
         };
         self.node.walk(dir, visit).await;
+        if let Some(own) = own {
+            bail!("{own} commits only when this very task has ended");
+        }
         let lines = weir_mount::by_folder(failed);
         let lines: Vec<_> = lines.iter().take(10).map(ToString::to_string).collect();
         ensure!(is_growing || lines.is_empty(), "{}", lines.join("\n"));

@@ -70,6 +70,9 @@ fn a_wait_for_a_folder_lasts_until_its_maker_has_ended() {
     writer.succeeds();
     assert_eq!(reader.succeeds(), "1\n2\n");
 
+    let own =
+        cluster.task(0, "ingest", "mkdir -p raw/z; echo 1 > raw/z/a; $WEIR wait raw/z").wait();
+    assert_says(&own.stderr, &["raw/z/a commits only when this very task has ended"]);
     cluster.task(0, "ingest", "mkdir closed/y.ms; echo 1 > closed/y.ms/a; exit 3").wait();
     assert_says(
         &cluster.weir(&["wait", "closed/y.ms"]).stderr,

@@ -163,3 +163,17 @@ fn nothing_is_saved_through_a_link_that_was_saved() {
     cluster.weir(&["wait", "out/latest/a"]).succeeds();
     assert_eq!(saved(&cluster, "out"), ["1/", "1/a: 1", "latest/", "latest/a: 2"]);
 }
+
+#[test]
+fn a_wait_does_not_take_a_lost_file_for_saved() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "echo a > out/a; echo b > closed/b").succeeds();
+    cluster.task(1, "tidy", "rm closed/b").succeeds();
+    cluster.kill_together(&[0, 1, 2]);
+    cluster.restart();
+    end_outage(&cluster);
+    assert_says(&cluster.weir(&["wait", "--saved", "closed"]).stderr, &["closed/b were lost"]);
+    cluster.task(0, "image", "echo again > closed/b").succeeds();
+    assert_says(&cluster.weir(&["wait", "--saved"]).stderr, &["out/a were lost"]);
+}
