@@ -1,0 +1,52 @@
+# Racing a second holder that is slow
+
+## The problem
+
+A second was replaced when its link had been silent for 0.8 s. A node that runs 40 ms in every 400 is never silent for that long, so
+it kept its copies, and closes waited up to 4.6 s. Replacing on less evidence is worse: the copy starts again from nothing, and when
+every node is slow nothing ever commits.
+
+## The design
+
+The home starts a second attempt and keeps the first. Both are asked to confirm the file as it then is, and the first to do so stays.
+A wrong guess costs bytes and never progress, so the evidence can be thin.
+
+| The second | It gets a rival after |
+|---|---|
+| Says that it is full | At once |
+| Its link moves nothing | 2 ticks of 50 ms if a writer waits, and otherwise 5 |
+| Its link moves, but the backlog grows or a writer waits | 2 ticks, for one file at a time |
+
+The last row is the hard one, because the bottleneck may be the home's own network, and then a rival only halves the speed. So that
+rival is a trial: it is called off after two ticks unless its link moves four times as much. Links are compared, and not files, or a
+file that shares a busy link would always lose to one on an idle link. Each race in vain doubles the home's patience for 3 s. A
+node that loses is passed over for 1 s, doubling to 16, and its offers as a reader are refused.
+
+## What the simulator changed
+
+Four writers at 150 MiB/s, files of 143 MiB, links of 3 GiB/s, in virtual time. The figure is the longest wait for a second copy.
+
+| Version | The reader's network falls to 30 MiB/s, 12 seeds |
+|---|---|
+| A trial only after a close has waited 400 ms | 0.5 to 1.1 s |
+| A trial on a backlog, judged tick by tick | 0.3 to 2.9 s |
+| Also judged by who finishes, since a fast rival wins before the first tick | Half over 0.25 s, up to 0.33 |
+| Only a backlog that grows; two ticks to fail; no patience with a node that was lately slow | Up to 0.26 s |
+
+In those runs every node also missed one frame in a hundred and paused for up to 30 ms, as one that spills does. With that noise,
+about 7 of 120 seeds passed 250 ms for a second that limped, lost power or was cut off, and the worst was 0.34 s. With healthy rivals
+all 120 stay under 250 ms for each of five troubles, and that is what the tests hold. **So a cluster that is spilling can miss the target.**
+
+The floor is 100 to 150 ms to notice, and then the time to send the whole file again: 1.2 s for 150 MB at 1 Gbit/s. Sending three copies
+all the time would remove that, at half again the traffic (reasoned, not built). A task's `close` does not wait for the copy, so there this
+delays the commit and not the writer.
+
+One patience served both kinds of race at first. Trials in vain, which bursts cause, would then have slowed the rescue from a dead
+node, so there are two.
+
+A writer that outruns its own network sixfold sends under a tenth more than it wrote. The first trials, which ran to their end, sent 1.10.
+
+## Repair
+
+While any of a node's own copies has 4 MiB unsent, each repair that it sends is held to 1 MiB a tick. On the receiving side, repair gets
+the smallest TCP window whenever second copies are arriving. It never stops, since files with one copy are at risk.
