@@ -15,10 +15,12 @@
 //! | `stat` and `access` of those | what was last seen |
 
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::poll_immediate;
 use weir_core::{Author, Create, DirId, Entry, Kind, Name, Over, Topic};
+use weir_node::Writer;
 use weir_process::syscall::{self, Syscall};
 use weir_rules::FileRule;
 use weir_tasks::Start;
@@ -29,6 +31,7 @@ use crate::error::{Error, Result, Why};
 use crate::place::Place;
 use crate::state::handles::Content;
 use crate::state::ids::{Dir, Inode, Key, OnStat, Placeholder};
+use crate::state::unlogged::Pending;
 use crate::state::waits::Awaited;
 use crate::state::write::Hold;
 use crate::state::{Fs, new_meta};
@@ -42,6 +45,9 @@ const LONG_GRACE: Duration = Duration::from_millis(200);
 impl Call {
     pub async fn lookup_ahead(&self, parent: u64, name: Name) -> Result<Found> {
         let path = self.path_below(parent, &name);
+        if let Some(found) = path.as_ref().and_then(|path| self.find_kept_back(path)) {
+            return Ok(found);
+        }
         let ordinary = async {
             if let Some(path) = &path {
                 self.await_logged(path).await?;
@@ -97,7 +103,7 @@ impl Call {
                     task.fail(&format!("made {path}, and the log refused that ({error})"))
                 }
             }
-            fs.unlogged.remove(&path, &pending);
+            fs.unlogged.remove(&pending);
         });
         Ok(found)
     }
@@ -111,7 +117,7 @@ impl Call {
         access: Access,
     ) -> Result<Option<Hold>> {
         let (node, task) = (&self.fs.node, &self.process().task);
-        let may = access.0 & libc::O_EXCL == 0 && access.may_write() && self.fs.unlogged.has_room();
+        let may = access.may_go_ahead() && self.fs.unlogged.has_room();
         let path = self.path_below(parent, name).filter(|path| may && self.writes_ahead(path));
         let Some(path) = path else { return Ok(None) };
         self.admit(&path).await?;
@@ -126,20 +132,12 @@ impl Call {
         if node.try_look(dir, |view| view.get(name).is_some()) == Some(true) {
             return Ok(None);
         }
-        let (terms, author) = (self.terms(&path), task.identity.attempt.map(Author::Task));
+        let (terms, place) =
+            (self.terms(&path), Place { dir, name: name.clone(), path: path.clone() });
         let writer = node.begin(dir, terms.shape, task.rank).await;
-        let create = Create {
-            dir,
-            name: name.clone(),
-            generation: writer.id(),
-            shape: terms.shape,
-            meta: new_meta(mode),
-            // It has not been told that the name is free, and would have emptied what is there.
-            over: if is_blind && access.truncates() { Over::Anything } else { Over::Nothing },
-            moved_from: None,
-            author,
-            inode: Some(writer.id().inode()),
-        };
+        // It has not been told that the name is free, and would have emptied what is there.
+        let over = if is_blind && access.truncates() { Over::Anything } else { Over::Nothing };
+        let create = self.create_ahead(&writer, &place, mode, over);
         let expected = create.entry();
         let (fs, by, at) = (self.fs.clone(), writer.clone(), path.clone());
         let mut logged = Box::pin(async move {
@@ -155,24 +153,55 @@ impl Call {
             let (place, entry) = logged?;
             return Ok(Some(self.follow(writer, place, &entry, terms, Start::Empty)));
         }
-        let place = Place { dir, name: name.clone(), path: path.clone() };
         let hold = self.follow(writer, place, &expected, terms, Start::Empty);
-        let (fs, task, draft) = (self.fs.clone(), task.clone(), hold.draft().clone());
-        let pending = fs.unlogged.add(&path, false, task.key);
-        drop(draft.unlogged.set(pending.clone()));
+        self.go_ahead(&hold, self.fs.unlogged.add(&path, false, task.key), logged);
+        Ok(Some(hold))
+    }
+
+    pub(super) fn create_ahead(
+        &self,
+        writer: &Writer,
+        place: &Place,
+        mode: u16,
+        over: Over,
+    ) -> Create {
+        Create {
+            dir: place.dir,
+            name: place.name.clone(),
+            generation: writer.id(),
+            shape: writer.shape(),
+            meta: new_meta(mode),
+            over,
+            moved_from: None,
+            author: self.process().task.identity.attempt.map(Author::Task),
+            inode: Some(writer.id().inode()),
+        }
+    }
+
+    /// Lets a file grow while `logged` runs.
+    pub(super) fn go_ahead(
+        &self,
+        hold: &Hold,
+        pending: Arc<Pending>,
+        logged: impl Future<Output = Result<(Place, Entry)>> + Send + 'static,
+    ) {
+        let (fs, task, draft) =
+            (self.fs.clone(), self.process().task.clone(), hold.draft().clone());
+        *draft.unlogged.lock() = Some(pending.clone());
         self.fs.eager.start(async move {
             match logged.await {
                 Ok((place, entry)) => {
                     draft.link.moved(Place { path: draft.link.path(), ..place });
                     draft.link.saw(&entry);
                 }
-                Err(error) => {
-                    task.fail(&format!("created {path}, and the log refused that ({error})"))
-                }
+                Err(error) => task.fail(&format!(
+                    "created {}, and the log refused that ({error})",
+                    pending.path()
+                )),
             }
-            fs.unlogged.remove(&path, &pending);
+            *draft.unlogged.lock() = None;
+            fs.unlogged.remove(&pending);
         });
-        Ok(Some(hold))
     }
 
     /// Waits until the log has `path`, if this node has gone ahead with it.
@@ -323,6 +352,13 @@ impl Call {
             self.fs.unlogged.keep_view(&self.fs.node, dir);
         }
         Some(path)
+    }
+}
+
+impl Access {
+    /// Only the log can promise that a name is new.
+    pub(super) fn may_go_ahead(self) -> bool {
+        self.0 & libc::O_EXCL == 0 && self.may_write()
     }
 }
 

@@ -22,6 +22,7 @@ mod saving;
 mod setattr;
 mod sharing;
 mod shortcuts;
+mod small_files;
 mod start;
 mod watch;
 mod write;

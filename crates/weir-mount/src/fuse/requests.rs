@@ -190,7 +190,7 @@ impl Filesystem for Edge {
         }
         let (from, to) = ((from_dir.0, named(from)), (to_dir.0, named(to)));
         let no_replace = !flags.is_empty();
-        serve!(self, request, |call| call.done(reply, call.in_order(call.rename(from, to, no_replace)).await));
+        serve!(self, request, |call| call.done(reply, call.rename_ahead(from, to, no_replace).await));
     }
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {

@@ -134,6 +134,58 @@ fn a_closed_file_whose_node_dies_before_its_commit_is_never_whole() {
     cluster.task(1, "image", "cat raw/0/a.vis").fails_with(EIO);
 }
 
+/// Python that writes files as zarr does. A name that is asked for twice is rewritten.
+const STORE: &str = r#"
+import os, sys
+def put(name, text):
+    with open(f"{name}.partial", "w") as file: file.write(text)
+    os.replace(f"{name}.partial", name)
+    assert not os.path.exists(f"{name}.partial")
+os.mkdir("store"); os.chdir("store")
+"#;
+
+fn store(cluster: &Cluster, code: &str) -> Running {
+    let mut command = cluster.task_command(0, "any");
+    command.args(["/usr/bin/python3", "-uc", &format!("{STORE}{code}")]);
+    command.current_dir(cluster.mount(0));
+    cluster.spawn(command)
+}
+
+#[test]
+fn a_series_of_small_files_behaves_as_on_a_disk() {
+    let cluster = start();
+    let code = r#"
+for n in range(600):
+    put(str(n), "old" if n % 7 == 0 else str(n))
+    if n % 7 == 0: put(str(n), str(n))
+    if n % 41 == 0: assert open(str(n)).read() == str(n) and os.stat(str(n)).st_size == len(str(n))
+    if n % 43 == 0: put("gone", ""); os.unlink("gone")
+    if n % 47 == 0: put("was", ""); os.chmod("was", 0o600); os.rename("was", "../moved")
+    if n % 101 == 0: assert len(os.listdir()) == n + 1"#;
+    store(&cluster, code).succeeds();
+    let check =
+        "cd store; for n in {0..599}; do [[ $(< $n) = $n ]]; done; ls | wc -l; stat -c %a ../moved";
+    assert_eq!(cluster.task(1, "other", check).succeeds(), "600\n600\n");
+}
+
+#[test]
+fn a_series_of_small_files_is_seen_in_order_and_fails_with_its_task() {
+    let cluster = start();
+    let code = "for n in range(600): put(f'{n:03}', 'x')\nprint('written'); input(); sys.exit(1)";
+    let mut writer = store(&cluster, code);
+    weir_testkit::wait_until("all to be listed", || {
+        let names = std::fs::read_dir(cluster.path(1, "store")).into_iter().flatten().flatten();
+        let numbers: Vec<usize> =
+            names.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect();
+        assert!(numbers.iter().all(|&number| number < numbers.len()), "{numbers:?}");
+        numbers.len() == 600
+    });
+    writer.wait_for_output("written");
+    writer.send_line("");
+    writer.fails();
+    cluster.wait_status("them to fail", |status| status.files.failed == 600);
+}
+
 /// Writes a chunk every 100 ms, in a new directory every 500 ms, until it is sent a line. It prints
 /// each path once it is closed, and then its longest call in milliseconds.
 const RECORDER: &str = r#"

@@ -37,11 +37,14 @@ impl Call {
             Some(started) => started,
             None => {
                 let place = self.new_place(parent, name.clone()).await?;
-                if self.is_crowded(parent, access) && !is_retry {
-                    let (path, want) = (place.path, Want::Create { mode });
-                    return Err(self.second_walk(SecondWalk { path, want, fetched: None }));
+                match self.start_small(&place, mode, access).await? {
+                    Some(hold) => Ok(hold),
+                    None if self.is_crowded(parent, access) && !is_retry => {
+                        let (path, want) = (place.path, Want::Create { mode });
+                        return Err(self.second_walk(SecondWalk { path, want, fetched: None }));
+                    }
+                    None => self.start(&place, &place, Origin::New { mode }).await,
                 }
-                self.start(&place, &place, Origin::New { mode }).await
             }
         };
         let hold = match started {

@@ -1,7 +1,7 @@
 //! One growing generation: who writes it, and what happens to it. [`Growth`] judges it.
 
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -41,8 +41,8 @@ pub(crate) struct Draft {
     /// The end of the last zeros that were left as a hole when it was copied, or 0. They count as
     /// written, but a stream could not pass them.
     pub zeros_end: AtomicU64,
-    /// Set if it began to grow before its create was logged.
-    pub unlogged: OnceLock<Arc<Pending>>,
+    /// Set while it grows before its create is logged.
+    pub unlogged: parking_lot::Mutex<Option<Arc<Pending>>>,
     fs: Weak<Fs>,
     this: Weak<Self>,
     /// Copies of parts of `state`, for the write path.
@@ -94,7 +94,7 @@ impl Draft {
             appending: tokio::sync::Mutex::default(),
             ring_slot: Default::default(),
             zeros_end: 0.into(),
-            unlogged: OnceLock::new(),
+            unlogged: None.into(),
             fs: Arc::downgrade(fs),
             this: this.clone(),
             is_decided: false.into(),
@@ -180,12 +180,13 @@ impl Draft {
     }
 
     pub fn is_unlogged(&self) -> bool {
-        self.unlogged.get().is_some_and(|pending| !pending.has_ended())
+        self.unlogged.lock().is_some()
     }
 
     /// Returns once its create is logged, or it has failed for the refusal.
     pub async fn created(&self) {
-        if let Some(pending) = self.unlogged.get() {
+        let pending = self.unlogged.lock().clone();
+        if let Some(pending) = pending {
             pending.ended().await;
         }
     }
