@@ -4,6 +4,8 @@ One directory took 2,300 creates a second from 16 writers on four nodes, against
 The kernel holds a directory's lock through CREATE, so only four of the 16 were ever waiting for the
 log at once.
 
+A task's writer now [goes ahead of the log](writers-that-do-not-wait.md) where the rules allow. For the other creates:
+
 **Kept: a create waits for the log, but outside the kernel's lock.** The lease is in commit
 `8ccc029`.
 
