@@ -11,7 +11,7 @@ use crate::calls::start::Origin;
 use crate::error::{Error, Result, Why};
 use crate::place::Place;
 use crate::state::sizes::committed_bytes;
-use crate::state::write::{Hold, Terms};
+use crate::state::write::{Draft, Hold, Terms};
 
 impl Call {
     pub async fn rename(&self, from: (u64, Name), to: (u64, Name), no_replace: bool) -> Result<()> {
@@ -21,6 +21,10 @@ impl Call {
         let (entry, hold) = self.held_entry(&from, true).await?;
         let entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
         let (replaced, replaced_hold) = self.held_entry(&to, !no_replace).await?;
+        // As on another node. A wait would hold the kernel's lock on the directory, which the writer needs.
+        if hold.as_ref().is_some_and(|hold| !self.may_change_rule(hold.draft(), &from.path)) {
+            return Err(Why::Busy.at(&from.path));
+        }
         let tree = self.will_move(&from.path, &to.path, &entry).await?;
         let mut terms = self.terms(&to.path);
         let current = entry.file().map(|file| &file.current);
@@ -104,6 +108,14 @@ impl Call {
         }
     }
 
+    /// Another step's task must not take a growing file from its rule, and so have it commit early.
+    fn may_change_rule(&self, draft: &Draft, path: &Name) -> bool {
+        let Some(step) = &self.process().task.step else { return true };
+        self.fs.node.pipeline().file_rule(path).is_none()
+            || draft.has_task(|task| task.step.as_ref() == Some(step))
+            || draft.has_author(self.process())
+    }
+
     /// Whether a committed file has yet to meet the rule of the name that it is being given.
     async fn must_grow_again(&self, file: &Generation, from: &Place, terms: &Terms) -> bool {
         let Ok(bytes) = committed_bytes(file) else { return false };
@@ -130,6 +142,7 @@ impl Call {
             let terms = self.terms(&path);
             let shape = draft.writer.shape();
             if !draft.link.unlinked.load(Relaxed)
+                && self.may_change_rule(&draft, &place.path)
                 && shape.declared_bytes == terms.shape.declared_bytes
             {
                 draft.set_terms(Terms { shape, ..terms });
