@@ -33,6 +33,8 @@ pub enum Kind {
     Dir(DirId),
     Symlink(Name),
     File(File),
+    /// A named pipe, which joins the programs of one node.
+    Pipe,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -165,6 +165,11 @@ pub enum ShardOp {
     Clear {
         dir: DirId,
     },
+    MakePipe {
+        dir: DirId,
+        name: Name,
+        meta: Meta,
+    },
     /// Notes that a hard link has been made or removed.
     Twin {
         generation: GenId,

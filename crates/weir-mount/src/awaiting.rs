@@ -33,7 +33,7 @@ async fn committed(node: &Node, path: &Name) -> Result<()> {
         };
         let current = match entry.kind {
             Kind::Dir(dir) => return await_ruled(node, dir, path).await,
-            Kind::Symlink(_) => return Ok(()),
+            Kind::Symlink(_) | Kind::Pipe => return Ok(()),
             Kind::File(file) => file.current,
         };
         let settled = await_settled(node, &place, current.id).await;
@@ -77,7 +77,7 @@ pub(crate) async fn are_committed(node: &Node, paths: &[Name]) -> bool {
                 node.sync(Topic::Dir(dir)).await;
                 node.look(dir, |view| view.info().fired).await
             }
-            Kind::Dir(_) | Kind::Symlink(_) => true,
+            Kind::Dir(_) | Kind::Symlink(_) | Kind::Pipe => true,
         };
         if !is_committed {
             return false;

@@ -204,6 +204,9 @@ impl Shard {
                 self.remove(dir, &name, true, output)
             }
             ShardOp::Clear { dir } => return self.clear(dir, output),
+            ShardOp::MakePipe { dir, name, meta } => {
+                return self.link(dir, name, meta, Kind::Pipe, output);
+            }
             ShardOp::Twin { generation, twin, is_linked } => {
                 self.edit(generation, output, |generation| {
                     generation.twins.retain(|&other| other != twin);

@@ -318,6 +318,7 @@ impl Shard {
         let (dir, name) = match op {
             ShardOp::LinkDir { dir, name, .. }
             | ShardOp::Symlink { dir, name, .. }
+            | ShardOp::MakePipe { dir, name, .. }
             | ShardOp::Rename(Rename { to_dir: dir, to: name, .. }) => (dir, name),
             _ => return Ok(()),
         };

@@ -31,9 +31,9 @@ impl Shard {
     pub fn would_grow(&self, op: &ShardOp) -> bool {
         match op {
             ShardOp::MakeDir { .. } => true,
-            ShardOp::Symlink { dir, name, .. } | ShardOp::FormerSymlink { dir, name, .. } => {
-                self.entry(*dir, name).is_err()
-            }
+            ShardOp::MakePipe { dir, name, .. }
+            | ShardOp::Symlink { dir, name, .. }
+            | ShardOp::FormerSymlink { dir, name, .. } => self.entry(*dir, name).is_err(),
             ShardOp::Create(create) if create.moved_from.is_none() => {
                 self.entry(create.dir, &create.name).ok().is_none_or(|entry| {
                     entry.file().is_some_and(|file| matches!(file.current.state, State::Freed(_)))

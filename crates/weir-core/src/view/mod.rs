@@ -137,7 +137,7 @@ impl Views {
         match self.resolve(dir, out).and_then(|view| view.get(name)).map(|entry| entry.kind) {
             Some(Kind::File(file)) => file.current.state.sum().is_some(),
             Some(Kind::Dir(dir)) => self.directory(dir, out).is_some_and(|view| view.info().fired),
-            Some(Kind::Symlink(_)) | None => false,
+            Some(Kind::Symlink(_) | Kind::Pipe) | None => false,
         }
     }
 

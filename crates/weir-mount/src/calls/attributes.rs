@@ -49,10 +49,12 @@ impl Attributes {
     pub fn of(entry: &Entry) -> Self {
         let size = match &entry.kind {
             Kind::Dir(_) => 4096,
+            Kind::Pipe => 0,
             Kind::Symlink(target) => target.len() as u64,
             Kind::File(file) => size_shown(&file.current, 0),
         };
-        Self { inode: entry.inode, kind: FileKind::of(entry), size, meta: entry.meta, links: 1 }
+        let links = 1 + entry.file().map_or(0, |file| file.current.twins.len() as u32);
+        Self { inode: entry.inode, kind: FileKind::of(entry), size, meta: entry.meta, links }
     }
 
     pub fn of_root(fs: &crate::state::Fs) -> Self {
@@ -66,7 +68,8 @@ impl Attributes {
     }
 
     fn of_link(link: &Link, entry: &Entry) -> Self {
-        Self { links: (!link.unlinked.load(Relaxed)).into(), ..Self::of(entry) }
+        let named = Self::of(entry);
+        Self { links: named.links - u32::from(link.unlinked.load(Relaxed)), ..named }
     }
 
     pub(super) fn of_draft(self, draft: &Draft) -> Self {
@@ -82,7 +85,7 @@ impl Call {
     pub async fn getattr(&self, node_id: u64, seeks: bool) -> Result<Attributes> {
         match &*self.reached(node_id).await? {
             Inode::Dir(dir) => self.stat_dir(dir).await,
-            Inode::Symlink(link) => self.stat_link(link).await,
+            Inode::Special(link) => self.stat_link(link).await,
             Inode::Placeholder(placeholder) => match placeholder.stat {
                 OnStat::Missing | OnStat::Creating { .. } => Err(Error::plain(libc::ENOENT)),
                 OnStat::Exists => Ok(Attributes::of_placeholder(placeholder)),

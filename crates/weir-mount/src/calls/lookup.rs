@@ -192,7 +192,9 @@ impl Call {
                     Dir { id, link: Some(link), parent_inode, private, crowd: Default::default() };
                 self.fs.inodes.look_up(shared.filter(|_| !private), || Inode::Dir(dir))
             }
-            Kind::Symlink(_) => self.fs.inodes.look_up(shared, || Inode::Symlink(link)),
+            Kind::Symlink(_) | Kind::Pipe => {
+                self.fs.inodes.look_up(shared, || Inode::Special(link))
+            }
             Kind::File(file) => self.file_id(link, &file.current, want, &mut attributes.size),
         };
         Found { node_id, attributes, life }

@@ -32,17 +32,8 @@ impl Call {
                 Walk::Found(_, Entry { kind: Kind::Dir(dir), .. }) => return Ok(dir),
                 Walk::Found(..) => return Err(Error::plain(libc::ENOTDIR)),
                 Walk::Missing(place) => {
-                    match self
-                        .fs
-                        .node
-                        .mkdir(
-                            place.dir,
-                            place.name,
-                            new_meta(0o755),
-                            self.process().task.identity.attempt,
-                        )
-                        .await
-                    {
+                    let maker = self.process().task.identity.attempt;
+                    match self.fs.node.mkdir(place.dir, place.name, new_meta(0o755), maker).await {
                         Ok(_) | Err(Refusal::Exists) => {}
                         Err(refusal) => return Err(Why::from(refusal).at(path)),
                     }
@@ -81,11 +72,19 @@ impl Call {
         }
     }
 
-    /// Only of regular files.
-    pub async fn mknod(&self, parent: u64, name: Name, mode: Option<u16>) -> Result<Found> {
-        let Some(mode) = mode else {
-            return Err(self.unsupported(parent, name, "pipes, sockets or devices").await);
-        };
+    /// The kernel carries a pipe's bytes itself.
+    pub async fn mkfifo(&self, parent: u64, name: Name, mode: u16) -> Result<Found> {
+        let place = self.new_place(parent, name.clone()).await?;
+        self.roll_back(&place).await?;
+        let pipe = ShardOp::MakePipe { dir: place.dir, name, meta: new_meta(mode) };
+        match self.change(&place, pipe).await? {
+            Outcome::Entry(entry) => Ok(self.found(place, &entry, ROOT)),
+            _ => Err(Error::plain(libc::EIO)),
+        }
+    }
+
+    /// Of a regular file.
+    pub async fn mknod(&self, parent: u64, name: Name, mode: u16) -> Result<Found> {
         let (found, opened) = self.create(parent, name, mode, Access(libc::O_EXCL)).await?;
         self.fs.release(opened.handle);
         Ok(found)

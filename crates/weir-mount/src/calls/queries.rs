@@ -13,7 +13,7 @@ impl Call {
         match self.reached(node_id).await?.as_ref() {
             Inode::Placeholder(_) => self.getattr(node_id, false).await.map(drop),
             Inode::File(node) => self.permit(node.link.last_entry().meta.mode, wanted),
-            Inode::Dir(_) | Inode::Symlink(_) => Ok(()),
+            Inode::Dir(_) | Inode::Special(_) => Ok(()),
         }
     }
 

@@ -142,6 +142,7 @@ fn file_type(kind: FileKind) -> FileType {
         FileKind::Dir => FileType::Directory,
         FileKind::File => FileType::RegularFile,
         FileKind::Symlink => FileType::Symlink,
+        FileKind::Pipe => FileType::NamedPipe,
     }
 }
 

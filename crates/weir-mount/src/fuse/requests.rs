@@ -151,8 +151,15 @@ impl Filesystem for Edge {
         &self, request: &Request, parent: INodeNo, name: &OsStr, kind: FileType, mode: Mode,
         _: Mode, _: u32, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        let (name, mode) = (named(name), (kind == FileType::RegularFile).then_some(mode.bits()));
-        serve!(self, request, |call| call.entry(reply, call.mknod(parent.0, name, mode).await));
+        let (name, mode) = (named(name), mode.bits());
+        serve!(self, request, |call| {
+            let made = match kind {
+                FileType::RegularFile => call.mknod(parent.0, name, mode).await,
+                FileType::NamedPipe => call.mkfifo(parent.0, name, mode).await,
+                _ => Err(call.unsupported(parent.0, name, "sockets or devices").await),
+            };
+            call.entry(reply, made);
+        });
     }
 
     fn mkdir(

@@ -82,6 +82,7 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
     let generation = match &listed.entry.kind {
         Kind::Dir(dir) => return Row { shard: Some(dir.shard().0), ..plain("directory") },
         Kind::Symlink(_) => return plain("symlink"),
+        Kind::Pipe => return plain("pipe"),
         Kind::File(file) => &file.current,
     };
     let mut holders = generation.holders.clone();

@@ -51,7 +51,10 @@ for i in range(8):
     );
     cluster.task(0, "w", &write).succeeds();
     assert_eq!(reader.succeeds().trim(), ["a bb c"; 8].join(" "));
-    assert_eq!(cluster.task(1, "x", "ls tmp; cat exit/*/* | xargs").succeeds(), "e e e e e e e e\n");
+    assert_eq!(
+        cluster.task(1, "x", "ls tmp; cat exit/*/* | xargs").succeeds(),
+        "e e e e e e e e\n"
+    );
     cluster.wait_status("those that were read to be freed", |status| status.files.committed == 8);
 
     // The copies are repaired and claimed in the shards that the files went to.
@@ -75,7 +78,12 @@ fn of_tasks_that_claim_a_file_by_renaming_it_one_succeeds() {
     };
     let claimed: String = [0, 1, 2].map(claim).map(|task| task.succeeds()).concat();
     assert_eq!(claimed.lines().count(), 60);
-    assert_eq!(cluster.task(0, "x", "ls queue; find t? -type f -printf '%f\\n' | sort -u | wc -l").succeeds(), "60\n");
+    assert_eq!(
+        cluster
+            .task(0, "x", "ls queue; find t? -type f -printf '%f\\n' | sort -u | wc -l")
+            .succeeds(),
+        "60\n"
+    );
 }
 
 #[test]
@@ -83,7 +91,9 @@ fn a_folder_that_is_moved_to_another_takes_its_rule() {
     let cluster = cluster();
     let line = "mkdir cal; for i in {0..7}; do mkdir -p top$i/scan; for f in a b c; do echo $f > top$i/scan/$f.vis; done; done";
     cluster.task(0, "w", line).succeeds();
-    cluster.task(1, "w", &python("for i in range(8): os.rename(f\"top{i}/scan\", f\"cal/{i}\")")).succeeds();
+    cluster
+        .task(1, "w", &python("for i in range(8): os.rename(f\"top{i}/scan\", f\"cal/{i}\")"))
+        .succeeds();
     assert_eq!(cluster.task(2, "r", "cat cal/{0..7}/* | wc -l").succeeds(), "24\n");
 }
 
@@ -99,7 +109,8 @@ fn a_hard_link_publishes_a_file_once_and_never_hides_a_change() {
         let refused = cluster.task(2, "x", &format!("echo changed >> {name}")).wait();
         assert!(refused.stderr.contains("Operation not permitted"), "{refused}");
     }
-    let line = "echo other > tmp; mv tmp a/committed; echo changed >> b/second; cat a/committed b/second";
+    let line =
+        "echo other > tmp; mv tmp a/committed; echo changed >> b/second; cat a/committed b/second";
     assert_eq!(cluster.task(0, "x", line).succeeds(), "other\nold\nchanged\n");
 }
 
@@ -141,4 +152,16 @@ fn another_steps_task_cannot_rename_a_growing_file_out_of_its_rule() {
     std::fs::write(cluster.scratch().join("go"), "").unwrap();
     writer.succeeds();
     assert_eq!(reader.succeeds(), "10\n");
+}
+
+#[test]
+fn a_named_pipe_joins_the_programs_of_a_node() {
+    let cluster = cluster();
+    cluster.task(0, "w", "mkdir a b; mkfifo -m 640 a/pipe; mv a/pipe b").succeeds();
+    let reader =
+        cluster.task(1, "r", "stat -c '%F %a' b/pipe; touch $SCRATCH/reading; wc -c < b/pipe");
+    wait_until("the reader", || cluster.scratch().join("reading").exists());
+    cluster.task(1, "w", "head -c 1000000 /dev/zero > b/pipe").succeeds();
+    assert_eq!(reader.succeeds(), "fifo 640\n1000000\n");
+    assert_eq!(cluster.task(2, "x", "find b -type p; rm b/pipe; ls b").succeeds(), "b/pipe\n");
 }

@@ -44,6 +44,7 @@ const EXCUSED: &[&str] = &[
     // Every file has one owner, and all who may use the mount have that owner's rights.
     "::uid_gid_eq_euid_egid",
     "^chmod::failed_chmod_unchanged_ctime",
+    "^link::unchanged_ctime_fails",
     "^rename::unchanged_ctime_failed",
     "^truncate::unchanged_ctime_failed",
     "^utimensat::nobody",

@@ -37,7 +37,8 @@ pub(crate) const ROOT: u64 = 1;
 
 pub(crate) enum Inode {
     Dir(Dir),
-    Symlink(Arc<Link>),
+    /// A symbolic link or a named pipe, whose contents the kernel deals with.
+    Special(Arc<Link>),
     File(FileNode),
     /// A name that does not exist yet, shown only to a reader that will wait for it.
     Placeholder(Placeholder),
@@ -125,7 +126,7 @@ impl Inode {
     pub fn link(&self) -> Option<&Arc<Link>> {
         match self {
             Self::Dir(dir) => dir.link.as_ref(),
-            Self::Symlink(link) | Self::File(FileNode { link, .. }) => Some(link),
+            Self::Special(link) | Self::File(FileNode { link, .. }) => Some(link),
             Self::Placeholder(_) => None,
         }
     }

@@ -16,6 +16,7 @@ pub(crate) enum FileKind {
     Dir,
     File,
     Symlink,
+    Pipe,
 }
 
 impl FileKind {
@@ -23,6 +24,7 @@ impl FileKind {
         match entry.kind {
             Kind::Dir(_) => Self::Dir,
             Kind::Symlink(_) => Self::Symlink,
+            Kind::Pipe => Self::Pipe,
             Kind::File(_) => Self::File,
         }
     }

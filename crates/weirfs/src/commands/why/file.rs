@@ -14,6 +14,7 @@ impl Case<'_> {
             Kind::Symlink(target) => {
                 return self.say(format!("{} is a symbolic link to {target}", self.path));
             }
+            Kind::Pipe => return self.say(format!("{} is a named pipe", self.path)),
             Kind::Dir(_) => return,
         };
         let rule = self.overview.rules.pipeline.file_rule(&self.path);
