@@ -145,7 +145,7 @@ pub fn scan_files(folder: &str) -> Vec<String> {
 }
 
 const RAW: [Rule; BANDS] =
-    [Rule::Close, Rule::After, Rule::Bytes, Rule::Exit, Rule::Twice, Rule::Close];
+    [Rule::Close, Rule::After, Rule::Bytes, Rule::Exit, Rule::Twice, Rule::Until];
 const CAL: [Rule; BANDS] =
     [Rule::Exit, Rule::Close, Rule::Exit, Rule::Bytes, Rule::Exit, Rule::Close];
 
@@ -169,7 +169,7 @@ pub fn predecessor(path: &str) -> String {
 
 /// The file whose commit frees this one, under [`Rule::Until`].
 pub fn successor(path: &str) -> String {
-    path.replace(".until", ".close")
+    path.replace("/raw/", "/cal/").replace(".until", ".close")
 }
 
 pub fn pipeline() -> String {
@@ -233,14 +233,20 @@ path = "*/ledger-*/*/book.close"
 commit = "close"
 "#
     );
-    for (name, count) in [(WIDE, WIDE_BANDS), ("", BANDS)] {
+    // The last digit of a chain's number chooses how its directory fires.
+    for (ending, terms) in [
+        (WIDE, format!("commit = {{ files = {WIDE_BANDS} }}")),
+        ("[01]", format!("commit = {{ after = {:?} }}", members("{1}/chain-{2}{3}/cal"))),
+        ("[23]", format!("commit = {{ files = {BANDS} }}\nstream = true")),
+        ("", format!("commit = {{ files = {BANDS} }}")),
+    ] {
         let _ = write!(
             text,
-            "\n[[directories]]\npath = \"*/chain-*{name}/cal\"\nwriter = \"reduce\"\n\
-             readers = [\"combine\"]\ncommit = {{ files = {count} }}\n"
+            "\n[[directories]]\npath = \"*/chain-*{ending}/cal\"\nwriter = \"reduce\"\n\
+             readers = [\"combine\"]\n{terms}\n"
         );
     }
-    let raw = RAW[..5].iter().map(|rule| (rule, "raw", "observe", "reduce", true));
+    let raw = RAW.iter().map(|rule| (rule, "raw", "observe", "reduce", true));
     let cal = CAL[1..4].iter().map(|rule| (rule, "cal", "reduce", "combine", false));
     for (rule, folder, writer, reader, stream) in raw.chain(cal) {
         let _ = write!(
@@ -250,6 +256,9 @@ commit = "close"
             rule.extension(),
             rule.commit()
         );
+        if *rule == Rule::Until {
+            text += "keep = { until = \"{1}/chain-{2}/cal/{3}.close\" }\n";
+        }
     }
     text
 }

@@ -14,7 +14,7 @@ use weir_testkit::{Cluster, NodeStatus, Running};
 use crate::Trial;
 use crate::check::{Limits, Verdict};
 use crate::record::{Event, Fault};
-use crate::rules::RESULTS;
+use crate::rules::{self, RESULTS};
 use crate::trial::keep_evidence;
 use crate::workload::Plan;
 
@@ -110,7 +110,9 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
         trial.start_night(Plan { every, largest, wide_every, ..plan });
         let mut faults = Vec::new();
         for _ in 0..FAULTS_A_ROUND {
+            let applying = rng.bool().then(|| apply_other_rules(&trial.cluster, &mut rng));
             faults.push(inflict_one(&trial, &night, &mut rng, options));
+            applying.map(Running::wait);
             trial.progress();
         }
         if options.restarts && rng.bool() {
@@ -151,6 +153,18 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
     ensure!(most.record_bytes <= RECORD_MIB * MIB, "the report's record passed its limit");
     ensure!(peak_mib < options.memory + OVERHEAD_MIB, "a server had {peak_mib} MiB resident");
     Ok(())
+}
+
+/// Starts `weir apply` with some idle rules on top, which move all the others down.
+fn apply_other_rules(cluster: &Cluster, rng: &mut Rng) -> Running {
+    let idle = |n| {
+        format!(
+            "[[files]]\npath = 'idle/{n}'\n[[directories]]\npath = 'idle-{n}'\ncommit = {{ files = 1 }}\n"
+        )
+    };
+    let text = (0..rng.u32(..5)).map(idle).collect::<String>() + &rules::pipeline();
+    fs::write(cluster.root().join("other.toml"), text).expect("write a pipeline file");
+    cluster.spawn_weir(&["apply", "other.toml"])
 }
 
 /// Breaks one node, heals it, and says what it did.
@@ -194,8 +208,10 @@ fn inflict_one(trial: &Trial, night: &str, rng: &mut Rng, options: &Options) -> 
             lost.inspect(|&lost| trial.revive(lost)).map_or("fill", |_| "kill another, and fill")
         }
         5 => {
+            let lost = rng.choice(others).filter(|&other| other > 0 && rng.bool());
+            lost.map(|lost| trial.crash(lost));
             trial.limp(node, lasting);
-            "limp"
+            lost.inspect(|&lost| trial.revive(lost)).map_or("limp", |_| "kill another, and limp")
         }
         9 => {
             let mut cut = others;

@@ -3,7 +3,7 @@
 use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, process, thread};
 
@@ -11,7 +11,7 @@ use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::signal::{Signal, raise};
 use weir_testkit::{PATIENCE, poll};
 
-use super::channel::Channel;
+use super::channel::{self, Channel};
 use super::job::{Ending, Input, Job, Orders, Refining, Writing};
 use super::{chain, keeping, ledger, outside, signals};
 use crate::pattern;
@@ -157,6 +157,14 @@ impl Handle<'_> {
         self.plain_call(Op::Close, || file.close()).and(read)
     }
 
+    /// It is recorded as one read that reaches the end.
+    fn read_mapped(&self) -> Option<()> {
+        let file = self.plain_call(Op::Open, || File::open(&self.path))?;
+        let whole = Op::Read { offset: 0, length: u32::MAX.into() };
+        let read = self.call(whole, || channel::copy_mapped(&file), |data| data_at(0, data));
+        self.plain_call(Op::Close, || Ok(nix::unistd::close(file)?)).and(read.map(drop))
+    }
+
     fn channel(&self, file: File, mode: &CStr) -> Channel {
         let is_long = keeping::is_stream(&self.path.to_string_lossy());
         if is_long { Channel::any(file, self.id, mode) } else { Channel::plain(file) }
@@ -219,14 +227,28 @@ impl Actor {
                 let ask = || _ = asks_size.then(|| self.handle(path).stat());
                 self.handle(path).read_with_pause(*call_bytes, ask);
             }
+            Input::Mapped(path) => _ = self.handle(path).read_mapped(),
             Input::Folder(folder) => _ = self.gather(folder),
         };
         if job.output.hold_after_turns.is_none() {
             read();
         }
         self.write(&job.output, read)
-            && (job.rename_to.as_deref())
-                .is_none_or(|to| self.rename(&self.handle(&job.output.files[0].0), to).is_some())
+            && job
+                .rename_to
+                .as_deref()
+                .is_none_or(|to| self.publish(&job.output.files[0].0, to).is_some())
+    }
+
+    /// Renaming a folder that holds one file is recorded as renaming that file.
+    fn publish(&self, path: &str, to: &str) -> Option<()> {
+        let from = self.handle(path);
+        if from.path.file_name() != Path::new(to).file_name() {
+            return self.rename(&from, to);
+        }
+        let to = self.handle(to);
+        let (old, new) = (from.path.parent()?, to.path.parent()?);
+        from.plain_call(Op::Rename { to: to.id }, || fs::rename(old, new))
     }
 
     fn write(&self, job: &Writing, hold: impl Fn()) -> bool {

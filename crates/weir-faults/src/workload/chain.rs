@@ -60,15 +60,19 @@ impl Part {
         let will_read = self.input.clone().filter(|_| self.step == Step::Combine && rng.bool());
         let flags = Flags { task, will_read };
         scan.persist(&self.outputs, |tries| {
-            let job = self.draw(scan, tries < TRIES_WITH_INPUT, &mut rng);
+            let job = self.draw(scan, tries, &mut rng);
             scan.attempt_as(self.step, Job::Refine(job), &flags, tries, &mut rng)
         });
     }
 
-    fn draw(&self, scan: Scan, with_input: bool, rng: &mut Rng) -> Refining {
-        let input = match self.input.clone().filter(|_| with_input) {
+    fn draw(&self, scan: Scan, tries: u32, rng: &mut Rng) -> Refining {
+        let input = match self.input.clone().filter(|_| tries < TRIES_WITH_INPUT) {
             None => Input::None,
             Some(folder) if self.step == Step::Combine => Input::Folder(folder),
+            // Under `bytes` it could be mapped before it fails, which is a SIGBUS.
+            Some(path) if Rule::of(&path) != Rule::Bytes && rng.u32(..6) == 0 => {
+                Input::Mapped(path)
+            }
             Some(path) => {
                 let call_bytes = [4096, 65_536, 100_003, 1 << 20][rng.usize(..4)];
                 Input::File { path, call_bytes, asks_size: rng.u32(..4) == 0 }
@@ -76,12 +80,15 @@ impl Part {
         };
         let mut output = self.draw_output(scan, rng);
         let (path, _) = &mut output.files[0];
-        let is_renamed = self.step == Step::Reduce
+        // A folder cannot be renamed over the one that an earlier try has left.
+        let is_renamed = (self.step == Step::Reduce
+            || (self.step == Step::Combine && tries == 0 && !scan.plan.take_over))
             && Rule::of(path) != Rule::Bytes
             && output.ending == Ending::Clean
             && rng.u32(..3) == 0;
         let rename_to = is_renamed.then(|| {
             let temporary = path.replace("/cal/", &format!("/tmp/{}-", rng.u64(..)));
+            let temporary = temporary.replace("/image/", "/draft/");
             std::mem::replace(path, temporary)
         });
         let interrupt_after_ms = (rng.u32(..200) < scan.plan.deaths).then(|| rng.u64(..500));

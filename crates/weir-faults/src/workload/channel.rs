@@ -3,10 +3,12 @@
 use std::ffi::CStr;
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
+use std::num::NonZeroUsize;
 use std::os::fd::{AsRawFd, IntoRawFd};
-use std::ptr;
+use std::{ptr, slice};
 
 use nix::libc;
+use nix::sys::mman::{MapFlags, ProtFlags, mmap, munmap};
 
 pub(super) struct Channel {
     file: File,
@@ -51,6 +53,20 @@ impl Channel {
         // SAFETY: the stream is open, and now owns the descriptor.
         nix::Error::result(unsafe { libc::fclose(stream) })?;
         Ok(())
+    }
+}
+
+/// Asks for a file's size, maps so many bytes, and copies them.
+pub(super) fn copy_mapped(file: &File) -> io::Result<Vec<u8>> {
+    let Some(length) = NonZeroUsize::new(file.metadata()?.len() as usize) else {
+        return Ok(Vec::new());
+    };
+    // SAFETY: the mapping has that length, is only read, and is not used once it is unmapped.
+    unsafe {
+        let pages = mmap(None, length, ProtFlags::PROT_READ, MapFlags::MAP_PRIVATE, file, 0)?;
+        let bytes = slice::from_raw_parts(pages.as_ptr().cast::<u8>(), length.get()).to_vec();
+        munmap(pages, length.get())?;
+        Ok(bytes)
     }
 }
 

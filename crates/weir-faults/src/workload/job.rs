@@ -107,7 +107,7 @@ pub struct Refining {
     pub input: Input,
     /// The input is read where this would wait, or else before it begins.
     pub output: Writing,
-    /// Where the output goes once it is closed.
+    /// Where the output goes once it is closed. If its own name stays, its folder is renamed.
     pub rename_to: Option<String>,
     /// Runs with a fast timer, whose handler does not ask for calls to be restarted.
     pub timer: bool,
@@ -118,7 +118,13 @@ pub struct Refining {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Input {
     None,
-    File { path: String, call_bytes: usize, asks_size: bool },
+    File {
+        path: String,
+        call_bytes: usize,
+        asks_size: bool,
+    },
+    /// A file that is read through `mmap`.
+    Mapped(String),
     Folder(String),
 }
 
