@@ -28,7 +28,7 @@ const COPIER: &[Known] = &[(&["cp"], "GNU coreutils")];
 
 /// These go by `stat` on the path, and never poll with it.
 const ARCHIVERS: &[&str] = &["tar", "bsdtar", "cpio", "unzip", "wc"];
-/// These look for their input before they open it, and give up if it is missing.
+/// These look for their input before they open it, so they wait for it even in a step that polls.
 pub(super) const CHECKING_PROGRAMS: &[&str] = &["cp", "diff", "install", "sort", "tar"];
 
 /// What will do for a handle's first `fstat`.

@@ -21,6 +21,8 @@ struct Expected {
     dir: bool,
     /// The step is also the writer of this very name.
     is_own: bool,
+    /// Another step is to write a file of this very name, and the caller's does not poll for it.
+    is_named: bool,
 }
 
 impl Call {
@@ -35,6 +37,11 @@ impl Call {
             dir: !pipeline.awaited_below(step, &path).is_empty(),
             is_own: file_rule.is_some_and(|rule| writes(&rule.writer))
                 || dir_rule.is_some_and(|rule| writes(&rule.writer)),
+            is_named: file_rule.is_some_and(|rule| {
+                // Programs probe for optional files in the folders that `**` stands for.
+                let is_open_ended = rule.path.as_str().ends_with("**");
+                rule.writer.is_some() && !rule.is_polled_by(step) && !is_open_ended
+            }),
         };
         if !expected.file && !expected.dir {
             return None;
@@ -45,13 +52,13 @@ impl Call {
             Syscall::Open { flags, path_address } => {
                 (self.for_open(expected, name, flags, path_address).await?, OnStat::Missing)
             }
-            Syscall::Stat { path_address } => {
-                (self.for_stat(expected, name, path_address).await?, OnStat::Waits)
-            }
+            Syscall::Stat { path_address } => self.for_stat(expected, name, path_address).await?,
             // The caller may be about to make this name, so go by what its step writes.
             Syscall::Unknown if expected.file => {
-                (!expected.is_own).then_some((false, OnStat::Missing))?
+                let stat = if expected.is_named { OnStat::Waits } else { OnStat::Missing };
+                (!expected.is_own).then_some((false, stat))?
             }
+            Syscall::Unknown if expected.ruled_dir && !expected.is_own => (true, OnStat::Waits),
             Syscall::Unknown if file_rule.is_some() => return None,
             Syscall::Unknown if pipeline.files.iter().any(|rule| writes(&rule.writer)) => {
                 (!name.contains(&b'.')).then_some((true, OnStat::Exists))?
@@ -83,18 +90,28 @@ impl Call {
         (if is_dir { expected.dir } else { expected.file }).then_some(is_dir)
     }
 
-    /// `stat` gets `ENOENT`, so that programs can poll. But some give up on that, before they
-    /// come to the `open` that would wait.
-    async fn for_stat(&self, expected: Expected, name: &[u8], path_address: u64) -> Option<bool> {
-        let program = program(self.tid);
-        let needs_file = CHECKING_PROGRAMS.contains(&&*program);
-        if expected.is_own || !needs_file && program != "ls" {
+    /// A program that is told `ENOENT` may carry on as if it had no input, so `stat` waits too.
+    async fn for_stat(
+        &self,
+        expected: Expected,
+        name: &[u8],
+        path_address: u64,
+    ) -> Option<(bool, OnStat)> {
+        if expected.is_own {
             return None;
         }
-        match syscall::last_name(self.tid, path_address).await? {
-            last if last != name && !last.is_empty() => expected.dir.then_some(true),
-            _ if expected.ruled_dir => Some(true),
-            _ => (expected.file && needs_file).then_some(false),
+        let wants_file = expected.file
+            && (expected.is_named || CHECKING_PROGRAMS.contains(&&*program(self.tid)));
+        if (wants_file || expected.ruled_dir) && self.ignores_size(false).await {
+            return None;
+        }
+        let is_file = wants_file
+            && !expected.ruled_dir
+            && (!expected.dir || syscall::last_name(self.tid, path_address).await? == name);
+        match is_file || expected.ruled_dir {
+            true => Some((!is_file, OnStat::Waits)),
+            // It may be on the way to something awaited.
+            false => expected.dir.then_some((true, OnStat::Missing)),
         }
     }
 

@@ -11,7 +11,7 @@ fn a_missing_file_is_awaited_only_by_a_listed_readers_open() {
         cluster.shell(node, "cat a.whole").fails_with("No such file");
         cluster.task(node, "w", "cat a.whole").fails_with("No such file");
         cluster.task(node, "r", "cat unruled").fails_with("No such file");
-        cluster.task(node, "r", "stat a.whole").fails_with("No such file");
+        cluster.task(node, "r", "stat a.stream").fails_with("No such file");
     }
     let write = "echo 1 > a.whole; echo 2 > a.stream; mkdir -p deep/x; echo 3 > deep/x/in";
     cluster.task(0, "w", write).succeeds();
@@ -24,7 +24,7 @@ fn a_missing_file_is_awaited_only_by_a_listed_readers_open() {
 fn a_reader_may_make_names_that_it_would_otherwise_wait_for() {
     let cluster = start();
     let line = "mkdir deep; mkdir deep/a; mkdir -p deep/b/c; echo x > deep/notes; echo y > a.whole
-        set -C; echo z > b.whole; cat deep/notes a.whole b.whole; ls deep";
+        set -C; echo z > b.stream; cat deep/notes a.whole b.stream; ls deep";
     assert_eq!(cluster.task(0, "r", line).succeeds(), "x\ny\nz\na\nb\nnotes\n");
 }
 
@@ -238,4 +238,49 @@ fn getfattr_answers_a_reader_that_does_not_stream() {
     assert_eq!(ask().succeeds(), "growing");
     kill(writer);
     assert_eq!(ask().succeeds(), "failed");
+}
+
+#[test]
+fn a_look_for_a_missing_input_waits_for_it() {
+    let cluster = start();
+    let glob = python(r#"import pathlib; print(len(list(pathlib.Path("sets/a").glob("*.dat"))))"#);
+    let ways = [
+        "if [ -e a.whole ]; then wc -l < a.whole; fi",
+        "if [ -r deep/x/in ]; then cat deep/x/in; fi",
+        "find sets/a -type f | wc -l",
+        &glob,
+    ];
+    let mut readers = ways.map(|line| cluster.task(1, "r", line));
+    readers.iter_mut().for_each(Running::assert_blocked);
+    let write =
+        "seq 2 > a.whole; mkdir -p deep/x sets/a; echo 2 > deep/x/in; touch sets/a/{1,2}.dat";
+    cluster.task(0, "w", write).succeeds();
+    assert_eq!(readers.map(Running::succeeds), ["2\n"; 4]);
+}
+
+#[test]
+fn a_reader_is_told_at_once_of_a_name_that_it_polls_for_or_that_cannot_come() {
+    let rules = "[[files]]\npath = 'a.ms/**'\nwriter = 'w'\nreaders = ['r']\n";
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_weir"), &format!("{PIPELINE}{rules}"));
+    let line =
+        "for f in a.stream a.ms/table.f0 deep deep/x/other; do test ! -e $f; done; rm -f a.whole";
+    cluster.task(1, "r", line).succeeds();
+    let mut reader = cluster.task(1, "r", "test ! -e a.once");
+    reader.assert_blocked();
+    cluster.task(0, "once", "true").succeeds();
+    reader.succeeds();
+}
+
+#[test]
+fn an_awaited_name_that_comes_as_a_symbolic_link_is_followed() {
+    let cluster = start();
+    let mut readers = [0, 1].map(|node| cluster.task(node, "r", "cat a.whole"));
+    readers.iter_mut().for_each(Running::assert_blocked);
+    let line =
+        "exec 3> target; echo hello >&3; ln -s target a.whole; echo; read -r; echo world >&3";
+    let mut writer = cluster.task(0, "w", line);
+    writer.wait_for_output("\n");
+    readers.iter_mut().for_each(Running::assert_blocked);
+    finish(writer);
+    assert_eq!(readers.map(Running::succeeds), ["hello\nworld\n"; 2]);
 }

@@ -11,22 +11,6 @@ use crate::{PRELUDE, programs};
 /// How long a reader must do nothing to count as having gone as far as it can.
 const AT_REST: Duration = Duration::from_millis(500);
 
-/// These call `stat` first, which does not wait for a missing file.
-const GIVE_UP_IF_EARLY: &[&str] = &[
-    "zip",
-    "unzip",
-    "rsync",
-    "head -c $(stat)",
-    "C stat, read",
-    "C stat, mmap",
-    "C stat, fread",
-    "Python exists, read()",
-    "Python getsize, read",
-    "Python tarfile.add",
-    "numpy.loadtxt",
-    "Java Files.copy",
-];
-
 struct Way {
     name: &'static str,
     input: &'static str,
@@ -152,9 +136,7 @@ impl Case {
                 (true, false) => "SILENTLY WRONG",
                 (false, _) => "error",
             };
-            let gave_up =
-                self.are_early && result == "error" && GIVE_UP_IF_EARLY.contains(&way.name);
-            if result != "whole" && !gave_up {
+            if result != "whole" {
                 wrong.push(format!("{}: {result}: {:.300}", way.name, end.stderr.trim()));
             }
         }

@@ -140,7 +140,10 @@ impl Opening<'_> {
                 }
                 continue;
             };
-            let Some(file) = entry.file() else { return Err(self.again(&path, Want::Read)) };
+            let Some(file) = entry.file() else {
+                // A symbolic link may lead to any file, and the kernel's second walk is its last.
+                return Err(self.again(&SecondWalk::ANYWHERE.into(), self.access.want()));
+            };
             let wanted =
                 u16::from(self.access.reads()) << 2 | u16::from(self.access.may_write()) << 1;
             call.permit(entry.meta.mode, wanted)?;
