@@ -34,8 +34,9 @@ Four writers at 150 MiB/s, files of 143 MiB, links of 3 GiB/s, in virtual time. 
 | Only a backlog that grows; two ticks to fail; no patience with a node that was lately slow | Up to 0.26 s |
 
 In those runs every node also missed one frame in a hundred and paused for up to 30 ms, as one that spills does. With that noise,
-about 7 of 120 seeds passed 250 ms for a second that limped, lost power or was cut off, and the worst was 0.34 s. With healthy rivals
-all 120 stay under 250 ms for each of five troubles, and that is what the tests hold. **So a cluster that is spilling can miss the target.**
+at least 7 of 120 seeds passed 250 ms for a second that limped, lost power or was cut off, and the worst was 0.34 s. With healthy rivals
+100 seeds stay under 250 ms for each of four troubles, and the tests hold 12 of each. For a slow network one seed in 100 takes
+275 ms, when several files close at once and their rivals share the home's link. Files that no writer waits for now race after those. **So a cluster that is spilling can miss the target.**
 
 The floor is 100 to 150 ms to notice, and then the time to send the whole file again: 1.2 s for 150 MB at 1 Gbit/s. Sending three copies
 all the time would remove that, at half again the traffic (reasoned, not built). A task's `close` does not wait for the copy, so there this
@@ -50,3 +51,6 @@ A writer that outruns its own network sixfold sends under a tenth more than it w
 
 While any of a node's own copies has 4 MiB unsent, each repair that it sends is held to 1 MiB a tick. On the receiving side, repair gets
 the smallest TCP window whenever second copies are arriving. It never stops, since files with one copy are at risk.
+
+In the simulator, 50 nodes at 120 MiB/s replace the 5 GiB that a lost node had written in 3.2 s, where one link would take 43. The limit is
+that a writer's copies go to 16 partners.

@@ -15,7 +15,7 @@ use weir_transfer::{File, Gather, Supply};
 const MIB: u64 = 1 << 20;
 const ROOMY: Hardware = Hardware { memory_bytes: 4 << 30, spill_bytes: 0, bytes_per_s: 3 << 30 };
 
-/// A healthy cluster of five with nothing to do, and a directory that no rule names.
+/// A healthy cluster with nothing to do, and a directory that no rule names.
 #[derive(Clone)]
 struct Stage {
     night: Night,
@@ -25,10 +25,14 @@ struct Stage {
     running: Rc<()>,
 }
 
-fn on_stage(hardware: [Hardware; 5], script: impl AsyncFn(&Stage) + Copy + Sync + 'static) {
+fn on_stage<const NODES: usize>(
+    hardware: [Hardware; NODES],
+    script: impl AsyncFn(&Stage) + Copy + Sync + 'static,
+) {
     (0..12).into_par_iter().for_each(|seed| {
         let weather = Weather { latency: Duration::from_micros(100), ..Weather::default() };
-        let setup = Setup { nodes: 5, weather, timeout: ms(10_000), ..night::plan(seed).0 };
+        let setup =
+            Setup { nodes: NODES as u16, weather, timeout: ms(10_000), ..night::plan(seed).0 };
         let ended = Sim::run(setup, async move |sim| {
             sim.world().has_hiccups = false;
             sim.world().machines.iter_mut().zip(hardware).for_each(|(it, own)| it.hardware = own);
@@ -329,5 +333,23 @@ fn repair_yields_to_the_night() {
         let longest = stage.record(6, 143).await;
         assert!(longest < ms(250), "a writer waited for {longest:?}");
         stage.night.start(NodeId(1));
+    });
+}
+
+#[test]
+fn the_whole_cluster_repairs_a_lost_node() {
+    const BYTES_PER_S: u64 = 120 * MIB;
+    on_stage([Hardware { memory_bytes: 16 << 30, ..ROOMY }; 50], async |stage| {
+        for _ in 0..80 {
+            stage.put(7, 64 * MIB).await;
+        }
+        stage.sim.world().machines.iter_mut().for_each(|it| it.hardware.bytes_per_s = BYTES_PER_S);
+        let lost_at = stage.sim.now();
+        stage.night.destroy(NodeId(7), Stop::Crash);
+        while stage.sim.with(|world| world.ledger.needed().any(|(_, copies)| copies.len() < 2)) {
+            stage.sim.sleep(ms(20)).await;
+        }
+        let (took, one_link) = (stage.sim.now() - lost_at, ms(1000 * 80 * 64 * MIB / BYTES_PER_S));
+        assert!(took * 10 < one_link, "it took {took:?}, and one link would take {one_link:?}");
     });
 }

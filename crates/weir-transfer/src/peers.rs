@@ -32,6 +32,8 @@ pub struct Peers {
     pub rescues: Patience,
     pub trials: Patience,
     pub next_trial_at: Duration,
+    /// Until then, the network is left to the races that writers are waiting for.
+    pub urgent_until: Duration,
     /// Until then, repair yields to second copies that are behind.
     pub busy_until: Duration,
 }

@@ -1,6 +1,7 @@
 //! The links to each peer: none until one is needed, and several when one would be crowded.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,8 @@ use crate::engine::Engine;
 
 /// Each end of a connection is worked by one core at a time, which limits its speed.
 const MAX_DIALLED: usize = 4;
+/// Links to many peers keep the cores busy as it is, and each more would cost a handshake.
+const AMPLE_LINKS: usize = 32;
 /// Long enough that a silent node is not tried again and again before it is retired.
 const SUSPICION: Duration = Duration::from_secs(10);
 
@@ -34,8 +37,11 @@ impl Links {
     }
 
     pub(super) fn remove(&self, link: &Link) {
-        if let Some(links) = self.open.lock().get_mut(&link.peer) {
-            links.retain(|other| !std::ptr::eq(&**other, link));
+        if let Entry::Occupied(mut links) = self.open.lock().entry(link.peer) {
+            links.get_mut().retain(|other| !std::ptr::eq(&**other, link));
+            if links.get().is_empty() {
+                links.remove();
+            }
         }
     }
 
@@ -72,10 +78,11 @@ impl Links {
     /// The least used link to `peer`. It takes messages at once, even while it is being dialled.
     pub fn to(&self, engine: &Arc<Engine>, peer: NodeId) -> Arc<Link> {
         let mut open = self.open.lock();
+        let most = (AMPLE_LINKS / open.len().max(1)).clamp(1, MAX_DIALLED);
         let links = open.entry(peer).or_default();
         let usable = || links.iter().filter(|link| link.dialled && !link.is_dead());
         if let Some((load, link)) = usable().map(|link| (link.load(), link)).min_by_key(|x| x.0)
-            && (load == 0 || usable().count() >= MAX_DIALLED)
+            && (load == 0 || usable().count() >= most)
         {
             return link.clone();
         }

@@ -33,12 +33,15 @@ impl World {
         let speed = |node| self.machine(node).hardware.bytes_per_s as f64;
         let time_at = |speed| Duration::from_secs_f64(packet.bytes() as f64 / speed);
         let left_at = plane.links.busy_until.get().max(self.now) + time_at(speed(link.owner.node));
-        let through_at = link.busy_until.get().max(self.now) + time_at(speed(link.peer));
         plane.links.busy_until.set(left_at);
-        link.busy_until.set(left_at.max(through_at));
+        let through_at = self.machine(link.peer).plane.as_ref().map_or(left_at, |peer| {
+            let until = &peer.links.receiving_until;
+            until.set(until.get().max(self.now) + time_at(speed(link.peer)));
+            until.get().max(left_at)
+        });
         link.count(packet.bytes(), 0);
         link.piped_bytes.set(link.piped_bytes.get() + packet.bytes());
-        link.pipe.borrow_mut().push_back((link.busy_until.get() + self.latency(), packet));
+        link.pipe.borrow_mut().push_back((through_at + self.latency(), packet));
         self.carry_soon(link, Duration::ZERO);
     }
 

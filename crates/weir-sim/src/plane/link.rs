@@ -37,7 +37,6 @@ pub struct Link {
     pub pipe: RefCell<VecDeque<(Duration, Packet)>>,
     pub piped_bytes: Cell<u64>,
     pub is_carrying: Cell<bool>,
-    pub busy_until: Cell<Duration>,
 }
 
 #[derive(Default)]
@@ -46,6 +45,8 @@ pub struct Links {
     pub suspected_until: RefCell<BTreeMap<NodeId, Duration>>,
     /// When this node's network has sent all that it has been given.
     pub busy_until: Cell<Duration>,
+    /// And when it has taken in all that is on its way.
+    pub receiving_until: Cell<Duration>,
     pub is_watched: Cell<bool>,
 }
 
@@ -81,12 +82,12 @@ impl Links {
 
     pub fn add(&self, owner: Pid, peer: NodeId, far_end: Option<Weak<Link>>) -> Arc<Link> {
         let (is_dead, quiet, moved, bound, ready, is_sending) = Default::default();
-        let (pipe, piped_bytes, is_carrying, busy_until) = Default::default();
+        let (pipe, piped_bytes, is_carrying) = Default::default();
         let (is_dialled, far_end) = (far_end.is_none(), RefCell::new(far_end));
         #[rustfmt::skip]
         let link = Arc::new(Link {
             owner, peer, is_dialled, far_end, is_dead, quiet, moved, bound, ready, is_sending, pipe,
-            piped_bytes, is_carrying, busy_until,
+            piped_bytes, is_carrying,
         });
         self.open.borrow_mut().entry(peer).or_default().push(link.clone());
         link

@@ -89,6 +89,10 @@ impl<H: Host> Attempt<H> {
         self.watch.tick_bytes
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.backlog.0 >= BACKLOG_BYTES
+    }
+
     /// For how long it has been falling behind its writer.
     pub fn behind_for(&self) -> Duration {
         Timer::Tick.delay() * self.backlog.1

@@ -324,6 +324,9 @@ impl<H: Host> Second<H> {
         {
             self.start_rival(cx, cause);
         }
+        if self.race.is_some() && self.waiters > 0 {
+            cx.node.peers.lock().urgent_until = cx.now + Timer::Tick.delay();
+        }
         for attempt in &mut self.attempts {
             self.wanted.into_iter().for_each(|wanted| attempt.want(wanted));
             attempt.push.iter_mut().for_each(|push| push.wake(cx));

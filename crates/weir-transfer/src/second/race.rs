@@ -45,6 +45,9 @@ pub fn cause<H: Host>(
         return None;
     }
     let mut peers = cx.node.peers.lock();
+    if waited.is_none() && cx.now < peers.urgent_until {
+        return None;
+    }
     if attempts.iter().all(|it| it.is_stuck(waited.is_some(), peers.rescues.factor(cx.now))) {
         return Some(Cause::Stuck);
     }
@@ -54,7 +57,10 @@ pub fn cause<H: Host>(
     let peer = peers.get(second.node.node());
     if peer.is_slow(cx.now) {
         (second.has_stopped() || behind >= BEHIND_AFTER / 2).then_some(Cause::Slow)
-    } else if peer.was_lately_slow(cx.now) {
+    } else if peer.was_lately_slow(cx.now)
+        || patience == 1 && waited.is_some() && second.has_backlog()
+    {
+        // It is likely to be slow, or a writer has much to lose and no trial has lately been in vain.
         (behind >= BEHIND_AFTER).then_some(Cause::Trial)
     } else if behind >= BEHIND_AFTER * patience && peers.next_trial_at <= cx.now {
         peers.next_trial_at = cx.now + TRIAL_GAP * patience;
