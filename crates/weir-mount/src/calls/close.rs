@@ -1,6 +1,7 @@
 //! FLUSH, which comes with every `close` and with a process's death; RELEASE, which comes after the
 //! last; and `fsync`.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
@@ -117,7 +118,7 @@ impl Call {
 }
 
 impl Fs {
-    pub fn release(&self, number: u64) {
+    pub fn release(self: &Arc<Self>, number: u64) {
         let Some(handle) = self.handles.remove(number) else { return };
         handle.file.link.locks.release(|lock| lock.handle == number);
         let _runtime = self.runtime.enter();
@@ -126,7 +127,9 @@ impl Fs {
         {
             coverage.committed(size);
         }
-        let Some(write_handle) = handle.write_handle.get() else { return };
+        let Some(write_handle) = handle.write_handle.get() else {
+            return self.recycle_pages(&handle);
+        };
         handle.judge_release(write_handle);
         write_handle.draft.release(write_handle);
     }

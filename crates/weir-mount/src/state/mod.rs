@@ -18,6 +18,7 @@ pub mod ids;
 pub mod link;
 pub mod listing;
 pub mod locks;
+mod read_once;
 pub mod reading;
 pub mod reporting;
 pub mod shared;
@@ -66,6 +67,7 @@ pub(crate) struct Fs {
     pub lost_holders: crate::state::locks::LostHolders,
     pub locked_files: crate::state::locks::LockedFiles,
     pub kernel: OnceLock<fuser::Notifier>,
+    read_once: read_once::ReadOnce,
     pub event_hook: OnceLock<EventHook>,
     /// Set once the kernel has ended the session.
     pub disconnected: tokio::sync::SetOnce<()>,
@@ -98,6 +100,7 @@ impl Fs {
             lost_holders: Default::default(),
             locked_files: Default::default(),
             kernel: OnceLock::new(),
+            read_once: Default::default(),
             event_hook: OnceLock::new(),
             disconnected: Default::default(),
             rings: Default::default(),
@@ -116,10 +119,14 @@ impl Fs {
     }
 
     /// Has the kernel forget what it has cached under a node id.
-    pub async fn drop_pages(&self, node_id: u64) {
-        let Some(kernel) = self.kernel.get().cloned() else { return };
-        let drop_all = move || kernel.inval_inode(fuser::INodeNo(node_id), 0, 0);
-        drop(tokio::task::spawn_blocking(drop_all).await);
+    pub async fn drop_pages(self: &Arc<Self>, node_id: u64) {
+        let fs = self.clone();
+        drop(tokio::task::spawn_blocking(move || fs.drop_pages_here(node_id)).await);
+    }
+
+    /// It waits for any page that is being read, so no thread that takes requests may call it.
+    fn drop_pages_here(&self, node_id: u64) {
+        drop(self.kernel.get().map(|kernel| kernel.inval_inode(fuser::INodeNo(node_id), 0, 0)));
     }
 
     pub fn describe_rule(&self, path: &Name) -> String {

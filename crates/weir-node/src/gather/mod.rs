@@ -33,6 +33,8 @@ const IN_FLIGHT_KIB: usize = 64 << 10;
 const FILE_IN_FLIGHT_KIB: u32 = 8 << 10;
 /// A file that has not come by then no longer holds up the next.
 const ARRIVAL_LIMIT: Duration = Duration::from_secs(10);
+/// Closing a handle sends a message, which would slow a task in its run through small files.
+const CLOSE_AFTER: Duration = Duration::from_secs(2);
 /// A task that has opened this many of a directory's files is expected to open more.
 const OPENS_BEFORE_GUESSING: usize = 3;
 
@@ -52,6 +54,8 @@ struct Shared {
 #[derive(Default)]
 struct State {
     plan: Plan,
+    /// The handles of files that the task has opened since.
+    spent: Vec<Reader>,
     is_asking: bool,
     has_declared: bool,
     guess: Option<Guess>,
@@ -109,14 +113,23 @@ impl Gatherer {
     /// The task has opened a file in `dir`. Call it once that handle exists.
     pub fn opened(&self, dir: DirId, id: GenId) {
         let mut state = self.0.state.lock();
-        let hold = state.plan.opened(id);
+        let is_first_spent = state.spent.is_empty();
+        let hold = state.plan.opened(id).map(|hold| state.spent.push(hold.reader));
         let has_more = state.plan.next().is_some();
         let due = state.guess.as_mut().filter(|guess| guess.dir == dir).and_then(|guess| {
             let opened = guess.opened.as_mut()?;
             opened.push(id);
             (opened.len() == OPENS_BEFORE_GUESSING).then(|| guess.given_up.clone())
         });
-        drop((state, hold));
+        drop(state);
+        if is_first_spent && hold.is_some() {
+            let gatherer = self.clone();
+            self.0.node.spawn(async move {
+                tokio::time::sleep(CLOSE_AFTER).await;
+                let spent = std::mem::take(&mut gatherer.0.state.lock().spent);
+                drop(spent);
+            });
+        }
         if has_more {
             self.0.changed.notify_one();
         }
@@ -168,7 +181,7 @@ impl Gatherer {
     fn ask(&self, id: GenId, extent: Extent, room: Option<OwnedSemaphorePermit>) -> Option<Reader> {
         let ask = self.0.state.lock().plan.ask(id, extent)?;
         let reader = self.0.node.gather(ask.dir, &ask.generation, ask.bytes).ok()?;
-        let unwanted = self.0.state.lock().plan.hold(id, Hold { _reader: reader.clone(), room });
+        let unwanted = self.0.state.lock().plan.hold(id, Hold { reader: reader.clone(), room });
         drop(unwanted);
         Some(reader)
     }

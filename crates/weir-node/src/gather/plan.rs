@@ -13,7 +13,7 @@ pub(super) type Place = (u64, Name);
 
 /// Keeps a file's bytes here, and counts them against the node's room.
 pub(super) struct Hold {
-    pub _reader: Reader,
+    pub reader: Reader,
     pub room: Option<OwnedSemaphorePermit>,
 }
 

@@ -4,6 +4,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use tokio::sync::oneshot;
+
 use super::Opened;
 use crate::calls::Call;
 use crate::state::ids::{FileNode, Inode, Role};
@@ -29,9 +31,15 @@ impl Call {
         let (reader, kernel) = (handle.file.reader()?, self.fs.kernel.get()?);
         // Other opens wait for this, since it would block on a page that one of them is reading.
         let filled = node.filled.get_or_init(async || {
-            if let Ok(bytes) = reader.reading.read_vec(0, size as usize, false).await
-                && kernel.store(fuser::INodeNo(node_id), 0, &bytes).is_ok()
-            {
+            let (kernel, (done, is_stored)) = (kernel.clone(), oneshot::channel());
+            let store = move |bytes: &[u8]| kernel.store(fuser::INodeNo(node_id), 0, bytes).is_ok();
+            reader.reading.read(0, size as usize, false, move |parts| {
+                let _ = done.send(parts.is_ok_and(|parts| match parts {
+                    [whole] => store(whole),
+                    parts => store(&parts.iter().map(|part| &**part).collect::<Vec<_>>().concat()),
+                }));
+            });
+            if is_stored.await == Ok(true) {
                 handle.opener.task.totals.bytes_read.fetch_add(size, Relaxed);
             }
         });
