@@ -24,7 +24,7 @@ const LOCATE_LIMIT: Duration = Duration::from_secs(2);
 pub type Decider = weir_transfer::File<Engine>;
 pub type Context<'a> = weir_transfer::Context<'a, Engine>;
 pub type Answer = weir_transfer::Answer<Engine>;
-pub type Done = Box<dyn FnOnce(Result<&[IoSlice<'_>], ReadError>) + Send>;
+pub type Done = Box<dyn FnOnce(Answer) + Send>;
 
 pub struct File {
     pub id: GenId,
@@ -67,7 +67,7 @@ impl Rest {
 
     /// `send` gets each link that the file has bytes for.
     pub fn finish_by(self, send: impl FnMut(&Arc<Link>)) {
-        self.answers.into_iter().for_each(|(done, answer)| deliver(answer, done));
+        self.answers.into_iter().for_each(|(done, answer)| done(answer));
         self.ready.iter().for_each(send);
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use weir_core::{Fate, GenId, Shape};
-use weir_store::MAX_CALL_BYTES;
+use weir_store::{MAX_CALL_BYTES, Slices};
 use weir_transfer::{Gather, ReadAhead, Request, Supply};
 
 use crate::engine::Engine;
@@ -74,7 +74,7 @@ impl Reading {
         short: bool,
         done: impl FnOnce(Result<&[IoSlice<'_>], ReadError>) + Send + 'static,
     ) -> Option<Parked> {
-        let Handle { file, shape, ahead, salvage, .. } = &*self.0;
+        let Handle { file, salvage, .. } = &*self.0;
         if salvage.is_some() {
             let reading = self.clone();
             file.engine.spawn(async move {
@@ -85,13 +85,34 @@ impl Reading {
             });
             return Some(Parked(None));
         }
+        self.start_read(offset, len, short, |answer| deliver(answer, done))
+    }
+
+    /// The bytes where they lie, for [`Writing::share`](crate::Writing::share). Not for salvage.
+    pub async fn read_slices(&self, offset: u64, len: usize) -> Result<Slices, ReadError> {
+        let (reply, replied) = oneshot::channel();
+        let mut canceller =
+            Canceller(self.start_read(offset, len, false, |it| drop(reply.send(it))));
+        let slices = replied.await.unwrap_or(Err(ReadError::Lost));
+        canceller.0 = None;
+        slices
+    }
+
+    fn start_read(
+        &self,
+        offset: u64,
+        len: usize,
+        short: bool,
+        done: impl FnOnce(Result<Slices, ReadError>) + Send + 'static,
+    ) -> Option<Parked> {
+        let Handle { file, shape, ahead, .. } = &*self.0;
         let request = Request { offset, len, short, shape: *shape };
         let (mut state, mut cx) = (file.lock(), file.context());
         let outcome = state.decider.read(&mut cx, request, &mut ahead.lock());
         match outcome {
             Ok(answer) => {
                 file.perform(state, cx, None).finish(file);
-                deliver(answer, done);
+                done(answer);
                 None
             }
             Err(token) => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Incarnation, Progress, Shape, Sum};
-use weir_store::{Blob, Byte, Held, MAX_CALL_BYTES};
+use weir_store::{Blob, Byte, Full, Held, MAX_CALL_BYTES, Slice, Slices};
 
 use crate::engine::Engine;
 use crate::file::{Decider, File};
@@ -49,21 +49,35 @@ impl Writing {
 
     /// Writes all of `bytes` or none. After [`WriteError::Full`], use [`write`](Self::write).
     pub fn try_write(&self, offset: u64, bytes: &[impl Byte]) -> Result<(), WriteError> {
-        if bytes.is_empty() {
+        self.change(offset, bytes.len(), |blob| blob.write(offset, bytes))
+    }
+
+    /// Appends bytes of another file, without a copy. After [`WriteError::Full`], write them.
+    pub fn share(&self, offset: u64, slice: &Slice) -> Result<(), WriteError> {
+        self.change(offset, slice.len(), |blob| blob.share(offset, slice))
+    }
+
+    fn change(
+        &self,
+        offset: u64,
+        len: usize,
+        write: impl FnOnce(&Blob) -> Result<(), Full>,
+    ) -> Result<(), WriteError> {
+        if len == 0 {
             return Ok(());
         }
         let Handle { file, blob, turn } = &*self.0;
         let turn = turn.lock();
-        let is_rewrite = self.admit(offset, bytes.len())?;
-        if bytes.len() > MAX_CALL_BYTES || blob.write(offset, bytes).is_err() {
+        let is_rewrite = self.admit(offset, len)?;
+        if len > MAX_CALL_BYTES || write(blob).is_err() {
             return Err(WriteError::Full);
         }
         let (mut state, mut cx) = (file.lock(), file.context());
-        state.decider.wrote(&mut cx, offset..offset + bytes.len() as u64, is_rewrite);
+        state.decider.wrote(&mut cx, offset..offset + len as u64, is_rewrite);
         let rest = file.perform(state, cx, None);
         drop(turn);
         rest.finish_by(|link| {
-            if bytes.len() <= SEND_INLINE_BYTES { link.send_now(file) } else { link.enqueue(file) }
+            if len <= SEND_INLINE_BYTES { link.send_now(file) } else { link.enqueue(file) }
         });
         Ok(())
     }
@@ -143,6 +157,11 @@ impl Writing {
     /// Reads as from a local disk: short at the end, and zeros in a hole.
     pub async fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>, ReadError> {
         crate::salvage::copy_out(&self.0.blob, offset, len).await.map_err(|_| ReadError::Damaged)
+    }
+
+    /// As [`read`](Self::read), if the bytes are in memory.
+    pub fn try_read(&self, offset: u64, len: usize) -> Option<Slices> {
+        (len <= MAX_CALL_BYTES).then(|| self.0.blob.try_read(offset, len).ok())?
     }
 
     pub fn progress(&self) -> Progress {

@@ -3,7 +3,8 @@
 //! The free list hands each range of the mapping to one [`Block`]. A block is divided among
 //! [`Blank`]s and [`Span`]s, which never overlap because neither can be cloned. A blank is being
 //! filled and nobody can read it. A span can be read through [`Slice`]s, and changed only while its
-//! block has none.
+//! block has none. The exception is a span that was made from a slice, for a copy of its file: its
+//! block then never changes again.
 
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
@@ -89,6 +90,7 @@ impl Arena {
                 start,
                 size: AtomicU32::new(size as u32),
                 slices: AtomicU32::new(0),
+                is_shared: AtomicBool::new(false),
                 kept: AtomicBool::new(claim.is_kept()),
             });
             Blank(Span { block, skip: 0, len: len as u32 })
@@ -102,6 +104,8 @@ struct Block {
     start: usize,
     size: AtomicU32,
     slices: AtomicU32,
+    /// Two blobs have spans in it, which may overlap. So none is ever changed again.
+    is_shared: AtomicBool,
     /// Whether it counts as bytes that cannot be dropped.
     kept: AtomicBool,
 }
@@ -164,11 +168,16 @@ impl Span {
         self.block.slices.load(Acquire) != 0
     }
 
-    /// The bytes, unless a reader may be looking at them.
+    /// False if a reader or another blob may be looking at its bytes.
+    pub fn can_change(&self) -> bool {
+        // In this order, as a block is shared only through a slice.
+        !self.is_being_read() && !self.block.is_shared.load(Acquire)
+    }
+
     pub fn bytes_mut(&mut self) -> Option<&mut [u8]> {
-        // SAFETY: the range is this span's alone. Its block has no slice, and a new slice of this
+        // SAFETY: the range is this span's alone, as its block is not shared. It has no slice, and a new slice of this
         // range could come only from another slice or from `self`, which stays borrowed.
-        (!self.is_being_read()).then(|| unsafe {
+        self.can_change().then(|| unsafe {
             slice::from_raw_parts_mut(self.block.at(self.skip), self.len as usize)
         })
     }
@@ -196,7 +205,7 @@ impl Deref for Span {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        // SAFETY: the range is this span's alone, and changes only through `&mut self`.
+        // SAFETY: the range changes only through `&mut self`, and not at all once it is shared.
         unsafe { slice::from_raw_parts(self.block.at(self.skip), self.len as usize) }
     }
 }
@@ -300,6 +309,13 @@ pub struct Slice {
 impl Slice {
     pub(crate) fn zeros(len: usize) -> Self {
         Self { pin: None, skip: 0, len: len as u32, crc: None }
+    }
+
+    /// The same memory, for another blob to keep. `None` for a hole.
+    pub(crate) fn share(&self) -> Option<Span> {
+        let Pin(block) = self.pin.as_ref()?;
+        block.is_shared.store(true, Release);
+        Some(Span { block: block.clone(), skip: self.skip, len: self.len })
     }
 
     /// Narrows it to `range`, which must lie inside it.

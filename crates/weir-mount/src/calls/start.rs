@@ -53,6 +53,8 @@ impl Call {
         let mut terms = self.terms(path);
         let mut start = Start::Empty;
         let mut meta = new_meta(0o644);
+        // Two names of a link both stay, and each needs room of its own.
+        let shares = !matches!(origin, Origin::Linked { .. });
         let (over, moved_from, source) = match origin {
             Origin::New { mode } => {
                 meta.mode = mode;
@@ -95,7 +97,8 @@ impl Call {
         let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
         let hold = self.follow(writer, place.clone(), &entry, terms, start);
         if let Some((reading, bytes)) = source {
-            let copied = self.wait(path, Awaited::Copy, copy(&reading, hold.draft(), bytes));
+            let copied =
+                self.wait(path, Awaited::Copy, copy(&reading, hold.draft(), bytes, shares));
             if let Err(why) = copied.await.unwrap_or_else(|error| Err(error.why)) {
                 hold.draft().fail(&format!("its old bytes could not be copied: {why}"));
                 return Err(why.at(path));
@@ -133,7 +136,7 @@ impl Call {
         let hold =
             Draft::spawn(&self.fs, writer, file.link.clone(), Terms::scratch(), Start::Empty);
         if let Content::Reader(old) = file.content() {
-            let copied = async { copy(&old.reading, hold.draft(), old.size().await?).await };
+            let copied = async { copy(&old.reading, hold.draft(), old.size().await?, true).await };
             let copied = self.wait(&place.path, Awaited::Copy, copied).await?;
             copied.map_err(|why| why.at(&place.path))?;
         }
@@ -191,13 +194,29 @@ impl Call {
     }
 }
 
-/// Unless the copy is streamed, a sparse file stays so.
-async fn copy(from: &Reading, to: &Draft, bytes: u64) -> std::result::Result<(), Why> {
+/// Unless the copy is streamed, a sparse file stays so. With `shares`, the copy takes no memory of
+/// its own where it can do without.
+async fn copy(
+    from: &Reading,
+    to: &Draft,
+    bytes: u64,
+    shares: bool,
+) -> std::result::Result<(), Why> {
     let is_streamed = to.writer.shape().streamed;
     for mut offset in (0..bytes).step_by(COPY_PIECE_BYTES) {
         let len = (bytes - offset).min(COPY_PIECE_BYTES as u64) as usize;
-        let piece = from.read_vec(offset, len, false).await?;
-        for block in piece.chunks(if is_streamed { len } else { ZEROS.len() }) {
+        let mut rest = Vec::new();
+        for slice in from.read_slices(offset, len).await? {
+            let is_hole = !is_streamed
+                && slice.chunks(ZEROS.len()).all(|block| *block == ZEROS[..block.len()]);
+            if rest.is_empty() && shares && !is_hole && to.writer.share(offset, &slice).is_ok() {
+                offset += slice.len() as u64;
+            } else {
+                // A write that waits for room must not hold memory that could be spilled.
+                rest.extend_from_slice(&slice);
+            }
+        }
+        for block in rest.chunks(if is_streamed { len } else { ZEROS.len() }) {
             let end = offset + block.len() as u64;
             match !is_streamed && *block == ZEROS {
                 true => to.zeros_end.store(end, Relaxed),

@@ -256,6 +256,11 @@ impl Filesystem for Edge {
                 Err(error) => reply.refuse(fs.report_read(tid, &error)),
             });
         }
+        if let (None, Some(slices)) = (suspicion, handle.read_draft(&self.0, read)) {
+            let parts = Vec::from_iter(slices.iter().map(|slice| io::IoSlice::new(slice.as_ref())));
+            handle.answering(tid, read, parts.iter().map(|part| part.len()).sum());
+            return reply.data_vectored(&parts);
+        }
         serve!(self, request, |mut call| {
             if let Err(why) = handle.uring.judge(tid, suspicion).await {
                 return reply.refuse(call.fs.report_read(tid, &why.at(&handle.file.link.path())));

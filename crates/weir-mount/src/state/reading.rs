@@ -73,6 +73,20 @@ impl Handle {
         (is_simple && is_safe && fs.node.is_serving()).then_some(reader)
     }
 
+    /// The answer to a read of a file that grows here, if its bytes are at hand.
+    pub fn read_draft(&self, fs: &Fs, read: ReadRequest) -> Option<Vec<impl AsRef<[u8]> + use<>>> {
+        let Content::Draft(draft) = self.file.content() else { return None };
+        let is_current = match read.for_cache {
+            true => !draft.ring_slot.is_attached() && read.offset <= draft.len(),
+            false => draft.ring_slot.catch_up(),
+        };
+        let slices = is_current.then(|| draft.writer.try_read(read.offset, read.len))??;
+        if let Some(write_handle) = self.write_handle.get().filter(|_| read.for_cache) {
+            write_handle.mapped.store(true, Relaxed);
+        }
+        (draft.failure().is_none() && fs.node.is_serving()).then(|| slices.into_vec())
+    }
+
     pub fn note_read(
         &self,
         reader: &Reader,

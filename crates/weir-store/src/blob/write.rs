@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use smallvec::SmallVec;
 
 use super::{Blob, State};
-use crate::arena::Blank;
+use crate::arena::{Blank, Span};
 use crate::budget::Claim;
 use crate::crc::{copy_with_crc, shift};
 use crate::extents::{Extent, PIECE};
@@ -104,6 +104,21 @@ impl Blob {
         Ok(())
     }
 
+    /// Appends what was read at `offset` of another blob, without copying it. The two share the
+    /// memory, which counts once. So that each could still be spilled by itself, it is `Full` unless
+    /// there is room for a copy of all the file so far.
+    pub fn share(&self, offset: u64, slice: &Slice) -> Result<(), Full> {
+        let (crc, end, mut state) = (slice.crc(), offset + slice.len() as u64, self.state.lock());
+        let fits = offset >= state.len && end <= piece_end(offset);
+        if !fits || self.shared.budget.room_bytes(state.class) < end {
+            return Err(Full);
+        }
+        let span = slice.share().ok_or(Full)?;
+        span.keep();
+        self.put_span(&mut state, offset, span, crc);
+        Ok(())
+    }
+
     /// Writes any number of bytes, waiting for room as needed.
     pub async fn write_all(&self, mut offset: u64, bytes: &[u8]) -> Result<(), Damaged> {
         for chunk in bytes.chunks(MAX_CALL_BYTES) {
@@ -190,7 +205,7 @@ impl Blob {
     /// Overwrites bytes where they lie, if they are all in memory and nobody is reading them.
     fn rewrite_in_place(&self, state: &mut State, offset: u64, bytes: &[impl Byte]) -> bool {
         let range = offset..offset + bytes.len() as u64;
-        let is_free = |e: &Extent| e.memory.as_ref().is_some_and(|span| !span.is_being_read());
+        let is_free = |e: &Extent| e.memory.as_ref().is_some_and(Span::can_change);
         if range.end > state.len
             || state.extents.run_end(offset, range.end) < range.end
             || !state.extents.within(range.clone()).all(is_free)
@@ -272,9 +287,12 @@ impl Blob {
     }
 
     fn put(&self, state: &mut State, buffer: Buffer) -> Slice {
-        let (range, crc) = (buffer.range(), buffer.crc());
-        let span = buffer.blank.filled();
-        let slice = span.slice(crc);
+        let crc = buffer.crc();
+        self.put_span(state, buffer.offset, buffer.blank.filled(), crc)
+    }
+
+    fn put_span(&self, state: &mut State, offset: u64, span: Span, crc: u32) -> Slice {
+        let (range, slice) = (offset..offset + span.len() as u64, span.slice(crc));
         if !range.is_empty() {
             self.unseal(state);
             self.list_as_resident(state);

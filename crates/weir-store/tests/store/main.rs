@@ -3,6 +3,7 @@
 mod model;
 mod pressure;
 mod restart;
+mod sharing;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;

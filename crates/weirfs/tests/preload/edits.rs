@@ -34,3 +34,29 @@ print(refusal(lambda: os.pwrite(fd, b'x', 5)))";
 fn a_lock_that_has_ended_is_really_taken_again() {
     python(&cluster(), 0, "w", "lock_again('a')").succeeds();
 }
+
+#[test]
+fn an_edited_header_leaves_the_old_version_to_those_who_have_it_open() {
+    let cluster = cluster();
+    python(&cluster, 0, "w", "write_all('a', 9_000_001)").succeeds();
+    let mut reader = python(&cluster, 0, "x", "fd = os.open('a', 0); pause(); read_rest(fd)");
+    reader.wait_for_output("paused");
+    let edit = "fd = os.open('a', os.O_RDWR); os.pwrite(fd, b'one', 9); os.pwrite(fd, b'two', MIB)";
+    python(&cluster, 0, "w", edit).succeeds();
+    reader.send_line("");
+    assert_eq!(reader.succeeds(), "paused\n9000001\n");
+    let check = "new = bytearray(b''.join(pattern(at, 1000) for at in range(0, 9_001_000, 1000)))
+new[9:12], new[MIB : MIB + 3] = b'one', b'two'; assert contents('a') == new[:9_000_001]";
+    python(&cluster, 1, "x", check).succeeds();
+}
+
+#[test]
+fn the_default_rule_changes_nothing() {
+    let cluster = weir_testkit::Cluster::builder(env!("CARGO_BIN_EXE_weir"), "");
+    let cluster = cluster.env("WEIR_NO_PRELOAD", "0").start();
+    for program in ["write_as_on_disk('a')", "share_an_offset('b')"] {
+        python(&cluster, 0, "w", program).succeeds();
+    }
+    python(&cluster, 0, "w", "edit_as_on_disk('c', 3)").succeeds();
+    cluster.shell(1, "cmp c $SCRATCH/model").succeeds();
+}
