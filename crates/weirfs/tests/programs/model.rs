@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use proptest::test_runner::{Config, RngSeed, TestRunner};
 
-/// A case's top folder has a rule. Those below it have none, so no rename gets `EXDEV`.
+/// A case's top folder has a rule. Those below it have none.
 const PIPELINE: &str = "[[files]]\npath = '*/b'\nwriter = 'w'\ncommit = 'exit'";
 
 fn call() -> impl Strategy<Value = String> {

@@ -25,14 +25,11 @@ dummy_auth.entries = [["daemon", "daemon"], ["bin", "bin"]]
 
 /// A case may fail if its name holds one of these.
 const EXCUSED: &[&str] = &[
-    // No pipes, sockets or devices.
-    "::fifo",
+    // No sockets or devices.
     "::block",
     "::char",
     "::socket",
-    "^mkfifo::",
-    "^mknod::",
-    // No hard links.
+    // A hard link has an inode of its own, a pipe cannot have one, and a directory counts as one link.
     "^link::changed_ctime_success",
     "^link::remove_link",
     "^link::share_metadata",
