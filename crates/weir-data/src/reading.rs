@@ -98,7 +98,7 @@ impl Reading {
         slices
     }
 
-    fn start_read(
+    pub fn start_read(
         &self,
         offset: u64,
         len: usize,
