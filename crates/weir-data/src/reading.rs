@@ -98,7 +98,7 @@ impl Reading {
         slices
     }
 
-    pub fn start_read(
+    fn start_read(
         &self,
         offset: u64,
         len: usize,

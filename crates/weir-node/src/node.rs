@@ -232,10 +232,6 @@ impl Node {
         self.0.store.usage()
     }
 
-    pub fn store(&self) -> &weir_store::Store {
-        &self.0.store
-    }
-
     /// Counts `bytes` of other memory against the node's cap, if they can be spared now.
     pub fn lend(&self, bytes: usize) -> Option<crate::Loan> {
         self.0.store.lend(bytes)

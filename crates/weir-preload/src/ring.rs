@@ -22,7 +22,6 @@ pub const HEADER_BYTES: usize = size_of::<Header>().next_multiple_of(4096);
 pub const LEND: u32 = 3 << 30 | (size_of::<Order>() as u32) << 16 | (b'w' as u32) << 8 | 0xe4;
 /// On AMD processors glibc copies at half the speed once a run is as large as a core's cache.
 const COPY_BYTES: usize = 256 << 10;
-pub const WINDOW_BYTES: u64 = 2 << 20;
 const CLOSED: u64 = 1 << 63;
 
 /// Asks for a ring on an open file.
@@ -36,8 +35,6 @@ pub struct Order {
     pub call_bytes: u64,
     /// One that the process has finished with, if any. In the answer, the one to use.
     pub ring: Address,
-    /// In the answer, the node's memory.
-    pub arena: Address,
 }
 
 impl Order {
@@ -122,10 +119,6 @@ pub struct Header {
     pub is_committed: AtomicU32,
     /// The server's thread. The kernel changes it if that dies, before the mount goes.
     pub(crate) tender: AtomicU32,
-    /// Not 0 if the bytes are in the arena. For a reader, the log's runs then say where.
-    pub is_direct: AtomicU32,
-    /// For a writer, where in the arena each huge page of positions goes.
-    pub pages: [AtomicU64; 8],
     pub log: Log,
 }
 
@@ -194,18 +187,12 @@ impl<'a> Ring<'a> {
         self.header.end.store(range.end, Relaxed);
         self.header.short_reads.store(short_reads.into(), Relaxed);
         self.header.is_committed.store(0, Relaxed);
-        self.header.log.open(Default::default());
         self.header.log.is_on.store(0, Relaxed);
-        self.header.is_direct.store(0, Relaxed);
         self.header.position.0.store(range.start, SeqCst);
     }
 
     pub fn capacity(&self) -> u64 {
         self.capacity as u64
-    }
-
-    pub fn is_direct(&self) -> bool {
-        self.header.is_direct.load(Relaxed) != 0
     }
 
     pub fn is_log(&self) -> bool {

@@ -6,9 +6,7 @@
 //! block has none. The exception is a span that was made from a slice, for a copy of its file: its
 //! block then never changes again.
 
-use std::fs::File;
 use std::ops::{Deref, DerefMut, Range};
-use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, LazyLock};
@@ -21,18 +19,11 @@ use smallvec::SmallVec;
 use crate::budget::{Budget, Claim, Shortage};
 use crate::disk::PAGE_BYTES;
 use crate::free_list::{FreeList, GRAIN_BYTES};
-use crate::{HUGE_PAGE_BYTES, PIECE_BYTES, crc};
+use crate::{PIECE_BYTES, crc};
 
-const MADV_COLLAPSE: i32 = 25;
-
-/// For measuring the best case: all pages are made huge at the start, and stay so.
-fn is_warm() -> bool {
-    std::env::var_os("WEIR_DIRECT_WARM").is_some()
-}
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub struct Arena {
-    /// Programs map parts of it.
-    pub file: File,
     map: MmapRaw,
     /// Where the first huge page starts in the mapping.
     base: usize,
@@ -44,30 +35,11 @@ impl Arena {
     pub fn new(budget: Arc<Budget>) -> io::Result<Self> {
         let len = budget.memory_bytes.next_multiple_of(HUGE_PAGE_BYTES) + HUGE_PAGE_BYTES;
         let map = MmapRaw::from(MmapOptions::new().len(len).no_reserve_swap().map_anon()?);
-        let base = map.as_ptr().align_offset(HUGE_PAGE_BYTES);
-        let file =
-            File::from(rustix::fs::memfd_create("weir-arena", rustix::fs::MemfdFlags::CLOEXEC)?);
-        rustix::fs::fchmod(&file, rustix::fs::Mode::RUSR | rustix::fs::Mode::WUSR)?;
-        file.set_len((len - HUGE_PAGE_BYTES) as u64)?;
-        let (access, flags) =
-            (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_SHARED | libc::MAP_FIXED);
-        let start = map.as_mut_ptr().wrapping_add(base).cast();
-        // SAFETY: it replaces a part of the mapping above, which nothing has used.
-        if unsafe { libc::mmap(start, len - HUGE_PAGE_BYTES, access, flags, file.as_raw_fd(), 0) }
-            != start
-        {
-            return Err(io::Error::last_os_error());
-        }
         // Only advice: a kernel without huge pages refuses it and is merely slower.
         let _ = map.advise(Advice::HugePage);
+        let base = map.as_ptr().align_offset(HUGE_PAGE_BYTES);
         let free = Mutex::new(FreeList::new(budget.memory_bytes / PIECE_BYTES));
-        let arena = Self { file, map, base, free, budget };
-        if is_warm() {
-            (0..arena.budget.memory_bytes)
-                .step_by(HUGE_PAGE_BYTES)
-                .for_each(|at| arena.collapse(at));
-        }
-        Ok(arena)
+        Ok(Self { map, base, free, budget })
     }
 
     /// Has the kernel back one more huge page if writers will soon need it, and says whether it did.
@@ -76,18 +48,11 @@ impl Arena {
     /// meanwhile, and stop every thread that maps or unmaps anything for milliseconds.
     pub fn fault_ahead(&self) -> bool {
         let mut free = self.free.lock();
-        if let Some(start) = free.to_collapse.pop() {
-            drop(free);
-            if !is_warm() {
-                self.collapse(start);
-            }
-            return true;
-        } else if !free.wants_faulting() {
+        if !free.wants_faulting() {
             return false;
         }
         let range = free.take_untouched(HUGE_PAGE_BYTES);
         drop(free);
-        self.collapse(range.start);
         for at in range.clone().step_by(PAGE_BYTES) {
             // SAFETY: the range is inside the mapping, and the free list has given it to nobody else.
             unsafe { self.map.as_mut_ptr().add(self.base + at).write_volatile(0) };
@@ -97,42 +62,6 @@ impl Arena {
         drop(free);
         self.budget.freed();
         true
-    }
-
-    /// Makes a huge page of the one that `start` is in. Shared memory gets none by itself.
-    fn collapse(&self, start: usize) {
-        let start = self
-            .map
-            .as_mut_ptr()
-            .wrapping_add(self.base + start / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES);
-        // SAFETY: neither call changes a byte. The second needs one page to be there.
-        unsafe {
-            libc::madvise(start.cast(), PAGE_BYTES, libc::MADV_POPULATE_READ);
-            libc::madvise(start.cast(), HUGE_PAGE_BYTES, MADV_COLLAPSE);
-        }
-    }
-
-    /// The pieces of one huge page.
-    pub fn take_page(self: &Arc<Self>, claim: Claim) -> Option<Page> {
-        let mut free = self.free.lock();
-        self.budget.admit(claim, HUGE_PAGE_BYTES).ok()?;
-        let start = free.take_page(claim.floor_pieces(), claim.pool())?;
-        self.budget.taken(claim, HUGE_PAGE_BYTES, &free);
-        drop(free);
-        let pieces = std::array::from_fn(|index| {
-            let (size, kept) = ((PIECE_BYTES as u32).into(), claim.is_kept().into());
-            let start = start + index * PIECE_BYTES;
-            let block = Arc::new(Block {
-                arena: self.clone(),
-                start,
-                size,
-                slices: 0.into(),
-                is_shared: false.into(),
-                kept,
-            });
-            Some(Blank(Span { block, skip: 0, len: PIECE_BYTES as u32 }))
-        });
-        Some(Page { start: start as u64, pieces })
     }
 
     /// One blank for each length, none above a piece, or none at all.
@@ -167,23 +96,6 @@ impl Arena {
             Blank(Span { block, skip: 0, len: len as u32 })
         });
         Ok(blanks.collect())
-    }
-}
-
-/// A huge page that a program fills.
-pub struct Page {
-    /// Where it is in the arena's file.
-    pub start: u64,
-    pub(crate) pieces: [Option<Blank>; HUGE_PAGE_BYTES / PIECE_BYTES],
-}
-
-impl Page {
-    /// The first part of `len` bytes at `at`.
-    pub fn bytes(&self, at: usize, len: usize) -> &[std::sync::atomic::AtomicU8] {
-        let Some(Blank(Span { block, .. })) = &self.pieces[at / PIECE_BYTES] else { return &[] };
-        let skip = at % PIECE_BYTES;
-        // SAFETY: the range is inside a blank that this page holds.
-        unsafe { slice::from_raw_parts(block.at(skip as u32).cast(), len.min(PIECE_BYTES - skip)) }
     }
 }
 
@@ -321,12 +233,12 @@ impl Blank {
     pub fn release_pages(&mut self) {
         let Block { arena, start, .. } = &*self.0.block;
         let start = arena.base + start;
-        if self.len() == PIECE_BYTES && !is_warm() {
+        if self.len() == PIECE_BYTES {
             // Without the first, the kernel would fill the gap again to make a huge page.
             let _ = arena.map.advise_range(Advice::NoHugePage, start, PIECE_BYTES);
             // SAFETY: this only zeroes the piece, which is this blank's alone.
             let _ = unsafe {
-                arena.map.unchecked_advise_range(UncheckedAdvice::Remove, start, PIECE_BYTES)
+                arena.map.unchecked_advise_range(UncheckedAdvice::DontNeed, start, PIECE_BYTES)
             };
         }
     }
@@ -335,7 +247,6 @@ impl Blank {
     pub fn allow_huge_pages(&self) {
         let Block { arena, start, .. } = &*self.0.block;
         let _ = arena.map.advise_range(Advice::HugePage, arena.base + start, self.len());
-        arena.free.lock().to_collapse.push(*start);
     }
 
     /// Frees it now if it ends its block, where dropping it would wait for the rest of the block.
@@ -405,11 +316,6 @@ impl Slice {
         let Pin(block) = self.pin.as_ref()?;
         block.is_shared.store(true, Release);
         Some(Span { block: block.clone(), skip: self.skip, len: self.len })
-    }
-
-    /// Where it is in the arena's file. `None` for a hole.
-    pub fn place(&self) -> Option<u64> {
-        self.pin.as_ref().map(|Pin(block)| block.start as u64 + u64::from(self.skip))
     }
 
     /// Narrows it to `range`, which must lie inside it.

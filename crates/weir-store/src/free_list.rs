@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crate::{HUGE_PAGE_BYTES, PIECE_BYTES};
+use crate::PIECE_BYTES;
 
 /// Every block's size is a multiple of this.
 pub const GRAIN_BYTES: usize = 128;
@@ -23,10 +23,6 @@ pub struct FreeList {
     untouched: usize,
     /// Taken from the end, where they may still be in the cache.
     recycled: Vec<usize>,
-    /// Free pieces of huge pages that are partly in use. They are taken first.
-    loose: BTreeSet<usize>,
-    /// Places that have been used in small pages.
-    pub to_collapse: Vec<usize>,
     scraps_by_start: BTreeMap<usize, usize>,
     scraps_by_len: BTreeSet<(Pool, usize, usize)>,
     /// The last pool of each piece that has been handed out.
@@ -40,28 +36,7 @@ impl FreeList {
     }
 
     pub fn whole_pieces(&self) -> usize {
-        self.pieces - self.untouched + self.spare_pieces()
-    }
-
-    fn spare_pieces(&self) -> usize {
-        4 * self.recycled.len() + self.loose.len()
-    }
-
-    pub fn take_page(&mut self, floor: usize, pool: Pool) -> Option<usize> {
-        (self.whole_pieces() >= floor + 4).then_some(())?;
-        let start = self
-            .recycled
-            .pop()
-            .or_else(|| (self.untouched + 4 <= self.pieces).then(|| self.take_fresh().start))?;
-        self.pools.resize(self.untouched, 0);
-        self.pools[start / PIECE_BYTES..][..4].fill(pool);
-        Some(start)
-    }
-
-    fn take_fresh(&mut self) -> Range<usize> {
-        let range = self.take_untouched(HUGE_PAGE_BYTES);
-        self.to_collapse.push(range.start);
-        range
+        self.pieces - self.untouched + self.recycled.len()
     }
 
     pub fn free_bytes(&self) -> usize {
@@ -75,8 +50,8 @@ impl FreeList {
     /// Whether more pages should be backed ahead of use. The lead grows with what is in use, so that
     /// an idle server stays small.
     pub fn wants_faulting(&self) -> bool {
-        let in_use = self.untouched - self.spare_pieces();
-        self.untouched < self.pieces && self.spare_pieces() < in_use.min(MAX_LEAD_PIECES)
+        let in_use = self.untouched - self.recycled.len();
+        self.untouched < self.pieces && self.recycled.len() < in_use.min(MAX_LEAD_PIECES)
     }
 
     /// Takes the pieces that have never been used, up to the next multiple of `align_bytes`.
@@ -134,12 +109,7 @@ impl FreeList {
             (start, len) = (before, before_len + len);
         }
         if len == PIECE_BYTES {
-            self.loose.insert(start);
-            let first = start / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
-            if self.loose.range(first..first + HUGE_PAGE_BYTES).count() == 4 {
-                (0..4).for_each(|index| _ = self.loose.remove(&(first + index * PIECE_BYTES)));
-                self.recycled.push(first);
-            }
+            self.recycled.push(start);
         } else {
             self.scraps_by_start.insert(start, len);
             self.scraps_by_len.insert((self.pools[start / PIECE_BYTES], len, start));
@@ -148,11 +118,9 @@ impl FreeList {
     }
 
     fn take_piece(&mut self, pool: Pool) -> usize {
-        let start = self.loose.pop_first().unwrap_or_else(|| {
-            let page = self.recycled.pop().map(|start| start..start + HUGE_PAGE_BYTES);
-            let page = page.unwrap_or_else(|| self.take_fresh());
-            self.loose.extend(page.clone().step_by(PIECE_BYTES).skip(1));
-            page.start
+        let start = self.recycled.pop().unwrap_or_else(|| {
+            self.untouched += 1;
+            (self.untouched - 1) * PIECE_BYTES
         });
         self.pools.resize(self.untouched, 0);
         self.pools[start / PIECE_BYTES] = pool;

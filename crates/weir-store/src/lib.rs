@@ -30,7 +30,7 @@ mod victims;
 mod workers;
 mod writeback;
 
-pub use arena::{Page, Slice};
+pub use arena::Slice;
 pub use blob::{Blob, Buffer, Slices};
 pub use budget::{Shortage, Stall};
 pub use crc::{Byte, crc, crc_join};
@@ -41,7 +41,6 @@ pub use process::keep_heap_tight;
 pub use store::{Store, Usage};
 pub use weir_transfer::room::{Class, PIECE_BYTES, Ranks, Room};
 
-pub const HUGE_PAGE_BYTES: usize = 4 * PIECE_BYTES;
 /// The most that one write takes, or one read returns.
 pub const MAX_CALL_BYTES: usize = 4 * PIECE_BYTES;
 /// The smallest memory cap that leaves room for writers beside the reserves.

@@ -22,9 +22,7 @@ impl Loan {
             return None;
         }
         let lens = vec![PIECE_BYTES; bytes.div_ceil(PIECE_BYTES)];
-        let page = (lens.len() == 4).then(|| shared.arena.take_page(Claim::Overhead)).flatten();
-        let page = page.map(|page| page.pieces.into_iter().flatten().collect());
-        let mut pieces = page.or_else(|| shared.arena.take(&lens, Claim::Overhead).ok())?;
+        let mut pieces = shared.arena.take(&lens, Claim::Overhead).ok()?;
         pieces.iter_mut().for_each(Blank::release_pages);
         Some(Self { pieces })
     }

@@ -42,7 +42,7 @@ pub struct Overhead {
 
 impl Overhead {
     pub fn measure(&mut self, shared: &Shared) {
-        if !shared.caps_process.load(Relaxed) || std::env::var_os("WEIR_DIRECT_WARM").is_some() {
+        if !shared.caps_process.load(Relaxed) {
             return;
         }
         self.sockets.take_if(|(_, at)| at.elapsed() >= MEASURE_EVERY);

@@ -178,10 +178,6 @@ impl Store {
         self.0.shared.budget.room()
     }
 
-    pub fn arena_file(&self) -> &std::fs::File {
-        &self.0.shared.arena.file
-    }
-
     /// Counts `bytes` of other memory against the cap, if they can be spared now.
     pub fn lend(&self, bytes: usize) -> Option<crate::Loan> {
         crate::Loan::take(&self.0.shared, bytes)

@@ -31,12 +31,7 @@ impl Transfer {
         log.admits(offset..end).then_some(())?;
         // SAFETY: each piece is memory of the caller's.
         unsafe {
-            for (at, from) in self.pieces(0..len) {
-                match ring.is_direct() {
-                    true => cursor.windows[1].put(ring, position + at, from)?,
-                    false => ring.put_from(position + at, from.start, from.len),
-                }
-            }
+            self.pieces(0..len).for_each(|(at, it)| ring.put_from(position + at, it.start, it.len));
         }
         publish(ring, Run { position, offset, was_read: false }, len as u64)?;
         log.size.store(end.max(log.size.load(Relaxed)), Relaxed);
@@ -52,7 +47,7 @@ impl Transfer {
         asked: usize,
         claimed: &mut Claim,
     ) -> Option<Outcome> {
-        if ring.is_direct() || !cursor.may_read || asked > LONGEST_READ {
+        if !cursor.may_read || asked > LONGEST_READ {
             return Some(Outcome::Passed);
         }
         let (fd, size) = (self.stream.fd, ring.header.log.size.load(Relaxed));

@@ -123,10 +123,10 @@ pub fn is_marked(fd: c_int) -> bool {
     fcntl(fd, F_GETSIG, 0) == Some(MARK)
 }
 
-pub fn order_ring(fd: c_int, mut order: Order) -> Option<Order> {
+pub fn order_ring(fd: c_int, mut order: Order) -> Option<Address> {
     // SAFETY: the call reads and fills in `order`, whose size is part of the command.
     unsafe { call(sys::IOCTL, [fd as usize, LEND as usize, &raw mut order as usize]) }.ok()?;
-    Some(order)
+    Some(order.ring)
 }
 
 pub fn watch(path: &CStr) -> Option<Watch> {
@@ -156,16 +156,6 @@ pub fn map_private(bytes: usize) -> Option<*mut u8> {
 
 /// A server's memory, which a forked child does not inherit.
 pub fn map_shared(address: Address, writable: bool) -> Option<*mut u8> {
-    map_part(address, writable, address.bytes as usize)
-}
-
-/// Its first `bytes`, where a huge page can be.
-pub fn map_part(address: Address, writable: bool, bytes: usize) -> Option<*mut u8> {
-    const HUGE: usize = 2 << 20;
-    let (at, fixed) = match bytes == HUGE {
-        true => ((map_private(2 * HUGE)? as usize).next_multiple_of(HUGE), 0x10),
-        false => (0, 0),
-    };
     const SHARED: usize = 1;
     const DONT_FORK: usize = 10;
     const CLOEXEC_NONBLOCK_NOCTTY: usize = 0o2_000_000 | 0o4000 | 0o400;
@@ -182,7 +172,7 @@ pub fn map_part(address: Address, writable: bool, bytes: usize) -> Option<*mut u
         unsafe { call(sys::OPENAT, [AT_FDCWD as usize, path.as_ptr() as usize, flags]) }.ok()?;
     let access = if writable { READ_WRITE } else { READ };
     let base = (identify(fd as c_int, c"").filter(|found| is_it(*found)))
-        .and_then(|_| map([at, bytes, access, SHARED | fixed, fd, 0], DONT_FORK));
+        .and_then(|_| map([0, address.bytes as usize, access, SHARED, fd, 0], DONT_FORK));
     // SAFETY: the descriptor is this function's own.
     let _ = unsafe { call(sys::CLOSE, [fd]) };
     base

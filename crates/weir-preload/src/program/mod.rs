@@ -13,7 +13,6 @@ mod polls;
 mod slots;
 mod stdio;
 mod transfer;
-mod window;
 
 use core::ffi::CStr;
 use core::ptr::null_mut;

@@ -43,10 +43,8 @@ struct Habit {
 }
 
 /// What a process knows of a descriptor while it has a ring.
+#[derive(Default)]
 pub struct Cursor {
-    /// For reading, and for writing.
-    pub windows: [super::window::Window; 2],
-    pub run: u64,
     pub may_read: bool,
     pub may_write: bool,
     /// A guess at the descriptor's offset.
@@ -159,9 +157,8 @@ impl Stream {
         slots.find_map(|(number, slot)| {
             slot.with(|lease| {
                 (!lease.is_in_use()).then(|| {
-                    let cursor = &mut lease.cursor;
-                    (cursor.may_read, cursor.may_write, cursor.run) = (may_read, may_write, 0);
-                    (cursor.offset, cursor.end, cursor.loaded) = (offset, offset, 0..0);
+                    lease.cursor =
+                        Cursor { may_read, may_write, offset, end: offset, loaded: 0..0 };
                     self.borrow(lease, order)?;
                     habit.slot.store(number, Relaxed);
                     Some(())
@@ -171,14 +168,10 @@ impl Stream {
     }
 
     fn borrow(self, lease: &mut Lease, order: Order) -> Option<()> {
-        let Order { ring: address, arena, .. } =
-            kernel::order_ring(self.fd, Order { ring: lease.address, ..order })?;
+        let address = kernel::order_ring(self.fd, Order { ring: lease.address, ..order })?;
         (lease.fd, lease.calls) = (self.fd, 0);
         if address != lease.address && lease.replace(address).is_none() {
             super::turn_off();
-        }
-        if lease.ring()?.is_direct() {
-            lease.cursor.windows[usize::from(self.writes)].open(arena, self.writes)?;
         }
         lease.ring().map(drop)
     }

@@ -57,7 +57,7 @@ impl Transfer {
             match (self.len()?, ring.is_log(), self.stream.writes) {
                 (len, true, true) => self.write_log(ring, cursor, len, &mut claimed),
                 (len, true, false) => self.read_log(ring, cursor, len, &mut claimed),
-                (len, false, false) => self.read_in_order(ring, cursor, len, &mut claimed),
+                (len, false, false) => self.read_in_order(ring, len, &mut claimed),
                 (_, false, true) => None,
             }
         });
@@ -112,7 +112,6 @@ impl Transfer {
     unsafe fn read_in_order(
         self,
         ring: Ring<'_>,
-        cursor: &mut slots::Cursor,
         len: usize,
         claimed: &mut Claim,
     ) -> Option<Outcome> {
@@ -133,12 +132,7 @@ impl Transfer {
         }
         // SAFETY: each piece is memory of the caller's.
         unsafe {
-            for (at, to) in self.pieces(0..len) {
-                match ring.is_direct() {
-                    true => cursor.windows[0].get(ring, &mut cursor.run, position + at, to)?,
-                    false => ring.get(position + at, to.start, to.len),
-                }
-            }
+            self.pieces(0..len).for_each(|(at, to)| ring.get(position + at, to.start, to.len));
         }
         ring.header.advance(position, position + len as u64).then_some(Outcome::Done(len))
     }

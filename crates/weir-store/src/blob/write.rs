@@ -41,11 +41,7 @@ impl Buffer {
     /// Fills it with `bytes`, which must be as many as it holds.
     pub fn copy_from(&mut self, bytes: &[impl Byte]) {
         assert_eq!(self.len(), bytes.len());
-        self.crc = match self.blank.as_ptr() == bytes.as_ptr().cast() {
-            true => crc(&self.blank),
-            false => copy_with_crc(&mut self.blank, bytes),
-        }
-        .into();
+        self.crc = copy_with_crc(&mut self.blank, bytes).into();
     }
 
     fn range(&self) -> Range<u64> {
@@ -121,27 +117,6 @@ impl Blob {
         span.keep();
         self.put_span(&mut state, offset, span, crc);
         Ok(())
-    }
-
-    /// Memory for a program to fill.
-    pub fn page(&self) -> Option<crate::Page> {
-        let claim = Claim::Write(self.class());
-        (!self.shared.budget.has_queue(claim)).then(|| self.shared.arena.take_page(claim))?
-    }
-
-    /// Has `write` write a piece of `page` at `offset`, where it then stays without a copy. No
-    /// program may still have it mapped.
-    pub fn adopt<R>(
-        &self,
-        offset: u64,
-        page: &mut crate::Page,
-        write: impl FnOnce(&[std::sync::atomic::AtomicU8]) -> R,
-    ) -> Option<R> {
-        let piece = page.pieces[(offset / PIECE % 4) as usize].take()?;
-        // SAFETY: the blob keeps the piece until it is written.
-        let bytes = unsafe { std::slice::from_raw_parts(piece.as_ptr().cast(), piece.len()) };
-        self.state.lock().spares.insert(0, Buffer::new(offset, piece));
-        Some(write(bytes))
     }
 
     /// Writes any number of bytes, waiting for room as needed.

@@ -24,12 +24,6 @@ const MAX_BATCH_BYTES: u64 = 512 << 10;
 /// Far below where arithmetic on offsets could overflow.
 pub(super) const MAX_OFFSET: u64 = 1 << 60;
 
-/// For measuring. `WEIR_DIRECT_READS` and `WEIR_DIRECT_WRITES` say how many huge pages a program may be
-/// behind or ahead, and 0 keeps the bytes in the ring.
-pub(super) fn direct_bytes(name: &str) -> u64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(0) * (2 << 20)
-}
-
 /// The part of a ring's memory that one flow uses.
 pub(super) struct Space {
     pub memory: Arc<Memory>,

@@ -9,8 +9,6 @@ use parking_lot::Mutex;
 use weir_node::{Held, WriteError};
 use weir_preload::log::{Leave, RUNS, Run};
 
-use weir_preload::ring::WINDOW_BYTES;
-
 use super::flow::{Flow, MAX_OFFSET, Space};
 use crate::state::Fs;
 use crate::state::handles::{Content, Handle};
@@ -33,10 +31,6 @@ pub(super) struct Inlet {
     /// reads has none. It is locked while bytes are moved.
     hold: Mutex<Option<Hold>>,
     backlog: Mutex<Backlog>,
-    direct_bytes: u64,
-    blob: Option<Arc<weir_store::Blob>>,
-    /// The huge pages that the program writes to, each with its first position.
-    pages: Mutex<VecDeque<(u64, weir_store::Page)>>,
 }
 
 /// The server's own record of the writes that are in the ring.
@@ -110,9 +104,6 @@ impl Inlet {
             handle: handle.clone(),
             content: content.clone(),
             is_patient: draft.as_ref().is_none_or(|draft| !draft.writer.shape().streamed),
-            direct_bytes: if writes { super::flow::direct_bytes("WEIR_DIRECT_WRITES") } else { 0 },
-            pages: Mutex::default(),
-            blob: content.generation().and_then(|id| fs.node.store().get(id)),
             hold: hold.into(),
             backlog: backlog.into(),
         });
@@ -132,10 +123,6 @@ impl Inlet {
         }
         inlet.flow.ring().header.log.open(leave);
         match is_sound {
-            true if inlet.direct_bytes > 0 => {
-                inlet.flow.ring().header.is_direct.store(1, SeqCst);
-                inlet.supply(position);
-            }
             true => inlet.flow.extend(|ring| position + ring.capacity()),
             false => _ = inlet.flow.close(),
         }
@@ -174,9 +161,6 @@ impl Inlet {
 
     /// With `in_batches`, it may leave the beginning of a batch for later.
     fn absorb(&self, in_batches: bool) -> bool {
-        if self.direct_bytes > 0 {
-            return self.absorb_pages(in_batches);
-        }
         let (hold, ring, batch_bytes) =
             (self.hold.lock(), self.flow.ring(), self.flow.batch_bytes());
         let Backlog { position: goal, runs, .. } = *self.look();
@@ -207,57 +191,6 @@ impl Inlet {
         true
     }
 
-    /// Gives the program pages from `done` on.
-    fn supply(&self, done: u64) {
-        let (mut pages, first) = (self.pages.lock(), done / WINDOW_BYTES * WINDOW_BYTES);
-        while pages.pop_front_if(|page| page.0 < first).is_some() {}
-        let mut end = first + pages.len() as u64 * WINDOW_BYTES;
-        self.flow.extend(|ring| {
-            while end < first + self.direct_bytes
-                && let Some(page) = self.blob.as_ref().and_then(|blob| blob.page())
-            {
-                ring.header.pages[(end / WINDOW_BYTES % 8) as usize].store(page.start, SeqCst);
-                pages.push_back((end, page));
-                end += WINDOW_BYTES;
-            }
-            end.max(done)
-        });
-    }
-
-    /// Takes over the pieces of the pages that the program has left. The rest is copied, unless `in_pages`.
-    fn absorb_pages(&self, in_pages: bool) -> bool {
-        const PIECE: u64 = weir_store::PIECE_BYTES as u64;
-        let hold = self.hold.lock();
-        let Backlog { position: goal, runs, .. } = *self.look();
-        let left = goal.saturating_sub(1) / WINDOW_BYTES * WINDOW_BYTES;
-        let limit = if in_pages { left } else { goal };
-        while let Some(draft) = hold.as_ref().map(Hold::draft).filter(|it| !it.is_decided())
-            && let Some(write) = self.next_write().filter(|write| write.position < limit)
-        {
-            let (mut pages, blob) = (self.pages.lock(), self.blob.as_ref().unwrap());
-            let (first, page) = pages.iter_mut().rfind(|page| page.0 <= write.position).unwrap();
-            let bytes = page.bytes((write.position - *first) as usize, write.len as usize);
-            let len = bytes.len() as u64;
-            let written = match len == PIECE
-                && write.position == write.offset
-                && write.position < left
-            {
-                true => blob
-                    .adopt(write.offset, page, |bytes| draft.writer.try_write(write.offset, bytes))
-                    .unwrap(),
-                false => draft.writer.try_write(write.offset, bytes),
-            };
-            match written {
-                Ok(()) => self.handle.note_write(draft, len as usize),
-                Err(error) => drop(draft.refuse(error.into())),
-            }
-            self.backlog.lock().consume(len);
-        }
-        self.flow.tell(|header| header.log.taken.store(runs, SeqCst));
-        self.supply(self.next_write().map_or(goal, |write| write.position));
-        true
-    }
-
     fn next_write(&self) -> Option<Write> {
         self.backlog.lock().writes.front().copied()
     }
@@ -269,14 +202,6 @@ impl Inlet {
         loop {
             self.flow.renew(fs);
             let position = self.flow.position();
-            if self.direct_bytes > 0 && !position.is_final {
-                let is_fast = position.offset - woke_at >= WINDOW_BYTES / 4;
-                self.absorb(is_fast || self.is_patient);
-                woke_at = position.offset;
-                let next = position.offset.next_multiple_of(WINDOW_BYTES) + 1;
-                self.flow.sleep(next, Some(8 * LINGER), || false);
-                continue;
-            }
             if !self.absorb(!position.is_final) {
                 return self.take_rest(fs);
             } else if position.is_final {

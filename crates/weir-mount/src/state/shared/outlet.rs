@@ -1,5 +1,6 @@
 //! A ring that a program reads from. It is filled by whichever thread has the bytes in hand.
 
+use std::io::IoSlice;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -23,9 +24,6 @@ pub(super) struct Outlet {
     start: u64,
     first_ahead_bytes: u64,
     supply: Mutex<Supply>,
-    direct_bytes: u64,
-    /// What the program may still read, each with its end.
-    pinned: Mutex<std::collections::VecDeque<(u64, weir_store::Slice)>>,
 }
 
 #[derive(Default)]
@@ -67,17 +65,7 @@ impl Outlet {
         }
         let supply = Supply { filled: start, ..Supply::default() }.into();
         let first_ahead_bytes = FIRST_AHEAD_BYTES.max(2 * read.len as u64);
-        let direct_bytes = super::flow::direct_bytes("WEIR_DIRECT_READS");
-        flow.ring().header.is_direct.store((direct_bytes > 0).into(), SeqCst);
-        Some(Arc::new(Self {
-            direct_bytes,
-            pinned: Mutex::default(),
-            flow,
-            reader,
-            start,
-            first_ahead_bytes,
-            supply,
-        }))
+        Some(Arc::new(Self { flow, reader, start, first_ahead_bytes, supply }))
     }
 
     /// Keeps the ring full until it is closed.
@@ -104,14 +92,10 @@ impl Outlet {
         self.reader.ring_slot.detach();
     }
 
-    fn batch_bytes(&self) -> u64 {
-        self.flow.batch_bytes().max(self.direct_bytes / 2).min(2 << 20)
-    }
-
     /// The position that the program must reach before the batch after `filled` is read.
     fn room_at(&self, filled: u64) -> u64 {
-        let capacity = self.flow.ring().capacity().max(self.direct_bytes);
-        let by_capacity = (filled + self.batch_bytes()).saturating_sub(capacity);
+        let by_capacity =
+            (filled + self.flow.batch_bytes()).saturating_sub(self.flow.ring().capacity());
         let by_use = self.start + (filled - self.start).saturating_sub(self.first_ahead_bytes) / 2;
         by_capacity.max(by_use)
     }
@@ -129,9 +113,9 @@ impl Outlet {
             }
             (supply.is_asking, reads) = (true, reads - 1);
             drop(supply);
-            let (outlet, len) = (self.clone(), self.batch_bytes() as usize);
-            let done = move |bytes| outlet.arrived(offset, bytes);
-            let parked = self.reader.reading.start_read(offset, len, true, done);
+            let (outlet, len) = (self.clone(), self.flow.batch_bytes() as usize);
+            let done = move |bytes: Result<&[IoSlice<'_>], _>| outlet.arrived(offset, bytes);
+            let parked = self.reader.reading.read(offset, len, true, done);
             supply = self.supply.lock();
             supply.parked = parked;
         }
@@ -143,33 +127,17 @@ impl Outlet {
         is_asking
     }
 
-    fn arrived(self: &Arc<Self>, offset: u64, bytes: Result<weir_store::Slices, ReadError>) {
+    fn arrived(self: &Arc<Self>, offset: u64, bytes: Result<&[IoSlice<'_>], ReadError>) {
         // The mount will meet the same error, and report it.
         let Ok(parts) = bytes else {
             self.flow.close();
             return;
         };
         let mut filled = offset;
-        let (position, mut is_full) = (self.flow.position().offset, false);
         self.flow.extend(|ring| {
-            let mut pinned = self.pinned.lock();
-            while pinned.pop_front_if(|(end, _)| *end <= position).is_some() {}
             for part in parts {
-                let (place, len) = (part.place(), part.len() as u64);
-                let run = weir_preload::log::Run {
-                    position: filled,
-                    offset: place.unwrap_or(0),
-                    was_read: place.is_none(),
-                };
-                if self.direct_bytes == 0 {
-                    ring.put(filled, &part);
-                } else if ring.header.log.begin(run).is_some() {
-                    pinned.push_back((filled + len, part));
-                } else {
-                    is_full = true;
-                    return filled;
-                }
-                filled += len;
+                ring.put(filled, part);
+                filled += part.len() as u64;
             }
             if filled == offset {
                 ring.header.end.store(offset, SeqCst);
@@ -177,9 +145,7 @@ impl Outlet {
             }
             filled
         });
-        if is_full {
-            self.flow.close();
-        } else if filled > offset {
+        if filled > offset {
             let mut supply = self.supply.lock();
             (supply.filled, supply.is_asking) = (filled, false);
             drop(supply);

@@ -107,11 +107,7 @@ impl Fs {
         lent.job = Some(job);
         fs.keep_direct(handle);
         lent.thread.unpark();
-        let file = fs.node.store().arena_file();
-        let (found, fd) = (file.metadata().ok()?, std::os::fd::AsRawFd::as_raw_fd(file) as u64);
-        let (pid, inode) = (std::process::id().into(), std::os::unix::fs::MetadataExt::ino(&found));
-        let arena = weir_preload::Address { pid, fd, inode, bytes: found.len() };
-        Some(Order { ring: lent.memory.address(), arena, ..order })
+        Some(Order { ring: lent.memory.address(), ..order })
     }
 }
 
