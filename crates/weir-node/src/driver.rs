@@ -8,14 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures_util::future::poll_immediate;
 use tokio::time::{Instant, sleep};
 use weir_core::{Answer, Effect, FetchJob, GenId, Input, Now, Refusal, RequestId};
 
 use crate::rank::ranks;
 use crate::shell::{Asker, Known, State};
 use crate::watchers::Woken;
-use crate::{Linger, Node, clock};
+use crate::{Node, clock};
 
 /// Tokio's timers stand still while the host is suspended, so none is trusted for longer.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
@@ -43,7 +42,6 @@ impl Node {
 
     pub(crate) async fn drive(self) {
         let mut chores = Chores::default();
-        let mut linger = Linger::default();
         let mut alarm = pin!(sleep(Duration::ZERO));
         loop {
             let deadline = self.0.shell.with(|state, now| self.poll(state, now, &mut chores));
@@ -53,13 +51,10 @@ impl Node {
             if alarm.is_elapsed() || due + Duration::from_millis(1) < alarm.deadline() {
                 alarm.as_mut().reset(due);
             }
-            let is_wanted = async {
-                tokio::select! {
-                    () = self.0.shell.poll_due.notified() => {}
-                    () = &mut alarm => {}
-                }
-            };
-            await_lingering(&mut linger, is_wanted).await;
+            tokio::select! {
+                () = self.0.shell.poll_due.notified() => {}
+                () = &mut alarm => {}
+            }
             tokio::task::coop::consume_budget().await;
         }
     }
@@ -190,20 +185,4 @@ impl Node {
             | Effect::RosterChanged => {}
         }
     }
-}
-
-async fn await_lingering(linger: &mut Linger, work: impl Future<Output = ()>) {
-    let (mut work, mut lingers) = (pin!(work), linger.begin(Instant::now().into()));
-    loop {
-        if !lingers {
-            break work.await;
-        }
-        // The links send, and take in what has come.
-        tokio::task::yield_now().await;
-        if poll_immediate(&mut work).await.is_some() {
-            break;
-        }
-        lingers = linger.goes_on(Linger::give_way());
-    }
-    linger.end(Instant::now().into());
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 
 use super::Around;
-use super::company::Company;
 use super::machine::{Command, Machine, Output, State};
 use super::publisher::Publisher;
 use super::seats::Seats;
@@ -50,7 +49,6 @@ pub(super) struct Leader {
     role: Role,
     publisher: Publisher,
     commands: Vec<Command>,
-    company: Company,
     /// Requests that are logged or waiting, so that a repeat costs nothing.
     in_progress: FxHashSet<(NodeId, RequestId)>,
     /// Reads for the next round of confirmation, and whether anyone is in a hurry for it.
@@ -79,7 +77,6 @@ impl Leader {
             role,
             publisher: Publisher::default(),
             commands: Vec::new(),
-            company: Company::default(),
             in_progress: FxHashSet::default(),
             reads: Vec::new(),
             reads_are_urgent: false,
@@ -226,7 +223,7 @@ impl Leader {
             }
         }
         self.answer_reads(replica, machine, around);
-        self.propose(replica, around.out) | self.confirm_reads(replica)
+        self.propose(replica) | self.confirm_reads(replica)
     }
 
     fn send(&mut self, output: Output, machine: &Machine, out: &mut Outbox) {
@@ -257,9 +254,9 @@ impl Leader {
         out.send(node, Body::Reply(Box::new(reply)));
     }
 
-    fn propose(&mut self, replica: &mut Replica, out: &mut Outbox) -> bool {
+    fn propose(&mut self, replica: &mut Replica) -> bool {
         // What comes meanwhile shares the next entry, and so its messages and its disk write.
-        if replica.unapplied() >= MAX_UNAPPLIED || self.company.is_awaited(&self.commands, out) {
+        if replica.unapplied() >= MAX_UNAPPLIED {
             return false;
         }
         let commands = std::mem::take(&mut self.commands);

@@ -1,6 +1,5 @@
 //! What a node does for a group in which it holds a seat.
 
-mod company;
 mod dormancy;
 mod leader;
 mod machine;

@@ -63,6 +63,9 @@ impl Repairs {
                         || shard.following.apart_from(worker, &generation).is_some())
             })
         };
+        // Shards do not know of each other's jobs, so each starts with members of its own.
+        let shards = roster.founders.len().max(1);
+        let share = |node: NodeId| usize::from(node.0) % shards == usize::from(shard.id.0);
         let (wanted, most) = match index.needy.is_empty() {
             true => (&index.together, MAX_MOVES),
             false => (&index.needy, MAX_JOBS),
@@ -73,7 +76,8 @@ impl Repairs {
             let kept = shard.generation(id).and_then(|it| shard.following.staying(&it).next());
             kept.map_or_else(|| members.clone(), |kept| racks.second_holders(kept.node(), &members))
         };
-        for (generation, worker) in self.copies.due(wanted, most, is_candidate, workers, out) {
+        for (generation, worker) in self.copies.due(wanted, most, share, is_candidate, workers, out)
+        {
             if let Some(sum) =
                 shard.generation(generation).and_then(|generation| generation.state.sum())
             {
@@ -84,7 +88,7 @@ impl Repairs {
 
         let is_holder = |id, worker| holders(id).contains(&worker);
         for (generation, worker) in
-            self.saves.due(&index.unsaved, MAX_JOBS, is_holder, holders, out)
+            self.saves.due(&index.unsaved, MAX_JOBS, share, is_holder, holders, out)
         {
             if let Some(path) = shard.path_of(generation)
                 && let Some(save_to) =
@@ -105,6 +109,7 @@ impl Jobs {
         &mut self,
         wanted: &std::collections::BTreeSet<GenId>,
         most: usize,
+        is_own: impl Fn(NodeId) -> bool,
         suits: impl Fn(GenId, Incarnation) -> bool,
         workers: impl Fn(GenId) -> Vec<Incarnation>,
         out: &mut Outbox,
@@ -132,7 +137,7 @@ impl Jobs {
             self.cursor = Some(id);
             let mut workers = workers(id);
             out.rng.shuffle(&mut workers);
-            workers.sort_by_cached_key(|worker| load.get(worker).copied());
+            workers.sort_by_cached_key(|it| (load.get(it).copied(), !is_own(it.node())));
             match workers.into_iter().find(|worker| {
                 load.get(worker).is_none_or(|&jobs| jobs < JOBS_PER_NODE) && suits(id, *worker)
             }) {
