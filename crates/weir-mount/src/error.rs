@@ -90,6 +90,12 @@ pub(crate) enum Why {
     TooManyGrowing(u64),
     #[error("another node is writing it")]
     Busy,
+    #[error("another step is writing it; `weir wait` waits for its commit")]
+    OfOtherStep,
+    #[error(
+        "it is not saved yet, and no rule saves its new name; `weir wait --saved` waits for that"
+    )]
+    Unsaved,
     #[error(
         "bytes of a streamed file are final once written; \
          with `stream = false` a program may go back and rewrite them"
@@ -146,7 +152,7 @@ impl Why {
             Self::Stale(_) | Self::Outdated => libc::ESTALE,
             Self::Remnant => libc::ENOTCONN,
             Self::Deadlock(_) => libc::EDEADLK,
-            Self::Busy => libc::EBUSY,
+            Self::Busy | Self::OfOtherStep | Self::Unsaved => libc::EBUSY,
             Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,
             Self::SizeUnknown => libc::ESPIPE,

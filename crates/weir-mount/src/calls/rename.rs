@@ -23,7 +23,7 @@ impl Call {
         let (replaced, replaced_hold) = self.held_entry(&to, !no_replace).await?;
         // As on another node. A wait would hold the kernel's lock on the directory, which the writer needs.
         if hold.as_ref().is_some_and(|hold| !self.may_change_rule(hold.draft(), &from.path)) {
-            return Err(Why::Busy.at(&from.path));
+            return Err(Why::OfOtherStep.at(&from.path));
         }
         let tree = self.will_move(&from.path, &to.path, &entry).await?;
         let mut terms = self.terms(&to.path);

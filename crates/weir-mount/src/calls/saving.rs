@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Action, Entry, Errand, GenId, Kind, Name, Refusal, State};
 use weir_node::Node;
+use weir_rules::FileCommit;
 
 use crate::calls::Call;
 use crate::error::{Result, Why};
@@ -19,6 +20,8 @@ use crate::state::tasks::TaskState;
 use crate::state::tasks::made::*;
 use crate::state::waits::Awaited;
 
+/// A rename that waits holds locks of the kernel's, which other programs on its node need.
+const SAVE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(30);
 /// How many of a new folder's files are looked for in what is saved, to tell an earlier version.
 const SAMPLED_FILES: usize = 64;
 
@@ -37,6 +40,7 @@ impl Call {
             let link = self.fs.inodes.link(place.clone(), entry);
             others.len() < REMEMBERED && others.insert(entry.inode, link).is_none()
         };
+        self.replace_early(&place.path, entry).await?;
         if is_remembered && task.step.is_some() {
             return Ok(());
         }
@@ -68,8 +72,14 @@ impl Call {
                 && node.save_to(&join(to, below)).is_none()
         };
         if tree.iter().any(would_be_lost) {
-            drop(self.wait(from, Awaited::Cluster, node.await_saved(from)).await?);
+            let saved = tokio::time::timeout(SAVE_PATIENCE, node.await_saved(from));
+            drop(
+                self.wait(from, Awaited::Cluster, saved)
+                    .await?
+                    .map_err(|_| Why::Unsaved.at(from))?,
+            );
         }
+        self.replace_early(to, entry).await?;
         Ok(tree)
     }
 
@@ -81,6 +91,23 @@ impl Call {
             .filter(|(_, entry)| task.step.is_none() || !task.identity.made.has(entry))
             .filter_map(|(below, entry)| to_make(node, &join(to, below), entry));
         self.add_errands(to, withdrawn.chain(made).collect()).await
+    }
+
+    /// A folder comes where this task has removed one. The old version is set aside now, unless the
+    /// new one's files wait for the task's end, when [`Fs::save_folders`] does it.
+    async fn replace_early(&self, path: &Name, entry: &Entry) -> Result<()> {
+        let (node, task) = (&self.fs.node, &self.process().task);
+        let waits_for_end = task.step.is_some()
+            && task.identity.made.has(entry)
+            && node.pipeline().file_rule(path).is_some_and(|rule| rule.commit == FileCommit::Exit);
+        if waits_for_end
+            || !matches!(entry.kind, Kind::Dir(_))
+            || !task.identity.made.0.lock().removed_folders.remove(path)
+        {
+            return Ok(());
+        }
+        let replace = self.wait(path, Awaited::Cluster, replacement(node, path, None)).await?;
+        self.add_errands(path, Vec::from_iter(replace)).await
     }
 
     /// Takes back what may have been saved of one of this task's own names.
@@ -140,22 +167,10 @@ impl Fs {
             for (folder, files) in products(node, &tree, is_own) {
                 let was_removed = removed_folders.contains(&folder);
                 // One file more in a folder of results is no new version of that folder.
-                if !was_removed && files.len() < 2 {
-                    continue;
+                if was_removed || files.len() >= 2 {
+                    errands
+                        .extend(replacement(node, &folder, (!was_removed).then_some(files)).await);
                 }
-                let unsaved = node.unsaved(&folder).await.into_iter().flat_map(|it| it.files);
-                let (mut earlier, paths): (Vec<GenId>, HashSet<Name>) = unsaved.unzip();
-                // The commit of a new file drops an unsaved one at its path, which is then not found.
-                let is_sure =
-                    was_removed || files.iter().any(|it| paths.contains(&folder.join(it)));
-                let if_it_has = if is_sure { vec![Name::default()] } else { files };
-                earlier.sort_unstable();
-                let at_ns = weir_node::wall_ns();
-                errands.extend(errand(
-                    node,
-                    &folder,
-                    Action::ReplaceFolder { if_it_has, earlier, at_ns },
-                ));
             }
             let parents: HashSet<&[u8]> = tree.iter().map(|(path, _)| path.split().0).collect();
             let leaves =
@@ -164,6 +179,17 @@ impl Fs {
         }
         node.add_errands(&errands).await
     }
+}
+
+/// Sets aside what is saved of `folder`: if it has one of `files`, or with none given, in any case.
+async fn replacement(node: &Node, folder: &Name, files: Option<Vec<Name>>) -> Option<Errand> {
+    let unsaved = node.unsaved(folder).await.into_iter().flat_map(|it| it.files);
+    let (mut earlier, paths): (Vec<GenId>, HashSet<Name>) = unsaved.unzip();
+    earlier.sort_unstable();
+    // The commit of a new file drops an unsaved one at its path, which is then not found.
+    let unsure = files.filter(|files| !files.iter().any(|it| paths.contains(&folder.join(it))));
+    let if_it_has = unsure.unwrap_or_else(|| vec![Name::default()]);
+    errand(node, folder, Action::ReplaceFolder { if_it_has, earlier, at_ns: weir_node::wall_ns() })
 }
 
 /// The topmost saved folders that hold only what `is_own`, each with its first few files.

@@ -177,3 +177,23 @@ fn a_wait_does_not_take_a_lost_file_for_saved() {
     cluster.task(0, "image", "echo again > closed/b").succeeds();
     assert_says(&cluster.weir(&["wait", "--saved"]).stderr, &["out/a were lost"]);
 }
+
+#[test]
+fn a_folder_that_is_removed_and_made_again_is_replaced_under_any_rule_and_by_a_rename() {
+    let cluster = cluster();
+    let first = "mkdir closed/z out/{y,z} other/y; echo 1 | tee {closed/z,out/y,out/z}/{a,b}; echo 2 > other/y/a";
+    cluster.task(0, "image", first).succeeds();
+    cluster
+        .task(
+            1,
+            "image",
+            "rm -r closed/z out/y; mkdir closed/z; echo 2 > closed/z/a; mv other/y out",
+        )
+        .succeeds();
+    let outside = "import os, shutil; shutil.rmtree('out/z'); os.mkdir('out/z'); open('out/z/a', 'w').write('2\\n')";
+    cluster.shell(2, &format!("python3 -c \"{outside}\"")).succeeds();
+    cluster.weir(&["wait", "out/z"]).succeeds();
+    for folder in ["closed/z", "out/y", "out/z"] {
+        assert_eq!(saved(&cluster, folder), ["a: 2"], "in {folder}");
+    }
+}
