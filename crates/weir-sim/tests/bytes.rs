@@ -98,9 +98,12 @@ impl Stage {
         });
     }
 
-    fn received_mib(&self, node: u16) -> u64 {
+    fn received_bytes(&self, node: u16) -> u64 {
         self.sim.with(|world| world.plane(world.pid(NodeId(node))?)).unwrap().received_bytes.get()
-            / MIB
+    }
+
+    fn received_mib(&self, node: u16) -> u64 {
+        self.received_bytes(node) / MIB
     }
 
     /// Four writers on node 0 write `files` each at 150 MiB/s, and node 2 follows them. Returns the
@@ -256,6 +259,29 @@ fn what_has_been_gathered_stays_while_there_is_anything_to_spill() {
         stage.join().await;
         gathering.close();
         assert!(stage.received_mib(2) <= before + 1, "it was fetched again");
+    });
+}
+
+#[test]
+fn a_read_that_has_half_its_bytes_keeps_them_while_memory_overflows() {
+    let mut hardware = [ROOMY; 5];
+    hardware[2].memory_bytes = 32 * MIB;
+    on_stage(hardware, async |stage| {
+        let (writer, reader) = (stage.on(0), stage.on(2));
+        stage.sim.world().machine_mut(NodeId(2)).is_full = true;
+        let (large, file) = (stage.put(0, 64 * MIB).await, stage.create(&writer, STREAMED).await);
+        stage.read(2, &file);
+        stage.sim.sleep(ms(100)).await;
+        writer.write_at(file.id, 0..MIB / 2).await.unwrap();
+        let gathering = reader.open(&large, Some(Gather { bytes: u64::MAX, offers: false }));
+        stage.sim.sleep(ms(3000)).await;
+        let before = stage.received_bytes(2);
+        writer.write_at(file.id, MIB / 2..MIB).await.unwrap();
+        writer.commit(file.id).await.unwrap();
+        stage.join().await;
+        assert_eq!(stage.received_bytes(2) - before, MIB / 2);
+        gathering.close();
+        stage.sim.world().machine_mut(NodeId(2)).is_full = false;
     });
 }
 

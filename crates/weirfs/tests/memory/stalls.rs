@@ -169,3 +169,32 @@ fn a_writer_that_has_filled_its_own_node_is_told_where_there_is_room() {
     let status = cluster.weir(&["status"]).stdout;
     assert!(status.contains("stays on its writer's node; writers on n2"), "{status}");
 }
+
+#[test]
+fn a_last_step_whose_results_do_not_fit_is_named() {
+    let rules = r#"files = [
+        { path = "*.raw", writer = "ingest", readers = ["sum"], commit = "close", keep = "until-read" },
+    ]"#;
+    let cluster = start(small(rules, "16MiB"));
+    let _ingest = task(&cluster, 0, "ingest", "for n in $(seq 30); do bytes $n 2M > $n.raw; done");
+    wait_until_full(&cluster, 1);
+    let _sum = task(&cluster, 0, "sum", "cat [1-9].raw > all");
+    wait_until_full(&cluster, 2);
+    let status = cluster.weir(&["status"]).stdout;
+    assert!(status.contains("Step sum is stalled too"), "{status}");
+}
+
+#[test]
+fn a_writer_that_no_other_node_answers_is_not_said_to_lack_room() {
+    let cluster = start(small("", "1GiB").arg("--timeout").arg("60s"));
+    let code = "f = os.open('a', os.O_WRONLY | os.O_CREAT); os.write(f, b'x'); print('written'); input(); os.fsync(f)";
+    let mut writer = shell(&cluster, 0, &format!("python3 -uc \"import os; {code}\""));
+    writer.wait_for_output("written");
+    [1, 2].into_iter().for_each(|node| cluster.pause(node));
+    writer.send_line("");
+    weir_testkit::wait_until("the cause", || {
+        cluster.weir(&["status"]).stdout.contains("n1: writers are stalled for a second copy: n")
+    });
+    [1, 2].into_iter().for_each(|node| cluster.resume(node));
+    writer.succeeds();
+}
