@@ -78,7 +78,7 @@ impl Arena {
         if starts.len() < lens.len() {
             starts.into_iter().zip(sizes()).for_each(|(start, size)| free.give(start, size));
             if claim != Claim::Overhead {
-                self.budget.keeper.ring();
+                self.budget.evictor.ring();
             }
             return Err(Shortage::Memory);
         }

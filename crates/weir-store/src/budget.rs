@@ -100,7 +100,7 @@ pub struct Budget {
     pub repair_bytes: AtomicU64,
     pub last_writer: AtomicU8,
     pub has_later: AtomicBool,
-    pub keeper: Bell,
+    pub evictor: Bell,
     queues: [Queue<()>; QUEUES],
     queued: [AtomicUsize; QUEUES],
     /// Where the heads of the writers' queues take turns while the disk sets the pace.
@@ -149,7 +149,7 @@ impl Budget {
             self.kept_memory_bytes.fetch_add(bytes as u64, Relaxed);
         }
         if self.deficit_bytes(free) > 0 || free.wants_faulting() {
-            self.keeper.ring();
+            self.evictor.ring();
         }
     }
 
@@ -157,12 +157,12 @@ impl Budget {
         self.freed.notify_waiters();
     }
 
-    /// How much the keeper tries to keep free for writers.
+    /// How much the evictor tries to keep free for writers.
     pub fn headroom_bytes(&self) -> usize {
         (self.memory_bytes / 8).min(512 << 20)
     }
 
-    /// How much the keeper should free, so that writers need not wait for it.
+    /// How much the evictor should free, so that writers need not wait for it.
     pub fn deficit_bytes(&self, free: &FreeList) -> usize {
         let goal_bytes = RESERVED_PIECES * PIECE_BYTES + self.headroom_bytes();
         let bytes = goal_bytes.saturating_sub(free.free_bytes());
@@ -225,7 +225,7 @@ impl Budget {
                 Err(Shortage::Memory) => {}
                 Err(Shortage::Room) => memory_turn = None,
             }
-            self.keeper.ring();
+            self.evictor.ring();
             freed.await;
         }
     }

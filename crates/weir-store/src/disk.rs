@@ -140,7 +140,7 @@ impl Disk {
         let mut released = self.released.lock();
         if !self.is_closed() {
             add(&mut released);
-            self.budget.keeper.ring();
+            self.budget.evictor.ring();
         }
     }
 

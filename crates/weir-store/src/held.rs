@@ -30,20 +30,20 @@ const SPARES: usize = 4;
 pub struct WaitingRoom {
     heap_bytes: AtomicUsize,
     spares: Mutex<Vec<Vec<u8>>>,
-    seats: Mutex<Seats>,
+    sections: Mutex<Sections>,
     loads: Semaphore,
 }
 
 /// Places of [`MAX_CALL_BYTES`] in a sparse file.
 #[derive(Default)]
-struct Seats {
-    /// Open while any seat is taken.
+struct Sections {
+    /// Open while any section is taken.
     file: Option<Arc<File>>,
     count: u64,
     free: Vec<u64>,
 }
 
-struct Seat {
+struct Section {
     shared: Arc<Shared>,
     file: Arc<File>,
     number: u64,
@@ -58,7 +58,7 @@ pub struct Held {
 
 enum Place {
     Heap(Vec<u8>),
-    File { seat: Arc<Seat>, len: usize, crc: u32 },
+    File { section: Arc<Section>, len: usize, crc: u32 },
 }
 
 impl Default for WaitingRoom {
@@ -66,7 +66,7 @@ impl Default for WaitingRoom {
         Self {
             heap_bytes: 0.into(),
             spares: Mutex::default(),
-            seats: Mutex::default(),
+            sections: Mutex::default(),
             loads: Semaphore::new(LOADS),
         }
     }
@@ -77,10 +77,10 @@ impl Held {
         let (WaitingRoom { heap_bytes, spares, .. }, len) = (&shared.waiting_room, bytes.len());
         let limit_bytes = (shared.budget.memory_bytes / 16).clamp(HEAP_BYTES.0, HEAP_BYTES.1);
         let is_crowded = heap_bytes.load(Relaxed) + len > limit_bytes && len <= MAX_CALL_BYTES;
-        let seat = is_crowded.then(|| Seat::fill(shared, bytes));
-        let may_stall = !matches!(seat, Some(Err(_))) || overhead::can_take(shared, len);
-        let place = match seat {
-            Some(Ok(seat)) => Place::File { seat: Arc::new(seat), len, crc: crc(bytes) },
+        let section = is_crowded.then(|| Section::fill(shared, bytes));
+        let may_stall = !matches!(section, Some(Err(_))) || overhead::can_take(shared, len);
+        let place = match section {
+            Some(Ok(section)) => Place::File { section: Arc::new(section), len, crc: crc(bytes) },
             Some(Err(_)) | None => {
                 let spare = (len >= LARGE_BLOCK_BYTES).then(|| spares.lock().pop()).flatten();
                 let mut copy = spare.unwrap_or_default();
@@ -118,11 +118,11 @@ impl Held {
     pub async fn with<T>(&self, work: impl FnOnce(&[u8]) -> T) -> Result<T, Damaged> {
         match &self.place {
             Place::Heap(bytes) => Ok(work(bytes)),
-            &Place::File { ref seat, len, crc } => {
+            &Place::File { ref section, len, crc } => {
                 let _turn = self.shared.waiting_room.loads.acquire().await;
-                let seat = seat.clone();
+                let section = section.clone();
                 let bytes =
-                    blocking::unblock(move || seat.read(len, crc)).await.map_err(|error| {
+                    blocking::unblock(move || section.read(len, crc)).await.map_err(|error| {
                         let error = about(&self.shared.disk.dir, error);
                         tracing::warn!("cannot read a stalled write back from {error}");
                         Damaged(error.to_string().into())
@@ -148,21 +148,21 @@ impl Drop for Held {
     }
 }
 
-impl Seat {
+impl Section {
     fn fill(shared: &Arc<Shared>, bytes: &[u8]) -> io::Result<Self> {
         if shared.disk.free_bytes()? < bytes.len() as u64 {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let mut seats = shared.waiting_room.seats.lock();
-        let file = match &seats.file {
+        let mut sections = shared.waiting_room.sections.lock();
+        let file = match &sections.file {
             Some(file) => file.clone(),
-            None => seats.file.insert(tempfile::tempfile_in(&shared.disk.dir)?.into()).clone(),
+            None => sections.file.insert(tempfile::tempfile_in(&shared.disk.dir)?.into()).clone(),
         };
-        let number = seats.free.pop().unwrap_or(seats.count);
-        seats.count = seats.count.max(number + 1);
-        drop(seats);
-        let seat = Self { shared: shared.clone(), file, number };
-        seat.file.write_all_at(bytes, seat.start()).map(|()| seat)
+        let number = sections.free.pop().unwrap_or(sections.count);
+        sections.count = sections.count.max(number + 1);
+        drop(sections);
+        let section = Self { shared: shared.clone(), file, number };
+        section.file.write_all_at(bytes, section.start()).map(|()| section)
     }
 
     fn start(&self) -> u64 {
@@ -179,16 +179,16 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for Section {
     fn drop(&mut self) {
         let (shared, file, number) = (self.shared.clone(), self.file.clone(), self.number);
         let pages = self.start()..self.start() + MAX_CALL_BYTES as u64;
         self.shared.loaders.run(false, move || {
             punch(&file, pages);
-            let mut seats = shared.waiting_room.seats.lock();
-            seats.free.push(number);
-            if seats.free.len() as u64 == seats.count {
-                *seats = Seats::default();
+            let mut sections = shared.waiting_room.sections.lock();
+            sections.free.push(number);
+            if sections.free.len() as u64 == sections.count {
+                *sections = Sections::default();
             }
         });
     }

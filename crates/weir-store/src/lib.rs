@@ -3,7 +3,7 @@
 //! A [`Store`] maps generations to [`Blob`]s. A blob is a sparse file cut on a grid of pieces, and
 //! a piece is a list of checksummed extents that are in memory, on disk or both. Writers take
 //! memory through the `budget`, which makes them wait when their class has had its share. The
-//! `keeper` thread frees memory ahead of them, by dropping or spilling what will be read last. The
+//! `evictor` thread frees memory ahead of them, by dropping or spilling what will be read last. The
 //! `writeback` thread puts copies that are kept on disk, where a restart finds them.
 
 mod arena;
@@ -13,10 +13,10 @@ mod crc;
 mod defaults;
 mod depth;
 mod disk;
+mod evictor;
 mod extents;
 mod free_list;
 mod held;
-mod keeper;
 mod lifetimes;
 mod loan;
 mod overhead;

@@ -108,7 +108,7 @@ fn spill_pieces<'a>(
     Ok(())
 }
 
-/// Sees to what the keeper was spilling, or did not fit in a batch, during the first pass.
+/// Sees to what the evictor was spilling, or did not fit in a batch, during the first pass.
 fn finish(disk: &Arc<Disk>, blob: &Arc<Blob>) -> io::Result<()> {
     while let pieces @ [_, ..] = &unspilled_pieces(blob)[..] {
         spill_pieces(disk, pieces.iter().map(|&start| (blob, start)))?;

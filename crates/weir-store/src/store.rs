@@ -18,8 +18,8 @@ use crate::arena::Arena;
 use crate::budget::Budget;
 use crate::depth::SPILLERS;
 use crate::disk::{Disk, about};
+use crate::evictor::{self, Errands};
 use crate::held::{Held, WaitingRoom};
-use crate::keeper::{self, Errands};
 use crate::lifetimes::Lifetimes;
 use crate::saved::{self, Index};
 use crate::unread::Unread;
@@ -40,7 +40,7 @@ struct Owner {
     blobs: RwLock<HashMap<GenId, Arc<Blob>>>,
 }
 
-/// What the blobs and the keeper have in common.
+/// What the blobs and the evictor have in common.
 pub(crate) struct Shared {
     pub budget: Arc<Budget>,
     pub arena: Arc<Arena>,
@@ -130,7 +130,7 @@ impl Store {
         let copies = blobs.iter().filter_map(|blob| Some((blob.id(), blob.sum()?))).collect();
         let blobs = RwLock::new(blobs.into_iter().map(|blob| (blob.id(), blob)).collect());
         let store = Self(Arc::new(Owner { shared, blobs }));
-        keeper::start(&store.0.shared)?;
+        evictor::start(&store.0.shared)?;
         writeback::start(&store.0.shared)?;
         Ok((store, copies))
     }
@@ -148,7 +148,7 @@ impl Store {
         let blob = Blob::new(&self.0.shared, id, class);
         if blob.serial.is_multiple_of(256) {
             // Files cost heap even while they are empty.
-            self.0.shared.budget.keeper.ring();
+            self.0.shared.budget.evictor.ring();
         }
         blob
     }
@@ -245,7 +245,7 @@ impl Drop for Owner {
         let mut index = self.shared.index.lock();
         self.shared.strike_and_reclaim(&mut index);
         self.shared.disk.close();
-        self.shared.budget.keeper.ring();
+        self.shared.budget.evictor.ring();
     }
 }
 

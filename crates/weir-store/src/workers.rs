@@ -1,4 +1,4 @@
-//! Threads for disk calls, which exist only while there is work, and the keeper's bell.
+//! Threads for disk calls, which exist only while there is work, and the evictor's bell.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use weir_core::Sum;
 
 use crate::host::{Blob, Context, Effect, Host, Link, RETRY, Timer};
-use crate::message::{Keep, Message, Purpose, ToKeeper, ToPusher};
+use crate::message::{Begin, Message, Purpose, ToPusher, ToReceiver};
 use crate::room::{Class, PIECE_BYTES};
 
 /// A reader this near the end of a push waits for it, rather than fetch the same bytes.
@@ -30,11 +30,11 @@ pub enum Role<H: Host> {
         streamed: bool,
     },
     /// Received in part.
-    Keeping(Box<Keeping<H>>),
+    Receiving(Box<Receiving<H>>),
     Whole(Sum),
 }
 
-pub struct Keeping<H: Host> {
+pub struct Receiving<H: Host> {
     class: Class,
     streamed: bool,
     session: u64,
@@ -58,7 +58,7 @@ pub struct Remains<H: Host> {
     pub recency: u64,
 }
 
-impl<H: Host> Keeping<H> {
+impl<H: Host> Receiving<H> {
     fn is_on(&self, link: &Arc<H::Link>, session: u64) -> bool {
         self.session == session && self.link.as_ref().is_some_and(|ours| Arc::ptr_eq(ours, link))
     }
@@ -84,24 +84,24 @@ impl<H: Host> Copy<H> {
         match &self.role {
             Role::Whole(sum) => sum.bytes,
             Role::Written { streamed: true } => self.blob.prefix(),
-            Role::Keeping(keeping) if keeping.streamed => self.blob.prefix(),
-            Role::Written { .. } | Role::Keeping(_) => 0,
+            Role::Receiving(receiving) if receiving.streamed => self.blob.prefix(),
+            Role::Written { .. } | Role::Receiving(_) => 0,
         }
     }
 
     pub fn remains(&self) -> Remains<H> {
         let of = |blob: &Arc<H::Blob>, len, recency| Remains { blob: blob.clone(), len, recency };
-        let keeping = match &self.role {
+        let receiving = match &self.role {
             Role::Written { streamed: true } => {
                 return of(&self.blob, self.blob.prefix(), u64::MAX);
             }
             Role::Written { .. } | Role::Whole(_) => {
                 return of(&self.blob, self.blob.size(), u64::MAX);
             }
-            Role::Keeping(keeping) => keeping,
+            Role::Receiving(receiving) => receiving,
         };
-        match &keeping.synced {
-            Some(Remains { blob, len, recency }) if !keeping.streamed => {
+        match &receiving.synced {
+            Some(Remains { blob, len, recency }) if !receiving.streamed => {
                 let after = blob.present(*len..blob.size()).into_iter().next();
                 of(
                     blob,
@@ -113,7 +113,7 @@ impl<H: Host> Copy<H> {
             Some(Remains { blob, .. }) if blob.prefix() > self.blob.prefix() => {
                 of(blob, blob.prefix(), u64::MAX)
             }
-            _ => of(&self.blob, self.blob.prefix(), if keeping.streamed { u64::MAX } else { 0 }),
+            _ => of(&self.blob, self.blob.prefix(), if receiving.streamed { u64::MAX } else { 0 }),
         }
     }
 
@@ -123,24 +123,30 @@ impl<H: Host> Copy<H> {
 }
 
 impl<H: Host> Holding<H> {
-    fn keeping(&self) -> Option<(&Keeping<H>, &Arc<H::Blob>)> {
-        let Copy { role: Role::Keeping(keeping), blob, .. } = self.0.as_ref()? else { return None };
-        Some((keeping, blob))
+    fn receiving(&self) -> Option<(&Receiving<H>, &Arc<H::Blob>)> {
+        let Copy { role: Role::Receiving(receiving), blob, .. } = self.0.as_ref()? else {
+            return None;
+        };
+        Some((receiving, blob))
     }
 
-    fn keeping_mut(&mut self) -> Option<(&mut Keeping<H>, &Arc<H::Blob>)> {
-        let Copy { role: Role::Keeping(keeping), blob, .. } = self.0.as_mut()? else { return None };
-        Some((keeping, blob))
+    fn receiving_mut(&mut self) -> Option<(&mut Receiving<H>, &Arc<H::Blob>)> {
+        let Copy { role: Role::Receiving(receiving), blob, .. } = self.0.as_mut()? else {
+            return None;
+        };
+        Some((receiving, blob))
     }
 
     /// The link on which a push is arriving.
     pub fn link(&self) -> Option<&Arc<H::Link>> {
-        self.keeping()?.0.link.as_ref()
+        self.receiving()?.0.link.as_ref()
     }
 
     /// What a repair has brought so far.
     pub fn repairing(&self) -> Option<&Arc<H::Blob>> {
-        self.keeping().filter(|(keeping, _)| keeping.class == Class::Repair).map(|(_, blob)| blob)
+        self.receiving()
+            .filter(|(receiving, _)| receiving.class == Class::Repair)
+            .map(|(_, blob)| blob)
     }
 
     pub fn has(&self, blob: &Arc<H::Blob>) -> bool {
@@ -149,7 +155,7 @@ impl<H: Host> Holding<H> {
 
     /// Whether every byte is here, or will be written here.
     pub fn is_holder(&self) -> bool {
-        self.0.is_some() && self.keeping().is_none()
+        self.0.is_some() && self.receiving().is_none()
     }
 
     pub fn is_deleted(&self) -> bool {
@@ -169,9 +175,9 @@ impl<H: Host> Holding<H> {
 
     /// Whether the home's push will soon bring the bytes from `offset` on.
     pub fn is_fed(&self, cx: &Context<H>, offset: u64) -> bool {
-        self.keeping().is_some_and(|(keeping, blob)| {
-            !(keeping.class == Class::Repair || keeping.is_stalled(cx))
-                && (!keeping.streamed || offset <= blob.prefix() + NEAR_BYTES)
+        self.receiving().is_some_and(|(receiving, blob)| {
+            !(receiving.class == Class::Repair || receiving.is_stalled(cx))
+                && (!receiving.streamed || offset <= blob.prefix() + NEAR_BYTES)
         })
     }
 
@@ -181,8 +187,8 @@ impl<H: Host> Holding<H> {
         link: &Arc<H::Link>,
         session: u64,
     ) -> Option<(&Arc<H::Blob>, bool)> {
-        let (keeping, blob) = self.keeping().filter(|kept| kept.0.is_on(link, session))?;
-        Some((blob, keeping.paused_since.is_none()))
+        let (receiving, blob) = self.receiving().filter(|kept| kept.0.is_on(link, session))?;
+        Some((blob, receiving.paused_since.is_none()))
     }
 
     /// Returns the answer, if there is one. A new push is accepted only if it `is_invited`.
@@ -190,76 +196,85 @@ impl<H: Host> Holding<H> {
         &mut self,
         cx: &mut Context<H>,
         (link, session): (&Arc<H::Link>, u64),
-        message: ToKeeper,
-        is_invited: impl FnOnce(&Keep) -> bool,
+        message: ToReceiver,
+        is_invited: impl FnOnce(&Begin) -> bool,
     ) -> Option<ToPusher> {
         let is_current = self.landing_place(link, session).is_some();
         let declined = Some(ToPusher::Declined { full: false });
         match message {
-            ToKeeper::Keep(Keep { to, .. }) | ToKeeper::Check { to, .. }
+            ToReceiver::Begin(Begin { to, .. }) | ToReceiver::Check { to, .. }
                 if cx.host.me() != Some(to) =>
             {
                 return declined;
             }
-            ToKeeper::Keep(keep) if is_invited(&keep) => {
-                return Some(self.keep(cx, link, session, &keep));
+            ToReceiver::Begin(begin) if is_invited(&begin) => {
+                return Some(self.begin(cx, link, session, &begin));
             }
-            ToKeeper::Check { token, sum, .. } if let Some(kept) = self.kept_sum() => {
+            ToReceiver::Check { token, sum, .. } if let Some(kept) = self.kept_sum() => {
                 cx.emit(Effect::Holding(Some(kept)));
                 return Some(ToPusher::Checked {
                     token,
                     matches: sum.is_none_or(|sum| sum == kept),
                 });
             }
-            ToKeeper::Check { token, sum, misses, .. } if is_current => {
-                let (keeping, blob) = self.keeping_mut().filter(|kept| kept.0.misses == misses)?;
-                keeping.synced =
+            ToReceiver::Check { token, sum, misses, .. } if is_current => {
+                let (receiving, blob) =
+                    self.receiving_mut().filter(|kept| kept.0.misses == misses)?;
+                receiving.synced =
                     Some(Remains { blob: blob.clone(), len: blob.size(), recency: token });
                 let matches = sum.is_none_or(|sum| self.complete(cx, sum));
                 return Some(ToPusher::Checked { token, matches });
             }
-            ToKeeper::Keep(_) | ToKeeper::Check { .. } => return declined,
-            ToKeeper::Cut(len) if is_current => self.cut(cx, len),
-            ToKeeper::Release { retain } if is_current => self.release(cx, retain),
-            ToKeeper::Cut(_) | ToKeeper::Release { .. } => {}
+            ToReceiver::Begin(_) | ToReceiver::Check { .. } => return declined,
+            ToReceiver::Cut(len) if is_current => self.cut(cx, len),
+            ToReceiver::Release { retain } if is_current => self.release(cx, retain),
+            ToReceiver::Cut(_) | ToReceiver::Release { .. } => {}
         }
         None
     }
 
-    fn keep(
+    fn begin(
         &mut self,
         cx: &mut Context<H>,
         link: &Arc<H::Link>,
         session: u64,
-        keep: &Keep,
+        begin: &Begin,
     ) -> ToPusher {
         let room = cx.host.room();
-        let kept = |prefix_bytes| ToPusher::Kept { prefix_bytes, used: room.used() };
+        let kept = |prefix_bytes| ToPusher::Accepted { prefix_bytes, used: room.used() };
         if let Some(sum) = self.kept_sum() {
             return kept(sum.bytes);
         }
-        let class = keep.rank.map_or(Class::Repair, |rank| Class::Second { rank });
-        let (streamed, link) = (keep.streamed, Some(link.clone()));
+        let class = begin.rank.map_or(Class::Repair, |rank| Class::Second { rank });
+        let (streamed, link) = (begin.streamed, Some(link.clone()));
         let (paused_since, awaited_bytes, misses, synced) = Default::default();
-        let mut fresh =
-            Keeping { class, streamed, session, link, paused_since, awaited_bytes, misses, synced };
-        match self.keeping_mut() {
-            Some((keeping, _)) if class != Class::Repair && keeping.session > session => {
+        let mut fresh = Receiving {
+            class,
+            streamed,
+            session,
+            link,
+            paused_since,
+            awaited_bytes,
+            misses,
+            synced,
+        };
+        match self.receiving_mut() {
+            Some((receiving, _)) if class != Class::Repair && receiving.session > session => {
                 return ToPusher::Declined { full: false };
             }
-            Some((keeping, blob)) if keep.resumes == Some(keeping.session) => {
-                *keeping = Keeping { synced: keeping.synced.take(), ..fresh };
+            Some((receiving, blob)) if begin.resumes == Some(receiving.session) => {
+                *receiving = Receiving { synced: receiving.synced.take(), ..fresh };
                 return kept(blob.prefix());
             }
             _ => {}
         }
-        if room.bytes_for(class) < keep.expected_bytes.max(1) {
+        if room.bytes_for(class) < begin.expected_bytes.max(1) {
             return ToPusher::Declined { full: true };
-        } else if keep.most_used.is_some_and(|most| room.used() > most) {
+        } else if begin.most_used.is_some_and(|most| room.used() > most) {
             return ToPusher::Fuller(room.used());
         }
-        fresh.synced = self.keeping_mut().and_then(|(keeping, _)| keeping.synced.take());
-        self.0 = Some(Copy::new(cx.host.create(cx.id, class), Role::Keeping(Box::new(fresh))));
+        fresh.synced = self.receiving_mut().and_then(|(receiving, _)| receiving.synced.take());
+        self.0 = Some(Copy::new(cx.host.create(cx.id, class), Role::Receiving(Box::new(fresh))));
         if class != Class::Repair {
             cx.emit(Effect::Holding(None));
         }
@@ -278,9 +293,9 @@ impl<H: Host> Holding<H> {
     }
 
     fn cut(&mut self, cx: &mut Context<H>, len: u64) {
-        let Some((keeping, blob)) = self.keeping_mut() else { return };
+        let Some((receiving, blob)) = self.receiving_mut() else { return };
         let piece_start = len - len % PIECE_BYTES as u64;
-        if let Some(synced) = keeping.synced.as_mut().filter(|it| Arc::ptr_eq(&it.blob, blob)) {
+        if let Some(synced) = receiving.synced.as_mut().filter(|it| Arc::ptr_eq(&it.blob, blob)) {
             synced.len = synced.len.min(piece_start);
         }
         if len >= blob.size() || blob.resize(len) {
@@ -295,9 +310,9 @@ impl<H: Host> Holding<H> {
     }
 
     fn release(&mut self, cx: &mut Context<H>, retain: bool) {
-        let Some((keeping, blob)) = self.keeping_mut() else { return };
-        keeping.link = None;
-        let has_earlier = keeping.synced.as_ref().is_some_and(|it| !Arc::ptr_eq(&it.blob, blob));
+        let Some((receiving, blob)) = self.receiving_mut() else { return };
+        receiving.link = None;
+        let has_earlier = receiving.synced.as_ref().is_some_and(|it| !Arc::ptr_eq(&it.blob, blob));
         if !(retain || has_earlier) {
             self.give_up(cx);
         }
@@ -305,35 +320,35 @@ impl<H: Host> Holding<H> {
 
     /// Ends the push that is arriving, if one is.
     pub fn decline(&mut self, cx: &mut Context<H>, full: bool) {
-        if let Some((keeping, _)) = self.keeping_mut() {
-            keeping.say(cx, ToPusher::Declined { full });
-            keeping.link = None;
+        if let Some((receiving, _)) = self.receiving_mut() {
+            receiving.say(cx, ToPusher::Declined { full });
+            receiving.link = None;
         }
     }
 
     /// There was no room for a frame. The push pauses until there is.
     pub fn missed(&mut self, cx: &mut Context<H>, range: Range<u64>) {
-        let Some((keeping, blob)) = self.keeping_mut() else { return };
-        let full = cx.host.room().bytes_for(keeping.class) < range.end - range.start;
-        keeping.say(cx, ToPusher::Missed { range: range.clone(), full });
-        keeping.misses += 1;
-        keeping.awaited_bytes = (!full).then_some(range.end - range.start);
-        if keeping.paused_since.is_none() {
-            keeping.paused_since = Some(cx.now);
-            let purpose = Purpose::Copy(keeping.session);
+        let Some((receiving, blob)) = self.receiving_mut() else { return };
+        let full = cx.host.room().bytes_for(receiving.class) < range.end - range.start;
+        receiving.say(cx, ToPusher::Missed { range: range.clone(), full });
+        receiving.misses += 1;
+        receiving.awaited_bytes = (!full).then_some(range.end - range.start);
+        if receiving.paused_since.is_none() {
+            receiving.paused_since = Some(cx.now);
+            let purpose = Purpose::Copy(receiving.session);
             cx.emit(Effect::AwaitRoom { purpose, blob: blob.clone(), range });
         }
     }
 
     pub fn awaits_room(&self, session: u64) -> bool {
-        self.keeping()
-            .is_some_and(|(keeping, _)| keeping.session == session && keeping.link.is_some())
+        self.receiving()
+            .is_some_and(|(receiving, _)| receiving.session == session && receiving.link.is_some())
     }
 
     pub fn found_room(&mut self, cx: &mut Context<H>) {
-        if let Some((keeping, _)) = self.keeping_mut() {
-            (keeping.paused_since, keeping.awaited_bytes) = (None, None);
-            keeping.say(cx, ToPusher::Room);
+        if let Some((receiving, _)) = self.receiving_mut() {
+            (receiving.paused_since, receiving.awaited_bytes) = (None, None);
+            receiving.say(cx, ToPusher::Room);
         }
     }
 
@@ -341,7 +356,7 @@ impl<H: Host> Holding<H> {
     pub fn discard(&mut self, cx: &mut Context<H>) {
         cx.host.discard(cx.id);
         self.decline(cx, false);
-        self.0.take_if(|copy| matches!(copy.role, Role::Keeping(_)));
+        self.0.take_if(|copy| matches!(copy.role, Role::Receiving(_)));
         self.0.iter_mut().for_each(|copy| copy.discarded = true);
     }
 
@@ -357,19 +372,19 @@ impl<H: Host> Holding<H> {
         if committed.zip(self.kept_sum()).is_some_and(|(committed, kept)| committed != kept) {
             self.give_up(cx);
         }
-        let Some((keeping, _)) = self.keeping_mut() else { return };
-        keeping.link.take_if(|link| link.is_dead());
+        let Some((receiving, _)) = self.receiving_mut() else { return };
+        receiving.link.take_if(|link| link.is_dead());
         // Others may take the room that a spill was to make.
-        if keeping
+        if receiving
             .awaited_bytes
-            .take_if(|bytes| cx.host.room().bytes_for(keeping.class) < *bytes)
+            .take_if(|bytes| cx.host.room().bytes_for(receiving.class) < *bytes)
             .is_some()
         {
-            keeping.say(cx, ToPusher::Missed { range: 0..0, full: true });
-            keeping.misses += 1;
+            receiving.say(cx, ToPusher::Missed { range: 0..0, full: true });
+            receiving.misses += 1;
         }
-        let may_fill = keeping.awaited_bytes.is_some() && keeping.link.is_some();
-        if may_fill || keeping.paused_since.is_some() && !keeping.is_stalled(cx) {
+        let may_fill = receiving.awaited_bytes.is_some() && receiving.link.is_some();
+        if may_fill || receiving.paused_since.is_some() && !receiving.is_stalled(cx) {
             cx.set(Timer::Tick);
         }
     }

@@ -17,7 +17,7 @@ pub enum Message {
     ToServer(ToServer),
     ToFetcher(ToFetcher),
     /// The number is the push's session. A home's later sessions have greater numbers.
-    ToKeeper(u64, ToKeeper),
+    ToReceiver(u64, ToReceiver),
     ToPusher(u64, ToPusher),
 }
 
@@ -98,8 +98,8 @@ pub enum ToFetcher {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum ToKeeper {
-    Keep(Keep),
+pub enum ToReceiver {
+    Begin(Begin),
     /// Drop the bytes from here on.
     Cut(u64),
     /// Confirm all that came before. With a sum, that is the whole file.
@@ -118,7 +118,7 @@ pub enum ToKeeper {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Keep {
+pub struct Begin {
     pub to: Incarnation,
     /// The home's rank, or none for a repair.
     pub rank: Option<u8>,
@@ -135,7 +135,7 @@ pub struct Keep {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ToPusher {
     /// Accepts a push, and says how much of a resumed one is here.
-    Kept {
+    Accepted {
         prefix_bytes: u64,
         used: Used,
     },
@@ -168,9 +168,9 @@ impl Message {
             )
             | Self::ToFetcher(ToFetcher::Reached(end))
             | Self::ToPusher(_, ToPusher::Missed { range: Range { end, .. }, .. })
-            | Self::ToPusher(_, ToPusher::Kept { prefix_bytes: end, .. })
-            | Self::ToKeeper(_, ToKeeper::Cut(end))
-            | Self::ToKeeper(_, ToKeeper::Check { sum: Some(Sum { bytes: end, .. }), .. }) => {
+            | Self::ToPusher(_, ToPusher::Accepted { prefix_bytes: end, .. })
+            | Self::ToReceiver(_, ToReceiver::Cut(end))
+            | Self::ToReceiver(_, ToReceiver::Check { sum: Some(Sum { bytes: end, .. }), .. }) => {
                 end <= MAX_FILE_BYTES
             }
             _ => true,

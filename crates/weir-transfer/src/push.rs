@@ -1,6 +1,6 @@
 //! The sending end of a copy that another node is to keep.
 //!
-//! A push owes every range that its keeper lacks or has an old version of, and always sends what
+//! A push owes every range that its receiver lacks or has an old version of, and always sends what
 //! the file holds now. So rewrites, refused frames and reconnects all just add to what is owed.
 
 use std::ops::Range;
@@ -12,25 +12,25 @@ use weir_core::{Incarnation, Sum};
 
 use crate::flow::{Flow, one_frame};
 use crate::host::{Blob, Context, Host};
-use crate::message::{Keep, Message, Purpose, ToKeeper, ToPusher};
+use crate::message::{Begin, Message, Purpose, ToPusher, ToReceiver};
 
-/// How much is sent before the keeper has accepted, so that a small file takes one round trip.
+/// How much is sent before the receiver has accepted, so that a small file takes one round trip.
 const ADVANCE_BYTES: u64 = 1 << 20;
 
 pub struct Push<H: Host> {
     pub flow: Flow<H>,
     pub sent_bytes: u64,
-    /// Set while the keeper has no room.
+    /// Set while the receiver has no room.
     pub pause: Option<Pause>,
     to: Incarnation,
     blob: Arc<H::Blob>,
     stage: Stage,
     misses: u32,
-    /// The lowest length that the file has been cut to, and that the keeper has yet to hear of.
+    /// The lowest length that the file has been cut to, and that the receiver has yet to hear of.
     cut: Option<u64>,
-    /// Below this, no byte has changed since the keeper first got it.
+    /// Below this, no byte has changed since the receiver first got it.
     stable_bytes: u64,
-    /// What the keeper is to confirm next.
+    /// What the receiver is to confirm next.
     wanted: Option<Check>,
     /// What it has been asked to confirm, and the token of that question.
     asked: Option<(u64, Check)>,
@@ -51,7 +51,7 @@ pub struct Pause {
     pub is_full: bool,
 }
 
-/// A state of the file that a keeper can confirm having.
+/// A state of the file that a receiver can confirm having.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Check {
     /// Counts the writer's changes.
@@ -62,17 +62,22 @@ pub struct Check {
 
 pub enum Outcome {
     Confirmed(Check),
-    /// It cannot go on. The clause is about its keeper.
+    /// It cannot go on. The clause is about its receiver.
     Failed(&'static str),
 }
 
 impl<H: Host> Push<H> {
-    pub fn start(cx: &mut Context<H>, link: &Arc<H::Link>, blob: Arc<H::Blob>, keep: Keep) -> Self {
+    pub fn start(
+        cx: &mut Context<H>,
+        link: &Arc<H::Link>,
+        blob: Arc<H::Blob>,
+        begin: Begin,
+    ) -> Self {
         let mut push = Self {
             flow: Flow::new(cx, link),
             sent_bytes: 0,
             pause: None,
-            to: keep.to,
+            to: begin.to,
             blob,
             stage: Stage::Offered,
             misses: 0,
@@ -82,25 +87,25 @@ impl<H: Host> Push<H> {
             asked: None,
         };
         push.flow.owed.add(0..push.blob.size());
-        push.say(cx, ToKeeper::Keep(keep));
+        push.say(cx, ToReceiver::Begin(begin));
         push
     }
 
     /// Goes on over another link.
-    pub fn resume(&mut self, cx: &mut Context<H>, link: &Arc<H::Link>, keep: Keep) {
+    pub fn resume(&mut self, cx: &mut Context<H>, link: &Arc<H::Link>, begin: Begin) {
         let resumes = Some(self.flow.token);
         self.flow = Flow::new(cx, link);
         (self.stage, self.pause, self.asked, self.misses) = (Stage::Resuming, None, None, 0);
-        self.say(cx, ToKeeper::Keep(Keep { resumes, ..keep }));
+        self.say(cx, ToReceiver::Begin(Begin { resumes, ..begin }));
     }
 
-    /// With `retain`, the keeper keeps what it has.
+    /// With `retain`, the receiver keeps what it has.
     pub fn end(self, cx: &mut Context<H>, retain: bool) {
-        self.say(cx, ToKeeper::Release { retain });
+        self.say(cx, ToReceiver::Release { retain });
     }
 
-    fn say(&self, cx: &mut Context<H>, message: ToKeeper) {
-        cx.send(&self.flow.link, Message::ToKeeper(self.flow.token, message));
+    fn say(&self, cx: &mut Context<H>, message: ToReceiver) {
+        cx.send(&self.flow.link, Message::ToReceiver(self.flow.token, message));
     }
 
     pub fn is(&self, link: &Arc<H::Link>, session: u64) -> bool {
@@ -146,7 +151,7 @@ impl<H: Host> Push<H> {
                 || self.next_owed().is_some())
     }
 
-    /// Whether the next move is the keeper's, or the link's.
+    /// Whether the next move is the receiver's, or the link's.
     pub fn waits_for_peer(&self) -> bool {
         self.stage != Stage::Accepted
             || self.asked.is_some()
@@ -171,7 +176,7 @@ impl<H: Host> Push<H> {
         // These were read before any cut that is still to be sent.
         let has_sent = self.flow.send_loaded(cx, purpose);
         if let Some(len) = self.cut.take() {
-            self.say(cx, ToKeeper::Cut(len));
+            self.say(cx, ToReceiver::Cut(len));
         }
         if !has_sent && let Some(range) = self.next_present() {
             self.sent_bytes += self.flow.send(cx, purpose, &self.blob, range.clone()) - range.start;
@@ -181,7 +186,7 @@ impl<H: Host> Push<H> {
             self.asked = Some((token, check));
             self.say(
                 cx,
-                ToKeeper::Check { token, to: self.to, sum: check.sum, misses: self.misses },
+                ToReceiver::Check { token, to: self.to, sum: check.sum, misses: self.misses },
             );
         }
         self.wake(cx);
@@ -202,7 +207,7 @@ impl<H: Host> Push<H> {
 
     pub fn hear(&mut self, cx: &Context<H>, message: ToPusher) -> Option<Outcome> {
         match message {
-            ToPusher::Kept { prefix_bytes, .. } => self.accepted(prefix_bytes),
+            ToPusher::Accepted { prefix_bytes, .. } => self.accepted(prefix_bytes),
             ToPusher::Missed { range, full } => {
                 self.misses += 1;
                 self.flow.owed.add(range);

@@ -8,7 +8,7 @@ use weir_core::{Incarnation, Sum};
 use crate::error::ReadError;
 use crate::holding::Holding;
 use crate::host::{Blob, Context, Host, Link, SILENT, Timer};
-use crate::message::{Keep, Message, ToFetcher, ToPusher, ToServer};
+use crate::message::{Begin, Message, ToFetcher, ToPusher, ToServer};
 use crate::push::{Check, Push};
 use crate::turns::{Turn, Turns};
 
@@ -139,7 +139,7 @@ impl<H: Host> Sending<H> {
                 return false;
             };
             let (to, expected_bytes) = (self.to, copy.blob.prefix());
-            let keep = Keep {
+            let begin = Begin {
                 to,
                 rank: None,
                 streamed: true,
@@ -147,7 +147,7 @@ impl<H: Host> Sending<H> {
                 resumes: None,
                 most_used: None,
             };
-            let push = self.push.insert(Push::start(cx, &self.link, copy.blob.clone(), keep));
+            let push = self.push.insert(Push::start(cx, &self.link, copy.blob.clone(), begin));
             push.want(Check { version: 0, len: self.sum.bytes, sum: Some(self.sum) });
         }
         if !self.must_yield(cx) {

@@ -140,7 +140,7 @@ impl Blob {
             // Only this load ever sets it.
             let _ = load.set(outcome);
             if blob.shared.budget.anyone_waits() {
-                blob.shared.budget.keeper.ring();
+                blob.shared.budget.evictor.ring();
             }
         });
     }

@@ -8,7 +8,7 @@ use weir_core::NodeId;
 use super::File;
 use crate::host::{Context, Host, Link};
 use crate::message::{
-    Keep, Message, Open, Purpose, Route, ToFetcher, ToKeeper, ToPusher, ToServer,
+    Begin, Message, Open, Purpose, Route, ToFetcher, ToPusher, ToReceiver, ToServer,
 };
 use crate::repair::Sending;
 use crate::serve::{RELAYED_BYTES, Serve, can_serve};
@@ -34,7 +34,7 @@ impl<H: Host> File<H> {
                 }
                 self.with_fetch(cx, |fetch, cx, needs| fetch.hear(cx, link, message, needs));
             }
-            Message::ToKeeper(session, message) => self.hear_pusher(cx, link, session, message),
+            Message::ToReceiver(session, message) => self.hear_pusher(cx, link, session, message),
             Message::ToPusher(session, message) => {
                 let is_meant = |it: &Sending<H>| it.push.iter().any(|push| push.is(link, session));
                 if let Some(index) = self.sendings.iter().position(is_meant) {
@@ -53,14 +53,14 @@ impl<H: Host> File<H> {
         cx: &mut Context<H>,
         link: &Arc<H::Link>,
         session: u64,
-        message: ToKeeper,
+        message: ToReceiver,
     ) {
         let is_home = link.peer() == cx.id.home.node();
-        let is_invited = |keep: &Keep| match &self.repair {
-            Some(repair) => keep.rank.is_none() && repair.is_on(link),
-            None => keep.rank.is_some() && is_home,
+        let is_invited = |begin: &Begin| match &self.repair {
+            Some(repair) => begin.rank.is_none() && repair.is_on(link),
+            None => begin.rank.is_some() && is_home,
         };
-        let is_repair = matches!(message, ToKeeper::Keep(Keep { rank: None, .. }));
+        let is_repair = matches!(message, ToReceiver::Begin(Begin { rank: None, .. }));
         let answer = self.sources.holding.hear(cx, (link, session), message, is_invited);
         if let (Some(ToPusher::Declined { .. }), Some(repair), true) =
             (&answer, &mut self.repair, is_repair)

@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir_core::Incarnation;
 
 use crate::host::{Context, Host, Link, SILENT, Timer};
-use crate::message::Keep;
+use crate::message::Begin;
 use crate::push::{Check, Push};
 use crate::watch::Watch;
 
@@ -34,10 +34,15 @@ pub struct Attempt<H: Host> {
 }
 
 impl<H: Host> Attempt<H> {
-    pub fn start(cx: &mut Context<H>, link: &Arc<H::Link>, blob: Arc<H::Blob>, keep: Keep) -> Self {
+    pub fn start(
+        cx: &mut Context<H>,
+        link: &Arc<H::Link>,
+        blob: Arc<H::Blob>,
+        begin: Begin,
+    ) -> Self {
         let (confirmed, has_reader, backlog, resumes, watch) = Default::default();
-        let node = keep.to;
-        let push = Some(Push::start(cx, link, blob, keep));
+        let node = begin.to;
+        let push = Some(Push::start(cx, link, blob, begin));
         Self { node, push, confirmed, has_reader, backlog, resumes, watch }
     }
 
@@ -45,7 +50,7 @@ impl<H: Host> Attempt<H> {
     pub fn keep_up(
         &mut self,
         cx: &mut Context<H>,
-        keep: impl FnOnce() -> Keep,
+        begin: impl FnOnce() -> Begin,
     ) -> Option<&'static str> {
         let push = self.push.as_mut()?;
         if cx.host.is_retired(self.node) {
@@ -56,7 +61,7 @@ impl<H: Host> Attempt<H> {
             if self.resumes > MAX_RESUMES || cx.host.is_suspect(self.node.node()) {
                 return Some("cannot be reached");
             }
-            push.resume(cx, &cx.host.link_to(self.node.node()), keep());
+            push.resume(cx, &cx.host.link_to(self.node.node()), begin());
             self.watch = Watch::default();
         }
         None

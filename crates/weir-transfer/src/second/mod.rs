@@ -18,7 +18,7 @@ use weir_core::{Incarnation, NodeId, Shape, Sum};
 use self::attempt::Attempt;
 use self::race::{Cause, Race};
 use crate::host::{Blob, Context, Host, Link, RETRY, Timer};
-use crate::message::{Keep, ToPusher};
+use crate::message::{Begin, ToPusher};
 use crate::push::{Check, Outcome, Push};
 use crate::room::Used;
 
@@ -94,9 +94,9 @@ impl<H: Host> Second<H> {
         self.attempts.iter_mut().filter_map(|attempt| attempt.push.as_mut())
     }
 
-    fn keep(blob: &H::Blob, shape: Shape, rank: u8, to: Incarnation) -> Keep {
+    fn begin(blob: &H::Blob, shape: Shape, rank: u8, to: Incarnation) -> Begin {
         let (rank, expected_bytes) = (Some(rank), blob.prefix());
-        Keep { to, rank, streamed: shape.streamed, expected_bytes, resumes: None, most_used: None }
+        Begin { to, rank, streamed: shape.streamed, expected_bytes, resumes: None, most_used: None }
     }
 
     fn start(
@@ -106,10 +106,10 @@ impl<H: Host> Second<H> {
         to: Incarnation,
         most_used: Option<Used>,
     ) {
-        let keep = Keep { most_used, ..Self::keep(&self.blob, self.shape, self.rank, to) };
+        let begin = Begin { most_used, ..Self::begin(&self.blob, self.shape, self.rank, to) };
         // A `Vec` would make room for four, in each of thousands of open files.
         self.attempts.reserve_exact(1);
-        self.attempts.push(Attempt::start(cx, link, self.blob.clone(), keep));
+        self.attempts.push(Attempt::start(cx, link, self.blob.clone(), begin));
     }
 
     /// Notes a write. Returns whether it is time to see to the first attempt.
@@ -236,7 +236,7 @@ impl<H: Host> Second<H> {
             |it: &Attempt<H>| it.push.as_ref().is_some_and(|push| push.is(link, session));
         let Some(index) = self.attempts.iter().position(is_meant) else { return };
         match message {
-            ToPusher::Kept { used, .. } => {
+            ToPusher::Accepted { used, .. } => {
                 cx.node.peers.lock().get_mut(link.peer()).has_used(used, cx.now)
             }
             ToPusher::Fuller(used) => {
@@ -310,7 +310,7 @@ impl<H: Host> Second<H> {
         for index in (0..self.attempts.len()).rev() {
             let attempt = &mut self.attempts[index];
             let to = attempt.node;
-            let why = attempt.keep_up(cx, || Self::keep(&self.blob, self.shape, self.rank, to));
+            let why = attempt.keep_up(cx, || Self::begin(&self.blob, self.shape, self.rank, to));
             // Two parts of a copy could take the room in which one would have been finished.
             if let Some(why) = why.or((index > 0 && attempt.is_full()).then_some("has no room")) {
                 self.give_up(cx, index, why);

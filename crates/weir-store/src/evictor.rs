@@ -42,7 +42,7 @@ pub struct Errands {
     pub failure: Mutex<Option<(Instant, String)>>,
 }
 
-struct Keeper {
+struct Evictor {
     shared: Arc<Shared>,
     victims: Victims,
     chosen_at: Instant,
@@ -60,7 +60,7 @@ struct Keeper {
 
 pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
     let now = Instant::now();
-    let mut keeper = Keeper {
+    let mut evictor = Evictor {
         shared: shared.clone(),
         victims: Victims::default(),
         chosen_at: now,
@@ -72,13 +72,13 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
         overhead: Overhead::default(),
         laggard: (Weak::new(), now),
     };
-    keeper.measure_disk();
-    let thread = thread::Builder::new().name("weir-keeper".into()).spawn(move || keeper.run())?;
-    shared.budget.keeper.answered_by(thread.thread().clone());
+    evictor.measure_disk();
+    let thread = thread::Builder::new().name("weir-evictor".into()).spawn(move || evictor.run())?;
+    shared.budget.evictor.answered_by(thread.thread().clone());
     Ok(())
 }
 
-impl Keeper {
+impl Evictor {
     fn run(mut self) {
         while !self.shared.disk.is_closed() {
             self.reclaim();
@@ -131,7 +131,7 @@ impl Keeper {
             self.shared.spillers.run(true, move || {
                 shared.reclaim();
                 shared.errands.is_reclaiming.store(false, SeqCst);
-                shared.budget.keeper.ring();
+                shared.budget.evictor.ring();
             });
         }
     }
@@ -248,7 +248,7 @@ impl Keeper {
             errands.disk_bytes.fetch_sub(disk_bytes, SeqCst);
             errands.memory_bytes.fetch_sub(memory_bytes, SeqCst);
             errands.batches.fetch_sub(1, SeqCst);
-            budget.keeper.ring();
+            budget.evictor.ring();
         });
         true
     }
