@@ -26,6 +26,7 @@ mod io;
 mod message;
 mod node;
 mod outbox;
+mod output;
 mod packed;
 mod racks;
 mod request;

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use weir_sim::measure::death::{self, Aftermath, Mishap};
-use weir_sim::measure::{ROUND_TRIP, directory, size};
+use weir_sim::measure::{ROUND_TRIP, directory, scans, size};
 use weir_sim::ms;
 use weir_sim::world::Cost;
 
@@ -44,4 +44,15 @@ fn watchers_cost_the_owner_nothing() {
 fn a_hundred_nodes_lose_their_leader_and_restart() {
     let night = size::night(0, 100, 6, 3200).unwrap();
     assert!(night.idle_median.messages < 20 && night.repair < ms(5000), "{night:?}");
+}
+
+#[test]
+fn a_scan_meets_no_cold_link_and_a_lost_rack_delays_it_by_three_seconds_at_most() {
+    (0..4).into_par_iter().for_each(|seed| {
+        // If each node had to connect to a leader, the creates would take half a second.
+        let cost = Cost { per_handshake: ms(10), ..Cost::default() };
+        let scans = scans::measure((seed, 50, cost), 2, ms(20), Some(scans::Loss::Rack)).unwrap();
+        assert!(scans[1].create < ms(200) && scans[0].end_p99 < ms(50), "{scans:?}");
+        assert!((ms(500)..ms(3000)).contains(&(scans[1].firing - scans[0].firing)), "{scans:?}");
+    });
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 
 use super::Around;
-use super::machine::{Command, Machine, Output, State};
+use super::machine::{Command, Machine, State};
 use super::publisher::Publisher;
 use super::seats::Seats;
 use crate::change::Change;
@@ -14,6 +14,7 @@ use crate::consensus::Replica;
 use crate::encoding::store;
 use crate::message::{Ask, Body, Heartbeat, Reply, ToHolder, ToLeader};
 use crate::outbox::Outbox;
+use crate::output::Output;
 use crate::root::Leases;
 use crate::shard::Duties;
 use crate::{Answer, GenId, GroupId, NodeId, Outcome, Query, Refusal, Request, RequestId, Topic};

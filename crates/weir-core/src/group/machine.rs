@@ -8,12 +8,12 @@ use crate::change::Change;
 use crate::consensus::Replicated;
 use crate::encoding::{load, store};
 use crate::message::{Ask, Reply};
+use crate::output::Output;
 use crate::roll::Remains;
 use crate::root::Root;
 use crate::shard::{Locks, Moves, Shard, UnpackedShard};
 use crate::{
-    Answer, Config, GenId, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, ShardOp,
-    Topic,
+    Answer, Config, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, ShardOp, Topic,
 };
 
 /// One log entry is a list of these.
@@ -73,25 +73,6 @@ impl From<StoredState> for State {
 struct Session {
     oldest: u64,
     replies: BTreeMap<RequestId, Reply>,
-}
-
-/// What applying has produced. A leader sends it on, and a follower drops it.
-#[derive(Default)]
-pub(crate) struct Output {
-    /// The version of the command being applied.
-    pub version: u64,
-    pub changes: Vec<(Topic, Change)>,
-    pub releases: Vec<(NodeId, GenId)>,
-    pub replies: Vec<(NodeId, Reply)>,
-}
-
-impl Output {
-    /// Tells the holders of a generation to drop it.
-    pub fn release(&mut self, gone: &crate::Generation) {
-        let home = (gone.state == crate::State::Growing).then_some(&gone.id.home);
-        self.releases
-            .extend(gone.holders.iter().chain(home).map(|holder| (holder.node(), gone.id)));
-    }
 }
 
 impl Machine {
@@ -244,7 +225,7 @@ impl Replicated for Machine {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Create, DirId, LockSpan, Meta, Outcome, Over, Rename, Shape, ShardId, Sum};
+    use crate::{Create, DirId, GenId, LockSpan, Meta, Outcome, Over, Rename, Shape, ShardId, Sum};
 
     const GROUP: GroupId = GroupId::Shard(ShardId(0));
     const HOME: Incarnation = Incarnation::new(NodeId(0), 2);

@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use self::dormancy::Dormancy;
 use self::leader::Leader;
-pub(crate) use self::machine::Output;
 use self::machine::{Machine, State};
 use crate::client::Client;
 use crate::consensus::{RaftMessage, Replica, Seat};
 use crate::message::{Body, ToLeader, ToVoter};
 use crate::outbox::Outbox;
+use crate::output::Output;
 use crate::roll::{QUIET_FOR, Remains, Survivor};
 use crate::shard::Shard;
 use crate::view::Views;

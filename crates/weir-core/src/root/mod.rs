@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::leases::{LEASE_SHARE, Leases};
 use self::steps::Steps;
 use crate::change::Change;
-use crate::group::Output;
+use crate::output::Output;
 use crate::{
     Answer, Attempt, Config, FailedTask, GroupId, Host, Incarnation, MIN_NODES, Member, Membership,
     NodeId, Outcome, Refusal, RootOp, Roster, Rules, ShardId, Standing, Started, StepReport,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Shard;
 use super::index::Judged;
-use crate::group::Output;
+use crate::output::Output;
 use crate::{
     Answer, Author, DirId, Entry, Failure, File, Following, GenId, Generation, Incarnation, Kind,
     Name, Outcome, Refusal, Roster, Rules, Standing, State, Sum,

@@ -31,7 +31,7 @@ use self::transfers::Transfers;
 use self::unsaved::Errands;
 pub use self::unsaved::{Action, ERRANDS_SHARD, Errand, ErrandId, Unsaved};
 use crate::change::{Change, most_single_changes};
-use crate::group::Output;
+use crate::output::Output;
 use crate::{
     Answer, DirId, DirInfo, Entries, Entry, File, Following, GenId, Generation, Incarnation, Kind,
     Located, Name, Outcome, Refusal, Rules, ShardId, ShardOp, ShardStats, State, Sum, Tally, Topic,

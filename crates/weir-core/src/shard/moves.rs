@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
-use crate::group::Output;
+use crate::output::Output;
 use crate::{Answer, DirId, Entry, Kind, Name, Outcome, Query, Refusal, Request, ShardOp};
 
 #[derive(Default, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use weir_rules::DirCommit;
 use super::index::Judged;
 use super::{Dir, Shard};
 use crate::change::Change;
-use crate::group::Output;
+use crate::output::Output;
 use crate::{
     Answer, Author, Create, DirId, DirInfo, Entry, File, GenId, Generation, Incarnation, Kind,
     Meta, MetaChange, Name, Outcome, Over, Refusal, Rename, ShardOp, State, Topic,

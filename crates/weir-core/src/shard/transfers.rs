@@ -14,7 +14,7 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
-use crate::group::Output;
+use crate::output::Output;
 use crate::{
     Answer, DirId, Entry, GenId, Incarnation, Kind, Name, Outcome, Refusal, ShardId, ShardOp,
     Upkeep,

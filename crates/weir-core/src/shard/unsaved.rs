@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
-use crate::group::Output;
+use crate::output::Output;
 use crate::{DirId, Entry, File, GenId, Incarnation, Kind, Name, Outcome, Refusal, ShardId, State};
 
 /// The shard that holds the errands.

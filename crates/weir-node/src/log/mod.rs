@@ -2,10 +2,10 @@
 
 mod file;
 mod format;
-mod keeper;
 mod records;
 #[cfg(test)]
 mod tests;
+mod writer;
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -19,8 +19,8 @@ use weir_core::LogWrite;
 use self::file::Place;
 pub(crate) use self::format::Owner;
 use self::format::Unreadable;
-use self::keeper::Keeper;
 pub(crate) use self::records::Records;
+use self::writer::LogWriter;
 
 /// A disk that falls further behind than this is treated as failed.
 const MAX_QUEUED_BYTES: u64 = 512 << 20;
@@ -83,7 +83,7 @@ impl Log {
     ) -> io::Result<Self> {
         let shared = Arc::<Shared>::default();
         let (place, log) = (Place::new(dir, owner), Self(shared.clone()));
-        let run = move || shared.run(Keeper::new(place, records), persisted);
+        let run = move || shared.run(LogWriter::new(place, records), persisted);
         std::thread::Builder::new().name("log".into()).spawn(run)?;
         Ok(log)
     }
@@ -132,29 +132,29 @@ impl Log {
 }
 
 impl Shared {
-    fn run(&self, mut keeper: Keeper, persisted: impl Fn(u64)) {
+    fn run(&self, mut writer: LogWriter, persisted: impl Fn(u64)) {
         let mut retry_at = Instant::now() + RETRY_EVERY;
         let mut unacknowledged = None;
         loop {
-            let is_troubled = self.report(keeper.problem());
+            let is_troubled = self.report(writer.problem());
             let work = self.take(is_troubled.then_some(retry_at));
             if work.overflowed {
-                keeper.leave_disk(&io::Error::other("the disk is too slow"), None);
+                writer.leave_disk(&io::Error::other("the disk is too slow"), None);
             } else if !work.writes.is_empty() {
-                keeper.write(work.writes);
+                writer.write(work.writes);
             }
             if is_troubled && (Instant::now() >= retry_at || !work.flushes.is_empty()) {
-                keeper.retry();
+                writer.retry();
                 retry_at = Instant::now() + RETRY_EVERY;
             }
             unacknowledged = work.last_batch.or(unacknowledged);
-            if let Some(batch) = unacknowledged.take_if(|_| keeper.is_safe()) {
+            if let Some(batch) = unacknowledged.take_if(|_| writer.is_safe()) {
                 persisted(batch);
             }
-            keeper.tidy();
-            self.report(keeper.problem());
+            writer.tidy();
+            self.report(writer.problem());
             if work.stopping {
-                return keeper.close();
+                return writer.close();
             }
         }
     }

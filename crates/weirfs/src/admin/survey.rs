@@ -16,8 +16,8 @@ use super::{Ask, Client, Overview, Vitals};
 use crate::data_dir;
 
 /// How many nodes are asked for the catalog, in case the first is cut off from it.
-const WITNESSES: usize = 3;
-const WITNESS_GAP: Duration = Duration::from_millis(250);
+const OVERVIEWS: usize = 3;
+const OVERVIEW_GAP: Duration = Duration::from_millis(250);
 
 pub struct Survey {
     pub nodes: Vec<Seen>,
@@ -208,11 +208,11 @@ async fn ask_all(client: &Client) -> (BTreeMap<NodeId, Result<Vitals>>, Option<O
     let mut asking: FuturesUnordered<_> = client.cluster.nodes.iter().map(ask).collect();
     let (mut answers, mut best, mut called) = (BTreeMap::new(), None::<Overview>, 0);
     let start = Instant::now();
-    let witness = async |id, turn: usize| {
-        sleep_until(start + WITNESS_GAP * turn as u32).await;
+    let overview_from = async |id, turn: usize| {
+        sleep_until(start + OVERVIEW_GAP * turn as u32).await;
         client.overview(id).await
     };
-    let mut witnesses = FuturesUnordered::new();
+    let mut overviews = FuturesUnordered::new();
     loop {
         tokio::select! {
             Some((id, vitals)) = asking.next() => {
@@ -222,12 +222,12 @@ async fn ask_all(client: &Client) -> (BTreeMap<NodeId, Result<Vitals>>, Option<O
                 // Even a node without a lease can say which members it last knew.
                 let answering = || answers.iter().find(|(_, vitals)| vitals.is_ok()).map(|(id, _)| *id);
                 let chosen = if serving { Some(id) } else { is_last_hope.then(answering).flatten() };
-                if let Some(id) = chosen.filter(|_| called < WITNESSES) {
-                    witnesses.push(witness(id, called));
+                if let Some(id) = chosen.filter(|_| called < OVERVIEWS) {
+                    overviews.push(overview_from(id, called));
                     called += 1;
                 }
             }
-            Some(overview) = witnesses.next(), if !best.as_ref().is_some_and(Overview::is_complete) => {
+            Some(overview) = overviews.next(), if !best.as_ref().is_some_and(Overview::is_complete) => {
                 let worth = |overview: &Overview| (overview.steps.is_some(), overview.answered().count());
                 best = best.into_iter().chain(overview).max_by_key(worth);
             }

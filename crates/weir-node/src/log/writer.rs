@@ -12,7 +12,7 @@ use weir_core::LogWrite;
 use super::Records;
 use super::file::{LogFile, Place};
 
-pub(super) struct Keeper {
+pub(super) struct LogWriter {
     place: Place,
     medium: Medium,
     compaction: Option<Compaction>,
@@ -35,14 +35,14 @@ struct Compaction {
     since: Vec<LogWrite>,
 }
 
-impl Keeper {
+impl LogWriter {
     /// Starts a new file, which leaves any torn tail behind.
     pub fn new(place: Place, records: Records) -> Self {
         let cause = String::new();
         let medium = Medium::Memory { records: Some(records), is_erased: false, cause };
-        let mut keeper = Self { place, medium, compaction: None };
-        keeper.retry();
-        keeper
+        let mut writer = Self { place, medium, compaction: None };
+        writer.retry();
+        writer
     }
 
     /// Whether all that was written may be acknowledged.

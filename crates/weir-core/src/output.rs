@@ -1,0 +1,23 @@
+//! What applying a log entry has produced. A leader sends it on, and a follower drops it.
+
+use crate::change::Change;
+use crate::message::Reply;
+use crate::{GenId, Generation, NodeId, State, Topic};
+
+#[derive(Default)]
+pub(crate) struct Output {
+    /// The version of the command being applied.
+    pub version: u64,
+    pub changes: Vec<(Topic, Change)>,
+    pub releases: Vec<(NodeId, GenId)>,
+    pub replies: Vec<(NodeId, Reply)>,
+}
+
+impl Output {
+    /// Tells the holders of a generation to drop it.
+    pub fn release(&mut self, gone: &Generation) {
+        let home = (gone.state == State::Growing).then_some(&gone.id.home);
+        self.releases
+            .extend(gone.holders.iter().chain(home).map(|holder| (holder.node(), gone.id)));
+    }
+}
