@@ -9,6 +9,9 @@ use super::{Promise, Verdict};
 use crate::record::{Op, Outcome};
 use crate::rules::{Rule, Step, successor};
 
+/// A task that leaves no more than this unread has read a file through.
+const UNREAD_BYTES: u64 = 4096;
+
 /// Notes on each attempt when the step that frees it may have read it, and when it surely had.
 pub fn note_readings(history: &History, attempts: &mut Attempts, readings: &[Reading]) {
     for Reading { handle, fitting } in readings {
@@ -23,7 +26,7 @@ pub fn note_readings(history: &History, attempts: &mut Attempts, readings: &[Rea
         let Some((offset, length)) = last_read else { continue };
         for &id in fitting {
             let attempt = attempts.get_mut(id);
-            if attempt.size() == offset + length {
+            if attempt.size() <= offset + length + UNREAD_BYTES {
                 attempt.maybe_read_ns = attempt.maybe_read_ns.min(quit_ns);
             }
             if let (Some((exited_ns, 0)), 0, 1) = (task.exit, length, fitting.len()) {

@@ -506,7 +506,12 @@ fn a_file_that_is_freed_early_or_never_is_caught() {
     assert_eq!(is_gone(read().end(2, 0), once), []);
     assert_eq!(is_gone(&mut read(), once), [FreedByRule], "its reader still runs");
     assert_eq!(is_gone(read().end(2, 1), once), [FreedByRule], "its reader failed");
-    assert_eq!(is_gone(begun(once).end(2, 0), once), [FreedByRule], "half was read");
+    let leaves = |unread: u64| {
+        let mut story = Story::default();
+        story.committed(1, once, 100 + unread).reader(2, Step::Calibrate, once);
+        is_gone(story.read(2, 1, 0, 100).end(2, 0), once)
+    };
+    assert_eq!((leaves(4096), leaves(4097)), (vec![], vec![FreedByRule]));
     assert_eq!(is_gone(read().committed(3, once, 9).end(2, 0), once), [FreedByRule], "a rewrite");
     assert_eq!(is_there(read().end(2, 0), once), []);
     assert_eq!(is_there(read().end(2, 0).pass(6), once), [FreedByRule]);

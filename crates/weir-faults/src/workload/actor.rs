@@ -4,6 +4,7 @@ use std::ffi::CStr;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, process, thread};
 
@@ -32,7 +33,12 @@ pub fn act() -> ! {
     let orders = env::var(JOB_VARIABLE).expect("orders from the workload's launcher");
     let Orders { task, to, job } = serde_json::from_str(&orders).expect("well-formed orders");
     let mount = env::var_os("WEIR_MOUNT").expect("WEIR_MOUNT, from weir run").into();
-    let actor = Actor { task, mount, recorder: Recorder::open(&to).expect("open the record") };
+    let actor = Actor {
+        task,
+        handles: 0.into(),
+        mount,
+        recorder: Recorder::open(&to).expect("open the record"),
+    };
     setrlimit(Resource::RLIMIT_CORE, 0, 0).expect("lower a limit");
 
     let succeeded = match job {
@@ -104,6 +110,8 @@ pub fn act() -> ! {
 
 pub(super) struct Actor {
     task: u64,
+    /// How many it has made.
+    handles: AtomicU64,
     mount: PathBuf,
     recorder: Recorder,
 }
@@ -192,7 +200,8 @@ impl Handle<'_> {
 
 impl Actor {
     pub fn handle(&self, path: &str) -> Handle<'_> {
-        let id = fastrand::u64(..);
+        // Processes that start in the same instant would draw the same random numbers.
+        let id = self.task.wrapping_add(self.handles.fetch_add(1, Ordering::Relaxed));
         self.recorder.note(Event::Handle { task: self.task, handle: id, path: path.to_owned() });
         Handle { id, path: self.mount.join(path), recorder: &self.recorder }
     }
