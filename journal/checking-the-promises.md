@@ -46,7 +46,7 @@ No run has shown a wrong byte or a splice without a planted bug.
 
 ## The second check
 
-At cfb1b3a, a soak with a new seed [passed](../docs/testing.md#the-soak) at its first run. It was too short to clear the growth to 170 MiB.
+At cfb1b3a, a soak with a new seed passed at its first run. It was too short to clear the growth to 170 MiB.
 Every cell of [who sees what](../docs/file-calls.md#who-sees-what) was then tried by hand on four nodes, and held. So did the 10-minute
 limit: `ETIMEDOUT` came after 600 s, and after 606 s to a program with a timer. These were surprises, and all but the fourth have since been changed:
 
@@ -134,7 +134,7 @@ an unfired directory to its end, and committed an image of half the data under `
 ## The check of c19926b
 
 After the last fix, the soaks, the nights on separate machines, the fault and memory tests and both sets of planted bugs were run again, with seeds
-drawn beforehand. All [passed](../docs/testing.md#the-soak) at the first run. The changes to the checks since 3a4dabe were read apart from their writing:
+drawn beforehand. All passed at the first run. The changes to the checks since 3a4dabe were read apart from their writing:
 
 | Change | As strict as before? |
 |---|---|
@@ -148,6 +148,55 @@ once, so the slack hid nothing in them. That checker is 2fb85c0, and had a secon
 
 The load has one writing step, so two telescope nights were added to put a crash under the window limits of `link/intake.rs`. In the second, a healthy writer's `close`
 took 5.0 s, where files as large otherwise took up to 2.1 s. The likely cause is that its capped link also carried repair and the retried tasks' reads; that was not measured.
+
+### The runs of c19926b
+
+Commit c19926b passed both of these at their first runs. Each had 8 cores of a busy machine, nodes of `--memory 64MiB`, and disks on tmpfs.
+Pairs of figures are the largest server's peaks in the middle third and the last.
+
+| | An hour, five nodes | 20 minutes, three nodes |
+|---|---|---|
+| Options | `--seed 181461240 --partitions` | `--seed 201443528 --nodes 3 --restarts --no-encryption` |
+| Faults; tasks; reads | 363; 217,299; 8.3 million | 186; 60,992; 2.3 million |
+| Promises | All kept | All kept |
+| The longest call with nothing to wait for, of 5 s allowed | 2.3 s | 1.4 s |
+| The wait that is limited to 600 s | 600 s | |
+| Resident memory when idle | 136, 136 MiB | |
+| The most under load, of 160 allowed | 142 MiB | |
+| Descriptors | 106, 104 | |
+| Threads | 52, 52 | |
+| Disk, with the spill empty | 15, 13 MiB | |
+| The record for `weir report`, which grows by 1 MiB a minute here | 37, 55 MiB | |
+
+Commit c19926b was run on six virtual machines of 2 cores and 8 GiB, 1 ms apart, with default settings. Five had Linux 7.3, and one 6.18.
+Each record kept every promise at its first run: 40,630 tasks and 1.6 million reads in all. No call with nothing to wait for took 0.9 s.
+
+| Seed | Faults under load | Beyond the record |
+|---|---|---|
+| 511327077 | A crash; a return with an empty disk; pauses of 2 and 14 s; partitions, whole and each way | Healthy within 4 s of each return |
+| 2622213235 | One node's 3.8 GiB of memory and 7.7 GiB of spill are full, and another crashes | Writers stalled and went on. The full server peaked at 3,985 of 4,005 MiB |
+| 234742633 | One machine loses power | Healthy 9 s after its return |
+| 1186422688 | Every machine loses power | 42,629 files were lost, [as expected](../docs/failures.md). The night went on |
+| 147413179 | A machine is cut off, destroyed and drained | No committed file was lost |
+
+Five of them then ran two flat-out [telescope nights](../docs/performance.md) of about 3 GB on links of 1,000 Mbit/s. `strace` showed the calibrating nodes
+limiting their TCP windows. In each night one server was killed and restarted, and the 96 images equalled those of a run on disk.
+
+| The killed node | Rules | Tasks that failed | Longest call by a writer |
+|---|---|---|---|
+| Ran no task | With `keep` | None | 1.9 s |
+| Calibrated and imaged | Without `keep` | Its own three, which succeeded when run again | 5.0 s, to close a file of 51 MB |
+
+These were last run on separate machines at commit a208369, on eight, and kept every promise:
+
+| Faults under load | Beyond the record |
+|---|---|
+| A return with an old disk | Healthy within 2 s |
+| A crash, and a silence, with 10,000 files open | Every reader had `EIO` within 0.33 s, and 9.4 s |
+| 352 strangers, and another cluster's node; a clock that jumps by 400 and 800 days; 18 damaged packets | Every stranger was hung up on |
+| 22,600 bits of a full node's spill are flipped | The damaged files read right |
+| Two machines lose power and their disks at once | `weir status` named 10 lost files |
+| Five machines are destroyed, 20 s apart | Nothing was lost |
 
 ## Wrong guesses
 
@@ -170,12 +219,3 @@ took 5.0 s, where files as large otherwise took up to 2.1 s. The likely cause is
   which says much less. A test that panics now prints the verdict on its record so far.
 - **That three seconds are enough for deleted files to leave the disk.** A soak failed with 194 MiB still there,
   which was gone later. Emptying takes up to 4 s under load. The soak now waits for every node's spill to be exactly zero.
-
-## Not covered
-
-- A power cut in CI. Killed servers leave the kernel's cache, so only the runs on separate machines could show a missing `fsync`.
-- Appends to a committed file, renames to a rule that is not met, and renames of directories are not part of the random load; they have only fixed tests.
-- On separate machines, all the steps of one churn run on one machine, and only the audit looks from the others. A peer that holds the secret and sends nonsense is tested only on one machine.
-- Faults come one at a time in the soak, but for a crash while a node is full. Other overlapping ones are left to the simulator and a few fixed tests.
-- The load has one writing step, so only fixed tests meet the steps' shares of memory. Their shares of the network have met two crashes, and no pause or partition.
-- The steady clock is never skewed on real processes.

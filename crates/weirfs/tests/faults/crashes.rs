@@ -223,9 +223,8 @@ fn a_dead_servers_mount_gives_errors_and_never_looks_empty() {
     conclude(trial);
 }
 
-/// On a quiet cluster, a shard's lead goes to a node after about 128 changes of its own.
 #[test]
-fn nodes_crash_as_a_shards_lead_goes_to_a_busy_writer() {
+fn nodes_crash_while_one_creates_files_at_full_speed() {
     let mut trial = idle_trial(nodes(3));
     trial.start_night(Plan { scans: 12, ..Plan::endless("night", 19) });
     trial.end_night();
