@@ -35,3 +35,8 @@ Both were in the first 2,200 nights, and both were older than the move.
 Scenarios with a limit on a writer's wait found [two more](racing-a-slow-second.md#what-the-simulator-changed). The simulator did
 not find the relay that [answered too soon](stalls-in-the-data-plane.md#one-cut-link), because its readers did not ask what `open` asks. A real
 fault test did, and it is a scenario now.
+
+## Planted bugs
+
+Of 24, the first 500 nights caught 14 and scenarios 9. Evicting a waiting read's bytes first was missed, since turns alone kept the crowded
+scenario within its bound, so it got a scenario of its own. Only one night in 500 noticed a paused push that is never woken: a race rescues it.

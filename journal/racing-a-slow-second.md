@@ -47,10 +47,14 @@ node, so there are two.
 
 A writer that outruns its own network sixfold sends under a tenth more than it wrote. The first trials, which ran to their end, sent 1.10.
 
+On real servers, with the reader's node running a tenth of the time and eight writers at 150 MB/s, a writer's longest call was 29 ms, where
+it had been 4.6 s (one run). Much of that is owed to a task's `close` no longer waiting. While it still did, the longest was 0.6 s in a
+development build on a busy machine.
+
 ## Repair
 
 While any of a node's own copies has 4 MiB unsent, each repair that it sends is held to 1 MiB a tick. On the receiving side, repair gets
 the smallest TCP window whenever second copies are arriving. It never stops, since files with one copy are at risk.
 
-In the simulator, 50 nodes at 120 MiB/s replace the 5 GiB that a lost node had written in 3.2 s, where one link would take 43. The limit is
-that a writer's copies go to 16 partners.
+In the simulator, 50 nodes at 120 MiB/s replace the 5 GiB that a lost node had written in 3.2 s, where one link would take 43. The limit was
+that a writer's copies went to 16 partners, which left a lost node's 33 large files no margin. They now go to 24.

@@ -11,7 +11,7 @@ use crate::room::Used;
 
 /// Copies that no reader draws go to this many nodes. More would spread repair wider, and cost more
 /// connections.
-const PARTNERS: usize = 16;
+const PARTNERS: usize = 24;
 /// Nodes whose fullness differs by less than this many 255ths are chosen by how busy they are.
 const USED_STEP: u8 = 32;
 
