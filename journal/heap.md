@@ -71,3 +71,55 @@ every heartbeat of its pause at once. While the Raft library is probing a seat, 
 | Smaller appends | Divides the spike, which still grows with the pause (reasoned) |
 | Ignoring repeated answers | They also confirm reads and leases (reasoned) |
 | **Dropping all but one probe a tick (chosen)** | To Raft that is a lost message. The largest server peaked at 30 MiB, against 59 |
+
+## What a file costs
+
+Measured before the entries of freed files were condensed.
+
+These live on the heap. When they, sockets' queues and the program itself pass 72 MiB, the server leaves as much of `--memory` unused, up to half
+of it.
+
+| On | Bytes | Measured with |
+|---|---|---|
+| Each voter of the file's shard, freed or not, until it is deleted | About 55, and 140 more kept free for snapshots | Three nodes, 400,000 freed files with names of 17 bytes: 75 MiB charged to each. [The simulator](simulator.md#figures) has 4 million |
+| The same, for a directory | About 500, and 500 more for snapshots | Counted from the records' sizes |
+| A node that has looked at its directory in the last 30 s | About 40 | `heaptrack` |
+| Each of its two holders | About 900, and 560 once it is idle | The same nodes with 400,000 small files kept: 425 MiB charged to each. The idle figure is counted from the records' sizes |
+| A node whose programs used the name, until the kernel forgets it | 400 to 800 | `heaptrack` |
+| The writer's node, while the file is open | About 7,000 | The test below |
+| A holder, for each 512 KiB spilled | 160 | Counted from the records' sizes |
+
+On Linux 6.18 and later, the server has the kernel forget a name that is not in use, with its cached pages, once 4,096 newer ones
+have been looked up. Older kernels forget only when the host is short of memory.
+
+A shard has at most five voters, so on a large cluster each node has a small part of the catalog. The last row limits spill to 50
+GiB plus 1,600 times `--memory`, whatever `--spill` says.
+
+With 10,000 files open and eight more being written in large calls, under a cap of 32 MiB, the writer's server peaks at 108 MiB
+and the reader's at 102 (`cargo nextest run --test memory ten_thousand --no-capture`).
+
+A freed file's name stays in the catalog, so `keep` rules do not stop that part from growing. A night of 80,000 names on three nodes of
+128 MiB peaks at 204, 204 and 202 MiB in its thirds, and spills only its results (`weir bench retention --memory 128MiB`).
+
+A file that is still growing takes about 5 KiB on its writer's node, open or closed. A node refuses a new file with `ENOSPC` once its growing files
+would fill `--memory` and 32 MiB more: at 32,768 files with 128 MiB, and 216,000 with 1 GiB. Under `"exit"`, a file grows until its task ends.
+
+## The charge for the catalog
+
+Each node is charged for its shards, their snapshots, the copies that it holds, and its share of those that a lost node would leave
+it. The limit is 32 MiB plus half of `--memory`, or plus a quarter of memory and spill together if that is less.
+
+While any node is over its limit, creating a file, directory or link under a new or freed name fails at once with `ENOSPC`, on every
+node. That node logs an error, and `weir status` names it. Reads, rewrites, renames, commits, deletes and repair go on. New names
+are taken again within a second of there being room. If one of three nodes is lost at the limit, the other two take its copies and keep them,
+so about a third of the files must then be deleted first.
+
+| `--memory` | Limit | Kept files on three nodes | Or freed names |
+|---|---|---|---|
+| 32 MiB | 48 MiB | 45,000, measured | 250,000 |
+| 1 GiB | 544 MiB | 510,000 | 2.9 million |
+| 16 GiB | 8 GiB | 7.7 million | 44 million |
+
+The other figures are scaled from the measured charges. On 500 nodes, 4 million kept files come to about 40 MiB on a voter. A freed name counts
+until it is deleted, so a cluster that runs for many nights should remove old directories. The loss of a node holds up a shard for
+about 2 s for each million files that it held there.

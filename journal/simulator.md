@@ -77,3 +77,66 @@ watchers took 20.4 s on the core that had collapsed, and 12.0 s once requests sh
 Seed 11861 reported a needed copy as discarded. The log had taken a create before a rename that was asked earlier, so the rename moved both
 generations, and the new one's commit rightly dropped the old. The checker was wrong: it forgot a file's former name once a rename's answer
 showed the file, even as the previous generation. It now keeps that name's requests in this one case (548a12f).
+
+## Runs
+
+Seeds 0 to 99,999 all passed at commit c19926b, when the data plane was still a model: 4.0 million commits in 600 virtual hours. 20,000 seeds took about 90 s on 8 cores.
+
+Of the 24 bugs that were then planted in the core, all were caught: 17 by the first 500 nights, and 7
+only by scenarios. Among them:
+
+| Bug | Nights of 500 that catch it |
+|---|---|
+| A commit with one copy | 349 |
+| A retired node still answers | 33 |
+| A failed file commits | 245 |
+| A directory fires over a growing file | 173 |
+| A node that cannot hear keeps its lease | 3 |
+
+## Figures
+
+All are in virtual time, with a 1 ms round trip, syncs of up to 2 ms and the default timeout of 10 s. They are the protocol's share of each
+delay. Messages and bytes count both directions, and only the catalog's. Run `cargo run -p weir-sim --bin weir-measure -- COMMAND`.
+
+`death --seeds 60`: a node with 10,000 files open, in clusters of 3, 5 and 8. In half the runs it leads the root group.
+
+| | Last reader's error, median and worst | Other writers' longest stall, median and worst |
+|---|---|---|
+| Crash | 23 ms, 29 ms | 28 ms, 109 ms |
+| Silence | 9.0 s, 9.6 s | 1.2 s, 2.4 s |
+| A pause of 2 s | No error | 1.2 s, 1.8 s |
+
+`directory --watchers N`: 50,000 files that all grow all the time, written from 20 nodes.
+
+| Watching nodes | 3 | 30 | 300 |
+|---|---|---|---|
+| Owner: messages, MB a second | 284, 20 | 292, 20 | 292, 21 |
+| Busiest other node: messages, MB a second | 154, 20 | 202, 20 | 750, 21 |
+| Oldest size shown | 0.45 s | 0.30 s | 0.40 s |
+| The same, after a relay crashes | 0.45 s | 0.30 s | 0.40 s |
+| The same, after a relay falls silent | 0.45 s | 1.55 s | 1.70 s |
+| The same, after the owner crashes | 0.75 s | 0.65 s | 0.80 s |
+| Last close to the firing on every node | 4 ms | 5 ms | 6 ms |
+
+The 750 messages are the root leader's, nearly all heartbeats: two a second for each node.
+
+`night`: 1,000 nodes and 62 shards, with 400,000 files written from 400 nodes at 4,000 a second.
+
+| | |
+|---|---|
+| First start, until all serve | 0.5 s |
+| Idle, messages a second: the median node, and the busiest | 4, 2,070 |
+| During the night, the busiest node | 3,346 messages and 2.5 MB a second |
+| Longest create and commit | 13 ms |
+| The root leader is destroyed, until its files have two copies again (a copy takes up to 60 ms) | 1.3 s |
+| Every server stops and starts, until healthy | 4.0 s |
+
+`footprint`: heap bytes for each file, with names of 17 bytes. The allocator's own overhead is not counted, and simulated files have no times.
+
+| Where | 400,000 files | 4 million |
+|---|---|---|
+| On each voter of its shard | 48 | 47 |
+| On each node with its directory in view | 28 | 29 |
+| On each node with a copy | 78 | 78 |
+
+In a cluster of five nodes or fewer, every node is a voter of every shard.
