@@ -78,6 +78,27 @@ Seed 11861 reported a needed copy as discarded. The log had taken a create befor
 generations, and the new one's commit rightly dropped the old. The checker was wrong: it forgot a file's former name once a rename's answer
 showed the file, even as the previous generation. It now keeps that name's requests in this one case (548a12f).
 
+## What the checker holds
+
+| Promise | Checked at every step |
+|---|---|
+| `commit` | A file is committed only with the sum that its home asked for, once two nodes had it whole |
+| `fate` | It has one fate on all nodes, and does not fail or vanish while its writer is healthy |
+| `copies` | No copy is discarded while it is needed, as that of a deleted file is until it is saved |
+| `bytes`, `end` | A read gives just what was written there, once that is final, and is short only at the end of a committed file |
+| `read` | No reader is told that a file which is kept has gone |
+| `push` | No copy comes out different from its home's |
+| `firing` | A directory fires only when its rule is met and no member is unfinished, and never grows after |
+| `keep` | Nothing is freed before it is read, awaited and saved |
+| `once`, `steps` | Each request takes effect once |
+| `sync` | After a sync, a view shows all that any node had seen before it. After an `fsync`, the second holder has every byte |
+| `views`, `sizes` | Views never go back. Sizes never shrink, or run ahead of the writer |
+| `fencing`, `bystanders` | A retired node does not serve, and one node's fault retires no other |
+| `ids` | No incarnation or generation id is given twice |
+| `progress` | Within 90 s of healing: every request answered, every file settled with two copies, voters replaced, rules carried out, renamed directories under their new paths, garbage gone, views equal |
+
+In a disaster, the checks that assume a complete log are off. Those on commits, `keep`, fencing, ids, early firing and progress stay on.
+
 ## Runs
 
 Seeds 0 to 99,999 all passed at commit c19926b, when the data plane was still a model: 4.0 million commits in 600 virtual hours. 20,000 seeds took about 90 s on 8 cores.
@@ -92,6 +113,16 @@ only by scenarios. Among them:
 | A failed file commits | 245 |
 | A directory fires over a growing file | 173 |
 | A node that cannot hear keeps its lease | 3 |
+
+24 more are planted in the data plane (`plant-bugs data:`). All are caught: 14 by the first 500 nights, and 10 only by scenarios.
+
+| Bug | Caught by |
+|---|---|
+| A resumed push skips what was rewritten | 77 nights of 500 |
+| Gathered bytes survive a rewrite | 11 nights |
+| A repair waits for ever on a dead link | 73 nights |
+| The other holder is not pinned | A scenario |
+| Every read fetches at once | A scenario |
 
 ## Figures
 

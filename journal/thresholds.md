@@ -51,7 +51,7 @@ however large it is. Entries are kept in packed blocks, which views and snapshot
 until answered, and take effect once.
 
 A busy leader sends each entry at once only to the followers that make a quorum, and to the others every 20 ms, or when an entry
-has waited 3 ms. While creates keep following commits closely, a commit waits up to 4 ms to share the next create's entry.
+has waited 3 ms.
 
 A directory's rename is one entry in its parent's shard, which leaves a mark there. The renamer gives each directory below its new path
 and removes the mark. If the mark outlasts 0.1 s, the shard's leader does the same.
@@ -65,7 +65,7 @@ are *errands*, which the first shard holds and its leader runs in order. A file'
 ## Threads
 
 Waking a thread takes longer than most requests do. In a run of small requests, at several thousand a second, one of the mount's
-threads and the catalog's thread look for work for up to 0.5 ms before they sleep. They stop when other threads want their cores.
+threads looks for work for up to 0.5 ms before it sleeps. It stops when other threads want its core.
 
 ## Views
 
@@ -136,9 +136,11 @@ repair. Reads have 4 MiB of their own. Commits, deletes and heartbeats need no r
  write() ─▶ ring ─▶ home's memory ═══ TCP ═══▶ reader's node's memory ─▶ ring ─▶ read()
 ```
 
-A *ring* is a window on one file, lent to one process. It holds only calls whose answers are certain: writes that the mount
-could not refuse, and bytes that the mount would hand over now. Anything else that touches the file closes the ring first. So
-every error, every end-of-file and every wait of more than 20 ms comes from the mount.
+A *ring* is memory for one file, lent to one process. For reads in order, the server fills it. Otherwise the program does, and it is a *log*
+of what that process has written and read, from which the server copies the writes to the file and the program answers its reads.
+A ring holds only calls whose answers are certain: writes that the mount could not refuse, and bytes that the mount would hand over now.
+Anything else that changes the file closes the ring first. So every error, the end of every stream,
+and every wait for a writer of more than 20 ms comes from the mount.
 
 | Concern | What holds |
 |---|---|
