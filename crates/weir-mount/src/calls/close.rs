@@ -19,6 +19,9 @@ use crate::state::write::{Close, Draft};
 impl Call {
     pub async fn flush(&self, handle: &Handle, lock_owner: u64) -> Result<()> {
         let link = &handle.file.link;
+        if link.locks.are_held() {
+            handle.opener.task.locks.before_unlock();
+        }
         link.locks.closed(lock_owner);
         handle.close_ring();
         let Some(write_handle) = handle.write_handle.get() else {

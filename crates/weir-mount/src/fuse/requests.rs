@@ -340,9 +340,6 @@ impl Filesystem for Edge {
         let Ok(handle) = self.0.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         serve!(self, request, |mut call| {
             call.patience = Patience::Full;
-            if handle.file.link.locks.are_held() {
-                handle.opener.task.locks.before_unlock();
-            }
             call.done(reply, call.flush(&handle, owner.0).await);
         });
     }
