@@ -1,6 +1,7 @@
 # Journal
 
-One file for each key decision: the problem, the options with their numbers, and the wrong guesses.
+One file for each key decision: the problem, the options with their numbers, and the wrong guesses. Each tells of the code as it
+then was; [the manual](../README.md#manual) describes it now. [The thresholds that were settled on](thresholds.md) are in one place.
 
 ## The protocol
 
@@ -8,12 +9,13 @@ One file for each key decision: the problem, the options with their numbers, and
 |---|---|
 | [Raft library, and who may vote after a restart](consensus-and-seats.md) |  |
 | [How the catalog names directories](directories-and-shards.md) |  |
+| [Renames between shards, hard links, and removing a night](renames-between-shards.md) |  |
 | [Shards or one group; a push tree or cached pulls](shards-and-views.md) | Cached pulls: 86c930e. One group: `--shards 1` |
 | [Packing the catalog, and where it stops](packed-catalog.md) | Plain maps: da61ac0 |
 | [The Raft log: sync before acknowledging, or write behind](raft-log.md) | Write behind: e23daaf |
 | [Creates: wait for the log, or return under a lease](creates.md) | Creates under a lease: 8ccc029 |
-| [What a small file costs](small-files.md) |  |
-| [Who leads a shard](who-leads-a-shard.md) |  |
+| [What a small file costs](small-files.md) | Commits that wait for a create: f69eea6 |
+| [Who leads a shard](who-leads-a-shard.md) | The lead follows the busiest writer: f69eea6 |
 | [A group whose majority is gone for good](lost-majorities.md) |  |
 | [Connections between nodes](links.md) |  |
 
@@ -23,15 +25,22 @@ One file for each key decision: the problem, the options with their numbers, and
 |---|---|
 | [The arena, and checksums that do not depend on how a file was written](arena-and-checksums.md) |  |
 | [How bytes move between nodes](data-plane.md) |  |
+| [The data plane's decisions, apart from its I/O](decisions-without-io.md) | A model in the simulator: f69eea6 |
+| [Four ways in which bytes stopped moving](stalls-in-the-data-plane.md) | A full share for a step with no rule: 8bd7379 |
 | [Where the second copy goes](where-the-second-copy-goes.md) | Chosen at create: 845d3d3 |
+| [Racing a second holder that is slow](racing-a-slow-second.md) | A trial only after a close has waited: ac67f34 |
 | [Sharing a full network among steps](sharing-a-full-network.md) |  |
 | [Where a night's time goes](the-end-of-a-night.md) |  |
 | [Full memory: what is spilled, who stalls, and what the cap covers](full-memory.md) | Slowing writers early: 1eb1057 |
 | [Spilling nothing while readers keep up, and what a disk allows](spilling-nothing.md) | Precedence for the first step: 0cd72da |
 | [Readers that fall behind: how spill shares the disk with the log](readers-that-fall-behind.md) | A queue with two depths: e7ab439 |
 | [Where a server's heap goes](heap.md) |  |
+| [What survives the crash of every node](power-cuts.md) |  |
 | [The cost of a byte: copies, wake-ups and encryption](the-cost-of-a-byte.md) | Encrypted records of weir's own: bfb9304 |
 | [Small calls: busy-polling or a preloaded library](small-calls.md) | Busy-polling: 9e099a3 |
+| [Programs that seek](programs-that-seek.md) |  |
+| [Straight into the node's memory, or through rings](straight-into-memory.md) | Straight into memory: cd29d64 |
+| [A library that does no harm](good-neighbour.md) |  |
 
 ## The mount
 
@@ -39,12 +48,15 @@ One file for each key decision: the problem, the options with their numbers, and
 |---|---|
 | [Which node id a caller gets](node-ids.md) |  |
 | [A deep path without a round trip for each name](paths.md) |  |
-| [Knowing what a caller is doing](callers-and-signals.md) |  |
-| [What size to tell a reader of a growing file](sizes-of-growing-files.md) |  |
+| [Knowing what a caller is doing](callers-and-signals.md) | Restarting calls by `ptrace`: f69eea6 |
+| [What size to tell a reader of a growing file](sizes-of-growing-files.md) | Failing tasks afterwards: f69eea6 |
 | [Crashes that look like a clean close](crashes-that-close.md) |  |
+| [When a task fails, and when its files commit](when-a-task-fails.md) |  |
 | [What is left of a failed task](remnants.md) |  |
-| [What a lock protects](locks.md) |  |
+| [What a lock protects](locks.md) | Only exclusive locks between nodes: f69eea6 |
 | [io_uring and the kernel's offset](io-uring.md) | Answering POLL: e49c5cb |
+| [What an open listing holds](open-listings.md) |  |
+| [Ordinary users on a distribution's kernel](old-kernels.md) |  |
 
 ## Rules and commands
 
@@ -52,6 +64,10 @@ One file for each key decision: the problem, the options with their numbers, and
 |---|---|
 | [Matching paths to rules](pattern-matching.md) |  |
 | [Translating CAPIO-CL](capio-translation.md) |  |
+| [Which task is which](which-task-is-which.md) |  |
+| [Circles of waits](circles-of-waits.md) |  |
+| [Finishing a night after a failure](finishing-a-night.md) |  |
+| [Saving what was committed](saving.md) |  |
 | [Commands and launching](commands-and-launching.md) |  |
 | [Launching over ssh and in Slurm](launching-on-many-hosts.md) |  |
 | [The night's report](the-night-report.md) |  |
