@@ -54,9 +54,13 @@ impl Call {
             }
             self.lookup(parent, name.clone()).await
         };
+        // In a second walk the ordinary way keeps track of the kernel's one retry, and must finish.
+        let is_first_walk = || self.process().second_walks.lock().iter().all(|it| it.0 != self.tid);
         match path.as_ref().filter(|path| self.leads_ahead(path) || self.writes_ahead(path)) {
-            Some(path) => self.or_ahead(ordinary, self.guess_entry(parent, path)).await,
-            None => ordinary.await,
+            Some(path) if is_first_walk() => {
+                self.or_ahead(ordinary, self.guess_entry(parent, path)).await
+            }
+            _ => ordinary.await,
         }
     }
 
@@ -128,7 +132,6 @@ impl Call {
             Some(place) => (place?.dir, false),
             None => (parent_id.unwrap_or_else(|| node.likely_dir(path.split().0)), true),
         };
-        // To a retry, a failed file looks absent.
         if node.try_look(dir, |view| view.get(name).is_some()) == Some(true) {
             return Ok(None);
         }
@@ -319,15 +322,20 @@ impl Call {
         }
     }
 
+    /// A retry never goes ahead: what it is to see depends on what its earlier attempts left.
+    fn is_first_attempt_of(&self, is_listed: impl FnOnce(&str) -> bool) -> bool {
+        !self.process().task.identity.is_retry && self.is_step(is_listed)
+    }
+
     fn writes_ahead(&self, path: &Name) -> bool {
-        self.is_step(|step| {
+        self.is_first_attempt_of(|step| {
             self.fs.node.pipeline().file_rule(path).is_some_and(|rule| lets_ahead(rule, step))
         })
     }
 
     /// Whether `dir` is on the way to such a file.
     fn leads_ahead(&self, dir: &Name) -> bool {
-        self.is_step(|step| {
+        self.is_first_attempt_of(|step| {
             let pipeline = self.fs.node.pipeline();
             pipeline.files.iter().any(|it| lets_ahead(it, step) && it.path.can_match_below(dir))
         })

@@ -17,6 +17,12 @@ commit = "close"
 path = "raw/*/*.log"
 writer = "ingest"
 
+[[files]]
+path = "raw/*/*.sum"
+writer = "ingest"
+readers = ["image"]
+commit = { after = ["raw/{1}/{2}.vis"] }
+
 [[directories]]
 path = "raw/*"
 writer = "ingest"
@@ -132,6 +138,24 @@ fn a_closed_file_whose_node_dies_before_its_commit_is_never_whole() {
     writer.fails();
     cluster.weir(&["finish", "ingest", "--failed"]).succeeds();
     cluster.task(1, "image", "cat raw/0/a.vis").fails_with(EIO);
+}
+
+#[test]
+fn a_retry_may_start_with_the_file_that_waits_for_its_other_one() {
+    let cluster = start();
+    let attempt = |line: &str| {
+        let mut command = cluster.weir_command(None);
+        command.args(["run", "--step", "ingest", "--node", cluster.name(0), "--task", "a", "--"]);
+        command.args(["bash", "-ec", &format!("cd $WEIR_MOUNT/raw/0; {line}")]);
+        cluster.spawn(command)
+    };
+    attempt("exec 3> a.vis 4> a.sum; exit 1").fails();
+    let mut retry = attempt("echo sum > a.sum; echo up; read -r; echo vis > a.vis");
+    retry.wait_for_output("up");
+    retry.assert_blocked();
+    retry.send_line("");
+    retry.succeeds();
+    assert_eq!(cluster.task(1, "image", "cat raw/0/a.{vis,sum}").succeeds(), "vis\nsum\n");
 }
 
 /// Python that writes files as zarr does. A name that is asked for twice is rewritten.

@@ -106,7 +106,11 @@ fn fsync_and_close_do_not_return_with_one_copy() {
              print('open', flush=True); input(); os.write(f, b'x'); os.{call}(f); print('back', flush=True)\""
         )
     };
-    let mut writers = ["fsync", "close"].map(|call| cluster.task(0, "ingest", &script(call, call)));
+    // In a task, `close` is no proof and `weir run`'s status is: see `ahead`.
+    let mut writers = [
+        cluster.task(0, "ingest", &script("fsync", "fsync")),
+        cluster.shell(0, &script("close", "close")),
+    ];
     writers.iter_mut().for_each(|writer| _ = writer.wait_for_output("open"));
     [1, 2].into_iter().for_each(|node| cluster.pause(node));
     for writer in &mut writers {

@@ -225,6 +225,11 @@ impl Draft {
         self.state.borrow().tasks.iter().any(|task| is_it(task))
     }
 
+    pub(super) async fn await_first_task(&self) -> Option<(Arc<TaskState>, Arc<Fs>)> {
+        self.until(|state| !state.tasks.is_empty()).await;
+        self.first_task().zip(self.fs.upgrade())
+    }
+
     pub(super) fn first_task(&self) -> Option<Arc<TaskState>> {
         self.state.borrow().tasks.first().cloned()
     }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Effect, Refusal, StepState};
+use weir_core::{DirView, Effect, Name, Refusal, StepState};
 use weir_node::Node;
 use weir_rules::FileCommit;
 use weir_tasks::{Ending, Event, Terms};
 
 use super::Draft;
-use crate::awaiting::await_all;
+use crate::awaiting::{Walk, await_all, walk};
 use crate::state::Fs;
 use crate::state::events::FileEvent;
 
@@ -41,6 +41,7 @@ impl Fs {
 impl Draft {
     /// Follows what the rule needs from the rest of the cluster.
     pub(super) async fn watch_others(self: Arc<Self>, node: Node, terms: Terms) {
+        self.await_rewrites(&node, &terms.prerequisites).await;
         match (&terms.commit, &terms.step) {
             (FileCommit::After(_), _) => match await_all(&node, &terms.prerequisites).await {
                 Ok(()) => self.tell_under(&terms, Event::PrerequisitesMet),
@@ -58,6 +59,25 @@ impl Draft {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Waits while one of `paths` shows a failure that this file's own task is to make good: it is a
+    /// retry, or has gone ahead of the log with that name.
+    async fn await_rewrites(&self, node: &Node, paths: &[Name]) {
+        let Some((task, fs)) = self.await_first_task().await else { return };
+        if !paths.is_empty() {
+            fs.unlogged.logged_for(task.key).await;
+        }
+        for path in paths.iter().filter(|_| task.identity.is_retry) {
+            if let Ok(Walk::Found(place, _)) = walk(node, path, true).await {
+                let is_rewritten = |view: &DirView| {
+                    let failed =
+                        view.get(&place.name).and_then(|it| it.file()?.current.failed_attempt());
+                    (!task.identity.follows(failed)).then_some(())
+                };
+                node.wait_for(place.dir, Some(&place.name), |view, _| is_rewritten(view)).await;
+            }
         }
     }
 
