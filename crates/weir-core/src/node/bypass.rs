@@ -1,13 +1,13 @@
 //! Sends the catalog's messages round a link that is cut, by way of a third node.
 //!
-//! A node that has been sent something, and says nothing, is pinged: first directly, and then
+//! A node that has been asked something, and says nothing, is pinged: first directly, and then
 //! through others too. If only those pings are answered, it is alive and the link is not. Both ends
 //! then send through the node that carried the answer, until a direct ping is answered again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::message::{Body, Bypass};
+use crate::message::{Body, Bypass, ToLeader, ToView};
 use crate::outbox::Outbox;
 use crate::{Config, Effect, Message, NodeId, Roster};
 
@@ -30,7 +30,7 @@ pub(crate) struct Bypasses {
 #[derive(Default)]
 struct Peer {
     sent_at: Duration,
-    /// When it was first sent something, since it last spoke.
+    /// When it was first asked something, since it last spoke.
     silent_since: Option<Duration>,
     pinged_at: Duration,
     /// When a direct ping was last answered.
@@ -59,7 +59,15 @@ impl Bypasses {
         }
         let peer = self.peers.entry(to).or_default();
         peer.sent_at = now;
-        peer.silent_since.get_or_insert(now);
+        match &message.0 {
+            // Nothing is owed for these, and a leader sends them to hundreds.
+            Body::Lease { .. } | Body::Reply(_) => {}
+            body if is_push(body) => {}
+            Body::Leader(_, ToLeader::Sizes(_)) => {
+                _ = peer.silent_since.get_or_insert(now + SILENT_FOR)
+            }
+            _ => peer.silent_since = Some(peer.silent_since.map_or(now, |since| since.min(now))),
+        }
         match peer.via {
             Some((via, _)) => Effect::Send { to: via, message: Message(onward(to, message.0)) },
             None => Effect::Send { to, message },
@@ -80,7 +88,7 @@ impl Bypasses {
                     tracing::info!("the link to node {} works again", from.0);
                 }
             }
-            peer.silent_since.take_if(|_| peer.via.is_none());
+            peer.silent_since.take_if(|_| peer.via.is_none() && !is_push(&body));
         }
         match body {
             Body::Bypass(Bypass::Ping) => out.send(from, Body::Bypass(Bypass::Pong)),
@@ -175,6 +183,11 @@ impl Bypasses {
         ways.retain(|&way| way != to);
         out.rng.choice(ways)
     }
+}
+
+/// It comes whether or not its sender hears anything.
+fn is_push(body: &Body) -> bool {
+    matches!(body, Body::View(_, ToView::Update { .. } | ToView::Patience(_)))
 }
 
 fn onward(to: NodeId, body: Body) -> Body {
