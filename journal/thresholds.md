@@ -43,7 +43,7 @@ times that. So a step that outruns both the network and its readers waits longer
 | Group | Holds | Voters |
 |---|---|---|
 | Root | Members, the rules, tasks and steps, and who holds each group's seats | Five, or every node of a smaller cluster |
-| Each shard | Some directories, and the names, generations and holders in them | The same number, spread over the cluster |
+| Each shard | Some directories, and the names, generations and holders in them | The same number, apart by rack. Three where racks allow no more |
 
 A cluster has one shard for each 16 nodes, 4 at least and 64 at most. Directories at the top, and those that a rule writes
 into, are placed by a hash of their path. Any other directory stays in its parent's shard. A file costs two log entries,
@@ -62,6 +62,8 @@ finishes one that is left half done. A file's id names the shard that made it, s
 A deleted file that `save_to` still lacks waits in a directory that no name leads to. Links, empty folders and the setting aside of an old version
 are *errands*, which the first shard holds and its leader runs in order. A file's shard also records which nodes have locks on it.
 
+Above 32 nodes, a node's requests share packets for up to 15 ms, and a leader's replies for 30 ms.
+
 ## Threads
 
 Waking a thread takes longer than most requests do. In a run of small requests, at several thousand a second, one of the mount's
@@ -70,7 +72,7 @@ threads looks for work for up to 0.5 ms before it sleeps. It stops when other th
 ## Views
 
 A node that looks at a directory subscribes once, and answers its programs from its own copy. The shard's leader sends each
-change to four nodes, and each of those to four more. Sizes of growing files travel the same way and are never logged. A view
+change to one node in each rack, and each node to four more. Views of directories of directories stay for 15 minutes. Sizes of growing files travel the same way and are never logged. A view
 that the leader has not vouched for in 3 s answers nobody, and one that is unused for 30 s is dropped, or after the timeout and 3 s if it is small and the node has over 256. A task's first use of a
 directory asks the leader for its version, and waits until the view has it. The kernel may remember a busy
 directory's name for 10 ms, so that first use also checks the directories on the way.
@@ -88,7 +90,7 @@ voters have restarted, as after `weir down`.
 
 ## Repair
 
-A shard's leader hands files that are short of a copy to random members, a few at a time for each. A member fetches the
+A shard's leader hands files that are short of a copy to the least busy members, a few at a time for each. A member fetches the
 bytes and then claims the copy. A node that restarts or rejoins claims the copies that it still has in the same way.
 
 ## As a node fills
