@@ -146,9 +146,12 @@ def server_folder() -> Path:
 
 
 def bytes_sent() -> int:
-    """What all servers have sent each other of files so far."""
-    nodes = json.loads(subprocess.check_output(["weir", "status", "--json"]))["nodes"]
-    return sum(node["sent_bytes"] for node in nodes)
+    """What all servers have sent each other of files so far. Some may be slow to answer at first."""
+    for _ in range(5):
+        nodes = json.loads(subprocess.check_output(["weir", "status", "--json"]))["nodes"]
+        if all("sent_bytes" in node for node in nodes):
+            return sum(node["sent_bytes"] for node in nodes)
+    raise TimeoutError("some servers never answered")
 
 
 def server_costs(server: Path) -> dict[str, float]:
