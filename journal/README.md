@@ -12,12 +12,17 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Renames between shards, hard links, and removing a night](renames-between-shards.md) |  |
 | [Shards or one group; a push tree or cached pulls](shards-and-views.md) | Cached pulls: 86c930e. One group: `--shards 1` |
 | [Packing the catalog, and where it stops](packed-catalog.md) | Plain maps: da61ac0 |
+| [Freed names](freed-names.md) |  |
+| [An encoding that can grow](encoding.md) | Postcard: f69eea6 |
 | [The Raft log: sync before acknowledging, or write behind](raft-log.md) | Write behind: e23daaf |
 | [Creates: wait for the log, or return under a lease](creates.md) | Creates under a lease: 8ccc029 |
 | [What a small file costs](small-files.md) | Commits that wait for a create: f69eea6 |
 | [Who leads a shard](who-leads-a-shard.md) | The lead follows the busiest writer: f69eea6 |
+| [The catalog at a scan's start and end](scans-on-500-nodes.md) |  |
 | [A group whose majority is gone for good](lost-majorities.md) |  |
 | [Connections between nodes](links.md) |  |
+| [Racks](racks.md) |  |
+| [One cut link](cut-links.md) |  |
 
 ## Bytes
 

@@ -79,4 +79,4 @@ drops small ones after the timeout and 3 s. Any sooner, and a relay that had bee
 | Now, idle, at 0.3 GB/s | 118, 124 to 128, 128 to 132 |
 
 **That is still a rise of a tenth**, within a limit of 160. The night leaves 40,000 names, 8,900 directories and 4,400 images, which by
-[their stated costs](../docs/memory.md#what-a-file-costs) are most of it. From 136 MiB on, the arena gives way to them.
+[their stated costs](heap.md#what-a-file-costs) are most of it. From 136 MiB on, the arena gives way to them.
