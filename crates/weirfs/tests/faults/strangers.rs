@@ -19,7 +19,7 @@ fn folder(cluster: &Cluster) -> weir_net::Cluster {
     weir_net::Cluster::load(&cluster.folder()).unwrap()
 }
 
-/// Includes frames of many lengths, whose bodies start with each of `tags`.
+/// Includes frames of many lengths, whose bodies start as the variant numbered by each of `tags` does.
 fn nonsense(tags: Range<u8>) -> Vec<Vec<u8>> {
     let mut rng = fastrand::Rng::with_seed(41);
     let mut noise = |length| Vec::from_iter((0..length).map(|_| rng.u8(..)));
@@ -32,7 +32,7 @@ fn nonsense(tags: Range<u8>) -> Vec<Vec<u8>> {
     ];
     for length in [1, 2, 3, 9, 40, 300, 70_000, 1 << 30, u32::MAX] {
         for tag in tags.clone() {
-            samples.push([&length.to_le_bytes()[..], &[tag], &noise(2000)].concat());
+            samples.push([&length.to_le_bytes()[..], &[0x81, tag], &noise(2000)].concat());
         }
     }
     samples
