@@ -71,10 +71,15 @@ impl Raw {
             libc::SYS_open => open(0),
             libc::SYS_openat => open(1),
             #[cfg(target_arch = "x86_64")]
-            libc::SYS_access => Syscall::Stat { path_address: self.arguments[0] },
-            libc::SYS_statx | libc::SYS_newfstatat | libc::SYS_faccessat | libc::SYS_faccessat2 => {
-                Syscall::Stat { path_address: self.arguments[1] }
+            libc::SYS_access | libc::SYS_stat | libc::SYS_lstat | libc::SYS_readlink => {
+                Syscall::Stat { path_address: self.arguments[0] }
             }
+            libc::SYS_chdir => Syscall::Stat { path_address: self.arguments[0] },
+            libc::SYS_readlinkat
+            | libc::SYS_statx
+            | libc::SYS_newfstatat
+            | libc::SYS_faccessat
+            | libc::SYS_faccessat2 => Syscall::Stat { path_address: self.arguments[1] },
             #[cfg(target_arch = "x86_64")]
             libc::SYS_mkdir => Syscall::Mkdir { path_address: self.arguments[0] },
             libc::SYS_mkdirat => Syscall::Mkdir { path_address: self.arguments[1] },

@@ -394,7 +394,10 @@ impl Fs {
             let (link, crowd) = (Some(self.inodes.link(place, entry)), Default::default());
             let dir = Dir { id, link, parent_inode, private: false, crowd };
             self.inodes.replace(node_id, Inode::Dir(dir));
-            self.inodes.rekey(node_id, Key::Entry(entry.inode));
+            // The kernel may already have what is in it below another id.
+            if self.inodes.id_of(&Key::Entry(entry.inode)).is_none() {
+                self.inodes.rekey(node_id, Key::Entry(entry.inode));
+            }
         }
     }
 

@@ -4,6 +4,7 @@
 //! views and open files up to date, and is not granted while another node still writes one of those.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio_util::task::AbortOnDropHandle;
@@ -38,6 +39,7 @@ enum Renewal {
 impl Call {
     pub async fn lock(&self, lock: Lock, sleep: bool) -> Result<()> {
         let handle = self.fs.handles.get(lock.handle)?;
+        handle.file.link.locks.may_leave_unseen.fetch_or(!handle.may_write, Relaxed);
         let (link, busy) = (&handle.file.link, || Error::plain(libc::EAGAIN));
         let Some(is_exclusive) = lock.exclusive else {
             handle.opener.task.locks.before_unlock();

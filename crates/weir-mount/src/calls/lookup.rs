@@ -11,7 +11,7 @@ use crate::awaiting::{Walk, walk};
 use crate::calls::Call;
 use crate::error::{Error, Result};
 use crate::place::Place;
-use crate::state::ids::{Dir, Inode, Key, OnStat, Placeholder, Role, SecondWalk, Want};
+use crate::state::ids::{Dir, Inode, Key, OnStat, Placeholder, ROOT, Role, SecondWalk, Want};
 use crate::state::link::Link;
 use crate::state::sizes::UNKNOWN_SIZE;
 use crate::state::waits::Awaited;
@@ -35,11 +35,11 @@ impl Call {
         })
     }
 
-    async fn look_up(&self, parent: u64, name: Name) -> Result<Found> {
+    async fn look_up(&self, parent_id: u64, name: Name) -> Result<Found> {
         if name.len() > MAX_NAME_BYTES {
             return Err(Error::plain(libc::ENAMETOOLONG));
         }
-        let parent = self.reached(parent).await?;
+        let parent = self.reached(parent_id).await?;
         let (dir, parent_inode) = match &*parent {
             Inode::Dir(dir) => (Ok(dir.id), dir.inode()),
             Inode::Placeholder(placeholder) => {
@@ -51,7 +51,11 @@ impl Call {
             Ok(dir) => match self.place_below(&parent, dir, name).await? {
                 (place, Some(entry)) => {
                     let own_id = self.id_for_follower(&place, &entry).await;
-                    return Ok(own_id.unwrap_or_else(|| self.found(place, &entry, parent_inode)));
+                    let is_usual = parent_id == ROOT
+                        || self.fs.inodes.id_of(&Key::Entry(parent_inode)) == Some(parent_id);
+                    let below = (!is_usual).then_some(parent_id);
+                    let found = || self.found_below(below, place, &entry, parent_inode);
+                    return Ok(own_id.unwrap_or_else(found));
                 }
                 (place, None) => place.path,
             },
@@ -105,7 +109,8 @@ impl Call {
             attributes.size = UNKNOWN_SIZE;
         }
         let is_shared = !is_own_id && !matches!(placeholder.stat, OnStat::Creating { .. });
-        let key = is_shared.then(|| Key::Placeholder(placeholder.clone()));
+        let key = Key::Below(parent_id, Key::Placeholder(placeholder.clone()).into());
+        let key = is_shared.then_some(key);
         let node_id = self.fs.inodes.look_up(key, || Inode::Placeholder(placeholder));
         if is_own_id {
             following.reserve(node_id);
@@ -159,6 +164,17 @@ impl Call {
 
     /// Counts a lookup of an entry.
     pub fn found(&self, place: Place, entry: &Entry, parent_inode: u64) -> Found {
+        self.found_below(None, place, entry, parent_inode)
+    }
+
+    /// `below` is the parent's node id, unless that is the one which its path usually leads to.
+    fn found_below(
+        &self,
+        below: Option<u64>,
+        place: Place,
+        entry: &Entry,
+        parent_inode: u64,
+    ) -> Found {
         let want = {
             let mut second_walks = self.process().second_walks.lock();
             let mut mine = second_walks
@@ -180,7 +196,8 @@ impl Call {
         };
         let link = self.fs.inodes.link(place, entry);
         let mut attributes = Attributes::of(entry);
-        let shared = Some(Key::Entry(entry.inode));
+        let key = Key::Entry(entry.inode);
+        let shared = Some(below.map_or(key.clone(), |parent| Key::Below(parent, key.into())));
         let mut life = Duration::ZERO;
         let node_id = match &entry.kind {
             &Kind::Dir(id) => {

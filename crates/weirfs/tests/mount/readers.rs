@@ -244,18 +244,21 @@ fn getfattr_answers_a_reader_that_does_not_stream() {
 fn a_look_for_a_missing_input_waits_for_it() {
     let cluster = start();
     let glob = python(r#"import pathlib; print(len(list(pathlib.Path("sets/a").glob("*.dat"))))"#);
+    let enter = python(r#"os.chdir("sets/a"); print(len(os.listdir()))"#);
     let ways = [
         "if [ -e a.whole ]; then wc -l < a.whole; fi",
         "if [ -r deep/x/in ]; then cat deep/x/in; fi",
         "find sets/a -type f | wc -l",
         &glob,
+        &enter,
+        "make -sf <(echo 'all: ; echo $(words $(wildcard a.whole deep/x/in))')",
     ];
     let mut readers = ways.map(|line| cluster.task(1, "r", line));
     readers.iter_mut().for_each(Running::assert_blocked);
     let write =
         "seq 2 > a.whole; mkdir -p deep/x sets/a; echo 2 > deep/x/in; touch sets/a/{1,2}.dat";
     cluster.task(0, "w", write).succeeds();
-    assert_eq!(readers.map(Running::succeeds), ["2\n"; 4]);
+    assert_eq!(readers.map(Running::succeeds), ["2\n"; 6]);
 }
 
 #[test]
@@ -283,4 +286,24 @@ fn an_awaited_name_that_comes_as_a_symbolic_link_is_followed() {
     readers.iter_mut().for_each(Running::assert_blocked);
     finish(writer);
     assert_eq!(readers.map(Running::succeeds), ["hello\nworld\n"; 2]);
+}
+
+/// While a rename between directories is under way, the kernel cannot move any other directory.
+#[test]
+fn readers_wait_below_directories_that_appear_one_by_one() {
+    let cluster = start();
+    let code = r#"
+        os.mkdir("p"); os.mkdir("q"); os.mkdir("p/d"); print("moving")
+        while not os.path.exists("done"): os.rename("p/d", "q/d"); os.rename("q/d", "p/d")"#;
+    let mut mover = cluster.shell(1, &python(code));
+    mover.wait_for_output("moving");
+    let mut readers = Vec::new();
+    for next in ["mkdir deep", "mkdir deep/x", "echo hello > deep/x/in"] {
+        readers.extend((0..4).map(|_| cluster.task(1, "r", "cat deep/x/in")));
+        readers.last_mut().unwrap().assert_blocked();
+        cluster.task(0, "w", next).succeeds();
+    }
+    readers.into_iter().for_each(|reader| assert_eq!(reader.succeeds(), "hello\n"));
+    cluster.shell(0, "touch done").succeeds();
+    mover.succeeds();
 }

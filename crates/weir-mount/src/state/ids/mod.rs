@@ -107,6 +107,9 @@ pub(crate) enum Key {
     /// One task's handles that could write to this generation's file, and have not yet.
     Writable(GenId, u64),
     WritableByStep(GenId, Arc<str>),
+    /// A directory as it is seen below this node id. The kernel lets a directory have one parent.
+    /// Shown the same id below another, it moves it there, or gives `ESTALE` if it cannot at once.
+    Below(u64, Box<Key>),
     Placeholder(Placeholder),
 }
 

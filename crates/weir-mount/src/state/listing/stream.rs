@@ -57,8 +57,8 @@ impl Stream {
 
     fn is_due(&self, view: &DirView, name: &Name, entry: &Entry, with_failed: bool) -> bool {
         entry.file().is_none_or(|file| match file.current.state {
-            // It had committed when the rule fired, and is being written again.
-            State::Growing => view.info().fired && self.rule.counts(name),
+            // It had committed when the rule fired, or had failed, and is being written again.
+            State::Growing => (with_failed || view.info().fired) && self.rule.counts(name),
             State::Failed(_) => with_failed,
             _ => true,
         })

@@ -79,6 +79,8 @@ pub(crate) struct Locks {
     /// A descriptor has been closed while locks were held. If it was its handle's last, their
     /// RELEASE is on its way.
     may_be_leaving: AtomicBool,
+    /// A read-only handle has taken one, and its `close` may send nothing but the RELEASE.
+    pub may_leave_unseen: AtomicBool,
 }
 
 impl Locks {
@@ -143,7 +145,8 @@ impl Locks {
 
     /// Whether nothing is in its way, once any `close` that came before has taken effect.
     pub async fn is_free(&self, wanted: &Lock) -> bool {
-        let may_be_leaving = self.may_be_leaving.load(Relaxed);
+        let may_be_leaving =
+            self.may_be_leaving.load(Relaxed) || self.may_leave_unseen.load(Relaxed);
         if may_be_leaving && self.conflict(wanted).is_some() {
             weir_process::takers::caught_up().await;
         }
