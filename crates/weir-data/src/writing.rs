@@ -1,6 +1,7 @@
 //! A writer's handle on a generation whose home is this node.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Incarnation, Progress, Shape, Sum};
@@ -22,13 +23,22 @@ struct Handle {
     blob: Arc<Blob>,
     /// Held through each change, so that the file's own lock is free while bytes are copied.
     turn: Mutex<()>,
+    /// Its part of the engine's `unawaited_bytes`.
+    unawaited_bytes: AtomicU64,
+}
+
+impl Handle {
+    fn set_unawaited(&self, bytes: u64) -> u64 {
+        let more = bytes.wrapping_sub(self.unawaited_bytes.swap(bytes, Relaxed));
+        self.file.engine.unawaited_bytes.fetch_add(more, Relaxed).wrapping_add(more)
+    }
 }
 
 impl Writing {
     pub(crate) fn create(engine: &Arc<Engine>, id: GenId, shape: Shape, rank: u8) -> Self {
         let (file, blob) = engine.visit(id, |state, cx| state.decider.create(cx, shape, rank));
         engine.growing.lock().insert(id, file.clone());
-        Self(Arc::new(Handle { file, blob, turn: Mutex::default() }))
+        Self(Arc::new(Handle { file, blob, turn: Mutex::default(), unawaited_bytes: 0.into() }))
     }
 
     pub fn id(&self) -> GenId {
@@ -66,7 +76,7 @@ impl Writing {
         if len == 0 {
             return Ok(());
         }
-        let Handle { file, blob, turn } = &*self.0;
+        let Handle { file, blob, turn, .. } = &*self.0;
         let turn = turn.lock();
         let is_rewrite = self.admit(offset, len)?;
         if len > MAX_CALL_BYTES || write(blob).is_err() {
@@ -140,7 +150,7 @@ impl Writing {
 
     /// Cuts the file, or extends it with a hole.
     pub async fn truncate(&self, len: u64) -> Result<(), WriteError> {
-        let Handle { file, blob, turn } = &*self.0;
+        let Handle { file, blob, turn, .. } = &*self.0;
         let attempt = || {
             let turn = turn.lock();
             let is_cut = file.look(|file| file.admit(len..blob.len(), len))?;
@@ -196,6 +206,19 @@ impl Writing {
         result
     }
 
+    /// Whether its writer may close it and go on without a [`sync`](Self::sync).
+    ///
+    /// It may while this node has as much room again as all such files take. Otherwise every node
+    /// could fill with files that have no room for their second copies, and so never commit or go.
+    pub fn may_go_unawaited(&self) -> bool {
+        let Handle { file, blob, .. } = &*self.0;
+        let may = self.0.set_unawaited(blob.len()) <= file.engine.store.room_bytes(blob.class());
+        if !may {
+            self.0.set_unawaited(0);
+        }
+        may
+    }
+
     /// Returns once the bytes so far are on two nodes.
     pub async fn sync(&self) -> Result<(), WriteError> {
         if self.0.blob.is_empty() {
@@ -215,7 +238,7 @@ impl Writing {
 
     /// Ends the writing. Returns once another node has confirmed holding the whole file.
     pub async fn seal(&self) -> Result<(Sum, Incarnation), WriteError> {
-        let Handle { file, blob, turn } = &*self.0;
+        let Handle { file, blob, turn, .. } = &*self.0;
         let (sum, version) = {
             let turn = turn.lock();
             let sum = blob.seal();
@@ -226,7 +249,9 @@ impl Writing {
             file.tend(state, cx);
             (sum, version)
         };
-        Ok((sum, Waiter(file).confirmation(version, Some(sum)).await?))
+        let second = Waiter(file).confirmation(version, Some(sum)).await?;
+        self.0.set_unawaited(0);
+        Ok((sum, second))
     }
 
     /// The catalog has refused a commit that named `retired`, so the next seal must find another.
@@ -262,6 +287,7 @@ impl Drop for Waiter<'_> {
 
 impl Drop for Handle {
     fn drop(&mut self) {
+        self.set_unawaited(0);
         self.file.engine.growing.lock().remove(&self.file.id);
         self.file.update(Decider::stop_writing);
     }

@@ -44,6 +44,9 @@ impl Call {
             }
             // A task's proof is its `weir run`'s status, so it need not wait for the second copy.
             self.drain(draft).await?;
+            if !draft.writer.may_go_unawaited() {
+                return self.sync(draft).await;
+            }
             draft.failure().map_or(Ok(()), |why| Err(why.at_output(&link.path())))
         };
         self.close(handle, write_handle, finish).await
