@@ -225,7 +225,7 @@ impl Writing {
             return Ok(());
         }
         let version = self.0.file.update(|file, cx| file.add_waiter(cx, None));
-        match Waiter(&self.0.file).confirmation(version, None).await {
+        match Waiter(&self.0.file, None).confirmation(version).await {
             Ok(_) | Err(WriteError::Deleted) => Ok(()),
             Err(error) => Err(error),
         }
@@ -249,7 +249,7 @@ impl Writing {
             file.tend(state, cx);
             (sum, version)
         };
-        let second = Waiter(file).confirmation(version, Some(sum)).await?;
+        let second = Waiter(file, Some(sum)).confirmation(version).await?;
         self.0.set_unawaited(0);
         Ok((sum, second))
     }
@@ -271,17 +271,17 @@ impl Writing {
 }
 
 /// A caller of `sync` or `seal`, which may leave at any time.
-struct Waiter<'a>(&'a File);
+struct Waiter<'a>(&'a File, Option<Sum>);
 
 impl Waiter<'_> {
-    async fn confirmation(self, version: u64, sum: Option<Sum>) -> Result<Incarnation, WriteError> {
-        self.0.wait(|file| file.confirmation(version, sum)).await
+    async fn confirmation(self, version: u64) -> Result<Incarnation, WriteError> {
+        self.0.wait(|file| file.confirmation(version, self.1)).await
     }
 }
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.0.lock().decider.remove_waiter();
+        self.0.lock().decider.remove_waiter(self.1);
     }
 }
 

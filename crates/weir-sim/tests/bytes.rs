@@ -216,6 +216,27 @@ fn a_writer_that_outruns_its_own_network_sends_little_twice() {
 }
 
 #[test]
+fn a_reader_that_is_busy_at_a_scans_end_keeps_the_second_copies() {
+    on_stage([ROOMY; 5], async |stage| {
+        let (writer, mut files) = (stage.on(0), Vec::new());
+        for _ in 0..8 {
+            files.push(stage.create(&writer, STREAMED).await);
+        }
+        files.iter().for_each(|file| stage.read(2, file));
+        stage.sim.sleep(ms(100)).await;
+        stage.sim.world().pause(NodeId(2));
+        for id in files.iter().map(|file| file.id) {
+            writer.write_at(id, 0..100_000).await.unwrap();
+            stage.start(0, async move |_, server| server.commit(id).await.unwrap());
+        }
+        stage.sim.sleep(ms(500)).await;
+        stage.sim.world().resume(NodeId(2));
+        stage.join().await;
+        assert_eq!((1..5).map(|node| stage.received_bytes(node)).sum::<u64>(), 800_000);
+    });
+}
+
+#[test]
 fn followers_of_far_more_than_fits_fetch_each_byte_about_once() {
     let mut hardware = [ROOMY; 5];
     hardware[2].memory_bytes = 32 * MIB;

@@ -135,7 +135,7 @@ impl Server {
             told.unwrap_or(Some(Err(WriteError::Abandoned)))
         });
         let told = told.await;
-        self.update(id, |file, _| file.remove_waiter());
+        self.update(id, |file, _| file.remove_waiter(sum));
         told
     }
 

@@ -138,8 +138,8 @@ impl<H: Host> File<H> {
         self.writer.as_mut().map_or(0, |writer| writer.second.add_waiter(cx.now, sum))
     }
 
-    pub fn remove_waiter(&mut self) {
-        self.writer.iter_mut().for_each(|writer| writer.second.remove_waiter());
+    pub fn remove_waiter(&mut self, sum: Option<Sum>) {
+        self.writer.iter_mut().for_each(|writer| writer.second.remove_waiter(sum));
     }
 
     /// What a waiter is to be told, once there is anything: the node that has confirmed, or why none will.

@@ -12,8 +12,9 @@ use crate::watch::Watch;
 
 /// A second whose link keeps breaking is given up.
 const MAX_RESUMES: u32 = 8;
-/// It is raced after this many ticks with nothing moving: sooner if a writer is waiting.
-const STUCK_TICKS: u32 = 5;
+/// It is raced after this many ticks with nothing moving: sooner if it has a backlog, or a program waits.
+const STUCK_TICKS: u32 = 16;
+const BACKLOG_STUCK_TICKS: u32 = 5;
 const AWAITED_STUCK_TICKS: u32 = 2;
 /// With this much unsent, the network is what holds it back.
 const BACKLOG_BYTES: u64 = 4 << 20;
@@ -121,8 +122,12 @@ impl<H: Host> Attempt<H> {
     }
 
     /// Whether nothing is to be expected of it soon.
-    pub fn is_stuck(&self, has_waiters: bool, patience: u32) -> bool {
-        let ticks = if has_waiters { AWAITED_STUCK_TICKS } else { STUCK_TICKS };
+    pub fn is_stuck(&self, is_urgent: bool, patience: u32) -> bool {
+        let ticks = match (is_urgent, self.has_backlog()) {
+            (true, _) => AWAITED_STUCK_TICKS,
+            (false, true) => BACKLOG_STUCK_TICKS,
+            (false, false) => STUCK_TICKS,
+        };
         self.is_full() || self.is_silent() || self.watch.stuck_ticks >= ticks * patience
     }
 

@@ -52,6 +52,8 @@ pub struct Second<H: Host> {
     /// Callers of `sync` and `seal`, and since when there have been any.
     waiters: usize,
     waited_since: Duration,
+    /// Those of them that call `sync`, and so hold a program up.
+    syncs: usize,
     /// What is to be confirmed.
     wanted: Option<Check>,
     /// Nodes that have been given up, until no other is left.
@@ -74,6 +76,7 @@ impl<H: Host> Second<H> {
             first_write: None,
             batched_bytes: 0,
             waiters: 0,
+            syncs: 0,
             waited_since: Duration::ZERO,
             wanted: None,
             avoided: Vec::new(),
@@ -170,14 +173,16 @@ impl<H: Host> Second<H> {
     pub fn add_waiter(&mut self, now: Duration, sum: Option<Sum>) -> u64 {
         self.want_all(sum);
         self.waiters += 1;
+        self.syncs += usize::from(sum.is_none());
         if self.waiters == 1 {
             self.waited_since = now;
         }
         self.version
     }
 
-    pub fn remove_waiter(&mut self) {
+    pub fn remove_waiter(&mut self, sum: Option<Sum>) {
         self.waiters -= 1;
+        self.syncs -= usize::from(sum.is_none());
     }
 
     /// The node that has confirmed `version` or a later one, and `sum` if there is one.
@@ -320,11 +325,11 @@ impl<H: Host> Second<H> {
             self.place(cx, series, is_sealed);
         } else if self.retry_at <= cx.now
             && let waited = (self.waiters > 0).then(|| cx.since(self.waited_since))
-            && let Some(cause) = race::cause(cx, &self.attempts, waited)
+            && let Some(cause) = race::cause(cx, &self.attempts, waited, self.syncs > 0)
         {
             self.start_rival(cx, cause);
         }
-        if self.race.is_some() && self.waiters > 0 {
+        if self.race.is_some() && self.syncs > 0 {
             cx.node.peers.lock().urgent_until = cx.now + Timer::Tick.delay();
         }
         for attempt in &mut self.attempts {

@@ -12,6 +12,8 @@ use crate::host::{Context, Host};
 
 /// A second is behind once it has kept a writer waiting, or its backlog has grown, for this long.
 const BEHIND_AFTER: Duration = Duration::from_millis(90);
+/// A commit waits this many times as long. At a scan's end every node is busy, and races would add to that.
+const COMMIT_PATIENCE: u32 = 16;
 const TRIAL_GAP: Duration = Duration::from_millis(400);
 /// A rival must move this many times as much in a tick, and at least this much.
 const FASTER: u64 = 4;
@@ -35,31 +37,32 @@ pub struct Race {
     pub even_ticks: u8,
 }
 
-/// Why there should be another attempt, if there should. `waited` is how long a writer has.
+/// Why there should be another attempt, if there should. `waited` is how long a confirmation has
+/// been waited for, and `is_urgent` whether a program is held up by that, or only the commit.
 pub fn cause<H: Host>(
     cx: &Context<H>,
     attempts: &[Attempt<H>],
     waited: Option<Duration>,
+    is_urgent: bool,
 ) -> Option<Cause> {
     if !attempts.iter().all(Attempt::is_awaited) {
         return None;
     }
     let mut peers = cx.node.peers.lock();
-    if waited.is_none() && cx.now < peers.urgent_until {
+    if !is_urgent && cx.now < peers.urgent_until {
         return None;
     }
-    if attempts.iter().all(|it| it.is_stuck(waited.is_some(), peers.rescues.factor(cx.now))) {
+    if attempts.iter().all(|it| it.is_stuck(is_urgent, peers.rescues.factor(cx.now))) {
         return Some(Cause::Stuck);
     }
+    let waited = waited.map(|waited| if is_urgent { waited } else { waited / COMMIT_PATIENCE });
     let [second] = attempts else { return None };
     let (behind, patience) =
         (second.behind_for().max(waited.unwrap_or_default()), peers.trials.factor(cx.now));
     let peer = peers.get(second.node.node());
     if peer.is_slow(cx.now) {
         (second.has_stopped() || behind >= BEHIND_AFTER / 2).then_some(Cause::Slow)
-    } else if peer.was_lately_slow(cx.now)
-        || patience == 1 && waited.is_some() && second.has_backlog()
-    {
+    } else if peer.was_lately_slow(cx.now) || patience == 1 && is_urgent && second.has_backlog() {
         // It is likely to be slow, or a writer has much to lose and no trial has lately been in vain.
         (behind >= BEHIND_AFTER).then_some(Cause::Trial)
     } else if behind >= BEHIND_AFTER * patience && peers.next_trial_at <= cx.now {
