@@ -10,7 +10,7 @@
 //! | Rule | It commits when | It fails when |
 //! |---|---|---|
 //! | `"close"` | it is closed | |
-//! | `closes = N` | it has been closed N times | it is closed, and its step has ended |
+//! | `closes = N` | it has been closed N times | it is closed, and its step has ended, or a task of its has failed and another node is to write it |
 //! | `bytes = N` | it has N bytes and no hole, and is closed if it began as a copy | it is closed, and its tasks have ended |
 //! | `"exit"` | it is closed, and its tasks have exited 0 | one has ended otherwise |
 //! | none | as `"exit"`, or it is closed and another task waits for it | as `"exit"` |
@@ -80,7 +80,7 @@ pub enum Event {
 pub struct Seen {
     pub bytes: u64,
     pub has_hole: bool,
-    /// Another task waits for its commit.
+    /// Another task waits for its commit. Of a file with a rule, only those who would write it say so.
     pub is_wanted: bool,
 }
 
@@ -177,6 +177,7 @@ impl Growth {
     fn verdict(&self, seen: Seen) -> Option<Result<(), String>> {
         let (is_closed, closes) = (self.handles == 0, self.closes);
         let is_over = is_closed && self.tasks_running == 0;
+        let is_superseded = seen.is_wanted && self.task_mishap.is_some();
         let is_in_doubt = self.doubts > 0 && !self.is_deleted;
         if let Some(mishap) = &self.task_mishap
             && (is_in_doubt || self.terms.commit == FileCommit::Exit)
@@ -188,6 +189,11 @@ impl Growth {
             FileCommit::After(_) => is_closed && self.prerequisites_met,
             FileCommit::Closes(wanted) if is_closed && self.step_ended && closes < wanted => {
                 return Some(Err(format!("its step ended after {closes} of {wanted} closes")));
+            }
+            FileCommit::Closes(wanted) if is_closed && closes < wanted && is_superseded => {
+                return Some(Err("a task that wrote it failed, and another node has started to \
+                                 write it again"
+                    .into()));
             }
             FileCommit::Closes(wanted) => is_closed && closes >= wanted,
             FileCommit::Bytes(wanted) if seen.bytes == wanted && !seen.has_hole => {

@@ -185,6 +185,7 @@ impl Shard {
             }
             (None, None) => (self.new_inode(output), meta, None),
         };
+        let author = author.filter(|author| may_go_back(*author, old));
         let (inode, current) = (chosen.unwrap_or(inode), Generation::growing(id, shape, author));
         self.enter(
             dir,
@@ -236,6 +237,9 @@ impl Shard {
         let mut replaced = None;
         if let Some(old) = self.vacancy(to_dir, &to, entry.file().is_some())? {
             replaced = self.to_keep(&old);
+            if let Kind::File(file) = &mut entry.kind {
+                file.current.author.take_if(|author| !may_go_back(*author, Some(&old)));
+            }
             match (&entry.kind, &old.kind) {
                 _ if no_replace => return Err(Refusal::Exists),
                 (Kind::Dir(_), Kind::Dir(child)) if replaces_dir == Some(*child) => {}
@@ -373,6 +377,15 @@ impl Shard {
     fn new_inode(&self, output: &Output) -> u64 {
         output.version << 16 | u64::from(self.id.0)
     }
+}
+
+/// Whether the author of a generation that replaces `old` is to be remembered, so that its retry sees
+/// the last committed version. Not if `old` has failed with nobody's name on it: it may have held the
+/// bytes of a task that succeeded, which that version lacks.
+fn may_go_back(author: Author, old: Option<&Entry>) -> bool {
+    let is_nobodys = |it: &Generation| matches!(it.state, State::Failed(_)) && it.author.is_none();
+    !matches!(author, Author::Task(_))
+        || !old.and_then(Entry::file).is_some_and(|file| is_nobodys(&file.current))
 }
 
 /// A retry sees its task's failed file as it was before. So it may replace what it has not seen.

@@ -184,7 +184,8 @@ impl Call {
                 _ => return Ok(entry),
             };
             let settled = await_settled(&self.fs.node, place, generation);
-            let settled = tokio::time::timeout_at(deadline, self.fs.wanting(&place.path, settled));
+            let settled =
+                tokio::time::timeout_at(deadline, self.fs.wanting_to_write(&place.path, settled));
             if self.wait(&place.path, Awaited::Cluster, settled).await?.is_err() {
                 // Its create may have been answered, here, since the first look.
                 let is_here = self.fs.drafts.contains_key(&generation);

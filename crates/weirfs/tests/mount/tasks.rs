@@ -358,6 +358,11 @@ fn a_retry_never_drops_what_another_task_added_to_its_file() {
     first.fails();
     named(&cluster, "b", "echo b >> left").fails_with(EIO);
     assert_eq!(cluster.state(1, "left").as_deref(), Some("failed"));
+    // Nor does the retry of a task that came later, and failed too.
+    for (id, line) in [("d", "echo d > left; false"), ("e", "echo e > e; mv e left; false")] {
+        named(&cluster, id, line).fails();
+        named(&cluster, id, "echo more >> left").fails_with(EIO);
+    }
     named(&cluster, "b", "echo b > stayed").succeeds();
     staying.send_line("");
     staying.fails_with("stayed failed");
@@ -368,4 +373,12 @@ fn a_name_that_a_fired_directory_refuses_fails_the_task() {
     let cluster = start();
     cluster.task(0, "w", "mkdir -p sets/a; echo | tee sets/a/{1,2}.dat").succeeds();
     cluster.task(0, "w", "echo > sets/a/3.dat || true").fails_with("the task has failed");
+}
+
+#[test]
+fn a_task_that_fails_between_two_closes_does_not_keep_other_nodes_out() {
+    let cluster = start();
+    cluster.task(0, "w", "echo 1 > a.twice; exit 1").fails();
+    cluster.task(1, "w", "echo 2 > a.twice; echo 3 >> a.twice").succeeds();
+    assert_eq!(cluster.task(2, "r", "cat a.twice").succeeds(), "2\n3\n");
 }

@@ -4,7 +4,6 @@
 //! a waiter that has gone hastens nothing.
 
 use std::convert::Infallible;
-use std::future::pending;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -19,6 +18,15 @@ const WANTED_FOR: Duration = Duration::from_millis(250);
 impl Fs {
     /// Runs `wait`, which waits for the commit of `path`.
     pub async fn wanting<T>(&self, path: &Name, wait: impl Future<Output = T>) -> T {
+        let has_rule = self.node.pipeline().file_rule(path).is_some();
+        match has_rule {
+            true => wait.await,
+            false => self.wanting_to_write(path, wait).await,
+        }
+    }
+
+    /// The same whatever its rule, since a failed task's file may be in the way.
+    pub async fn wanting_to_write<T>(&self, path: &Name, wait: impl Future<Output = T>) -> T {
         tokio::select! {
             biased;
             value = wait => value,
@@ -27,9 +35,6 @@ impl Fs {
     }
 
     async fn want(&self, path: &Name) -> Infallible {
-        if self.node.pipeline().file_rule(path).is_some() {
-            return pending().await;
-        }
         loop {
             if let Ok(Walk::Found(_, entry)) = Box::pin(walk(&self.node, path, false)).await
                 && let Some(file) = entry.file().filter(|file| file.current.state == State::Growing)
