@@ -155,7 +155,8 @@ fn a_cluster_comes_up_whole_with_one_disk_damaged_throughout() {
 
 #[test]
 fn a_full_cluster_stalls_its_writers_survives_a_crash_and_drains() {
-    let mut trial = idle_trial(nodes(4).memory("32MiB").spill("32MiB"));
+    // Ingest is the first of three steps, so its share of a node is 56 MiB.
+    let mut trial = idle_trial(nodes(4).memory("32MiB").spill("76MiB"));
     trial.start_night(Plan { scans: 12, ..Plan::endless("night", 37) });
     trial.end_night();
     let ballast = commit_files(&trial, 0, "full/ballast", 4, 6 << 20);
