@@ -14,7 +14,7 @@ A wrong guess costs bytes and never progress, so the evidence can be thin.
 | The second | It gets a rival after |
 |---|---|
 | Says that it is full | At once |
-| Its link moves nothing | 2 ticks of 50 ms if a writer waits, and otherwise 5 |
+| Its link moves nothing | 2 ticks of 50 ms if a program waits in `fsync` or `close`, 5 if it has a backlog, and otherwise 16 |
 | Its link moves, but the backlog grows or a writer waits | 2 ticks, for one file at a time |
 
 The last row is the hard one, because the bottleneck may be the home's own network, and then a rival only halves the speed. So that
@@ -50,6 +50,10 @@ A writer that outruns its own network sixfold sends under a tenth more than it w
 On real servers, with the reader's node running a tenth of the time and eight writers at 150 MB/s, a writer's longest call was 29 ms, where
 it had been 4.6 s (one run). Much of that is owed to a task's `close` no longer waiting. While it still did, the longest was 0.6 s in a
 development build on a busy machine.
+
+A commit first counted as a waiting writer. On 500 hosts, with a scan gathered as second copies, 1.45 bytes were then sent for each one
+written. The likely cause is that every node is busy at a scan's end, and each home raced its small files. A commit now waits 0.8 s for a
+stopped second and 1.4 s for a slow one. That was tried in the simulator only.
 
 ## Repair
 

@@ -1,4 +1,4 @@
-# Four ways in which bytes stopped moving
+# Ways in which bytes stopped moving
 
 Each was found with a small load on one busy 32-core machine. The figures before are the release's. Those after are a development
 build's, one run each unless it says otherwise.
@@ -56,6 +56,12 @@ MiB each, and ingest stopped for 20 s. Two more things were needed:
 
 **Not mended:** a file never leaves its writer's node, and a second copy is not moved once it is whole. A node that fills with its
 own files stalls while others are empty. `weir status` names that. Moving a copy needs the catalog to list a third holder for a while.
+
+## Closes that do not wait
+
+When a task's `close` stopped waiting for the second copy, full clusters deadlocked. That wait had been what left room for second copies:
+without it, each writer took all the room that was freed on its node, until every node held only closed files that could not commit.
+A close now goes ahead only while the node has as much room again as all such files take.
 
 ## One cut link
 
