@@ -362,6 +362,13 @@ pub enum RootOp {
     WriteOff {
         tasks: Vec<u64>,
     },
+    /// This shard, or every one, has been told what the task read. `moved` is as in
+    /// [`Outcome::Elsewhere`].
+    Marked {
+        task: TaskId,
+        shard: Option<ShardId>,
+        moved: Vec<(GenId, ShardId)>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

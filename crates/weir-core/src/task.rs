@@ -74,6 +74,9 @@ pub struct Ending {
     /// The first path for which it was given an error in place of another task's bytes or names.
     pub input: Option<Name>,
     pub at_ns: i64,
+    /// The `until-read` files that it has read through. [`RootOp::Marked`](crate::RootOp::Marked) must follow.
+    #[serde(default)]
+    pub read: Vec<crate::GenId>,
 }
 
 /// A task that failed or was lost, and whose place no repeat has taken.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use weir_core::{Core, DirId, GroupId, NodeId, Outcome, Over, Query, Request, ShardId};
+use weir_core::{
+    Core, DirId, Ending, GroupId, NodeId, Outcome, Over, Query, Request, RootOp, ShardId,
+};
 use weir_sim::ms;
 use weir_sim::night::{self, Fault, Night};
 use weir_sim::world::{Disk, Setup, Sim, Stop, Weather};
@@ -256,6 +258,32 @@ fn a_roll_call_reaches_a_node_that_the_heir_has_never_heard_of() {
         let is_waiting = night.sim.with(|world| world.serving_as(NodeId(0)).is_none());
         assert!(is_waiting, "it went on without the node that has the latest log");
         night.sim.world().resume(NodeId(3));
+    });
+}
+
+#[test]
+fn what_a_task_read_is_freed_though_its_node_dies_as_its_success_is_logged() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let rules = "files = [{ path = 'a', readers = ['r'], keep = 'until-read' }]";
+        let ended = Sim::run(weir_sim::measure::setup(seed, 4, rules), async move |sim| {
+            let night = Night::new(sim.clone(), 0);
+            night.start_all().await;
+            night.recover().await;
+            let (writer, node) = (night.operator(), NodeId(seed as u16 % 3 + 1));
+            let file = writer.create(DirId::ROOT, "a".into(), Over::Nothing, None).await.unwrap();
+            writer.commit(file).await.unwrap();
+            let task = sim.server(sim.with(|it| it.pid(node)).unwrap()).core(|it, _| it.new_task());
+            let (task, ending) = (task.unwrap(), Ending { read: vec![file], ..Ending::default() });
+            let start = RootOp::StartTask { task, step: "r".into(), launch: None };
+            for op in [start, RootOp::EndTask { task, succeeded: true, ending }] {
+                night.ask(Request::Root(op)).await.unwrap();
+            }
+            night.destroy(node, Stop::Crash);
+            sim.sleep(ms(2000)).await;
+            night.ask(Request::Query(Query::Stats(ShardId(0)))).await
+        });
+        let Ok(Ok(Outcome::Stats(stats))) = ended else { panic!("seed {seed}: {ended:?}") };
+        assert_eq!(stats.files.freed, 1, "seed {seed}");
     });
 }
 

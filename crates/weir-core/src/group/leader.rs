@@ -182,6 +182,7 @@ impl Leader {
         self.seats.tick(replica, around);
         match (&mut self.role, &machine.state) {
             (Role::Root(leases), State::Root(root)) => {
+                root.marks.finish(&root.roster, around.client);
                 let requests = leases.tick(root, around.config, around.out);
                 self.commands.extend(requests.into_iter().map(Command::Own));
             }

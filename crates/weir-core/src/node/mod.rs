@@ -490,7 +490,19 @@ impl Core {
                     crate::ShardOp::ForgetForwards { generations: generations.clone(), up_to };
                 self.client.ask_unless_asking(asker, Request::Shard(from, forget));
             }
-            (Asker::Seats(_) | Asker::Transfer(..) | Asker::Forwards { .. }, _) => {}
+            (asker @ Asker::Marks(task), Request::Shard(shard, _)) => {
+                let moved = match answer {
+                    Ok(Outcome::Elsewhere(moved)) => moved,
+                    Ok(_) => Vec::new(),
+                    Err(_) => return,
+                };
+                let marked = crate::RootOp::Marked { task, shard: Some(shard), moved };
+                self.client.ask_unless_asking(asker, Request::Root(marked));
+            }
+            (
+                Asker::Seats(_) | Asker::Marks(_) | Asker::Transfer(..) | Asker::Forwards { .. },
+                _,
+            ) => {}
             (Asker::Locate(generation), _) => match answer {
                 Ok(Outcome::Located(located)) => self.views.located(generation, located, out),
                 Ok(Outcome::Departed { sum, holders }) => {

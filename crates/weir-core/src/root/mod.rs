@@ -1,6 +1,7 @@
 //! The root group's state: who is a member, the shard map, the rules and the steps.
 
 mod leases;
+mod marks;
 mod steps;
 mod successes;
 
@@ -27,6 +28,8 @@ pub(crate) struct Root {
     /// The nonce of each node's latest join.
     joins: BTreeMap<NodeId, u64>,
     steps: Steps,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub marks: marks::Marks,
 }
 
 impl Root {
@@ -51,10 +54,18 @@ impl Root {
                 let step = self.roster.step(&step);
                 return Ok(Outcome::Started(Started { attempt, is_retry, step, is_same_command }));
             }
-            RootOp::EndTask { task, succeeded, ending } => {
+            RootOp::EndTask { task, succeeded, mut ending } => {
+                let read = std::mem::take(&mut ending.read);
                 let pipeline = &self.roster.rules.pipeline;
                 let step = self.steps.end(task, succeeded, ending, pipeline, output.version)?;
+                if succeeded {
+                    self.marks.add(task, step.clone(), read);
+                }
                 self.publish_step(step, output);
+                return Ok(outcome);
+            }
+            RootOp::Marked { task, shard, moved } => {
+                self.marks.done(task, shard, moved);
                 return Ok(outcome);
             }
             RootOp::ForgetIdleSteps => {

@@ -105,7 +105,11 @@ impl Task {
             let cause = misled.map(|cause| format!("it {cause}"));
             report.cause = Some(cause.unwrap_or_else(|| "a file that it wrote has failed".into()));
         }
-        let ending = self.ending(end, &report);
+        let mut read = Vec::new();
+        if report.ok {
+            read = self.work.reads.take_read_through(&self.fs.node).await;
+        }
+        let ending = Ending { read: read.clone(), ..self.ending(end, &report) };
         let ended = RootOp::EndTask { task: self.id, succeeded: report.ok, ending };
         if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {
             report.ok = false;
@@ -113,7 +117,7 @@ impl Task {
         }
         if report.ok {
             self.fs.callers.remnants.succeeded(self.tag);
-            self.work.reads.mark(&self.fs.node, &self.step).await;
+            crate::state::coverage::mark(&self.fs.node, self.id, &self.step, read).await;
         }
         report
     }

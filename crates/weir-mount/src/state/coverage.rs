@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use weir_core::{GenId, Outcome, Query, Refusal, Request, ShardId, ShardOp, State};
+use weir_core::{GenId, Outcome, Query, Refusal, Request, RootOp, ShardId, ShardOp, State, TaskId};
 use weir_node::Node;
 
 /// The longest range that a task may leave unread. File formats pad, and their readers skip that.
@@ -61,31 +61,34 @@ impl Reads {
         Some(coverage)
     }
 
-    /// Frees, for `step`'s part, what the task has read through. Its success must be in the log: a
-    /// task that counts as failed is run again, and needs its inputs.
-    pub async fn mark(&self, node: &Node, step: &Arc<str>) {
-        let files = std::mem::take(&mut *self.0.lock());
-        let mut by_shard = HashMap::<ShardId, Vec<GenId>>::new();
+    /// Takes the files that the task has read through.
+    pub async fn take_read_through(&self, node: &Node) -> Vec<GenId> {
+        let (files, mut read) = (std::mem::take(&mut *self.0.lock()), Vec::new());
         for (generation, coverage) in files {
             let size = coverage.0.lock().size;
             let size = if size.is_some() { size } else { committed_size(node, generation).await };
-            if size.is_some_and(|size| coverage.is_read_through(size)) {
-                by_shard.entry(generation.shard()).or_default().push(generation);
-            }
+            read.extend(size.filter(|&size| coverage.is_read_through(size)).map(|_| generation));
         }
-        for (shard, generations) in by_shard {
-            for batch in generations.chunks(MARKED_AT_ONCE) {
-                let (node, batch, step) = (node.clone(), batch.to_vec(), step.clone());
-                // Only a retired node is refused. The success stands, so it asks again once it is back.
-                if mark_read(&node, shard, &batch, &step).await.is_err() {
-                    tokio::spawn(async move {
-                        while mark_read(&node, shard, &batch, &step).await.is_err() {
-                            node.serving().await;
-                        }
-                    });
-                }
-            }
+        read
+    }
+}
+
+/// Frees, for `step`'s part, what `task` has read through. Its success must be in the log: a task
+/// that counts as failed is run again, and needs its inputs.
+///
+/// Only a retired node is refused, and the root's leader then does the rest.
+pub(crate) async fn mark(node: &Node, task: TaskId, step: &Arc<str>, mut read: Vec<GenId>) {
+    read.sort_unstable_by_key(|generation| generation.shard());
+    let of_shards = read.chunk_by(|one, other| one.shard() == other.shard());
+    for batch in of_shards.flat_map(|files| files.chunks(MARKED_AT_ONCE)).collect::<Vec<_>>() {
+        if mark_read(node, batch[0].shard(), batch, step).await.is_err() {
+            return;
         }
+    }
+    if !read.is_empty() {
+        let marked = Request::Root(RootOp::Marked { task, shard: None, moved: Vec::new() });
+        let node = node.clone();
+        tokio::spawn(async move { drop(node.call(marked).await) });
     }
 }
 
