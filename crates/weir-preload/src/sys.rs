@@ -36,6 +36,7 @@ pub const EINTR: c_int = 4;
 pub const EAGAIN: c_int = 11;
 pub const EFAULT: c_int = 14;
 pub const ENODEV: c_int = 19;
+pub const ENOTTY: c_int = 25;
 pub const ENOSYS: c_int = 38;
 const CLOCK_MONOTONIC: usize = 1;
 const CLOCK_MONOTONIC_COARSE: c_int = 6;

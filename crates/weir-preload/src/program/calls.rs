@@ -119,6 +119,7 @@ originals! {
     mmap64 = c"mmap64"(at: usize, len: usize, access: c_int, flags: c_int, fd: c_int, offset: i64) -> isize;
     fcntl = c"fcntl"(fd: c_int, command: c_int, argument: usize) -> c_int;
     fcntl64 = c"fcntl64"(fd: c_int, command: c_int, argument: usize) -> c_int;
+    isatty = c"isatty"(fd: c_int) -> c_int;
     close = c"close"(fd: c_int) -> c_int;
     exit = c"exit"(status: c_int) -> c_int;
     version = c"gnu_get_libc_version"() -> isize;
@@ -254,6 +255,17 @@ maps!(mmap mmap64);
 fn is_mounts(fd: c_int) -> bool {
     super::device()
         .is_some_and(|ours| kernel::identify(fd, c"").is_some_and(|it| it.device() == ours))
+}
+
+/// Python asks this of every file that it opens, and the kernel would ask the server.
+#[cfg_attr(preloaded, unsafe(no_mangle))]
+pub unsafe extern "C" fn isatty(fd: c_int) -> c_int {
+    if fd > 2 && is_last() && is_mounts(fd) {
+        sys::set_errno(sys::ENOTTY);
+        return 0;
+    }
+    // SAFETY: the call takes no pointer.
+    unsafe { original::isatty(fd) }
 }
 
 macro_rules! controls {
