@@ -86,7 +86,6 @@ pub(crate) struct Reader {
     pub broke: OnceLock<Why>,
     /// Its reads bypass the page cache.
     pub is_direct: bool,
-    pub run: super::page_cache::Run,
     pub ring_slot: crate::state::shared::RingSlot,
 }
 

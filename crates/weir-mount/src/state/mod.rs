@@ -18,7 +18,6 @@ pub mod ids;
 pub mod link;
 pub mod listing;
 pub mod locks;
-pub mod page_cache;
 mod read_once;
 pub mod reading;
 pub mod reporting;

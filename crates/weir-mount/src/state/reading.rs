@@ -127,7 +127,7 @@ impl Fs {
 
     /// Passes the bytes to `answer` where they lie: now, or from the thread that receives them.
     pub fn read_direct(
-        self: &Arc<Self>,
+        &self,
         (request, tid): (u64, u32),
         handle: &Arc<Handle>,
         reader: &Arc<Reader>,
@@ -135,9 +135,6 @@ impl Fs {
         answer: impl FnOnce(Result<&[IoSlice<'_>]>) + Send + 'static,
     ) {
         reader.ring_slot.close_unless_log();
-        if read.for_cache {
-            self.store_ahead(handle, reader, read);
-        }
         // Whichever takes the answer first, the bytes or a signal, gives it.
         let pending =
             Arc::new(Mutex::new((Some(answer), None::<Arc<crate::state::waits::Waiters>>)));

@@ -62,22 +62,3 @@ fn closing_a_small_file_frees_its_record_lock() {
     reader.send_line("");
     reader.succeeds();
 }
-
-/// Pages may still be on their way to the kernel when a reader stops and its file is replaced.
-#[test]
-fn pages_that_are_read_ahead_belong_to_their_generation() {
-    let cluster = start();
-    for round in 1..9 {
-        let pages =
-            format!("[({round} << 32 | page).to_bytes(8, \"big\") * 512 for page in range(6000)]");
-        let write = format!(r#"open("a.whole", "wb").write(b"".join({pages}))"#);
-        cluster.task(0, "w", &python(&write)).succeeds();
-        let code = format!(
-            r#"
-            mapped = mmap.mmap(os.open("a.whole", os.O_RDONLY), 0, prot=mmap.PROT_READ)
-            for at, page in list(enumerate({pages}))[:2500 if {round} % 2 else None:3]:
-                assert mapped[at * 4096:(at + 1) * 4096] == page"#
-        );
-        cluster.task(1, "other", &python(&code)).succeeds();
-    }
-}

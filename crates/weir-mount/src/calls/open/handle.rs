@@ -186,7 +186,6 @@ impl Opening<'_> {
             coverage: counts.then(|| call.process().task.reads.open(id, size)).flatten(),
             broke: OnceLock::new(),
             is_direct: true,
-            run: Default::default(),
             ring_slot: Default::default(),
         }
     }

@@ -130,11 +130,6 @@ impl Inodes {
         self.drop_key(key, id);
     }
 
-    /// Counts a lookup that is the server's own.
-    pub fn hold(&self, id: u64) {
-        self.slots.entry(id).and_modify(|slot| slot.lookups += 1);
-    }
-
     pub fn forget(&self, id: u64, lookups: u64) {
         let unused = self.slots.remove_if_mut(&id, |_, slot| {
             slot.lookups = slot.lookups.saturating_sub(lookups);
