@@ -94,17 +94,13 @@ impl Node {
         })
     }
 
-    /// Has its first `bytes` sent here, even while it grows, for as long as the handle lives.
+    /// Has it sent here, even while it grows, for as long as the handle lives.
     pub(crate) fn gather(
         &self,
         dir: DirId,
         generation: &Generation,
-        bytes: u64,
+        gather: Gather,
     ) -> Result<Reader, ReadError> {
-        // A streamed file's second copy is left to those who follow it.
-        let offers =
-            std::env::var_os("WEIR_GATHER_AS_SECONDS").is_some() && !generation.shape.streamed;
-        let gather = Gather { bytes, offers };
         self.reader(dir, generation, |source| {
             self.0.data.gather(generation.id, generation.shape, source, gather)
         })

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use weir_core::{DirId, GenId, LockSpan, Name};
+use weir_data::Gather;
 use weir_rules::Pattern;
 
 use self::plan::{Extent, Hold, Plan};
@@ -180,7 +181,13 @@ impl Gatherer {
 
     fn ask(&self, id: GenId, extent: Extent, room: Option<OwnedSemaphorePermit>) -> Option<Reader> {
         let ask = self.0.state.lock().plan.ask(id, extent)?;
-        let reader = self.0.node.gather(ask.dir, &ask.generation, ask.bytes).ok()?;
+        let (node, shape) = (&self.0.node, ask.generation.shape);
+        // As a second copy it crosses the network once, but all of it comes, whether or not it fits.
+        // That of a streamed file is left to those who follow it.
+        let expected_bytes = shape.declared_bytes.unwrap_or(node.0.gathering.expected_bytes());
+        let offers = !shape.streamed && expected_bytes <= ask.bytes;
+        let reader =
+            node.gather(ask.dir, &ask.generation, Gather { bytes: ask.bytes, offers }).ok()?;
         let unwanted = self.0.state.lock().plan.hold(id, Hold { reader: reader.clone(), room });
         drop(unwanted);
         Some(reader)

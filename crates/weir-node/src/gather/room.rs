@@ -1,16 +1,20 @@
 //! How much a node's tasks may have gathered and not yet opened, all together.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tokio::sync::{OwnedSemaphorePermit as Permit, Semaphore};
 
 /// One file may be remembered for each of these bytes of the node's memory.
 const BYTES_PER_FILE: u64 = 32 << 10;
+/// What a growing file is expected to come to, until some have committed.
+const FIRST_GUESS_BYTES: u64 = 64 << 20;
 
 pub(crate) struct Room {
     total_bytes: u64,
     kib: Arc<Semaphore>,
     files: Arc<Semaphore>,
+    expected_bytes: AtomicU64,
 }
 
 pub(super) fn kib(bytes: u64) -> u32 {
@@ -23,7 +27,16 @@ impl Room {
         let total_bytes = memory_bytes / 16 * 7;
         let [kib, files] = [kib(total_bytes).into(), memory_bytes / BYTES_PER_FILE]
             .map(|count| Arc::new(Semaphore::new(count as usize)));
-        Self { total_bytes, kib, files }
+        Self { total_bytes, kib, files, expected_bytes: FIRST_GUESS_BYTES.into() }
+    }
+
+    /// The size of the largest file in the directory where one last committed.
+    pub(super) fn expected_bytes(&self) -> u64 {
+        self.expected_bytes.load(Relaxed)
+    }
+
+    pub(super) fn expect(&self, bytes: u64) {
+        self.expected_bytes.store(bytes, Relaxed);
     }
 
     /// The most that is gathered of one file.

@@ -39,6 +39,7 @@ pub(super) struct Watch {
     /// The growing files that have yet to be asked for, and when the last was found.
     unasked: Vec<(Name, GenId)>,
     added_at: Instant,
+    largest_bytes: u64,
     followed: FxHashSet<DirId>,
 }
 
@@ -60,6 +61,7 @@ impl Watch {
             seen,
             unasked,
             added_at: Instant::now(),
+            largest_bytes: 0,
             followed,
         }
     }
@@ -185,7 +187,9 @@ impl Watch {
         self.gatherer.0.state.lock().plan.add((self.turn, name), self.dir, generation.clone());
     }
 
-    fn committed(&self, generation: Generation, bytes: u64) {
+    fn committed(&mut self, generation: Generation, bytes: u64) {
+        self.largest_bytes = self.largest_bytes.max(bytes);
+        self.gatherer.0.node.0.gathering.expect(self.largest_bytes);
         let (node, mut state) = (&self.gatherer.0.node, self.gatherer.0.state.lock());
         let is_here = node.incarnation().is_some_and(|me| generation.holders.contains(&me));
         let wanted_bytes = if is_here { 0 } else { bytes.min(node.0.gathering.most_bytes()) };

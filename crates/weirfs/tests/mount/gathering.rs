@@ -142,3 +142,20 @@ fn a_directory_of_several_times_the_readers_memory_crosses_about_once() {
     let bytes = received_bytes(&cluster, 5);
     assert!(bytes < ALL_BYTES * 13, "{bytes}");
 }
+
+#[test]
+fn once_its_files_are_known_to_fit_a_directory_crosses_the_network_once() {
+    let cluster = start_six();
+    let all_received = || (0..6).map(|node| received_bytes(&cluster, node)).sum::<u64>();
+    let crossings = ["a", "b"].map(|set| {
+        let (before, here_before) = (all_received(), received_bytes(&cluster, 3));
+        let reader = cluster.task(3, "r", &read_set(set, ":", "bytes([n]) * 1_000_000"));
+        let mut writer = grow_set(&cluster, set, "file.write(bytes([n]) * 900_000)");
+        wait_until("the growing files", || received_bytes(&cluster, 3) >= here_before + ALL_BYTES);
+        writer.send_line("");
+        writer.succeeds();
+        assert_eq!(reader.succeeds(), format!("{FILES}\n"));
+        (all_received() - before) as f64 / (ALL_BYTES * 10) as f64
+    });
+    assert!(crossings[1] < 1.5 && crossings[0] > 1.5, "{crossings:?}");
+}

@@ -1,0 +1,64 @@
+# Gathering a scan
+
+## The problem
+
+A real scan has 1,600 chunks. weir had been tuned on four, and both of its aids switched themselves off above 16 growing files. So an imager
+fetched every byte after the firing, one round trip a file unless it read in listed order, while its link had been idle for the whole scan.
+
+The benchmark came first: `weir bench night --only scans`, and `night` in `bench/scale`. With it, f69eea6 took 2.1 to 2.9 s from the last close
+to the image on 50 hosts in listed or sorted order, and 6.9 to 8.5 s shuffled. Plain TCP moved the same 160 MB in 0.4 s, and imaging on tmpfs took 0.07 s.
+
+## Who gathers
+
+| Option | |
+|---|---|
+| Every node that waits | 300 nodes that each read a part would each pull it all |
+| The home serves only the first to ask | Reasoned: 480,000 refusals a scan, and 90,000 connections |
+| Guess the next directory from strides (f69eea6) | A scheduler has no stride |
+| One node of each step, chosen by a lock on the directory (kept) | One log entry for each waiting task. The locks were there already, and end with their node |
+
+The others are sent more as they open more: a quarter of the square of their opens. A linear rule fails a shuffled reader, for whom a few files
+fetched ahead are nearly all misses. With the square, 5 opens cost 6 more files, and 80 have the whole scan asked for. A task that knows better says `--will-read`.
+Nothing is remembered for a task until its third open, or 240 listings of 50,000 names would each have had a table.
+
+## Second copies or a cache
+
+Commit `7fdad2d` has both, chosen by a variable. 50 hosts of two cores, one night each, before the work on the page cache below:
+
+| | As a cache | As second copies |
+|---|---|---|
+| 1,600 of 100 KB: last close to firing, s | 0.15 to 0.22 | 0.16 to 0.27 |
+| The same, to the image | 0.67 to 1.77 | 0.42 to 1.15 |
+| The same, bytes sent for each written | 1.55 | 1.17 |
+| 160 of 7.2 MB: last close to firing, s | 0.11 to 0.29 | 0.15 to 0.59 |
+| Longest writer stall, both shapes | the same | the same |
+
+We expected second copies to slow the writers, and they do not, since a task's `close` no longer waits for them. They delay the *commit*, by the time
+that one link needs for everybody's tails, but the imager needs those bytes anyway. Their real fault is that a second copy cannot stop half way:
+240 GB would land on the imager's disk. So both are kept. A file is offered for as a second copy if the largest of the last directory would fit in its share,
+and the first directory is guessed at 64 MiB a file. Better would be an offer with a limit, which the home drops when the file outgrows it. That was not built.
+
+## A scan that does not fit
+
+Nobody knows a growing file's size. Reserving room for each would have let one small scan block the next. So each growing file is asked for up to
+an equal share of three quarters of the free room, and takes real room only when it commits. Whatever the order of reading, each open then starts with a hit,
+and the room that it frees completes the next files.
+
+**Wrong first try.** The share was divided by the rule's count. Files that the rule does not count each took a quarter of the room, evicted each other, and
+crossed again. They now wait until no new name has come for 200 ms.
+
+## With the bytes there, imaging was still slow
+
+The first run with gathering took 1.1 s from firing to image, and 4 to 6 s for 1.15 GB that were already in the node's memory: slower than TCP.
+**We guessed wake-ups.** A profile on those machines showed `post_alloc_hook`: the kernel was filling the page cache, and on a virtual machine a page that the guest
+has never used costs about 13 µs. Nothing showed this on a warm machine. 800 files on 10 hosts, from firing to image, in the three serial orders:
+
+| | s |
+|---|---|
+| Each file stored in the page cache at its open | 0.72 to 0.77; on a second run, 0.28 to 0.71 |
+| Its pages dropped after its release, by a thread for each | 0.32 to 0.49 |
+| Dropped in batches of 4 MiB, no copy before the store, and the gathering handle closed 2 s later (kept) | 0.20 to 0.37 |
+| tmpfs | 0.03 |
+
+What is left is a LOOKUP, an OPEN and a RELEASE for each file, about 0.3 ms there. Three times tmpfs would need `open` itself to avoid the kernel. Letting the kernel
+remember the names would save only the LOOKUP, and a task that starts later could be shown a stale one.
