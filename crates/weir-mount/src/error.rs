@@ -88,6 +88,8 @@ pub(crate) enum Why {
          give it more, or have them commit sooner with `commit = \"close\"`"
     )]
     TooManyGrowing(u64),
+    #[error("weir has no way to change a file in place while it has a second name")]
+    Linked,
     #[error("another node is writing it")]
     Busy,
     #[error("another step is writing it; `weir wait` waits for its commit")]
@@ -153,7 +155,7 @@ impl Why {
             Self::Remnant => libc::ENOTCONN,
             Self::Deadlock(_) => libc::EDEADLK,
             Self::Busy | Self::OfOtherStep | Self::Unsaved => libc::EBUSY,
-            Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
+            Self::Linked | Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,
             Self::SizeUnknown => libc::ESPIPE,
             Self::Crowded | Self::TooManyGrowing(_) | Self::Refused(Refusal::CatalogFull) => {

@@ -97,8 +97,7 @@ impl Call {
             let is_gone =
                 |found: &Option<weir_core::Located>| found.as_ref().is_none_or(|it| !it.is_current);
             if !matches!(&located, Ok(Outcome::Located(found)) if is_gone(found)) {
-                let what = "way to change a file in place while it has a second name";
-                return Err(Why::Unsupported(what).at(&place.path));
+                return Err(Why::Linked.at(&place.path));
             }
         }
         Ok(())

@@ -41,9 +41,10 @@ impl Fs {
             pid: process.pid,
         });
         let is_output = matches!(error.why, Why::Output(_));
-        // No disk refuses a new name for this, so a script may not notice that an output is missing.
-        let is_too_late = matches!(error.why, Why::Refused(weir_core::Refusal::Fired));
-        if !is_output && self.policy(&process.task).fails_on(errno, is_read || is_too_late) {
+        // No disk would refuse these, so a script may not notice that its change is missing.
+        let is_unexpected =
+            matches!(error.why, Why::Linked | Why::Refused(weir_core::Refusal::Fired));
+        if !is_output && self.policy(&process.task).fails_on(errno, is_read || is_unexpected) {
             process.task.failed_input.get_or_init(|| path.clone());
             process.task.fail(&format!("was given an error for {path} ({error})"));
         }

@@ -382,3 +382,10 @@ fn a_task_that_fails_between_two_closes_does_not_keep_other_nodes_out() {
     cluster.task(1, "w", "echo 2 > a.twice; echo 3 >> a.twice").succeeds();
     assert_eq!(cluster.task(2, "r", "cat a.twice").succeeds(), "2\n3\n");
 }
+
+#[test]
+fn a_refused_change_to_a_file_with_two_names_fails_the_task() {
+    let cluster = start();
+    cluster.task(0, "w", "echo old > a").succeeds();
+    cluster.task(0, "w", "ln a b; echo new >> b || true").fails_with("the task has failed");
+}
