@@ -1,0 +1,63 @@
+# How few requests a committed file needs
+
+## The problem
+
+An imager lists 1,600 files of 100 KB that are already on its node, and reads each. That took 0.5 to 0.9 s against 0.04 on tmpfs, and the goal is 3 times tmpfs.
+Counting the reader's sleeps gave five requests a file: LOOKUP, OPEN, READ, the READ that finds the end, and FLUSH. On this VM each costs 50 to 75 µs, and tmpfs needs 25 for the whole file.
+
+Unless said otherwise, times are from a 32-core VM at a load of 20 to 60, so trust the counts and the ratios.
+
+## Options
+
+| Option | Requests a file | 1,600 files, ms | Verdict |
+|---|---|---|---|
+| Direct reads, as before | 5 | 720 to 770 | A read into a buffer of 1 MiB pins and dirties all of it, twice a file: a quarter of the CPU |
+| No FLUSH | 4 | 500 to 740 | Kept, where there can be no ring and a failed read fails the task |
+| The same, with a thread that stays awake for such reads | 4 | 300 to 470 | Not needed with the next |
+| The page cache, with attributes kept from the LOOKUP | 3 | 280 to 400 | Kept |
+| And the bytes handed to the kernel with the OPEN | 2 | 280 to 410 | Kept, up to 256 KiB. Level with the last on a loaded host, and a quarter faster with 8 threads |
+| Let the kernel remember files' names too | 1 | | Reasoned. `stat` would never reach the server, so a process that starts after a rewrite elsewhere could see the old size |
+| READDIRPLUS, and fill the cache in the background | 2 | | Reasoned. It takes the copy off the reader's path but puts 1,600 lookups on it, and does nothing for a pool of threads |
+
+The goal is missed: two requests alone cost more than it allows.
+
+Keeping attributes needed a trick. `fuser` gives a LOOKUP's answer one field for the node id and the inode number, so a committed file's id is its inode number whenever that is free.
+Every use of a path still reaches the server, and renews them. A file that is whole on the node no longer waits for its holders to hear of the handle.
+
+## What went wrong
+
+Without FLUSH, `close` no longer said that a lock was about to go, and the next caller could be refused. A conflict with a read-only handle's lock now waits for requests that are on their way.
+Such a handle's record lock ends with its last descriptor, and not its first.
+
+## Real programs
+
+Seconds, three runs in turn, with the files on the reader's node. Every goal is missed.
+
+| | tmpfs | f69eea6 | Now | Goal |
+|---|---|---|---|---|
+| Reading a zarr store of 2,048 chunks | 0.13 to 0.58 | 1.8 to 2.5 | 0.94 to 1.4 | 2 times tmpfs |
+| Spectra from a mapped cube of 128 MiB | 0.017 to 0.025 | 0.15 to 0.19 | 0.17 to 0.20 | 2 |
+| Opening a MeasurementSet 20 times | 0.018 | 0.16 to 0.17 | **0.94 to 0.95** | 3 |
+
+The last got slower when shared locks began to hold between nodes. casacore takes 100 read locks, each now a logged entry, which is half of the time. The rest is bringing
+views up to date after each, and the private node ids of files that are opened under a lock. A node could keep a shared lock for a moment after its last use. That was not built,
+since readers that come back at once would then starve a writer on another node.
+
+The cube is 1,024 page faults, each waiting for 128 KiB. Handing the kernel up to 16 MiB ahead of a dense reader, from four threads, made 0.14 to 0.17 s (3773812).
+That is too little for 90 lines. `MADV_HUGEPAGE` would fetch 4 MiB a fault, and so read 30 times too much of a real cube (reasoned).
+
+## Polling and eager futures, on a night of many tasks
+
+`weir bench night --only scans --scan-chunks 400 --scan-rounds 1 --scan-seconds 2 --cores 8` on an idle machine, three runs, with each switched off in turn.
+
+| | CPU-s/GB | Last close to image in listed order, s | With 8 threads |
+|---|---|---|---|
+| Both | 165, 149, 195 | 0.40, 0.39, 0.66 | 0.22, 0.21, 0.11 |
+| Without `turns.rs` | 155, 150, 175 | 0.35, 0.33, 0.40 | 0.21, 0.23, 0.29 |
+| Without `eager.rs` | 174, 160, 188 | 0.52, 0.47, 0.54 | 0.30, 0.28, 0.35 |
+
+`eager.rs` pays. `turns.rs` does not pay on this night: it burns up to a tenth more CPU and the image comes about an eighth later, probably because one thread then takes the copies and the RELEASEs too.
+It stays because without it the zarr store took 2.0 to 2.4 s in place of 1.0 to 1.4.
+
+For four pairs at 64 KiB through the mount alone, f69eea6 made 0.61 to 0.67 of the bare chain on that machine, against a goal of 0.8. Four threads made 1.60 to 1.97 GB/s,
+sixteen 1.45 to 1.88, and eight without `turns.rs` 1.20 to 1.92, where f69eea6 made 1.46 to 1.96. None was kept.
