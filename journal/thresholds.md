@@ -17,7 +17,7 @@ A second holder in trouble is not waited for. The home starts a copy on another 
 | The second holder | Gets a rival after |
 |---|---|
 | Is full | No time |
-| Has stopped: paused, limping, dead or cut off | 0.1 to 0.15 s if a writer waits, and otherwise 0.3 s |
+| Has stopped: paused, limping, dead or cut off | About 0.15 s if a writer waits, and 0.8 s if only the commit does |
 | Is falling behind | 0.1 s, for one file. Its other files follow if the rival is four times as fast |
 
 A node that loses gets no new copies for 1 to 16 s. Races that gain nothing make the home more patient, up to 32 times. Repair

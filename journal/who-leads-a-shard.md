@@ -1,5 +1,7 @@
 # Who leads a shard
 
+This helped only clusters of up to five nodes, and has been taken out. The code is in `f69eea6`.
+
 Small files ran at 1.3 to 1.5 times MooseFS, against a goal of 2. In a trace of four pairs, CREATE was 640 µs of a writer's 1,120,
 and FLUSH 215. A sync was 200 µs. The rest of CREATE was hops: to the leader, to a follower, and back twice.
 
