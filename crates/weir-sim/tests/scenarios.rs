@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use weir_core::{
-    Core, DirId, Ending, GroupId, NodeId, Outcome, Over, Query, Request, RootOp, ShardId,
+    Core, DirId, Ending, GroupId, NodeId, Outcome, Over, Query, Rename, Request, RootOp, ShardId,
+    ShardOp, Topic,
 };
 use weir_sim::ms;
 use weir_sim::night::{self, Fault, Night};
@@ -284,6 +285,40 @@ fn what_a_task_read_is_freed_though_its_node_dies_as_its_success_is_logged() {
         });
         let Ok(Ok(Outcome::Stats(stats))) = ended else { panic!("seed {seed}: {ended:?}") };
         assert_eq!(stats.files.freed, 1, "seed {seed}");
+    });
+}
+
+#[test]
+fn whoever_syncs_after_a_files_new_name_was_seen_does_not_see_its_old_one() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let ended = Sim::run(weir_sim::measure::setup(seed, 8, ""), async move |sim| {
+            let night = Night::new(sim.clone(), 0);
+            night.start_all().await;
+            night.recover().await;
+            let (watcher, from_dir) = (night.operator(), DirId::ROOT);
+            let mut to_dir = from_dir;
+            while to_dir.shard() == from_dir.shard() {
+                let name = format!("d{}", sim.now().as_micros());
+                to_dir = watcher.make_dirs(&name).await.unwrap();
+            }
+            let file = watcher.create(from_dir, "a".into(), Over::Nothing, None).await.unwrap();
+            watcher.commit(file).await.unwrap();
+            watcher.look(to_dir, |_| ()).await;
+            let (from, to) = ("a".into(), "b".into());
+            let (no_replace, replaces_dir, shape) = (false, None, None);
+            let rename = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape };
+            let renamer = sim.with(|world| world.pid(NodeId(7))).unwrap();
+            sim.world().spawn(renamer, async move |it| {
+                drop(it.alter(from_dir.shard(), ShardOp::Rename(rename)).await)
+            });
+            // The renamer is never told that the file has arrived.
+            let target = seats(&night, GroupId::Shard(to_dir.shard()))[0];
+            sim.world().network.cut(target, renamer.node);
+            watcher.wait_for(to_dir, |view| view.get(b"b")).await;
+            watcher.call(Request::Query(Query::Sync(Topic::Dir(from_dir)))).await.unwrap();
+            watcher.look(from_dir, |view| view.get(b"a")).await
+        });
+        assert_eq!(ended, Ok(None), "seed {seed}");
     });
 }
 

@@ -58,6 +58,9 @@ pub(super) struct Leader {
     /// The reads of the round that is under way, whose number is `round`.
     confirming: Vec<Read>,
     round: u64,
+    /// The syncs that have been confirmed, each with the version by then. One waits for the renames
+    /// out of its directory, since another shard may already have shown their new names.
+    syncs: Vec<(NodeId, RequestId, Topic, u64)>,
     full_until: Duration,
     /// Those that are yet to be sent, and since when the first has waited.
     replies: (Vec<(NodeId, Reply)>, Duration),
@@ -83,6 +86,7 @@ impl Leader {
             reads_are_urgent: false,
             confirming: Vec::new(),
             round: 0,
+            syncs: Vec::new(),
             full_until: Duration::ZERO,
             replies: Default::default(),
         }
@@ -225,6 +229,7 @@ impl Leader {
             }
         }
         self.answer_reads(replica, machine, around);
+        self.answer_syncs(machine, around.out);
         self.propose(replica) | self.confirm_reads(replica)
     }
 
@@ -298,18 +303,32 @@ impl Leader {
                     leases.answer(root, &heartbeat, around.out)
                 }
                 (Read::Lease(_), ..) => {}
+                (Read::Query(node, ask), ..)
+                    if let Request::Query(Query::Sync(topic)) = ask.request =>
+                {
+                    self.syncs.push((node, ask.id, topic, machine.clock))
+                }
                 (Read::Query(node, ask), ..) => {
-                    let version = match ask.request {
-                        Request::Query(Query::Sync(topic)) => machine.version(topic),
-                        _ => 0,
-                    };
                     let answer = self.query(&ask, replica, machine, around);
                     self.reply(
                         node,
-                        Reply { id: ask.id, answer, version, names: Vec::new() },
+                        Reply { id: ask.id, answer, version: 0, names: Vec::new() },
                         around.out,
                     );
                 }
+            }
+        }
+    }
+
+    fn answer_syncs(&mut self, machine: &Machine, out: &mut Outbox) {
+        for sync @ (node, id, topic, asked_at) in std::mem::take(&mut self.syncs) {
+            if let (State::Shard(shard), Topic::Dir(dir)) = (&machine.state, topic)
+                && shard.is_sending_off(dir, asked_at)
+            {
+                self.syncs.push(sync);
+            } else {
+                let (answer, version) = (Ok(Outcome::Done), machine.version(topic));
+                self.reply(node, Reply { id, answer, version, names: Vec::new() }, out);
             }
         }
     }
@@ -322,7 +341,6 @@ impl Leader {
         around: &Around<'_>,
     ) -> Answer {
         match (&ask.request, &machine.state, ask.sender) {
-            (Request::Query(Query::Sync(_)), ..) => Ok(Outcome::Done),
             (Request::Query(Query::Steps), State::Root(root), _) => {
                 Ok(Outcome::Steps(root.step_reports()))
             }

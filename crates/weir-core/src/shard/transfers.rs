@@ -99,6 +99,11 @@ impl Shard {
         !leaving.is_empty() && leaving.contains_key(&(dir, name.clone()))
     }
 
+    /// Whether a rename out of `dir` that began by `version` is still open.
+    pub fn is_sending_off(&self, dir: DirId, version: u64) -> bool {
+        self.transfers.leaving.iter().any(|((from, _), open)| *from == dir && open.id <= version)
+    }
+
     /// The shard to ask about a generation that has left this one, or this one if it is leaving.
     pub fn elsewhere(&self, id: GenId) -> Option<ShardId> {
         let is_leaving = |transfer: &Transfer| transfer.entry.generation(id).is_some();
