@@ -76,7 +76,10 @@ fn check_status(history: &History, id: u64, task: &Task, verdict: &mut Verdict) 
 /// A file is busy while it grows, and until the cluster has given up on its writer's broken node.
 fn may_be_busy(history: &History, attempts: &Attempts, handle: &Handle, call: &Call) -> bool {
     let target = match call.op {
-        Op::Rename { to } => history.handles.get(&to),
+        // Churn renames over no file that grows.
+        Op::Rename { to } if history.task_of(handle).step != Step::Ingest => {
+            history.handles.get(&to)
+        }
         _ => None,
     };
     matches!((call.op, call.errno()), (Op::Create | Op::Rename { .. }, Some(EBUSY)))
