@@ -27,8 +27,8 @@ file. Each stored value starts with `80 00`, a number that postcard never writes
 today's types, and each added field gives its default and consumes nothing. It learns which decoder it is in from `is_human_readable`,
 the only question that serde lets a type ask. Old blocks of names are packed again as they are loaded.
 
-A packed name is stored as its differences from a neighbour, so the variants' names cost little: a view takes 32 bytes a file
-(`weir-measure footprint --files 20000`), where it took 28 with 400,000. That includes two new fields.
+A packed name is stored as its differences from a neighbour, so the variants' names cost little. On three servers with 10,000
+small files, each voter is charged 189 bytes a name with its snapshots, where it was 183. That includes two new fields.
 
 The default commit rule changed at the same time, and we expected to migrate stored rules. They have always been stored with `commit`
 spelled out, so nothing was needed. The test of the upgrade checks it.

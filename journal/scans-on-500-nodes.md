@@ -21,6 +21,9 @@ The start was handshakes. A scan's directory is in a shard that no node has used
 **The goal of 50 ms is missed.** The leader still takes some 600 packets at a scan's end, which is 50 ms at these costs. Gathering commits up the push
 tree would cut that to 13, but would put a relay that may be limping between a writer and its commit. It was not built.
 
+A home could also tell its followers of a logged commit itself. But it hears of it after the push has left, so that would save two hops at most, and a reader
+would meet the end of a file that its node still shows as growing. It was not built.
+
 A new leader that greeted every member at once changed nothing (1.9 to 2.0 s), since the roster tells them as soon. It was not kept.
 
 A leader that limps, but is never silent for a second, stays the leader. Handing over whenever it is held up would also move a leader that is only busy, and
