@@ -61,3 +61,9 @@ are kept in reserve: past a quarter of the limit processes are watched by pollin
 cannot be seen gets `EIO`, and its task is found by the tag in its resource limits, which takes no descriptor to read.
 
 With `"exit"` as the default, a closed file kept its writer's two descriptors open until the task ended. They are now closed when the process does.
+
+## Two tasks, one file
+
+A task that appended to another's growing file was told 0, the other failed, and its retry started from the last committed version: the append was gone
+and everything exited 0. Waiting for the other task could deadlock. The first now has the log forget the file's author before it succeeds, so a failure
+stays visible to retries, and a generation that replaces such a failure has no author either.

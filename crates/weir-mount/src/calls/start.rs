@@ -20,7 +20,7 @@ use crate::state::write::{Draft, Hold};
 
 /// What a node needs to keep track of a growing file, and what it has for that beside `--memory`.
 const GROWING_FILE_BYTES: u64 = 8 << 10;
-const SPARE_BYTES: u64 = 56 << 20;
+const SPARE_BYTES: u64 = 48 << 20;
 const COPY_PIECE_BYTES: usize = 1 << 20;
 /// A copy leaves a hole for each block that is like this.
 static ZEROS: [u8; 64 << 10] = [0; _];
