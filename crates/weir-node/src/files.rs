@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use tokio::sync::oneshot;
 use weir_core::{
@@ -14,6 +15,8 @@ use crate::names::entry_of;
 use crate::shell::Shell;
 use crate::{Node, wall_ns};
 
+/// How long a name may stay busy, with a writer that is closing or whose node has just died.
+const BUSY_PATIENCE: Duration = Duration::from_secs(1);
 /// For this long after a failure, a salvage asks every member what it has.
 const CLAIMS_LAST_NS: u64 = 20_000_000_000;
 
@@ -182,8 +185,6 @@ impl Creating {
             node.replacing.note(entry);
             node.shell.holding(generation, None);
             node.created.notify_one();
-        } else {
-            node.data.discard(generation);
         }
         entry
     }
@@ -195,9 +196,10 @@ impl Drop for Creating {
         let writer = self.writer.clone();
         self.writer.node.spawn(async move {
             let mut creating = Self { writer, answer: Some(answer) };
-            if creating.finish().await.is_ok() {
+            match creating.finish().await {
                 // A refusal means that it has been deleted or has failed already.
-                let _ = creating.writer.fail("its creation was interrupted".into()).await;
+                Ok(_) => drop(creating.writer.fail("its creation was interrupted".into()).await),
+                Err(_) => creating.writer.discard(),
             }
         });
     }
@@ -206,9 +208,19 @@ impl Drop for Creating {
 impl Writer {
     /// Has its create logged. If that is refused, its bytes are discarded.
     pub async fn log_create(&self, create: Create) -> Result<Entry, Refusal> {
+        // A writer that has gone ahead cannot be told to try again.
+        let patience = if create.inode.is_some() { BUSY_PATIENCE } else { Duration::ZERO };
+        let deadline = Instant::now() + patience;
         let request = Request::Shard(create.dir.shard(), ShardOp::Create(create));
-        let (_, answer) = self.node.0.shell.submit(request);
-        let entry = Creating { writer: self.clone(), answer: Some(answer) }.finish().await?;
+        let entry = loop {
+            let (_, answer) = self.node.0.shell.submit(request.clone());
+            match (Creating { writer: self.clone(), answer: Some(answer) }).finish().await {
+                Err(Refusal::Busy { .. }) if Instant::now() < deadline => {
+                    tokio::time::sleep(BUSY_PATIENCE / 20).await;
+                }
+                answer => break answer.inspect_err(|_| self.discard())?,
+            }
+        };
         // A second that took bytes before now may have asked the log about them, and been told to
         // drop them.
         self.second().inspect(|&early| self.replace_second(early));

@@ -148,7 +148,9 @@ finally: signal.setitimer(signal.ITIMER_REAL, 0)";
     let mut reader = python(&cluster, 1, "r", program);
     reader.wait_for_output("following");
     cluster.kill(1);
-    reader.fails_with("OSError");
+    let said = reader.fails();
+    let errnos = [libc::ECONNABORTED, libc::ENOTCONN];
+    assert!(errnos.iter().any(|errno| said.contains(&format!("[Errno {errno}]"))), "{said}");
 }
 
 /// The signal comes within the 20 ms for which a wait stays in the ring.
