@@ -46,6 +46,22 @@ since readers that come back at once would then starve a writer on another node.
 The cube is 1,024 page faults, each waiting for 128 KiB. Handing the kernel up to 16 MiB ahead of a dense reader, from four threads, made 0.14 to 0.17 s (3773812).
 That is too little for 90 lines. `MADV_HUGEPAGE` would fetch 4 MiB a fault, and so read 30 times too much of a real cube (reasoned).
 
+## On an idle machine
+
+Eight cores of another, slower VM, three runs in turn with f69eea6. "Far" is a node that may have to fetch the files.
+
+| | tmpfs | f69eea6 | Now | Now, without `turns.rs` |
+|---|---|---|---|---|
+| 1,600 files, shuffled, ms | 145 to 233 | 830 to 1,200 | 740 to 905 | 810 to 915 |
+| The same with 8 threads | 29 to 49 | 144 to 242 | 140 to 248 | 142 to 173 |
+| zarr, s; far | 0.18 to 0.29 | 1.9 to 2.7; 2.3 to 2.9 | 1.2 to 1.4; 2.0 to 2.2 | 1.2 to 1.6; 2.0 to 2.4 |
+| Spectra | 0.017 to 0.023 | 0.15 to 0.17 | 0.15 to 0.19 | 0.17 to 0.19 |
+| Opening a MeasurementSet | 0.030 to 0.037 | 0.17 to 0.19 | **0.74 to 0.80** | 0.75 to 0.85 |
+| The mount alone at 64 KiB, times the bare chain | | 0.81 to 0.90 | **0.71 to 0.85** | |
+| Small files a second | | | 2,000 to 2,300 | 2,000 to 2,540 |
+
+So going from five requests to two bought only a fifth here, and nothing with threads. I had expected half. Filling pages probably takes most of what the requests did.
+
 ## Polling and eager futures, on a night of many tasks
 
 `weir bench night --only scans --scan-chunks 400 --scan-rounds 1 --scan-seconds 2 --cores 8` on an idle machine, three runs, with each switched off in turn.
@@ -57,7 +73,7 @@ That is too little for 90 lines. `MADV_HUGEPAGE` would fetch 4 MiB a fault, and 
 | Without `eager.rs` | 174, 160, 188 | 0.52, 0.47, 0.54 | 0.30, 0.28, 0.35 |
 
 `eager.rs` pays. `turns.rs` does not pay on this night: it burns up to a tenth more CPU and the image comes about an eighth later, probably because one thread then takes the copies and the RELEASEs too.
-It stays because without it the zarr store took 2.0 to 2.4 s in place of 1.0 to 1.4.
+It stays because without it the zarr store took 2.0 to 2.4 s in place of 1.0 to 1.4 on the loaded host. On the idle one that gain was only a sixth, so its case is weak.
 
 For four pairs at 64 KiB through the mount alone, f69eea6 made 0.61 to 0.67 of the bare chain on that machine, against a goal of 0.8. Four threads made 1.60 to 1.97 GB/s,
 sixteen 1.45 to 1.88, and eight without `turns.rs` 1.20 to 1.92, where f69eea6 made 1.46 to 1.96. None was kept.

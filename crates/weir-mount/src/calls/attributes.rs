@@ -5,14 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use weir_core::{Author, Entry, File, GenId, Generation, Kind, Meta, State};
 use weir_rules::FileRule;
 
-use super::habits::FirstAnswer;
+use super::known_programs::FirstAnswer;
 use crate::awaiting::await_settled;
 use crate::calls::Call;
 use crate::error::{Error, Result, Why};
 use crate::place::Place;
 use crate::state::handles::{Content, OpenFile, Reader};
 use crate::state::ids::{Dir, FileNode, Inode, OnStat, Placeholder, ROOT, Role};
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::listing::FileKind;
 use crate::state::sizes::{UNKNOWN_SIZE, size_shown};
 use crate::state::waits::Awaited;
@@ -67,7 +67,7 @@ impl Attributes {
         Self { inode: u64::MAX, kind, size: 0, meta, links: 1 }
     }
 
-    fn of_link(link: &Link, entry: &Entry) -> Self {
+    fn of_link(link: &NamedFile, entry: &Entry) -> Self {
         let named = Self::of(entry);
         Self { links: named.links - u32::from(link.unlinked.load(Relaxed)), ..named }
     }
@@ -101,7 +101,7 @@ impl Call {
         }
     }
 
-    pub(super) async fn stat_link(&self, link: &Link) -> Result<Attributes> {
+    pub(super) async fn stat_link(&self, link: &NamedFile) -> Result<Attributes> {
         let entry = self.entry_of(link).await?.unwrap_or_else(|| link.last_entry());
         Ok(Attributes::of_link(link, &entry))
     }
@@ -274,7 +274,7 @@ impl Call {
 
     /// A link's entry, and how much of generation `id` is safe to read. They are taken together,
     /// because a commit ends the progress, and the size must not seem to shrink.
-    pub(super) async fn measure(&self, link: &Link, id: GenId) -> Result<(Entry, u64)> {
+    pub(super) async fn measure(&self, link: &NamedFile, id: GenId) -> Result<(Entry, u64)> {
         let here = self.fs.drafts.get(&id).map(|draft| draft.writer.progress().safe_bytes);
         let here = here.or_else(|| Some(*self.fs.unlogged_sizes.get(&id)?)).unwrap_or(0);
         let place = link.place();

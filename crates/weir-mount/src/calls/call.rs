@@ -12,7 +12,7 @@ use crate::error::{Error, Result, Why};
 use crate::place::Place;
 use crate::state::Fs;
 use crate::state::ids::{SecondWalk, Want};
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::tasks::callers::{Bar, Process};
 use crate::state::waits::{Awaited, Patience, Waiter};
 
@@ -149,7 +149,7 @@ impl Call {
     }
 
     /// A link's entry, unless it has been removed, or renamed through another node.
-    pub async fn entry_of(&self, link: &Link) -> Result<Option<Entry>> {
+    pub async fn entry_of(&self, link: &NamedFile) -> Result<Option<Entry>> {
         if link.unlinked.load(Relaxed) {
             return Ok(None);
         }

@@ -10,7 +10,7 @@ use crate::awaiting::await_fired;
 use crate::calls::Call;
 use crate::error::{Error, Result, Why};
 use crate::state::ids::{Dir, Inode, SecondWalk, Want};
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::listing::{FileKind, Item, Listing, Names, Snapshot, Stream};
 use crate::state::waits::Awaited;
 
@@ -22,7 +22,8 @@ impl Call {
             Inode::Placeholder(placeholder) => (None, placeholder.path.clone()),
             _ => return Err(Error::plain(libc::ENOTDIR)),
         };
-        let is_retry = self.take_second_walk().is_some_and(|second_walk| second_walk.path == path);
+        let is_second_walk =
+            self.take_second_walk().is_some_and(|second_walk| second_walk.path == path);
         let pipeline = node.pipeline();
         let rule =
             pipeline.dir_rule(&path).filter(|rule| self.is_step(|step| rule.is_reader(step)));
@@ -49,7 +50,7 @@ impl Call {
             (Some(rule), Some(link)) if streams && !has_fired => {
                 Names::Streamed(self.stream(dir.id, link, &path, rule).await?)
             }
-            (Some(_), _) if streams && !has_fired && !is_retry => return Err(again()),
+            (Some(_), _) if streams && !has_fired && !is_second_walk => return Err(again()),
             // Also for a streaming reader that opened ".", which the kernel does not look up.
             (Some(rule), _) => {
                 let fired = await_fired(node, dir.id, &path, rule);
@@ -72,7 +73,7 @@ impl Call {
     async fn stream(
         &self,
         dir: DirId,
-        link: &Link,
+        link: &NamedFile,
         path: &Name,
         rule: &DirRule,
     ) -> Result<Arc<Stream>> {

@@ -201,7 +201,7 @@ impl Call {
                         access: Access(libc::O_RDWR),
                         node_id: file.node_id,
                         node: None,
-                        is_retry: true,
+                        is_second_walk: true,
                         in_create: false,
                         fetched: None,
                     };

@@ -12,7 +12,7 @@ use crate::calls::Call;
 use crate::error::{Error, Result};
 use crate::place::Place;
 use crate::state::ids::{Dir, Inode, Key, OnStat, Placeholder, ROOT, Role, SecondWalk, Want};
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::sizes::UNKNOWN_SIZE;
 use crate::state::waits::Awaited;
 
@@ -61,7 +61,7 @@ impl Call {
             },
             Err(missing) => missing.join(&name),
         };
-        let mut is_retry = false;
+        let mut is_second_walk = false;
         let placeholder = match (self.take_second_walk(), dir) {
             (None, _) => self.placeholder(path).await,
             // It is kept for the OPEN, since the kernel may ask more than once before that.
@@ -81,13 +81,13 @@ impl Call {
                     }
                     _ => self.placeholder(path.clone()).await,
                 };
-                is_retry = second_walk.leads_to(&path);
+                is_second_walk = second_walk.leads_to(&path);
                 // The file may have had another name by its first OPEN.
                 let is_beside = second_walk.path.split().0 == path.split().0;
                 // The kernel's one retry is used up, and the name may be back by its next question.
                 drop(match second_walk.want {
                     Want::Read | Want::Follow
-                        if is_retry && (placeholder.is_some() || is_beside) =>
+                        if is_second_walk && (placeholder.is_some() || is_beside) =>
                     {
                         self.second_walk(SecondWalk { path, want: Want::Follow, fetched: None })
                     }
@@ -104,7 +104,7 @@ impl Call {
         // It is to become the id of the file that comes.
         let following = &self.process().following;
         let is_early = following.is_habit() && placeholder.stat == OnStat::Missing;
-        let is_own_id = (is_retry || is_early) && !placeholder.is_dir;
+        let is_own_id = (is_second_walk || is_early) && !placeholder.is_dir;
         if is_own_id {
             attributes.size = UNKNOWN_SIZE;
         }
@@ -149,7 +149,7 @@ impl Call {
     }
 
     /// Finishes a rename or `rmdir` of a directory, if one was cut short.
-    pub async fn mend_dir(&self, link: &Link) -> Result<bool> {
+    pub async fn mend_dir(&self, link: &NamedFile) -> Result<bool> {
         let Place { dir, name, path } = link.place();
         let mended = self.wait(&path, Awaited::Cluster, self.fs.node.mend_dir(dir, &name)).await?;
         Ok(mended.unwrap_or(false))
@@ -220,7 +220,7 @@ impl Call {
     /// Also sets the size that the kernel will go by until it asks again.
     fn file_id(
         &self,
-        link: Arc<Link>,
+        link: Arc<NamedFile>,
         current: &Generation,
         want: Option<Want>,
         size: &mut u64,

@@ -2,10 +2,11 @@
 
 mod ahead;
 mod attributes;
+mod board;
 mod call;
 mod close;
-mod habits;
 mod hard_links;
+mod known_programs;
 mod listing;
 mod locking;
 mod lookup;
@@ -16,7 +17,6 @@ mod queries;
 mod read;
 mod removing;
 mod rename;
-mod repeats;
 mod retry;
 mod saving;
 mod setattr;
@@ -24,7 +24,7 @@ mod sharing;
 mod shortcuts;
 mod small_files;
 mod start;
-mod watch;
+mod wait_limits;
 mod write;
 
 pub(crate) use attributes::{Attributes, BLOCK_BYTES};

@@ -4,7 +4,7 @@ use weir_core::{Entry, Name};
 use weir_process::program;
 use weir_process::syscall::{self, Syscall};
 
-use super::habits::CHECKING_PROGRAMS;
+use super::known_programs::CHECKING_PROGRAMS;
 use crate::awaiting::{Source, await_entry};
 use crate::calls::Call;
 use crate::error::Result;

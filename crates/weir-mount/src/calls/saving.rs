@@ -15,7 +15,7 @@ use crate::calls::Call;
 use crate::error::{Result, Why};
 use crate::place::Place;
 use crate::state::Fs;
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::tasks::TaskState;
 use crate::state::tasks::made::*;
 use crate::state::waits::Awaited;
@@ -142,7 +142,7 @@ impl Fs {
     pub async fn save_folders(&self, task: &TaskState) -> std::result::Result<(), Refusal> {
         let Names { others, removed_folders, .. } =
             &std::mem::take(&mut *task.identity.made.0.lock());
-        let dir_of = |link: &Arc<Link>| match link.last_entry().kind {
+        let dir_of = |link: &Arc<NamedFile>| match link.last_entry().kind {
             Kind::Dir(dir) => Some(dir),
             _ => None,
         };

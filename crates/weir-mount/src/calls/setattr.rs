@@ -9,7 +9,7 @@ use crate::calls::Call;
 use crate::error::{Error, Result, Why};
 use crate::state::handles::Content;
 use crate::state::ids::{FileNode, Inode};
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::now_ns;
 use crate::state::sizes::UNKNOWN_SIZE;
 use crate::state::waits::Awaited;
@@ -71,7 +71,7 @@ impl Call {
 
     /// A file that an ordinary user changes stops being set-user-ID. The kernel leaves this to a
     /// server that spares it a question before every write.
-    pub async fn drop_set_ids(&self, link: &Link) -> Result<()> {
+    pub async fn drop_set_ids(&self, link: &NamedFile) -> Result<()> {
         let mode = link.last_entry().meta.mode;
         // Without the group's `x`, its bit does not mean set-group-ID.
         let kept = mode & !if mode & 0o010 == 0 { 0o4000 } else { 0o6000 };
@@ -83,7 +83,7 @@ impl Call {
         self.set_meta(link, change).await
     }
 
-    async fn set_meta(&self, link: &Link, change: MetaChange) -> Result<()> {
+    async fn set_meta(&self, link: &NamedFile, change: MetaChange) -> Result<()> {
         self.await_logged(&link.path()).await?;
         let place = link.place();
         let mut entry = link.last_entry();

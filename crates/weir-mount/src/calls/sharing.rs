@@ -9,13 +9,13 @@ use crate::calls::Call;
 use crate::error::{Result, Why};
 use crate::state::handles::Handle;
 use crate::state::ids::Key;
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::locks::Claim;
 use crate::state::write::Draft;
 
 impl Call {
     /// A rule promises its listed readers committed bytes, whatever locks they hold.
-    pub fn is_listed_for(&self, link: &Link) -> bool {
+    pub fn is_listed_for(&self, link: &NamedFile) -> bool {
         let pipeline = self.fs.node.pipeline();
         self.is_step(|step| pipeline.file_rule(&link.path()).is_some_and(|it| it.is_reader(step)))
     }
@@ -42,7 +42,7 @@ impl Call {
     }
 
     /// Whether a read-only handle should have a node id of its own, so that a lock can move it.
-    pub fn reads_under_lock(&self, link: &Link) -> bool {
+    pub fn reads_under_lock(&self, link: &NamedFile) -> bool {
         let is_beside = |claim: &Claim| claim.is_record_in(link.dir());
         (link.sharers.is_kept_under_lock() || self.process().task.locks.holds(is_beside))
             && !self.is_listed_for(link)
@@ -60,13 +60,13 @@ impl Call {
     }
 
     /// Whether the caller is likely to update this file under locks.
-    pub fn updates_under_lock(&self, link: &Link) -> bool {
+    pub fn updates_under_lock(&self, link: &NamedFile) -> bool {
         link.sharers.is_kept_under_lock() || self.process().task.locks.holds(|_| true)
     }
 
     /// The node id for a handle that may write to a committed generation. Those who are likely to
     /// write it together get the same, and so the same mapped pages.
-    pub fn writers_key(&self, link: &Link, generation: GenId) -> Key {
+    pub fn writers_key(&self, link: &NamedFile, generation: GenId) -> Key {
         let task = &self.process().task;
         match &task.step {
             _ if self.is_listed_for(link) => Key::Writable(generation, task.key),

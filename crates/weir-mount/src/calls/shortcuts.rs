@@ -8,7 +8,7 @@ use weir_process::syscall::{self, Syscall};
 use crate::calls::{Access, Call};
 use crate::error::{Error, Result, Why};
 use crate::state::ids::{Dir, Inode, Want};
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 
 /// Two nodes that move directories into each other can make a ring.
 const MAX_DEPTH: usize = 2048;
@@ -39,14 +39,14 @@ impl Call {
 
     /// The step stays unchecked: a kernel that is only confirming a name ignores the error, and
     /// asks the same directory again.
-    async fn walk_again(&self, link: &Link) -> Error {
-        let is_retry = self.take_second_walk().is_some();
+    async fn walk_again(&self, link: &NamedFile) -> Error {
+        let is_second_walk = self.take_second_walk().is_some();
         // The kernel walks again only once, so an `open` must get a node id that suits any file.
         let again = self.second_walk_anywhere(match syscall::current(self.tid).await {
             Syscall::Open { flags, .. } if flags & libc::O_DIRECTORY == 0 => Access(flags).want(),
             _ => Want::Read,
         });
-        match is_retry {
+        match is_second_walk {
             true => Why::Stale("another node has moved or removed it").at(&link.path()),
             false => again,
         }

@@ -156,11 +156,12 @@ impl Call {
             return Err(Error::plain(libc::ENOENT));
         };
         let path = node.link.path();
-        let is_retry = self.take_second_walk().is_some_and(|second_walk| second_walk.path == path);
+        let is_second_walk =
+            self.take_second_walk().is_some_and(|second_walk| second_walk.path == path);
         // The kernel is about to cut this node id's pages and size, which readers may be using.
         let is_readers =
             matches!(node.open_file().map(|file| file.content()), Some(Content::Reader(_)));
-        if node.role != Role::Private || is_readers && !is_retry {
+        if node.role != Role::Private || is_readers && !is_second_walk {
             return Err(self.second_walk(SecondWalk { path, want: Want::Rewrite, fetched: None }));
         }
         self.permit(node.link.last_entry().meta.mode, 0o2)?;

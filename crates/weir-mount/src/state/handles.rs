@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use weir_core::{Fate, GenId, Shape};
 
 use crate::error::{Error, Result, Why};
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::tasks::callers::Process;
 use crate::state::write::Draft;
 
@@ -54,7 +54,7 @@ pub(crate) struct Handle {
 
 /// What the handles on one private node id see. A first write moves them all to the new generation.
 pub(crate) struct OpenFile {
-    pub link: Arc<Link>,
+    pub link: Arc<NamedFile>,
     pub node_id: u64,
     pub content: RwLock<Content>,
     pub seen: crate::state::locks::Seen,
@@ -86,7 +86,7 @@ pub(crate) struct Reader {
     pub broke: OnceLock<Why>,
     /// Its reads bypass the page cache.
     pub is_direct: bool,
-    pub ring_slot: crate::state::shared::RingSlot,
+    pub ring_slot: crate::state::library::RingSlot,
 }
 
 /// When a read of a growing file returns.
@@ -133,7 +133,7 @@ impl WriteHandle {
 }
 
 impl OpenFile {
-    pub fn new(link: Arc<Link>, node_id: u64, content: Content) -> Arc<Self> {
+    pub fn new(link: Arc<NamedFile>, node_id: u64, content: Content) -> Arc<Self> {
         Arc::new(Self { link, node_id, content: content.into(), seen: Default::default() })
     }
 

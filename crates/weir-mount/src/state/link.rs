@@ -11,7 +11,7 @@ use crate::place::Place;
 use crate::state::locks::Locks;
 
 /// One file, directory or symbolic link, through all its renames, generations and node ids.
-pub(crate) struct Link {
+pub(crate) struct NamedFile {
     pub inode: u64,
     pub(super) last_seen: Mutex<(Place, Entry)>,
     /// Removed through this mount.
@@ -22,10 +22,10 @@ pub(crate) struct Link {
     pub starting: tokio::sync::Mutex<()>,
     /// What the streamed listings of a directory share.
     pub stream: Mutex<Weak<crate::state::listing::Stream>>,
-    pub(super) table: Weak<DashMap<u64, Weak<Link>>>,
+    pub(super) table: Weak<DashMap<u64, Weak<NamedFile>>>,
 }
 
-impl Link {
+impl NamedFile {
     pub fn place(&self) -> Place {
         self.last_seen.lock().0.clone()
     }
@@ -51,7 +51,7 @@ impl Link {
     }
 }
 
-impl Drop for Link {
+impl Drop for NamedFile {
     fn drop(&mut self) {
         if let Some(table) = self.table.upgrade() {
             table.remove_if(&self.inode, |_, link| link.strong_count() == 0);

@@ -9,19 +9,19 @@
 //! | [`unlogged`] | Names that writers here have made, and that the log does not have yet |
 //! | [`tasks`] | Who is calling: threads, processes and tasks |
 //! | [`waits`] | The requests that are waiting |
-//! | [`shared`] | The memory that is shared with the preloaded library |
+//! | [`library`] | The memory that is shared with the preloaded library |
 
 pub mod coverage;
 pub mod events;
 pub mod handles;
 pub mod ids;
+pub mod library;
 pub mod link;
 pub mod listing;
 pub mod locks;
 mod read_once;
 pub mod reading;
 pub mod reporting;
-pub mod shared;
 pub mod sizes;
 pub mod tasks;
 pub mod unlogged;
@@ -62,7 +62,7 @@ pub(crate) struct Fs {
     pub unlogged_sizes: DashMap<GenId, u64>,
     pub unlogged: unlogged::Unlogged,
     pub waiters: Arc<Waiters>,
-    pub repeats: crate::state::waits::repeats::Repeats,
+    pub resumed: crate::state::waits::resumed::Resumed,
     pub errors: ErrorLog,
     pub lost_holders: crate::state::locks::LostHolders,
     pub locked_files: crate::state::locks::LockedFiles,
@@ -71,8 +71,8 @@ pub(crate) struct Fs {
     pub event_hook: OnceLock<EventHook>,
     /// Set once the kernel has ended the session.
     pub disconnected: tokio::sync::SetOnce<()>,
-    pub rings: crate::state::shared::Rings,
-    pub polled: Arc<crate::state::shared::Polled>,
+    pub rings: crate::state::library::Rings,
+    pub polled: Arc<crate::state::library::Polled>,
     /// The top of the mount has no entry in the catalog.
     pub root_meta: Mutex<Meta>,
     /// Whether this kernel can `mmap` a file whose reads pass its page cache by.
@@ -95,7 +95,7 @@ impl Fs {
             unlogged_sizes: DashMap::new(),
             unlogged: Default::default(),
             waiters: Arc::default(),
-            repeats: Default::default(),
+            resumed: Default::default(),
             errors: ErrorLog::default(),
             lost_holders: Default::default(),
             locked_files: Default::default(),

@@ -13,7 +13,7 @@ use weir_core::{Create, DirId, Name, Over};
 use weir_node::{Changes, Node};
 
 use crate::place::Place;
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 
 /// Beyond this many, writers wait for the log again.
 const MOST_NAMES: usize = 4096;
@@ -48,7 +48,7 @@ pub(crate) struct Pending {
     task: u64,
     path: Mutex<Name>,
     /// A create that has not been sent yet, and its file.
-    kept_back: Mutex<Option<(Create, Arc<Link>)>>,
+    kept_back: Mutex<Option<(Create, Arc<NamedFile>)>>,
     wanted: SetOnce<()>,
     renamed: SetOnce<()>,
     sent: SetOnce<()>,
@@ -86,7 +86,7 @@ impl Pending {
         }
     }
 
-    pub fn kept_back_link(&self, task: u64) -> Option<Arc<Link>> {
+    pub fn kept_back_link(&self, task: u64) -> Option<Arc<NamedFile>> {
         Some(self.kept_back.lock().as_ref().filter(|_| self.task == task)?.1.clone())
     }
 
@@ -132,7 +132,7 @@ impl Unlogged {
         &self,
         pending: &Arc<Pending>,
         create: Create,
-        link: Arc<Link>,
+        link: Arc<NamedFile>,
     ) -> Option<Arc<Pending>> {
         *pending.kept_back.lock() = Some((create, link));
         self.0.lock().last_kept_back.replace(pending.clone())

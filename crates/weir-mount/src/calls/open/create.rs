@@ -28,8 +28,8 @@ impl Call {
         mode: u16,
         access: Access,
     ) -> Result<(Found, Opened)> {
-        let is_retry = self.take_second_walk().is_some();
-        let ahead = match is_retry {
+        let is_second_walk = self.take_second_walk().is_some();
+        let ahead = match is_second_walk {
             false => self.start_ahead(parent, &name, mode, access).await.transpose(),
             true => None,
         };
@@ -39,7 +39,7 @@ impl Call {
                 let place = self.new_place(parent, name.clone()).await?;
                 match self.start_small(&place, mode, access).await? {
                     Some(hold) => Ok(hold),
-                    None if self.is_crowded(parent, access) && !is_retry => {
+                    None if self.is_crowded(parent, access) && !is_second_walk => {
                         let (path, want) = (place.path, Want::Create { mode });
                         return Err(self.second_walk(SecondWalk { path, want, fetched: None }));
                     }
@@ -53,7 +53,7 @@ impl Call {
                 let place = self.new_place(parent, name).await?;
                 let synced = self.fs.node.sync(weir_core::Topic::Dir(place.dir));
                 self.wait(&place.path, Awaited::Cluster, synced).await?;
-                if is_retry {
+                if is_second_walk {
                     return self.open_instead(place, mode, access).await;
                 }
                 let want = access.want();

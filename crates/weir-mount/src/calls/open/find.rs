@@ -45,7 +45,7 @@ impl Opening<'_> {
                 return Ok(Some((place, entry)));
             }
         }
-        let can_look_again = self.node.is_some() && !self.is_retry;
+        let can_look_again = self.node.is_some() && !self.is_second_walk;
         if self.access.will_write() || can_look_again || self.in_create || !self.is_listed(rule) {
             return Ok(None);
         }
@@ -55,7 +55,7 @@ impl Opening<'_> {
     /// The name has gone since the kernel looked. `None` if it is back.
     pub async fn vanished(&mut self, path: &Name) -> Result<Option<Opened>> {
         let (call, missing) = (self.call, Error::plain(libc::ENOENT));
-        if !self.is_retry {
+        if !self.is_second_walk {
             return Err(self.again(path, self.access.want()));
         }
         let Some(node) = self.node.filter(|_| self.is_unused()) else {

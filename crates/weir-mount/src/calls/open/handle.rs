@@ -15,7 +15,7 @@ use crate::place::Place;
 use crate::state::events::FileEvent;
 use crate::state::handles::{Content, Handle, OpenFile, Pace, Reader};
 use crate::state::ids::{FileNode, Key, Role, Want};
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::waits::Awaited;
 use crate::state::write::{Draft, Hold};
 
@@ -28,7 +28,7 @@ impl Opening<'_> {
         &mut self,
         plan: Plan,
         place: &Place,
-        link: &Arc<Link>,
+        link: &Arc<NamedFile>,
         rule: Option<&FileRule>,
     ) -> Result<Option<Opened>> {
         let (call, unbound) = (self.call, FileNode::new(link.clone(), Role::Private, None));
@@ -38,11 +38,13 @@ impl Opening<'_> {
         if follows {
             following.learn();
         }
-        let has_own_id = self.is_retry || follows && following.has_reserved(self.node_id);
+        let has_own_id = self.is_second_walk || follows && following.has_reserved(self.node_id);
         let node = match (self.other_id_for(&plan, link), self.node) {
             (None, Some(node)) => node,
             _ if has_own_id && self.is_unused() => self.node.unwrap_or(&unbound),
-            _ if self.is_retry => return self.reopen().ok_or(Why::Gone.at(&place.path)).map(Some),
+            _ if self.is_second_walk => {
+                return self.reopen().ok_or(Why::Gone.at(&place.path)).map(Some);
+            }
             (want, _) => {
                 if let (Some(Want::Read), Plan::Read(generation, _)) = (want, &plan) {
                     self.fetched = self.fetch(place, generation).await?;
@@ -208,7 +210,7 @@ impl Opening<'_> {
     pub fn open_reader(
         &self,
         node: &FileNode,
-        link: &Arc<Link>,
+        link: &Arc<NamedFile>,
         reader: Reader,
         rule: Option<&FileRule>,
     ) -> Opened {

@@ -75,7 +75,7 @@ pub(super) struct Opening<'a> {
     /// `None` for a placeholder.
     pub node: Option<&'a FileNode>,
     /// The kernel has already looked the path up again, and will not do so twice.
-    pub is_retry: bool,
+    pub is_second_walk: bool,
     /// The kernel holds the directory's lock, so this must not wait for a writer.
     pub in_create: bool,
     pub fetched: Option<weir_node::Reader>,
@@ -108,14 +108,15 @@ impl Call {
             _ => return Err(Error::plain(libc::EISDIR)),
         };
         let second_walk = self.take_second_walk().filter(|second_walk| second_walk.leads_to(&path));
-        let is_retry = second_walk.is_some();
+        let is_second_walk = second_walk.is_some();
         let (path, fetched) = match second_walk {
             Some(second_walk) if *second_walk.path != *SecondWalk::ANYWHERE.as_bytes() => {
                 (second_walk.path, second_walk.fetched)
             }
             _ => (path, None),
         };
-        let opening = Opening { call: self, access, node_id, node, is_retry, in_create, fetched };
+        let opening =
+            Opening { call: self, access, node_id, node, is_second_walk, in_create, fetched };
         opening.run(path).await
     }
 }

@@ -17,12 +17,12 @@ use crate::error::{Error, Why};
 use crate::place::Place;
 use crate::state::handles::{Content, Pace};
 use crate::state::ids::{Inode, Role, SecondWalk, Want};
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::sizes::UNKNOWN_SIZE;
 
 impl Opening<'_> {
     /// Whether a handle on this plan can live on the node id that the kernel has, or which it needs.
-    pub fn other_id_for(&self, plan: &Plan, link: &Arc<Link>) -> Option<Want> {
+    pub fn other_id_for(&self, plan: &Plan, link: &Arc<NamedFile>) -> Option<Want> {
         let (generation, want) = match plan {
             Plan::Join(draft) if self.access.truncates() => (Some(draft.id), Want::Rewrite),
             Plan::Join(draft) => (Some(draft.id), Want::Write),
@@ -30,7 +30,7 @@ impl Opening<'_> {
             Plan::Unreadable(_) => (None, Want::Write),
             Plan::Read(found, _) if found.state == State::Growing => (Some(found.id), Want::Follow),
             Plan::Read(found, _) if self.access.may_write() => (Some(found.id), Want::Write),
-            Plan::Read(found, _) if !self.is_retry && self.call.reads_under_lock(link) => {
+            Plan::Read(found, _) if !self.is_second_walk && self.call.reads_under_lock(link) => {
                 (Some(found.id), Want::Follow)
             }
             Plan::Read(found, _) => (Some(found.id), Want::Read),
@@ -51,10 +51,10 @@ impl Opening<'_> {
             }
             (Role::Growing(_), _) => false,
             (Role::Private, _) => match node.open_file().map(|file| file.content().generation()) {
-                Some(_) if self.is_retry && !matches!(plan, Plan::Read(..)) => true,
+                Some(_) if self.is_second_walk && !matches!(plan, Plan::Read(..)) => true,
                 Some(open) => open == generation && !matches!(plan, Plan::Empty),
                 // A first id may be shared, and be taken while an empty generation is logged.
-                None => self.is_retry || matches!(plan, Plan::Join(_)),
+                None => self.is_second_walk || matches!(plan, Plan::Join(_)),
             },
         };
         (!suits).then_some(want)
@@ -62,7 +62,7 @@ impl Opening<'_> {
 
     /// Has the kernel look the path up again, if it still will.
     pub fn again(&mut self, path: &Name, want: Want) -> Error {
-        if self.is_retry {
+        if self.is_second_walk {
             return Why::Gone.at(path);
         }
         self.call.second_walk(SecondWalk { path: path.clone(), want, fetched: self.fetched.take() })

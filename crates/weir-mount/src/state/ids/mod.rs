@@ -31,14 +31,14 @@ use weir_core::{DirId, GenId, Name};
 
 use crate::state::Fs;
 use crate::state::handles::{Content, OpenFile};
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 
 pub(crate) const ROOT: u64 = 1;
 
 pub(crate) enum Inode {
     Dir(Dir),
     /// A symbolic link or a named pipe, whose contents the kernel deals with.
-    Special(Arc<Link>),
+    Special(Arc<NamedFile>),
     File(FileNode),
     /// A name that does not exist yet, shown only to a reader that will wait for it.
     Placeholder(Placeholder),
@@ -47,7 +47,7 @@ pub(crate) enum Inode {
 pub(crate) struct Dir {
     pub id: DirId,
     /// `None` for the top of the mount.
-    pub link: Option<Arc<Link>>,
+    pub link: Option<Arc<NamedFile>>,
     pub parent_inode: u64,
     /// One streamed listing's own, so that it may wait while it holds the kernel's lock.
     pub private: bool,
@@ -55,7 +55,7 @@ pub(crate) struct Dir {
 }
 
 pub(crate) struct FileNode {
-    pub link: Arc<Link>,
+    pub link: Arc<NamedFile>,
     pub role: Role,
     /// Of a shared id, if it was committed or declared when the id was made.
     pub final_size: Option<u64>,
@@ -114,19 +114,19 @@ pub(crate) enum Key {
 }
 
 impl Inode {
-    pub fn file(link: Arc<Link>, role: Role, final_size: Option<u64>) -> Self {
+    pub fn file(link: Arc<NamedFile>, role: Role, final_size: Option<u64>) -> Self {
         Self::File(FileNode::new(link, role, final_size))
     }
 
     /// Its file, if it stands for a committed generation.
-    pub fn committed(&self) -> Option<&Arc<Link>> {
+    pub fn committed(&self) -> Option<&Arc<NamedFile>> {
         match self {
             Self::File(FileNode { link, role: Role::Committed(_), .. }) => Some(link),
             _ => None,
         }
     }
 
-    pub fn link(&self) -> Option<&Arc<Link>> {
+    pub fn link(&self) -> Option<&Arc<NamedFile>> {
         match self {
             Self::Dir(dir) => dir.link.as_ref(),
             Self::Special(link) | Self::File(FileNode { link, .. }) => Some(link),
@@ -146,7 +146,7 @@ impl Dir {
 }
 
 impl FileNode {
-    pub fn new(link: Arc<Link>, role: Role, final_size: Option<u64>) -> Self {
+    pub fn new(link: Arc<NamedFile>, role: Role, final_size: Option<u64>) -> Self {
         let (opens, filled, open) = Default::default();
         Self { link, role, final_size, opens, filled, open }
     }
@@ -166,7 +166,13 @@ impl FileNode {
 
 impl FileNode {
     /// What a new handle on node id `id` is to see. The handles on a private id all see the same.
-    pub fn attach(&self, fs: &Fs, id: u64, link: &Arc<Link>, content: Content) -> Arc<OpenFile> {
+    pub fn attach(
+        &self,
+        fs: &Fs,
+        id: u64,
+        link: &Arc<NamedFile>,
+        content: Content,
+    ) -> Arc<OpenFile> {
         let mut open = self.open.lock();
         if let Some(file) = open.upgrade().filter(|_| self.role == Role::Private) {
             let mut shared = file.content.write();

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use dashmap::DashMap;
 use weir_core::DirId;
 
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 
 /// How long the kernel is told to remember a name.
 const LIFE: Duration = Duration::from_millis(10);
@@ -30,7 +30,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 pub(crate) struct Shortcuts(DashMap<DirId, Step>);
 
 struct Step {
-    link: Weak<Link>,
+    link: Weak<NamedFile>,
     lookups: u32,
     looked_up_at: Instant,
     remembered_at: Option<Instant>,
@@ -38,7 +38,7 @@ struct Step {
 
 impl Shortcuts {
     /// Counts a LOOKUP of a directory, and says for how long the kernel may remember the answer.
-    pub fn life(&self, dir: DirId, link: &Arc<Link>) -> Duration {
+    pub fn life(&self, dir: DirId, link: &Arc<NamedFile>) -> Duration {
         let now = Instant::now();
         let new = || Step { link: Weak::new(), lookups: 0, looked_up_at: now, remembered_at: None };
         let mut step = self.0.entry(dir).or_insert_with(new);
@@ -58,7 +58,7 @@ impl Shortcuts {
     }
 
     /// A directory's link, and whether a request may have come past it without a LOOKUP.
-    pub fn step(&self, dir: DirId) -> Option<(Arc<Link>, bool)> {
+    pub fn step(&self, dir: DirId) -> Option<(Arc<NamedFile>, bool)> {
         let step = self.0.get(&dir)?;
         let is_skipped = step.remembered_at.is_some_and(|at| at.elapsed() < IN_FLIGHT);
         Some((step.link.upgrade()?, is_skipped))

@@ -12,7 +12,7 @@ use super::{Dir, Inode, Key, ROOT};
 use crate::error::{Error, Result};
 use crate::place::Place;
 use crate::state::ids::shortcuts::Shortcuts;
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::locks::Locks;
 
 /// An id is stale once this many others have been made since its last lookup.
@@ -36,7 +36,7 @@ struct Slot {
 pub(crate) struct Inodes {
     slots: DashMap<u64, Slot>,
     keys: DashMap<Key, u64>,
-    links: Arc<DashMap<u64, Weak<Link>>>,
+    links: Arc<DashMap<u64, Weak<NamedFile>>>,
     next: AtomicU64,
     sweep_is_due: Notify,
     pub shortcuts: Shortcuts,
@@ -150,14 +150,14 @@ impl Inodes {
     }
 
     /// The link of an entry that has just been seen at `place`.
-    pub fn link(&self, place: Place, entry: &Entry) -> Arc<Link> {
+    pub fn link(&self, place: Place, entry: &Entry) -> Arc<NamedFile> {
         let mut known = self.links.entry(entry.inode).or_default();
         let seen = (place, entry.clone());
         if let Some(link) = known.upgrade() {
             *link.last_seen.lock() = seen;
             return link;
         }
-        let link = Arc::new(Link {
+        let link = Arc::new(NamedFile {
             inode: entry.inode,
             last_seen: Mutex::new(seen),
             unlinked: false.into(),

@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use weir_core::{DirId, LockSpan, Name};
 use weir_node::NodeLock;
 
-use crate::state::shared::Voucher;
+use crate::state::library::Voucher;
 
 pub(crate) use self::sharing::{LockedFiles, LostHolders, Seen, Sharers, TaskLocks};
 

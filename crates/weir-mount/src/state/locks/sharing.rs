@@ -13,7 +13,7 @@ use weir_core::{DirId, GenId, Name};
 
 use crate::error::Why;
 use crate::state::handles::{Content, Handle, OpenFile};
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::locks::Claim;
 use crate::state::tasks::callers::Process;
 use crate::state::write::Draft;
@@ -72,7 +72,7 @@ pub(crate) struct LostHolders {
 
 /// The latest files to be kept under locks here. The kernel forgets a file as soon as it is closed.
 #[derive(Default)]
-pub(crate) struct LockedFiles(Mutex<VecDeque<Arc<Link>>>);
+pub(crate) struct LockedFiles(Mutex<VecDeque<Arc<NamedFile>>>);
 
 /// Drops the dead whenever the list would otherwise have to grow.
 fn push_pruning<T>(list: &mut Vec<T>, item: T, is_live: impl FnMut(&T) -> bool) {
@@ -164,7 +164,7 @@ impl LostHolders {
 }
 
 impl LockedFiles {
-    pub fn add(&self, link: &Arc<Link>, claim: &Claim) {
+    pub fn add(&self, link: &Arc<NamedFile>, claim: &Claim) {
         let (sharers, mut links) = (&link.sharers, self.0.lock());
         let was_known = sharers.is_kept_under_lock();
         sharers.has_had_record_lock.fetch_or(!claim.is_flock, Relaxed);

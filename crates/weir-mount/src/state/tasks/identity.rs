@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use weir_core::{Attempt, DirId, Ending, MAX_OUTPUTS, Started, StepState, digest};
 
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 
 /// How many files a task may go on to write before it gives one its last name.
 const FOLLOWED_OUTPUTS: usize = 64;
@@ -33,7 +33,7 @@ pub(crate) struct Identity {
 /// through their renames and removals.
 #[derive(Default)]
 struct Outputs {
-    latest: VecDeque<Arc<Link>>,
+    latest: VecDeque<Arc<NamedFile>>,
     /// The least digests of the others' paths.
     digests: BTreeSet<u64>,
     /// The attempts whose failed files it has written again.
@@ -64,7 +64,7 @@ impl Identity {
         mended.extend((mended.len() < MOST_MENDED).then_some(failed.number));
     }
 
-    pub fn wrote(&self, link: &Arc<Link>) {
+    pub fn wrote(&self, link: &Arc<NamedFile>) {
         if self.attempt.is_some() {
             let mut outputs = self.outputs.lock();
             outputs.latest.push_back(link.clone());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use weir_core::{Entry, GenId, Name};
 
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 
 /// Beyond this many of a kind, a task's names are treated like another task's.
 pub(crate) const REMEMBERED: usize = 1 << 16;
@@ -18,7 +18,7 @@ pub(crate) struct Made(pub Mutex<Names>);
 pub(crate) struct Names {
     pub files: HashSet<GenId>,
     /// Folders and links, by inode, where the pipeline saves anything.
-    pub others: HashMap<u64, Arc<Link>>,
+    pub others: HashMap<u64, Arc<NamedFile>>,
     pub removed_folders: HashSet<Name>,
 }
 

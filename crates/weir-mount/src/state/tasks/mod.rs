@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use weir_core::{DirId, GenId, Name};
 
 use crate::state::coverage::Reads;
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::tasks::identity::Identity;
 use crate::state::write::Draft;
 
@@ -95,7 +95,7 @@ pub(crate) struct Ledger {
     pub drafts: HashMap<GenId, Arc<Draft>>,
     pub report: TaskReport,
     /// Each with its cause, and whether other tasks wrote it too.
-    pub failures: Vec<(Arc<Link>, GenId, Arc<str>, bool)>,
+    pub failures: Vec<(Arc<NamedFile>, GenId, Arc<str>, bool)>,
     /// Files that another task opened, and that it writes through an inherited descriptor.
     borrowed: HashMap<GenId, Arc<Draft>>,
     /// Completes "it …".

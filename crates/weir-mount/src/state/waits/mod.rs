@@ -1,6 +1,6 @@
 //! The requests that are waiting, and how a signal ends one.
 
-pub mod repeats;
+pub mod resumed;
 
 use std::fmt;
 use std::sync::Arc;

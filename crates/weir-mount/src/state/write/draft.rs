@@ -15,7 +15,7 @@ use weir_tasks::{Ending, Event, Growth, Phase, Seen, Start, Terms};
 use crate::awaiting::are_committed;
 use crate::error::Why;
 use crate::state::handles::WriteHandle;
-use crate::state::link::Link;
+use crate::state::link::NamedFile;
 use crate::state::tasks::TaskState;
 use crate::state::tasks::callers::Process;
 use crate::state::unlogged::Pending;
@@ -32,12 +32,12 @@ const AUTHORS_BEFORE_PRUNING: usize = 256;
 pub(crate) struct Draft {
     pub id: GenId,
     pub writer: Writer,
-    pub link: Arc<Link>,
+    pub link: Arc<NamedFile>,
     pub mtime_ns: AtomicI64,
     /// Held from finding the end of the file until an append has been made there.
     pub appending: tokio::sync::Mutex<()>,
     /// Writes that have returned may still be in here.
-    pub ring_slot: crate::state::shared::RingSlot,
+    pub ring_slot: crate::state::library::RingSlot,
     /// The end of the last zeros that were left as a hole when it was copied, or 0. They count as
     /// written, but a stream could not pass them.
     pub zeros_end: AtomicU64,
@@ -82,7 +82,7 @@ impl Draft {
     pub fn spawn(
         fs: &Arc<Fs>,
         writer: Writer,
-        link: Arc<Link>,
+        link: Arc<NamedFile>,
         terms: Terms,
         start: Start,
     ) -> Hold {

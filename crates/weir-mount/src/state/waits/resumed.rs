@@ -14,7 +14,7 @@ const REPEAT_WITHIN: Duration = Duration::from_secs(1);
 
 /// By thread.
 #[derive(Default)]
-pub(crate) struct Repeats(pub DashMap<u32, Interrupted>);
+pub(crate) struct Resumed(pub DashMap<u32, Interrupted>);
 
 pub(crate) struct Interrupted {
     pub what: (Name, Awaited),

@@ -8,7 +8,7 @@ use crate::awaiting::{Source, TROUBLE_LIMIT, within};
 use crate::calls::Call;
 use crate::error::{Result, Why};
 use crate::state::waits::Awaited;
-use crate::state::waits::repeats::Interrupted;
+use crate::state::waits::resumed::Interrupted;
 
 impl Call {
     /// As [`Call::wait`], for no longer than a rule's `wait_limit`.
@@ -19,8 +19,8 @@ impl Call {
         limit: Option<Duration>,
         future: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let (repeats, what) = (&self.fs.repeats.0, (path.clone(), awaited));
-        let earlier = repeats.remove(&self.tid).map(|(_, earlier)| earlier);
+        let (resumed, what) = (&self.fs.resumed.0, (path.clone(), awaited));
+        let earlier = resumed.remove(&self.tid).map(|(_, earlier)| earlier);
         let earlier = earlier.filter(|earlier| earlier.what == what && earlier.is_recent());
         let began = earlier.as_ref().map_or_else(Instant::now, |earlier| earlier.began);
         let future = async {
@@ -44,8 +44,8 @@ impl Call {
         {
             return Err(Why::StepTroubled(step).at(path));
         }
-        repeats.retain(|_, other| other.is_recent());
-        repeats.insert(self.tid, Interrupted { what, at: Instant::now(), began, troubled_since });
+        resumed.retain(|_, other| other.is_recent());
+        resumed.insert(self.tid, Interrupted { what, at: Instant::now(), began, troubled_since });
         Err(interrupted)
     }
 }
