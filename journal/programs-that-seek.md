@@ -42,6 +42,22 @@ holder comes to see what other nodes have written to `table.lock`.
 then never change in place. Spilled bytes are loaded first, as the index on disk cannot give one place to two files. A node that does not hold the file must
 still fetch it, and the second copy is still sent whole: a push that starts from the keeper's old version was not built.
 
+## Figures
+
+Times that of tmpfs, from `bench/programs/run.py` on a crowded machine of family 26. These are single runs, not made in turn, so read only the large changes.
+
+| | f69eea6 | With the log |
+|---|---|---|
+| Writing a MeasurementSet | 15 | 3.2 |
+| Reading its rows | 17 | 2.6 |
+| Appending to an HDF5 dataset | 6.2 | 1.9 |
+| aoflagger; WSClean | 1.5; 1.4 | 1.7; 2.1 |
+| Not tuned to: `numpy.savez`; 3,000 small HDF5 datasets; SQLite | 3.6; 2.9; 14 | 0.95; 0.54; 7.3 |
+
+On 2 cores, in turn, as medians of three: HDF5's appends went from 6.5 to 0.95, and editing a header from 25 to 7.2.
+
+What is left of casacore, aoflagger and WSClean is mostly `open` and `stat`: WSClean opens 2,700 files. SQLite reads pages all over a file of 60 MB, and 70,000 of those miss the log.
+
 ## What went wrong
 
 Counting a descriptor's reads and writes together seemed simpler. Python's imports then left a pause on descriptor 3, and its first output

@@ -130,7 +130,20 @@ flatter us against peers that run unbound.
 The encrypter was a wrong guess. The copy was 5% of all CPU, and we expected the cipher to hide the wait for memory behind its own work. In the profile the cipher
 grew by just what the copy had cost.
 
-## Not built (reasoned)
+## Another library for AES
+
+aws-lc has wide AES-GCM only for AVX-512, and `ring` only for AVX2. Sealing records of 16 KiB on one core of family 26, aws-lc made 20.5 GB/s and `ring` 9.9.
+With AVX-512 hidden by `OPENSSL_ia32cap`, aws-lc made 3.2. So a processor that has VAES and no AVX-512 now takes the same cipher from `ring`.
+
+**No gain has been seen in weir itself.** On a quiet VM of family 25, encrypted pairs made 2.2 to 3.0 GB/s at 2.3 to 2.8 CPU-s/GB afterwards, where an earlier series had
+2.1 to 2.9 at 2.4 to 2.7. The two were not run in turn, and whether that VM shows VAES was not checked.
+
+In a profile on family 26, the two ciphers were 7.8% of all CPU, and the servers' plain copies, most of them rustls's, 7.0%. rustls's unbuffered interface was read and not tried. In 0.23 it still
+hands each record's plaintext over in a new `Vec`, so it would save one copy of hot bytes at each end, at the price of driving the handshake by hand.
+
+## Reasoned at the time
+
+[It has since been built](straight-into-memory.md).
 
 **Readers copying from a mapping of the arena** would save the copy into the ring and the thread that makes it, about a tenth. Huge pages are
 no obstacle after all, as `MADV_COLLAPSE` ignores the setting for shared memory. But every page that a reader touched would count in its resident
