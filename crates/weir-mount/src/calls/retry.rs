@@ -95,7 +95,7 @@ impl Call {
         }
     }
 
-    /// Unless `is_top`, it stops at once in a directory that no earlier attempt made.
+    /// Unless `is_top`, it stops once the directory is known not to be only a leftover.
     fn contents<'a>(
         &'a self,
         dir: DirId,
@@ -122,6 +122,9 @@ impl Call {
                 }
             }
             for (name, child) in subdirs {
+                if !is_top && contents.has_others {
+                    break;
+                }
                 let below = self.contents(child, &path.join(&name), false).await?;
                 contents.has_others |= below.has_others;
                 if !below.has_others {
