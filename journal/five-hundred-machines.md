@@ -83,3 +83,47 @@ Both nights before the fix are void. In each, the test network reported that a f
 - The root leader spends 2 to 3% of a core on 500 heartbeats a second. Gathering them up the push tree would end that, but would put
   relays between a node and its lease.
 - The top directory's shard has a connection from every node, on each of its seats that was ever asked who leads.
+
+## The record of releases 0.1.0 to 0.3.0
+
+Each host was a virtual machine with one core and 4 GiB, whose traffic passed through a tunnel on that same core. Hosts' processors
+differ by up to a factor of two, and each figure is from one run. Two fifths of the hosts write and the rest read, with eight tasks
+each. Traffic is encrypted. The 500 hosts ran commit `a208369`, and the 10 and 50 ran `6ce30a4`. [The simulator](../docs/simulator.md) goes on to 1,000 nodes.
+
+| | 10 hosts | 50 | 500 | Target at 500 |
+|---|---|---|---|---|
+| Round trip, ms | 1.1 | 1.2 | 1.3 | |
+| Start, until every mount works, s | 0.3 | 0.6 | 5.5 | 30 |
+| An idle server, % of a core: median | 0.5 | 0.2 | 0.2 | 1 |
+| The same for the root leader | 0.6 | 0.6 | **1.6** | 1 |
+| Each host streams to the next, MB/s a node: median | 63 | 70 | 70 | 80% of 10 hosts |
+| The same over plain TCP | 72 | 83 | 79 | |
+| Last close to a directory's firing on every reader, p99, ms | 16 | 17 | 26 | 74 |
+| Every reader reads one file of 32 MB, the slowest, s | 0.6 | 0.9 | 2.9 | |
+| Growing files in the polled directory | 1,000 | 5,000 | 50,000 | |
+| Creates a second into it | 3,100 | 6,200 | 9,000 | 4,000 |
+| Its owner's % of a core, with 24 pollers and with all | | | 14, 14 | At most doubled |
+| The busiest other server's, with all polling | | | 13 | |
+| Its sizes trail by, p99, s | 0.26 | 0.21 | 0.32 | 1 |
+| A poller's first `stat`, which loads the view, s | 0.03 | 0.06 | 2.4 | |
+| Listing it, and `ls -l` of it, on a polling host, s | 0, 0.1 | 0, 0.5 | 0.03, 4.6 | 0.2, 5 |
+
+No size ever shrank. When 300 hosts read the one file, its writer's node sent it four times, counting the second copy, and no other node
+more than three times.
+
+A night of 1,600 writers and 2,400 calibration tasks ran on the 500 hosts with every byte right, but slowly: its last image came 27 s
+after the last close, and a writer stalled for 5.4 s. Each imaging task read a scan's 1,600 small files one after another.
+
+With each of six hosts of 4 cores held to 400 Mbit/s, with packets of 9,000 bytes, the flat-out night of `bench/capped-night.sh` sent each byte
+1.01 to 1.02 times, in three runs at `35b2f57`. It took 21.8 to 22.7 s, and [the least that those links allow](where-the-second-copy-goes.md#when-the-network-is-the-limit)
+is **80 to 82%** of that, where the goal is 90%. The last image came 0.4 to 0.7 s after the last close, and a `close` took up to 4.5 s. With
+`--pace 10MB`, which fills two thirds of the links, those were 0.2 to 0.3 s and 1.2 s. The hosts' traffic went through tunnels, whose speed varies.
+
+The remaining figures are older, from commit `63c9b4c` or shortly before. On the six hosts, a flat-out ingest alone used 95% of what plain TCP could,
+and sent each byte 1.005 times. On 50 hosts, the writers streamed at 49 MB/s a node while 24 pollers polled, and at 54 while 240 did.
+
+| Fault | Hosts | Result |
+|---|---|---|
+| The polled directory's owner crashes | 50 | No `stat` took over 0.33 s, and no size trailed by over 0.55 s |
+| A writer's server crashes with 10,000 files open | 50 | All 232 readers had `EIO` within 0.6 s |
+| That owner, and then that writer's host, are destroyed | 500 | All 2,400 readers had `EIO` within 7.6 s. The [checker](../docs/testing.md) found every promise kept in the record of 340 hosts, whose clocks spanned 110 ms |

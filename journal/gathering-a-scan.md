@@ -62,3 +62,23 @@ has never used costs about 13 µs. Nothing showed this on a warm machine. 800 fi
 
 What is left is a LOOKUP, an OPEN and a RELEASE for each file, about 0.3 ms there. Three times tmpfs would need `open` itself to avoid the kernel. Letting the kernel
 remember the names would save only the LOOKUP, and a task that starts later could be shown a stale one.
+
+## 500 hosts
+
+One night of eight scans each, on the same hosts: `a470918` with every file offered for as a second copy, then f69eea6.
+
+| Seconds from the last close | f69eea6 | a470918 |
+|---|---|---|
+| To the image: listed | 4.35, 1.79 | 0.81, 1.71 |
+| Sorted | 2.61, 1.90 | 0.87, 1.13 |
+| Shuffled | 10.5, 6.95 | 1.08, 1.59 |
+| Pool | 2.87, 2.11 | 0.54, 0.75 |
+| To the firing | 0.31 to 2.34 | 0.32 to 1.32 |
+| Close to end-of-file, p50 and p99 | 0.21, 1.22 | 0.16, 0.22 |
+| Longest create | 1.7 to 7.7 | 0.035 to 0.10; first scan 1.2 |
+
+That is about three times sooner, where the goal was ten. Two thirds of what is left come before the firing: two commits in a row, each a burst of 1,600 at one
+leader that shares its only core with eight programs and a tunnel. Two scans had a last end-of-file of about a second, for a cause that we did not find.
+
+It sent 1.45 bytes for each written, against 1.17 on 50 hosts. Racks account for about 0.15. The rest is thought to be races for a second copy, which began after 0.1 s
+at the end of each scan. Commits now wait longer before they race, and only the simulator has shown that this helps.
