@@ -1,8 +1,8 @@
 //! Which missing names a listed reader is told exist, so that it comes to a call where it can wait.
 
 use weir_core::{Entry, Name};
-use weir_process::program;
 use weir_process::syscall::{self, Syscall};
+use weir_rules::FileRule;
 
 use super::known_programs::CHECKING_PROGRAMS;
 use crate::awaiting::{Source, await_entry};
@@ -21,8 +21,15 @@ struct Expected {
     dir: bool,
     /// The step is also the writer of this very name.
     is_own: bool,
-    /// Another step is to write a file of this very name, and the caller's does not poll for it.
     is_named: bool,
+    /// It may be a directory above such a file, or above a ruled directory.
+    leads_to_named: bool,
+}
+
+/// Whether another step is to write files of just these names, and `step` does not poll for them.
+fn is_named(rule: &FileRule, step: &str) -> bool {
+    // Programs probe for optional files in the folders that `**` stands for.
+    rule.writer.is_some() && !rule.is_polled_by(step) && !rule.path.as_str().ends_with("**")
 }
 
 impl Call {
@@ -37,11 +44,11 @@ impl Call {
             dir: !pipeline.awaited_below(step, &path).is_empty(),
             is_own: file_rule.is_some_and(|rule| writes(&rule.writer))
                 || dir_rule.is_some_and(|rule| writes(&rule.writer)),
-            is_named: file_rule.is_some_and(|rule| {
-                // Programs probe for optional files in the folders that `**` stands for.
-                let is_open_ended = rule.path.as_str().ends_with("**");
-                rule.writer.is_some() && !rule.is_polled_by(step) && !is_open_ended
-            }),
+            is_named: file_rule.is_some_and(|rule| is_named(rule, step)),
+            leads_to_named: pipeline.files.iter().any(|rule| {
+                rule.is_reader(step) && is_named(rule, step) && rule.path.can_match_below(&path)
+            }) || (pipeline.directories.iter())
+                .any(|rule| rule.is_reader(step) && rule.path.can_match_below(&path)),
         };
         if !expected.file && !expected.dir {
             return None;
@@ -100,8 +107,8 @@ impl Call {
         if expected.is_own {
             return None;
         }
-        let wants_file = expected.file
-            && (expected.is_named || CHECKING_PROGRAMS.contains(&&*program(self.tid)));
+        let checks = || CHECKING_PROGRAMS.contains(&&*self.process().program());
+        let wants_file = expected.file && (expected.is_named || checks());
         if (wants_file || expected.ruled_dir) && self.ignores_size(false).await {
             return None;
         }
@@ -110,8 +117,8 @@ impl Call {
             && (!expected.dir || syscall::last_name(self.tid, path_address).await? == name);
         match is_file || expected.ruled_dir {
             true => Some((!is_file, OnStat::Waits)),
-            // It may be on the way to something awaited.
-            false => expected.dir.then_some((true, OnStat::Missing)),
+            false => (expected.leads_to_named || expected.dir && checks())
+                .then_some((true, OnStat::Missing)),
         }
     }
 
