@@ -42,8 +42,9 @@ impl Fs {
         });
         let is_output = matches!(error.why, Why::Output(_));
         // No disk would refuse these, so a script may not notice that its change is missing.
-        let is_unexpected =
-            matches!(error.why, Why::Linked | Why::Refused(weir_core::Refusal::Fired));
+        // Outside `weir run` there is no step to say that it does.
+        let is_unexpected = process.task.step.is_some()
+            && matches!(error.why, Why::Linked | Why::Refused(weir_core::Refusal::Fired));
         if !is_output && self.policy(&process.task).fails_on(errno, is_read || is_unexpected) {
             process.task.failed_input.get_or_init(|| path.clone());
             process.task.fail(&format!("was given an error for {path} ({error})"));
