@@ -44,15 +44,22 @@ still fetch it, and the second copy is still sent whole: a push that starts from
 
 ## Figures
 
-Times that of tmpfs, from `bench/programs/run.py` on a crowded machine of family 26. These are single runs, not made in turn, so read only the large changes.
+Times that of tmpfs, from `bench/programs/run.py` on a crowded machine of family 26. The builds ran in turn; these are medians of three, with the range.
+The later build has other changes too.
 
-| | f69eea6 | With the log |
-|---|---|---|
-| Writing a MeasurementSet | 15 | 3.2 |
-| Reading its rows | 17 | 2.6 |
-| Appending to an HDF5 dataset | 6.2 | 1.9 |
-| aoflagger; WSClean | 1.5; 1.4 | 1.7; 2.1 |
-| Not tuned to: `numpy.savez`; 3,000 small HDF5 datasets; SQLite | 3.6; 2.9; 14 | 0.95; 0.54; 7.3 |
+| | f69eea6 | After | Goal |
+|---|---|---|---|
+| Writing a MeasurementSet | 15 (14 to 19) | 3.5 (3.2 to 3.8) | 1.5 |
+| Reading its rows | 16 (14 to 19) | 3.0 (2.5 to 3.9) | 2 |
+| Opening it | 15 (12 to 19) | 37 (36 to 46) | 3 |
+| Appending to an HDF5 dataset | 5.2 (4.2 to 58) | 0.96 (0.5 to 1.6) | 2 |
+| Writing through `mmap` | 3.3 (2.9 to 3.5) | 3.4 (3.0 to 3.4) | 2 |
+| Editing a FITS header | 18 (17 to 20) | 7.8 (6.7 to 8.7) | 3 |
+| aoflagger | 1.5 (1.4 to 2.2) | 1.8 (1.6 to 2.2) | 1.15 |
+| WSClean | 1.7 (1.6 to 1.7) | 1.7 (1.5 to 1.8) | 1.15 |
+| Not tuned to: `numpy.savez`; 3,000 small HDF5 datasets; SQLite; `fpack`; `funpack` | 4.1; 2.4; 12; 2.1; 3.5 | 0.71; 1.0; 4.9; 1.2; 1.3 | |
+
+Opening a table is as slow without the library. The largest part of it is now `fcntl`, probably because shared locks now hold between nodes.
 
 On 2 cores, in turn, as medians of three: HDF5's appends went from 6.5 to 0.95, and editing a header from 25 to 7.2.
 

@@ -58,7 +58,8 @@ crowded machine of family 26 was to be had, at a load of 80 to 210. CPU-s/GB at 
 | Warm, both direct | 9 | 0.79 | 0.95 |
 | Both direct, on fresh servers | 3 | 2.61 | 3.24 |
 
-So direct reads may save a fifth when warm, which agrees with the profile but is within that machine's noise. On fresh servers the design costs over twice as much.
+Four more rounds, at a load of 60 to 80, gave medians of 1.00 for rings on private memory, 1.02 for warm rings, 0.93 for warm direct reads and 0.99 for both.
+So direct reads may save a tenth or a fifth when warm, which agrees with the profile but is within that machine's noise. On fresh servers the design costs over twice as much.
 A page is used before it has been made huge, and a window on small pages costs more than the copy.
 
 ## Why rings stay
