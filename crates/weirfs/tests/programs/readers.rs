@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::time::{Duration, Instant};
 
-use weir_testkit::{Cluster, Finished, Running, wait_until};
+use weir_testkit::{Cluster, Finished, Running};
 
 use crate::{PRELUDE, programs};
 
@@ -179,17 +179,20 @@ fn idle_ticks(pid: i32) -> Option<u64> {
 }
 
 fn wait_for_rest(readers: &mut [Running]) {
-    let mut busy = Vec::from_iter(readers.iter_mut().map(|reader| (reader, None, Instant::now())));
-    wait_until("every reader to block or end", || {
-        busy.retain_mut(|(reader, last, since)| {
+    let watch = |(reader, way): (_, Way)| (reader, way.name, None, Instant::now());
+    let mut busy = Vec::from_iter(readers.iter_mut().zip(ways()).map(watch));
+    weir_testkit::poll(weir_testkit::PATIENCE, || {
+        busy.retain_mut(|(reader, _, last, since)| {
             let ticks = idle_ticks(reader.pid() as i32);
             if ticks.is_none() || std::mem::replace(last, ticks) != ticks {
                 *since = Instant::now();
             }
             reader.is_running() && since.elapsed() < AT_REST
         });
-        busy.is_empty()
+        busy.is_empty().then_some(())
     });
+    let busy = Vec::from_iter(busy.iter().map(|(_, name, ..)| name));
+    assert!(busy.is_empty(), "these neither blocked nor ended: {busy:?}");
 }
 
 macro_rules! cases {
