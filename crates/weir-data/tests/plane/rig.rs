@@ -157,6 +157,12 @@ impl Rig {
         let (id, (sum, second)) = (writing.id(), soon(writing.seal()).await.unwrap());
         let holders = vec![id.home, second];
         self.book.lock().committed.insert(id, (sum, holders.clone()));
+        // A rival for the second copy may have got all of it too. The catalog has it dropped.
+        for node in self.nodes.iter().filter(|node| !holders.contains(&node.me)) {
+            if self.book.lock().holdings.remove(&(id, node.me)).is_some() {
+                node.data.discard(id);
+            }
+        }
         self.settle(id, &Fate::Committed { sum, holders });
         second.node().0.into()
     }
