@@ -198,8 +198,71 @@ These were last run on separate machines at commit a208369, on eight, and kept e
 | Two machines lose power and their disks at once | `weir status` named 10 lost files |
 | Five machines are destroyed, 20 s apart | Nothing was lost |
 
+## The fifth check
+
+About twenty ways to get a wrong result with status 0 were found by hand at f69eea6, and the load had met none. It had one writing step, whose programs stopped
+at their first error, and no locks, signals, appends or steps that end. The contract then changed, and the load was widened to match.
+
+| Question | Chosen | Not chosen, and why; all reasoned |
+|---|---|---|
+| How to judge a chain of steps | Each step writes its own pattern, and its programs ignore errors. An attempt whose task was given an error can never commit, so any reader that reaches its end breaks P3 | Comparing the last product with a run on disk. That says nothing of the tasks that failed, and cannot name the step that lied |
+| How to judge locks | A ledger of ids. Each reader must find every id whose `weir run` exited 0 | A counter, which cannot say whose update was lost, nor tell a repeat from a loss |
+| What a task does when its input is lost for good | After twelve tries it writes without it | Running the step before it again, which on separate machines would race with that step's own machine |
+| What a crash of all nodes excuses | Only files that were committed in the last 90 s | Everything, as before. A soak's rounds are shorter than that, so only a long night is held to it |
+
+The soaks found these. Each was mended in the system, and none showed in the soaks of the narrow load.
+
+| Finding | Seen by | Kind |
+|---|---|---|
+| A task joined another's growing file and was told 0. The other failed, and its retry started from the last committed version | P44, within two minutes | Lost update |
+| The same after that fix, once a third task had failed a rewrite of the name | P44, twice in 26 minutes | Lost update |
+| `open` gave `ESTALE` to a reader that waited below folders that were being made. The kernel had made the error, so the task did not fail | P5, P6 | Wrong result with status 0 |
+| A retry's create got `ENOENT` just after its `mkdir -p` | P8 | Needless error |
+| Under `after`, a retry failed for its own earlier attempt's file | P8, three times | Needless error |
+| A `closes` file whose task died between closes kept its retry off every other node | P8 | Needless error |
+| A streamed listing gave `EIO` without the failed name | P13, twice | Missing name |
+| A retry's `mkdir -p` looked into every folder of the night, one round trip at a time: up to 10 s | P38, in three rounds | Stall |
+
+About 350 small scripts were also run twice: one task after another on a disk, and all at once on weir with default settings. Some 60 ways of reading a half-written stream
+were right at once, and so were 44 ways of ignoring a failed one. These were not:
+
+| With status 0 | Now |
+|---|---|
+| `pathlib`'s `glob`, make's `wildcard`, `find`, `less` and `zstd` took a name that was yet to come for absent | `stat` waits too. The first fix missed the old `stat` call, which make uses |
+| A name that came as a symbolic link gave its waiter `ESTALE` | It is followed |
+| A reader on the writer's node renamed its growing input, and read half | `EBUSY` |
+| A program ignored `EPERM` from a directory that had fired, or from a file with two names | Its task fails |
+| `test -e` of a name under a pattern that ends in `**`; `O_PATH`, `statfs` and extended attributes of any name that is yet to come | Still `ENOENT` |
+| A listed reader appends to its growing input; a task sizes a file that its own step is writing; a ruled name is a link to a file with no rule, which its writer reopens; `chmod` of one of two hard links | Still so. The contract or the manual allows each |
+
+The checker itself was wrong three times:
+
+| It convicted | Why it should not have | Now |
+|---|---|---|
+| A read of the right bytes | Two of 2,000 processes started in the same nanosecond, and drew the same id | Ids are counted from the task's |
+| The freeing of a file with 2,655 bytes unread | The contract now allows 4 KiB | So does the checker |
+| A write that failed after its create had succeeded | A create may now go ahead of the log, so `EBUSY` can come late | That passes only while another node may be writing the name |
+
+### The soaks
+
+All ran on one machine of 32 cores, whose load average was 50 to 200, with disks on tmpfs. Resources were flat in each.
+
+| Commit | Seed and options | Minutes; faults; tasks | Rounds that failed |
+|---|---|---|---|
+| 7fdad2d | 1211, the narrow load | 8; 42; 25,430 | None |
+| 7fdad2d | 1219, racks | 8; 39; 25,556 | P44 |
+| 7fdad2d | 1220, restarts, no library | 5; 30; 23,345 | P44 |
+| 2f9e696 | 1226, racks | 12; 48; 40,446 | Six: P5, P6, P8, P44, and the 4 KiB |
+| 2f9e696 | 1227, restarts, wide chains, no library | 12; 81; 60,051 | Three: P6, P44, and the id |
+| a470918 | 1240, racks | 14; 60; 49,178 | P8, P13 |
+| a470918 | 1241, restarts, wide chains, no library | 14; 90; 46,833 | P44 |
+| 9c6d15c | 1250, partitions, 256 MiB | 12; 54; 41,738 | P8, P38, P44 |
+| c29fc66 | 1256, racks, no library | 15; 66; 48,622 | P13, and P38 twice |
+| df0f8ba | 1305, racks | 15; 69; 51,884 | None |
+
 ## Wrong guesses
 
+- **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.
 - **That a stalled writer is always in `write`.** With every node full, one of four waited in `close` for room for its second copy.
 - **That clocks measured at the start hold for a run.** Eight virtual machines were 3 ms apart, and 33 ms a quarter of an hour later. Judged with 10 ms,
   a record had 240 reads that came before their writes. With the measured 33 it had none. Clocks are now set before each part, and measured after it.
