@@ -223,7 +223,7 @@ The soaks found these. Each was mended in the system, and none showed in the soa
 | A streamed listing gave `EIO` without the failed name | P13, twice | Missing name |
 | A retry's `mkdir -p` looked into every folder of the night, one round trip at a time: up to 10 s | P38, in three rounds | Stall |
 
-About 350 small scripts were also run twice: one task after another on a disk, and all at once on weir with default settings. Some 60 ways of reading a half-written stream
+About 330 small scripts were also run twice: one task after another on a disk, and all at once on weir with default settings. Some 60 ways of reading a half-written stream
 were right at once, and so were 44 ways of ignoring a failed one. These were not:
 
 | With status 0 | Now |
@@ -250,7 +250,7 @@ All ran on one machine of 32 cores, whose load average was 50 to 200, with disks
 | Commit | Seed and options | Minutes; faults; tasks | Rounds that failed |
 |---|---|---|---|
 | 7fdad2d | 1211, the narrow load | 8; 42; 25,430 | None |
-| 7fdad2d | 1219, racks | 8; 39; 25,556 | P44 |
+| 7fdad2d | 1219, racks | 8; 39; 25,556 | P44 twice |
 | 7fdad2d | 1220, restarts, no library | 5; 30; 23,345 | P44 |
 | 2f9e696 | 1226, racks | 12; 48; 40,446 | Six: P5, P6, P8, P44, and the 4 KiB |
 | 2f9e696 | 1227, restarts, wide chains, no library | 12; 81; 60,051 | Three: P6, P44, and the id |

@@ -8,7 +8,7 @@ use nix::libc::{EDEADLK, EINTR, EIO, ENODATA, ETIMEDOUT};
 
 use super::Limits;
 use crate::record::{Event, Fault, Line, Op, Outcome};
-use crate::rules::Step;
+use crate::rules::{Step, has_readers};
 
 /// The time of something that has not happened.
 pub const NEVER: i64 = i64::MAX;
@@ -111,7 +111,7 @@ impl History {
 
     fn note_rivals(&mut self) {
         let mut creates: HashMap<_, Vec<_>> = HashMap::new();
-        for handle in self.handles.values() {
+        for handle in self.handles.values().filter(|handle| has_readers(&handle.path)) {
             if let Some(create) = handle.calls.first().filter(|call| call.op == Op::Create) {
                 creates.entry(&handle.path).or_default().push((handle.task, create));
             }
@@ -125,7 +125,7 @@ impl History {
                     && self.may_precede(trouble.since_ns, other.exited_ns())
             };
             other.node != task.node
-                && its_create.errno().is_none()
+                && create.errno().or(its_create.errno()).is_none()
                 && self.may_precede(its_create.began_ns, create.ended_ns)
                 && (self.may_precede(create.began_ns, other.exit.map_or(0, |(at_ns, _)| at_ns))
                     || self.troubles_during(create.began_ns, create.ended_ns).any(is_lost))
