@@ -82,3 +82,13 @@ leader that shares its only core with eight programs and a tunnel. Two scans had
 
 It sent 1.45 bytes for each written, against 1.17 on 50 hosts. Racks account for about 0.15. The rest is thought to be races for a second copy, which began after 0.1 s
 at the end of each scan. Commits now wait longer before they race, and only the simulator has shown that this helps.
+
+## What it cost: the flat-out night
+
+The flat-out night of four chunks a scan now sends 1.85 bytes for each written, where it sent 1.01, and is about a quarter to a third slower.
+**We guessed races for the second copy.** With trials off it sent 1.75, and with all races off 1.66, against 1.55 with both on: one run each on a
+very busy host, so races are not the cause.
+
+What is left is reasoned. Its imagers lag, so they are not yet waiting on a directory, and the strides that used to draw its copies to them are gone. And
+ingest, whose `close` no longer waits, runs so far ahead that its copies are placed before any reader has shown where it will be. `--will-read` is meant for
+the first, but the telescope does not use it. The second needs a home that may put off a copy until its reader is known, for as long as the contract's commit can wait.
