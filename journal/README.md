@@ -16,9 +16,11 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [An encoding that can grow](encoding.md) | Postcard: f69eea6 |
 | [The Raft log: sync before acknowledging, or write behind](raft-log.md) | Write behind: e23daaf |
 | [Creates: wait for the log, or return under a lease](creates.md) | Creates under a lease: 8ccc029 |
+| [Writers that do not wait](writers-that-do-not-wait.md) | Always waiting, and never waiting: 6681936 |
 | [What a small file costs](small-files.md) | Commits that wait for a create: f69eea6 |
 | [Who leads a shard](who-leads-a-shard.md) | The lead follows the busiest writer: f69eea6 |
 | [The catalog at a scan's start and end](scans-on-500-nodes.md) |  |
+| [What heartbeats wait behind](heartbeats.md) |  |
 | [A group whose majority is gone for good](lost-majorities.md) |  |
 | [Connections between nodes](links.md) |  |
 | [Racks](racks.md) |  |
@@ -36,6 +38,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Racing a second holder that is slow](racing-a-slow-second.md) | A trial only after a close has waited: ac67f34 |
 | [Sharing a full network among steps](sharing-a-full-network.md) |  |
 | [Where a night's time goes](the-end-of-a-night.md) |  |
+| [Gathering a scan](gathering-a-scan.md) | Guessing strides: f69eea6. Only a cache, or only second copies: 7fdad2d |
 | [Full memory: what is spilled, who stalls, and what the cap covers](full-memory.md) | Slowing writers early: 1eb1057 |
 | [Spilling nothing while readers keep up, and what a disk allows](spilling-nothing.md) | Precedence for the first step: 0cd72da |
 | [Readers that fall behind: how spill shares the disk with the log](readers-that-fall-behind.md) | A queue with two depths: e7ab439 |
@@ -52,9 +55,12 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | Decision | The design that lost, and its commit |
 |---|---|
 | [Which node id a caller gets](node-ids.md) |  |
+| [The shape of the mount](shape-of-the-mount.md) |  |
+| [How few requests a committed file needs](requests-for-a-committed-file.md) | Filling the page cache ahead: 3773812 |
 | [A deep path without a round trip for each name](paths.md) |  |
 | [Knowing what a caller is doing](callers-and-signals.md) | Restarting calls by `ptrace`: f69eea6 |
 | [What size to tell a reader of a growing file](sizes-of-growing-files.md) | Failing tasks afterwards: f69eea6 |
+| [`stat` of an input that has not come yet](missing-inputs.md) |  |
 | [Crashes that look like a clean close](crashes-that-close.md) |  |
 | [When a task fails, and when its files commit](when-a-task-fails.md) |  |
 | [What is left of a failed task](remnants.md) |  |
