@@ -117,7 +117,7 @@ The pins were two hours old. Reusing the fetch's messages had spared a change to
 
 ## The fourth check
 
-The contract and the manual were compared with the load again. `keep` and `save_to` had only fixed tests, few files were long enough to get
+The promises and the manual were compared with the load again. `keep` and `save_to` had only fixed tests, few files were long enough to get
 a ring, and no fault met a full node. A task had two minutes, which is why the `open` of 10 s above was seen only by accident.
 
 | Question | Chosen | Not chosen, and why |
@@ -201,7 +201,7 @@ These were last run on separate machines at commit a208369, on eight, and kept e
 ## The fifth check
 
 About twenty ways to get a wrong result with status 0 were found by hand at f69eea6, and the load had met none. It had one writing step, whose programs stopped
-at their first error, and no locks, signals, appends or steps that end. The contract then changed, and the load was widened to match.
+at their first error, and no locks, signals, appends or steps that end. The promises then changed, and the load was widened to match.
 
 | Question | Chosen | Not chosen, and why; all reasoned |
 |---|---|---|
@@ -233,14 +233,14 @@ were right at once, and so were 44 ways of ignoring a failed one. These were not
 | A reader on the writer's node renamed its growing input, and read half | `EBUSY` |
 | A program ignored `EPERM` from a directory that had fired, or from a file with two names | Its task fails |
 | `test -e` of a name under a pattern that ends in `**`; `O_PATH`, `statfs` and extended attributes of any name that is yet to come | Still `ENOENT` |
-| A listed reader appends to its growing input; a task sizes a file that its own step is writing; a ruled name is a link to a file with no rule, which its writer reopens; `chmod` of one of two hard links | Still so. The contract or the manual allows each |
+| A listed reader appends to its growing input; a task sizes a file that its own step is writing; a ruled name is a link to a file with no rule, which its writer reopens; `chmod` of one of two hard links | Still so. The rules allow each |
 
 The checker itself was wrong three times:
 
 | It convicted | Why it should not have | Now |
 |---|---|---|
 | A read of the right bytes | Two of 2,000 processes started in the same nanosecond, and drew the same id | Ids are counted from the task's |
-| The freeing of a file with 2,655 bytes unread | The contract now allows 4 KiB | So does the checker |
+| The freeing of a file with 2,655 bytes unread | The rule now allows 4 KiB | So does the checker |
 | A write that failed after its create had succeeded | A create may now go ahead of the log, so `EBUSY` can come late | That passes only while another node may be writing the name |
 
 ### The soaks

@@ -91,4 +91,4 @@ very busy host, so races are not the cause.
 
 What is left is reasoned. Its imagers lag, so they are not yet waiting on a directory, and the strides that used to draw its copies to them are gone. And
 ingest, whose `close` no longer waits, runs so far ahead that its copies are placed before any reader has shown where it will be. `--will-read` is meant for
-the first, but the telescope does not use it. The second needs a home that may put off a copy until its reader is known, for as long as the contract's commit can wait.
+the first, but the telescope does not use it. The second needs a home that may put off a copy until its reader is known, for as long as a commit can wait.
