@@ -91,6 +91,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Checking the promises from outside](checking-the-promises.md) |  |
 | [What broke on 500 machines](five-hundred-machines.md) |  |
 | [Benchmarks that do not flatter weir](benchmark-design.md) |  |
+| [Against the last release](against-the-last-release.md) |  |
 | [The road from `baseline`](from-the-baseline.md) |  |
 | [Reading the finished code against its promises](review.md) |  |
 | [Reading it against the sources of what it relies on](reading-the-sources.md) |  |
