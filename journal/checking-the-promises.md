@@ -245,7 +245,7 @@ The checker itself was wrong three times:
 
 ### The soaks
 
-All ran on one machine of 32 cores, whose load average was 50 to 200, with disks on tmpfs. Resources were flat in each.
+All ran on one machine of 32 cores, whose load average was 10 to 200, with disks on tmpfs. Resources were flat in each.
 
 | Commit | Seed and options | Minutes; faults; tasks | Rounds that failed |
 |---|---|---|---|
@@ -259,6 +259,13 @@ All ran on one machine of 32 cores, whose load average was 50 to 200, with disks
 | 9c6d15c | 1250, partitions, 256 MiB | 12; 54; 41,738 | P8, P38, P44 |
 | c29fc66 | 1256, racks, no library | 15; 66; 48,622 | P13, and P38 twice |
 | df0f8ba | 1305, racks | 15; 69; 51,884 | None |
+| 0aed29c | 1321, racks, no library | 11; 48; 37,948 | None |
+| 0aed29c | 1322, restarts, wide chains | 11; 75; 46,726 | None |
+| 0f68457 | 1333, racks | 15; 63; 53,689 | None |
+| 0f68457 | 1334, restarts, wide chains, no library | 15; 102; 60,013 | P38 |
+
+The last failure is open: as a chain of 2,000 tasks began, 138 calls took up to 5.6 s where 5 are allowed. Those that were looked at were `mkdir -p` on one node.
+No answer was wrong. The cause is not known, and the run was not repeated. The wider load has not been run on separate machines.
 
 ## Wrong guesses
 
