@@ -38,6 +38,8 @@ struct File {
     asked_bytes: u64,
     wanted_bytes: u64,
     hold: Option<Hold>,
+    /// How many watches have added it.
+    watches: u32,
 }
 
 pub(super) enum Extent {
@@ -80,9 +82,9 @@ impl Plan {
     }
 
     pub fn add(&mut self, place: Place, dir: DirId, generation: Generation) {
-        let id = generation.id;
-        let file = File { place, dir, generation, asked_bytes: 0, wanted_bytes: 0, hold: None };
-        self.files.entry(id).or_insert(file);
+        let (id, (asked_bytes, wanted_bytes, hold, watches)) = (generation.id, Default::default());
+        let file = File { place, dir, generation, asked_bytes, wanted_bytes, hold, watches };
+        self.files.entry(id).or_insert(file).watches += 1;
     }
 
     /// Queues a file that has committed, if need be. Gives its hold, and the bytes that it covers.
@@ -144,7 +146,14 @@ impl Plan {
         self.remove(id)
     }
 
-    pub fn remove(&mut self, id: GenId) -> Option<Hold> {
+    /// One of the watches that added it no longer wants it.
+    pub fn withdraw(&mut self, id: GenId) -> Option<Hold> {
+        let file = self.files.get_mut(&id)?;
+        file.watches -= 1;
+        (file.watches == 0).then(|| self.remove(id))?
+    }
+
+    fn remove(&mut self, id: GenId) -> Option<Hold> {
         let file = self.files.remove(&id)?;
         self.queue.remove(&file.place);
         file.hold

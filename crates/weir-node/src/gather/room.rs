@@ -46,8 +46,9 @@ impl Room {
 
     /// How much to gather of each of `files` that grow together, whose sizes nobody knows yet. They
     /// take room only when they commit. A quarter is left for completing the first to be read.
-    pub(super) fn share_bytes(&self, files: u64) -> u64 {
-        let free_bytes = self.kib.available_permits() as u64 * 1024;
+    /// `cache_bytes` is what the files that this node must keep have left of its memory.
+    pub(super) fn share_bytes(&self, files: u64, cache_bytes: u64) -> u64 {
+        let free_bytes = cache_bytes.min(self.kib.available_permits() as u64 * 1024);
         (free_bytes / 4 * 3 / files.max(1)).min(self.most_bytes())
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
 use weir_core::{DirId, DirView, Entry, GenId, Generation, Kind, Name, State};
@@ -40,7 +40,8 @@ pub(super) struct Watch {
     unasked: Vec<(Name, GenId)>,
     added_at: Instant,
     largest_bytes: u64,
-    followed: FxHashSet<DirId>,
+    /// The directories below that have had a watch of their own.
+    followed: FxHashMap<Name, DirId>,
 }
 
 struct Seen {
@@ -80,7 +81,8 @@ impl Watch {
             match names {
                 Some(names) => names.into_iter().for_each(|name| self.note(view.get(&name), name)),
                 None => {
-                    let gone = self.seen.keys().filter(|name| view.get(name).is_none()).cloned();
+                    let known = self.seen.keys().chain(self.followed.keys());
+                    let gone = known.filter(|name| view.get(name).is_none()).cloned();
                     gone.collect::<Vec<_>>().into_iter().for_each(|name| self.note(None, name));
                     view.entries().for_each(|(name, entry)| self.note(Some(entry), name));
                 }
@@ -126,7 +128,8 @@ impl Watch {
         if has_settled {
             files = files.max(self.seen.values().filter(|seen| !seen.is_committed).count() as u64);
         }
-        let share_bytes = node.0.gathering.share_bytes(files.max(info.tally.growing));
+        let (files, cache_bytes) = (files.max(info.tally.growing), node.0.data.cache_room_bytes());
+        let share_bytes = node.0.gathering.share_bytes(files, cache_bytes);
         let is_due =
             |name: &Name| has_settled || counted.is_some_and(|(rule, _)| rule.counts(name));
         for (_, id) in self.unasked.extract_if(.., |(name, _)| is_due(name)) {
@@ -142,6 +145,7 @@ impl Watch {
             Some(Kind::Dir(child)) => return self.follow_below(child, &name),
             _ => None,
         };
+        self.followed.remove(&name);
         let current = current.filter(|it| matches!(it.state, State::Growing | State::Committed(_)));
         if self
             .seen
@@ -149,7 +153,7 @@ impl Watch {
             .is_some_and(|seen| Some(seen.id) != current.as_ref().map(|it| it.id))
             && let Some(seen) = self.seen.remove(&name)
         {
-            let hold = self.gatherer.0.state.lock().plan.remove(seen.id);
+            let hold = self.gatherer.0.state.lock().plan.withdraw(seen.id);
             drop(hold);
         }
         let Some(generation) = current else { return };
@@ -202,10 +206,10 @@ impl Watch {
         let Wanted::Matching(pattern, path) = &self.wanted else { return };
         let path = path.join(name);
         if (pattern.matches(&path) || pattern.can_match_below(&path))
-            && !self.followed.contains(&child)
+            && self.followed.get(name) != Some(&child)
             && let Some(place) = self.gatherer.0.node.0.gathering.try_remember()
         {
-            self.followed.insert(child);
+            self.followed.insert(name.clone(), child);
             let watch = Watch::new(&self.gatherer, child, Wanted::Matching(pattern.clone(), path));
             self.gatherer.spawn(&self.gatherer.0.stopped, watch.run().map(|()| drop(place)));
         }
@@ -215,7 +219,8 @@ impl Watch {
 impl Drop for Watch {
     fn drop(&mut self) {
         let mut state = self.gatherer.0.state.lock();
-        let holds: Vec<_> = self.seen.values().filter_map(|it| state.plan.remove(it.id)).collect();
+        let holds: Vec<_> =
+            self.seen.values().filter_map(|it| state.plan.withdraw(it.id)).collect();
         drop((state, holds));
     }
 }

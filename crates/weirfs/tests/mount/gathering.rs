@@ -70,6 +70,24 @@ fn gathered_bytes_that_are_then_rewritten_or_cut_are_never_read() {
 }
 
 #[test]
+fn the_loss_of_the_gathering_node_costs_the_writer_and_the_next_reader_nothing() {
+    let cluster = start_six();
+    // The second directory comes as second copies, which are lost with the node.
+    for set in ["a", "b"] {
+        let before = received_bytes(&cluster, 3);
+        let mut reader = cluster.task(3, "r", &read_set(set, ":", AS_WRITTEN));
+        let writer = grow_set(&cluster, set, "pass");
+        wait_until("the growing files", || received_bytes(&cluster, 3) >= before + ALL_BYTES);
+        if set == "b" {
+            cluster.kill(3);
+            reader = cluster.task(4, "r", &read_set(set, ":", AS_WRITTEN));
+        }
+        finish(writer);
+        assert_eq!(reader.succeeds(), format!("{FILES}\n"));
+    }
+}
+
+#[test]
 fn of_many_nodes_that_wait_for_a_directory_only_one_pulls_it_all() {
     let cluster = start_six();
     let part =
