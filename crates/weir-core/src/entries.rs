@@ -77,6 +77,7 @@ impl Trace {
             saved: true,
             author: None,
             twins: Vec::new(),
+            joiners: Vec::new(),
         };
         let meta = Meta { mode: self.mode, ..Meta::default() };
         Entry { inode, version: 0, meta, kind: Kind::File(File { current, previous: None }) }

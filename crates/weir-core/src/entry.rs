@@ -62,6 +62,9 @@ pub struct Generation {
     /// The generations that hard links have made of the same bytes. Some may be gone.
     #[serde(default, deserialize_with = "crate::added")]
     pub twins: Vec<GenId>,
+    /// The other tasks that have written to it. The commit forgets these.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub joiners: Vec<Attempt>,
 }
 
 /// Where a generation's bytes come from.
@@ -139,6 +142,9 @@ pub struct DirInfo {
     pub made_at: u64,
     #[serde(default, deserialize_with = "crate::added")]
     pub maker: Option<Attempt>,
+    /// The version at which a rename last took a name to or from another directory, or 0.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub crossed_at: u64,
 }
 
 /// Files by state. A freed file counts as committed.
@@ -204,8 +210,8 @@ impl Pack for Entry {
 
 impl Generation {
     pub(crate) fn growing(id: GenId, shape: Shape, author: Option<Author>) -> Self {
-        let (holders, read_by, twins) = Default::default();
-        Self { id, shape, state: State::Growing, holders, read_by, saved: false, author, twins }
+        let (holders, read_by, twins, joiners, saved) = Default::default();
+        Self { id, shape, state: State::Growing, holders, read_by, saved, author, twins, joiners }
     }
 
     /// The task that started it, if it has failed.
@@ -214,6 +220,12 @@ impl Generation {
             (State::Failed(_), Some(Author::Task(attempt))) => Some(attempt),
             _ => None,
         }
+    }
+
+    /// That task, and those that joined it. Their retries see what it replaced.
+    pub fn failed_attempts(&self) -> impl Iterator<Item = Attempt> {
+        let joiners = self.joiners.iter().copied().filter(|_| self.failed_attempt().is_some());
+        self.failed_attempt().into_iter().chain(joiners)
     }
 
     /// Whether it is only what survived of a failed generation.

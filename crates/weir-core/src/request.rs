@@ -148,6 +148,7 @@ pub enum ShardOp {
         version: u64,
     },
     /// Refused with [`Refusal::Busy`] while another node's lock clashes with `span`. `id` is random.
+    /// Answered with [`Outcome::Locked`].
     Lock {
         id: u64,
         span: LockSpan,
@@ -194,6 +195,10 @@ pub enum ShardOp {
     /// This unfinished generation holds the bytes of a task that is about to succeed. Should it
     /// fail, no retry of another task may go back to the version before it.
     Share(GenId),
+    /// Another task writes this unfinished generation too, so its retries may go back as well.
+    Join(GenId, Attempt),
+    /// As `SetMeta`, for the other name of a hard link, wherever that is by now.
+    SetTwinMeta(GenId, MetaChange),
 }
 
 /// What a lock covers.
@@ -483,6 +488,15 @@ pub enum Outcome {
     /// The core follows these two up itself.
     Leaving(Box<Transfer>),
     Arrived(Box<Answer>),
+    Locked(Grant),
+}
+
+/// When a lock was granted, in versions of its shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub at: u64,
+    /// No other lock on the file has been held since this, unless both are shared.
+    pub last_rival_at: u64,
 }
 
 /// Where a generation is now.

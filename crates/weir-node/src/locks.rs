@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::{Incarnation, LockSpan, Refusal, Request, ShardOp};
+use weir_core::{Grant, Incarnation, LockSpan, Outcome, Refusal, Request, ShardOp};
 
 use crate::Node;
 
@@ -16,6 +16,7 @@ pub struct NodeLock {
     span: LockSpan,
     id: u64,
     holder: Option<Incarnation>,
+    grant: Grant,
     was_held: bool,
 }
 
@@ -39,8 +40,11 @@ impl Node {
     async fn try_lock(self, span: LockSpan) -> Result<NodeLock, Refusal> {
         self.serving().await;
         let (id, holder) = (crate::node::random(), self.incarnation());
-        self.call(Request::Shard(span.shard(), ShardOp::Lock { id, span })).await?;
-        let lock = NodeLock { node: self, span, id, holder, was_held: false };
+        let answer = self.call(Request::Shard(span.shard(), ShardOp::Lock { id, span })).await?;
+        let Outcome::Locked(grant) = answer else {
+            return Err(Refusal::Invalid(format!("the catalog gave {answer:?} for a lock")));
+        };
+        let lock = NodeLock { node: self, span, id, holder, grant, was_held: false };
         if lock.node.incarnation() == holder { Ok(lock) } else { Err(Refusal::Retired) }
     }
 }
@@ -48,6 +52,10 @@ impl Node {
 impl NodeLock {
     pub fn span(&self) -> LockSpan {
         self.span
+    }
+
+    pub fn grant(&self) -> Grant {
+        self.grant
     }
 
     /// Whether it had to be asked for more than once.

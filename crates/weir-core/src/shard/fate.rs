@@ -6,9 +6,12 @@ use super::Shard;
 use super::index::Judged;
 use crate::output::Output;
 use crate::{
-    Answer, Author, DirId, Entry, Failure, File, Following, GenId, Generation, Incarnation, Kind,
-    Name, Outcome, Refusal, Roster, Rules, Standing, State, Sum,
+    Answer, Attempt, Author, DirId, Entry, Failure, File, Following, GenId, Generation,
+    Incarnation, Kind, Name, Outcome, Refusal, Roster, Rules, Standing, State, Sum,
 };
+
+/// To the retries of any more, a failed file stays failed until one of these has written it again.
+const MOST_JOINERS: usize = 64;
 
 /// What is to become of a copy.
 #[derive(PartialEq)]
@@ -52,7 +55,7 @@ impl Shard {
             if let Some(Author::Remains(failed)) = file.current.author {
                 return self.accept((dir, name), file.clone(), failed, output);
             }
-            file.current.author = None;
+            (file.current.author, file.current.joiners) = (None, Vec::new());
         }
         self.replace(dir, &name, Some(entry), output);
         Ok(())
@@ -93,6 +96,14 @@ impl Shard {
     pub(super) fn share(&mut self, id: GenId, output: &mut Output) {
         self.edit(id, output, |generation| {
             generation.author.take_if(|author| matches!(author, crate::Author::Task(_)));
+        });
+    }
+
+    pub(super) fn join(&mut self, id: GenId, joiner: Attempt, output: &mut Output) {
+        self.edit(id, output, |Generation { state, joiners, .. }| {
+            if state.sum().is_none() && joiners.len() < MOST_JOINERS && !joiners.contains(&joiner) {
+                joiners.push(joiner);
+            }
         });
     }
 
@@ -199,9 +210,7 @@ impl Shard {
     /// Fails the growing files of retired incarnations, frees their locks, and strikes them from all
     /// holders.
     pub(super) fn retire(&mut self, output: &mut Output) {
-        let mut locks = std::mem::take(&mut self.locks);
-        locks.retire(|holder| self.is_retired(holder));
-        self.locks = locks;
+        self.free_retired_locks(output.version);
         self.edit_all(output, |shard, old| {
             let is_orphan = old.state == State::Growing && shard.is_retired(old.id.home);
             let is_hit = is_orphan || old.holders.iter().any(|&holder| shard.is_retired(holder));

@@ -4,28 +4,83 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, LockSpan, Refusal};
+use super::Shard;
+use crate::{Answer, Grant, Incarnation, LockSpan, Outcome, Refusal};
+
+/// Files share this many records of their last unlock. A prime, since inodes come in strides.
+const RELEASE_SLOTS: u64 = 1021;
 
 /// By inode, and then by the holder's own number for the lock.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Locks(BTreeMap<(u64, u64), (Incarnation, LockSpan)>);
 
-impl Locks {
-    pub(super) fn take(&mut self, by: Incarnation, id: u64, span: LockSpan) -> Result<(), Refusal> {
-        let mut held = self.0.range((span.inode, 0)..=(span.inode, u64::MAX)).map(|(_, it)| it);
-        let clashes = |held: &LockSpan| held.overlaps(&span) && !(held.is_shared && span.is_shared);
-        if let Some(&(home, _)) = held.find(|(holder, held)| *holder != by && clashes(held)) {
-            return Err(Refusal::Busy { home });
+/// The version at which a lock was last given up, by its inode's slot and whether it was shared.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Releases(BTreeMap<(u64, bool), u64>);
+
+impl Releases {
+    fn note(&mut self, span: LockSpan, version: u64) {
+        self.0.insert((span.inode % RELEASE_SLOTS, span.is_shared), version);
+    }
+
+    fn last_rival_of(&self, span: LockSpan) -> u64 {
+        let last = |is_shared| self.0.get(&(span.inode % RELEASE_SLOTS, is_shared)).copied();
+        last(false).max(last(!span.is_shared)).unwrap_or(0)
+    }
+}
+
+impl Shard {
+    pub(super) fn lock(&mut self, by: Incarnation, id: u64, span: LockSpan, at: u64) -> Answer {
+        let mut last_rival_at = self.releases.last_rival_of(span);
+        let held = self.locks.0.range((span.inode, 0)..=(span.inode, u64::MAX)).map(|(_, it)| it);
+        for &(home, rival) in held.filter(|(_, held)| !(held.is_shared && span.is_shared)) {
+            if home != by && rival.overlaps(&span) {
+                return Err(Refusal::Busy { home });
+            }
+            last_rival_at = u64::MAX;
         }
-        self.0.insert((span.inode, id), (by, span));
-        Ok(())
+        self.locks.0.insert((span.inode, id), (by, span));
+        Ok(Outcome::Locked(Grant { at, last_rival_at }))
     }
 
-    pub(super) fn release(&mut self, inode: u64, id: u64) {
-        self.0.remove(&(inode, id));
+    pub(super) fn unlock(&mut self, inode: u64, id: u64, version: u64) {
+        if let Some((_, span)) = self.locks.0.remove(&(inode, id)) {
+            self.releases.note(span, version);
+        }
     }
 
-    pub(super) fn retire(&mut self, is_retired: impl Fn(Incarnation) -> bool) {
-        self.0.retain(|_, (holder, _)| !is_retired(*holder));
+    pub(super) fn free_retired_locks(&mut self, version: u64) {
+        let lost = self.locks.0.iter().filter(|(_, (holder, _))| self.is_retired(*holder));
+        for (inode, id) in Vec::from_iter(lost.map(|(key, _)| *key)) {
+            self.unlock(inode, id, version);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{NodeId, ShardId};
+
+    #[test]
+    fn a_grant_tells_when_the_file_last_had_a_rival_lock() {
+        let (mut shard, node) = (Shard::new(ShardId(0)), Incarnation::new(NodeId(0), 2));
+        let last_rival = |shard: &mut Shard, inode: u64, is_shared, at| {
+            let span = LockSpan { inode, is_flock: true, first: 0, last: 0, is_shared };
+            match shard.lock(node, at, span, at) {
+                Ok(Outcome::Locked(grant)) => grant.last_rival_at,
+                other => panic!("{other:?}"),
+            }
+        };
+        assert_eq!(last_rival(&mut shard, 7, true, 1), 0);
+        shard.unlock(7, 1, 2);
+        assert_eq!(last_rival(&mut shard, 7, true, 3), 0);
+        shard.unlock(7, 3, 4);
+        assert_eq!(last_rival(&mut shard, 7, false, 5), 4);
+        // Its node has let it go, and the log has yet to hear of that.
+        assert_eq!(last_rival(&mut shard, 7, true, 6), u64::MAX);
+        shard.unlock(7, 5, 7);
+        assert_eq!(last_rival(&mut shard, 7, true, 8), 7);
+        assert_eq!(last_rival(&mut shard, 8, false, 9), 0);
     }
 }

@@ -23,6 +23,7 @@ pub(crate) use self::duties::Duties;
 pub(crate) use self::format_1::UnpackedShard;
 use self::index::{Index, Judged};
 pub(crate) use self::locks::Locks;
+use self::locks::Releases;
 pub(crate) use self::moves::Moves;
 pub use self::moves::finish_move;
 use self::places::Places;
@@ -64,6 +65,8 @@ pub(crate) struct Shard {
     pub errands: Errands,
     #[serde(default, deserialize_with = "crate::added")]
     pub transfers: Transfers,
+    #[serde(default, deserialize_with = "crate::added")]
+    releases: Releases,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -113,6 +116,7 @@ impl Shard {
             touched: Vec::new(),
             errands: Errands::default(),
             transfers: Transfers::default(),
+            releases: Releases::default(),
             has_met_transfer: false,
         }
     }
@@ -226,8 +230,8 @@ impl Shard {
             ShardOp::FormerSetPath { dir, path } => self.set_path(dir, path, output)?,
             ShardOp::SetPath { dir, path, version } => self.give_path(dir, path, version, output),
             ShardOp::EndMove { dir, name, version } => self.end_move((dir, name), version),
-            ShardOp::Lock { id, span } => self.locks.take(member?, id, span)?,
-            ShardOp::Unlock { inode, id } => self.locks.release(inode, id),
+            ShardOp::Lock { id, span } => return self.lock(member?, id, span, output.version),
+            ShardOp::Unlock { inode, id } => self.unlock(inode, id, output.version),
             ShardOp::Expect { dir, files } => self.expect(dir, files)?,
             ShardOp::Commit { generation, sum, second, mtime_ns } => {
                 self.commit(generation, sum, [member?, second], mtime_ns, output)?;
@@ -239,6 +243,8 @@ impl Shard {
                 self.reached(generation, safe_bytes, output)?
             }
             ShardOp::Share(generation) => self.share(generation, output),
+            ShardOp::Join(generation, joiner) => self.join(generation, joiner, output),
+            ShardOp::SetTwinMeta(twin, change) => return self.set_twin_meta(twin, change, output),
             ShardOp::MarkRead { generations, step } => {
                 self.mark_read(&generations, &step, output);
                 return Ok(self.all_but_moved(generations.into_iter()));

@@ -62,8 +62,8 @@ impl Shard {
         }
         if let Some(dir) = self.dirs.get_mut(&id) {
             self.content_bytes = self.content_bytes - dir.info.path.len() + path.len();
-            let DirInfo { removed_at, made_at, maker, .. } = dir.info;
-            dir.info = DirInfo { removed_at, made_at, maker, ..Dir::at(path).info };
+            let DirInfo { removed_at, made_at, maker, crossed_at, .. } = dir.info;
+            dir.info = DirInfo { removed_at, made_at, maker, crossed_at, ..Dir::at(path).info };
         }
         for (name, entry) in entries.iter() {
             self.put(id, &name, Some(moved(entry)), output);
@@ -170,7 +170,7 @@ impl Shard {
             (Some(source), _) => {
                 let replaced = old.filter(|_| matches!(over, Over::Generation(_)));
                 let replaced = replaced.and_then(|old| self.to_keep(old));
-                let (inode, meta, kept) = self.take_source(source, output)?;
+                let (inode, meta, kept) = self.take_source(source, dir, output)?;
                 if replaced.is_some() {
                     kept.iter().for_each(|kept| output.release(kept));
                 }
@@ -206,6 +206,7 @@ impl Shard {
     fn take_source(
         &mut self,
         id: GenId,
+        to: DirId,
         output: &mut Output,
     ) -> Result<(u64, Meta, Option<Box<Generation>>), Refusal> {
         let (dir, name, entry) = self.place(id).ok_or(Refusal::Changed)?;
@@ -217,7 +218,17 @@ impl Shard {
             .then(|| Box::new(Generation { read_by: Vec::new(), saved: true, ..source.clone() }));
         let taken = (entry.inode, entry.meta, kept);
         self.put(dir, &name, None, output);
+        self.note_crossing(dir, to, output);
         Ok(taken)
+    }
+
+    /// Lets whoever sees one end of a rename know that its view of the other may be behind.
+    pub(super) fn note_crossing(&mut self, from: DirId, to: DirId, output: &Output) {
+        for id in [from, to].into_iter().filter(|_| from != to && self.following.edition > 0) {
+            if let Some(dir) = self.dirs.get_mut(&id) {
+                dir.info.crossed_at = output.version;
+            }
+        }
     }
 
     pub(super) fn rename(
@@ -261,6 +272,7 @@ impl Shard {
             _ => {}
         }
         self.put(from_dir, &from, None, output);
+        self.note_crossing(from_dir, to_dir, output);
         if let (Kind::File(file), Some(replaced)) = (&mut entry.kind, replaced)
             && file.current.state.sum().is_none()
         {
@@ -284,6 +296,18 @@ impl Shard {
             ctime_ns: change.ctime_ns,
         };
         self.enter(dir, &name, entry, output)
+    }
+
+    pub(super) fn set_twin_meta(
+        &mut self,
+        id: GenId,
+        change: MetaChange,
+        output: &mut Output,
+    ) -> Answer {
+        match self.place(id).filter(|(.., it)| it.file().is_some_and(|it| it.current.id == id)) {
+            Some((dir, name, _)) => self.set_meta(dir, name, change, output),
+            None => Ok(Outcome::Done),
+        }
     }
 
     pub(super) fn restore(&mut self, dir: DirId, name: Name, output: &mut Output) -> Answer {
@@ -390,11 +414,10 @@ fn may_go_back(author: Author, old: Option<&Entry>) -> bool {
 
 /// A retry sees its task's failed file as it was before. So it may replace what it has not seen.
 fn as_meant(over: Over, author: Option<Author>, old: &File) -> Over {
-    let (Some(Author::Task(retry)), Some(failed)) = (author, old.current.failed_attempt()) else {
-        return over;
-    };
+    let Some(Author::Task(retry)) = author else { return over };
+    let is_own = old.current.failed_attempts().any(|failed| failed.precedes(retry));
     let seen = old.previous.as_ref().map_or(Over::Nothing, |it| Over::Generation(it.id));
-    if failed.precedes(retry) && over == seen { Over::Generation(old.current.id) } else { over }
+    if is_own && over == seen { Over::Generation(old.current.id) } else { over }
 }
 
 /// Under a new name, a file has been neither read nor saved.

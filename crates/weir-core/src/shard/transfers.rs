@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use super::Shard;
 use crate::output::Output;
 use crate::{
-    Answer, DirId, Entry, GenId, Incarnation, Kind, Name, Outcome, Refusal, ShardId, ShardOp,
-    Upkeep,
+    Answer, Create, DirId, Entry, GenId, Incarnation, Kind, Name, Outcome, Refusal, Rename,
+    ShardId, ShardOp, Upkeep,
 };
 
 /// How many outcomes are remembered beyond those of open transfers, for renamers that are slow.
@@ -162,6 +162,8 @@ impl Shard {
             | ShardOp::MarkSaved { generation, .. }
             | ShardOp::Twin { generation, .. }
             | ShardOp::Share(generation)
+            | ShardOp::Join(generation, _)
+            | ShardOp::SetTwinMeta(generation, _)
             | ShardOp::Upkeep(Upkeep::Disown(generation)) => {
                 self.check_here(*generation)?;
                 return self.elsewhere(*generation).map_or(Ok(None), |_| Err(Refusal::Leaving));
@@ -236,11 +238,16 @@ impl Shard {
 
     pub(super) fn see_off(&mut self, id: u64, has_arrived: bool, output: &mut Output) {
         let open = self.transfers.leaving.extract_if(.., |_, open| open.id == id).next();
-        let Some(((dir, name), Transfer { to, entry, .. })) = open else { return };
+        let Some(((dir, name), Transfer { to, entry, op, .. })) = open else { return };
         if !has_arrived {
             return self.catch_up(&entry, output);
         }
         self.put(dir, &name, None, output);
+        if let ShardOp::Rename(Rename { to_dir, .. })
+        | ShardOp::Create(Create { dir: to_dir, .. }) = op
+        {
+            self.note_crossing(dir, to_dir, output);
+        }
         let forwards = entry.generations().map(|generation| (generation.id, (to, output.version)));
         self.transfers.forwards.extend(forwards);
     }
@@ -260,7 +267,7 @@ impl Shard {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Create, Following, Meta, NodeId, Over, Rename, Shape, State};
+    use crate::{Following, Meta, NodeId, Over, Shape, State};
 
     const HOME: Incarnation = Incarnation::new(NodeId(0), 2);
     const FILE: GenId = GenId { home: HOME, serial: 1 << 16 };

@@ -91,6 +91,7 @@ impl Catalog for View {
                 saved: false,
                 author: None,
                 twins: Vec::new(),
+                joiners: Vec::new(),
             }
         });
         Box::pin(async { found })
