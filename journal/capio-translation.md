@@ -49,7 +49,7 @@ CAPIO-CL's `Engine.cpp` and `parsers/v1.cpp`, and to a list of differences.
 | Absolute names are ordinary | Ignored with a warning, so a reader did not wait | Cut at the mount, which the command knows even before the cluster exists |
 | The longest pattern that matches gives the commit rule | The one with most fixed characters | The longest |
 | `[[:digit:]]` | Read as a set and a `]` | The six usual classes |
-| `?` and `[!a]` match `/` | They do not | Left. Every `?` would need a second rule for paths that nobody means |
+| `?` and `[!a]` match `/` | They do not | They do. It was left at first, as if each `?` needed a second rule, but a choice in braces may hold a slash. A reader of `run?a` got `ENOENT` for `run/a` where CAPIO waits |
 | A longer pattern beats `exclude` | `exclude` always wins | Left: its manual says so, and `frames/*` would otherwise count `*.tmp` |
 | Names that start with a dot count towards `n_files` | They do not | Left: weir then waits where CAPIO would fire |
 

@@ -173,6 +173,27 @@ fn the_longest_pattern_decides_and_named_classes_match() {
 }
 
 #[test]
+fn every_wildcard_matches_a_slash() {
+    for (pattern, matches) in [
+        ("a?b", true),
+        ("a[!x]b", true),
+        ("a[+-9]b", true),
+        ("a[!+-9]b", false),
+        ("a[0-9]b", false),
+    ] {
+        let pipeline = parse(&json!({ "name": "w", "IO_Graph": [
+            { "name": "a", "output_stream": [pattern] },
+            { "name": "b", "input_stream": [pattern] },
+        ]}));
+        assert_eq!(pipeline.file_rule(b"a/b").is_some(), matches, "{pattern}");
+        assert!(
+            [b"a5b", b"ayb"].iter().any(|path| pipeline.file_rule(*path).is_some()),
+            "{pattern}"
+        );
+    }
+}
+
+#[test]
 fn many_overlapping_inputs_each_keep_their_reader() {
     for count in [10, 40] {
         let reader =

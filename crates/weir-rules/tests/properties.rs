@@ -8,7 +8,7 @@ use proptest::sample::{Index, select};
 use serde_json::json;
 use weir_rules::{Pattern, Pipeline, Template, parse_size};
 
-/// Backtracking. With `capio`, a star crosses slashes.
+/// Backtracking. With `capio`, every wildcard matches slashes.
 fn reference(glob: &[u8], path: &[u8], starts_name: bool, capio: bool) -> bool {
     let skip = |rest, most| (0..=most).any(|n| reference(rest, &path[n..], false, capio));
     let one = |rest, fits: &dyn Fn(u8) -> bool| {
@@ -21,8 +21,10 @@ fn reference(glob: &[u8], path: &[u8], starts_name: bool, capio: bool) -> bool {
         [b'*', b'*', b'/', rest @ ..] if starts_name && reference(rest, path, true, capio) => true,
         [b'*', b'*', rest @ ..] => skip(rest, path.len()),
         [b'*', rest @ ..] => skip(rest, path.iter().take_while(|&&byte| byte != b'/').count()),
-        [b'?', rest @ ..] => one(rest, &|byte| byte != b'/'),
-        [b'[', b'!', not, b']', rest @ ..] => one(rest, &|byte| byte != b'/' && byte != *not),
+        [b'?', rest @ ..] => one(rest, &|byte| capio || byte != b'/'),
+        [b'[', b'!', not, b']', rest @ ..] => {
+            one(rest, &|byte| (capio || byte != b'/') && byte != *not)
+        }
         [wanted, rest @ ..] => one(rest, &|byte| byte == *wanted),
     }
 }

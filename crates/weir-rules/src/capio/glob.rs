@@ -1,4 +1,4 @@
-//! CAPIO-CL's patterns, which are `fnmatch` with no escapes and a `*` that crosses `/`.
+//! CAPIO-CL's patterns, which are `fnmatch` with no escapes, and whose wildcards all match `/`.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,7 @@ pub(super) struct Glob(Vec<Token>);
 enum Token {
     Star,
     Char(char),
-    /// One character of a name: a bit for each ASCII code, and whether all others are included.
+    /// One character: a bit for each ASCII code, and whether all others are included.
     Set(u128, bool),
 }
 
@@ -31,15 +31,20 @@ const NAMED_CLASSES: [(&str, &str); 6] = [
     ("[:xdigit:]", "a-fA-F0-9"),
 ];
 const SLASH: Token = Token::Char('/');
-const ANY_ASCII: u128 = !(1 | 1 << b'/');
+const SLASH_BIT: u128 = 1 << b'/';
+const ANY_ASCII: u128 = !1;
+const ANY_IN_A_NAME: u128 = ANY_ASCII & !SLASH_BIT;
 
 impl Token {
     /// The characters that both tokens match, neither being a star.
     fn meet(self, other: Token) -> Option<Token> {
         match (self, other) {
             (Token::Set(a, a_others), Token::Set(b, b_others)) => {
-                Some(Token::Set(a & b, a_others && b_others))
-                    .filter(|set| *set != Token::Set(0, false))
+                match (a & b, a_others && b_others) {
+                    (0, false) => None,
+                    (SLASH_BIT, false) => Some(SLASH),
+                    (ascii, others) => Some(Token::Set(ascii, others)),
+                }
             }
             (Token::Set(ascii, others), Token::Char(char))
             | (Token::Char(char), Token::Set(ascii, others)) => {
@@ -54,7 +59,12 @@ impl Token {
     fn class(brackets: &str) -> Result<Token, PatternError> {
         let class = Pattern::new(&brackets.replace('\\', r"\\"))?;
         let members = (1..128).filter(|&code| class.matches(&[code]));
-        Ok(Token::Set(members.map(|code| 1 << code).sum(), class.matches("é".as_bytes())))
+        let is_negated = class.matches("é".as_bytes());
+        // That never matches a slash, which is in the brackets only if a range spans it.
+        let inside = &brackets.as_bytes()[1 + usize::from(is_negated)..brackets.len() - 1];
+        let is_spanned = inside.windows(3).any(|it| it[0] < b'/' && it[1] == b'-' && it[2] > b'/');
+        let slash = if is_spanned == is_negated { 0 } else { SLASH_BIT };
+        Ok(Token::Set(members.map(|code| 1 << code).sum::<u128>() | slash, is_negated))
     }
 }
 
@@ -166,6 +176,12 @@ impl Glob {
         self.0.split(|token| *token == SLASH).all(|name| !matches!(name, [] | [DOT] | [DOT, DOT]))
     }
 
+    /// No path starts or ends with one, or has two in a row.
+    fn has_room_for_a_slash(&self, index: usize) -> bool {
+        let neighbours = [index.wrapping_sub(1), index + 1].map(|index| self.0.get(index));
+        neighbours.iter().all(|token| token.is_some_and(|token| *token != SLASH))
+    }
+
     /// The same matches in weir's syntax.
     pub fn to_weir(&self) -> String {
         let mut text = String::new();
@@ -178,9 +194,17 @@ impl Glob {
                 Token::Star => text += "**",
                 Token::Char(char) if "*?[]{},!\\".contains(char) => text.extend(['\\', char]),
                 Token::Char(char) => text.push(char),
-                Token::Set(ANY_ASCII, true) => text.push('?'),
-                Token::Set(ascii, true) => text += &format!("[!{}]", ranges(!ascii & ANY_ASCII)),
-                Token::Set(ascii, false) => text += &format!("[{}]", ranges(ascii)),
+                Token::Set(ascii, others) => {
+                    let in_a_name = match (ascii & ANY_IN_A_NAME, others) {
+                        (ANY_IN_A_NAME, true) => "?".into(),
+                        (ascii, true) => format!("[!{}]", ranges(!ascii & ANY_IN_A_NAME)),
+                        (ascii, false) => format!("[{}]", ranges(ascii)),
+                    };
+                    match ascii & SLASH_BIT != 0 && self.has_room_for_a_slash(index) {
+                        true => text += &format!("{{{in_a_name},/}}"),
+                        false => text += &in_a_name,
+                    }
+                }
             }
         }
         text
