@@ -2,7 +2,8 @@
 //!
 //! Where hosts name three racks or more, two nodes are *apart* if their racks differ. Otherwise
 //! neighbours in the list of nodes are taken to share a rack, and two nodes are apart if a sixth of
-//! the list, or 40 places, lies between them.
+//! the list, or 40 places, lies between them. Nodes on one host are never apart, unless there is no
+//! other host.
 
 use std::collections::BTreeMap;
 
@@ -34,6 +35,9 @@ struct Spot {
     /// In the list, of which removed nodes are no part.
     place: u16,
     rack: Option<u16>,
+    /// Set where some nodes share a host, and not all.
+    #[serde(default)]
+    host: Option<u16>,
 }
 
 impl Racks {
@@ -50,7 +54,8 @@ impl Racks {
         let spot = |node| {
             let name = names.get(&node).copied().flatten().filter(|_| racks.len() >= MIN_NODES);
             let rack = name.and_then(|name| racks.binary_search(&name).ok());
-            let spot = Spot { place: places as u16, rack: rack.map(|rack| rack as u16) };
+            let spot =
+                Spot { place: places as u16, rack: rack.map(|rack| rack as u16), host: None };
             places += usize::from(!is_removed(node));
             spot
         };
@@ -61,9 +66,23 @@ impl Racks {
 
     pub fn of(members: &BTreeMap<NodeId, Member>) -> Self {
         let nodes = members.iter().map(|(&node, member)| (node, member.host.rack.as_deref()));
-        Self::new(nodes, |node| {
-            members.get(&node).is_some_and(|it| it.standing == Standing::Removed)
-        })
+        let is_removed =
+            |node| members.get(&node).is_some_and(|it| it.standing == Standing::Removed);
+        let listed = members.iter().filter(|(node, _)| !is_removed(**node));
+        Self::new(nodes, is_removed).at(listed.map(|(&node, it)| (node, &*it.host.address)))
+    }
+
+    /// Finds the nodes that share a host, from each one's `HOST:PORT`.
+    fn at<'a>(mut self, addresses: impl Iterator<Item = (NodeId, &'a str)>) -> Self {
+        let on_hosts = addresses.filter_map(|(node, it)| Some((it.rsplit_once(':')?.0, node)));
+        let hosts = on_hosts.sorted().chunk_by(|&(host, _)| host);
+        let hosts = hosts.into_iter().map(|(_, nodes)| nodes.collect_vec()).collect_vec();
+        for nodes in hosts.iter().filter(|nodes| nodes.len() > 1 && hosts.len() > 1) {
+            for (_, node) in nodes {
+                self.spots[usize::from(node.0)].host = Some(nodes[0].1.0);
+            }
+        }
+        self
     }
 
     /// How many racks the hosts name.
@@ -85,6 +104,7 @@ impl Racks {
     pub fn are_apart(&self, one: NodeId, other: NodeId) -> bool {
         let spot = |node: NodeId| self.spots.get(usize::from(node.0));
         match (spot(one), spot(other)) {
+            (Some(one), Some(other)) if one.host.is_some() && one.host == other.host => false,
             (Some(Spot { rack: Some(one), .. }), Some(Spot { rack: Some(other), .. })) => {
                 one != other
             }
@@ -204,6 +224,17 @@ mod tests {
         };
         assert_eq!(holders(&members), [1, 2, 4, 5]);
         assert_eq!(holders(&[members[0], members[3]]), [3]);
+    }
+
+    #[test]
+    fn nodes_on_one_host_are_apart_only_if_there_is_no_other() {
+        let apart_from_first = |addresses: [&str; 3]| {
+            let (racks, nodes) = unnamed(3);
+            let racks = racks.at(nodes.into_iter().zip(addresses));
+            [1, 2].map(|other| racks.are_apart(NodeId(0), NodeId(other)))
+        };
+        assert_eq!(apart_from_first(["a:1", "b:1", "a:2"]), [true, false]);
+        assert_eq!(apart_from_first(["a:1", "a:2", "a:3"]), [true, true]);
     }
 
     #[test]

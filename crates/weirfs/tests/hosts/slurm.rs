@@ -89,6 +89,20 @@ fn a_job_that_just_ends_saves_its_results_and_frees_its_folder() {
 }
 
 #[test]
+fn a_job_of_two_hosts_has_a_copy_of_each_file_on_both() {
+    let site = Site::new(3).with_slurm();
+    let script = "weir up --memory 64MiB
+         srun weir run --step any -- bash -c 'for i in {1..30}; do echo > $WEIR_MOUNT/$(uname -n)-$i; done'
+         weir ls --json > files.json
+         echo ready";
+    let job = submit(&site, "--nodes 2", script);
+    assert_says(&wait_until_ready(&site, &job), &["3 nodes up", "h1 runs most of"]);
+    let files: Vec<serde_json::Value> = serde_json::from_str(&site.read("files.json")).unwrap();
+    let on_h2 = files.iter().filter(|it| it["nodes"].as_array().unwrap().contains(&"h2".into()));
+    assert_eq!(on_h2.count(), 60, "{files:?}");
+}
+
+#[test]
 fn ranks_of_srun_and_mpirun_count_as_tasks() {
     let site = Site::new(3).with_slurm();
     site.write(

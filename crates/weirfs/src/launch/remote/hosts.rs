@@ -193,8 +193,9 @@ async fn job_places() -> Result<Vec<Place>> {
     let hosts = slurm::hosts().await?;
     if hosts.len() < LEAST_NODES {
         eprintln!(
-            "weir: this job has {}, so {LEAST_NODES} nodes share them, and the loss of a host can lose files",
-            text::count(hosts.len(), "host")
+            "weir: this job has {}, so {} runs most of the {LEAST_NODES} nodes, and the cluster stops without it",
+            text::count(hosts.len(), "host"),
+            text::some_of(hosts.first())
         );
     }
     hosts.iter().cycle().take(hosts.len().max(LEAST_NODES)).map(|host| host.parse()).collect()
