@@ -60,5 +60,6 @@ A task that is running at a reset could be a straggler or an early worker. Count
 It went by the furthest byte read, so `tail -c 10` freed a file, and astropy, which skips the padding, never did. Each task now keeps the ranges that it has read, each extended by 4 KiB so that near ones merge.
 Of 15 files read in various ways by astropy, h5py and NumPy, the 6 that were read whole are freed, and so is a 43 kB file whose header alone was wanted: the library's buffer took all of it.
 
-The marks used to be logged before the task's success. With the link to the root's leader cut, the input was freed and the task then counted as lost. Now the success comes first. If the node dies between the two, the
-input stays until it is deleted. Closing that gap would put every task's inputs into the root's log.
+The marks used to be logged before the task's success. With the link to the root's leader cut, the input was freed and the task then counted as lost. Now the success comes first. That left a leak: nobody runs a
+task again that has succeeded, so the input stayed for ever if its reader's node died between the two. So the success lists what was read, at 16 bytes a file in the root's log, and the
+root's leader tells the shards for a node that has been retired.
