@@ -74,6 +74,8 @@ pub enum Author {
     Task(Attempt),
     /// It is what survived of this failed generation, whose name it takes when it commits.
     Remains(GenId),
+    /// It is a copy of such remains, which a rename or a link has made.
+    CopiedRemains,
 }
 
 /// What its writer has promised about a generation.
@@ -230,7 +232,7 @@ impl Generation {
 
     /// Whether it is only what survived of a failed generation.
     pub fn is_cut_short(&self) -> bool {
-        matches!(self.author, Some(Author::Remains(_)))
+        matches!(self.author, Some(Author::Remains(_) | Author::CopiedRemains))
     }
 
     /// Whether it was committed and no live node holds it.

@@ -55,7 +55,8 @@ impl Shard {
             if let Some(Author::Remains(failed)) = file.current.author {
                 return self.accept((dir, name), file.clone(), failed, output);
             }
-            (file.current.author, file.current.joiners) = (None, Vec::new());
+            file.current.joiners = Vec::new();
+            file.current.author.take_if(|author| matches!(author, Author::Task(_)));
         }
         self.replace(dir, &name, Some(entry), output);
         Ok(())
