@@ -7,6 +7,7 @@ pub mod idleness;
 pub mod life;
 pub mod mappings;
 pub mod remnants;
+pub mod reports;
 pub mod sight;
 pub mod signals;
 pub mod site;

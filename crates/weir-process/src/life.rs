@@ -2,8 +2,8 @@
 
 use std::os::fd::{AsFd, OwnedFd};
 use std::process::ExitStatus;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,30 +12,30 @@ use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
 
 use super::exit::{self, Exit, Memory};
+use super::reports::Report;
 
 /// How often a process is looked for when no descriptor can be spared to watch it.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-/// How long a hidden program's parent gets to reap it, after which Linux 6.15 shows its status.
-const REAPED_WITHIN: Duration = Duration::from_secs(1);
+/// How long after a process's end its status is waited for. A hidden program's needs its parent to reap it.
+const KNOWN_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Life {
     pid: u32,
-    /// Both are closed at its end. The files that it wrote may go on growing for hours.
+    /// Both are closed once its end is known. The files that it wrote may go on growing for hours.
     pidfd: Mutex<Option<Arc<AsyncFd<OwnedFd>>>>,
     /// Its first thread's, once it has closed a file that it wrote.
     memory: Mutex<Option<Memory>>,
-    /// Kernels before 6.15 keep no record of it.
-    status: OnceLock<ExitStatus>,
+    report: Report,
     seems_killed: AtomicBool,
-    /// Nothing more will be learnt, and its number may be another process's.
+    /// It has ended, and its number may be another process's.
     recorded: SetOnce<()>,
 }
 
 impl Life {
     pub fn of(pid: u32) -> Self {
-        let (memory, status, seems_killed, recorded) = Default::default();
+        let (memory, seems_killed, recorded) = Default::default();
         let pidfd = exit::watch(pid).map(Arc::new).into();
-        Self { pid, pidfd, memory, status, seems_killed, recorded }
+        Self { pid, pidfd, memory, report: Report::on(pid), seems_killed, recorded }
     }
 
     /// For a thread that is waiting for this mount.
@@ -49,7 +49,7 @@ impl Life {
         }
         let exit = exit::of(tid);
         match exit {
-            Exit::With(status) => drop(self.status.set(status)),
+            Exit::With(status) => self.report.settle(status),
             // A thread that another's `exit` has ended shows a signal too, and is seldom the first.
             Exit::Hidden { is_killed: true } if tid == self.pid => {
                 self.seems_killed.store(true, Relaxed);
@@ -62,16 +62,23 @@ impl Life {
     pub fn now(&self) -> Exit {
         let known = || {
             let reaped = || exit::reaped(self.pidfd.lock().as_ref()?.as_fd());
-            self.status.get().copied().or_else(reaped).map(Exit::With)
+            self.report.status(self.recorded.initialized()).or_else(reaped).map(Exit::With)
         };
-        match known() {
+        let exit = match known() {
             Some(exit) => exit,
             None if self.recorded.initialized() => Exit::Unseen,
             None => match exit::of(self.pid) {
                 Exit::Unseen => known().unwrap_or(Exit::Unseen),
                 exit => exit,
             },
+        };
+        // A first thread that has left by itself shows 0 while the others run.
+        if let Exit::With(status) = exit
+            && !status.success()
+        {
+            self.report.settle(status);
         }
+        exit
     }
 
     pub fn is_running(&self) -> bool {
@@ -102,13 +109,19 @@ impl Life {
 
     /// Keeps the status of a process that has exited, and closes its descriptors.
     pub async fn record_end(&self) {
-        let deadline = Instant::now() + REAPED_WITHIN;
-        while matches!(self.now(), Exit::Hidden { .. }) && Instant::now() < deadline {
-            sleep(Duration::from_millis(2)).await;
+        let deadline = Instant::now() + KNOWN_WITHIN;
+        let status = loop {
+            match self.status().or_else(|| self.report.status(true)) {
+                None if Instant::now() < deadline => sleep(Duration::from_millis(2)).await,
+                status => break status,
+            }
+        };
+        if let Some(status) = status {
+            self.report.settle(status);
+            *self.pidfd.lock() = None;
         }
-        self.status().map(|status| self.status.set(status));
+        *self.memory.lock() = None;
         let _ = self.recorded.set(());
-        (*self.pidfd.lock(), *self.memory.lock()) = (None, None);
     }
 
     pub async fn recorded(&self) {

@@ -25,7 +25,7 @@ pub const FEATURES: [(KernelVersion, &str, &str); 3] = [
     (
         version(6, 15),
         "exit status of a writer that has closed",
-        "a program that is killed between mmap and munmap can commit its file; give such files commit = \"exit\"",
+        "in a container, or before 6.6, a file fails if weir cannot see how a process that kept it open ended",
     ),
 ];
 

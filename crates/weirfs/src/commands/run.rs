@@ -14,7 +14,7 @@ use weir_net::{Cluster, NodeSpec};
 
 use crate::task::supervise::{Supervised, supervise};
 use crate::task::{
-    Begin, Begun, Ending, Report, SOCKET_NAME, SocketPath, WillRead, launch, preload, sight,
+    Begin, Begun, Ended, Ending, Report, SOCKET_NAME, SocketPath, WillRead, launch, preload, sight,
     to_line,
 };
 use crate::{folder, paths, text};
@@ -117,17 +117,17 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         .env("WEIR_MOUNT", &node.mount)
         .env("WEIR_CLUSTER", &cluster.dir);
     preload::arrange(&mut command, Some(node).filter(|_| !args.no_preload));
-    let ending = match supervise(command) {
-        Ok(Supervised { command: Ending::Exited(0), interrupted_by: Some(signal) }) => {
-            Ending::Signalled(signal)
+    let (ending, reaped) = match supervise(command) {
+        Ok(Supervised { command: Ending::Exited(0), interrupted_by: Some(signal), reaped }) => {
+            (Ending::Signalled(signal), reaped)
         }
-        Ok(Supervised { command, .. }) => command,
+        Ok(Supervised { command, reaped, .. }) => (command, reaped),
         Err(error) => {
             eprintln!("weir: cannot run {}: {error}", text::path(args.command[0].as_ref()));
-            Ending::Exited(if error.kind() == ErrorKind::NotFound { 127 } else { 126 })
+            (Ending::Exited(if error.kind() == ErrorKind::NotFound { 127 } else { 126 }), vec![])
         }
     };
-    let report = server.ask::<Report>(&ending).context("the task has failed");
+    let report = server.ask::<Report>(&Ended { ending, reaped }).context("the task has failed");
     let succeeded = report.map(|report| tell(&report)).unwrap_or_else(|error| {
         eprintln!("weir: {error:#}");
         false

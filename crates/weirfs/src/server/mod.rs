@@ -117,6 +117,9 @@ async fn serve(
     let metrics =
         options.metrics.map(|address| metrics::bind(address, &cluster, &spec)).transpose()?;
     let bind = |name| tasks::bind(&spec.data_dir, name).context("cannot make the control socket");
+    if let Err(error) = weir_process::reports::listen() {
+        tracing::info!("the kernel will not report processes' exits: {error}");
+    }
     let control = bind(crate::task::SOCKET_NAME)?;
     tokio::spawn(crate::task::sight::borrow(bind(crate::task::sight::SOCKET_NAME)?));
     let started = Arc::new(SetOnce::<Arc<Server>>::new());

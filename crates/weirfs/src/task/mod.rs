@@ -45,6 +45,13 @@ pub struct Begun {
 }
 
 /// The second line from `weir run`. The server answers with a [`Report`].
+#[derive(Serialize, Deserialize)]
+pub struct Ended {
+    pub ending: Ending,
+    /// The ids and wait statuses of the last processes that it collected.
+    pub reaped: Vec<(u32, i32)>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {
     Exited(i32),

@@ -1,5 +1,6 @@
 //! Runs a task's command, adopting its orphans and passing on signals.
 
+use std::collections::VecDeque;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::unix::process::CommandExt;
@@ -18,11 +19,14 @@ use super::Ending;
 const TERMINATING: [Signal; 4] = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGQUIT, Signal::SIGTERM];
 /// Signals that programs give a meaning of their own, such as a scheduler's warning.
 const OTHERS: [Signal; 4] = [Signal::SIGUSR1, Signal::SIGUSR2, Signal::SIGALRM, Signal::SIGWINCH];
+const REAPED_REMEMBERED: usize = 1024;
 
 pub struct Supervised {
     pub command: Ending,
     /// The first terminating signal that reached the task through this process.
     pub interrupted_by: Option<i32>,
+    /// See [`super::Ended::reaped`].
+    pub reaped: Vec<(u32, i32)>,
 }
 
 /// Starts `command` and returns when it has ended. The process must have only one thread.
@@ -52,7 +56,7 @@ pub fn supervise(mut command: Command) -> io::Result<Supervised> {
 }
 
 fn relay(signals: &SignalFd, child: Pid) -> io::Result<Supervised> {
-    let mut interrupted_by = None;
+    let (mut interrupted_by, mut reaped) = (None, VecDeque::new());
     loop {
         let info = match signals.read_signal() {
             Ok(Some(info)) => info,
@@ -61,8 +65,10 @@ fn relay(signals: &SignalFd, child: Pid) -> io::Result<Supervised> {
         };
         let signal = Signal::try_from(info.ssi_signo as i32)?;
         if signal == Signal::SIGCHLD {
-            match reap(child) {
-                Some(command) => return Ok(Supervised { command, interrupted_by }),
+            match reap(child, &mut reaped) {
+                Some(command) => {
+                    return Ok(Supervised { command, interrupted_by, reaped: reaped.into() });
+                }
                 None => continue,
             }
         }
@@ -80,9 +86,11 @@ fn relay(signals: &SignalFd, child: Pid) -> io::Result<Supervised> {
 }
 
 /// Collects every descendant that has ended, and says how `child` did if it is among them.
-fn reap(child: Pid) -> Option<Ending> {
+fn reap(child: Pid, reaped: &mut VecDeque<(u32, i32)>) -> Option<Ending> {
     let mut ending = None;
     while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
+        reaped.truncate(REAPED_REMEMBERED - 1);
+        reaped.push_front((pid.as_raw_pid().cast_unsigned(), status.as_raw()));
         if pid.as_raw_pid() == child.as_raw() {
             ending = status
                 .exit_status()
