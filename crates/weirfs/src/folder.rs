@@ -112,10 +112,12 @@ impl Recipe {
             Some(parent) => std::path::absolute(parent)?.join(&scratch),
             None => home.join("data"),
         };
-        let mounts = self.mount.as_deref().or(self.mount_dir.as_deref());
-        let mounts = mounts.map_or(Ok(home.join("mnt")), std::path::absolute)?;
         let is_one_path = self.mount.is_some()
             || self.mount_dir.is_none() && site.as_ref().is_some_and(|site| !site.shares_a_machine);
+        // A mount that is alone in its folder can be replaced in one step on any host.
+        let usual = home.join(if is_one_path { "mnt/weir" } else { "mnt" });
+        let mounts = self.mount.as_deref().or(self.mount_dir.as_deref());
+        let mounts = mounts.map_or(Ok(usual), std::path::absolute)?;
         ensure!(
             !(mounts.starts_with(&data_dirs) || is_one_path && data_dirs.starts_with(&mounts)),
             "the mounts must be apart from {}",

@@ -2,12 +2,14 @@
 //!
 //! Were it ever a bare folder, a program could write into it and take that for success. So a dead
 //! server's mount stays and gives errors, and a stopped server leaves a link that leads nowhere.
+//! The folder beneath a mount admits nobody.
 
 use std::ffi::{CString, OsStr};
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::mpsc;
@@ -28,6 +30,8 @@ use crate::text;
 
 /// Nobody can make this, not even root with `mkdir -p`.
 const NOWHERE: &str = "/proc/weir-is-not-mounted";
+/// What `fusermount3` needs of a folder. It cannot be listed, and so does not look empty.
+const MOUNTABLE: u32 = 0o300;
 /// How long a mount may outlast its server's lock.
 const DYING_LIMIT: Duration = Duration::from_secs(5);
 
@@ -38,6 +42,8 @@ pub fn take_over<T>(path: &Path, mut mount: impl FnMut(&Path) -> io::Result<T>) 
         "another cluster or file system is mounted on {}; stop that, or choose a place with --mount or --mount-dir",
         text::path(path)
     );
+    // A server may have died with the parent out of the way.
+    put_back(parent_of(path))?;
     let staging = staging_path(path);
     clear(&staging)?;
     let has_place = is_mounted(path)? || leads_nowhere(path);
@@ -51,8 +57,44 @@ pub fn take_over<T>(path: &Path, mut mount: impl FnMut(&Path) -> io::Result<T>) 
             Err(error) => tracing::warn!("cannot put the mount in place in one step: {error}"),
         }
     }
-    uncover(path)?;
-    mount_on_empty(path, &mut mount)
+    let aside = put_parent_aside(path).unwrap_or_else(|| path.into());
+    let mounted = uncover(&aside).and_then(|()| mount_on_empty(&aside, &mut mount));
+    put_back(parent_of(path))?;
+    mounted
+}
+
+/// Anyone may rename a folder above a mount. If nothing else is in `path`'s, this swaps it for a link
+/// that leads nowhere, and says where `path` is now.
+fn put_parent_aside(path: &Path) -> Option<PathBuf> {
+    let (parent, name) = (parent_of(path), path.file_name()?);
+    let names = Vec::from_iter(fs::read_dir(parent).ok()?.flatten().map(|it| it.file_name()));
+    (names == [name] && !parent.is_symlink()).then_some(())?;
+    let aside = staging_path(parent);
+    symlink(NOWHERE, &aside).ok()?;
+    match swap_names(parent, &aside) {
+        Ok(()) => Some(aside.join(name)),
+        Err(_) => fs::remove_file(&aside).ok().and(None),
+    }
+}
+
+fn put_back(parent: &Path) -> Result<()> {
+    let aside = staging_path(parent);
+    if leads_nowhere(parent) && aside.is_dir() {
+        swap_names(parent, &aside)
+            .with_context(|| format!("cannot move {} back", text::path(&aside)))?;
+    }
+    if leads_nowhere(&aside) && !is_mounted(parent)? {
+        fs::remove_file(&aside)?;
+    }
+    Ok(())
+}
+
+fn swap_names(one: &Path, other: &Path) -> io::Result<()> {
+    Ok(renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE)?)
+}
+
+fn parent_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
 }
 
 /// Whether `path` is a mount whose server still runs. Once a node's own has ended, that is another's.
@@ -80,8 +122,11 @@ pub fn is_bare(path: &Path) -> bool {
 pub fn remove(path: &Path) -> Result<()> {
     let staging = staging_path(path);
     clear(&staging)?;
-    let is_swapped = is_mounted(path)?
-        && symlink(NOWHERE, &staging).and_then(|()| exchange(path, &staging)).is_ok();
+    let mut is_swapped = false;
+    if is_mounted(path)? && symlink(NOWHERE, &staging).is_ok() {
+        is_swapped = exchange(path, &staging).is_ok()
+            || uncover(path).map(|()| swap_names(path, &staging))?.is_ok();
+    }
     if !is_swapped && !leads_nowhere(path) {
         clear(path)?;
         // This fails where the folder has had to stay.
@@ -113,8 +158,7 @@ fn uncover(path: &Path) -> Result<()> {
 fn exchange(one: &Path, other: &Path) -> io::Result<()> {
     let c_string = |path: &OsStr| CString::new(path.as_bytes());
     let name = |path: &Path| c_string(path.file_name().unwrap_or_default());
-    let parent = one.parent().unwrap_or(one);
-    let (names, folder) = ([name(one)?, name(other)?], File::open(parent)?);
+    let (names, folder) = ([name(one)?, name(other)?], File::open(parent_of(one))?);
     let paths = [c_string(one.as_os_str())?, c_string(other.as_os_str())?];
     let swap = move || {
         if rustix::process::geteuid().is_root() {
@@ -186,21 +230,31 @@ fn staging_path(path: &Path) -> PathBuf {
 fn mount_on_empty<T>(path: &Path, mount: impl FnOnce(&Path) -> io::Result<T>) -> Result<T> {
     let shown = text::path(path);
     ensure!(!path.is_symlink(), "{shown} is a symbolic link; mount on the folder that it leads to");
+    crate::folder::make_private(parent_of(path))?;
+    let _ = DirBuilder::new().mode(MOUNTABLE).create(path);
     crate::folder::make_private(path)?;
-    let folder = File::open(path)?;
-    // Through the descriptor, this still sees the folder once the mount covers it.
+    // Through the descriptor, this still reaches the folder once the mount covers it.
+    let held = File::options().read(true).custom_flags(libc::O_PATH).open(path)?;
+    let folder = PathBuf::from(format!("/proc/self/fd/{}", held.as_raw_fd()));
+    // An administrator's folder keeps its mode.
+    let set_mode = |mode| drop(fs::set_permissions(&folder, Permissions::from_mode(mode)));
     let check_empty = || {
-        let is_empty = rustix::fs::Dir::read_from(&folder)?.count() <= [".", ".."].len();
-        ensure!(
-            is_empty,
-            "{shown} holds files that were written while weir was not mounted; move them away first"
-        );
+        if fs::read_dir(&folder).is_ok_and(|mut names| names.next().is_some()) {
+            set_mode(0o700);
+            bail!(
+                "{shown} holds files that were written while weir was not mounted; move them away first"
+            );
+        }
         Ok(())
     };
     check_empty()?;
-    let mounted = mount(path)
+    set_mode(MOUNTABLE);
+    let mounted = mount(path).inspect_err(|_| set_mode(0));
+    let mounted = mounted
         .with_context(|| format!("cannot mount {shown} (`weir doctor` checks this host)"))?;
+    set_mode(0o400);
     check_empty()?;
+    set_mode(0);
     Ok(mounted)
 }
 
