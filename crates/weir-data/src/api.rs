@@ -13,7 +13,7 @@ use weir_transfer::{Host, Resting};
 use crate::engine::Engine;
 use crate::file::Decider;
 use crate::link::Link;
-use crate::{Gather, ReadError, Reading, Writing, durable};
+use crate::{Gather, Reading, RepairError, Writing, durable};
 
 /// The node's knowledge of the cluster.
 ///
@@ -147,13 +147,13 @@ impl Data {
         id: GenId,
         sum: Sum,
         from: Vec<Incarnation>,
-    ) -> Result<(), ReadError> {
+    ) -> Result<(), RepairError> {
         let (reply, outcome) = tokio::sync::oneshot::channel();
         self.0.visit(id, |state, cx| {
             state.repairs.push(reply);
             state.decider.repair(cx, sum, from);
         });
-        outcome.await.unwrap_or(Err(ReadError::Lost))
+        outcome.await.unwrap_or(Err(RepairError::Lost))
     }
 
     /// Whether a restart would find a whole generation on one of its holders.

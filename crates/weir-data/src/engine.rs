@@ -36,8 +36,6 @@ pub struct Engine {
     pub loans: Loans,
     pub sent_bytes: AtomicU64,
     pub received_bytes: AtomicU64,
-    /// The sizes of the files whose writers have gone on without waiting for a second copy.
-    pub unawaited_bytes: AtomicU64,
     pub started_at: Instant,
     pub files: Table,
     /// The files that have a writer here.
@@ -64,7 +62,6 @@ impl Engine {
             loans: Loans::default(),
             sent_bytes: 0.into(),
             received_bytes: 0.into(),
-            unawaited_bytes: 0.into(),
             started_at: Instant::now(),
             files: Table::default(),
             growing: Mutex::default(),

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use weir_core::GenId;
 use weir_store::{Blob, Buffer, Class, MAX_CALL_BYTES, Slices};
 use weir_transfer::message::Purpose;
-use weir_transfer::{Blob as _, Effect, ReadError, Timer};
+use weir_transfer::{Blob as _, Effect, ReadError, RepairError, Timer};
 
 use crate::engine::Engine;
 use crate::link::{Batch, Binding, Link};
@@ -38,7 +38,7 @@ pub struct State {
     pub decider: Decider,
     /// The callbacks of parked reads, by their tokens.
     pub reads: Vec<(u64, Done)>,
-    pub repairs: Vec<oneshot::Sender<Result<(), ReadError>>>,
+    pub repairs: Vec<oneshot::Sender<Result<(), RepairError>>>,
     bindings: Vec<Binding>,
 }
 
@@ -190,7 +190,7 @@ impl File {
                 (Effect::Repaired(outcome), _) => {
                     std::mem::take(&mut state.repairs)
                         .into_iter()
-                        .for_each(|to| drop(to.send(outcome.clone())));
+                        .for_each(|to| _ = to.send(outcome));
                 }
                 (Effect::Forget, _) => engine.files.forget(id),
             }

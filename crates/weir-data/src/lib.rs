@@ -29,5 +29,5 @@ mod writing;
 
 pub use api::{Catalog, Data, Source, Stats, Troubles};
 pub use reading::{Parked, Reading};
-pub use weir_transfer::{Gather, ReadError, WriteError};
+pub use weir_transfer::{Gather, ReadError, RepairError, WriteError};
 pub use writing::Writing;

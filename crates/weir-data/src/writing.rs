@@ -1,7 +1,6 @@
 //! A writer's handle on a generation whose home is this node.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Incarnation, Progress, Shape, Sum};
@@ -23,22 +22,13 @@ struct Handle {
     blob: Arc<Blob>,
     /// Held through each change, so that the file's own lock is free while bytes are copied.
     turn: Mutex<()>,
-    /// Its part of the engine's `unawaited_bytes`.
-    unawaited_bytes: AtomicU64,
-}
-
-impl Handle {
-    fn set_unawaited(&self, bytes: u64) -> u64 {
-        let more = bytes.wrapping_sub(self.unawaited_bytes.swap(bytes, Relaxed));
-        self.file.engine.unawaited_bytes.fetch_add(more, Relaxed).wrapping_add(more)
-    }
 }
 
 impl Writing {
     pub(crate) fn create(engine: &Arc<Engine>, id: GenId, shape: Shape, rank: u8) -> Self {
         let (file, blob) = engine.visit(id, |state, cx| state.decider.create(cx, shape, rank));
         engine.growing.lock().insert(id, file.clone());
-        Self(Arc::new(Handle { file, blob, turn: Mutex::default(), unawaited_bytes: 0.into() }))
+        Self(Arc::new(Handle { file, blob, turn: Mutex::default() }))
     }
 
     pub fn id(&self) -> GenId {
@@ -49,6 +39,11 @@ impl Writing {
     /// reading a series, the second copies go there even before it has opened them.
     pub fn set_series(&self, series: u64) {
         self.0.file.lock().decider.set_series(series);
+    }
+
+    /// The catalog has logged its create, so its second copy can begin.
+    pub fn logged(&self) {
+        self.0.file.update(|file, _| file.logged());
     }
 
     /// Whether `len` bytes may be written at `offset`, and if so whether that is a rewrite.
@@ -207,16 +202,8 @@ impl Writing {
     }
 
     /// Whether its writer may close it and go on without a [`sync`](Self::sync).
-    ///
-    /// It may while this node has as much room again as all such files take. Otherwise every node
-    /// could fill with files that have no room for their second copies, and so never commit or go.
     pub fn may_go_unawaited(&self) -> bool {
-        let Handle { file, blob, .. } = &*self.0;
-        let may = self.0.set_unawaited(blob.len()) <= file.engine.store.room_bytes(blob.class());
-        if !may {
-            self.0.set_unawaited(0);
-        }
-        may
+        self.0.file.update(|file, cx| file.may_go_unawaited(cx))
     }
 
     /// Returns once the bytes so far are on two nodes.
@@ -250,7 +237,6 @@ impl Writing {
             (sum, version)
         };
         let second = Waiter(file, Some(sum)).confirmation(version).await?;
-        self.0.set_unawaited(0);
         Ok((sum, second))
     }
 
@@ -287,7 +273,6 @@ impl Drop for Waiter<'_> {
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        self.set_unawaited(0);
         self.file.engine.growing.lock().remove(&self.file.id);
         self.file.update(Decider::stop_writing);
     }

@@ -185,6 +185,7 @@ impl Creating {
             node.replacing.note(entry);
             node.shell.holding(generation, None);
             node.created.notify_one();
+            self.writer.logged();
         }
         entry
     }
@@ -212,19 +213,15 @@ impl Writer {
         let patience = if create.inode.is_some() { BUSY_PATIENCE } else { Duration::ZERO };
         let deadline = Instant::now() + patience;
         let request = Request::Shard(create.dir.shard(), ShardOp::Create(create));
-        let entry = loop {
+        loop {
             let (_, answer) = self.node.0.shell.submit(request.clone());
             match (Creating { writer: self.clone(), answer: Some(answer) }).finish().await {
                 Err(Refusal::Busy { .. }) if Instant::now() < deadline => {
                     tokio::time::sleep(BUSY_PATIENCE / 20).await;
                 }
-                answer => break answer.inspect_err(|_| self.discard())?,
+                answer => return answer.inspect_err(|_| self.discard()),
             }
-        };
-        // A second that took bytes before now may have asked the log about them, and been told to
-        // drop them.
-        self.second().inspect(|&early| self.replace_second(early));
-        Ok(entry)
+        }
     }
 
     /// Frees its bytes once it is closed. The log must not know of it.

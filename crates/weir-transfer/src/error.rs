@@ -1,4 +1,4 @@
-//! Why a read or a write cannot be done.
+//! Why a read, a write or a repair cannot be done.
 
 use std::sync::Arc;
 
@@ -13,6 +13,16 @@ pub enum ReadError {
     #[error("no node that can be reached holds it")]
     Lost,
     #[error("every copy of these bytes is damaged")]
+    Damaged,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RepairError {
+    #[error("this node has no room for it")]
+    Full,
+    #[error("no node that can be reached holds it")]
+    Lost,
+    #[error("its holder's copy is damaged")]
     Damaged,
 }
 

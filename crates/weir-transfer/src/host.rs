@@ -7,7 +7,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use weir_core::{GenId, Incarnation, NodeId, Sum};
 
-use crate::error::ReadError;
+use crate::error::{ReadError, RepairError};
 use crate::eviction::Awaited;
 use crate::message::{Message, Purpose};
 use crate::node::Node;
@@ -144,7 +144,7 @@ pub enum Effect<H: Host> {
     Dropped,
     /// Answer the read that was parked under this token.
     Answer(u64, Answer<H>),
-    Repaired(Result<(), ReadError>),
+    Repaired(Result<(), RepairError>),
     /// Nothing is left of this file. A later event needs a new one.
     Forget,
 }

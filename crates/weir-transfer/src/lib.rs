@@ -18,10 +18,11 @@
 //! | `fetch` | Filling a cache from a holder or a relay, and pinning the other holder |
 //! | `flow`, `watch` | The ranges owed to one peer, and whether that peer is getting on |
 //! | `host` | What a file can look at, and what it can ask for |
-//! | `node`, `peers`, `turns` | What all files on a node share |
+//! | `node`, `peers`, `turns`, `closed` | What all files on a node share |
 //! | `room`, `eviction` | Who may take memory, and what leaves it first |
 //! | `message`, `error`, `ranges` | Plain values |
 
+mod closed;
 mod error;
 pub mod eviction;
 mod fetch;
@@ -43,7 +44,7 @@ mod sources;
 mod turns;
 mod watch;
 
-pub use error::{ReadError, WriteError};
+pub use error::{ReadError, RepairError, WriteError};
 pub use fetch::Supply;
 pub use file::{File, Gather, Resting};
 pub use holding::Remains;

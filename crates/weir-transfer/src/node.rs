@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use weir_core::{GenId, NodeId};
 
+use crate::closed::Closed;
 use crate::peers::Peers;
 use crate::turns::Turns;
 
@@ -32,6 +33,7 @@ pub struct Node {
     /// How many [`Timer::Linger`](crate::Timer::Linger)s are set. The host counts them.
     pub lingering: AtomicU64,
     pub(crate) peers: Mutex<Peers>,
+    pub(crate) closed: Closed,
     /// Reads whose bytes are being fetched, and those that asked before their bytes were written.
     pub(crate) reads: Turns,
     pub(crate) early_reads: Turns,
@@ -53,6 +55,7 @@ impl Node {
             wrong_copies: 0.into(),
             lingering: 0.into(),
             peers: Mutex::default(),
+            closed: Closed::default(),
             reads: Turns::default(),
             early_reads: Turns::default(),
             locked: Turns::default(),

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use weir_core::{Incarnation, Sum};
 
-use crate::error::ReadError;
+use crate::error::RepairError;
 use crate::holding::Holding;
 use crate::host::{Blob, Context, Host, Link, SILENT, Timer};
 use crate::message::{Begin, Message, ToFetcher, ToPusher, ToServer};
 use crate::push::{Check, Push};
+use crate::room::{Class, PIECE_BYTES};
 use crate::turns::{Turn, Turns};
 
 /// A repair weighs its size in MiB, up to half of this. So two large files move at a time each
@@ -26,7 +27,7 @@ pub struct Repair<H: Host> {
     untried: Vec<Incarnation>,
     turn: Turn,
     attempt: Option<Attempt<H>>,
-    error: ReadError,
+    error: RepairError,
 }
 
 struct Attempt<H: Host> {
@@ -55,7 +56,7 @@ fn queue<H: Host>(cx: &Context<H>, turns: &Turns, sum: Sum) -> Turn {
 impl<H: Host> Repair<H> {
     pub fn new(cx: &Context<H>, sum: Sum, from: Vec<Incarnation>) -> Self {
         let turn = queue(cx, &cx.node.repairs_in, sum);
-        Self { sum, untried: from, turn, attempt: None, error: ReadError::Lost }
+        Self { sum, untried: from, turn, attempt: None, error: RepairError::Lost }
     }
 
     pub fn link(&self) -> Option<&Arc<H::Link>> {
@@ -66,10 +67,10 @@ impl<H: Host> Repair<H> {
         self.link().is_some_and(|ours| Arc::ptr_eq(ours, link))
     }
 
-    pub fn refused(&mut self, link: &Arc<H::Link>, damaged: bool) {
+    pub fn refused(&mut self, link: &Arc<H::Link>, error: RepairError) {
         if let Some(attempt) = self.attempt.as_mut().filter(|it| Arc::ptr_eq(&it.link, link)) {
             attempt.is_refused = true;
-            self.error = if damaged { ReadError::Damaged } else { ReadError::Lost };
+            self.error = error;
         }
     }
 
@@ -78,7 +79,7 @@ impl<H: Host> Repair<H> {
         &mut self,
         cx: &mut Context<H>,
         holding: &mut Holding<H>,
-    ) -> Option<Result<(), ReadError>> {
+    ) -> Option<Result<(), RepairError>> {
         match holding.kept_sum() {
             Some(kept) if kept == self.sum => return Some(Ok(())),
             Some(_) => holding.give_up(cx),
@@ -87,6 +88,9 @@ impl<H: Host> Repair<H> {
         let has_other = !self.untried.is_empty();
         let has_failed = self.attempt.take_if(|it| it.has_failed(cx, holding, has_other)).is_some();
         if has_failed && holding.repairing().is_some() {
+            if cx.host.room().bytes_for(Class::Repair) < PIECE_BYTES as u64 {
+                self.error = RepairError::Full;
+            }
             holding.discard(cx);
         }
         if self.attempt.is_some() || !self.turn.has_come() {
@@ -95,7 +99,7 @@ impl<H: Host> Repair<H> {
         self.untried.retain(|&holder| cx.is_other(holder));
         self.untried.sort_by_key(|holder| !cx.host.is_suspect(holder.node()));
         let (Some(holder), Some(to)) = (self.untried.pop(), cx.host.me()) else {
-            return Some(Err(self.error.clone()));
+            return Some(Err(self.error));
         };
         let link = cx.host.link_to(holder.node());
         cx.send(&link, Message::ToServer(ToServer::Repair { to, sum: self.sum }));

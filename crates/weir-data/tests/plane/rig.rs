@@ -150,7 +150,9 @@ impl Rig {
 
     pub fn create(&self, home: usize, shape: Shape) -> Writing {
         let id = GenId { home: self[home].me, serial: self.serial.fetch_add(1, Relaxed) << 16 };
-        self[home].data.create(id, shape, 0)
+        let writing = self[home].data.create(id, shape, 0);
+        writing.logged();
+        writing
     }
 
     /// Returns the second holder.

@@ -69,6 +69,7 @@ impl Server {
             self.stop_writing(generation);
             return Err(refusal);
         }
+        self.update(generation, |file, _| file.logged());
         self.sim.with(|world| {
             world.machine(self.pid.node).copies.get(&generation)?;
             world.input(self.pid, Input::Holding { generation, sum: None });

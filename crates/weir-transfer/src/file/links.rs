@@ -6,6 +6,7 @@ use std::sync::Arc;
 use weir_core::NodeId;
 
 use super::File;
+use crate::error::RepairError;
 use crate::host::{Context, Host, Link};
 use crate::message::{
     Begin, Message, Open, Purpose, Route, ToFetcher, ToPusher, ToReceiver, ToServer,
@@ -30,7 +31,8 @@ impl<H: Host> File<H> {
             Message::ToFetcher(message) => {
                 if let (ToFetcher::Absent { damaged }, Some(repair)) = (&message, &mut self.repair)
                 {
-                    repair.refused(link, *damaged);
+                    let error = if *damaged { RepairError::Damaged } else { RepairError::Lost };
+                    repair.refused(link, error);
                 }
                 self.with_fetch(cx, |fetch, cx, needs| fetch.hear(cx, link, message, needs));
             }
@@ -62,10 +64,10 @@ impl<H: Host> File<H> {
         };
         let is_repair = matches!(message, ToReceiver::Begin(Begin { rank: None, .. }));
         let answer = self.sources.holding.hear(cx, (link, session), message, is_invited);
-        if let (Some(ToPusher::Declined { .. }), Some(repair), true) =
+        if let (Some(ToPusher::Declined { full }), Some(repair), true) =
             (&answer, &mut self.repair, is_repair)
         {
-            repair.refused(link, false);
+            repair.refused(link, if *full { RepairError::Full } else { RepairError::Lost });
         }
         answer.into_iter().for_each(|answer| cx.send(link, Message::ToPusher(session, answer)));
     }

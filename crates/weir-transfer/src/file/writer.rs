@@ -30,6 +30,7 @@ impl<H: Host> Writing<H> {
         if self.second.pushes().any(|push| push.flow.token == token) {
             self.is_unsendable = true;
             self.second.drop_nodes(cx, "cannot be sent damaged bytes", |_| true);
+            self.second.stop(cx);
         }
     }
 }
@@ -54,6 +55,18 @@ impl<H: Host> File<H> {
     /// Says which run of files this one belongs to.
     pub fn set_series(&mut self, series: u64) {
         self.series = Some(series);
+        self.writer.iter_mut().for_each(|writer| _ = writer.second.series.get_or_insert(series));
+    }
+
+    /// The catalog has logged its create, so its second copy can begin.
+    pub fn logged(&mut self) {
+        self.writer.iter_mut().for_each(|writer| writer.second.is_logged = true);
+    }
+
+    /// Whether its writer may close it and go on without waiting for the second copy.
+    pub fn may_go_unawaited(&mut self, cx: &Context<H>) -> bool {
+        let is_hopeless = |writer: &Writing<H>| writer.is_abandoned || writer.is_unsendable;
+        self.writer.as_mut().is_none_or(|writer| is_hopeless(writer) || writer.second.close(cx))
     }
 
     pub fn shape(&self) -> Option<Shape> {

@@ -17,10 +17,11 @@ use weir_core::{Incarnation, NodeId, Shape, Sum};
 
 use self::attempt::Attempt;
 use self::race::{Cause, Race};
-use crate::host::{Blob, Context, Host, Link, RETRY, Timer};
+use crate::closed::Margin;
+use crate::host::{Blob, Context, Effect, Host, Link, RETRY, Timer};
 use crate::message::{Begin, ToPusher};
 use crate::push::{Check, Outcome, Push};
-use crate::room::Used;
+use crate::room::{Class, Used};
 
 /// A file waits for a reader's node to offer itself for this long, or until it has this much.
 const UNPLACED_FOR: Duration = Duration::from_millis(100);
@@ -36,6 +37,14 @@ pub struct Second<H: Host> {
     pub blob: Arc<H::Blob>,
     pub shape: Shape,
     pub rank: u8,
+    /// The run of files that it belongs to, such as its writer's.
+    pub series: Option<u64>,
+    /// Until the catalog knows of it, a node that took a copy could be told to drop that.
+    pub is_logged: bool,
+    /// Its size, if its writer has closed it and gone on, until a second has confirmed all that.
+    closed_bytes: Option<u64>,
+    /// Later files of its series wait until this version is confirmed.
+    leads_until: Option<u64>,
     /// It has been opened for reading on this node.
     pub is_read_here: bool,
     /// The second, and then its rivals.
@@ -67,6 +76,10 @@ impl<H: Host> Second<H> {
             blob,
             shape,
             rank,
+            series: None,
+            is_logged: false,
+            closed_bytes: None,
+            leads_until: None,
             is_read_here: false,
             attempts: Vec::new(),
             replaced: Vec::new(),
@@ -145,13 +158,52 @@ impl<H: Host> Second<H> {
     /// The bytes have become final. What the second has may be older, so it starts again.
     pub fn became_streamed(&mut self, cx: &mut Context<H>) {
         let Some((to, link)) = self.node().zip(self.links().next().cloned()) else { return };
-        self.stop(cx);
+        self.stop_sending(cx);
         self.attempts.clear();
         self.start(cx, &link, to, None);
     }
 
-    /// Stops sending. The nodes keep what they have, for salvage.
+    /// Its writer is closing it. Returns whether it may go on without waiting for the second copy.
+    pub fn close(&mut self, cx: &Context<H>) -> bool {
+        cx.node.closed.remove(self.closed_bytes.take().unwrap_or(0));
+        if self.confirmed(self.version, None).is_some() {
+            return true;
+        }
+        let room_bytes = cx.host.room().bytes_for(Class::Home { rank: self.rank });
+        let margin = cx.node.closed.add(self.blob.size(), room_bytes);
+        self.closed_bytes = (margin != Margin::None).then(|| self.blob.size());
+        if margin == Margin::Tight && self.blob.size() > 0 {
+            self.lead(cx);
+        }
+        margin != Margin::None
+    }
+
+    /// Keeps later files of its series from taking the room that it needs.
+    fn lead(&mut self, cx: &Context<H>) {
+        if let (Some(series), None) = (self.series, self.leads_until) {
+            cx.node.closed.lead(series, cx.id);
+            self.leads_until = Some(self.version);
+            self.want_all(None);
+        }
+    }
+
+    /// A second has `version`, or has no more need of it.
+    fn settled(&mut self, cx: &mut Context<H>, version: u64) {
+        if let Some(bytes) = self.closed_bytes.take_if(|_| version == self.version) {
+            cx.node.closed.remove(bytes);
+        }
+        if let Some((series, _)) = self.series.zip(self.leads_until.take_if(|it| *it <= version)) {
+            cx.effects.extend(cx.node.closed.let_pass(series, cx.id).into_iter().map(Effect::Wake));
+        }
+    }
+
+    /// Gives up for good. The nodes keep what they have, for salvage.
     pub fn stop(&mut self, cx: &mut Context<H>) {
+        self.settled(cx, self.version);
+        self.stop_sending(cx);
+    }
+
+    fn stop_sending(&mut self, cx: &mut Context<H>) {
         self.attempts.iter_mut().for_each(|attempt| attempt.stop(cx, true));
         self.attempts.truncate(1);
         self.replaced.drain(..).for_each(|(push, _)| push.end(cx, true));
@@ -160,6 +212,7 @@ impl<H: Host> Second<H> {
 
     /// No copy of it is wanted any more.
     pub fn deleted(&mut self, cx: &mut Context<H>) {
+        self.settled(cx, self.version);
         self.attempts.drain(..).for_each(|mut attempt| attempt.stop(cx, false));
         self.replaced.drain(..).for_each(|(push, _)| push.end(cx, false));
     }
@@ -203,6 +256,8 @@ impl<H: Host> Second<H> {
         reader: Incarnation,
         is_sealed: bool,
     ) {
+        // The reader has learnt of it from the catalog.
+        self.is_logged = true;
         match self.attempts.first_mut() {
             Some(second) if second.node == reader => return second.has_reader = true,
             Some(second) if second.has_reader || self.race.is_some() => return,
@@ -276,6 +331,7 @@ impl<H: Host> Second<H> {
         }
         let is_covered = |(_, version): &mut (Push<H>, u64)| *version <= check.version;
         self.replaced.extract_if(.., is_covered).for_each(|(push, _)| push.end(cx, false));
+        self.settled(cx, check.version);
         let attempt = &mut self.attempts[index];
         attempt.confirmed = Some(check);
         attempt.push.take_if(|_| check.sum.is_some());
@@ -310,7 +366,7 @@ impl<H: Host> Second<H> {
         }
     }
 
-    /// `series` is the run of files that this one belongs to, if nobody has opened it yet.
+    /// `series` is its series, if nobody has opened it yet.
     pub fn tend(&mut self, cx: &mut Context<H>, series: Option<u64>, is_sealed: bool) {
         for index in (0..self.attempts.len()).rev() {
             let attempt = &mut self.attempts[index];
@@ -329,6 +385,10 @@ impl<H: Host> Second<H> {
         {
             self.start_rival(cx, cause);
         }
+        let lacks_room = cx.now < self.retry_at && self.attempts.iter().all(Attempt::is_full);
+        if lacks_room && self.closed_bytes.is_some() {
+            self.lead(cx);
+        }
         if self.race.is_some() && self.syncs > 0 {
             cx.node.peers.lock().urgent_until = cx.now + Timer::Tick.delay();
         }
@@ -336,7 +396,9 @@ impl<H: Host> Second<H> {
             self.wanted.into_iter().for_each(|wanted| attempt.want(wanted));
             attempt.push.iter_mut().for_each(|push| push.wake(cx));
         }
-        let is_unplaced = self.attempts.is_empty() && self.first_write.is_some() && !is_sealed;
+        let is_unplaced =
+            self.attempts.is_empty() && self.first_write.is_some() && self.is_logged && !is_sealed;
+        let is_unplaced = is_unplaced || self.leads_until.is_some();
         if is_unplaced || self.waiters > 0 || self.attempts.iter().any(Attempt::is_awaited) {
             cx.set(Timer::Tick);
         }
@@ -344,16 +406,18 @@ impl<H: Host> Second<H> {
 
     fn place(&mut self, cx: &mut Context<H>, series: Option<u64>, is_sealed: bool) {
         let age = self.first_write.filter(|_| !is_sealed).map(|at| cx.since(at));
-        if age.is_none() && self.waiters == 0 {
+        let is_awaited = self.waiters > 0 || self.leads_until.is_some();
+        if !self.is_logged || age.is_none() && !is_awaited {
             return;
         }
         let regular = series.and_then(|series| cx.node.peers.lock().regular_reader(series));
         let expected = regular.or(self.is_read_here.then_some(cx.id.home.node()));
-        let is_due = self.waiters > 0
+        let is_due = is_awaited
             || expected.is_some()
             || age >= Some(UNPLACED_FOR)
             || self.batched_bytes >= UNPLACED_BYTES;
-        if is_due && self.retry_at <= cx.now {
+        let is_held_back = || self.series.is_some_and(|it| cx.node.closed.holds_back(it, cx.id));
+        if is_due && self.retry_at <= cx.now && !is_held_back() {
             self.start_chosen(cx, expected, None);
         }
     }

@@ -183,8 +183,13 @@ fn every_node_is_full_when_a_writers_node_crashes_and_readers_drain_the_rest() {
     trial.start_night(Plan { scans: 12, ..Plan::endless("night", 38) });
     trial.end_night();
     let paths = |node| Vec::from_iter((0..20).map(|file| format!("full/{node}/{file}.once")));
-    let write = |node| Job::WriteInTurn { paths: paths(node), bytes: 4 << 20 };
-    let writers = (0..4).map(|node| trial.launcher.start(node, Step::Ingest, write(node)));
+    let write = |paths| Job::WriteInTurn { paths, bytes: 4 << 20 };
+    let is_committed =
+        |path: &String| trial.run(0, Step::Watch, Job::AreCommitted { paths: vec![path.clone()] });
+    // Three writers fill the cluster in a moment, so a fourth that starts late might write nothing.
+    assert!(trial.run(3, Step::Ingest, write(paths(3)[..1].to_vec())));
+    let rest = |node| write(paths(node).split_off(usize::from(node == 3)));
+    let writers = (0..4).map(|node| trial.launcher.start(node, Step::Ingest, rest(node)));
     let writers: Vec<_> = writers.collect();
     for writer in &writers {
         // A close waits for room for the second copy.
@@ -197,10 +202,10 @@ fn every_node_is_full_when_a_writers_node_crashes_and_readers_drain_the_rest() {
         let job = Job::Read { paths: vec![path], call_bytes: 65_536 };
         assert!(trial.run(node, Step::Calibrate, job), "reading from a full cluster");
     };
-    let is_committed =
-        |path: &String| trial.run(0, Step::Watch, Job::AreCommitted { paths: vec![path.clone()] });
-    let orphans: Vec<_> = paths(3).into_iter().take_while(is_committed).collect();
+    // No node holds more than nine of them.
+    let orphans: Vec<_> = paths(3).into_iter().take(10).filter(is_committed).collect();
     assert!(!orphans.is_empty(), "the lost node had committed nothing");
+    assert!(paths(3).starts_with(&orphans), "later files took an earlier one's room: {orphans:?}");
     thread::scope(|scope| {
         for (node, paths) in [(1, paths(0)), (2, paths(1)), (0, paths(2)), (0, orphans)] {
             scope.spawn(move || paths.into_iter().for_each(|path| read(node, path)));
