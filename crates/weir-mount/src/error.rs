@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use weir_core::{Name, Refusal};
 use weir_node::{ReadError, WriteError};
+use weir_rules::Pipeline;
 
 const ERRORS_KEPT: usize = 4096;
 /// A program that retries in a loop gets one log line in this time.
@@ -220,6 +221,15 @@ impl From<WriteError> for Why {
             WriteError::Damaged => Self::Damaged,
         }
     }
+}
+
+/// The rule that bears on `path`, for a line in the log.
+pub(crate) fn describe_rule(pipeline: &Pipeline, path: &Name) -> String {
+    let dir_rule = |path| pipeline.dir_rule(path).map(ToString::to_string);
+    (pipeline.file_rule(path).map(ToString::to_string))
+        .or_else(|| dir_rule(path))
+        .or_else(|| dir_rule(path.split().0))
+        .unwrap_or_else(|| "no rule".into())
 }
 
 /// An errno that weir chose for a program on this node.

@@ -4,135 +4,45 @@
 //!
 //! | Module | Its job |
 //! |---|---|
+//! | `commands` | What the server and weir's own commands ask of the mount |
 //! | `fuse` | The kernel's protocol |
-//! | `commands` | What weir's own commands ask of the mount |
+//! | `library` | Serving the preloaded library |
 //! | `calls` | What each file call does, for whom, and when it waits |
-//! | `state` | What is remembered between requests: node ids, handles, growing files, tasks |
-//! | `awaiting` | Waiting for a path to exist, to commit or to fire |
-//! | `error`, `failures`, `place`, `eager` | Small things that stand alone |
+//! | `fs` | Holds all that follows, from one request to the next |
+//! | `ids` | The kernel's node ids |
+//! | `handles` | Open files |
+//! | `growing` | Files that grow here, until they commit or fail |
+//! | `shared_memory` | The library's rings and board |
+//! | `processes`, `tasks` | Who is calling |
+//! | `files`, `listings` | A file through its renames, with its locks; open directories |
+//! | `waits` | Waiting for a path to exist, to commit or to fire, and who is |
+//! | `error`, `place`, `eager`, `weak` | Small things that stand alone |
 
-mod awaiting;
 mod calls;
 mod commands;
 mod eager;
 mod error;
-mod failures;
+mod files;
+mod fs;
 mod fuse;
+mod growing;
+mod handles;
+mod ids;
+mod library;
+mod listings;
 mod place;
-mod state;
+mod processes;
+mod shared_memory;
+mod tasks;
+mod waits;
+mod weak;
 
-use std::io;
-use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-
-use weir_core::Launch;
-use weir_core::Refusal;
-use weir_node::{Gatherer, Node};
-
-pub use awaiting::await_commit;
+pub use commands::mount::{Mount, StepTotals};
 pub use commands::run::{Task, TaskEnd};
 pub use error::{Error, Logged};
-pub use failures::{Failed, by_folder};
-use state::Fs;
-pub use state::events::FileEvent;
-pub use state::tasks::TaskReport;
-pub use state::waits::{Awaited, Wait};
-
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// Serve every user, and not only the one who started the server.
-    pub allow_other: bool,
-    /// How many threads take requests from the kernel. None of them ever waits.
-    pub threads: usize,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        let cores = std::thread::available_parallelism().map_or(2, usize::from);
-        Self { allow_other: false, threads: cores.clamp(2, 8) }
-    }
-}
-
-/// What one step's programs have moved through this mount.
-#[derive(Clone, Debug)]
-pub struct StepTotals {
-    /// Empty for programs outside `weir run`.
-    pub step: Arc<str>,
-    pub bytes_written: u64,
-    /// Reads that the kernel answers from its page cache are not seen.
-    pub bytes_read: u64,
-}
-
-/// A node's mount. Dropping it unmounts the path that it was started on.
-pub struct Mount {
-    fs: Arc<Fs>,
-    _pruning: fuse::Pruning,
-    _session: fuser::BackgroundSession,
-}
-
-impl Mount {
-    /// Must be called inside the node's runtime. Calls wait until the node is serving. It is
-    /// mounted `at` one path, from which the caller may move it to `mountpoint`.
-    pub fn start(node: Node, at: &Path, mountpoint: &Path, options: Options) -> io::Result<Mount> {
-        let fs = Fs::new(node, mountpoint);
-        fs.node.observe(fs.polled.clone());
-        let session = fuse::mount(fs.clone(), at, &options)?;
-        let pruning = fuse::Pruning::start(fs.clone(), session.notifier());
-        Ok(Mount { fs, _pruning: pruning, _session: session })
-    }
-
-    /// Returns once the mount has been unmounted or aborted, by anyone.
-    pub async fn disconnected(&self) {
-        self.fs.disconnected.wait().await;
-    }
-
-    /// Starts a task of `step`, made of the descendants of `pid`, which must be a subreaper.
-    pub async fn begin_task(&self, step: &str, launch: Launch, pid: u32) -> Result<Task, Refusal> {
-        Task::begin(self.fs.clone(), step, launch, pid).await
-    }
-
-    /// Has `hook`, which must not block, told what becomes of files from now on. There can be one.
-    pub fn on_file_event(&self, hook: impl Fn(FileEvent) + Send + Sync + 'static) {
-        drop(self.fs.event_hook.set(Box::new(hook)));
-    }
-
-    /// That of the task that process `pid` runs or belongs to, if any.
-    pub fn gatherer_of(&self, pid: u32) -> Option<Gatherer> {
-        let _runtime = self.fs.runtime.enter();
-        let own = self.fs.callers.tasks.get(&pid).map(|task| task.clone());
-        own.unwrap_or_else(|| self.fs.callers.process(pid).task.clone()).gatherer.get().cloned()
-    }
-
-    pub fn waits(&self) -> Vec<Wait> {
-        let _runtime = self.fs.runtime.enter();
-        let waiting = self.fs.waiters.waiting.iter();
-        let waiting = waiting.map(|wait| (wait.tid, wait.path.clone(), wait.awaited, wait.since));
-        let describe = |(tid, path, awaited, since): (_, _, _, std::time::Instant)| {
-            let process = self.fs.callers.process(tid);
-            let (step, pid) = (process.task.step.clone(), process.pid);
-            Wait { path, step, task: process.task.key, pid, awaited, waited: since.elapsed() }
-        };
-        waiting.collect::<Vec<_>>().into_iter().map(describe).collect()
-    }
-
-    /// The recent errors that programs on this node got for `path`, oldest first.
-    pub fn errors(&self, path: &[u8]) -> Vec<Logged> {
-        self.fs.errors.of(path)
-    }
-
-    pub fn steps(&self) -> Vec<StepTotals> {
-        let steps = self.fs.callers.totals.iter().map(|totals| StepTotals {
-            step: totals.key().clone(),
-            bytes_written: totals.bytes_written.load(Relaxed),
-            bytes_read: totals.bytes_read.load(Relaxed),
-        });
-        steps.collect()
-    }
-
-    /// What `path` still needs in order to commit, if it is growing on this node.
-    pub fn growing(&self, path: &[u8]) -> Option<String> {
-        let mut drafts = self.fs.drafts.iter();
-        drafts.find(|draft| *draft.link.path() == *path).map(|draft| draft.needs())
-    }
-}
+pub use fuse::session::Options;
+pub use growing::events::FileEvent;
+pub use tasks::failures::{Failed, by_folder};
+pub use tasks::task::TaskReport;
+pub use waits::paths::await_commit;
+pub use waits::waiters::{Awaited, Wait};

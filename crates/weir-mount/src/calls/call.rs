@@ -1,20 +1,30 @@
 //! One request from a program: who makes it, how it waits, and how it looks at the catalog.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::future::poll_immediate;
 use weir_core::{DirId, DirView, Entry, Name, Outcome, Request, ShardOp, Topic};
+use weir_tasks::Terms;
 
 use crate::error::{Error, Result, Why};
+use crate::files::named::NamedFile;
+use crate::fs::Fs;
+use crate::growing::file::GrowingFile;
 use crate::place::Place;
-use crate::state::Fs;
-use crate::state::ids::{SecondWalk, Want};
-use crate::state::link::NamedFile;
-use crate::state::tasks::callers::{Bar, Process};
-use crate::state::waits::{Awaited, Patience, Waiter};
+use crate::processes::process::{Bar, Process};
+use crate::processes::second_walk::{SecondWalk, Want};
+use crate::tasks::identity::Identity;
+use crate::waits::paths::{Source, TROUBLE_LIMIT, within};
+use crate::waits::resumed::Interrupted;
+use crate::waits::waiters::{Awaited, Patience, Waiter};
+use crate::waits::wanting::wanting;
+
+/// A ring that takes longer than this to empty is waiting for room.
+const DRAIN_LAG: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// One request from a program.
 pub(crate) struct Call {
@@ -112,7 +122,7 @@ impl Call {
     }
 
     /// Every use of a name passes here.
-    pub(super) async fn admit(&self, path: &Name) -> Result<()> {
+    pub async fn admit(&self, path: &Name) -> Result<()> {
         match self.process().bar {
             Some(Bar::Remnant) => return Err(Why::Remnant.at(path)),
             Some(Bar::Unidentified) => return Err(Why::Unidentified.at(path)),
@@ -148,17 +158,17 @@ impl Call {
         Ok(self.process().task.identity.sees(entry))
     }
 
-    /// A link's entry, unless it has been removed, or renamed through another node.
-    pub async fn entry_of(&self, link: &NamedFile) -> Result<Option<Entry>> {
-        if link.unlinked.load(Relaxed) {
+    /// A named file's entry, unless it has been removed, or renamed through another node.
+    pub async fn entry_of(&self, named: &NamedFile) -> Result<Option<Entry>> {
+        if named.unlinked.load(Relaxed) {
             return Ok(None);
         }
-        let last = link.last_entry();
-        if self.fs.draft_of(&last).is_some_and(|draft| draft.is_unlogged()) {
+        let last = named.last_entry();
+        if self.fs.growing_here(&last).is_some_and(|growing| growing.is_unlogged()) {
             return Ok(Some(last));
         }
-        let entry = self.entry_at(&link.place()).await?.filter(|entry| entry.inode == link.inode);
-        Ok(entry.inspect(|entry| link.saw(entry)))
+        let entry = self.entry_at(&named.place()).await?.filter(|entry| entry.inode == named.inode);
+        Ok(entry.inspect(|entry| named.saw(entry)))
     }
 
     /// Logs a change in a place's directory. Once sent, it runs to its end.
@@ -195,5 +205,87 @@ impl Call {
             _ => mode >> 6,
         };
         if wanted & !granted == 0 { Ok(()) } else { Err(Error::plain(libc::EACCES)) }
+    }
+
+    /// Waits until the log has `path`, if this node has gone ahead with it.
+    pub async fn await_logged(&self, path: &Name) -> Result<()> {
+        match self.fs.unlogged.get(path) {
+            Some(pending) => self.wait(path, Awaited::Cluster, pending.ended()).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Runs a call that must come after all that its task has made.
+    pub async fn in_order<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        if !self.fs.unlogged.is_empty() {
+            let own = self.fs.unlogged.logged_for(self.process().task.key);
+            self.wait(&Name::default(), Awaited::Cluster, own).await?;
+        }
+        call.await
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.process().task.identity
+    }
+
+    /// Refuses a caller that believes it holds a lock which another node may have taken since.
+    pub fn check_locks(&self, path: &Name) -> Result<()> {
+        let process = self.process();
+        match process.task.locks.lost().or_else(|| self.fs.lost_holders.above(process)) {
+            Some(locked) => Err(Why::LockLost(locked).at(path)),
+            None => Ok(()),
+        }
+    }
+
+    pub fn terms(&self, path: &Name) -> Terms {
+        Terms::of(&self.fs.node.pipeline(), path, self.process().task.step.as_ref())
+    }
+
+    /// As [`Call::wait`], for no longer than a rule's `wait_limit`.
+    pub async fn wait_within<T>(
+        &self,
+        path: &Name,
+        awaited: Awaited,
+        limit: Option<Duration>,
+        future: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (resumed, what) = (&self.fs.resumed.0, (path.clone(), awaited));
+        let earlier = resumed.remove(&self.tid).map(|(_, earlier)| earlier);
+        let earlier = earlier.filter(|earlier| earlier.what == what && earlier.is_recent());
+        let began = earlier.as_ref().map_or_else(Instant::now, |earlier| earlier.began);
+        let future = async {
+            match awaited {
+                Awaited::Missing | Awaited::Directory => future.await,
+                _ => wanting(&self.fs.node, path, future).await,
+            }
+        };
+        let limited = within(path, limit, began.elapsed(), future);
+        let interrupted = match self.wait(path, awaited, limited).await {
+            Ok(ended) => return ended,
+            Err(interrupted) => interrupted,
+        };
+        let is_for_a_writer = matches!(awaited, Awaited::Missing | Awaited::Directory);
+        let troubled = Source::of(&self.fs.node, path).troubled_step(&self.fs.node);
+        let troubled = troubled.filter(|_| is_for_a_writer);
+        let troubled_since = (troubled.is_some())
+            .then(|| earlier.and_then(|it| it.troubled_since).unwrap_or_else(Instant::now));
+        if let (Some(step), Some(since)) = (troubled, troubled_since)
+            && since.elapsed() >= TROUBLE_LIMIT
+        {
+            return Err(Why::StepTroubled(step).at(path));
+        }
+        resumed.retain(|_, other| other.is_recent());
+        resumed.insert(self.tid, Interrupted { what, at: Instant::now(), began, troubled_since });
+        Err(interrupted)
+    }
+
+    /// Puts every write that has returned into the growing file. That is quick, unless memory is full.
+    pub async fn drain(&self, growing: &GrowingFile) -> Result<()> {
+        if growing.ring_slot.is_attached()
+            && tokio::time::timeout(DRAIN_LAG, growing.ring_slot.drain()).await.is_err()
+        {
+            self.wait(&growing.named.path(), Awaited::Room, growing.ring_slot.drain()).await?;
+        }
+        Ok(())
     }
 }

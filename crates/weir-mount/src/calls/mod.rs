@@ -1,35 +1,32 @@
-//! What each file call does. Nothing here knows the kernel's protocol.
+//! What each file call does, for whom, and when it waits. Nothing here knows the kernel's protocol.
+//!
+//! Each module uses only those below it:
+//!
+//! | Module | Its calls |
+//! |---|---|
+//! | [`create`], [`lock`] | `open` of a new name; `flock` and `fcntl` |
+//! | [`open`] | `open` |
+//! | [`ahead`] | The ways in which a writer need not wait for the log |
+//! | [`names`] | `mkdir`, `rename`, `unlink`, `link`, listings |
+//! | [`lookup`] | From a name to a node id |
+//! | [`stat`] | `stat`, `chmod`, extended attributes |
+//! | [`write`] | `write`, `truncate`, `fsync`, `close` |
+//! | [`read`] | `read` |
+//! | [`caller`] | What this caller sees, which all of them ask |
+//! | [`errno`], [`signals`] | How an error reaches a program; how a signal ends a wait |
+//! | [`call`], [`access`] | The request itself; an `open`'s flags |
 
-mod ahead;
-mod attributes;
-mod board;
-mod call;
-mod close;
-mod hard_links;
-mod known_programs;
-mod listing;
-mod locking;
-mod lookup;
-mod names;
-mod open;
-mod placeholder;
-mod queries;
-mod read;
-mod removing;
-mod rename;
-mod retry;
-mod saving;
-mod setattr;
-mod sharing;
-mod shortcuts;
-mod small_files;
-mod start;
-mod wait_limits;
-mod write;
-
-pub(crate) use attributes::{Attributes, BLOCK_BYTES};
-pub(crate) use call::Call;
-pub(crate) use lookup::Found;
-pub(crate) use open::{Access, Opened};
-pub(crate) use setattr::Changes;
-pub(crate) use write::WriteRequest;
+pub mod access;
+pub mod ahead;
+pub mod call;
+pub mod caller;
+pub mod create;
+pub mod errno;
+pub mod lock;
+pub mod lookup;
+pub mod names;
+pub mod open;
+pub mod read;
+pub mod signals;
+pub mod stat;
+pub mod write;

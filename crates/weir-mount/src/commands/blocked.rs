@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use weir_core::{Kind, Name};
@@ -10,13 +11,14 @@ use weir_process::idleness;
 use weir_rules::{FileCommit, Pipeline};
 use weir_tasks::{Blocked, Lack, Need, Output};
 
-use crate::Mount;
-use crate::awaiting::{Walk, walk};
-use crate::calls::Call;
+use crate::calls::call::Call;
+use crate::commands::mount::Mount;
 use crate::error::{Error, Why};
-use crate::state::Fs;
-use crate::state::tasks::TaskState;
-use crate::state::waits::Awaited;
+use crate::fs::Fs;
+use crate::growing::file::GrowingFile;
+use crate::tasks::task::TaskState;
+use crate::waits::paths::{Walk, walk};
+use crate::waits::waiters::{Awaited, Waiter};
 
 /// A shorter wait is no sign of anything.
 const LEAST_WAIT: Duration = Duration::from_secs(1);
@@ -26,22 +28,24 @@ const FIRST_COMMAND: u64 = 3 << 62;
 
 /// A task's waits, each with its thread.
 struct Held {
-    work: Arc<TaskState>,
+    state: Arc<TaskState>,
     waits: Vec<(u32, Need)>,
     shortest: Duration,
+    /// Some of the files that it is writing.
+    outputs: Vec<Arc<GrowingFile>>,
 }
 
 impl Mount {
     /// How long the latest task to wait against the pipeline's flow has done so, if any does.
     pub fn suspect_wait(&self) -> Option<Duration> {
         let (pipeline, mut ranks) = (self.fs.node.pipeline(), HashMap::new());
-        let held = self.fs.held().into_iter();
+        let held = held(&self.fs).into_iter();
         let suspects = held.filter(|held| held.is_suspect(&pipeline, &mut ranks));
         suspects.map(|held| held.shortest).min()
     }
 
     pub async fn blocked(&self) -> Vec<Blocked> {
-        let (fs, mut all) = (self.fs.clone(), self.fs.held());
+        let (fs, mut all) = (self.fs.clone(), held(&self.fs));
         for (_, need) in all.iter_mut().flat_map(|held| &mut held.waits) {
             if need.request >= FIRST_COMMAND {
                 need.lacks = match walk(&fs.node, &need.path, false).await {
@@ -77,33 +81,35 @@ impl Mount {
     }
 }
 
-impl Fs {
-    /// By their numbers.
-    fn held(&self) -> Vec<Held> {
-        let need = |request: u64, waiter: &crate::state::waits::Waiter| {
-            let lacks = match waiter.awaited {
-                Awaited::Missing => Lack::Name,
-                Awaited::Bytes => Lack::Bytes,
-                Awaited::Commit | Awaited::Size => Lack::Commit,
-                Awaited::Directory => Lack::Firing,
-                Awaited::Lock(span) => Lack::Lock(span),
-                _ => return None,
-            };
-            let (path, waited) = (waiter.path.clone(), waiter.since.elapsed());
-            (waited >= LEAST_WAIT).then_some((request, (waiter.tid, path, lacks, waited)))
+/// By their numbers.
+fn held(fs: &Fs) -> Vec<Held> {
+    let need = |request: u64, waiter: &Waiter| {
+        let lacks = match waiter.awaited {
+            Awaited::Missing => Lack::Name,
+            Awaited::Bytes => Lack::Bytes,
+            Awaited::Commit | Awaited::Size => Lack::Commit,
+            Awaited::Directory => Lack::Firing,
+            Awaited::Lock(span) => Lack::Lock(span),
+            _ => return None,
         };
-        let waiting = self.waiters.waiting.iter();
-        let needs: BTreeMap<_, _> = waiting.filter_map(|it| need(*it.key(), &it)).collect();
-        let mut tasks = BTreeMap::new();
-        for (request, (tid, path, lacks, waited)) in needs {
-            let process = self.callers.process(tid);
-            let new = || Held { work: process.task.clone(), waits: Vec::new(), shortest: waited };
-            let held = tasks.entry(process.task.key).or_insert_with(new);
-            held.waits.push((tid, Need { request, pid: process.pid, path, lacks }));
-            held.shortest = held.shortest.min(waited);
-        }
-        tasks.into_values().collect()
+        let (path, waited) = (waiter.path.clone(), waiter.since.elapsed());
+        (waited >= LEAST_WAIT).then_some((request, (waiter.tid, path, lacks, waited)))
+    };
+    let waiting = fs.waiters.waiting.iter();
+    let needs: BTreeMap<_, _> = waiting.filter_map(|it| need(*it.key(), &it)).collect();
+    let mut tasks = BTreeMap::new();
+    for (request, (tid, path, lacks, waited)) in needs {
+        let process = fs.callers.process(tid);
+        let new = || {
+            let outputs = process.task.growing_files(OUTPUTS_TOLD).into_iter();
+            let outputs = outputs.filter_map(|id| fs.growing_files.get(id)).collect();
+            Held { state: process.task.clone(), waits: Vec::new(), shortest: waited, outputs }
+        };
+        let held = tasks.entry(process.task.key).or_insert_with(new);
+        held.waits.push((tid, Need { request, pid: process.pid, path, lacks }));
+        held.shortest = held.shortest.min(waited);
     }
+    tasks.into_values().collect()
 }
 
 impl Held {
@@ -117,19 +123,20 @@ impl Held {
             let step = writer_of(path)?;
             Some(*ranks.entry(step).or_insert_with(|| weir_node::rank(pipeline, step)))
         };
-        let (work, outputs) = (&self.work, self.work.drafts(OUTPUTS_TOLD));
-        let step = work.step.as_deref().and_then(|step| pipeline.steps.get(step));
+        let (state, outputs) = (&self.state, &self.outputs);
+        let step = state.step.as_deref().and_then(|step| pipeline.steps.get(step));
         let may_be_awaited = !outputs.is_empty()
-            || !work.locks.spans(1).is_empty()
+            || !state.locks.spans(1).is_empty()
             || step.is_some_and(|step| step.tasks.is_some());
         let goes_against = |(_, need): &(u32, Need)| {
             matches!(need.lacks, Lack::Lock(_))
-                || rank_of(&need.path).is_none_or(|writer| writer >= work.rank)
+                || rank_of(&need.path).is_none_or(|writer| writer >= state.rank)
         };
         may_be_awaited
             && (self.waits.iter().any(goes_against)
-                || (outputs.iter())
-                    .any(|draft| rank_of(&draft.link.path()).is_some_and(|rank| rank < work.rank)))
+                || (outputs.iter()).any(|growing| {
+                    rank_of(&growing.named.path()).is_some_and(|rank| rank < state.rank)
+                }))
     }
 
     fn describe<'p>(
@@ -138,14 +145,14 @@ impl Held {
         pipeline: &'p Pipeline,
         ranks: &mut HashMap<&'p str, u8>,
     ) -> Blocked {
-        let (is_suspect, work) = (self.is_suspect(pipeline, ranks), &self.work);
-        let output = |draft: Arc<crate::state::write::Draft>| {
-            let path = draft.link.path();
-            let needs_exit = work.step.is_some()
+        let (is_suspect, state) = (self.is_suspect(pipeline, ranks), &self.state);
+        let output = |growing: Arc<GrowingFile>| {
+            let path = growing.named.path();
+            let needs_exit = state.step.is_some()
                 && pipeline.file_rule(&path).is_some_and(|rule| rule.commit == FileCommit::Exit);
-            let is_sole = !draft.has_task(|task| task.key != work.key);
-            let is_wanted = needs_exit || draft.is_open();
-            (is_wanted && !draft.link.unlinked.load(Relaxed)).then_some(Output {
+            let is_sole = !growing.has_task(|task| task.key != state.key);
+            let is_wanted = needs_exit || growing.is_open();
+            (is_wanted && !growing.named.unlinked.load(Relaxed)).then_some(Output {
                 path,
                 needs_exit,
                 is_sole,
@@ -156,17 +163,17 @@ impl Held {
             .callers
             .tasks
             .iter()
-            .find(|task| task.value().key == work.key)
+            .find(|task| task.value().key == state.key)
             .map(|task| *task.key());
         let top = run.unwrap_or(waits[0].pid);
         Blocked {
-            id: (fs.node.spec().id, work.key),
-            step: work.step.clone(),
+            id: (fs.node.spec().id, state.key),
+            step: state.step.clone(),
             is_idle: idleness::is_idle(top, run.is_some(), &threads, self.shortest),
             is_suspect,
             waits,
-            locks: work.locks.spans(OUTPUTS_TOLD),
-            outputs: work.drafts(OUTPUTS_TOLD).into_iter().filter_map(output).collect(),
+            locks: state.locks.spans(OUTPUTS_TOLD),
+            outputs: self.outputs.into_iter().filter_map(output).collect(),
         }
     }
 }

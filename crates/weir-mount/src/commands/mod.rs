@@ -1,4 +1,5 @@
-//! What weir's own commands ask of the mount.
+//! What the server and weir's own commands ask of the mount.
 
-mod blocked;
+pub mod blocked;
+pub mod mount;
 pub mod run;

@@ -6,11 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures_util::future::join_all;
 use weir_core::{Ending, Launch, Outcome, Refusal, Request, RootOp, Started, TaskId};
 
-use crate::failures::by_folder;
-use crate::state::Fs;
-use crate::state::tasks::identity::Identity;
-use crate::state::tasks::{ENDED_AT_ONCE, PATHS_REPORTED, TaskReport, TaskState};
-use crate::state::write::Draft;
+use crate::calls::names::saving;
+use crate::fs::Fs;
+use crate::growing::file::GrowingFile;
+use crate::tasks::coverage::mark;
+use crate::tasks::failures::by_folder;
+use crate::tasks::identity::Identity;
+use crate::tasks::task::{ENDED_AT_ONCE, PATHS_REPORTED, TaskReport, TaskState};
 
 /// Each step of a chain of failures quotes the one before.
 const CAUSE_BYTES: usize = 400;
@@ -44,7 +46,7 @@ pub struct Task {
     pid: u32,
     tag: u64,
     step: Arc<str>,
-    work: Arc<TaskState>,
+    state: Arc<TaskState>,
     pub started: Started,
 }
 
@@ -63,38 +65,42 @@ impl Task {
             return Err(Refusal::Invalid("the catalog did not say which task it is".into()));
         };
         let rank = weir_node::rank(&fs.node.pipeline(), &step);
-        let work = TaskState::new(
+        let state = TaskState::new(
             Some(step.clone()),
             rank,
             Identity::of(started, waits_for_retries),
             fs.callers.totals(&step),
             true,
         );
-        work.gatherer.get_or_init(|| fs.node.gatherer(step.clone()));
-        fs.callers.tasks.insert(pid, work.clone());
+        state.gatherer.get_or_init(|| fs.node.gatherer(step.clone()));
+        fs.callers.tasks.insert(pid, state.clone());
         let tag = fs.callers.remnants.tag(pid);
-        Ok(Self { fs, id, pid, tag, step, work, started })
+        Ok(Self { fs, id, pid, tag, step, state, started })
     }
 
     /// Tells it from the mount's other tasks.
     pub fn key(&self) -> u64 {
-        self.work.key
+        self.state.key
     }
 
     /// Settles the task's files, waits until that is logged, and then logs the task's end.
     pub async fn end(self, end: TaskEnd) -> TaskReport {
         if end == TaskEnd::Exited(0) {
-            self.fs.unlogged.logged_for(self.work.key).await;
+            self.fs.unlogged.logged_for(self.state.key).await;
         }
         if end == TaskEnd::Exited(0)
-            && self.work.failure().is_none()
-            && let Err(refusal) = self.while_member(self.fs.save_folders(&self.work)).await
+            && self.state.failure().is_none()
+            && let Err(refusal) =
+                self.while_member(saving::save_folders(&self.fs, &self.state)).await
         {
-            self.work.fail(&format!("could not have its folders saved: {refusal}"));
+            self.state.fail(&format!("could not have its folders saved: {refusal}"));
         }
-        let misled = self.work.failure();
-        let drafts = self.work.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
-        let unfinished = self.settle(drafts).await;
+        let misled = self.state.failure();
+        let growing_files =
+            self.state.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
+        let growing_files =
+            growing_files.into_iter().filter_map(|id| self.fs.growing_files.get(id));
+        let unfinished = self.settle(growing_files.collect()).await;
         if end == TaskEnd::Exited(0) && misled.is_none() {
             join_all(unfinished.iter().filter(|it| it.is_shared()).map(|it| self.share(it))).await;
         }
@@ -107,7 +113,7 @@ impl Task {
         }
         let mut read = Vec::new();
         if report.ok {
-            read = self.work.reads.take_read_through(&self.fs.node).await;
+            read = self.state.reads.take_read_through(&self.fs.node).await;
         }
         let ending = Ending { read: read.clone(), ..self.ending(end, &report) };
         let ended = RootOp::EndTask { task: self.id, succeeded: report.ok, ending };
@@ -117,7 +123,7 @@ impl Task {
         }
         if report.ok {
             self.fs.callers.remnants.succeeded(self.tag);
-            crate::state::coverage::mark(&self.fs.node, self.id, &self.step, read).await;
+            mark(&self.fs.node, self.id, &self.step, read).await;
         }
         report
     }
@@ -134,9 +140,9 @@ impl Task {
     }
 
     fn ending(&self, end: TaskEnd, report: &TaskReport) -> Ending {
-        let TaskState { identity, ledger, failed_input, .. } = &*self.work;
-        ledger.lock().drafts.values().for_each(|draft| identity.wrote(&draft.link));
-        let mishap = self.work.failure().as_deref().map(Into::into).or(end.mishap());
+        let TaskState { identity, ledger, failed_input, .. } = &*self.state;
+        ledger.lock().growing_files.values().for_each(|growing| identity.wrote(growing.named()));
+        let mishap = self.state.failure().as_deref().map(Into::into).or(end.mishap());
         let cause = mishap.map(|mishap| format!("it {mishap}")).or(report.cause.clone());
         let mut cause = cause.unwrap_or_default();
         cause.truncate(cause.floor_char_boundary(CAUSE_BYTES));
@@ -145,48 +151,55 @@ impl Task {
 
     /// One commit may be what another file's `after` rule was waiting for, hence the rounds.
     /// Returns those that grow on.
-    async fn settle(&self, mut drafts: Vec<Arc<Draft>>) -> Vec<Arc<Draft>> {
-        join_all(drafts.iter().filter(|draft| draft.is_open()).map(|draft| draft.released())).await;
+    async fn settle(&self, mut growing_files: Vec<Arc<GrowingFile>>) -> Vec<Arc<GrowingFile>> {
+        join_all(
+            growing_files
+                .iter()
+                .filter(|growing| growing.is_open())
+                .map(|growing| growing.released()),
+        )
+        .await;
         loop {
-            let before = drafts.len();
+            let before = growing_files.len();
             let mut ended = Vec::new();
-            for some in drafts.chunks(ENDED_AT_ONCE) {
-                ended
-                    .extend(join_all(some.iter().map(|draft| draft.conclude(&self.fs.node))).await);
+            for some in growing_files.chunks(ENDED_AT_ONCE) {
+                ended.extend(
+                    join_all(some.iter().map(|growing| growing.conclude(&self.fs.node))).await,
+                );
             }
             let mut ended = ended.into_iter();
-            drafts.retain(|_| ended.next() == Some(false));
-            if drafts.is_empty() || drafts.len() == before {
-                return drafts;
+            growing_files.retain(|_| ended.next() == Some(false));
+            if growing_files.is_empty() || growing_files.len() == before {
+                return growing_files;
             }
         }
     }
 
     /// Leaves a file to its other writers. To wait for them could deadlock, so the log is told that
     /// their retries must not silently drop this task's bytes.
-    async fn share(&self, draft: &Draft) {
-        let share = Request::Shard(draft.id.shard(), weir_core::ShardOp::Share(draft.id));
-        draft.created().await;
+    async fn share(&self, growing: &GrowingFile) {
+        let share = Request::Shard(growing.id.shard(), weir_core::ShardOp::Share(growing.id));
+        growing.created().await;
         // Only a retired node is refused, and then the task's end is too.
         drop(self.fs.node.call(share).await);
-        draft.conclude(&self.fs.node).await;
+        growing.conclude(&self.fs.node).await;
     }
 
     async fn report(&self) -> TaskReport {
         let (mut report, failures) = {
-            let mut ledger = self.work.ledger.lock();
+            let mut ledger = self.state.ledger.lock();
             (std::mem::take(&mut ledger.report), std::mem::take(&mut ledger.failures))
         };
         let mut failed = Vec::new();
-        for (link, generation, cause, is_shared) in failures {
-            let place = link.place();
+        for (named, generation, cause, is_shared) in failures {
+            let place = named.place();
             let is_made_good = self.fs.node.look(place.dir, |view| {
                 let entry = view.get(&place.name);
                 let current = entry.as_ref().and_then(|entry| Some((entry, entry.file()?)));
-                current.map_or(link.unlinked.load(Relaxed), |(entry, file)| {
+                current.map_or(named.unlinked.load(Relaxed), |(entry, file)| {
                     // Another writer's retry knows nothing of this task's part.
                     file.current.id != generation
-                        && (!is_shared || self.work.identity.made.has(entry))
+                        && (!is_shared || self.state.identity.made.has(entry))
                 })
             });
             if !self.fs.node.is_serving() || !is_made_good.await {
@@ -202,8 +215,8 @@ impl Task {
 
 impl Drop for Task {
     fn drop(&mut self) {
-        self.fs.callers.tasks.remove_if(&self.pid, |_, work| Arc::ptr_eq(work, &self.work));
-        self.work.gatherer.get().inspect(|gatherer| gatherer.stop());
-        self.work.conclude(|| Some("lost its `weir run`".into()));
+        self.fs.callers.tasks.remove_if(&self.pid, |_, state| Arc::ptr_eq(state, &self.state));
+        self.state.gatherer.get().inspect(|gatherer| gatherer.stop());
+        self.state.conclude(|| Some("lost its `weir run`".into()));
     }
 }

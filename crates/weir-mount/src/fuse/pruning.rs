@@ -8,7 +8,7 @@ use std::sync::Arc;
 use fuser::{INodeNo, Notifier};
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use crate::state::Fs;
+use crate::fs::Fs;
 
 /// Goes on until it is dropped.
 pub(crate) struct Pruning(JoinHandle<()>);

@@ -30,7 +30,7 @@ thread_local! {
     static HAS_TURN: Cell<bool> = const { Cell::new(false) };
 }
 
-pub(super) struct Turns {
+pub(crate) struct Turns {
     /// The kernel's queue of requests, to look at.
     pub device: OnceLock<OwnedFd>,
     state: Mutex<State>,
@@ -52,7 +52,7 @@ struct State {
 }
 
 /// One request's use of a thread. Drop it last: that can take a while.
-pub(super) struct Turn<'a> {
+pub(crate) struct Turn<'a> {
     turns: &'a Turns,
     eager: &'a Eager,
     is_small: bool,

@@ -4,16 +4,19 @@ use weir_core::{Entry, Name};
 use weir_process::syscall::{self, Syscall};
 use weir_rules::FileRule;
 
-use super::{Opened, Opening};
-use crate::awaiting::{Walk, walk};
+use crate::calls::caller::retry;
+use crate::calls::open::create;
+use crate::calls::open::opening::{Opened, Opening};
+use crate::calls::write::settled;
 use crate::error::{Error, Result};
 use crate::place::Place;
-use crate::state::waits::Awaited;
+use crate::waits::paths::{Walk, walk};
+use crate::waits::waiters::Awaited;
 
 impl Opening<'_> {
     /// Where the path leads, unless it led to a placeholder. Its file may have been moved since.
     pub async fn place_of(&self, path: &Name) -> Result<Option<Place>> {
-        let place = self.node.map(|node| node.link.place());
+        let place = self.node.map(|node| node.named.place());
         if place.as_ref().is_none_or(|place| place.path == *path) {
             return Ok(place);
         }
@@ -34,11 +37,11 @@ impl Opening<'_> {
         if let Some(place) = place {
             // A generation that is being started here is not ready to be joined.
             if let Some(node) = self.node {
-                drop(call.wait(path, Awaited::Room, node.link.starting.lock()).await?);
+                drop(call.wait(path, Awaited::Room, node.named.starting.lock()).await?);
             }
             let entry = match (self.access.will_write(), self.access.may_write()) {
-                (true, _) => call.writable_entry(&place).await?,
-                (_, true) => call.settled_entry(&place).await?,
+                (true, _) => settled::writable_entry(call, &place).await?,
+                (_, true) => settled::settled_entry(call, &place).await?,
                 _ => call.entry_at(&place).await?,
             };
             if let Some(entry) = entry {
@@ -49,7 +52,7 @@ impl Opening<'_> {
         if self.access.will_write() || can_look_again || self.in_create || !self.is_listed(rule) {
             return Ok(None);
         }
-        call.await_entry(path).await.map(Some)
+        retry::await_entry(call, path).await.map(Some)
     }
 
     /// The name has gone since the kernel looked. `None` if it is back.
@@ -64,8 +67,8 @@ impl Opening<'_> {
         // The kernel leaves `O_CREAT` out of an OPEN.
         match (syscall::current(call.tid).await, self.place_of(path).await?) {
             (Syscall::Open { flags, .. }, Some(place)) if flags & libc::O_CREAT != 0 => {
-                let mode = node.link.last_entry().meta.mode;
-                call.create_on(self.node_id, &place, mode, self.access).await
+                let mode = node.named.last_entry().meta.mode;
+                create::create_on(call, self.node_id, &place, mode, self.access).await
             }
             _ => Err(missing),
         }

@@ -7,17 +7,21 @@ use weir_core::{Generation, Name, Shape, State};
 use weir_node::ReadError;
 use weir_rules::{FileRule, Keep};
 
-use super::{Access, Opened, Opening, Plan};
-use crate::calls::Call;
-use crate::calls::start::Origin;
+use crate::calls::access::Access;
+use crate::calls::call::Call;
+use crate::calls::caller::sharing;
+use crate::calls::open::opening::{Opened, Opening};
+use crate::calls::open::plan::Plan;
+use crate::calls::write::start::{self, Origin};
 use crate::error::{Error, Result, Why};
+use crate::files::named::NamedFile;
+use crate::growing::events::FileEvent;
+use crate::growing::file::{GrowingFile, Hold};
+use crate::handles::handle::{Content, Handle, OpenFile, Pace, Reader};
+use crate::ids::inode::{FileNode, Key, Role};
 use crate::place::Place;
-use crate::state::events::FileEvent;
-use crate::state::handles::{Content, Handle, OpenFile, Pace, Reader};
-use crate::state::ids::{FileNode, Key, Role, Want};
-use crate::state::link::NamedFile;
-use crate::state::waits::Awaited;
-use crate::state::write::{Draft, Hold};
+use crate::processes::second_walk::Want;
+use crate::waits::waiters::Awaited;
 
 /// A committed file that is opened more often than this on one node is worth its page cache.
 const OPENS_BEFORE_CACHING: u64 = 2;
@@ -28,10 +32,10 @@ impl Opening<'_> {
         &mut self,
         plan: Plan,
         place: &Place,
-        link: &Arc<NamedFile>,
+        named: &Arc<NamedFile>,
         rule: Option<&FileRule>,
     ) -> Result<Option<Opened>> {
-        let (call, unbound) = (self.call, FileNode::new(link.clone(), Role::Private, None));
+        let (call, unbound) = (self.call, FileNode::new(named.clone(), Role::Private, None));
         let following = &call.process().following;
         let follows = matches!(&plan, Plan::Read(found, _) if found.state == State::Growing
             && found.shape.declared_bytes.is_none() && !self.access.may_write());
@@ -39,7 +43,7 @@ impl Opening<'_> {
             following.learn();
         }
         let has_own_id = self.is_second_walk || follows && following.has_reserved(self.node_id);
-        let node = match (self.other_id_for(&plan, link), self.node) {
+        let node = match (self.other_id_for(&plan, named), self.node) {
             (None, Some(node)) => node,
             _ if has_own_id && self.is_unused() => self.node.unwrap_or(&unbound),
             _ if self.is_second_walk => {
@@ -60,42 +64,43 @@ impl Opening<'_> {
         let keep_cache = node.open_file().is_some();
         let mut attached = None;
         let (content, hold) = match plan {
-            Plan::Join(draft) => match self.join(&draft).await? {
+            Plan::Join(growing) => match self.join(&growing).await? {
                 Some(hold) => {
-                    (Content::Draft(draft), Some(hold).filter(|_| self.access.will_write()))
+                    (Content::Growing(growing), Some(hold).filter(|_| self.access.will_write()))
                 }
                 None => return Ok(None),
             },
             Plan::Empty => {
-                let _starting = call.wait(&place.path, Awaited::Room, link.starting.lock()).await?;
-                let hold = match call.start(place, place, Origin::Emptied).await {
+                let _starting =
+                    call.wait(&place.path, Awaited::Room, named.starting.lock()).await?;
+                let hold = match start::start(call, place, place, Origin::Emptied).await {
                     Err(Error { why: Why::Busy, .. }) => return self.resync(place).await,
                     started => started?,
                 };
-                let draft = hold.draft();
+                let growing = hold.growing();
                 attached = Some(node.attach(
                     &call.fs,
                     self.node_id,
-                    &draft.link,
-                    Content::Draft(draft.clone()),
+                    &growing.named,
+                    Content::Growing(growing.clone()),
                 ));
-                call.fs.inodes.rekey(self.node_id, Key::Draft(draft.id));
-                (Content::Draft(hold.draft().clone()), Some(hold))
+                call.fs.inodes.rekey(self.node_id, Key::Writers(growing.id));
+                (Content::Growing(hold.growing().clone()), Some(hold))
             }
             Plan::Unreadable(why) => (Content::Unreadable(why), None),
             Plan::Read(generation, pace) => {
                 let Some(reading) = self.fetch(place, &generation).await? else { return Ok(None) };
                 let size = generation.state.sum().map(|sum| sum.bytes);
                 let reader = self.reader(reading, (generation.shape, size), pace, rule);
-                return Ok(Some(self.open_reader(node, link, reader, rule)));
+                return Ok(Some(self.open_reader(node, named, reader, rule)));
             }
         };
-        let link = hold.as_ref().map_or(link, |hold| &hold.draft().link);
-        let file = attached.unwrap_or_else(|| node.attach(&call.fs, self.node_id, link, content));
-        if !Arc::ptr_eq(&file.link, link) && hold.is_some() {
+        let named = hold.as_ref().map_or(named, |hold| &hold.growing().named);
+        let file = attached.unwrap_or_else(|| node.attach(&call.fs, self.node_id, named, content));
+        if !Arc::ptr_eq(&file.named, named) && hold.is_some() {
             return Err(self.again(&place.path, self.access.want()));
         }
-        let handle = call.new_handle(file, hold.as_ref(), self.access);
+        let handle = new_handle(call, file, hold.as_ref(), self.access);
         Ok(Some(Opened { handle, direct: true, keep_cache, flushes: true }))
     }
 
@@ -104,24 +109,24 @@ impl Opening<'_> {
         self.call.wait(&place.path, Awaited::Cluster, synced).await.map(|()| None)
     }
 
-    /// `None` once the draft's end is logged, if it is too late to join.
-    pub async fn join(&self, draft: &Arc<Draft>) -> Result<Option<Hold>> {
-        let (call, path) = (self.call, draft.link.path());
-        let is_own = draft.is_written_by(call.process());
-        if self.access.truncates() && !is_own && draft.is_left_over() {
-            draft.fail("another task has started to write it again");
+    /// `None` once the growing file's end is logged, if it is too late to join.
+    pub async fn join(&self, growing: &Arc<GrowingFile>) -> Result<Option<Hold>> {
+        let (call, path) = (self.call, growing.named.path());
+        let is_own = growing.is_written_by(call.process());
+        if self.access.truncates() && !is_own && growing.is_left_over() {
+            growing.fail("another task has started to write it again");
         }
-        let hold = draft.hold();
-        if hold.is_some() && self.access.truncates() && draft.len() > 0 {
-            call.drain(draft).await?;
-            match draft.writer.truncate(0).await.map_err(Why::from) {
-                Ok(()) => draft.wrote(),
-                Err(why) if is_own => return Err(draft.refuse(why)),
+        let hold = growing.hold();
+        if hold.is_some() && self.access.truncates() && growing.len() > 0 {
+            call.drain(growing).await?;
+            match growing.writer.truncate(0).await.map_err(Why::from) {
+                Ok(()) => growing.wrote(),
+                Err(why) if is_own => return Err(growing.refuse(why)),
                 Err(why) => return Err(why.at(&path)),
             }
         }
         if hold.is_none() {
-            call.wait(&path, Awaited::Cluster, draft.catch_up()).await?;
+            call.wait(&path, Awaited::Cluster, growing.catch_up()).await?;
         }
         Ok(hold)
     }
@@ -171,9 +176,9 @@ impl Opening<'_> {
     ) -> Reader {
         let (call, id) = (self.call, reading.id());
         if call.is_step(|_| true) {
-            call.fs.tell(FileEvent::Opened { file: id, task: call.process().task.key });
+            call.fs.events.tell(FileEvent::Opened { file: id, task: call.process().task.key });
             if let (Some(gatherer), Some(node)) = (call.process().task.gatherer.get(), self.node) {
-                gatherer.opened(node.link.place().dir, id);
+                gatherer.opened(node.named.place().dir, id);
             }
         }
         let counts = rule.is_some_and(|rule| rule.keep == Keep::UntilRead) && self.is_listed(rule);
@@ -203,14 +208,14 @@ impl Opening<'_> {
             Pace::FullCount,
             pipeline.file_rule(path),
         );
-        let open = || self.open_reader(node, &node.link, reader, pipeline.file_rule(path));
+        let open = || self.open_reader(node, &node.named, reader, pipeline.file_rule(path));
         (!self.access.may_write()).then(open)
     }
 
     pub fn open_reader(
         &self,
         node: &FileNode,
-        link: &Arc<NamedFile>,
+        named: &Arc<NamedFile>,
         reader: Reader,
         rule: Option<&FileRule>,
     ) -> Opened {
@@ -228,12 +233,12 @@ impl Opening<'_> {
         };
         let reader = Reader { is_direct: direct, ..reader };
         let file =
-            node.attach(&self.call.fs, self.node_id, link, Content::Reader(Arc::new(reader)));
+            node.attach(&self.call.fs, self.node_id, named, Content::Reader(Arc::new(reader)));
         // Such a handle has no ring, and a failed read has failed its task.
         let task = &self.call.process().task;
         let flushes =
             direct || task.step.is_none() || !self.call.fs.policy(task).fails_on(libc::EIO, true);
-        let handle = self.call.new_handle(file, None, self.access);
+        let handle = new_handle(self.call, file, None, self.access);
         Opened { handle, direct, keep_cache, flushes }
     }
 
@@ -243,17 +248,19 @@ impl Opening<'_> {
     }
 }
 
-impl Call {
-    pub fn new_handle(&self, file: Arc<OpenFile>, writes: Option<&Hold>, access: Access) -> u64 {
-        let opener = self.process().clone();
-        let write_handle =
-            writes.map_or_else(OnceLock::new, |hold| hold.write_handle(&opener).into());
-        let handle = Arc::new(Handle {
-            write_handle,
-            may_read: access.reads(),
-            ..Handle::new(file, opener, access.may_write())
-        });
-        self.note_handle(&handle);
-        self.fs.handles.insert(handle)
-    }
+pub(crate) fn new_handle(
+    call: &Call,
+    file: Arc<OpenFile>,
+    writes: Option<&Hold>,
+    access: Access,
+) -> u64 {
+    let opener = call.process().clone();
+    let write_handle = writes.map_or_else(OnceLock::new, |hold| hold.write_handle(&opener).into());
+    let handle = Arc::new(Handle {
+        write_handle,
+        may_read: access.reads(),
+        ..Handle::new(&call.fs.sharing, file, opener, access.may_write())
+    });
+    sharing::note_handle(call, &handle);
+    call.fs.handles.insert(handle)
 }

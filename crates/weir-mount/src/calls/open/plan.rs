@@ -5,20 +5,21 @@ use std::sync::Arc;
 use weir_core::{Entry, Generation, State};
 use weir_rules::FileRule;
 
-use super::Opening;
-use crate::awaiting::await_settled;
+use crate::calls::caller::sharing;
+use crate::calls::open::opening::Opening;
 use crate::error::{Result, Why};
+use crate::files::sizes::committed_bytes;
+use crate::growing::file::GrowingFile;
+use crate::handles::handle::Pace;
+use crate::ids::inode::{FileNode, Role};
 use crate::place::Place;
-use crate::state::handles::Pace;
-use crate::state::ids::{FileNode, Role};
-use crate::state::sizes::committed_bytes;
-use crate::state::waits::Awaited;
-use crate::state::write::Draft;
+use crate::waits::paths::await_settled;
+use crate::waits::waiters::Awaited;
 
 /// What a handle is to be on.
 pub(crate) enum Plan {
     /// The caller is among the writers of a file that grows here.
-    Join(Arc<Draft>),
+    Join(Arc<GrowingFile>),
     Empty,
     Read(Generation, Pace),
     /// Nothing to read, but a write from the start will make it good.
@@ -41,25 +42,25 @@ impl Opening<'_> {
         {
             return Ok(Some(Plan::Read(seen.clone(), Pace::FullCount)));
         }
-        let draft = call.fs.draft_of(entry).filter(|_| current.state == State::Growing);
+        let growing = call.fs.growing_here(entry).filter(|_| current.state == State::Growing);
         let may_join = access.may_write() && !is_listed;
-        let is_colleague = |draft: &Draft| {
+        let is_colleague = |growing: &GrowingFile| {
             let is_writing = |step: &str| {
                 rule.is_some_and(|rule| rule.writer.as_deref() == Some(step))
-                    || draft.has_task(|task| task.step.as_deref() == Some(step))
+                    || growing.has_task(|task| task.step.as_deref() == Some(step))
             };
-            call.is_step(is_writing) || call.updates_under_lock(&draft.link)
+            call.is_step(is_writing) || sharing::updates_under_lock(call, &growing.named)
         };
         let streams = current.shape.streamed
             && rule.is_some_and(|rule| call.is_step(|step| rule.streams_to(step)));
         let read = |pace| Some(Plan::Read(current.clone(), pace));
-        Ok(match (draft, committed_bytes(current)) {
-            (Some(draft), _)
+        Ok(match (growing, committed_bytes(current)) {
+            (Some(growing), _)
                 if access.will_write()
-                    || may_join && is_colleague(&draft)
-                    || call.shares(&draft) =>
+                    || may_join && is_colleague(&growing)
+                    || sharing::shares(call, &growing) =>
             {
-                Some(Plan::Join(draft))
+                Some(Plan::Join(growing))
             }
             (_, Err(Why::Busy)) if access.will_write() => return Err(Why::Busy),
             (_, Err(Why::Busy)) if streams => match rule.is_some_and(|rule| rule.short_reads) {

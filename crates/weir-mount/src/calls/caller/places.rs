@@ -1,0 +1,107 @@
+//! From a node id and a name to a place in a directory.
+
+use weir_core::{DirId, Entry, Kind, Name, Refusal};
+
+use crate::calls::call::Call;
+use crate::calls::caller::{retry, shortcuts};
+use crate::error::{Error, Result, Why};
+use crate::files::named::NamedFile;
+use crate::fs::new_meta;
+use crate::ids::inode::{Inode, OnStat, ROOT};
+use crate::place::Place;
+use crate::waits::paths::{Walk, walk};
+use crate::waits::waiters::Awaited;
+
+/// A name's place in a directory, and what is there.
+pub(crate) async fn place_in(
+    call: &Call,
+    dir: DirId,
+    name: Name,
+) -> Result<(Place, Option<Entry>)> {
+    let seen = call.look(dir, &name, |view| {
+        view.info().exists.then(|| (view.info().path.join(&name), view.get(&name)))
+    });
+    // A directory that another node has removed may have been made again.
+    let (path, entry) = seen.await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
+    let entry = match retry::is_absent_dir(call, entry.as_ref(), &path).await? {
+        true => None,
+        false => call.process().task.identity.sees(entry),
+    };
+    Ok((Place { dir, name, path }, entry))
+}
+
+/// As [`place_in`], for a directory that may disagree with the path that led to it.
+pub(crate) async fn place_below(
+    call: &Call,
+    parent: &Inode,
+    dir: DirId,
+    name: Name,
+) -> Result<(Place, Option<Entry>)> {
+    let seen = place_in(call, dir, name.clone()).await;
+    let Some(named) = parent.named() else { return seen };
+    let is_at_odds = match &seen {
+        Ok((place, _)) => *place.path.split().0 != *named.path(),
+        Err(error) => error.errno() == libc::ENOENT,
+    };
+    if is_at_odds && mend_dir(call, named).await? { place_in(call, dir, name).await } else { seen }
+}
+
+/// Finishes a rename or `rmdir` of a directory, if one was cut short.
+pub(crate) async fn mend_dir(call: &Call, named: &NamedFile) -> Result<bool> {
+    let Place { dir, name, path } = named.place();
+    let mended = call.wait(&path, Awaited::Cluster, call.fs.node.mend_dir(dir, &name)).await?;
+    Ok(mended.unwrap_or(false))
+}
+
+pub(crate) async fn existing_dir(call: &Call, path: &Name) -> Result<Option<DirId>> {
+    match call.wait(path, Awaited::Cluster, walk(&call.fs.node, path, false)).await?? {
+        Walk::Found(_, Entry { kind: Kind::Dir(dir), .. }) => Ok(Some(dir)),
+        _ => Ok(None),
+    }
+}
+
+/// A name's place in a directory that is about to change.
+pub(crate) async fn new_place(call: &Call, parent: u64, name: Name) -> Result<Place> {
+    let dir = match &*shortcuts::reached(call, parent).await? {
+        Inode::Dir(dir) => dir.id,
+        Inode::Placeholder(placeholder) if placeholder.stat == OnStat::Exists => {
+            call.wait(&name, Awaited::Cluster, make_real(call, &placeholder.path)).await??
+        }
+        _ => return Err(Error::plain(libc::ENOENT)),
+    };
+    Ok(place_in(call, dir, name).await?.0)
+}
+
+/// Makes the directories that `mkdir -p` was told exist.
+async fn make_real(call: &Call, path: &Name) -> Result<DirId> {
+    loop {
+        match walk(&call.fs.node, path, true).await? {
+            Walk::Found(_, Entry { kind: Kind::Dir(dir), .. }) => return Ok(dir),
+            Walk::Found(..) => return Err(Error::plain(libc::ENOTDIR)),
+            Walk::Missing(place) => {
+                let maker = call.process().task.identity.attempt;
+                match call.fs.node.mkdir(place.dir, place.name, new_meta(0o755), maker).await {
+                    Ok(_) | Err(Refusal::Exists) => {}
+                    Err(refusal) => return Err(Why::from(refusal).at(path)),
+                }
+            }
+        }
+    }
+}
+
+pub(crate) fn inode_number(call: &Call, node_id: u64) -> u64 {
+    call.fs.inodes.get(node_id).ok().and_then(|inode| Some(inode.named()?.inode)).unwrap_or(ROOT)
+}
+
+pub(crate) fn dir_id(call: &Call, node_id: u64) -> Option<DirId> {
+    if let Inode::Dir(dir) = &*call.fs.inodes.get(node_id).ok()? { Some(dir.id) } else { None }
+}
+
+/// Of a directory, or of one that this node is making.
+pub(crate) fn dir_path(call: &Call, node_id: u64) -> Option<Name> {
+    match &*call.fs.inodes.get(node_id).ok()? {
+        Inode::Dir(dir) => Some(dir.path()),
+        Inode::Placeholder(dir) => call.fs.unlogged.get(&dir.path).map(|_| dir.path.clone()),
+        _ => None,
+    }
+}

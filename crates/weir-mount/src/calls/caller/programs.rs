@@ -1,0 +1,84 @@
+//! What is known of programs and sizes. Any other waits for the real size, which is always right.
+//!
+//! A name alone may make a caller wait. To be spared a wait it must also hold the text beside it.
+
+use weir_process::{executable, site};
+use weir_rules::FileRule;
+
+use crate::calls::call::Call;
+
+/// These call `fstat` as they open a file, and then read to the end whatever it said.
+const FILTERS: &[Known] = &[
+    (&["cat"], "Concatenate FILE(s)"),
+    (&["gzip"], "bug-gzip@gnu.org"),
+    (&["xz", "unxz", "xzcat"], "XZ Utils"),
+    (&["awk", "gawk"], "GNU Awk"),
+];
+/// These call `fstat` in every `open`, to refuse directories. The names are the starts of files'.
+const RUNTIMES: &[Known] =
+    &[(&["perl", "libperl."], "Perl_do_open"), (&["libjava."], "Java_java_io_FileInputStream")];
+/// These call `stat` on their way to an extended attribute or to a change of name.
+const SIZE_BLIND: &[Known] = &[(&["getfattr"], "--only-values"), (&["rm", "mv"], "GNU coreutils")];
+/// It lists a directory only to remove it.
+const REMOVER: &[Known] = &[(&["rm"], "GNU coreutils")];
+/// It calls `stat` on the file that it is to replace, and opens any that it is to read.
+const COPIER: &[Known] = &[(&["cp"], "GNU coreutils")];
+/// These go by `stat` on the path, and never poll with it.
+const ARCHIVERS: &[&str] = &["tar", "bsdtar", "cpio", "unzip", "wc"];
+/// These look for their input before they open it, so they wait for it even in a step that polls.
+pub(crate) const CHECKING_PROGRAMS: &[&str] = &["cp", "diff", "install", "sort", "tar"];
+
+type Known = (&'static [&'static str], &'static str);
+
+/// What will do for a handle's first `fstat`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FirstAnswer {
+    RealSize,
+    StandIn,
+    /// Python's `open` does without an answer, and its `os.fstat` asks again.
+    Interruption,
+}
+
+pub(crate) async fn first_answer(call: &Call, rule: Option<&FileRule>) -> FirstAnswer {
+    if runs(call, FILTERS).await {
+        return FirstAnswer::StandIn;
+    }
+    let Some(site) = site::of_fstat(call.tid).await else { return FirstAnswer::RealSize };
+    let (name, file) = (site.file_name(), || site.file.clone());
+    let is_among = |starts: &[&str]| starts.iter().any(|start| name.starts_with(start));
+    let is_opening = if is_among(&["python", "libpython"]) {
+        return FirstAnswer::Interruption;
+    } else if let Some((_, text)) = RUNTIMES.iter().find(|(starts, _)| is_among(starts)) {
+        // They have not opened their standard streams.
+        site.descriptor > 2 && executable::holds_text(file(), text).await
+    } else if is_among(&["libgfortran"]) {
+        // `INQUIRE` repeats what `OPEN` was told.
+        rule.is_some_and(|rule| call.is_step(|step| rule.is_polled_by(step)))
+    } else {
+        executable::is_in_function(file(), site.offset, "_IO_file_doallocate").await
+    };
+    if is_opening { FirstAnswer::StandIn } else { FirstAnswer::RealSize }
+}
+
+/// Whether the caller's `stat` must wait for the commit, even where others poll.
+pub(crate) async fn is_archiver(call: &Call) -> bool {
+    let process = call.process();
+    ARCHIVERS.contains(&&*process.program()) || process.is_tar().await
+}
+
+/// Whether the caller makes no use of the size of a file that grows, or that `has_failed`.
+pub(crate) async fn ignores_size(call: &Call, has_failed: bool) -> bool {
+    runs(call, SIZE_BLIND).await || has_failed && runs(call, COPIER).await
+}
+
+pub(crate) async fn is_remover(call: &Call) -> bool {
+    runs(call, REMOVER).await
+}
+
+async fn runs(call: &Call, programs: &[Known]) -> bool {
+    let (pid, name) = (call.process().pid, call.process().program());
+    match programs.iter().find(|(names, _)| names.contains(&&*name)) {
+        Some((_, text)) => executable::holds_text(executable::of(pid), text).await,
+        None => false,
+    }
+}

@@ -1,0 +1,230 @@
+//! Which missing names a listed reader is told exist, so that it comes to a call where it can wait.
+
+use std::collections::HashSet;
+
+use futures_util::future::BoxFuture;
+use weir_core::{DirId, DirView, Entry, File, Kind, Name, ShardOp, State, StepState};
+
+use crate::calls::call::Call;
+use crate::calls::caller::programs;
+use crate::error::{Result, Why};
+use crate::place::Place;
+use crate::waits::paths::{self, Source, TROUBLE_LIMIT, Walk, walk};
+use crate::waits::waiters::Awaited;
+
+/// A directory's names, as a retry finds them.
+#[derive(Default)]
+struct Contents {
+    /// The files that are absent to it, and the directories that hold only such files or nothing.
+    leftovers: Vec<(Name, Option<DirId>)>,
+    /// Those among them that listings leave out: all but directories with no file below them.
+    hidden: HashSet<Name>,
+    has_others: bool,
+    /// Whether an earlier attempt made it.
+    is_own: bool,
+}
+
+/// The names that the caller's listing of `dir` leaves out.
+pub(crate) async fn hidden_names(call: &Call, dir: DirId, path: &Name) -> Result<HashSet<Name>> {
+    match call.identity().is_retry {
+        true => Ok(contents(call, dir, path, true).await?.hidden),
+        false => Ok(HashSet::new()),
+    }
+}
+
+/// Whether `entry` is a directory that the caller is not to find.
+pub(crate) async fn is_absent_dir(call: &Call, entry: Option<&Entry>, path: &Name) -> Result<bool> {
+    let Some(&Entry { kind: Kind::Dir(dir), .. }) = entry else { return Ok(false) };
+    if !call.identity().is_same_command || call.identity().known_dirs.lock().contains(&dir) {
+        return Ok(false);
+    }
+    // After `rm -rf`, none of its failed files must be left, whatever their names.
+    if programs::is_remover(call).await {
+        return Ok(false);
+    }
+    let Contents { has_others, hidden, is_own, .. } = contents(call, dir, path, false).await?;
+    let is_absent = !has_others && !hidden.is_empty();
+    call.identity().known_dirs.lock().extend((is_own && !is_absent).then_some(dir));
+    Ok(is_absent)
+}
+
+/// For `mkdir`: the directory that was absent to the caller, which it takes over. What has failed
+/// in it stays so for all others.
+pub(crate) async fn make_again(call: &Call, place: &Place) -> Result<Option<Entry>> {
+    if !call.identity().is_retry {
+        return Ok(None);
+    }
+    match raw_entry(call, place).await? {
+        Some(entry @ Entry { kind: Kind::Dir(dir), .. }) => {
+            let was_absent = is_absent_dir(call, Some(&entry), &place.path).await?;
+            call.identity().known_dirs.lock().extend(was_absent.then_some(dir));
+            Ok(was_absent.then_some(entry))
+        }
+        _ => roll_back(call, place).await.map(|()| None),
+    }
+}
+
+/// Unless `is_top`, it stops once the directory is known not to be only a leftover.
+fn contents<'a>(
+    call: &'a Call,
+    dir: DirId,
+    path: &'a Name,
+    is_top: bool,
+) -> BoxFuture<'a, Result<Contents>> {
+    Box::pin(async move {
+        let view = call.look(dir, path, DirView::snapshot).await?;
+        let is_own = call.identity().follows(view.info().maker)
+            && call.fs.node.pipeline().dir_rule(path).is_none();
+        let mut found = Contents { is_own, ..Contents::default() };
+        if !is_top && !is_own {
+            return Ok(Contents { has_others: true, ..found });
+        }
+        let mut subdirs = Vec::new();
+        for (name, entry) in view.entries() {
+            match call.identity().sees(Some(entry)).map(|entry| entry.kind) {
+                None => {
+                    found.hidden.insert(name.clone());
+                    found.leftovers.push((name, None));
+                }
+                Some(Kind::Dir(child)) => subdirs.push((name, child)),
+                Some(_) => found.has_others = true,
+            }
+        }
+        for (name, child) in subdirs {
+            if !is_top && found.has_others {
+                break;
+            }
+            let below = contents(call, child, &path.join(&name), false).await?;
+            found.has_others |= below.has_others;
+            if !below.has_others {
+                let is_known = call.identity().known_dirs.lock().contains(&child);
+                found.hidden.extend((!below.hidden.is_empty() && !is_known).then(|| name.clone()));
+                found.leftovers.push((name, Some(child)));
+            }
+        }
+        Ok(found)
+    })
+}
+
+/// Makes what is at `place` what the caller sees there, for a change that cannot simply write
+/// over it. A directory is emptied if it seems empty.
+pub(crate) async fn roll_back(call: &Call, place: &Place) -> Result<()> {
+    if !call.identity().is_retry {
+        return Ok(());
+    }
+    let (dir, name) = (place.dir, place.name.clone());
+    let change = match raw_entry(call, place).await?.map(|entry| entry.kind) {
+        Some(Kind::Dir(child)) => return remove_leftovers(call, child, &place.path).await,
+        Some(Kind::File(file)) if call.identity().has_failed(&file) => match file.previous {
+            Some(_) => ShardOp::Restore { dir, name },
+            None => ShardOp::Unlink { dir, name },
+        },
+        _ => return Ok(()),
+    };
+    call.change(place, change).await.map(drop)
+}
+
+/// Readies both ends of a rename. A file replaces a failed one in one step, as it does any other.
+pub(crate) async fn roll_back_ends(
+    call: &Call,
+    from: &Place,
+    to: &Place,
+    no_replace: bool,
+) -> Result<()> {
+    if !call.identity().is_retry {
+        return Ok(());
+    }
+    let is_file = call.entry_at(from).await?.is_some_and(|entry| entry.file().is_some());
+    if is_file {
+        roll_back(call, from).await?;
+    }
+    if is_absent_dir(call, call.entry_at(to).await?.as_ref(), &to.path).await? {
+        roll_back(call, to).await?;
+        return remove_dir(call, to).await;
+    }
+    let is_in_the_way = if no_replace { call.entry_at(to).await?.is_none() } else { !is_file };
+    if is_in_the_way { roll_back(call, to).await } else { Ok(()) }
+}
+
+fn remove_leftovers<'a>(call: &'a Call, dir: DirId, path: &'a Name) -> BoxFuture<'a, Result<()>> {
+    Box::pin(async move {
+        let contents = contents(call, dir, path, true).await?;
+        for (name, child) in contents.leftovers.into_iter().filter(|_| !contents.has_others) {
+            let place = Place { dir, path: path.join(&name), name };
+            roll_back(call, &place).await?;
+            if child.is_some() {
+                remove_dir(call, &place).await?;
+            }
+        }
+        Ok(())
+    })
+}
+
+async fn remove_dir(call: &Call, place: &Place) -> Result<()> {
+    let removed = call.fs.node.rmdir(place.dir, place.name.clone());
+    call.logged(&place.path, removed).await?.map_err(|it| Why::from(it).at(&place.path))
+}
+
+/// What is at a place to everyone else.
+async fn raw_entry(call: &Call, place: &Place) -> Result<Option<Entry>> {
+    call.look(place.dir, &place.path, |view| view.get(&place.name)).await
+}
+
+/// Notes whose failed file the caller is about to write again, if its step has failed tasks.
+pub(crate) fn will_write_over(call: &Call, place: &Place) {
+    if call.identity().may_mend {
+        let failed = |view: &DirView| view.get(&place.name)?.file()?.current.failed_attempt();
+        let attempt = call.fs.node.try_look(place.dir, failed).flatten();
+        attempt.inspect(|&attempt| call.identity().mends(attempt));
+    }
+}
+
+/// Under `weir run --wait-for-retries`, waits while `path` would give the error of a failed file
+/// or step.
+pub(crate) async fn await_retry(call: &Call, path: &Name) -> Result<()> {
+    if !call.identity().waits_for_retries || path.is_empty() {
+        return Ok(());
+    }
+    let (node, source) = (&call.fs.node, Source::of(&call.fs.node, path));
+    let is_anothers = |file: &File| {
+        let is_own = |attempt| {
+            Some(attempt) == call.identity().attempt || call.identity().follows(Some(attempt))
+        };
+        matches!(file.current.state, State::Failed(_))
+            && !file.current.failed_attempt().is_some_and(is_own)
+    };
+    let step_is_open = async || {
+        let mut changes = node.roster_changes();
+        while source.state(node) == StepState::Failed && changes.changed().await.is_ok() {}
+    };
+    let retried = async {
+        match walk(node, path, true).await? {
+            Walk::Missing(_) => step_is_open().await,
+            Walk::Found(_, Entry { kind: Kind::Dir(dir), .. }) => {
+                node.sync(weir_core::Topic::Dir(dir)).await;
+                let is_sound = |view: &DirView| view.info().tally.failed == 0;
+                node.wait_for(dir, None, |view, _| is_sound(view).then_some(())).await;
+                if !node.look(dir, |view| view.info().fired).await {
+                    step_is_open().await;
+                }
+            }
+            Walk::Found(place, _) => {
+                let is_sound = |view: &DirView| {
+                    !view.get(&place.name).is_some_and(|it| it.file().is_some_and(is_anothers))
+                };
+                let name = Some(&place.name[..]);
+                node.wait_for(place.dir, name, |view, _| is_sound(view).then_some(())).await;
+            }
+        }
+        Ok(())
+    };
+    let limit = source.limit.or(Some(TROUBLE_LIMIT));
+    call.wait_within(path, Awaited::Commit, limit, retried).await
+}
+
+/// Waits until something exists at `path`, or cannot any more.
+pub(crate) async fn await_entry(call: &Call, path: &Name) -> Result<(Place, Entry)> {
+    await_retry(call, path).await?;
+    let (node, limit) = (&call.fs.node, Source::of(&call.fs.node, path).limit);
+    call.wait_within(path, Awaited::Missing, limit, paths::await_entry(node, path)).await
+}

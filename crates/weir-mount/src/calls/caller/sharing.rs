@@ -1,0 +1,75 @@
+//! What a caller sees of files that tasks share under locks.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_core::GenId;
+
+use crate::calls::call::Call;
+use crate::files::locks::Claim;
+use crate::files::named::NamedFile;
+use crate::growing::file::GrowingFile;
+use crate::handles::handle::Handle;
+use crate::ids::inode::Key;
+
+/// A rule promises its listed readers committed bytes, whatever locks they hold.
+pub(crate) fn is_listed_for(call: &Call, named: &NamedFile) -> bool {
+    let pipeline = call.fs.node.pipeline();
+    call.is_step(|step| pipeline.file_rule(&named.path()).is_some_and(|it| it.is_reader(step)))
+}
+
+/// Records a new handle of the caller's.
+pub(crate) fn note_handle(call: &Call, handle: &Arc<Handle>) {
+    let locks = &call.process().task.locks;
+    handle.note_sibling();
+    if !handle.may_write {
+        return;
+    }
+    match locks.holds(|_| true) && !is_listed_for(call, &handle.file.named) {
+        true => handle.track(),
+        false => handle.note_sharer(),
+    }
+    handle.write_handle.get().inspect(|write_handle| handle.joined(&write_handle.growing));
+}
+
+/// Whether `stat` tells the caller a growing file's real size. A database must be looked at
+/// before it can be locked, and commits only when nobody uses it.
+pub(crate) fn sees_size(call: &Call, growing: &GrowingFile) -> bool {
+    let is_database = growing.named.sharers.has_had_record_lock.load(Relaxed);
+    shares(call, growing) || is_database && !is_listed_for(call, &growing.named)
+}
+
+/// Whether a read-only handle should have a node id of its own, so that a lock can move it.
+pub(crate) fn reads_under_lock(call: &Call, named: &NamedFile) -> bool {
+    let is_beside = |claim: &Claim| claim.is_record_in(named.dir());
+    (named.sharers.is_kept_under_lock() || call.process().task.locks.holds(is_beside))
+        && !is_listed_for(call, named)
+}
+
+/// Whether the caller sees a growing file as on a disk: its task writes it, or holds a lock
+/// under which it was written.
+pub(crate) fn shares(call: &Call, growing: &GrowingFile) -> bool {
+    let (process, named) = (call.process(), &growing.named);
+    let guards = |claim: &Claim| {
+        claim.inode == named.inode || named.sharers.is_guarded_by(growing.id, claim.inode)
+    };
+    growing.is_written_by(process)
+        || process.task.locks.holds(guards) && !is_listed_for(call, named)
+}
+
+/// Whether the caller is likely to update this file under locks.
+pub(crate) fn updates_under_lock(call: &Call, named: &NamedFile) -> bool {
+    named.sharers.is_kept_under_lock() || call.process().task.locks.holds(|_| true)
+}
+
+/// The node id for a handle that may write to a committed generation. Those who are likely to
+/// write it together get the same, and so the same mapped pages.
+pub(crate) fn writers_key(call: &Call, named: &NamedFile, generation: GenId) -> Key {
+    let task = &call.process().task;
+    match &task.step {
+        _ if is_listed_for(call, named) => Key::Writable(generation, task.key),
+        _ if updates_under_lock(call, named) => Key::Writers(generation),
+        Some(step) => Key::WritableByStep(generation, step.clone()),
+        None => Key::Writable(generation, task.key),
+    }
+}

@@ -1,0 +1,106 @@
+//! CREATE.
+//!
+//! The kernel holds a directory's lock through it, so programs that fill one directory would wait for
+//! the log one at a time. There CREATE answers `ESTALE`, the second LOOKUP shows a placeholder, and the
+//! file is made in its OPEN, which holds no lock. `O_EXCL` cannot go this way: the kernel would take the
+//! name to exist.
+
+use std::time::Duration;
+
+use weir_core::Name;
+
+use crate::calls::access::Access;
+use crate::calls::ahead::{create, small_files};
+use crate::calls::call::Call;
+use crate::calls::caller::places;
+use crate::calls::lookup::found::Found;
+use crate::calls::open::create::open_created;
+use crate::calls::open::opening::Opened;
+use crate::calls::open::steps;
+use crate::calls::stat::attributes::Attributes;
+use crate::calls::write::close;
+use crate::calls::write::start::{self, Origin};
+use crate::error::{Error, Result, Why};
+use crate::files::sizes::UNKNOWN_SIZE;
+use crate::handles::handle::Content;
+use crate::ids::inode::{Inode, Key, OnStat, Placeholder, Role};
+use crate::place::Place;
+use crate::processes::second_walk::{SecondWalk, Want};
+use crate::waits::waiters::Awaited;
+
+pub(crate) async fn create(
+    call: &Call,
+    parent: u64,
+    name: Name,
+    mode: u16,
+    access: Access,
+) -> Result<(Found, Opened)> {
+    let is_second_walk = call.take_second_walk().is_some();
+    let ahead = match is_second_walk {
+        false => create::start_ahead(call, parent, &name, mode, access).await.transpose(),
+        true => None,
+    };
+    let started = match ahead {
+        Some(started) => started,
+        None => {
+            let place = places::new_place(call, parent, name.clone()).await?;
+            match small_files::start_small(call, &place, mode, access).await? {
+                Some(hold) => Ok(hold),
+                None if create::is_crowded(call, parent, access) && !is_second_walk => {
+                    let (path, want) = (place.path, Want::Create { mode });
+                    return Err(call.second_walk(SecondWalk { path, want, fetched: None }));
+                }
+                None => start::start(call, &place, &place, Origin::New { mode }).await,
+            }
+        }
+    };
+    let hold = match started {
+        // Another node made it after the kernel had looked.
+        Err(Error { why: Why::Plain(libc::EEXIST), .. }) if access.0 & libc::O_EXCL == 0 => {
+            let place = places::new_place(call, parent, name).await?;
+            let synced = call.fs.node.sync(weir_core::Topic::Dir(place.dir));
+            call.wait(&place.path, Awaited::Cluster, synced).await?;
+            if is_second_walk {
+                return open_instead(call, place, mode, access).await;
+            }
+            let want = access.want();
+            return Err(call.second_walk(SecondWalk { path: place.path, want, fetched: None }));
+        }
+        started => started?,
+    };
+    let (growing, named) = (hold.growing().clone(), hold.growing().named.clone());
+    let attributes = Attributes { size: 0, ..Attributes::of(&named.last_entry()) };
+    let make = || Inode::file(named.clone(), Role::Private, None);
+    let node_id = call.fs.inodes.look_up(Some(Key::Writers(growing.id)), make);
+    let opened = open_created(call, node_id, &hold, access)?;
+    Ok((Found { node_id, attributes, life: Duration::ZERO }, opened))
+}
+
+/// Answers a CREATE with the file that has the name, when the kernel will not look again.
+pub(crate) async fn open_instead(
+    call: &Call,
+    place: Place,
+    mode: u16,
+    access: Access,
+) -> Result<(Found, Opened)> {
+    let stat = OnStat::Creating { dir: place.dir, mode };
+    let make = || Inode::Placeholder(Placeholder { path: place.path, is_dir: false, stat });
+    let node_id = call.fs.inodes.look_up(None, make);
+    let opened = Box::pin(steps::open_node(call, node_id, access, true)).await;
+    let opened = opened.inspect_err(|_| call.fs.inodes.forget(node_id, 1))?;
+    let file = &call.fs.handles.get(opened.handle)?.file;
+    let mut attributes = Attributes::of(&file.named.last_entry());
+    attributes.size = match file.content() {
+        Content::Growing(growing) => growing.size_for_kernel(),
+        Content::Reader(reader) => reader.try_size().and_then(|it| it.ok()).unwrap_or(UNKNOWN_SIZE),
+        Content::Unreadable(_) => 0,
+    };
+    Ok((Found { node_id, attributes, life: Duration::ZERO }, opened))
+}
+
+/// Of a regular file.
+pub(crate) async fn mknod(call: &Call, parent: u64, name: Name, mode: u16) -> Result<Found> {
+    let (found, opened) = create(call, parent, name, mode, Access(libc::O_EXCL)).await?;
+    close::release(&call.fs, opened.handle);
+    Ok(found)
+}

@@ -1,0 +1,217 @@
+//! Taking a `flock` or `fcntl` lock.
+//!
+//! A program locks a file in order to see what the last holder did. So a lock brings the task's
+//! views and open files up to date, and is not granted while another node still writes one of those.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio_util::task::AbortOnDropHandle;
+use weir_core::GenId;
+use weir_node::NodeLock;
+
+use crate::calls::access::Access;
+use crate::calls::call::Call;
+use crate::calls::caller::sharing;
+use crate::calls::open::opening::Opening;
+use crate::calls::write::settled::BUSY_GRACE;
+use crate::error::{Error, Result, Why};
+use crate::files::locks::{Claim, Lock};
+use crate::files::sizes::committed_bytes;
+use crate::handles::handle::{Content, Handle, Pace};
+use crate::ids::inode::{Inode, Role};
+use crate::place::Place;
+use crate::waits::paths::await_settled;
+use crate::waits::waiters::Awaited;
+use crate::waits::wanting::wanting;
+
+/// How long a lock that is free waits for another node's commit. That node's task may in turn be
+/// waiting for this one, in a way that weir cannot see.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// What a lock has done for an open file.
+enum Renewal {
+    Current,
+    Moved,
+    /// It must wait for this generation's commit.
+    Behind(Place, GenId),
+}
+
+pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
+    let handle = call.fs.handles.get(lock.handle)?;
+    handle.file.named.locks.may_leave_unseen.fetch_or(!handle.may_write, Relaxed);
+    let (named, busy) = (&handle.file.named, || Error::plain(libc::EAGAIN));
+    let Some(is_exclusive) = lock.exclusive else {
+        handle.before_unlock();
+        named.locks.unlock(lock);
+        return Ok(());
+    };
+    let path = named.path();
+    let is_shared = |held: &(Lock, _)| held.0.exclusive == Some(false);
+    if lock.is_flock && is_exclusive && named.locks.owned_like(&lock).iter().any(is_shared) {
+        // As in Linux. Two holders that both upgrade would otherwise wait for each other.
+        named.locks.unlock(lock);
+    }
+    loop {
+        if sleep {
+            let awaited = Awaited::Lock(lock.span(named.inode));
+            call.wait(&path, awaited, named.locks.until_free(&lock)).await?;
+        } else if !named.locks.is_free(&lock).await {
+            return Err(busy());
+        }
+        let taken = claim(call, &handle, &lock, sleep).await?.ok_or_else(busy)?;
+        call.check_locks(&path)?;
+        let (was_held, claim) = (taken.was_held(), guard(call, &handle, &lock, taken));
+        let before = named.locks.owned_like(&lock);
+        if !named.locks.try_set(lock, &Some(claim.clone())) {
+            continue;
+        }
+        call.fs.locked_files.add(named, &claim);
+        handle.opener.task.locks.took(&claim);
+        drop(claim);
+        let renewal = renew_all(call, &handle).await;
+        match renewal {
+            // It came while the lock was held, by one who went on to write.
+            Ok(Renewal::Moved) if was_held && !sleep => {}
+            Ok(Renewal::Current | Renewal::Moved) => {
+                named.locks.vouch(&lock, || handle.vouch(call.process(), &lock));
+                return Ok(());
+            }
+            _ => {}
+        }
+        named.locks.restore(&lock, before);
+        let Renewal::Behind(place, growing) = renewal? else { return Err(busy()) };
+        let patience = if sleep { COMMIT_PATIENCE } else { BUSY_GRACE };
+        let settled = await_settled(&call.fs.node, &place, growing);
+        let settled = tokio::time::timeout(patience, wanting(&call.fs.node, &place.path, settled));
+        let awaited = if sleep { Awaited::Commit } else { Awaited::Cluster };
+        match (call.wait(&place.path, awaited, settled).await?, sleep) {
+            (Ok(_), _) if sleep || !was_held => {}
+            (_, true) => return Err(Why::Busy.at(&place.path)),
+            (_, false) => return Err(busy()),
+        }
+    }
+}
+
+/// `F_GETLK`. Of another node's lock, only its kind is known.
+pub(crate) async fn lock_in_the_way(call: &Call, wanted: Lock) -> Result<Option<Lock>> {
+    let handle = call.fs.handles.get(wanted.handle)?;
+    if let Some(held) = handle.file.named.locks.conflict(&wanted) {
+        return Ok(Some(held));
+    }
+    if claim(call, &handle, &wanted, false).await?.is_some() {
+        return Ok(None);
+    }
+    let shared = Lock { exclusive: Some(false), ..wanted };
+    let is_exclusive = wanted == shared || claim(call, &handle, &shared, false).await?.is_none();
+    Ok(Some(Lock { exclusive: Some(is_exclusive), pid: 0, ..wanted }))
+}
+
+/// Keeps other nodes out. None if one has the range, and the caller will not wait.
+async fn claim(call: &Call, handle: &Handle, lock: &Lock, sleep: bool) -> Result<Option<NodeLock>> {
+    let named = &handle.file.named;
+    let span = lock.span(named.inode);
+    let (awaited, patience) = match sleep {
+        true => (Awaited::Lock(span), Duration::MAX),
+        // Another node's unlock is logged just after it returns.
+        false => (Awaited::Cluster, BUSY_GRACE),
+    };
+    call.wait(&named.path(), awaited, call.fs.node.lock(span, patience)).await
+}
+
+/// A lock belongs to whoever opened the file: `flock 9` leaves it to its shell.
+fn guard(call: &Call, handle: &Handle, lock: &Lock, taken: NodeLock) -> Arc<Claim> {
+    let (named, lost) = (&handle.file.named, taken.lost());
+    let (fs, holder, path) = (call.fs.clone(), handle.opener.clone(), named.path());
+    let watch = tokio::spawn(async move {
+        lost.await;
+        fs.lost_holders.add(&holder, &path);
+    });
+    Arc::new(Claim {
+        taken,
+        inode: named.inode,
+        dir: named.dir(),
+        path: named.path(),
+        is_flock: lock.is_flock,
+        is_exclusive: lock.exclusive == Some(true),
+        _watch: AbortOnDropHandle::new(watch),
+    })
+}
+
+/// Brings up to date the locked file, and the others that the lock may guard.
+async fn renew_all(call: &Call, locked: &Arc<Handle>) -> Result<Renewal> {
+    call.process().task.forget_synced();
+    let own = renew(call, locked, true).await?;
+    for handle in locked.guarded() {
+        if !Arc::ptr_eq(&handle.file, &locked.file)
+            && let behind @ Renewal::Behind(..) = renew(call, &handle, false).await?
+        {
+            return Ok(behind);
+        }
+    }
+    Ok(own)
+}
+
+/// Moves a handle to its name's current generation.
+async fn renew(call: &Call, handle: &Handle, is_locked: bool) -> Result<Renewal> {
+    let (file, named) = (&handle.file, &handle.file.named);
+    let is_listed = sharing::is_listed_for(call, named);
+    if is_listed && !(is_locked && handle.may_write) || file.is_left_behind() {
+        return Ok(Renewal::Current);
+    }
+    // A shared node id's pages and size are those of one generation.
+    let can_move = matches!(call.fs.inodes.get(file.node_id).as_deref(),
+        Ok(Inode::File(node)) if node.role == Role::Private);
+    if can_move && !is_listed {
+        handle.track();
+    }
+    if matches!(file.content(), Content::Growing(growing) if !growing.is_decided() && !is_locked) {
+        return Ok(Renewal::Current);
+    }
+    let place = named.place();
+    let _starting = call.wait(&place.path, Awaited::Room, named.starting.lock()).await?;
+    loop {
+        let entry = call.entry_of(named).await?;
+        let Some(current) = entry.as_ref().and_then(|entry| Some(&entry.file()?.current)) else {
+            return Ok(Renewal::Current);
+        };
+        let is_current = file.content().generation() == Some(current.id);
+        if !can_move {
+            if !is_current {
+                file.leave_behind();
+                call.fs.drop_pages(file.node_id).await;
+            }
+            return Ok(Renewal::Current);
+        }
+        let growing = call.fs.growing_files.get(current.id);
+        let growing = growing.filter(|growing| !is_listed || growing.is_written_by(call.process()));
+        let content = match (growing, committed_bytes(current)) {
+            (Some(growing), _) => Content::Growing(growing),
+            // It may have grown here, and have been committed since the look.
+            (None, Err(Why::Busy)) if call.entry_of(named).await? != entry => continue,
+            (None, Err(Why::Busy)) if !(is_current && is_listed) => {
+                return Ok(Renewal::Behind(place, current.id));
+            }
+            _ if is_current => return Ok(Renewal::Current),
+            (None, Err(why)) => Content::Unreadable(why),
+            (None, Ok(size)) => {
+                let mut opening = Opening {
+                    call,
+                    access: Access(libc::O_RDWR),
+                    node_id: file.node_id,
+                    node: None,
+                    is_second_walk: true,
+                    in_create: false,
+                    fetched: None,
+                };
+                let Some(reading) = opening.fetch(&place, current).await? else { continue };
+                let (pipeline, shape) = (call.fs.node.pipeline(), (current.shape, Some(size)));
+                let rule = pipeline.file_rule(&place.path);
+                Content::Reader(Arc::new(opening.reader(reading, shape, Pace::FullCount, rule)))
+            }
+        };
+        file.move_to(content);
+        return Ok(if is_current { Renewal::Current } else { Renewal::Moved });
+    }
+}

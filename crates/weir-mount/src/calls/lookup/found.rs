@@ -1,0 +1,143 @@
+//! The node id for an entry.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_core::{Entry, Generation, Kind, State};
+use weir_process::syscall::{self, Syscall};
+
+use crate::calls::call::Call;
+use crate::calls::caller::sharing;
+use crate::calls::stat::attributes::Attributes;
+use crate::files::named::NamedFile;
+use crate::files::sizes::UNKNOWN_SIZE;
+use crate::ids::inode::{Dir, Inode, Key, Role};
+use crate::place::Place;
+use crate::processes::second_walk::Want;
+
+pub(crate) struct Found {
+    pub node_id: u64,
+    pub attributes: Attributes,
+    /// How long the kernel may remember the name.
+    pub life: Duration,
+}
+
+/// Counts a lookup of an entry.
+pub(crate) fn found(call: &Call, place: Place, entry: &Entry, parent_inode: u64) -> Found {
+    found_below(call, None, place, entry, parent_inode)
+}
+
+/// `below` is the parent's node id, unless that is the one which its path usually leads to.
+pub(crate) fn found_below(
+    call: &Call,
+    below: Option<u64>,
+    place: Place,
+    entry: &Entry,
+    parent_inode: u64,
+) -> Found {
+    let want = {
+        let mut second_walks = call.process().second_walks.lock();
+        let mut mine = second_walks
+            .iter_mut()
+            .find(|(tid, second_walk)| *tid == call.tid && second_walk.leads_to(&place.path));
+        if let Some((_, second_walk)) = mine.as_mut().filter(|_| entry.file().is_some()) {
+            second_walk.path = place.path.clone();
+        }
+        let current = entry.file().map(|file| file.current.id);
+        mine.map(|(_, second_walk)| match (second_walk.want, &second_walk.fetched) {
+            (Want::Read, fetched) if fetched.as_ref().map(|reading| reading.id()) != current => {
+                Want::Follow
+            }
+            (Want::Create { .. }, _) => Want::Rewrite,
+            (want, _) => want,
+        })
+    };
+    let named = call.fs.inodes.named(place, entry);
+    let mut attributes = Attributes::of(entry);
+    let key = Key::Entry(entry.inode);
+    let shared = Some(below.map_or(key.clone(), |parent| Key::Below(parent, key.into())));
+    let mut life = Duration::ZERO;
+    let node_id = match &entry.kind {
+        &Kind::Dir(id) => {
+            let private = want == Some(Want::List);
+            if !private {
+                life = call.fs.inodes.shortcuts.life(id, &named);
+            }
+            let dir =
+                Dir { id, named: Some(named), parent_inode, private, crowd: Default::default() };
+            call.fs.inodes.look_up(shared.filter(|_| !private), || Inode::Dir(dir))
+        }
+        Kind::Symlink(_) | Kind::Pipe => call.fs.inodes.look_up(shared, || Inode::Special(named)),
+        Kind::File(file) => file_id(call, named, &file.current, want, &mut attributes.size),
+    };
+    Found { node_id, attributes, life }
+}
+
+/// Also sets the size that the kernel will go by until it asks again.
+fn file_id(
+    call: &Call,
+    named: Arc<NamedFile>,
+    current: &Generation,
+    want: Option<Want>,
+    size: &mut u64,
+) -> u64 {
+    let id = current.id;
+    let growing = call.fs.growing_files.get(id);
+    let is_writing = matches!(want, Some(Want::Write | Want::Rewrite));
+    let (role, key) = match (growing, &current.state, want) {
+        (Some(growing), ..) if is_writing || sharing::sees_size(call, &growing) => {
+            *size = growing.size_for_kernel();
+            (Role::Private, (want != Some(Want::Rewrite)).then_some(Key::Writers(id)))
+        }
+        (_, _, Some(Want::Rewrite)) => (Role::Private, None),
+        (_, State::Growing, Some(Want::Write)) => {
+            *size = UNKNOWN_SIZE;
+            (Role::Private, None)
+        }
+        (_, _, Some(Want::Write)) => (Role::Private, Some(sharing::writers_key(call, &named, id))),
+        (_, State::Committed(_), None | Some(Want::Read)) => {
+            (Role::Committed(id), Some(Key::Committed(id)))
+        }
+        (_, _, Some(Want::Read | Want::Follow)) => {
+            // The generation that gets opened may be a later one than this.
+            *size = UNKNOWN_SIZE;
+            (Role::Private, None)
+        }
+        _ => {
+            // `statx` may be told not to ask, and then shows this.
+            if current.state.sum().is_none() && current.shape.declared_bytes.is_none() {
+                *size = UNKNOWN_SIZE;
+            }
+            (Role::Growing(id), Some(Key::Growing(id)))
+        }
+    };
+    let final_size = current.state.sum().map(|sum| sum.bytes).or(current.shape.declared_bytes);
+    let final_size = final_size.filter(|_| role != Role::Private);
+    call.fs.inodes.look_up(key, || Inode::file(named, role, final_size))
+}
+
+/// A new private id, if the caller is about to follow this file.
+pub(crate) async fn id_for_follower(call: &Call, place: &Place, entry: &Entry) -> Option<Found> {
+    let (process, current) = (call.process(), &entry.file()?.current);
+    let is_followable = current.state == State::Growing
+        && current.shape.streamed
+        && current.shape.declared_bytes.is_none();
+    if !is_followable
+        || !process.following.is_habit()
+        || process.second_walks.lock().iter().any(|(tid, _)| *tid == call.tid)
+        || call.fs.growing_here(entry).is_some_and(|growing| growing.is_written_by(process))
+    {
+        return None;
+    }
+    let other = libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC | libc::O_PATH;
+    let current = syscall::current(call.tid).await;
+    if !matches!(current, Syscall::Open { flags, .. } if flags & other == 0) {
+        process.following.unlearn();
+        return None;
+    }
+    let named = call.fs.inodes.named(place.clone(), entry);
+    let node_id = call.fs.inodes.look_up(None, || Inode::file(named, Role::Private, None));
+    process.following.reserve(node_id);
+    let attributes = Attributes { size: UNKNOWN_SIZE, ..Attributes::of(entry) };
+    Some(Found { node_id, attributes, life: Duration::ZERO })
+}

@@ -1,0 +1,5 @@
+//! LOOKUP: which node id a caller gets for a name. It never waits for a writer.
+
+pub mod found;
+pub mod name;
+pub mod placeholder;

@@ -1,0 +1,110 @@
+//! From a name to its entry, or to a placeholder.
+
+use std::time::Duration;
+
+use weir_core::Name;
+use weir_process::syscall::{self, Syscall};
+
+use crate::calls::call::Call;
+use crate::calls::caller::{places, shortcuts};
+use crate::calls::lookup::found::{self, Found};
+use crate::calls::lookup::placeholder;
+use crate::calls::stat::attributes::Attributes;
+use crate::error::{Error, Result};
+use crate::files::sizes::UNKNOWN_SIZE;
+use crate::ids::inode::{Inode, Key, OnStat, Placeholder, ROOT};
+use crate::processes::second_walk::{SecondWalk, Want};
+
+const MAX_NAME_BYTES: usize = 255;
+
+pub(crate) async fn lookup(call: &Call, parent: u64, name: Name) -> Result<Found> {
+    look_up(call, parent, name).await.inspect_err(|_| {
+        // The `open` that was to create a file has ended here.
+        call.process().second_walks.lock().retain(|(tid, second_walk)| {
+            *tid != call.tid || !matches!(second_walk.want, Want::Create { .. })
+        });
+    })
+}
+
+async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
+    if name.len() > MAX_NAME_BYTES {
+        return Err(Error::plain(libc::ENAMETOOLONG));
+    }
+    let parent = shortcuts::reached(call, parent_id).await?;
+    let (dir, parent_inode) = match &*parent {
+        Inode::Dir(dir) => (Ok(dir.id), dir.inode()),
+        Inode::Placeholder(placeholder) => {
+            (places::existing_dir(call, &placeholder.path).await?.ok_or(&placeholder.path), 1)
+        }
+        _ => return Err(Error::plain(libc::ENOTDIR)),
+    };
+    let path = match dir {
+        Ok(dir) => match places::place_below(call, &parent, dir, name).await? {
+            (place, Some(entry)) => {
+                let own_id = found::id_for_follower(call, &place, &entry).await;
+                let is_usual = parent_id == ROOT
+                    || call.fs.inodes.id_of(&Key::Entry(parent_inode)) == Some(parent_id);
+                let below = (!is_usual).then_some(parent_id);
+                let found = || found::found_below(call, below, place, &entry, parent_inode);
+                return Ok(own_id.unwrap_or_else(found));
+            }
+            (place, None) => place.path,
+        },
+        Err(missing) => missing.join(&name),
+    };
+    let mut is_second_walk = false;
+    let placeholder = match (call.take_second_walk(), dir) {
+        (None, _) => placeholder::placeholder(call, path).await,
+        // It is kept for the OPEN, since the kernel may ask more than once before that.
+        (Some(second_walk @ SecondWalk { want: Want::Create { mode }, .. }), Ok(dir))
+            if second_walk.path == path =>
+        {
+            drop(call.second_walk(second_walk));
+            Some(Placeholder { path, is_dir: false, stat: OnStat::Creating { dir, mode } })
+        }
+        (Some(second_walk), _) => {
+            let placeholder = match second_walk.want {
+                Want::Create { .. } => None,
+                Want::Write | Want::Rewrite
+                    if syscall::current(call.tid).await == Syscall::Unknown =>
+                {
+                    None
+                }
+                _ => placeholder::placeholder(call, path.clone()).await,
+            };
+            is_second_walk = second_walk.leads_to(&path);
+            // The file may have had another name by its first OPEN.
+            let is_beside = second_walk.path.split().0 == path.split().0;
+            // The kernel's one retry is used up, and the name may be back by its next question.
+            drop(match second_walk.want {
+                Want::Read | Want::Follow
+                    if is_second_walk && (placeholder.is_some() || is_beside) =>
+                {
+                    call.second_walk(SecondWalk { path, want: Want::Follow, fetched: None })
+                }
+                Want::Write | Want::Rewrite if is_beside => {
+                    call.second_walk(SecondWalk { path, ..second_walk })
+                }
+                _ => call.second_walk_anywhere(Want::Read),
+            });
+            placeholder
+        }
+    };
+    let placeholder = placeholder.ok_or_else(|| Error::plain(libc::ENOENT))?;
+    let mut attributes = Attributes::of_placeholder(&placeholder);
+    // It is to become the id of the file that comes.
+    let following = &call.process().following;
+    let is_early = following.is_habit() && placeholder.stat == OnStat::Missing;
+    let is_own_id = (is_second_walk || is_early) && !placeholder.is_dir;
+    if is_own_id {
+        attributes.size = UNKNOWN_SIZE;
+    }
+    let is_shared = !is_own_id && !matches!(placeholder.stat, OnStat::Creating { .. });
+    let key = Key::Below(parent_id, Key::Placeholder(placeholder.clone()).into());
+    let key = is_shared.then_some(key);
+    let node_id = call.fs.inodes.look_up(key, || Inode::Placeholder(placeholder));
+    if is_own_id {
+        following.reserve(node_id);
+    }
+    Ok(Found { node_id, attributes, life: Duration::ZERO })
+}

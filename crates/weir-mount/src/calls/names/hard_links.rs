@@ -1,0 +1,102 @@
+//! `link`.
+//!
+//! A generation has one name, by whose rule it commits and is kept. So the new name gets a copy, its
+//! *twin*. While both exist neither can be changed in place, since the other would not show it.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures_util::future::{join_all, try_join};
+use weir_core::{Entry, GenId, Kind, Name, Request, ShardOp};
+
+use crate::calls::call::Call;
+use crate::calls::caller::places;
+use crate::calls::lookup::found::{self, Found};
+use crate::calls::names::make;
+use crate::calls::write::settled;
+use crate::calls::write::start::{self, Origin};
+use crate::error::{Error, Result, Why};
+use crate::files::sizes::committed_bytes;
+use crate::ids::inode::ROOT;
+use crate::place::Place;
+use crate::waits::waiters::Awaited;
+
+const COPY_PIECE_BYTES: usize = 1 << 20;
+/// The most other names that a file can have.
+const MAX_TWINS: usize = 63;
+
+pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> Result<Found> {
+    let source = call.fs.inodes.get(node_id)?.named().cloned();
+    let source = source.ok_or_else(|| Error::plain(libc::ENOENT))?;
+    let from = source.place();
+    let (entry, held) = settled::held_entry(call, &from, true).await?;
+    let entry = entry.filter(|entry| entry.inode == source.inode);
+    let entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
+    let original = match &entry.kind {
+        Kind::File(file) => &file.current,
+        Kind::Symlink(target) => return make::symlink(call, parent, name, target.clone()).await,
+        _ => return Err(Error::plain(libc::EPERM)),
+    };
+    if original.twins.len() >= MAX_TWINS {
+        return Err(Error::plain(libc::EMLINK));
+    }
+    let to = places::new_place(call, parent, name).await?;
+    let (mode, growing) = (entry.meta.mode, held.as_ref().map(|held| held.growing()));
+    let origin = match growing {
+        Some(growing) if growing.is_open() || !growing.is_written_by(call.process()) => {
+            let what = "hard link to a file that is open for writing, or that another task writes";
+            return Err(Why::Unsupported(what).at(&from.path));
+        }
+        Some(_) => Origin::New { mode },
+        None => {
+            let bytes = committed_bytes(original).map_err(|why| why.at(&from.path))?;
+            Origin::Linked { of: original, bytes, mode }
+        }
+    };
+    let hold = start::start(call, &to, &from, origin).await?;
+    let (twin, write_handle) = (hold.growing(), hold.write_handle(call.process()));
+    let filled = async {
+        if let Some(growing) = growing {
+            for offset in (0..growing.len()).step_by(COPY_PIECE_BYTES) {
+                let piece = growing.writer.read(offset, COPY_PIECE_BYTES).await?;
+                twin.writer.write(offset, &piece).await?;
+            }
+        }
+        let others = original.twins.iter().chain([&original.id]);
+        let links = others.map(|&other| {
+            try_join(set_twin(call, other, twin.id, true), set_twin(call, twin.id, other, true))
+        });
+        join_all(links).await.into_iter().try_for_each(|linked| linked.map(drop))
+    };
+    let filled = call.wait(&to.path, Awaited::Copy, filled).await;
+    let filled = filled.and_then(|filled| filled.map_err(|why| why.at(&to.path)));
+    if let Err(error) = &filled {
+        twin.fail(&format!("it could not be linked: {}", error.why));
+    }
+    let mtime_ns = growing.map_or(entry.meta.mtime_ns, |growing| growing.mtime_ns.load(Relaxed));
+    twin.mtime_ns.store(mtime_ns, Relaxed);
+    twin.release(&write_handle);
+    filled?;
+    let entry = call.entry_at(&to).await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
+    Ok(found::found(call, to, &entry, ROOT))
+}
+
+/// Tells the twins of a file that has lost its name.
+pub(crate) async fn untwin(call: &Call, place: &Place, entry: &Entry) {
+    let Some(gone) = entry.file().map(|file| &file.current) else { return };
+    if !gone.twins.is_empty() {
+        let each = gone.twins.iter().map(|&twin| set_twin(call, twin, gone.id, false));
+        // A twin that is not told finds out when it is written.
+        drop(call.logged(&place.path, join_all(each)).await);
+    }
+}
+
+async fn set_twin(
+    call: &Call,
+    generation: GenId,
+    twin: GenId,
+    is_linked: bool,
+) -> std::result::Result<(), Why> {
+    let op = ShardOp::Twin { generation, twin, is_linked };
+    call.fs.node.call(Request::Shard(generation.shard(), op)).await?;
+    Ok(())
+}

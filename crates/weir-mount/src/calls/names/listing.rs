@@ -1,0 +1,146 @@
+//! OPENDIR and READDIR. A listed reader of a ruled directory gets the end only when it has fired.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use weir_core::{DirId, DirView, Name};
+use weir_rules::DirRule;
+
+use crate::calls::call::Call;
+use crate::calls::caller::{places, retry, shortcuts};
+use crate::calls::names::remove;
+use crate::error::{Error, Result, Why};
+use crate::files::named::NamedFile;
+use crate::ids::inode::{Dir, Inode};
+use crate::listings::item::{FileKind, Item};
+use crate::listings::open::{Listing, Names, Snapshot};
+use crate::listings::stream::Stream;
+use crate::processes::second_walk::{SecondWalk, Want};
+use crate::waits::paths::await_fired;
+use crate::waits::waiters::Awaited;
+
+pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
+    let (node, inode) = (&call.fs.node, shortcuts::reached(call, node_id).await?);
+    let (dir, path) = match &*inode {
+        Inode::Dir(dir) => (Some(dir), path_of(call, dir).await?),
+        Inode::Placeholder(placeholder) => (None, placeholder.path.clone()),
+        _ => return Err(Error::plain(libc::ENOTDIR)),
+    };
+    let is_second_walk =
+        call.take_second_walk().is_some_and(|second_walk| second_walk.path == path);
+    let pipeline = node.pipeline();
+    let rule = pipeline.dir_rule(&path).filter(|rule| call.is_step(|step| rule.is_reader(step)));
+    let streams = rule.is_some_and(|rule| call.is_step(|step| rule.streams_to(step)));
+    let again = || {
+        let want = if streams { Want::List } else { Want::Read };
+        call.second_walk(SecondWalk { path: path.clone(), want, fetched: None })
+    };
+    let Some(dir) = dir else {
+        rule.ok_or_else(|| Error::plain(libc::ENOENT))?;
+        retry::await_entry(call, &path).await?;
+        return Err(again());
+    };
+    if rule.is_some() {
+        retry::await_retry(call, &path).await?;
+    }
+    remove::will_list(call, dir.id, &path).await?;
+    let has_fired = call.look(dir.id, &path, |view| view.info().fired).await?;
+    if let Some(gatherer) = call.process().task.gatherer.get().filter(|_| rule.is_some()) {
+        gatherer.lists(dir.id, dir.inode(), has_fired);
+    }
+    let names = match (rule, dir.named.as_ref().filter(|_| dir.private)) {
+        (None, _) => Names::Current(Mutex::default()),
+        (Some(rule), Some(named)) if streams && !has_fired => {
+            Names::Streamed(stream(call, dir.id, named, &path, rule).await?)
+        }
+        (Some(_), _) if streams && !has_fired && !is_second_walk => return Err(again()),
+        // Also for a streaming reader that opened ".", which the kernel does not look up.
+        (Some(rule), _) => {
+            let fired = await_fired(node, dir.id, &path, rule);
+            let end =
+                match call.wait_within(&path, Awaited::Directory, rule.wait_limit, fired).await {
+                    end @ (Ok(()) | Err(Error { why: Why::MemberFailed, .. })) => end,
+                    Err(error) => return Err(error),
+                };
+            let snapshot = call.look(dir.id, &path, Snapshot::of).await?;
+            Names::Awaited(snapshot.into(), end)
+        }
+    };
+    let dot = |name: &str, inode| Item { name: name.into(), inode, kind: FileKind::Dir };
+    let dots = [dot(".", dir.inode()), dot("..", dir.parent_inode)];
+    Ok(call.fs.listings.insert(Arc::new(Listing { dir: dir.id, path, dots, names })))
+}
+
+/// The directory's stream, unless that would show what a new one would not.
+async fn stream(
+    call: &Call,
+    dir: DirId,
+    named: &NamedFile,
+    path: &Name,
+    rule: &DirRule,
+) -> Result<Arc<Stream>> {
+    let new = Arc::new(Stream::new(&call.fs.node, dir, path, rule));
+    let view = call.look(dir, path, DirView::snapshot).await?;
+    let mut known = named.stream.lock();
+    let stream = known.upgrade().filter(|old| old.rule == *rule && old.is_true_to(&view));
+    let stream = stream.unwrap_or(new);
+    stream.add(&view, None, false);
+    *known = Arc::downgrade(&stream);
+    Ok(stream)
+}
+
+async fn path_of(call: &Call, dir: &Dir) -> Result<Name> {
+    if let Some(named) = &dir.named {
+        places::mend_dir(call, named).await?;
+    }
+    let path = call
+        .look(dir.id, &dir.path(), |view| view.info().exists.then(|| view.info().path.clone()))
+        .await?;
+    path.ok_or_else(|| Error::plain(libc::ENOENT))
+}
+
+/// Offers items from `offset` on, each with the offset after it, until `is_full` says so.
+pub(crate) async fn readdir(
+    call: &Call,
+    handle: u64,
+    offset: u64,
+    mut is_full: impl FnMut(&Item, u64) -> bool,
+) -> Result<()> {
+    let listing = call.fs.listings.get(handle)?;
+    let Listing { dir, path, dots, names } = &*listing;
+    let mut next = offset;
+    let mut is_full = |item: &Item| {
+        next = next.saturating_add(1);
+        is_full(item, next)
+    };
+    let first = (offset as usize).checked_sub(dots.len());
+    // Any reply has room for these.
+    dots.iter().skip(offset as usize).for_each(|dot| _ = is_full(dot));
+    match names {
+        Names::Current(kept) => {
+            let known = kept.lock().take().filter(|_| offset > 0);
+            let mut snapshot = match known {
+                Some(snapshot) => snapshot,
+                None => Snapshot {
+                    hidden: retry::hidden_names(call, *dir, path).await?,
+                    ..call.look(*dir, path, Snapshot::of).await?
+                },
+            };
+            snapshot.offer(first.unwrap_or(0), is_full);
+            *kept.lock() = Some(snapshot);
+            Ok(())
+        }
+        Names::Awaited(snapshot, end) => {
+            let has_more = snapshot.lock().offer(first.unwrap_or(0), is_full);
+            if has_more || first.is_none() { Ok(()) } else { end.clone() }
+        }
+        Names::Streamed(stream) => {
+            if let Some(first) = first {
+                let more = stream.reach(&call.fs.node, first);
+                call.wait_within(path, Awaited::Directory, stream.wait_limit(), more).await?;
+            }
+            stream.offer(first.unwrap_or(0), is_full);
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! `mkdir`, `mknod` and `symlink`.
+
+use weir_core::{Entry, Kind, Name, Outcome, Refusal, ShardOp, Topic};
+
+use crate::calls::call::Call;
+use crate::calls::caller::{places, retry};
+use crate::calls::lookup::found::{self, Found};
+use crate::calls::names::saving;
+use crate::error::{Error, Result, Why};
+use crate::fs::new_meta;
+use crate::ids::inode::ROOT;
+use crate::place::Place;
+
+/// After `EEXIST` a program goes on to use the name, so this node must have heard of it.
+pub(crate) async fn refused(call: &Call, place: &Place, refusal: Refusal) -> Error {
+    if refusal == Refusal::Exists {
+        drop(call.logged(&place.path, call.fs.node.sync(Topic::Dir(place.dir))).await);
+    }
+    Why::from(refusal).at(&place.path)
+}
+
+pub(crate) async fn mkdir(call: &Call, parent: u64, name: Name, mode: u16) -> Result<Found> {
+    let place = places::new_place(call, parent, name).await?;
+    let entry = make_dir(call, &place, mode).await?;
+    Ok(found::found(call, place, &entry, places::inode_number(call, parent)))
+}
+
+pub(crate) async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
+    if let Some(entry) = retry::make_again(call, place).await? {
+        return saving::made(call, place, &entry).await.map(|()| entry);
+    }
+    let maker = call.process().task.identity.attempt;
+    let made = call.fs.node.mkdir(place.dir, place.name.clone(), new_meta(mode), maker);
+    match call.logged(&place.path, made).await? {
+        Ok(entry) => saving::made(call, place, &entry).await.map(|()| entry),
+        Err(refusal) => Err(refused(call, place, refusal).await),
+    }
+}
+
+/// The kernel carries a pipe's bytes itself.
+pub(crate) async fn mkfifo(call: &Call, parent: u64, name: Name, mode: u16) -> Result<Found> {
+    let place = places::new_place(call, parent, name.clone()).await?;
+    retry::roll_back(call, &place).await?;
+    let pipe = ShardOp::MakePipe { dir: place.dir, name, meta: new_meta(mode) };
+    match call.change(&place, pipe).await? {
+        Outcome::Entry(entry) => Ok(found::found(call, place, &entry, ROOT)),
+        _ => Err(Error::plain(libc::EIO)),
+    }
+}
+
+pub(crate) async fn unsupported(call: &Call, parent: u64, name: Name, what: &'static str) -> Error {
+    let place = places::new_place(call, parent, name).await;
+    place.map_or_else(|error| error, |place| Why::Unsupported(what).at(&place.path))
+}
+
+pub(crate) async fn symlink(call: &Call, parent: u64, name: Name, target: Name) -> Result<Found> {
+    let place = places::new_place(call, parent, name.clone()).await?;
+    retry::roll_back(call, &place).await?;
+    let link = ShardOp::Symlink { dir: place.dir, name, meta: new_meta(0o777), target };
+    match call.change(&place, link).await? {
+        Outcome::Entry(entry) => {
+            saving::made(call, &place, &entry).await?;
+            Ok(found::found(call, place, &entry, ROOT))
+        }
+        _ => Err(Error::plain(libc::EIO)),
+    }
+}
+
+pub(crate) fn readlink(call: &Call, node_id: u64) -> Result<Name> {
+    match call.fs.inodes.get(node_id)?.named().map(|named| named.last_entry().kind) {
+        Some(Kind::Symlink(target)) => Ok(target),
+        _ => Err(Error::plain(libc::EINVAL)),
+    }
+}

@@ -1,0 +1,8 @@
+//! The calls that make, change, remove and list names.
+
+pub mod hard_links;
+pub mod listing;
+pub mod make;
+pub mod remove;
+pub mod rename;
+pub mod saving;

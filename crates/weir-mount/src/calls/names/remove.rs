@@ -1,0 +1,96 @@
+//! `unlink` and `rmdir`.
+//!
+//! `rm -r` tells nobody that a file is gone until it has removed the file's directory too. So its
+//! unlinks return at once, many share a round trip, and its `rmdir` waits for them. One that was refused
+//! leaves the directory not empty, which `rm` reports.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_core::{DirId, Entry, Kind, Name, Request, ShardOp};
+
+use crate::calls::call::Call;
+use crate::calls::caller::{places, programs, retry};
+use crate::calls::names::{hard_links, saving};
+use crate::calls::write::settled;
+use crate::error::{Result, Why};
+use crate::fs::Fs;
+use crate::place::Place;
+use crate::waits::waiters::Awaited;
+
+/// Comes before a listing, which must not show what the caller has unlinked.
+pub(crate) async fn will_list(call: &Call, dir: DirId, path: &Name) -> Result<()> {
+    let removals = &call.process().removals;
+    if removals.is_emptying(dir) {
+        call.logged(path, removals.all_logged()).await?;
+    } else if programs::is_remover(call).await {
+        removals.begin_emptying(dir);
+    }
+    Ok(())
+}
+
+pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
+    let place = places::new_place(call, parent, name).await?;
+    let (entry, removals) = (call.entry_at(&place).await?, &call.process().removals);
+    if let Some(Entry { kind: Kind::Dir(dir), .. }) = entry {
+        removals.end_emptying(dir);
+    }
+    call.logged(&place.path, removals.all_logged()).await?;
+    retry::roll_back(call, &place).await?;
+    let removed = call.fs.node.rmdir(place.dir, place.name.clone());
+    let removed = call.logged(&place.path, removed).await?;
+    removed.map_err(|refusal| Why::from(refusal).at(&place.path))?;
+    deleted(call, &place, entry).await
+}
+
+pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
+    let (place, process) = (places::new_place(call, parent, name.clone()).await?, call.process());
+    // Readers that have it open are owed the commit of a file that was closed before this.
+    let (entry, hold) = settled::held_entry(call, &place, false).await?;
+    let is_own = entry.as_ref().is_some_and(|entry| process.task.identity.made.has(entry));
+    let unlink = match is_own {
+        true => ShardOp::Retract { dir: place.dir, name },
+        false => ShardOp::Unlink { dir: place.dir, name },
+    };
+    let has_sequel = |entry: &Entry| {
+        entry.generations().any(|generation| !generation.twins.is_empty())
+            || is_own && call.fs.node.save_to(&place.path).is_some()
+    };
+    match entry {
+        Some(entry) if process.removals.is_emptying(place.dir) && !has_sequel(&entry) => {
+            let turn = call.wait(&place.path, Awaited::Cluster, process.removals.place()).await?;
+            let fs = call.fs.clone();
+            call.fs.runtime.spawn(async move {
+                match fs.node.call(Request::Shard(place.dir.shard(), unlink)).await {
+                    Ok(_) => unlinked(&fs, &place, &entry),
+                    Err(refusal) => tracing::info!("cannot remove {}: {refusal}", place.path),
+                }
+                drop((hold, turn));
+            });
+            Ok(())
+        }
+        entry => {
+            call.change(&place, unlink).await?;
+            deleted(call, &place, entry).await
+        }
+    }
+}
+
+async fn deleted(call: &Call, place: &Place, entry: Option<Entry>) -> Result<()> {
+    let Some(entry) = entry else { return Ok(()) };
+    removed(call, place, &entry).await;
+    saving::unmade(call, place, &entry).await
+}
+
+/// Follows the loss of a name, by a removal or a rename over it.
+pub(crate) async fn removed(call: &Call, place: &Place, entry: &Entry) {
+    unlinked(&call.fs, place, entry);
+    hard_links::untwin(call, place, entry).await;
+}
+
+/// What is open of it lives on as scratch space, until it is closed.
+fn unlinked(fs: &Fs, place: &Place, entry: &Entry) {
+    fs.inodes.named(place.clone(), entry).unlinked.store(true, Relaxed);
+    if let Some(growing) = fs.growing_here(entry) {
+        growing.delete();
+    }
+}

@@ -1,0 +1,96 @@
+//! The steps in their order.
+
+use weir_core::Name;
+
+use crate::calls::access::Access;
+use crate::calls::call::Call;
+use crate::calls::caller::retry;
+use crate::calls::open::opening::{Opened, Opening};
+use crate::calls::open::{create, small};
+use crate::error::{Error, Result};
+use crate::ids::inode::{Inode, OnStat, Placeholder};
+use crate::place::Place;
+use crate::processes::second_walk::SecondWalk;
+
+pub(crate) async fn open(call: &Call, node_id: u64, access: Access) -> Result<Opened> {
+    let opened = open_node(call, node_id, access, false).await?;
+    small::fill_cache(call, node_id, &opened).await;
+    Ok(opened)
+}
+
+pub(crate) async fn open_node(
+    call: &Call,
+    node_id: u64,
+    access: Access,
+    in_create: bool,
+) -> Result<Opened> {
+    if let Inode::Placeholder(Placeholder { path, stat, .. }) = &*call.fs.inodes.get(node_id)?
+        && let &OnStat::Creating { dir, mode } = stat
+    {
+        drop(call.take_second_walk());
+        if !in_create && !access.will_write() {
+            return Err(Error::plain(libc::ENOENT));
+        }
+        let place = Place { dir, name: path.split().1.into(), path: path.clone() };
+        if let Some(opened) = create::create_in_open(call, node_id, place, mode, access).await? {
+            return Ok(opened);
+        }
+    }
+    let inode = call.fs.inodes.get(node_id)?;
+    let (node, path) = match &*inode {
+        Inode::File(node) => (Some(node), node.named.path()),
+        Inode::Placeholder(placeholder) => (None, placeholder.path.clone()),
+        _ => return Err(Error::plain(libc::EISDIR)),
+    };
+    let second_walk = call.take_second_walk().filter(|second_walk| second_walk.leads_to(&path));
+    let is_second_walk = second_walk.is_some();
+    let (path, fetched) = match second_walk {
+        Some(second_walk) if *second_walk.path != *SecondWalk::ANYWHERE.as_bytes() => {
+            (second_walk.path, second_walk.fetched)
+        }
+        _ => (path, None),
+    };
+    let opening = Opening { call, access, node_id, node, is_second_walk, in_create, fetched };
+    opening.run(path).await
+}
+
+impl Opening<'_> {
+    pub async fn run(mut self, path: Name) -> Result<Opened> {
+        let call = self.call;
+        if let Some(opened) = self.reopen_unlinked().or_else(|| self.open_fetched(&path)) {
+            return Ok(opened);
+        }
+        let pipeline = call.fs.node.pipeline();
+        let rule = pipeline.file_rule(&path);
+        if !self.access.will_write() && !self.in_create {
+            retry::await_retry(call, &path).await?;
+        }
+        let mut place = self.place_of(&path).await?;
+        loop {
+            let Some((found, entry)) = self.find(place.take(), &path, rule).await? else {
+                match self.vanished(&path).await? {
+                    Some(opened) => return Ok(opened),
+                    None => place = self.place_of(&path).await?,
+                }
+                continue;
+            };
+            let Some(file) = entry.file() else {
+                // A symbolic link may lead to any file, and the kernel's second walk is its last.
+                return Err(self.again(&SecondWalk::ANYWHERE.into(), self.access.want()));
+            };
+            let wanted =
+                u16::from(self.access.reads()) << 2 | u16::from(self.access.may_write()) << 1;
+            call.permit(entry.meta.mode, wanted)?;
+            let named = call.fs.inodes.named(found.clone(), &entry);
+            match self.plan(&entry, &file.current, rule).map_err(|why| why.at(&path))? {
+                Some(plan) => {
+                    if let Some(opened) = self.carry_out(plan, &found, &named, rule).await? {
+                        return Ok(opened);
+                    }
+                }
+                None => self.await_commit(&found, &file.current, rule).await?,
+            }
+            place = Some(found);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! One read, and what it counts towards.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::error::Why;
+use crate::files::sizes::UNKNOWN_SIZE;
+use crate::handles::handle::{Handle, Pace, Reader};
+use crate::processes::uring::Part;
+use crate::waits::waiters::Patience;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReadRequest {
+    pub offset: u64,
+    pub len: usize,
+    /// The kernel is filling its page cache, and takes a short answer for the end of the file.
+    pub for_cache: bool,
+}
+
+impl ReadRequest {
+    /// The bytes of a committed file are only on their way, as from a disk.
+    pub fn patience(self, reader: Option<&Reader>) -> Patience {
+        match reader.and_then(Reader::try_size) {
+            _ if self.for_cache => Patience::Full,
+            Some(_) => Patience::Brief,
+            None => Patience::None,
+        }
+    }
+
+    pub fn part(self, tid: u32) -> Option<Part> {
+        let Self { offset, len, for_cache } = self;
+        (!for_cache).then_some(Part { tid, offset, len, is_read: true })
+    }
+
+    pub fn may_be_short(self, reader: &Reader) -> bool {
+        reader.pace == Pace::Short && !self.for_cache
+    }
+
+    /// The program has taken [`UNKNOWN_SIZE`] for real, and has moved to near that end.
+    pub fn is_misled(self, reader: &Reader) -> bool {
+        self.offset >= UNKNOWN_SIZE / 2 && reader.sizes_asked.load(Relaxed) > 0
+    }
+
+    /// Read-ahead to the end would pass for reading the file through. If it is refused, the kernel
+    /// asks for those pages one by one, as the program comes to them.
+    pub fn would_count_wrongly(self, reader: &Reader) -> bool {
+        let reach = self.offset + self.len as u64 + rustix::param::page_size() as u64;
+        !reader.is_direct
+            && reader.coverage.is_some()
+            && self.len > rustix::param::page_size()
+            && matches!(reader.try_size(), Some(Ok(size)) if reach >= size)
+    }
+}
+
+impl Handle {
+    pub fn note_read(
+        &self,
+        reader: &Reader,
+        read: ReadRequest,
+        got: std::result::Result<usize, &Why>,
+    ) {
+        match got {
+            Ok(len) => {
+                let (totals, end) = (&self.opener.task.totals, read.offset + len as u64);
+                totals.bytes_read.fetch_add(len as u64, Relaxed);
+                if !read.for_cache {
+                    totals.note_read_call(read.len as u64);
+                }
+                if let Some(coverage) = &reader.coverage {
+                    coverage.read(read.offset, end);
+                }
+            }
+            Err(Why::Interrupted | Why::Plain(_)) => {}
+            Err(why) => drop(reader.broke.set(why.clone())),
+        }
+    }
+
+    pub fn answering(&self, tid: u32, read: ReadRequest, got: usize) {
+        read.part(tid).inspect(|&part| self.uring.answering(part, got));
+    }
+}

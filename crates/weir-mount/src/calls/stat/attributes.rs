@@ -1,0 +1,60 @@
+//! What `stat` shows.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_core::{Entry, Kind, Meta};
+
+use crate::files::named::NamedFile;
+use crate::files::sizes::size_shown;
+use crate::fs::Fs;
+use crate::growing::file::GrowingFile;
+use crate::ids::inode::{Placeholder, ROOT};
+use crate::listings::item::FileKind;
+
+/// The buffer that C's and Python's libraries will use. A follower's read waits for all of it.
+pub(crate) const BLOCK_BYTES: u32 = 64 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Attributes {
+    pub inode: u64,
+    pub kind: FileKind,
+    pub size: u64,
+    pub meta: Meta,
+    pub links: u32,
+}
+
+impl Attributes {
+    /// A growing file's size is left at what it has declared.
+    pub fn of(entry: &Entry) -> Self {
+        let size = match &entry.kind {
+            Kind::Dir(_) => 4096,
+            Kind::Pipe => 0,
+            Kind::Symlink(target) => target.len() as u64,
+            Kind::File(file) => size_shown(&file.current, 0),
+        };
+        let links = 1 + entry.file().map_or(0, |file| file.current.twins.len() as u32);
+        Self { inode: entry.inode, kind: FileKind::of(entry), size, meta: entry.meta, links }
+    }
+
+    pub fn of_root(fs: &Fs) -> Self {
+        Self { inode: ROOT, kind: FileKind::Dir, size: 4096, meta: *fs.root_meta.lock(), links: 1 }
+    }
+
+    pub fn of_placeholder(placeholder: &Placeholder) -> Self {
+        let kind = if placeholder.is_dir { FileKind::Dir } else { FileKind::File };
+        let meta = Meta { mode: 0o755, ..Meta::default() };
+        Self { inode: u64::MAX, kind, size: 0, meta, links: 1 }
+    }
+
+    pub fn of_named(named: &NamedFile, entry: &Entry) -> Self {
+        let own = Self::of(entry);
+        Self { links: own.links - u32::from(named.unlinked.load(Relaxed)), ..own }
+    }
+
+    pub fn of_growing(self, growing: &GrowingFile) -> Self {
+        // As its commit will leave them, or `tar` would see it change.
+        let mtime_ns = growing.mtime_ns.load(Relaxed);
+        let meta = Meta { mtime_ns, ctime_ns: mtime_ns.max(self.meta.ctime_ns), ..self.meta };
+        Self { size: growing.size_for_kernel(), meta, ..self }
+    }
+}

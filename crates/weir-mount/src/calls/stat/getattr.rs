@@ -1,0 +1,247 @@
+//! `stat`: the size that each caller is shown, and who waits for the real one.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_core::{Author, Entry, File, GenId, Generation, State};
+use weir_rules::FileRule;
+
+use crate::calls::call::Call;
+use crate::calls::caller::programs::{self, FirstAnswer};
+use crate::calls::caller::{retry, sharing, shortcuts};
+use crate::calls::stat::attributes::Attributes;
+use crate::error::{Error, Result, Why};
+use crate::files::named::NamedFile;
+use crate::files::sizes::{UNKNOWN_SIZE, size_shown};
+use crate::handles::handle::{Content, OpenFile, Reader};
+use crate::ids::inode::{Dir, FileNode, Inode, OnStat, Role};
+use crate::place::Place;
+use crate::waits::paths::await_settled;
+use crate::waits::waiters::Awaited;
+
+/// How long `stat` waits for another node's commit, if the caller's lock may be in the way of that.
+const PATIENCE_UNDER_LOCK: std::time::Duration = std::time::Duration::from_secs(2);
+/// How long `stat` waits for the commit that follows a `close` on this node.
+const COMMIT_LAG: std::time::Duration = std::time::Duration::from_millis(500);
+
+/// What a caller's `stat` needs of a file that is not committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Need {
+    Final,
+    /// The bytes that are safe to read, or the size that its rule declares.
+    SoFar,
+    /// It does not look at the size.
+    Nothing,
+}
+
+/// `seeks` says that the kernel asks on behalf of a handle, as for `SEEK_END`.
+pub(crate) async fn getattr(call: &Call, node_id: u64, seeks: bool) -> Result<Attributes> {
+    match &*shortcuts::reached(call, node_id).await? {
+        Inode::Dir(dir) => stat_dir(call, dir).await,
+        Inode::Special(named) => stat_named(call, named).await,
+        Inode::Placeholder(placeholder) => match placeholder.stat {
+            OnStat::Missing | OnStat::Creating { .. } => Err(Error::plain(libc::ENOENT)),
+            OnStat::Exists => Ok(Attributes::of_placeholder(placeholder)),
+            OnStat::Waits => {
+                retry::await_entry(call, &placeholder.path).await?;
+                Err(Error::plain(libc::ESTALE))
+            }
+        },
+        Inode::File(node) => match node.open_file().filter(|_| node.role == Role::Private) {
+            Some(file) => stat_open(call, &file, seeks).await,
+            None => stat_name(call, node).await,
+        },
+    }
+}
+
+pub(crate) async fn stat_named(call: &Call, named: &NamedFile) -> Result<Attributes> {
+    let entry = call.entry_of(named).await?.unwrap_or_else(|| named.last_entry());
+    Ok(Attributes::of_named(named, &entry))
+}
+
+async fn stat_dir(call: &Call, dir: &Dir) -> Result<Attributes> {
+    let mut attributes = match &dir.named {
+        Some(named) => stat_named(call, named).await?,
+        None => Attributes::of_root(&call.fs),
+    };
+    let changed_ns = call.look(dir.id, &dir.path(), |view| view.changed_ns()).await?;
+    if changed_ns > attributes.meta.ctime_ns {
+        (attributes.meta.mtime_ns, attributes.meta.ctime_ns) = (changed_ns, changed_ns);
+    }
+    Ok(attributes)
+}
+
+/// `fstat` on a private node id.
+async fn stat_open(call: &Call, file: &OpenFile, seeks: bool) -> Result<Attributes> {
+    let size = match file.content() {
+        Content::Growing(growing) => {
+            return Ok(stat_named(call, &file.named).await?.of_growing(&growing));
+        }
+        Content::Reader(reader) => size_for_reader(call, file, &reader, seeks).await?,
+        Content::Unreadable(why) => {
+            let (path, entry) = (file.named.path(), file.named.last_entry());
+            let pipeline = call.fs.node.pipeline();
+            let polls = |file: &File| polls(call, &file.current, pipeline.file_rule(&path));
+            entry.file().is_some_and(polls).then_some(0).ok_or(why.at(&path))?
+        }
+    };
+    Ok(Attributes { size, ..stat_named(call, &file.named).await? })
+}
+
+/// Never the size so far. Nearly every library calls `fstat` once as it opens a file, to choose
+/// a buffer, so that one need not wait. Any other wants the real size.
+async fn size_for_reader(
+    call: &Call,
+    file: &OpenFile,
+    reader: &Reader,
+    seeks: bool,
+) -> Result<u64> {
+    let path = file.named.path();
+    let is_first = reader.sizes_asked.fetch_add(1, Relaxed) == 0 && !seeks;
+    match reader.shape.declared_bytes {
+        _ if reader.try_size().is_some() => {}
+        Some(bytes) => return Ok(bytes),
+        None if is_first => {
+            let pipeline = call.fs.node.pipeline();
+            match programs::first_answer(call, pipeline.file_rule(&path)).await {
+                // The kernel would keep the stand-in, and drop its answer to a waiting seek.
+                FirstAnswer::StandIn if reader.sizes_asked.load(Relaxed) == 1 => {
+                    reader.misstate(call.tid);
+                    return Ok(UNKNOWN_SIZE);
+                }
+                FirstAnswer::Interruption => return Err(Error::plain(libc::EINTR)),
+                _ => {}
+            }
+        }
+        None => {}
+    }
+    let size = async { reader.size().await.map_err(|why| why.at(&path)) };
+    call.wait_within(&path, Awaited::Commit, reader.wait_limit, size).await
+}
+
+/// `stat` on a path, or `fstat` where the size is final.
+async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
+    let (named, place) = (&node.named, node.named.place());
+    let stale = || Error::plain(libc::ESTALE);
+    let id = node.generation().ok_or_else(stale)?;
+    let growing = call.fs.growing_files.get(id);
+    if let Some(growing) = growing.as_ref().filter(|growing| sharing::sees_size(call, growing)) {
+        return match node.role {
+            Role::Private => Ok(stat_named(call, named).await?.of_growing(growing)),
+            // Readers go by this node id's size.
+            _ => Err(stale()),
+        };
+    }
+    let (mut entry, mut safe_bytes) = measure(call, named, id).await?;
+    let pipeline = call.fs.node.pipeline();
+    let rule = pipeline.file_rule(&place.path);
+    let need = match entry.generation(id).filter(|found| found.state.sum().is_none()) {
+        Some(unfinished) => size_need(call, unfinished, rule).await,
+        None => Need::Nothing,
+    };
+    if need == Need::Final && call.process().task.identity.waits_for_retries {
+        retry::await_retry(call, &place.path).await?;
+        (entry, safe_bytes) = measure(call, named, id).await?;
+    }
+    let is_growing = entry.generation(id).is_some_and(|found| found.state == State::Growing);
+    let waits = is_growing && need == Need::Final;
+    if waits {
+        await_size(call, &place, id, rule).await?;
+    } else if let Some(growing) = &growing {
+        drop(tokio::time::timeout(COMMIT_LAG, growing.catch_up()).await);
+    }
+    if waits || growing.is_some() {
+        (entry, safe_bytes) = measure(call, named, id).await?;
+    }
+    let size = match entry.generation(id) {
+        Some(found) if waits && found.state == State::Growing => return Err(stale()),
+        Some(found @ Generation { state: State::Failed(failure), .. }) => {
+            size_of_failed(call, found, safe_bytes, need, rule)
+                .ok_or_else(|| Why::Failed(failure.cause.as_str().into()).at(&place.path))?
+        }
+        Some(found) => size_shown(found, safe_bytes),
+        // The name has left it behind, but a handle may still have it open.
+        None => node.final_size.filter(|_| !waits).ok_or_else(stale)?,
+    };
+    Ok(Attributes { size, ..Attributes::of_named(named, &entry) })
+}
+
+/// Whether the caller may be told how far an unfinished file has come.
+pub(crate) fn polls(call: &Call, unfinished: &Generation, rule: Option<&FileRule>) -> bool {
+    let task = &call.process().task;
+    let Some(step) = task.step.as_deref() else { return true };
+    // Tasks of one step would otherwise wait for each other, and could not write it again.
+    let is_writing_step = match (unfinished.author, task.identity.attempt) {
+        (Some(Author::Task(author)), Some(own)) if author.step == own.step => true,
+        _ if unfinished.state == State::Growing => false,
+        _ => rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)),
+    };
+    is_writing_step || rule.is_some_and(|rule| rule.is_polled_by(step))
+}
+
+async fn size_need(call: &Call, unfinished: &Generation, rule: Option<&FileRule>) -> Need {
+    let is_declared = unfinished.shape.declared_bytes.is_some() && unfinished.shape.streamed;
+    let follows = rule.is_some_and(|rule| call.is_step(|step| rule.streams_to(step)));
+    if programs::ignores_size(call, unfinished.state != State::Growing).await {
+        Need::Nothing
+    } else if (polls(call, unfinished, rule) || is_declared && follows)
+        && !programs::is_archiver(call).await
+    {
+        Need::SoFar
+    } else {
+        Need::Final
+    }
+}
+
+/// Waits until generation `id` has committed or failed, or has lost its name.
+async fn await_size(call: &Call, place: &Place, id: GenId, rule: Option<&FileRule>) -> Result<()> {
+    let is_listed = rule.is_some_and(|rule| call.is_step(|step| rule.is_reader(step)));
+    // SQLite looks for a journal under a shared lock, while its writer polls for an exclusive one.
+    let gives_way = !is_listed
+        && call.process().task.locks.holds(|claim| claim.is_record_in(place.dir))
+        && call.fs.node.incarnation() != Some(id.home);
+    let settled = async {
+        tokio::select! {
+            entry = await_settled(&call.fs.node, place, id) => Ok(entry),
+            () = tokio::time::sleep(PATIENCE_UNDER_LOCK), if gives_way => Err(Why::Busy.at(&place.path)),
+        }
+    };
+    let limit = rule.and_then(|rule| rule.wait_limit);
+    call.wait_within(&place.path, Awaited::Size, limit, settled).await.map(drop)
+}
+
+/// `None` where `stat` is to fail. It must work for those who are to clear up or rewrite the
+/// file, but a reader must not poll for ever.
+fn size_of_failed(
+    call: &Call,
+    failed: &Generation,
+    safe_bytes: u64,
+    need: Need,
+    rule: Option<&FileRule>,
+) -> Option<u64> {
+    let size = size_shown(failed, safe_bytes);
+    let is_forgotten = size == 0
+        && failed.shape.streamed
+        && call.fs.node.roster(|roster| roster.is_retired(failed.id.home));
+    let is_writer =
+        call.is_step(|step| rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)));
+    let is_reader = call.is_step(|step| rule.is_some_and(|rule| rule.is_reader(step)));
+    match need {
+        Need::Nothing => Some(size),
+        Need::SoFar => (is_writer || !is_reader && !is_forgotten).then_some(size),
+        Need::Final => None,
+    }
+}
+
+/// A named file's entry, and how much of generation `id` is safe to read. They are taken together,
+/// because a commit ends the progress, and the size must not seem to shrink.
+pub(crate) async fn measure(call: &Call, named: &NamedFile, id: GenId) -> Result<(Entry, u64)> {
+    let here = call.fs.growing_files.safe_bytes(id).unwrap_or(0);
+    let place = named.place();
+    let seen = call.look(place.dir, &place.path, |view| {
+        let entry = view.get(&place.name).filter(|entry| entry.inode == named.inode);
+        (entry, view.progress(id).safe_bytes.max(here))
+    });
+    let (entry, safe_bytes) = seen.await?;
+    call.fs.polled.showing(&place, id, safe_bytes);
+    Ok((entry.unwrap_or_else(|| named.last_entry()), safe_bytes))
+}

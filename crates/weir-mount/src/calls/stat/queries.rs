@@ -1,0 +1,79 @@
+//! `access`, `statfs` and extended attributes.
+
+use weir_core::State;
+
+use crate::calls::call::Call;
+use crate::calls::caller::{places, shortcuts};
+use crate::calls::stat::{board, getattr};
+use crate::error::{Error, Result};
+use crate::files::sizes::safe_size;
+use crate::handles::handle::Content;
+use crate::ids::inode::{FileNode, Inode};
+
+pub(crate) async fn access(call: &Call, node_id: u64, wanted: u16) -> Result<()> {
+    match shortcuts::reached(call, node_id).await?.as_ref() {
+        Inode::Placeholder(_) => getattr::getattr(call, node_id, false).await.map(drop),
+        Inode::File(node) => call.permit(node.named.last_entry().meta.mode, wanted),
+        Inode::Dir(_) | Inode::Special(_) => Ok(()),
+    }
+}
+
+/// weir's own attributes. Asking never waits for a commit.
+pub(crate) async fn getxattr(call: &Call, node_id: u64, name: &[u8]) -> Result<Vec<u8>> {
+    // The library asks this before a `stat`, which for a writer must not wait.
+    if places::dir_path(call, node_id).is_some() {
+        return Err(Error::plain(libc::ENODATA));
+    }
+    let inode = shortcuts::reached(call, node_id).await?;
+    let (state, safe_bytes) = match &*inode {
+        Inode::Placeholder(_) => return Err(Error::plain(libc::ENOENT)),
+        Inode::File(node) if name == weir_preload::board::WATCH.to_bytes() => {
+            let watch = board::watch(call, node).await.ok_or(Error::plain(libc::ENODATA))?;
+            return Ok(watch.to_bytes().into());
+        }
+        Inode::File(node) if name == b"user.weir.cut_short" => {
+            let id = node.generation().ok_or(Error::plain(libc::ESTALE))?;
+            let (entry, _) = getattr::measure(call, &node.named, id).await?;
+            let is_cut_short = entry.generation(id).is_some_and(|it| it.is_cut_short());
+            return Ok(is_cut_short.to_string().into());
+        }
+        Inode::File(node) if name.starts_with(b"user.weir.") => condition(call, node).await?,
+        _ => return Err(Error::plain(libc::ENODATA)),
+    };
+    match name {
+        b"user.weir.state" => Ok(state.into()),
+        b"user.weir.safe_bytes" => Ok(safe_bytes.to_string().into()),
+        _ => Err(Error::plain(libc::ENODATA)),
+    }
+}
+
+async fn condition(call: &Call, node: &FileNode) -> Result<(&'static str, u64)> {
+    let stale = || Error::plain(libc::ESTALE);
+    let (id, arrived) = match node.open_file().map(|file| file.content()) {
+        Some(Content::Reader(reader)) => match reader.try_size() {
+            Some(Ok(size)) => return Ok(("committed", size)),
+            Some(Err(_)) => return Ok(("failed", reader.reading.safe_bytes())),
+            None => (reader.reading.id(), reader.reading.safe_bytes()),
+        },
+        _ => (node.generation().ok_or_else(stale)?, 0),
+    };
+    let (entry, safe_bytes) = getattr::measure(call, &node.named, id).await?;
+    let generation = entry.generation(id).ok_or_else(stale)?;
+    let state = match generation.state {
+        State::Growing => "growing",
+        State::Failed(_) => "failed",
+        _ if generation.is_lost() => "failed",
+        State::Committed(_) | State::Freed(_) => "committed",
+    };
+    Ok((state, safe_size(generation, safe_bytes.max(arrived))))
+}
+
+/// The cluster's capacity and free room in bytes, taking this node as typical.
+pub(crate) fn statfs(call: &Call) -> (u64, u64) {
+    let usage = call.fs.node.usage();
+    let nodes = call.fs.node.roster(|roster| roster.staying().count()) as u64;
+    let capacity = usage.memory_cap_bytes.saturating_add(usage.spill_limit_bytes);
+    let free = capacity.saturating_sub(usage.kept_memory_bytes + usage.spill_bytes);
+    let of_cluster = |bytes: u64| (bytes / 2).saturating_mul(nodes);
+    (of_cluster(capacity), of_cluster(free))
+}

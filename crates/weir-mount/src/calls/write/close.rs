@@ -1,0 +1,157 @@
+//! FLUSH, which comes with every `close` and with a process's death; RELEASE, which comes after the
+//! last; and `fsync`.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use weir_core::Refusal;
+use weir_process::exit::Exit;
+use weir_process::mappings;
+
+use crate::calls::call::Call;
+use crate::calls::read::recycle;
+use crate::error::{Result, Why};
+use crate::fs::Fs;
+use crate::growing::file::GrowingFile;
+use crate::growing::write_handle::{Close, WriteHandle};
+use crate::handles::handle::{Content, Handle};
+use crate::waits::waiters::Awaited;
+
+/// A RELEASE that comes this long after the last FLUSH did not come of that `close`.
+const LATE: Duration = Duration::from_secs(1);
+
+pub(crate) async fn flush(call: &Call, handle: &Handle, lock_owner: u64) -> Result<()> {
+    let named = &handle.file.named;
+    if named.locks.are_held() {
+        handle.before_unlock();
+    }
+    named.locks.closed(lock_owner);
+    handle.close_ring();
+    let Some(write_handle) = handle.write_handle.get() else {
+        let failure = match handle.file.content() {
+            Content::Reader(reader) => match reader.try_size() {
+                Some(Err(why @ Why::Failed(_))) => Some(why),
+                _ => reader.broke.get().filter(|why| !matches!(why, Why::WaitLimit(_))).cloned(),
+            },
+            Content::Growing(growing) => growing.failure().map(|why| Why::Output(why.into())),
+            Content::Unreadable(_) => None,
+        };
+        return failure.map_or(Ok(()), |why| Err(why.at(&named.path())));
+    };
+    let growing = &write_handle.growing;
+    let finish = async {
+        if call.process().task.step.is_none() {
+            return sync(call, growing).await;
+        }
+        // A task's proof is its `weir run`'s status, so it need not wait for the second copy.
+        call.drain(growing).await?;
+        if !growing.writer.may_go_unawaited() {
+            return sync(call, growing).await;
+        }
+        growing.failure().map_or(Ok(()), |why| Err(why.at_output(&named.path())))
+    };
+    close(call, handle, write_handle, finish).await
+}
+
+/// Judges the caller of a FLUSH, and runs `finish` unless the file has failed for its death.
+async fn close(
+    call: &Call,
+    handle: &Handle,
+    write_handle: &WriteHandle,
+    finish: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let (growing, process) = (&write_handle.growing, call.process());
+    let exit = process.life.of_thread(call.tid);
+    // A child that only inherited the descriptor matters if its copy turns out to be the last.
+    let mut finished = Ok(());
+    if growing.has_author(process) {
+        growing.judge(process, exit);
+        // A mapping that has not been touched has sent no request.
+        let may_be_mapped = handle.may_read && growing.len() > 0 && growing.commits_on_a_close();
+        if exit == Exit::Running
+            && may_be_mapped
+            && !write_handle.mapped.load(Relaxed)
+            && mappings::may_share(call.tid, growing.named.place().name.to_vec()).await
+        {
+            write_handle.mapped.store(true, Relaxed);
+        }
+        // The signal that has killed it would end the wait, as if its task had been interrupted.
+        let is_killed = exit == Exit::Hidden { is_killed: true };
+        if exit == Exit::Running || !is_killed && growing.failure().is_none() {
+            finished = finish.await;
+        }
+    }
+    *write_handle.last_close.lock() =
+        Some(Close { process: process.clone(), exit, at: Instant::now() });
+    growing.set_flushed(write_handle, true);
+    finished
+}
+
+pub(crate) async fn fsync(call: &Call, handle: &Handle) -> Result<()> {
+    match handle.file.content() {
+        Content::Growing(growing) => {
+            growing.writer.hurry_to_disk();
+            sync(call, &growing).await?;
+            // An empty file has no bytes to wait for, but fails with its node like any other.
+            call.serving(&growing.named.path()).await?;
+            let is_orphan =
+                !growing.is_decided() && call.fs.node.incarnation() != Some(growing.id.home);
+            if is_orphan {
+                growing.fail(&Refusal::Retired.to_string());
+            }
+            growing.failure().map_or(Ok(()), |why| Err(why.at_output(&growing.named.path())))
+        }
+        Content::Reader(reader) => match reader.try_size() {
+            Some(Err(why @ Why::Failed(_))) => Err(why.at(&handle.file.named.path())),
+            _ => Ok(()),
+        },
+        Content::Unreadable(why @ Why::Failed(_)) => Err(why.at(&handle.file.named.path())),
+        Content::Unreadable(_) => Ok(()),
+    }
+}
+
+/// Returns once the bytes so far are on two nodes.
+async fn sync(call: &Call, growing: &GrowingFile) -> Result<()> {
+    let path = growing.named.path();
+    let mut synced = Ok(());
+    call.wait(&path, Awaited::Cluster, growing.created()).await?;
+    call.drain(growing).await?;
+    if growing.len() > 0 && growing.failure().is_none() && !growing.named.unlinked.load(Relaxed) {
+        call.serving(&path).await?;
+        synced = call.wait(&path, Awaited::SecondCopy, growing.writer.sync()).await?;
+    }
+    growing.failure().map_or(synced.map_err(Why::from), Err).map_err(|why| why.at_output(&path))
+}
+
+pub(crate) fn release(fs: &Arc<Fs>, number: u64) {
+    let Some(handle) = fs.handles.remove(number) else { return };
+    handle.file.named.locks.release(|lock| lock.handle == number);
+    let _runtime = fs.runtime.enter();
+    if let Content::Reader(reader) = handle.file.content()
+        && let (Some(coverage), Some(Ok(size))) = (&reader.coverage, reader.try_size())
+    {
+        coverage.committed(size);
+    }
+    let Some(write_handle) = handle.write_handle.get() else {
+        return recycle::recycle_pages(fs, &handle);
+    };
+    handle.judge_release(write_handle);
+    write_handle.growing.release(write_handle);
+}
+
+impl Handle {
+    /// Judges whoever kept the handle open until its RELEASE.
+    pub fn judge_release(&self, write_handle: &WriteHandle) {
+        let (growing, last) = (&write_handle.growing, write_handle.last_close.lock().take());
+        let is_late = last.as_ref().is_some_and(|last| last.at.elapsed() > LATE);
+        let is_written_since = last.is_some() && !write_handle.flushed.load(Relaxed);
+        if let Some(last) = last.filter(|last| !growing.has_author(&last.process)) {
+            growing.judge(&last.process, last.exit);
+        }
+        // Not for every handle: `echo x > f; exit 1` would fail or commit by a race.
+        if write_handle.mapped.load(Relaxed) || is_written_since || is_late {
+            growing.judge(&self.opener, self.opener.life.now());
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! A handle's first write makes it one of the file's writers.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_core::Topic;
+
+use crate::calls::call::Call;
+use crate::calls::write::settled;
+use crate::calls::write::start::{self, Origin};
+use crate::error::{Error, Result, Why};
+use crate::files::sizes::committed_bytes;
+use crate::growing::file::Hold;
+use crate::growing::write_handle::WriteHandle;
+use crate::handles::handle::{Content, Handle};
+use crate::ids::inode::Key;
+use crate::waits::waiters::Awaited;
+
+/// What a first write is about to do, which decides what it needs of the old bytes.
+#[derive(Clone, Copy)]
+pub(crate) enum Edit {
+    Write { offset: Option<u64>, len: u64 },
+    Resize(u64),
+}
+
+pub(crate) async fn write_handle<'a>(
+    call: &Call,
+    handle: &'a Handle,
+    edit: Edit,
+) -> Result<&'a WriteHandle> {
+    call.serving(&handle.file.named.path()).await?;
+    match handle.write_handle.get() {
+        Some(write_handle) => Ok(write_handle),
+        // Boxed, or each of thousands of stalled writes would have room for it.
+        None => Box::pin(first_write(call, handle, edit)).await,
+    }
+}
+
+async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<&'a WriteHandle> {
+    let (file, path) = (&handle.file, handle.file.named.path());
+    let _starting = call.wait(&path, Awaited::Room, file.named.starting.lock()).await?;
+    if let Some(write_handle) = handle.write_handle.get() {
+        return Ok(write_handle);
+    }
+    let joined = match file.content() {
+        Content::Growing(growing) if growing.failure().is_some() => {
+            return Err(growing.refuse(Why::Gone));
+        }
+        Content::Growing(growing) => growing.hold(),
+        _ => None,
+    };
+    let hold = match joined {
+        Some(hold) => hold,
+        None if file.named.unlinked.load(Relaxed) => start::start_unlinked(call, file).await?,
+        None => {
+            growing_for(call, handle, edit).await.map_err(|it| refuse_update(call, handle, it))?
+        }
+    };
+    file.move_to(Content::Growing(hold.growing().clone()));
+    handle.joined(hold.growing());
+    Ok(handle.write_handle.get_or_init(|| hold.write_handle(&handle.opener)))
+}
+
+/// Fails a task whose write is refused because of another's, as its own file would have failed:
+/// stdio and mappings hide the error.
+pub(crate) fn refuse_update(call: &Call, handle: &Handle, error: Error) -> Error {
+    let task = &handle.opener.task;
+    if matches!(error.why, Why::Busy | Why::Outdated)
+        && call.fs.policy(task).fails_on(error.errno(), true)
+    {
+        task.fail(&format!("could not write {} ({error})", error.path));
+    }
+    error
+}
+
+/// The generation that grows here under the handle's name, started if there is none.
+async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
+    let named = &handle.file.named;
+    loop {
+        let place = named.place();
+        let entry =
+            settled::writable_entry(call, &place).await?.filter(|entry| entry.inode == named.inode);
+        let Some((entry, file)) = entry.as_ref().and_then(|entry| Some((entry, entry.file()?)))
+        else {
+            return Err(Why::Gone.at(&place.path));
+        };
+        let appends = matches!(edit, Edit::Write { offset: None, .. });
+        if !appends && handle.file.has_read_older_than(file.current.id) {
+            return Err(Why::Outdated.at(&place.path));
+        }
+        if let Some(growing) = call.fs.growing_here(entry) {
+            match growing.hold() {
+                Some(hold) => return Ok(hold),
+                None => continue,
+            }
+        }
+        let of = &file.current;
+        let (origin, end) = match (edit, committed_bytes(of)) {
+            (Edit::Resize(0), _) => (Origin::Emptied, 0),
+            (Edit::Write { offset: Some(0), len }, Err(_)) => (Origin::Emptied, len),
+            (_, Err(why)) => return Err(why.at(&place.path)),
+            (Edit::Resize(size), Ok(old)) => {
+                (Origin::Copy { of, bytes: size.min(old), appends: false }, size)
+            }
+            (Edit::Write { offset, len }, Ok(bytes)) => {
+                let offset = offset.unwrap_or(bytes);
+                (Origin::Copy { of, bytes, appends: offset == bytes }, offset.saturating_add(len))
+            }
+        };
+        if call.terms(&place.path).shape.declared_bytes.is_some_and(|most| end > most) {
+            return Err(Why::TooBig.at(&place.path));
+        }
+        match start::start(call, &place, &place, origin).await {
+            Err(Error { why: Why::Busy | Why::Refused(weir_core::Refusal::Changed), .. }) => {
+                call.wait(&place.path, Awaited::Cluster, call.fs.node.sync(Topic::Dir(place.dir)))
+                    .await?;
+            }
+            started => {
+                let hold = started?;
+                call.fs.inodes.rekey(handle.file.node_id, Key::Writers(hold.growing().id));
+                return Ok(hold);
+            }
+        }
+    }
+}

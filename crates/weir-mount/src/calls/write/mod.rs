@@ -1,0 +1,9 @@
+//! The calls that write: a handle's [`first_write`] [`start`]s a generation, and its [`bytes`] follow
+//! until its [`close`]. [`crate::growing`] then has the file commit or fail.
+
+pub mod bytes;
+pub mod close;
+pub mod copy;
+pub mod first_write;
+pub mod settled;
+pub mod start;

@@ -1,0 +1,105 @@
+//! What has a name, for a caller that is about to change it.
+
+use std::time::Duration;
+
+use weir_core::{Entry, Kind, Outcome, Query, Request, State};
+
+use crate::calls::call::Call;
+use crate::error::{Result, Why};
+use crate::growing::file::Hold;
+use crate::place::Place;
+use crate::waits::paths::await_settled;
+use crate::waits::waiters::Awaited;
+use crate::waits::wanting::wanting_to_write;
+
+/// A commit is logged just after `close` returns, so a file that looks busy gets this long.
+pub(crate) const BUSY_GRACE: Duration = Duration::from_millis(500);
+
+/// What is at a place once any `close` that came just before has taken effect there.
+pub(crate) async fn settled_entry(call: &Call, place: &Place) -> Result<Option<Entry>> {
+    loop {
+        let entry = call.entry_at(place).await?;
+        let Some(growing) = entry.as_ref().and_then(|entry| call.fs.growing_here(entry)) else {
+            // A growing file is forgotten once its end is logged, which may have been just now.
+            let file = entry.as_ref().and_then(Entry::file);
+            let was_growing = file.is_some_and(|file| file.current.state == State::Growing);
+            return if was_growing { call.entry_at(place).await } else { Ok(entry) };
+        };
+        call.wait(&place.path, Awaited::Cluster, growing.await_release()).await?;
+        if !call.wait(&place.path, Awaited::Cluster, growing.catch_up()).await? {
+            return Ok(entry);
+        }
+    }
+}
+
+/// As [`free_entry`], for a caller that will write.
+pub(crate) async fn writable_entry(call: &Call, place: &Place) -> Result<Option<Entry>> {
+    let entry = free_entry(call, place).await?;
+    if let Some(entry) = &entry {
+        check_single(call, place, entry).await?;
+    }
+    Ok(entry)
+}
+
+/// As [`settled_entry`], but `EBUSY` if another node is writing it.
+pub(crate) async fn free_entry(call: &Call, place: &Place) -> Result<Option<Entry>> {
+    let deadline = tokio::time::Instant::now() + BUSY_GRACE;
+    loop {
+        let entry = settled_entry(call, place).await?;
+        let generation = match &entry {
+            Some(found @ Entry { kind: Kind::File(file), .. })
+                if file.current.state == State::Growing
+                    && call.fs.growing_here(found).is_none() =>
+            {
+                file.current.id
+            }
+            _ => return Ok(entry),
+        };
+        let settled = await_settled(&call.fs.node, place, generation);
+        let settled = tokio::time::timeout_at(
+            deadline,
+            wanting_to_write(&call.fs.node, &place.path, settled),
+        );
+        if call.wait(&place.path, Awaited::Cluster, settled).await?.is_err() {
+            // Its create may have been answered, here, since the first look.
+            let is_here = call.fs.growing_files.contains(generation);
+            return if is_here { Ok(entry) } else { Err(Why::Busy.at(&place.path)) };
+        }
+    }
+}
+
+/// Refuses a change in place of a file that has another name.
+pub(crate) async fn check_single(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
+    for &twin in entry.file().iter().flat_map(|file| &file.current.twins) {
+        let located = call.fs.node.call(Request::Query(Query::Locate(twin)));
+        let located = call.wait(&place.path, Awaited::Cluster, located).await?;
+        let is_gone =
+            |found: &Option<weir_core::Located>| found.as_ref().is_none_or(|it| !it.is_current);
+        if !matches!(&located, Ok(Outcome::Located(found)) if is_gone(found)) {
+            return Err(Why::Linked.at(&place.path));
+        }
+    }
+    Ok(())
+}
+
+/// What is at a place. If it grows here, it goes on doing so while the hold lasts.
+pub(crate) async fn held_entry(
+    call: &Call,
+    place: &Place,
+    must_be_free: bool,
+) -> Result<(Option<Entry>, Option<Hold>)> {
+    loop {
+        let entry = match must_be_free {
+            true => free_entry(call, place).await?,
+            false => settled_entry(call, place).await?,
+        };
+        match entry
+            .as_ref()
+            .and_then(|entry| call.fs.growing_here(entry))
+            .map(|growing| growing.hold())
+        {
+            Some(None) => {}
+            hold => return Ok((entry, hold.flatten())),
+        }
+    }
+}

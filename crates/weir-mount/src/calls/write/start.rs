@@ -1,0 +1,146 @@
+//! Starting a generation: empty, or as a copy of a committed one.
+
+use weir_core::{Author, Entry, Generation, Name, Over};
+use weir_node::Writer;
+use weir_tasks::{Start, Terms};
+
+use crate::calls::call::Call;
+use crate::calls::caller::retry;
+use crate::calls::write::copy::copy;
+use crate::error::{Result, Why};
+use crate::files::sizes::committed_bytes;
+use crate::fs::new_meta;
+use crate::growing::events::FileEvent;
+use crate::growing::file::{GrowingFile, Hold};
+use crate::handles::handle::{Content, OpenFile};
+use crate::place::Place;
+use crate::waits::waiters::Awaited;
+
+/// What a node needs to keep track of a growing file, and what it has for that beside `--memory`.
+const GROWING_FILE_BYTES: u64 = 8 << 10;
+const SPARE_BYTES: u64 = 48 << 20;
+
+/// What a new generation starts from.
+pub(crate) enum Origin<'a> {
+    /// A name that must be new.
+    New { mode: u16 },
+    /// Whatever is under the name now, emptied.
+    Emptied,
+    /// The first `bytes` of the committed generation under the name. `appends` says that the
+    /// write which calls for the copy leaves them alone, so that it can be streamed.
+    Copy { of: &'a Generation, bytes: u64, appends: bool },
+    /// A committed file that is being renamed to here.
+    Moved { of: &'a Generation, entry: &'a Entry, over: Over },
+    /// A committed file that is being linked to here.
+    Linked { of: &'a Generation, bytes: u64, mode: u16 },
+}
+
+/// Logs a new generation at `place`, and fills it from its origin. `from` is where that is.
+pub(crate) async fn start(
+    call: &Call,
+    place: &Place,
+    from: &Place,
+    origin: Origin<'_>,
+) -> Result<Hold> {
+    let (node, path) = (&call.fs.node, &place.path);
+    let mut terms = call.terms(path);
+    let mut start = Start::Empty;
+    let mut meta = new_meta(0o644);
+    // Two names of a link both stay, and each needs room of its own.
+    let shares = !matches!(origin, Origin::Linked { .. });
+    let (over, moved_from, source) = match origin {
+        Origin::New { mode } => {
+            meta.mode = mode;
+            (Over::Nothing, None, None)
+        }
+        Origin::Linked { of, bytes, mode } => {
+            meta.mode = mode;
+            (Over::Nothing, None, Some((of, bytes)))
+        }
+        Origin::Emptied => (Over::Anything, None, None),
+        Origin::Copy { of, bytes, appends } => {
+            terms.shape.streamed &= appends;
+            start = Start::Copy;
+            (Over::Generation(of.id), None, Some((of, bytes)))
+        }
+        Origin::Moved { of, entry, over } => {
+            (meta, start) = (entry.meta, Start::Moved);
+            (over, Some(of.id), Some((of, committed_bytes(of).map_err(|why| why.at(path))?)))
+        }
+    };
+    let source = match source {
+        Some((_, bytes)) if terms.shape.declared_bytes.is_some_and(|most| bytes > most) => {
+            return Err(Why::TooBig.at(path));
+        }
+        Some((generation, bytes)) => {
+            let reading = node.open(from.dir, generation);
+            Some((reading.map_err(|error| Why::from(error).at(path))?, bytes))
+        }
+        None => None,
+    };
+    call.serving(path).await?;
+    check_growing(call, path)?;
+    let rank = call.process().task.rank;
+    retry::will_write_over(call, place);
+    let author = call.process().task.identity.attempt.map(Author::Task);
+    let name = place.name.clone();
+    let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank, author);
+    let created = call.in_order(call.logged(path, created)).await?;
+    let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
+    let hold = follow(call, writer, place.clone(), &entry, terms, start);
+    if let Some((reading, bytes)) = source {
+        let copied = call.wait(path, Awaited::Copy, copy(&reading, hold.growing(), bytes, shares));
+        if let Err(why) = copied.await.unwrap_or_else(|error| Err(error.why)) {
+            hold.growing().fail(&format!("its old bytes could not be copied: {why}"));
+            return Err(why.at(path));
+        }
+    }
+    Ok(hold)
+}
+
+/// Makes a new generation the caller's task's, to be judged by `terms`.
+pub(crate) fn follow(
+    call: &Call,
+    writer: Writer,
+    place: Place,
+    entry: &Entry,
+    terms: Terms,
+    start: Start,
+) -> Hold {
+    let (task, path) = (call.process().task.key, place.path.clone());
+    writer.set_series(task);
+    call.fs.events.tell(FileEvent::Created { file: writer.id(), path, task });
+    GrowingFile::spawn(
+        &call.fs.growing_files,
+        writer,
+        call.fs.inodes.named(place, entry),
+        terms,
+        start,
+    )
+}
+
+/// Refuses a new file that this node's memory has no room to keep track of.
+pub(crate) fn check_growing(call: &Call, path: &Name) -> Result<()> {
+    let most = (call.fs.node.net().settings().memory_bytes + SPARE_BYTES) / GROWING_FILE_BYTES;
+    let has_room = (call.fs.growing_files.count() as u64) < most;
+    if has_room { Ok(()) } else { Err(Why::TooManyGrowing(most).at(path)) }
+}
+
+/// Starts scratch space for a file that was unlinked before its handle's first write.
+pub(crate) async fn start_unlinked(call: &Call, file: &OpenFile) -> Result<Hold> {
+    let (place, rank) = (file.named.place(), call.process().task.rank);
+    let writer = call.fs.node.create_deleted(place.dir, rank).await;
+    let hold = GrowingFile::spawn(
+        &call.fs.growing_files,
+        writer,
+        file.named.clone(),
+        Terms::scratch(),
+        Start::Empty,
+    );
+    if let Content::Reader(old) = file.content() {
+        let copied = async { copy(&old.reading, hold.growing(), old.size().await?, true).await };
+        let copied = call.wait(&place.path, Awaited::Copy, copied).await?;
+        copied.map_err(|why| why.at(&place.path))?;
+    }
+    Ok(hold)
+}

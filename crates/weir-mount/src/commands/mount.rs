@@ -1,0 +1,100 @@
+//! The mount, as its server sees it.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_core::{Launch, Refusal};
+use weir_node::{Gatherer, Node};
+
+use crate::commands::run::Task;
+use crate::error::Logged;
+use crate::fs::Fs;
+use crate::fuse::pruning::Pruning;
+use crate::fuse::session::{self, Options};
+use crate::growing::events::FileEvent;
+use crate::waits::waiters::Wait;
+
+/// What one step's programs have moved through this mount.
+#[derive(Clone, Debug)]
+pub struct StepTotals {
+    /// Empty for programs outside `weir run`.
+    pub step: Arc<str>,
+    pub bytes_written: u64,
+    /// Reads that the kernel answers from its page cache are not seen.
+    pub bytes_read: u64,
+}
+
+/// A node's mount. Dropping it unmounts the path that it was started on.
+pub struct Mount {
+    pub(crate) fs: Arc<Fs>,
+    _pruning: Pruning,
+    _session: fuser::BackgroundSession,
+}
+
+impl Mount {
+    /// Must be called inside the node's runtime. Calls wait until the node is serving. It is
+    /// mounted `at` one path, from which the caller may move it to `mountpoint`.
+    pub fn start(node: Node, at: &Path, mountpoint: &Path, options: Options) -> io::Result<Mount> {
+        let fs = Fs::new(node, mountpoint);
+        fs.node.observe(fs.polled.clone());
+        let session = session::mount(fs.clone(), at, &options)?;
+        let pruning = Pruning::start(fs.clone(), session.notifier());
+        Ok(Mount { fs, _pruning: pruning, _session: session })
+    }
+
+    /// Returns once the mount has been unmounted or aborted, by anyone.
+    pub async fn disconnected(&self) {
+        self.fs.disconnected.wait().await;
+    }
+
+    /// Starts a task of `step`, made of the descendants of `pid`, which must be a subreaper.
+    pub async fn begin_task(&self, step: &str, launch: Launch, pid: u32) -> Result<Task, Refusal> {
+        Task::begin(self.fs.clone(), step, launch, pid).await
+    }
+
+    /// Has `hook`, which must not block, told what becomes of files from now on. There can be one.
+    pub fn on_file_event(&self, hook: impl Fn(FileEvent) + Send + Sync + 'static) {
+        drop(self.fs.events.0.set(Box::new(hook)));
+    }
+
+    /// That of the task that process `pid` runs or belongs to, if any.
+    pub fn gatherer_of(&self, pid: u32) -> Option<Gatherer> {
+        let _runtime = self.fs.runtime.enter();
+        let own = self.fs.callers.tasks.get(&pid).map(|task| task.clone());
+        own.unwrap_or_else(|| self.fs.callers.process(pid).task.clone()).gatherer.get().cloned()
+    }
+
+    pub fn waits(&self) -> Vec<Wait> {
+        let _runtime = self.fs.runtime.enter();
+        let waiting = self.fs.waiters.waiting.iter();
+        let waiting = waiting.map(|wait| (wait.tid, wait.path.clone(), wait.awaited, wait.since));
+        let describe = |(tid, path, awaited, since): (_, _, _, std::time::Instant)| {
+            let process = self.fs.callers.process(tid);
+            let (step, pid) = (process.task.step.clone(), process.pid);
+            Wait { path, step, task: process.task.key, pid, awaited, waited: since.elapsed() }
+        };
+        waiting.collect::<Vec<_>>().into_iter().map(describe).collect()
+    }
+
+    /// The recent errors that programs on this node got for `path`, oldest first.
+    pub fn errors(&self, path: &[u8]) -> Vec<Logged> {
+        self.fs.errors.of(path)
+    }
+
+    pub fn steps(&self) -> Vec<StepTotals> {
+        let steps = self.fs.callers.totals.iter().map(|totals| StepTotals {
+            step: totals.key().clone(),
+            bytes_written: totals.bytes_written.load(Relaxed),
+            bytes_read: totals.bytes_read.load(Relaxed),
+        });
+        steps.collect()
+    }
+
+    /// What `path` still needs in order to commit, if it is growing on this node.
+    pub fn growing(&self, path: &[u8]) -> Option<String> {
+        let mut growing_files = self.fs.growing_files.all().into_iter();
+        growing_files.find(|growing| *growing.named.path() == *path).map(|growing| growing.needs())
+    }
+}

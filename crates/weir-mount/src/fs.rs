@@ -1,0 +1,122 @@
+//! What the mount remembers from one request to the next.
+
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use weir_core::{Entry, Meta};
+use weir_node::{Node, wall_ns};
+use weir_tasks::Policy;
+
+use crate::eager::Eager;
+use crate::error::ErrorLog;
+use crate::files::named::LockedFiles;
+use crate::growing::events::Events;
+use crate::growing::file::{GrowingFile, GrowingFiles};
+use crate::growing::unlogged::Unlogged;
+use crate::handles::handle::{Handle, Sharing};
+use crate::handles::table::Table;
+use crate::ids::table::Inodes;
+use crate::listings::open::Listing;
+use crate::processes::callers::Callers;
+use crate::processes::lost_holders::LostHolders;
+use crate::shared_memory::board::Polled;
+use crate::tasks::task::TaskState;
+use crate::waits::resumed::Resumed;
+use crate::waits::waiters::Waiters;
+
+pub(crate) struct Fs {
+    pub node: Node,
+    pub runtime: tokio::runtime::Handle,
+    pub eager: Eager,
+    pub callers: Arc<Callers>,
+    pub inodes: Inodes,
+    pub handles: Table<Handle>,
+    pub sharing: Sharing,
+    pub listings: Table<Listing>,
+    pub growing_files: Arc<GrowingFiles>,
+    pub unlogged: Arc<Unlogged>,
+    pub waiters: Arc<Waiters>,
+    pub resumed: Resumed,
+    pub errors: ErrorLog,
+    pub lost_holders: LostHolders,
+    pub locked_files: LockedFiles,
+    pub kernel: OnceLock<fuser::Notifier>,
+    /// The node ids whose pages are to be dropped, and the bytes behind them.
+    pub read_once: Mutex<(Vec<u64>, u64)>,
+    pub events: Arc<Events>,
+    /// Set once the kernel has ended the session.
+    pub disconnected: tokio::sync::SetOnce<()>,
+
+    pub polled: Arc<Polled>,
+    /// The top of the mount has no entry in the catalog.
+    pub root_meta: Mutex<Meta>,
+    /// Whether this kernel can `mmap` a file whose reads pass its page cache by.
+    pub maps_direct_files: AtomicBool,
+    /// Every file belongs to the server's user and group.
+    pub owner: (u32, u32),
+}
+
+impl Fs {
+    pub fn new(node: Node, mountpoint: &Path) -> Arc<Self> {
+        let runtime = tokio::runtime::Handle::current();
+        let (eager, unlogged, events) =
+            (Eager::new(runtime.clone()), Arc::default(), Arc::default());
+        Arc::new(Self {
+            growing_files: GrowingFiles::new(&node, &eager, &unlogged, &events),
+            node,
+            runtime,
+            eager,
+            unlogged,
+            events,
+            sharing: Sharing::default(),
+            callers: Arc::new(Callers::new(mountpoint)),
+            inodes: Inodes::new(),
+            handles: Table::default(),
+            listings: Table::default(),
+
+            waiters: Arc::default(),
+            resumed: Default::default(),
+            errors: ErrorLog::default(),
+            lost_holders: Default::default(),
+            locked_files: Default::default(),
+            kernel: OnceLock::new(),
+            read_once: Default::default(),
+
+            disconnected: Default::default(),
+
+            polled: Arc::default(),
+            root_meta: Mutex::new(new_meta(0o755)),
+            maps_direct_files: false.into(),
+            owner: (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()),
+        })
+    }
+
+    /// The growing file of an entry's current generation, if that grows here.
+    pub fn growing_here(&self, entry: &Entry) -> Option<Arc<GrowingFile>> {
+        self.growing_files.get(entry.file()?.current.id)
+    }
+
+    /// Has the kernel forget what it has cached under a node id.
+    pub async fn drop_pages(self: &Arc<Self>, node_id: u64) {
+        let fs = self.clone();
+        drop(tokio::task::spawn_blocking(move || fs.drop_pages_here(node_id)).await);
+    }
+
+    /// It waits for any page that is being read, so no thread that takes requests may call it.
+    pub fn drop_pages_here(&self, node_id: u64) {
+        drop(self.kernel.get().map(|kernel| kernel.inval_inode(fuser::INodeNo(node_id), 0, 0)));
+    }
+}
+
+pub(crate) fn new_meta(mode: u16) -> Meta {
+    let now_ns = wall_ns();
+    Meta { mode, atime_ns: now_ns, mtime_ns: now_ns, ctime_ns: now_ns }
+}
+
+impl Fs {
+    pub fn policy(&self, task: &TaskState) -> Policy {
+        Policy::of(&self.node.pipeline(), task.step.as_deref())
+    }
+}

@@ -1,0 +1,27 @@
+//! What weir asks of the kernel.
+
+use std::io;
+
+use fuser::{InitFlags, KernelConfig};
+
+/// The most that a kernel with default settings puts in one request.
+const MAX_WRITE_BYTES: u32 = 1 << 20;
+
+pub(crate) fn negotiate(config: &mut KernelConfig, memory_bytes: u64) -> io::Result<()> {
+    let required = InitFlags::FUSE_ATOMIC_O_TRUNC
+        | InitFlags::FUSE_POSIX_LOCKS
+        | InitFlags::FUSE_FLOCK_LOCKS
+        | InitFlags::FUSE_PARALLEL_DIROPS;
+    let welcome = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
+        | InitFlags::FUSE_HANDLE_KILLPRIV_V2
+        | InitFlags::FUSE_CACHE_SYMLINKS;
+    (config.add_capabilities(required | welcome & config.capabilities()))
+        .map_err(|missing| io::Error::other(format!("this kernel's FUSE lacks {missing:?}")))?;
+    // Asynchronous reads cannot be interrupted.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+    // Blocked read-ahead counts against this, and RELEASEs would queue up behind it.
+    let _ = config.set_max_background(u16::MAX);
+    // Each thread, and each write that waits, holds this much outside the arena.
+    let _ = config.set_max_write(MAX_WRITE_BYTES / if memory_bytes < 64 << 20 { 4 } else { 1 });
+    Ok(())
+}

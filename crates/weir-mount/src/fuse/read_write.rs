@@ -1,0 +1,114 @@
+//! READ and WRITE. Each is answered on the spot if it can be, and otherwise becomes a call.
+
+use std::io;
+
+use fuser::{Errno, FileHandle, OpenFlags, ReplyData, ReplyWrite, Request, WriteFlags};
+use weir_process::syscall;
+
+use crate::calls::access::Access;
+use crate::calls::errno;
+use crate::calls::read::request::ReadRequest;
+use crate::calls::read::{direct, waiting};
+use crate::calls::stat::setattr;
+use crate::calls::write::bytes::{self, WriteRequest};
+use crate::calls::write::close;
+use crate::fuse::edge::{Edge, serve};
+use crate::fuse::replies::{self, Refusable};
+use crate::processes::uring::Part;
+use crate::waits::waiters::Patience;
+
+impl Edge {
+    pub fn read_bytes(
+        &self,
+        request: &Request,
+        fh: FileHandle,
+        read: ReadRequest,
+        reply: ReplyData,
+    ) {
+        let _turn = self.turn(read.len);
+        let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
+        let tid = request.pid();
+        handle.file.note_look(read.for_cache);
+        let suspicion = read.part(tid).and_then(|part| handle.uring.suspect(part));
+        if let (None, Some(reader)) = (suspicion, handle.direct_reader(&self.fs, read)) {
+            let fs = self.fs.clone();
+            let caller = (request.request_id().0, tid);
+            return direct::read_direct(&self.fs, caller, &handle, &reader, read, move |bytes| {
+                match bytes {
+                    Ok(bytes) => reply.data_vectored(bytes),
+                    Err(error) => reply.refuse(errno::report_read(&fs, tid, &error)),
+                }
+            });
+        }
+        if let (None, Some(slices)) = (suspicion, handle.read_growing(&self.fs, read)) {
+            let parts = Vec::from_iter(slices.iter().map(|slice| io::IoSlice::new(slice.as_ref())));
+            handle.answering(tid, read, parts.iter().map(|part| part.len()).sum());
+            return reply.data_vectored(&parts);
+        }
+        serve!(self, request, |mut call| {
+            if let Err(why) = handle.uring.judge(tid, suspicion).await {
+                return reply.refuse(errno::report_read(
+                    &call.fs,
+                    tid,
+                    &why.at(&handle.file.named.path()),
+                ));
+            }
+            call.patience = read.patience(handle.file.reader().as_deref());
+            let bytes = waiting::read(&call, &handle, read).await;
+            handle.answering(tid, read, bytes.as_ref().map_or(0, Vec::len));
+            match bytes {
+                Ok(bytes) => reply.data(&bytes),
+                Err(error) => reply.refuse(errno::report_read(&call.fs, tid, &error)),
+            }
+        });
+    }
+
+    pub fn write_bytes(
+        &self,
+        request: &Request,
+        fh: FileHandle,
+        (offset, bytes): (u64, &[u8]),
+        (how, flags): (WriteFlags, OpenFlags),
+        reply: ReplyWrite,
+    ) {
+        let _turn = self.turn(bytes.len());
+        let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
+        let from_cache = how.contains(WriteFlags::FUSE_WRITE_CACHE);
+        // The kernel's idea of where the file ends may be out of date.
+        let appends = !from_cache && Access(flags.0).appends();
+        let mut write = WriteRequest { offset: (!appends).then_some(offset), from_cache };
+        let (len, is_off_end) = (bytes.len() as u32, appends && offset != handle.size());
+        let tid = request.pid();
+        let part = |offset| Part { tid, offset, len: bytes.len(), is_read: false };
+        let direct = write.offset.filter(|_| !from_cache);
+        let suspicion = direct.and_then(|offset| handle.uring.suspect(part(offset)));
+        // The kernel leaves `O_SYNC` and `O_DSYNC` to the server.
+        let syncs = flags.0 & libc::O_DSYNC != 0;
+        let is_plain = !syncs && !is_off_end && suspicion.is_none();
+        if is_plain && bytes::try_write(&self.fs, tid, &handle, write, bytes) {
+            return reply.written(len);
+        }
+        let bytes = self.fs.node.hold(bytes);
+        serve!(self, request, |mut call| {
+            if let Err(why) = handle.uring.judge(tid, suspicion).await {
+                return reply.refuse(errno::report(&call.fs, tid, &handle.refuse_write(why)));
+            }
+            call.patience = if from_cache { Patience::Full } else { Patience::None };
+            if is_off_end && syscall::declines_to_append(call.tid).await == Some(true) {
+                write.offset = Some(offset);
+            }
+            let mut written = Ok(());
+            if how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
+                written = setattr::drop_set_ids(&call, &handle.file.named).await;
+            }
+            if written.is_ok() {
+                written = bytes::write(&call, &handle, write, &bytes).await;
+            }
+            if written.is_ok() && syncs {
+                call.patience = Patience::Full;
+                written = close::fsync(&call, &handle).await;
+            }
+            replies::answer(&call, reply, written, |reply, ()| reply.written(len));
+        });
+    }
+}

@@ -1,0 +1,107 @@
+//! Turning answers into replies.
+
+use std::time::{Duration, SystemTime};
+
+use fuser::{Errno, FileAttr, FileType, FopenFlags, Generation, INodeNo, ReplyEmpty, ReplyEntry};
+
+use crate::calls::call::Call;
+use crate::calls::errno;
+use crate::calls::lookup::found::Found;
+use crate::calls::open::opening::Opened;
+use crate::calls::stat::attributes::{Attributes, BLOCK_BYTES};
+use crate::error::Result;
+use crate::listings::item::FileKind;
+
+/// Answers depend on the caller, so the kernel may keep none of them, but see `shortcuts`.
+pub(crate) const NO_CACHING: &Duration = &Duration::ZERO;
+/// Except a committed generation's attributes. Each use of its path renews them, so this is only
+/// how long `fstat` may miss a `chmod` on another node.
+const COMMITTED_LIFE: &Duration = &Duration::from_millis(500);
+
+/// A reply that can carry an errno.
+pub(crate) trait Refusable: Send + 'static {
+    fn refuse(self, errno: i32);
+}
+
+macro_rules! refusable {
+    ($($reply:ident)*) => {$(
+        impl Refusable for fuser::$reply {
+            fn refuse(self, errno: i32) {
+                self.error(Errno::from_i32(errno));
+            }
+        }
+    )*};
+}
+
+refusable!(ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyEmpty ReplyEntry ReplyLock ReplyOpen ReplyWrite ReplyXattr);
+
+pub(crate) fn answer<T, R: Refusable>(
+    call: &Call,
+    reply: R,
+    result: Result<T>,
+    succeed: impl FnOnce(R, T),
+) {
+    match result {
+        Ok(value) => succeed(reply, value),
+        Err(error) => reply.refuse(errno::report(&call.fs, call.tid, &error)),
+    }
+}
+
+/// A LOOKUP's answer has no room for an inode number apart from the node id. Where they
+/// differ, the kernel may not keep the answer, so programs never see it.
+pub(crate) fn file_attr(call: &Call, attributes: Attributes, node_id: Option<u64>) -> FileAttr {
+    let Attributes { inode, kind, size, meta, links } = attributes;
+    FileAttr {
+        ino: INodeNo(node_id.unwrap_or(inode)),
+        size,
+        // Any fewer, and `cp` goes looking for holes.
+        blocks: size.div_ceil(512),
+        atime: system_time(meta.atime_ns),
+        mtime: system_time(meta.mtime_ns),
+        ctime: system_time(meta.ctime_ns),
+        crtime: SystemTime::UNIX_EPOCH,
+        kind: file_type(kind),
+        perm: meta.mode,
+        nlink: links,
+        uid: call.fs.owner.0,
+        gid: call.fs.owner.1,
+        rdev: 0,
+        blksize: BLOCK_BYTES,
+        flags: 0,
+    }
+}
+
+pub(crate) fn file_type(kind: FileKind) -> FileType {
+    match kind {
+        FileKind::Dir => FileType::Directory,
+        FileKind::File => FileType::RegularFile,
+        FileKind::Symlink => FileType::Symlink,
+        FileKind::Pipe => FileType::NamedPipe,
+    }
+}
+
+pub(crate) fn open_flags(opened: &Opened) -> FopenFlags {
+    let mut flags = FopenFlags::empty();
+    flags.set(FopenFlags::FOPEN_DIRECT_IO, opened.direct);
+    flags.set(FopenFlags::FOPEN_KEEP_CACHE, opened.keep_cache);
+    flags.set(FopenFlags::FOPEN_NOFLUSH, !opened.flushes);
+    flags
+}
+
+fn system_time(ns: i64) -> SystemTime {
+    let distance = Duration::from_nanos(ns.unsigned_abs());
+    if ns < 0 { SystemTime::UNIX_EPOCH - distance } else { SystemTime::UNIX_EPOCH + distance }
+}
+
+pub(crate) fn entry(call: &Call, reply: ReplyEntry, found: Result<Found>) {
+    answer(call, reply, found, |reply, found| {
+        let attr = file_attr(call, found.attributes, Some(found.node_id));
+        let is_committed = found.node_id == found.attributes.inode;
+        let life = if is_committed { COMMITTED_LIFE } else { NO_CACHING };
+        reply.entry_with_ttls(life, &found.life, &attr, Generation(0));
+    });
+}
+
+pub(crate) fn done(call: &Call, reply: ReplyEmpty, result: Result<()>) {
+    answer(call, reply, result, |reply, ()| reply.ok());
+}

@@ -1,0 +1,45 @@
+//! Mounting.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::sync::Arc;
+
+use fuser::{BackgroundSession, Config, MountOption, Session, SessionACL};
+
+use crate::fs::Fs;
+use crate::fuse::edge::Edge;
+use crate::fuse::turns::Turns;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Serve every user, and not only the one who started the server.
+    pub allow_other: bool,
+    /// How many threads take requests from the kernel. None of them ever waits.
+    pub threads: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(2, usize::from);
+        Self { allow_other: false, threads: cores.clamp(2, 8) }
+    }
+}
+
+pub(crate) fn mount(fs: Arc<Fs>, path: &Path, options: &Options) -> io::Result<BackgroundSession> {
+    let mut config = Config::default();
+    config.mount_options = vec![
+        MountOption::FSName("weir".into()),
+        MountOption::Subtype("weir".into()),
+        MountOption::NoAtime,
+    ];
+    config.acl = if options.allow_other { SessionACL::All } else { SessionACL::Owner };
+    config.n_threads = Some(options.threads.max(1));
+    config.clone_fd = true;
+    let turns = Arc::new(Turns::new(options.threads.max(1)));
+    let edge = Edge { fs: fs.clone(), turns: turns.clone(), rings: Arc::default() };
+    let session = Session::new(edge, path, &config)?;
+    drop(turns.device.set(session.as_fd().try_clone_to_owned()?));
+    drop(fs.kernel.set(session.notifier()));
+    session.spawn()
+}

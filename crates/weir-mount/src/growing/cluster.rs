@@ -1,0 +1,93 @@
+//! What the rest of the cluster does to a growing file.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use weir_core::{DirView, Effect, Name, Refusal, StepState};
+use weir_node::Node;
+use weir_rules::FileCommit;
+use weir_tasks::{Event, Terms};
+
+use crate::growing::file::{GrowingFile, GrowingFiles};
+use crate::waits::paths::{Walk, await_all, walk};
+use crate::waits::wanting::WANTED_FOR;
+
+impl GrowingFiles {
+    /// Passes the catalog's news on to the files that grow here. They have no task each to wait for
+    /// it, since a program may leave tens of thousands closed until it exits.
+    pub fn follow_catalog(self: &Arc<Self>) {
+        let table = Arc::downgrade(self);
+        self.node.on_effect(move |effect| {
+            let Some(table) = table.upgrade() else { return };
+            match *effect {
+                Effect::Retired => {
+                    let all: Vec<_> = table.all();
+                    let (me, cause) = (table.node.incarnation(), Refusal::Retired.to_string());
+                    all.iter().filter(|it| Some(it.id.home) != me).for_each(|it| it.fail(&cause));
+                }
+                Effect::Discard(id) => {
+                    table.get(id).into_iter().for_each(|growing| growing.delete())
+                }
+                Effect::Wanted(id) => {
+                    _ = table.get(id).inspect(|growing| growing.want(Instant::now() + WANTED_FOR))
+                }
+                _ => {}
+            }
+        });
+    }
+}
+
+impl GrowingFile {
+    /// Follows what the rule needs from the rest of the cluster.
+    pub async fn watch_others(self: Arc<Self>, node: Node, terms: Terms) {
+        self.await_rewrites(&node, &terms.prerequisites).await;
+        match (&terms.commit, &terms.step) {
+            (FileCommit::After(_), _) => match await_all(&node, &terms.prerequisites).await {
+                Ok(()) => self.tell_under(&terms, Event::PrerequisitesMet),
+                Err(error) => self.tell_under(&terms, Event::Failed(error.to_string().into())),
+            },
+            (FileCommit::Closes(_), Some(step)) => {
+                let mut changes = node.roster_changes();
+                loop {
+                    let step = node.roster(|roster| roster.step(step));
+                    let has_ended = matches!(step, StepState::Succeeded | StepState::Failed);
+                    self.tell_under(&terms, Event::StepEnded(has_ended));
+                    if changes.changed().await.is_err() {
+                        break;
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Waits while one of `paths` shows a failure that this file's own task is to make good: it is a
+    /// retry, or has gone ahead of the log with that name.
+    async fn await_rewrites(&self, node: &Node, paths: &[Name]) {
+        let Some((task, table)) = self.await_first_task().await else { return };
+        if !paths.is_empty() {
+            table.unlogged.logged_for(task.key).await;
+        }
+        for path in paths.iter().filter(|_| task.identity.is_retry) {
+            if let Ok(Walk::Found(place, _)) = walk(node, path, true).await {
+                let is_rewritten = |view: &DirView| {
+                    let failed =
+                        view.get(&place.name).and_then(|it| it.file()?.current.failed_attempt());
+                    (!task.identity.follows(failed)).then_some(())
+                };
+                node.wait_for(place.dir, Some(&place.name), |view, _| is_rewritten(view)).await;
+            }
+        }
+    }
+}
+
+impl GrowingFile {
+    /// Another task waits for its commit, and will say so again before `until` if it still does.
+    pub fn want(&self, until: Instant) {
+        // Not through `update`, which would take an open file's ring away.
+        self.state.send_modify(|state| state.wanted_until = Some(until));
+        if self.state.borrow().growth.handles() == 0 {
+            self.tell(Event::Wrote);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Logging a growing file's commit, or its failure.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_core::Refusal;
+use weir_tasks::{Ending, Event};
+
+use crate::error::describe_rule;
+use crate::growing::events::FileEvent;
+use crate::growing::file::{GrowingFile, GrowingFiles, State};
+use crate::tasks::task::TaskState;
+
+impl GrowingFile {
+    pub async fn log(self: Arc<Self>, table: Arc<GrowingFiles>, decided: Ending) {
+        self.created().await;
+        let task = self.first_task();
+        let _turn = match (&task, &decided) {
+            (Some(task), Ok(())) => task.turns_to_commit.acquire().await.ok(),
+            (Some(task), Err(_)) => task.turns_to_fail.acquire().await.ok(),
+            (None, _) => None,
+        };
+        // Boxed, so that the files which wait for their turn take little memory.
+        Box::pin(self.log_now(&table, decided)).await;
+    }
+
+    async fn log_now(&self, table: &Arc<GrowingFiles>, decided: Ending) {
+        let logged = match decided {
+            Ok(()) => match self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await {
+                Ok(_) => Ok(()),
+                Err(Refusal::NotFound) => {
+                    self.delete();
+                    Ok(())
+                }
+                Err(Refusal::AlreadyFailed(failure)) => Err(failure.cause.as_str().into()),
+                Err(refusal) => Err(refusal.to_string().into()),
+            },
+            Err(cause) => Err(cause),
+        };
+        if let Err(cause) = &logged {
+            let path = self.named.path();
+            tracing::warn!(
+                "{path} ({}) has failed: {cause}",
+                describe_rule(&table.node.pipeline(), &path)
+            );
+            // A refusal means that it is deleted, or that its node's retirement has failed it.
+            if self.writer.fail(cause.to_string()).await.is_err() {
+                self.log_size(table);
+            }
+        }
+        let failure = logged.as_ref().err().map(ToString::to_string);
+        let (file, path, bytes) = (self.id, self.named.path(), self.len());
+        table.events.tell(FileEvent::Ended { file, path, bytes, failure });
+        self.logged(table, logged);
+    }
+
+    /// This node has shown more of it than it has reported, and a size must not shrink.
+    fn log_size(&self, table: &Arc<GrowingFiles>) {
+        let (table, id, safe_bytes) = (table.clone(), self.id, self.writer.progress().safe_bytes);
+        table.unlogged_sizes.insert(id, safe_bytes);
+        tokio::spawn(async move {
+            table.node.log_reached(id, safe_bytes).await;
+            table.unlogged_sizes.remove(&id);
+        });
+    }
+
+    /// Tells its tasks, and then those who wait here, that the log has its end.
+    fn logged(&self, table: &GrowingFiles, ending: Ending) {
+        let tasks: Vec<_> = {
+            let State { tasks, borrowers, .. } = &*self.state.borrow();
+            let is_other = |it: &&Arc<TaskState>| tasks.iter().all(|task| task.key != it.key);
+            tasks.iter().chain(borrowers.iter().filter(is_other)).cloned().collect()
+        };
+        tasks.iter().for_each(|task| task.settled(self.id, self, ending.as_ref().err()));
+        table.by_id.remove(&self.id);
+        self.tell(Event::Logged(ending));
+    }
+}

@@ -1,0 +1,59 @@
+//! Telling a writer's death from its `close`. The kernel sends the same requests for both.
+//!
+//! | The file stays open through | What shows the death |
+//! |---|---|
+//! | a descriptor | the dying thread's FLUSH |
+//! | a mapping, or an io_uring's table | nothing but the RELEASE, so the process is looked at then |
+//!
+//! Where its status cannot be seen, the file is in doubt: see [`GrowingFile::suspect`].
+
+use std::sync::Arc;
+
+use weir_process::exit::{Exit, mishap};
+use weir_tasks::Event;
+
+use crate::growing::file::{GrowingFile, State};
+use crate::processes::process::Process;
+
+impl GrowingFile {
+    /// `process` has the file open.
+    pub fn judge(self: &Arc<Self>, process: &Arc<Process>, exit: Exit) {
+        match exit {
+            Exit::Running => {}
+            Exit::With(status) => {
+                mishap(status).inspect(|mishap| self.fail(&process.blame(mishap)));
+            }
+            Exit::Hidden { .. } | Exit::Unseen => self.suspect(process),
+        }
+    }
+
+    /// A process has ended with the file open, and its status cannot be seen yet. The file waits
+    /// for that, or else for its tasks to exit 0.
+    pub fn suspect(self: &Arc<Self>, process: &Arc<Process>) {
+        self.update(|state| {
+            state.suspects.push(process.clone());
+            state.tell(Event::Doubted);
+        });
+        let (growing, process) = (self.clone(), process.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                () = process.life.recorded() => growing.update(State::judge_suspects),
+                () = growing.until(|state| !state.growth.is_growing()) => {}
+            }
+        });
+    }
+}
+
+impl State {
+    pub fn judge_suspects(&mut self) {
+        for process in std::mem::take(&mut self.suspects) {
+            let failed = |mishap: &str| Event::Failed(process.blame(mishap).into());
+            match process.life.status().map(weir_process::exit::mishap) {
+                Some(Some(mishap)) => self.tell(failed(&mishap)),
+                Some(None) => self.tell(Event::Cleared),
+                None if process.life.seems_killed() => self.tell(failed("was killed")),
+                None => self.suspects.push(process),
+            }
+        }
+    }
+}

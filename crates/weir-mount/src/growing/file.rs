@@ -1,0 +1,315 @@
+//! One growing file. [`Growth`] judges it.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::sync::{Arc, Weak};
+
+use dashmap::DashMap;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+use weir_core::{GenId, Refusal};
+use weir_node::{Node, Writer, wall_ns};
+use weir_rules::FileCommit;
+use weir_tasks::{Event, Growth, Phase, Seen, Start, Terms};
+
+use crate::eager::Eager;
+use crate::error::{Error, Result, Why};
+use crate::files::named::NamedFile;
+use crate::growing::events::Events;
+use crate::growing::unlogged::{Pending, Unlogged};
+use crate::processes::process::Process;
+use crate::shared_memory::slot::RingSlot;
+use crate::tasks::task::TaskState;
+
+/// The files that grow here, until their end is logged, and what they need of the mount.
+pub(crate) struct GrowingFiles {
+    pub(super) node: Node,
+    pub(super) runtime: tokio::runtime::Handle,
+    pub(super) eager: Eager,
+    pub(super) unlogged: Arc<Unlogged>,
+    pub(super) events: Arc<Events>,
+    pub(super) by_id: DashMap<GenId, Arc<GrowingFile>>,
+    /// The safe bytes of files that were failed from outside, until those are logged.
+    pub(super) unlogged_sizes: DashMap<GenId, u64>,
+}
+
+pub(crate) struct GrowingFile {
+    pub id: GenId,
+    pub writer: Writer,
+    pub named: Arc<NamedFile>,
+    pub mtime_ns: AtomicI64,
+    /// Held from finding the end of the file until an append has been made there.
+    pub appending: tokio::sync::Mutex<()>,
+    /// Writes that have returned may still be in here.
+    pub ring_slot: RingSlot,
+    /// The end of the last zeros that were left as a hole when it was copied, or 0. They count as
+    /// written, but a stream could not pass them.
+    pub zeros_end: AtomicU64,
+    /// Set while it grows before its create is logged.
+    pub unlogged: parking_lot::Mutex<Option<Arc<Pending>>>,
+    pub(super) table: Weak<GrowingFiles>,
+    this: Weak<Self>,
+    /// Copies of parts of `state`, for the write path.
+    is_decided: AtomicBool,
+    declared_bytes: AtomicU64,
+    pub(super) state: watch::Sender<State>,
+}
+
+pub(super) struct State {
+    pub growth: Growth,
+    pub seen: Seen,
+    pub wanted_until: Option<Instant>,
+    pub flushed_handles: u32,
+    pub flushed_at: Instant,
+    /// The processes that opened it for writing or wrote to it.
+    pub authors: Vec<Arc<Process>>,
+    /// Those that ended with it open, while it is not known how.
+    pub suspects: Vec<Arc<Process>>,
+    pub tasks: Vec<Arc<TaskState>>,
+    /// Other tasks, which have written through an inherited descriptor.
+    pub borrowers: Vec<Arc<TaskState>>,
+    /// Follows what its rule needs from the rest of the cluster, if anything.
+    pub watcher: Option<AbortOnDropHandle<()>>,
+}
+
+/// Keeps a growing file from being judged while it lives.
+pub(crate) struct Hold(pub(super) Arc<GrowingFile>);
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.0.tell(Event::LetGo);
+    }
+}
+
+impl GrowingFile {
+    /// Begins to follow a new generation.
+    pub fn spawn(
+        table: &Arc<GrowingFiles>,
+        writer: Writer,
+        named: Arc<NamedFile>,
+        terms: Terms,
+        start: Start,
+    ) -> Hold {
+        let growing = Arc::new_cyclic(|this| Self {
+            id: writer.id(),
+            writer,
+            named,
+            mtime_ns: wall_ns().into(),
+            appending: tokio::sync::Mutex::default(),
+            ring_slot: Default::default(),
+            zeros_end: 0.into(),
+            unlogged: None.into(),
+            table: Arc::downgrade(table),
+            this: this.clone(),
+            is_decided: false.into(),
+            declared_bytes: terms.shape.declared_bytes.unwrap_or(u64::MAX).into(),
+            state: watch::Sender::new(State {
+                growth: Growth::new(terms, start),
+                seen: Seen::default(),
+                wanted_until: None,
+                flushed_handles: 0,
+                flushed_at: Instant::now(),
+                authors: Vec::new(),
+                suspects: Vec::new(),
+                tasks: Vec::new(),
+                borrowers: Vec::new(),
+                watcher: None,
+            }),
+        });
+        table.by_id.insert(growing.id, growing.clone());
+        growing.update(|state| growing.watch_terms(state));
+        if table.node.incarnation() != Some(growing.id.home) {
+            growing.fail(&Refusal::Retired.to_string());
+        }
+        Hold(growing)
+    }
+
+    /// Changes the state. If that decides the file's end, it has the end logged.
+    pub(super) fn update<R: Default>(&self, change: impl FnOnce(&mut State) -> R) -> R {
+        self.ring_slot.close();
+        let (mut result, mut decided) = (R::default(), None);
+        self.state.send_modify(|state| {
+            let is_wanted = state.wanted_until.is_some_and(|until| Instant::now() < until);
+            state.seen = Seen { bytes: self.len(), has_hole: self.has_hole(), is_wanted };
+            result = change(state);
+            if let Phase::Decided(ending) = state.growth.phase()
+                && !self.is_decided.swap(true, Relaxed)
+            {
+                (decided, state.watcher) = (Some(ending.clone()), None);
+            }
+        });
+        if let Some(((decided, table), this)) =
+            decided.zip(self.table.upgrade()).zip(self.this.upgrade())
+        {
+            table.eager.clone().start_elsewhere(this.log(table, decided));
+        }
+        result
+    }
+
+    pub fn tell(&self, event: Event) {
+        self.update(|state| state.tell(event));
+    }
+
+    /// As [`GrowingFile::tell`], for news that is only true of these terms.
+    pub fn tell_under(&self, terms: &Terms, event: Event) {
+        self.update(|state| {
+            if state.growth.terms() == terms {
+                state.tell(event);
+            }
+        });
+    }
+
+    fn watch_terms(&self, state: &mut State) {
+        let terms = state.growth.terms();
+        let needs_others = matches!(terms.commit, FileCommit::After(_) | FileCommit::Closes(_));
+        let both = self.table.upgrade().zip(self.this.upgrade());
+        state.watcher = both.filter(|_| needs_others).map(|(table, this)| {
+            let watch = this.watch_others(table.node.clone(), terms.clone());
+            AbortOnDropHandle::new(table.runtime.spawn(watch))
+        });
+    }
+
+    pub(super) async fn until(&self, holds: impl FnMut(&State) -> bool) {
+        drop(self.state.subscribe().wait_for(holds).await);
+    }
+
+    fn has_hole(&self) -> bool {
+        match self.zeros_end.load(Relaxed) {
+            0 => self.writer.has_hole(),
+            zeros_end => self.writer.has_hole_from(zeros_end),
+        }
+    }
+
+    pub fn len(&self) -> u64 {
+        self.ring_slot.offset().max(self.writer.progress().written_bytes)
+    }
+
+    pub fn is_unlogged(&self) -> bool {
+        self.unlogged.lock().is_some()
+    }
+
+    /// Returns once its create is logged, or it has failed for the refusal.
+    pub async fn created(&self) {
+        let pending = self.unlogged.lock().clone();
+        if let Some(pending) = pending {
+            pending.ended().await;
+        }
+    }
+
+    pub fn is_decided(&self) -> bool {
+        self.is_decided.load(Relaxed)
+    }
+
+    pub fn failure(&self) -> Option<Why> {
+        match self.is_decided().then(|| self.state.borrow())?.growth.phase() {
+            Phase::Decided(Err(cause)) | Phase::Logged(Err(cause)) => {
+                Some(Why::Failed(cause.clone()))
+            }
+            _ => None,
+        }
+    }
+
+    pub fn needs(&self) -> String {
+        self.state.borrow().growth.needs(self.len())
+    }
+
+    pub fn declared_bytes(&self) -> u64 {
+        self.declared_bytes.load(Relaxed)
+    }
+
+    /// See [`Growth::is_left_over`].
+    pub fn is_left_over(&self) -> bool {
+        self.state.borrow().growth.is_left_over(self.len())
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.named.unlinked.load(Relaxed) || self.state.borrow().growth.is_deleted()
+    }
+
+    /// Whether a `close` can meet its rule before its task has ended.
+    pub fn commits_on_a_close(&self) -> bool {
+        self.state.borrow().growth.terms().commit != FileCommit::Exit
+    }
+
+    /// `None` if it is too late.
+    pub fn hold(self: &Arc<Self>) -> Option<Hold> {
+        self.update(|state| {
+            state.growth.is_growing().then(|| {
+                state.tell(Event::Held);
+                Hold(self.clone())
+            })
+        })
+    }
+
+    /// Notes that bytes were written, which under a `bytes` rule may be the last.
+    pub fn wrote(&self) {
+        self.mtime_ns.store(wall_ns(), Relaxed);
+        let declared_bytes = self.declared_bytes();
+        if declared_bytes != u64::MAX && self.len() == declared_bytes && !self.has_hole() {
+            self.tell(Event::Wrote);
+        }
+    }
+
+    /// Does nothing to a file whose rule is met.
+    pub fn fail(&self, cause: &str) {
+        self.tell(Event::Failed(cause.into()));
+    }
+
+    /// Gives it another name's rule.
+    pub fn set_terms(&self, terms: Terms) {
+        self.change_terms(Event::Renamed(terms));
+    }
+
+    /// What is open of it lives on as scratch space, until it is closed.
+    pub fn delete(&self) {
+        self.change_terms(Event::Deleted);
+    }
+
+    fn change_terms(&self, event: Event) {
+        self.update(|state| {
+            state.tell(event);
+            let declared_bytes = state.growth.terms().shape.declared_bytes;
+            self.declared_bytes.store(declared_bytes.unwrap_or(u64::MAX), Relaxed);
+            self.watch_terms(state);
+        });
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.state.borrow().is_open()
+    }
+}
+
+impl Hold {
+    pub fn growing(&self) -> &Arc<GrowingFile> {
+        &self.0
+    }
+}
+
+impl State {
+    pub fn tell(&mut self, event: Event) {
+        self.growth.handle(event, self.seen);
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.growth.is_growing() && self.growth.handles() > 0
+    }
+}
+
+impl GrowingFile {
+    /// A refused write fails the file: its writer may not notice, and close it as if it were whole.
+    pub fn refuse(&self, why: Why) -> Error {
+        let why = self.failure().unwrap_or(why);
+        self.fail(&format!("a write was refused: {why}"));
+        why.at_output(&self.named.path())
+    }
+
+    /// Refuses a change, reaching to `end`, to a file whose end has been decided.
+    pub fn check_open(&self, end: u64) -> Result<()> {
+        match self.is_decided() {
+            true if end > self.declared_bytes() => Err(self.refuse(Why::TooBig)),
+            true => Err(self.refuse(Why::Complete)),
+            false => Ok(()),
+        }
+    }
+}

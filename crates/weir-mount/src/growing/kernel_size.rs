@@ -1,0 +1,35 @@
+//! The size that the kernel believes a file to have while a ring writes to it.
+//!
+//! The kernel does not see a ring's bytes, and some calls trust the last size that it was told: a
+//! raw `RWF_APPEND` would overwrite them. So it is given a size far beyond the end, until it next
+//! asks. Whatever goes by that size comes to the mount, which can tell.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use fuser::{INodeNo, Notifier};
+
+use crate::error::Why;
+use crate::growing::file::GrowingFile;
+use crate::shared_memory::flow::MAX_OFFSET;
+
+impl GrowingFile {
+    /// The ring must be attached first. The kernel then ignores answers that are on their way.
+    pub fn overstate_size(&self, kernel: &Notifier, node_id: u64) -> Option<()> {
+        self.ring_slot.has_misled.store(true, SeqCst);
+        kernel.store(INodeNo(node_id), 2 * MAX_OFFSET, &[0]).ok()
+    }
+
+    /// Its size, for an answer that the kernel will keep. No ring can go on after that.
+    pub fn size_for_kernel(&self) -> u64 {
+        self.ring_slot.close();
+        self.len()
+    }
+
+    /// Refuses a write that the kernel has placed by the false size.
+    pub fn check_offset(&self, offset: Option<u64>) -> Result<(), Why> {
+        match offset >= Some(MAX_OFFSET) && self.ring_slot.has_misled.load(SeqCst) {
+            true => Err(Why::Unsupported("raw RWF_APPEND beside its library; use --no-preload")),
+            false => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The processes and tasks that write a growing file.
+
+use std::sync::Arc;
+
+use weir_tasks::Event;
+
+use crate::files::named::NamedFile;
+use crate::growing::file::{GrowingFile, GrowingFiles, Hold, State};
+use crate::processes::process::Process;
+use crate::tasks::task::{Output, TaskState};
+
+const AUTHORS_BEFORE_PRUNING: usize = 256;
+
+impl GrowingFile {
+    pub fn is_written_by(&self, process: &Arc<Process>) -> bool {
+        self.has_task(|task| task.key == process.task.key) || self.has_author(process)
+    }
+
+    /// Whether several tasks write it.
+    pub fn is_shared(&self) -> bool {
+        self.state.borrow().tasks.len() > 1
+    }
+
+    pub fn has_task(&self, is_it: impl Fn(&TaskState) -> bool) -> bool {
+        self.state.borrow().tasks.iter().any(|task| is_it(task))
+    }
+
+    pub async fn await_first_task(&self) -> Option<(Arc<TaskState>, Arc<GrowingFiles>)> {
+        self.until(|state| !state.tasks.is_empty()).await;
+        self.first_task().zip(self.table.upgrade())
+    }
+
+    pub fn first_task(&self) -> Option<Arc<TaskState>> {
+        self.state.borrow().tasks.first().cloned()
+    }
+
+    pub fn has_author(&self, process: &Arc<Process>) -> bool {
+        self.state.borrow().has_author(process)
+    }
+
+    pub fn add_author(self: &Arc<Self>, process: &Arc<Process>) {
+        if !self.has_author(process) {
+            self.update(|state| {
+                state.add_author(process);
+                let mut tasks = state.tasks.iter().chain(&state.borrowers);
+                if state.growth.is_growing() && !tasks.any(|it| it.key == process.task.key) {
+                    state.borrowers.push(process.task.clone());
+                    process.task.borrow(self.id, self.clone());
+                }
+                state.heed(&process.task);
+            });
+        }
+    }
+}
+
+impl Hold {
+    /// Makes `process` and its task writers of the file.
+    pub fn enlist(&self, process: &Arc<Process>) {
+        let task = &process.task;
+        self.0.update(|state| {
+            state.add_author(process);
+            if state.tasks.iter().all(|known| known.key != task.key) {
+                state.tasks.reserve_exact(1);
+                state.tasks.push(task.clone());
+                state.tell(Event::TaskJoined { is_in_run: task.step.is_some() });
+                if !task.adopt(self.0.id, self.0.clone()) {
+                    let mishap = "is over, or cannot be seen from here";
+                    state.tell(Event::TaskEnded(Some(mishap.into())));
+                }
+            }
+            state.heed(task);
+        });
+    }
+}
+
+impl State {
+    /// A task that has failed commits nothing more.
+    fn heed(&mut self, task: &TaskState) {
+        if let Some(cause) = task.failure() {
+            self.tell(Event::Failed(format!("its task {cause}").into()));
+        }
+    }
+
+    fn has_author(&self, process: &Arc<Process>) -> bool {
+        self.authors.iter().any(|author| Arc::ptr_eq(author, process))
+    }
+
+    fn add_author(&mut self, process: &Arc<Process>) {
+        if !self.has_author(process) {
+            if self.authors.len().is_multiple_of(AUTHORS_BEFORE_PRUNING) {
+                self.authors.retain(|author| weir_process::is_thread_of(author.pid, author.pid));
+            }
+            self.authors.push(process.clone());
+        }
+    }
+}
+
+impl Output for GrowingFile {
+    fn named(&self) -> &Arc<NamedFile> {
+        &self.named
+    }
+
+    fn fail(&self, cause: &str) {
+        self.fail(cause);
+    }
+
+    fn task_ended(&self, mishap: Option<&str>) {
+        self.update(|state| {
+            state.judge_suspects();
+            state.tell(Event::TaskEnded(mishap.map(Into::into)));
+        });
+    }
+
+    fn is_deleted(&self) -> bool {
+        self.is_deleted()
+    }
+
+    fn is_shared(&self) -> bool {
+        self.is_shared()
+    }
+}

@@ -1,0 +1,211 @@
+//! One `open`, and what it sees.
+
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use weir_core::{Fate, GenId, Shape};
+use weir_preload::steady_ns;
+
+use crate::error::Why;
+use crate::files::locks::Lock;
+use crate::files::named::NamedFile;
+use crate::growing::file::GrowingFile;
+use crate::growing::write_handle::WriteHandle;
+use crate::processes::process::Process;
+use crate::processes::uring::Uring;
+use crate::shared_memory::flow::Voucher;
+use crate::shared_memory::slot::RingSlot;
+use crate::tasks::coverage::Coverage;
+use crate::weak::{Member, WeakMap};
+
+/// Taking a lock also shows a program what other nodes have done, such as asking for that lock.
+/// So one that it holds already is taken through the mount again after this long.
+const LOCK_VOUCHED_FOR: Duration = Duration::from_millis(10);
+
+/// One `open`, shared by every descriptor that is copied or inherited from it.
+pub(crate) struct Handle {
+    pub file: Arc<OpenFile>,
+    pub opener: Arc<Process>,
+    pub may_read: bool,
+    pub may_write: bool,
+    /// All of its task's.
+    pub siblings: Arc<Member<Siblings>>,
+    pub uring: Uring,
+    /// Set once it is one of a growing file's writing descriptors.
+    pub write_handle: OnceLock<WriteHandle>,
+}
+
+/// Finds the other handles of a task, and of a file, for [`super::sharing`].
+#[derive(Default)]
+pub(crate) struct Sharing {
+    by_task: WeakMap<Siblings>,
+    by_inode: WeakMap<Openers>,
+}
+
+type Siblings = Mutex<Vec<Weak<Handle>>>;
+/// What is open of one file for writing or under locks, each with its task's key.
+type Openers = Mutex<Vec<(Weak<OpenFile>, u64)>>;
+
+/// What the handles on one private node id see. A first write moves them all to the new generation.
+pub(crate) struct OpenFile {
+    pub named: Arc<NamedFile>,
+    pub node_id: u64,
+    pub content: RwLock<Content>,
+    pub seen: Seen,
+    pub openers: Arc<Member<Openers>>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Content {
+    Reader(Arc<Reader>),
+    Growing(Arc<GrowingFile>),
+    /// Failed, freed or lost, and opened by a program that may write it again.
+    Unreadable(Why),
+}
+
+/// A generation that another task writes, or has written.
+pub(crate) struct Reader {
+    pub reading: weir_node::Reader,
+    pub shape: Shape,
+    pub pace: Pace,
+    pub wait_limit: Option<Duration>,
+    /// Only the first question may be answered without the real size.
+    pub sizes_asked: AtomicU64,
+    /// The kernel may believe the file to be longer than it is.
+    pub is_oversized: bool,
+    /// The thread that was last told a stand-in for the size, and when.
+    pub misstated: Mutex<Option<(u32, Instant)>>,
+    /// Under `keep = "until-read"`.
+    pub coverage: Option<Arc<Coverage>>,
+    /// A read has failed, so `close` must as well: `numpy.fromfile` ignores a failed read.
+    pub broke: OnceLock<Why>,
+    /// Its reads bypass the page cache.
+    pub is_direct: bool,
+    pub ring_slot: RingSlot,
+}
+
+/// When a read of a growing file returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pace {
+    FullCount,
+    Short,
+    AfterCommit,
+}
+
+impl Handle {
+    pub fn new(
+        sharing: &Sharing,
+        file: Arc<OpenFile>,
+        opener: Arc<Process>,
+        may_write: bool,
+    ) -> Self {
+        Self {
+            siblings: sharing.by_task.get_or(opener.task.key, Mutex::default),
+            file,
+            opener,
+            may_read: false,
+            may_write,
+            uring: Default::default(),
+            write_handle: OnceLock::new(),
+        }
+    }
+}
+
+impl OpenFile {
+    pub fn new(
+        sharing: &Sharing,
+        named: Arc<NamedFile>,
+        node_id: u64,
+        content: Content,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            openers: sharing.by_inode.get_or(named.inode, Mutex::default),
+            named,
+            node_id,
+            content: content.into(),
+            seen: Default::default(),
+        })
+    }
+
+    pub fn reader(&self) -> Option<Arc<Reader>> {
+        if let Content::Reader(reader) = self.content() { Some(reader) } else { None }
+    }
+
+    pub fn content(&self) -> Content {
+        self.content.read().clone()
+    }
+}
+
+impl Content {
+    pub fn generation(&self) -> Option<GenId> {
+        match self {
+            Self::Reader(reader) => Some(reader.reading.id()),
+            Self::Growing(growing) => Some(growing.id),
+            Self::Unreadable(_) => None,
+        }
+    }
+}
+
+impl Reader {
+    pub fn misstate(&self, tid: u32) {
+        *self.misstated.lock() = Some((tid, Instant::now()));
+    }
+
+    /// The committed size or the reason that there will be none, once either is known.
+    pub fn try_size(&self) -> Option<std::result::Result<u64, Why>> {
+        self.reading.try_fate().map(size_of_fate)
+    }
+
+    pub async fn size(&self) -> std::result::Result<u64, Why> {
+        size_of_fate(self.reading.fate().await)
+    }
+}
+
+fn size_of_fate(fate: Fate) -> std::result::Result<u64, Why> {
+    match fate {
+        Fate::Committed { sum, .. } => Ok(sum.bytes),
+        Fate::Failed(failure) => Err(Why::Failed(failure.cause.as_str().into())),
+        Fate::Gone => Err(Why::Gone),
+    }
+}
+
+impl Content {
+    pub fn ring_slot(&self) -> Option<&RingSlot> {
+        match self {
+            Self::Reader(reader) => Some(&reader.ring_slot),
+            Self::Growing(growing) => Some(&growing.ring_slot),
+            Self::Unreadable(_) => None,
+        }
+    }
+}
+
+impl Handle {
+    pub fn close_ring(&self) {
+        self.file.content().ring_slot().inspect(|slot| slot.close());
+    }
+
+    /// Tells a process that has a log on this file that it holds a record lock.
+    pub fn vouch(&self, process: &Arc<Process>, lock: &Lock) -> Option<Voucher> {
+        let log = self.file.content().ring_slot()?.log()?;
+        (Arc::ptr_eq(log.process(), process) && !lock.is_flock).then_some(())?;
+        let terms = [lock.first, lock.last, lock.exclusive?.into()];
+        let until_ns = steady_ns() + LOCK_VOUCHED_FOR.as_nanos() as u64;
+        log.flow().tell(|header| header.log.lock.set(terms, until_ns));
+        Some(Voucher(log.flow().clone()))
+    }
+}
+
+/// What the handles on one node id have seen of their file.
+#[derive(Default)]
+pub(crate) struct Seen {
+    pub is_tracking: AtomicBool,
+    pub has_read: AtomicBool,
+    /// A lock has found it on an old generation, which it cannot leave.
+    pub is_left_behind: AtomicBool,
+    /// Its part of [`Sharers::changes`].
+    pub own_changes: AtomicU64,
+    /// The other part, when the kernel first cached a page.
+    pub cached_at: OnceLock<u64>,
+}

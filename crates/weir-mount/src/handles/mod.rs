@@ -1,0 +1,5 @@
+//! Open files.
+
+pub mod handle;
+pub mod sharing;
+pub mod table;

@@ -1,0 +1,153 @@
+//! Files that tasks share under locks.
+//!
+//! A handle ordinarily stays on the generation that it opened, and sees another task's file only
+//! once that is committed. A program that takes a lock expects to see what the last holder wrote,
+//! so its handles *track* their files: they move to each new generation.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use weir_core::GenId;
+
+use crate::error::Why;
+use crate::growing::file::GrowingFile;
+use crate::handles::handle::{Content, Handle, OpenFile};
+use crate::weak::push_pruning;
+
+/// A file is taken to be guarded by at most this many of its writers' latest locks.
+const GUARDS_REMEMBERED: usize = 16;
+
+impl OpenFile {
+    fn is_tracking(&self) -> bool {
+        self.seen.is_tracking.load(Relaxed)
+    }
+
+    fn foreign_changes(&self) -> u64 {
+        self.named.sharers.changes.load(Relaxed).wrapping_sub(self.seen.own_changes.load(Relaxed))
+    }
+
+    /// A program reads it, or asks where it ends.
+    pub fn note_look(&self, for_cache: bool) {
+        self.seen.has_read.store(true, Relaxed);
+        if for_cache {
+            self.seen.cached_at.get_or_init(|| self.foreign_changes());
+        }
+    }
+
+    /// Whether a write to `current` could undo an update that its program has not seen.
+    pub fn has_read_older_than(&self, current: GenId) -> bool {
+        self.seen.has_read.load(Relaxed)
+            && self.content().generation().is_some_and(|id| id != current)
+    }
+
+    pub fn has_pages(&self) -> bool {
+        self.seen.cached_at.get().is_some()
+    }
+
+    /// The kernel keeps pages for each node id apart, and writes them back whole.
+    pub fn has_outdated_pages(&self) -> bool {
+        self.seen.cached_at.get().is_some_and(|&changes| changes != self.foreign_changes())
+    }
+
+    pub fn move_to(&self, content: Content) {
+        if let Content::Reader(_) = content {
+            self.named.sharers.changes.fetch_add(1, Relaxed);
+        }
+        let generation = content.generation();
+        let old = std::mem::replace(&mut *self.content.write(), content);
+        if !matches!(&old, Content::Growing(growing) if Some(growing.id) == generation) {
+            old.ring_slot().inspect(|slot| slot.close());
+        }
+    }
+
+    /// Makes its reads fail from now on.
+    pub fn leave_behind(&self) {
+        self.seen.is_left_behind.store(true, Relaxed);
+        self.move_to(Content::Unreadable(Why::Outdated));
+    }
+
+    pub fn is_left_behind(&self) -> bool {
+        self.seen.is_left_behind.load(Relaxed)
+    }
+}
+
+impl Handle {
+    /// From now on it moves to each generation that starts here.
+    pub fn track(&self) {
+        self.file.seen.is_tracking.store(true, Relaxed);
+        self.note_sharer();
+    }
+
+    pub fn note_sibling(self: &Arc<Self>) {
+        push_pruning(&mut self.siblings.lock(), Arc::downgrade(self), |it| it.strong_count() > 0);
+    }
+
+    pub fn note_sharer(&self) {
+        let (file, mut open) = (Arc::downgrade(&self.file), self.file.openers.lock());
+        let task = self.opener.task.key;
+        if !open.iter().any(|known| known.0.ptr_eq(&file) && known.1 == task) {
+            push_pruning(&mut open, (file, task), |it| it.0.strong_count() > 0);
+        }
+    }
+
+    fn task_handles(&self) -> Vec<Arc<Handle>> {
+        self.siblings.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Its task's handles that a lock on it may be meant to guard. A directory that has a lock of
+    /// its own, such as a casacore table, is left to that.
+    pub fn guarded(&self) -> Vec<Arc<Handle>> {
+        let (dir, mut handles) = (self.file.named.dir(), self.task_handles());
+        let locked_dirs = self.opener.task.locks.locked_dirs.lock();
+        handles.retain(|handle| {
+            let own_dir = handle.file.named.dir();
+            own_dir == dir || handle.may_write && !locked_dirs.contains(&own_dir)
+        });
+        handles
+    }
+
+    /// Lets the writes that are still in its task's rings count as made under its locks.
+    pub fn before_unlock(&self) {
+        for writer in self.task_handles().iter().filter_map(|handle| handle.write_handle.get()) {
+            writer.growing.ring_slot.catch_up();
+        }
+    }
+
+    /// It has begun to write `growing`. Its task's other handles move there, with all that track.
+    pub fn joined(&self, growing: &Arc<GrowingFile>) {
+        self.note_guards(growing);
+        let Some(openers) = self.file.openers.sibling(growing.named.inode) else { return };
+        for (file, task) in &*openers.lock() {
+            let moves = |file: &Arc<OpenFile>| *task == self.opener.task.key || file.is_tracking();
+            if let Some(file) = file.upgrade().filter(moves) {
+                file.move_to(Content::Growing(growing.clone()));
+            }
+        }
+    }
+
+    pub fn note_change(&self, growing: &GrowingFile) {
+        self.file.seen.own_changes.fetch_add(1, Relaxed);
+        self.file.named.sharers.changes.fetch_add(1, Relaxed);
+        self.note_guards(growing);
+    }
+
+    /// An exclusive lock may guard any file. A shared one is taken to if it is a record lock beside
+    /// the file, as SQLite's is while it makes its journals.
+    fn note_guards(&self, growing: &GrowingFile) {
+        let locks = &self.opener.task.locks;
+        if !locks.is_used.load(Relaxed) {
+            return;
+        }
+        let (dir, claims) = (growing.named.dir(), locks.claims.lock());
+        let (guarded, guards) = &mut *growing.named.sharers.guards.lock();
+        if guarded.replace(growing.id) != Some(growing.id) {
+            guards.clear();
+        }
+        for claim in claims.iter().rev().filter_map(Weak::upgrade).take(GUARDS_REMEMBERED) {
+            if (claim.is_exclusive || claim.is_record_in(dir)) && !guards.contains(&claim.inode) {
+                guards.insert(0, claim.inode);
+                guards.truncate(GUARDS_REMEMBERED);
+            }
+        }
+    }
+}

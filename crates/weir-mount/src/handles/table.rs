@@ -1,0 +1,37 @@
+//! The numbers by which the kernel refers to open things.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use dashmap::DashMap;
+
+use crate::error::{Error, Result};
+
+/// Hands out the numbers by which the kernel refers to open things.
+pub(crate) struct Table<T> {
+    open: DashMap<u64, Arc<T>>,
+    next: AtomicU64,
+}
+
+impl<T> Default for Table<T> {
+    fn default() -> Self {
+        Self { open: DashMap::new(), next: 1.into() }
+    }
+}
+
+impl<T> Table<T> {
+    pub fn insert(&self, value: Arc<T>) -> u64 {
+        let number = self.next.fetch_add(1, Relaxed);
+        self.open.insert(number, value);
+        number
+    }
+
+    pub fn get(&self, number: u64) -> Result<Arc<T>> {
+        self.open.get(&number).map(|value| value.clone()).ok_or_else(|| Error::plain(libc::EBADF))
+    }
+
+    pub fn remove(&self, number: u64) -> Option<Arc<T>> {
+        self.open.remove(&number).map(|(_, value)| value)
+    }
+}

@@ -1,0 +1,34 @@
+//! One name in a listing.
+
+use weir_core::{Entry, Kind, Name};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FileKind {
+    Dir,
+    File,
+    Symlink,
+    Pipe,
+}
+
+impl FileKind {
+    pub fn of(entry: &Entry) -> Self {
+        match entry.kind {
+            Kind::Dir(_) => Self::Dir,
+            Kind::Symlink(_) => Self::Symlink,
+            Kind::Pipe => Self::Pipe,
+            Kind::File(_) => Self::File,
+        }
+    }
+}
+
+pub(crate) struct Item {
+    pub name: Name,
+    pub inode: u64,
+    pub kind: FileKind,
+}
+
+impl Item {
+    pub fn of((name, entry): (Name, Entry)) -> Self {
+        Self { name, inode: entry.inode, kind: FileKind::of(&entry) }
+    }
+}

@@ -1,0 +1,5 @@
+//! Open directories.
+
+pub mod item;
+pub mod open;
+pub mod stream;

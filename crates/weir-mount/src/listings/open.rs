@@ -1,0 +1,57 @@
+//! One open directory.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use weir_core::{DirId, DirView, Name};
+
+use crate::error::Result;
+use crate::listings::item::Item;
+use crate::listings::stream::Stream;
+
+pub(crate) struct Listing {
+    pub dir: DirId,
+    pub path: Name,
+    pub dots: [Item; 2],
+    pub names: Names,
+}
+
+pub(crate) enum Names {
+    /// They are taken afresh whenever it is read from the start.
+    Current(Mutex<Option<Snapshot>>),
+    /// Those of a ruled directory when its wait ended, and how that ended.
+    Awaited(Mutex<Snapshot>, Result<()>),
+    Streamed(Arc<Stream>),
+}
+
+/// It shares its memory with the node's view, and with every other listing.
+pub(crate) struct Snapshot {
+    pub view: DirView,
+    /// How many names came before the last request's first, and the last of those.
+    pub passed: (usize, Option<Name>),
+    /// See `retry::hidden_names`.
+    pub hidden: HashSet<Name>,
+}
+
+impl Snapshot {
+    pub fn of(view: &DirView) -> Self {
+        Self { view: view.snapshot(), passed: (0, None), hidden: HashSet::new() }
+    }
+
+    /// Offers names from the `first` on, until `is_full`. False if there are none.
+    pub fn offer(&mut self, first: usize, mut is_full: impl FnMut(&Item) -> bool) -> bool {
+        if first < self.passed.0 {
+            self.passed = (0, None);
+        }
+        let (passed, last) = self.passed.clone();
+        let entries = self.view.entries_after(last.as_deref().unwrap_or_default());
+        let mut entries = entries.filter(|(name, _)| !self.hidden.contains(name)).peekable();
+        for (name, _) in entries.by_ref().take(first - passed) {
+            self.passed = (self.passed.0 + 1, Some(name));
+        }
+        let has_more = entries.peek().is_some();
+        entries.any(|entry| is_full(&Item::of(entry)));
+        has_more
+    }
+}

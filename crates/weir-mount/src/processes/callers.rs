@@ -1,0 +1,178 @@
+//! Who is calling: from a request's thread to its process, and from there to its task.
+
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use dashmap::DashMap;
+use weir_process::life::Life;
+use weir_process::remnants::Remnants;
+
+use crate::processes::process::{Bar, Process};
+use crate::tasks::task::TaskState;
+use crate::tasks::totals::Totals;
+
+const THREADS_REMEMBERED: usize = 1024;
+const ANCESTORS_SEARCHED: usize = 256;
+
+pub(crate) struct Callers {
+    /// By thread id. A process's own id is among its threads'.
+    threads: DashMap<u32, Arc<Process>>,
+    /// Stands for all callers in process namespaces that the server cannot see into.
+    stranger: OnceLock<Arc<Process>>,
+    /// By the process id of their `weir run`.
+    pub tasks: DashMap<u32, Arc<TaskState>>,
+    /// By step. Processes outside `weir run` count under the empty name.
+    pub totals: DashMap<Arc<str>, Arc<Totals>>,
+    pub remnants: Remnants,
+}
+
+impl Callers {
+    pub fn new(mountpoint: &Path) -> Self {
+        let (threads, stranger, tasks, totals) = Default::default();
+        Self { threads, stranger, tasks, totals, remnants: Remnants::new(mountpoint) }
+    }
+
+    pub fn process(self: &Arc<Self>, tid: u32) -> Arc<Process> {
+        if let Some(process) = self.known(tid) {
+            return process;
+        }
+        let found = weir_process::family(tid).and_then(|(pid, parent)| match self.known(pid) {
+            Some(process) => Ok(process),
+            None => Ok(self.admit(pid, self.task_above(pid, parent)?)),
+        });
+        let process = match found {
+            Ok(process) => process,
+            Err(_) if weir_process::exists(tid) => return self.unidentified(tid),
+            Err(_) => return self.stranger.get_or_init(|| self.new_process(0, None, None)).clone(),
+        };
+        if tid != process.pid {
+            let mut threads = process.threads.lock();
+            if threads.len() == THREADS_REMEMBERED {
+                threads.drain(..).for_each(|tid| self.forget(tid, &process));
+            }
+            threads.push(tid);
+            self.threads.insert(tid, process.clone());
+        }
+        process
+    }
+
+    pub fn totals(&self, step: &str) -> Arc<Totals> {
+        // A script may give each task a step of its own.
+        if self.totals.len() > weir_core::MAX_IDLE_STEPS {
+            self.totals.retain(|_, totals| Arc::strong_count(totals) > 1);
+        }
+        self.totals.entry(step.into()).or_default().clone()
+    }
+
+    fn known(&self, tid: u32) -> Option<Arc<Process>> {
+        let process = self.threads.get(&tid)?.clone();
+        (process.pid == tid || weir_process::is_thread_of(tid, process.pid)).then_some(process)
+    }
+
+    fn forget(&self, tid: u32, process: &Arc<Process>) {
+        self.threads.remove_if(&tid, |_, known| Arc::ptr_eq(known, process));
+    }
+
+    fn new_process(
+        &self,
+        pid: u32,
+        task: Option<Arc<TaskState>>,
+        bar: Option<Bar>,
+    ) -> Arc<Process> {
+        let task = task.unwrap_or_else(|| TaskState::lone(self.totals(""), pid != 0));
+        let (threads, program, is_tar, following, second_walks) = Default::default();
+        let life = Life::of(pid);
+        Arc::new(Process {
+            pid,
+            task,
+            bar,
+            life,
+            threads,
+            program,
+            is_tar,
+            following,
+            second_walks,
+            removals: Default::default(),
+        })
+    }
+
+    /// A thread that `/proc` hides, or that the server has no descriptor to look at. Its tag still
+    /// tells which task is to fail for the error that it gets.
+    fn unidentified(&self, tid: u32) -> Arc<Process> {
+        let tag = weir_process::tag::get(tid).ok();
+        let has_tag = |run: u32| tag.is_some() && weir_process::tag::get(run).ok() == tag;
+        let task = self.tasks.iter().find(|task| has_tag(*task.key())).map(|task| task.clone());
+        self.new_process(0, task, Some(Bar::Unidentified))
+    }
+
+    fn admit(self: &Arc<Self>, pid: u32, task: Option<Arc<TaskState>>) -> Arc<Process> {
+        let is_remnant =
+            task.is_none() && !self.tasks.contains_key(&pid) && self.remnants.contains(pid);
+        let process = self.new_process(pid, task, is_remnant.then_some(Bar::Remnant));
+        match self.threads.entry(pid) {
+            dashmap::Entry::Occupied(first) if first.get().pid == pid => {
+                return first.get().clone();
+            }
+            entry => drop(entry.insert(process.clone())),
+        }
+        tokio::spawn(self.clone().see_out(process.clone()));
+        process
+    }
+
+    /// The nearest `weir run` among a process's ancestors. Each is a subreaper, so orphans stay
+    /// below it.
+    fn task_above(&self, pid: u32, mut ancestor: u32) -> io::Result<Option<Arc<TaskState>>> {
+        for _ in 0..ANCESTORS_SEARCHED {
+            if let Some(task) = self.tasks.get(&ancestor) {
+                return Ok(Some(task.clone()));
+            }
+            if let Some(known) = self.known(ancestor) {
+                return Ok(known.task.step.is_some().then(|| known.task.clone()));
+            }
+            if ancestor <= 1 || self.tasks.is_empty() {
+                break;
+            }
+            ancestor = match weir_process::family(ancestor) {
+                Ok((_, parent)) => parent,
+                Err(error) if weir_process::descriptors::are_used_up(&error) => return Err(error),
+                // It is hidden. If there is a task above it, the process is taken for a remnant.
+                Err(_) if weir_process::exists(ancestor) => break,
+                // It has just exited, and has handed its children on: start again.
+                Err(_) => weir_process::family(pid)?.1,
+            };
+        }
+        Ok(None)
+    }
+
+    async fn see_out(self: Arc<Self>, process: Arc<Process>) {
+        process.life.exited().await;
+        process.threads.lock().iter().for_each(|&tid| self.forget(tid, &process));
+        self.forget(process.pid, &process);
+        process.second_walks.lock().clear();
+        // Only the files that it wrote still know of it, and only they need its status.
+        if Arc::strong_count(&process) > 1 {
+            process.life.record_end().await;
+        }
+        if process.task.step.is_none() {
+            process.task.conclude(|| match process.life.status() {
+                Some(status) => weir_process::exit::mishap(status),
+                None => Some("ended, and only `weir run` can tell how on this kernel".into()),
+            });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_totals_of_steps_without_a_task_do_not_pile_up() {
+        let callers = Callers::new(Path::new("/"));
+        let running = callers.totals("running");
+        (0..25_000).for_each(|step| drop(callers.totals(&step.to_string())));
+        assert!(callers.totals.len() <= weir_core::MAX_IDLE_STEPS + 1);
+        assert!(Arc::ptr_eq(&running, &callers.totals("running")));
+    }
+}

@@ -1,0 +1,8 @@
+//! What the mount has learnt about the processes that call it. `weir-process` asks Linux.
+
+pub mod callers;
+pub mod lost_holders;
+pub mod process;
+pub mod removals;
+pub mod second_walk;
+pub mod uring;

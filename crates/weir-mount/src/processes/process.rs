@@ -1,0 +1,65 @@
+//! One process.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use weir_process::life::Life;
+
+use crate::processes::removals::Removals;
+use crate::processes::second_walk::{Following, SecondWalk};
+use crate::tasks::task::TaskState;
+
+/// Less than an `exec` takes to start another program.
+const PROGRAM_KEPT: Duration = Duration::from_micros(300);
+
+/// Why a process may not use names.
+#[derive(Clone, Copy)]
+pub(crate) enum Bar {
+    Remnant,
+    /// It may be one of a task's, so it must not get the answers of a program outside `weir run`.
+    Unidentified,
+}
+
+pub(crate) struct Process {
+    /// 0 if the server cannot see it.
+    pub pid: u32,
+    pub task: Arc<TaskState>,
+    pub bar: Option<Bar>,
+    pub life: Life,
+    pub threads: Mutex<Vec<u32>>,
+    pub program: Mutex<Option<(Instant, Arc<str>)>>,
+    /// Whether the program that had this name is a `tar`.
+    pub is_tar: Mutex<Option<(Arc<str>, bool)>>,
+    pub following: Following,
+    pub removals: Removals,
+    /// The threads that have been sent to look a path up again.
+    pub second_walks: Mutex<Vec<(u32, SecondWalk)>>,
+}
+
+impl Process {
+    /// The name of the program that it runs.
+    pub fn program(&self) -> Arc<str> {
+        match &mut *self.program.lock() {
+            Some((at, name)) if at.elapsed() < PROGRAM_KEPT => name.clone(),
+            known => {
+                known.insert((Instant::now(), weir_process::program(self.pid).into())).1.clone()
+            }
+        }
+    }
+
+    /// Whatever it is called.
+    pub async fn is_tar(&self) -> bool {
+        let program = self.program();
+        if let Some((_, is_tar)) = self.is_tar.lock().as_ref().filter(|known| known.0 == program) {
+            return *is_tar;
+        }
+        let is_tar = weir_process::executable::is_tar(self.pid).await;
+        *self.is_tar.lock() = Some((program, is_tar));
+        is_tar
+    }
+
+    pub fn blame(&self, mishap: &str) -> String {
+        format!("its writer (process {}) {mishap} with it open", self.pid)
+    }
+}

@@ -1,0 +1,60 @@
+//! The locks that a task holds.
+
+use std::collections::HashSet;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
+
+use parking_lot::Mutex;
+use weir_core::{DirId, Name};
+
+use crate::files::locks::Claim;
+use crate::weak::push_pruning;
+
+const DIRECTORIES_REMEMBERED: usize = 1 << 16;
+
+/// A task's locks.
+#[derive(Default)]
+pub(crate) struct TaskLocks {
+    /// Spares the mutex to tasks that take no locks.
+    pub is_used: AtomicBool,
+    /// Oldest first.
+    pub claims: Mutex<Vec<Weak<Claim>>>,
+    pub locked_dirs: Mutex<HashSet<DirId>>,
+
+    /// The file whose lock it has lost.
+    pub lost: OnceLock<Name>,
+}
+
+impl TaskLocks {
+    pub fn took(&self, claim: &Arc<Claim>) {
+        self.is_used.store(true, Relaxed);
+        push_pruning(&mut self.claims.lock(), Arc::downgrade(claim), |it| it.strong_count() > 0);
+        let mut dirs = self.locked_dirs.lock();
+        if dirs.len() == DIRECTORIES_REMEMBERED {
+            dirs.clear();
+        }
+        dirs.insert(claim.dir);
+    }
+
+    /// The latest `most` of the locks that it holds.
+    pub fn spans(&self, most: usize) -> Vec<weir_core::LockSpan> {
+        let claims = self.claims.lock();
+        claims.iter().rev().filter_map(Weak::upgrade).take(most).map(|it| it.taken.span()).collect()
+    }
+
+    pub fn holds(&self, suits: impl Fn(&Claim) -> bool) -> bool {
+        self.is_used.load(Relaxed)
+            && self.claims.lock().iter().rev().filter_map(Weak::upgrade).any(|it| suits(&it))
+    }
+
+    pub fn lost(&self) -> Option<Name> {
+        if !self.is_used.load(Relaxed) {
+            return None;
+        }
+        // Its watcher may not have run yet.
+        let oldest = self.claims.lock().iter().find_map(Weak::upgrade);
+        let lost = oldest.filter(|claim| claim.taken.is_lost()).map(|claim| claim.path.clone());
+        self.lost.get().cloned().or(lost)
+    }
+}

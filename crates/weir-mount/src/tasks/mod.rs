@@ -1,0 +1,9 @@
+//! Tasks: one `weir run` with its descendants, or one process outside any.
+
+pub mod coverage;
+pub mod failures;
+pub mod identity;
+pub mod locks;
+pub mod made;
+pub mod task;
+pub mod totals;

@@ -1,0 +1,227 @@
+//! One task, and what becomes of its files.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use weir_core::{DirId, GenId, Name};
+
+use crate::files::named::NamedFile;
+use crate::tasks::coverage::Reads;
+use crate::tasks::failures::Failed;
+use crate::tasks::identity::Identity;
+use crate::tasks::locks::TaskLocks;
+use crate::tasks::totals::Totals;
+
+/// A task may end with tens of thousands of files, and each takes memory while its end is logged.
+pub(crate) const ENDED_AT_ONCE: usize = 1024;
+pub(crate) const PATHS_REPORTED: usize = 100;
+const DIRECTORIES_REMEMBERED: usize = 1 << 16;
+const FAILURES_REMEMBERED: usize = 1 << 16;
+
+/// What became of a task's files. The lists hold the first hundred.
+#[derive(Clone, Debug, Default)]
+pub struct TaskReport {
+    pub committed: Vec<Name>,
+    pub committed_count: u64,
+    /// Files that were deleted or written again since are left out.
+    pub failed: Vec<Failed>,
+    pub failed_count: u64,
+    /// Whether `weir run` may exit 0.
+    pub ok: bool,
+    /// Why not, although the command did.
+    pub cause: Option<String>,
+}
+
+/// A growing file, as the tasks that write it know it.
+pub(crate) trait Output: Send + Sync {
+    fn named(&self) -> &Arc<NamedFile>;
+    fn fail(&self, cause: &str);
+    /// `mishap` says how, if badly.
+    fn task_ended(&self, mishap: Option<&str>);
+    fn is_deleted(&self) -> bool;
+    fn is_shared(&self) -> bool;
+}
+
+/// What the mount keeps about a task.
+pub(crate) struct TaskState {
+    pub key: u64,
+    /// `None` outside `weir run`.
+    pub step: Option<Arc<str>>,
+    /// How many steps come before its own.
+    pub rank: u8,
+    pub identity: Identity,
+    pub reads: Reads,
+    pub totals: Arc<Totals>,
+    /// Set under `weir run`.
+    pub gatherer: OnceLock<weir_node::Gatherer>,
+    pub locks: TaskLocks,
+    /// The first path whose error failed it.
+    pub failed_input: OnceLock<Name>,
+    /// Turns to log its files' commits, and their failures, which must not wait behind those.
+    pub turns_to_commit: Semaphore,
+    pub turns_to_fail: Semaphore,
+    /// False where many processes may hide behind it, so that every look is a first one.
+    remembers: bool,
+    synced: Mutex<HashSet<DirId>>,
+    /// The directories whose names it has checked, after the kernel may have skipped them.
+    checked: Mutex<HashSet<DirId>>,
+    pub ledger: Mutex<Ledger>,
+}
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    pub growing_files: HashMap<GenId, Arc<dyn Output>>,
+    pub report: TaskReport,
+    /// Each with its cause, and whether other tasks wrote it too.
+    pub failures: Vec<(Arc<NamedFile>, GenId, Arc<str>, bool)>,
+    /// Files that another task opened, and that it writes through an inherited descriptor.
+    borrowed: HashMap<GenId, Arc<dyn Output>>,
+    /// Completes "it …".
+    failure: Option<Arc<str>>,
+    ended: bool,
+}
+
+impl TaskState {
+    pub fn new(
+        step: Option<Arc<str>>,
+        rank: u8,
+        identity: Identity,
+        totals: Arc<Totals>,
+        remembers: bool,
+    ) -> Arc<Self> {
+        static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
+        let (key, (gatherer, synced, checked, ledger)) =
+            (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
+        Arc::new(Self {
+            key,
+            step,
+            rank,
+            identity,
+            reads: Reads::default(),
+            totals,
+            gatherer,
+            locks: Default::default(),
+            failed_input: OnceLock::new(),
+            turns_to_commit: Semaphore::new(ENDED_AT_ONCE),
+            turns_to_fail: Semaphore::new(ENDED_AT_ONCE),
+            remembers,
+            synced,
+            checked,
+            ledger,
+        })
+    }
+
+    pub fn lone(totals: Arc<Totals>, remembers: bool) -> Arc<Self> {
+        Self::new(None, 0, Identity::default(), totals, remembers)
+    }
+
+    pub fn has_synced(&self, dir: DirId) -> bool {
+        self.synced.lock().contains(&dir)
+    }
+
+    pub fn note_synced(&self, dir: DirId) {
+        self.remember(&self.synced, dir);
+    }
+
+    /// Its next look at any directory is a first one again.
+    pub fn forget_synced(&self) {
+        self.synced.lock().clear();
+        self.checked.lock().clear();
+    }
+
+    pub fn has_checked(&self, dir: DirId) -> bool {
+        self.checked.lock().contains(&dir)
+    }
+
+    pub fn note_checked(&self, dir: DirId) {
+        self.remember(&self.checked, dir);
+    }
+
+    fn remember(&self, dirs: &Mutex<HashSet<DirId>>, dir: DirId) {
+        let mut dirs = dirs.lock();
+        if dirs.len() == DIRECTORIES_REMEMBERED {
+            dirs.clear();
+        }
+        dirs.extend(self.remembers.then_some(dir));
+    }
+
+    /// Makes this one of the tasks that write `growing`. False if its end cannot be reported.
+    pub fn adopt(&self, id: GenId, growing: Arc<dyn Output>) -> bool {
+        let mut ledger = self.ledger.lock();
+        let is_running = self.remembers && !ledger.ended;
+        ledger.growing_files.extend(is_running.then_some((id, growing)));
+        is_running
+    }
+
+    /// Some of the growing files that it writes.
+    pub fn growing_files(&self, most: usize) -> Vec<GenId> {
+        self.ledger.lock().growing_files.keys().take(most).copied().collect()
+    }
+
+    /// Has `growing` fail with this task, which writes it without having opened it.
+    pub fn borrow(&self, id: GenId, growing: Arc<dyn Output>) {
+        self.ledger.lock().borrowed.insert(id, growing);
+    }
+
+    /// Fails the task, whatever its status: it commits nothing more. `cause` completes "it …".
+    ///
+    /// Outside `weir run` only the files that it is writing now fail. A shell or a notebook has no
+    /// step to say that it handles errors, and could never write again.
+    pub fn fail(&self, cause: &str) {
+        let mut ledger = self.ledger.lock();
+        if self.step.is_some() {
+            ledger.failure.get_or_insert_with(|| cause.into());
+        }
+        let growing_files: Vec<_> =
+            ledger.growing_files.values().chain(ledger.borrowed.values()).cloned().collect();
+        drop(ledger);
+        let cause = format!("its task {cause}");
+        growing_files.iter().for_each(|growing| growing.fail(&cause));
+    }
+
+    /// Why it has failed, if [`TaskState::fail`] has been called.
+    pub fn failure(&self) -> Option<Arc<str>> {
+        self.ledger.lock().failure.clone()
+    }
+
+    /// Records that a growing file's end is in the log.
+    pub fn settled(&self, id: GenId, growing: &dyn Output, failure: Option<&Arc<str>>) {
+        let (is_deleted, is_shared) = (growing.is_deleted(), growing.is_shared());
+        let mut ledger = self.ledger.lock();
+        if ledger.borrowed.remove(&id).is_some() & ledger.growing_files.remove(&id).is_none() {
+            return;
+        }
+        self.identity.wrote(growing.named());
+        self.identity.made.wrote(id);
+        match failure {
+            _ if self.step.is_none() || is_deleted => {}
+            Some(cause) if ledger.failures.len() < FAILURES_REMEMBERED => {
+                ledger.failures.push((growing.named().clone(), id, cause.clone(), is_shared));
+            }
+            Some(_) => ledger.report.failed_count += 1,
+            None => {
+                ledger.report.committed_count += 1;
+                if ledger.report.committed.len() < PATHS_REPORTED {
+                    ledger.report.committed.push(growing.named().path());
+                }
+            }
+        }
+    }
+
+    /// Tells the task's growing files that it is over. `mishap` says how, if badly.
+    pub fn conclude(&self, mishap: impl FnOnce() -> Option<String>) -> Vec<GenId> {
+        let mut ledger = self.ledger.lock();
+        let was_running = !std::mem::replace(&mut ledger.ended, true);
+        let growing_files = if was_running { ledger.growing_files.clone() } else { HashMap::new() };
+        drop(ledger);
+        if !growing_files.is_empty() {
+            let mishap = mishap();
+            growing_files.values().for_each(|growing| growing.task_ended(mishap.as_deref()));
+        }
+        growing_files.into_keys().collect()
+    }
+}

@@ -1,0 +1,110 @@
+//! The requests that are waiting.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dashmap::DashMap;
+use weir_core::Name;
+use weir_tasks::Pending;
+
+use crate::error::Why;
+
+/// A round trip, or a wait for a disk, is over by then. No program expects those to be interrupted.
+const BRIEF: Duration = Duration::from_secs(1);
+
+/// What a call is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    Missing,
+    Commit,
+    /// A commit, in `stat`.
+    Size,
+    Bytes,
+    Directory,
+    Room,
+    SecondCopy,
+    /// The old bytes that a new generation starts from.
+    Copy,
+    Lock(weir_core::LockSpan),
+    Cluster,
+}
+
+/// A call that is blocked on this node.
+#[derive(Clone, Debug)]
+pub struct Wait {
+    pub path: Name,
+    pub step: Option<Arc<str>>,
+    /// See [`Task::key`](crate::Task::key).
+    pub task: u64,
+    pub pid: u32,
+    pub awaited: Awaited,
+    pub waited: Duration,
+}
+
+/// How soon a signal may end a wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Patience {
+    /// At once, and any signal may, as on a disk. The kernel restarts the call if it should.
+    Lock,
+    None,
+    /// After [`BRIEF`].
+    Brief,
+    /// Only if it kills: `close` and page faults cannot be repeated.
+    Full,
+    /// A change that has been sent. Only if it kills, and after [`BRIEF`].
+    Change,
+}
+
+pub(crate) struct Waiter {
+    pub path: Name,
+    pub tid: u32,
+    pub awaited: Awaited,
+    pub since: Instant,
+    pub patience: Patience,
+    /// Makes the call return this error, unless it has been answered.
+    pub interrupt: Box<dyn FnOnce(Why) + Send + Sync>,
+}
+
+/// By request id.
+#[derive(Default)]
+pub(crate) struct Waiters {
+    pub waiting: DashMap<u64, Waiter>,
+    pub signalled: dashmap::DashSet<u64>,
+}
+
+impl Patience {
+    pub fn gives_way_to(self, signal: Pending, waited: Duration) -> bool {
+        match (self, signal) {
+            (_, Pending::Nothing) => false,
+            (Self::Lock, _) => true,
+            (_, Pending::Deferred) | (Self::Full | Self::Change, Pending::Interrupting) => false,
+            (Self::Brief | Self::Change, _) => waited >= BRIEF,
+            (Self::None | Self::Full, _) => true,
+        }
+    }
+}
+
+impl Waiters {
+    /// False if it was no longer waiting.
+    pub fn end(&self, request: u64, why: Why) -> bool {
+        self.waiting.remove(&request).map(|(_, waiter)| (waiter.interrupt)(why)).is_some()
+    }
+}
+
+impl fmt::Display for Awaited {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Missing => "it to be created",
+            Self::Commit => "its commit",
+            Self::Size => "its final size",
+            Self::Bytes => "more bytes",
+            Self::Directory => "its directory rule",
+            Self::Room => "room to write",
+            Self::SecondCopy => "its second copy",
+            Self::Copy => "a copy of its old bytes",
+            Self::Lock(_) => "a lock",
+            Self::Cluster => "the cluster",
+        })
+    }
+}

@@ -1,0 +1,46 @@
+//! One growing generation: who writes it, and what happens to it. [`Growth`] judges it.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use weir_core::{Name, State};
+use weir_node::Node;
+
+use crate::waits::paths::{Walk, walk};
+
+const REPEAT_EVERY: Duration = Duration::from_millis(100);
+pub(crate) const WANTED_FOR: Duration = Duration::from_millis(250);
+
+/// Runs `wait`, which waits for the commit of `path`.
+pub(crate) async fn wanting<T>(node: &Node, path: &Name, wait: impl Future<Output = T>) -> T {
+    let has_rule = node.pipeline().file_rule(path).is_some();
+    match has_rule {
+        true => wait.await,
+        false => wanting_to_write(node, path, wait).await,
+    }
+}
+
+/// The same whatever its rule, since a failed task's file may be in the way.
+pub(crate) async fn wanting_to_write<T>(
+    node: &Node,
+    path: &Name,
+    wait: impl Future<Output = T>,
+) -> T {
+    tokio::select! {
+        biased;
+        value = wait => value,
+        never = want(node, path) => match never {},
+    }
+}
+
+async fn want(node: &Node, path: &Name) -> Infallible {
+    loop {
+        if let Ok(Walk::Found(_, entry)) = Box::pin(walk(node, path, false)).await
+            && let Some(file) = entry.file().filter(|file| file.current.state == State::Growing)
+        {
+            node.want(file.current.id);
+        }
+        sleep(REPEAT_EVERY).await;
+    }
+}
