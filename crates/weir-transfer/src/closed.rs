@@ -1,0 +1,72 @@
+//! Files that their writers have closed without waiting for a second copy.
+//!
+//! A file commits, and can then be freed, only once it has two copies. So a full cluster drains only
+//! if such files leave room for their seconds, and a writer's get that room in order: a reader that
+//! waits for the first could not free the later ones that had taken its place.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use weir_core::GenId;
+
+/// Their second copies may come in any order while together they take this fraction of the room.
+const UNORDERED_SHARE: u64 = 8;
+
+#[derive(Default)]
+pub struct Closed {
+    bytes: AtomicU64,
+    /// By series and serial, those that later files must not pass, each with the files that wait.
+    leaders: Mutex<BTreeMap<(u64, u64), Vec<GenId>>>,
+}
+
+/// How much room a node has beside its closed files.
+#[derive(PartialEq, Eq)]
+pub enum Margin {
+    Ample,
+    /// Second copies must be made in order.
+    Tight,
+    /// The writer must wait.
+    None,
+}
+
+impl Closed {
+    /// Counts a file, if the `room_bytes` that its node has left allow.
+    pub fn add(&self, bytes: u64, room_bytes: u64) -> Margin {
+        match self.bytes.fetch_add(bytes, Relaxed) + bytes {
+            all if all <= room_bytes / UNORDERED_SHARE => Margin::Ample,
+            all if all <= room_bytes => Margin::Tight,
+            _ => {
+                self.remove(bytes);
+                Margin::None
+            }
+        }
+    }
+
+    pub fn remove(&self, bytes: u64) {
+        self.bytes.fetch_sub(bytes, Relaxed);
+    }
+
+    /// Has the later files of `series` wait for this one.
+    pub fn lead(&self, series: u64, id: GenId) {
+        self.leaders.lock().entry((series, id.serial)).or_default();
+    }
+
+    /// Undoes [`lead`](Self::lead), and returns the files that were waiting.
+    pub fn let_pass(&self, series: u64, id: GenId) -> Vec<GenId> {
+        self.leaders.lock().remove(&(series, id.serial)).unwrap_or_default()
+    }
+
+    /// Whether `id` must wait for an earlier file.
+    pub fn holds_back(&self, series: u64, id: GenId) -> bool {
+        let mut leaders = self.leaders.lock();
+        let Some((_, waiting)) = leaders.range_mut((series, 0)..(series, id.serial)).next_back()
+        else {
+            return false;
+        };
+        if !waiting.contains(&id) {
+            waiting.push(id);
+        }
+        true
+    }
+}
