@@ -146,7 +146,9 @@ impl Racks {
             voters.iter().all(|&voter| 2 * (self.crowding(voter, voters) + 1) < voters.len())
         };
         let counts = (MIN_NODES..=most).rev().filter(|_| self.are_named());
-        counts.map(spread).find(outlast_a_rack).unwrap_or_else(|| spread(most))
+        // Where some nodes have no rack, one start may find more voters than another.
+        let choices = |count| [spread(count), self.spread(GroupId::Root, shards, nodes, count)];
+        counts.flat_map(choices).find(outlast_a_rack).unwrap_or_else(|| spread(most))
     }
 
     /// Aims at even steps round the list, from a start of the group's own, and takes the first node
