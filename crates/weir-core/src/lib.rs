@@ -11,6 +11,7 @@
 //! | `encoding` | How messages and stored values become bytes, and how their types may grow |
 //! | `entries`, `packed` | How shards and views keep a directory's entries small |
 //! | `racks` | Which nodes may fail together, and so where copies and voters may go |
+//! | `standby` | Heartbeats and leases while the rest is held up, and noticing a limp |
 //! | `roll` | The proof that a group has lost its majority for good |
 //! | `consensus` | The Raft library, and nothing else knows of it |
 
@@ -34,6 +35,7 @@ mod roll;
 mod root;
 mod roster;
 mod shard;
+mod standby;
 mod task;
 mod view;
 
@@ -51,6 +53,7 @@ pub use racks::Racks;
 pub use request::*;
 pub use roster::*;
 pub use shard::{Action, ERRANDS_SHARD, Errand, ErrandId, Transfer, Unsaved, finish_move};
+pub use standby::{Standby, StandbyEffect};
 pub use task::*;
 pub use view::DirView;
 

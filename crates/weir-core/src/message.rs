@@ -45,6 +45,25 @@ pub(crate) enum Body {
     /// To a growing file's home: a task waits for its commit.
     Wanted(GenId),
     Bypass(Bypass),
+    Standby(ToStandby),
+}
+
+/// What one node's standby says to another's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToStandby {
+    ForCore(Box<Body>),
+    /// To the root's leader, for a lease.
+    Renew(Heartbeat),
+    /// From the root's leader: is this seat still in this term?
+    Confirm {
+        seat: Seat,
+        term: u64,
+        nonce: u64,
+    },
+    Confirmed {
+        seat: Seat,
+        nonce: u64,
+    },
 }
 
 /// Finding a link that is cut, and going round it.
@@ -73,6 +92,8 @@ pub(crate) enum Genesis {
 pub(crate) enum ToVoter {
     Raft {
         speaker: Option<Incarnation>,
+        /// The sender would make a poor leader.
+        limps: bool,
         message: Box<RaftMessage>,
     },
     /// From a seat that has heard no leader for a while: has it been removed?
@@ -83,16 +104,11 @@ pub(crate) enum ToVoter {
         last: (u64, u64),
     },
     /// It has. If its log has moved on from `last`, it has been given the seat again since.
-    Unseated {
-        seat: Seat,
-        last: (u64, u64),
-    },
+    Unseated { seat: Seat, last: (u64, u64) },
     /// The sender's seat has just been found on disk, so it no longer leads if it did.
     Restarted,
     /// The answer to that, from one of this many voters that can vote.
-    Awake {
-        voters: usize,
-    },
+    Awake { voters: usize },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,6 +20,8 @@ pub enum Lane {
     Data,
     /// The `weir` commands.
     Admin,
+    /// Heartbeats and leases, while a core is held up.
+    Standby,
 }
 
 /// A connection whose peer has proved that it holds the cluster's secret. Flush after writing.
@@ -72,8 +74,11 @@ impl Conn {
     pub(crate) fn tune(&self, lane: Lane, timeout: Duration) -> io::Result<()> {
         let socket = SockRef::from(self.tcp());
         // A leader keeps an idle connection with every node, and each probe is a packet.
-        let (patience, idle_s) =
-            if lane == Lane::Catalog { (CATALOG_PATIENCE, 120) } else { (timeout, 15) };
+        let (patience, idle_s) = if matches!(lane, Lane::Catalog | Lane::Standby) {
+            (CATALOG_PATIENCE, 120)
+        } else {
+            (timeout, 15)
+        };
         socket.set_tcp_user_timeout(Some(patience))?;
         let probes = TcpKeepalive::new()
             .with_time(Duration::from_secs(idle_s))

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use weir_core::{Answer, Effect, FetchJob, GenId, Input, Now, Refusal, RequestId};
 
 use crate::rank::ranks;
-use crate::shell::{Asker, Known, State};
+use crate::shell::{Asker, Known, State, nanoseconds};
 use crate::watchers::Woken;
 use crate::{Node, clock};
 
@@ -95,8 +95,7 @@ impl Node {
             self.follow_roster(state, is_serving);
             state.watchers.roster_changed(&mut chores.woken);
         }
-        let until = if is_serving { state.core.lease_until() } else { Duration::ZERO };
-        let until_ns = until.as_nanos().try_into().unwrap_or(u64::MAX);
+        let until_ns = if is_serving { nanoseconds(shell.standby.lease_until()) } else { 0 };
         let old_ns = shell.serving_until_ns.swap(until_ns, Ordering::AcqRel);
         // The old lease may have run out since the check above, and someone may have seen that.
         if is_serving && u128::from(old_ns) <= clock::steady().as_nanos() {

@@ -21,12 +21,14 @@ use weir_rules::Pipeline;
 use weir_store::{Store, Usage};
 
 use crate::clock;
+use crate::first_use::FirstUses;
 use crate::links::Links;
 use crate::log::{Log, Owner};
 use crate::rank::ranks;
 use crate::replacing::Replacing;
 use crate::save::Saves;
 use crate::shell::Shell;
+use crate::standby::StandbyThread;
 use crate::tasks::Tasks;
 
 const CATALOG_DIR: &str = "catalog";
@@ -49,6 +51,7 @@ pub(crate) struct Parts {
     pub saves: Saves,
     pub gathering: crate::gather::Room,
     pub replacing: Replacing,
+    pub first_uses: FirstUses,
     /// The renames of directories that this node is finishing for others.
     pub adopted_moves: parking_lot::Mutex<rustc_hash::FxHashSet<(DirId, Name)>>,
     /// A file has started to grow.
@@ -78,7 +81,11 @@ impl Node {
         };
         let data_dir = occupy(&spec.data_dir).map_err(in_data_dir)?;
         let net = Net::new(&cluster, Some(id))?;
-        let listener = net.listen().await?;
+        // The runtime's workers may all be waiting for the core, and the standby must be reached.
+        let tasks = Tasks::new();
+        let (port, listening) = (tasks.on_one_thread("port")?, net.clone());
+
+        let listener = port.runtime.spawn(async move { listening.listen().await }).await??;
 
         let owner = Owner { cluster: cluster.fingerprint(), node: id };
         let log_dir = spec.data_dir.join(CATALOG_DIR);
@@ -94,10 +101,11 @@ impl Node {
 
         store.set_ranks(ranks(&shell.known.read().roster.rules.pipeline));
 
-        let (tasks, to_core) = (Tasks::new(), shell.clone());
+        let to_core = shell.clone();
         let tell = move |input| to_core.input(input);
         let catalog = tasks.on_one_thread("catalog")?;
-        let links = Links::new(net.clone(), catalog.clone(), tell.clone());
+        let links = Links::new(net.clone(), Lane::Catalog, catalog.clone(), tell.clone());
+        let standby = StandbyThread::start(shell.clone(), net.clone(), &tasks)?;
         let persisted = move |batch| tell(Input::Persisted { batch });
         let log = Log::start(&log_dir, owner, records, persisted)?;
         let data = Data::start(store.clone(), &copies, net.clone(), shell.clone());
@@ -106,15 +114,23 @@ impl Node {
         #[rustfmt::skip]
         let node = Self(Arc::new(Parts {
             shell, links, log, data, store, saves, adopted_moves, created, repairs_from, tasks, net, cluster,
-            spec, data_dir, replacing: Replacing::default(), gathering: crate::gather::Room::new(memory_bytes),
+            spec, data_dir, replacing: Replacing::default(), first_uses: FirstUses::default(), gathering: crate::gather::Room::new(memory_bytes),
         }));
 
         let served = node.clone();
-        node.spawn(listener.serve(move |lane, peer, conn| match (lane, peer) {
-            (Lane::Catalog, Some(peer)) => served.0.links.accept(peer, conn),
-            (Lane::Data, Some(peer)) => served.0.data.accept(peer, conn),
-            (Lane::Admin, _) | (_, None) => admin(served.clone(), conn),
+        port.spawn(listener.serve(move |lane, peer, mut conn| {
+            let _runtime = served.runtime().enter();
+            match (lane, peer) {
+                (Lane::Catalog, Some(peer)) => served.0.links.accept(peer, conn),
+                (Lane::Standby, Some(peer)) => standby.links.accept(peer, conn),
+                (Lane::Data, Some(peer)) => served.0.data.accept(peer, conn),
+                (Lane::Admin, _) | (_, None) => match conn.move_here() {
+                    Ok(()) => admin(served.clone(), conn),
+                    Err(cause) => tracing::warn!("cannot serve a command: {cause}"),
+                },
+            }
         }));
+
         catalog.spawn(node.clone().drive());
         node.spawn(node.clone().report_progress());
         Ok(node)
@@ -157,7 +173,7 @@ impl Node {
     }
 
     pub fn longest_heartbeat_wait(&self) -> std::time::Duration {
-        self.0.shell.state.lock().core.longest_wait()
+        self.0.shell.standby.longest_wait()
     }
 
     /// The nodes that it can reach only through another.

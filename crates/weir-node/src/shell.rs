@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot, watch};
 use weir_core::{
     Answer, Core, Effect, GenId, Generation, Incarnation, Input, Located, Now, Outcome, Query,
-    Refusal, Request, RequestId, Roster, Sum, Topic,
+    Refusal, Request, RequestId, Roster, Standby, Sum, Topic,
 };
 
 use crate::clock;
@@ -21,9 +21,10 @@ pub(crate) struct Shell {
     pub state: Mutex<State>,
     /// Asks the driver for a poll.
     pub poll_due: Notify,
-    /// What has become of copies here, in order. It goes in ahead of the core's next input or poll,
-    /// so that whoever adds to it need neither take the core's mutex nor wake a thread.
-    copy_news: Mutex<Vec<Input>>,
+    pub standby: Standby,
+    /// What goes in ahead of the core's next input or poll, in order. Whoever adds to it need neither
+    /// take the core's mutex nor wake a thread.
+    queued: Mutex<Vec<Input>>,
     /// As of the last poll. Only then is a new copy a reason for another.
     pub awaits_copies: AtomicBool,
     pub known: RwLock<Known>,
@@ -83,6 +84,7 @@ impl Shell {
     pub fn new(core: Core) -> Self {
         Self {
             known: RwLock::new(Known::of(&core)),
+            standby: core.standby().clone(),
             state: Mutex::new(State {
                 core,
                 askers: FxHashMap::default(),
@@ -92,7 +94,7 @@ impl Shell {
                 tracked: FxHashMap::default(),
             }),
             poll_due: Notify::new(),
-            copy_news: Mutex::default(),
+            queued: Mutex::default(),
             awaits_copies: false.into(),
             serving_until_ns: AtomicU64::new(0),
             roster_changes: watch::Sender::new(()),
@@ -104,8 +106,8 @@ impl Shell {
     /// The clock is read under the mutex, so that the core never sees it go back.
     pub fn with<R>(&self, work: impl FnOnce(&mut State, Now) -> R) -> R {
         let mut state = self.state.lock();
-        let (now, copy_news) = (clock::now(), std::mem::take(&mut *self.copy_news.lock()));
-        for input in copy_news {
+        let (now, queued) = (clock::now(), std::mem::take(&mut *self.queued.lock()));
+        for input in queued {
             match input {
                 Input::Holding { generation, sum } => state.core.holding(generation, sum),
                 input => state.core.handle(now, input),
@@ -126,6 +128,12 @@ impl Shell {
 
     pub fn input(&self, input: Input) {
         self.change(|state, now| state.core.handle(now, input));
+    }
+
+    /// Like [`Self::input`], for those who must not wait for the core's mutex.
+    pub fn input_later(&self, input: Input) {
+        self.queued.lock().push(input);
+        self.poll_due.notify_one();
     }
 
     pub fn is_serving(&self) -> bool {
@@ -200,6 +208,10 @@ impl Shell {
     }
 }
 
+pub(crate) fn nanoseconds(time: std::time::Duration) -> u64 {
+    time.as_nanos().try_into().unwrap_or(u64::MAX)
+}
+
 /// Stops the retries of a query whose caller has left.
 struct CancelOnDrop<'a>(&'a Shell, Option<RequestId>);
 
@@ -231,15 +243,14 @@ impl weir_data::Catalog for Shell {
     }
 
     fn holding(&self, generation: GenId, sum: Option<Sum>) {
-        self.copy_news.lock().push(Input::Holding { generation, sum });
+        self.queued.lock().push(Input::Holding { generation, sum });
         if self.awaits_copies.load(Ordering::Acquire) {
             self.poll_due.notify_one();
         }
     }
 
     fn dropped(&self, generation: GenId) {
-        self.copy_news.lock().push(Input::Dropped(generation));
-        self.poll_due.notify_one();
+        self.input_later(Input::Dropped(generation));
     }
 
     fn locate(&self, generation: GenId) -> BoxFuture<'_, Option<Generation>> {

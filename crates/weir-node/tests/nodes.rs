@@ -301,3 +301,33 @@ async fn steps_that_no_rule_names_do_not_pile_up() {
     let steps = tokio::time::timeout(Duration::from_secs(60), forgotten).await.unwrap();
     assert_eq!((steps["named"].state, steps["running"].running), (StepState::Succeeded, 1));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leases_are_renewed_while_every_core_is_held_up() {
+    let top = tempfile::tempdir().unwrap();
+    let cluster = cluster(top.path(), 3, "");
+    let nodes = start(&cluster).await;
+    let before = Vec::from_iter(nodes.iter().map(Node::incarnation));
+    // Longer than any lease that was granted beforehand.
+    let held_for = cluster.settings.timeout().mul_f64(0.7);
+    let hold = |node: &Node| {
+        let node = node.clone();
+        let is_serving_after = move || {
+            let long_listing = |_: &_| {
+                std::thread::sleep(held_for);
+                node.is_serving()
+            };
+            node.runtime().block_on(node.look(DirId::ROOT, long_listing))
+        };
+        tokio::task::spawn_blocking(is_serving_after)
+    };
+    let _views = Vec::from_iter(nodes.iter().map(|node| node.keep_view(DirId::ROOT)));
+    for node in &nodes {
+        node.sync(Topic::Dir(DirId::ROOT)).await;
+    }
+    for is_serving in futures_util::future::join_all(nodes.iter().map(hold)).await {
+        assert!(is_serving.unwrap());
+    }
+    write(&nodes[0], DirId::ROOT, "after", b"bytes").await;
+    assert_eq!(Vec::from_iter(nodes.iter().map(Node::incarnation)), before);
+}

@@ -390,3 +390,64 @@ fn a_cluster_that_has_just_moved_its_voters_apart_can_lose_a_rack() {
         (0..3).for_each(|node| night.destroy(NodeId(node), Stop::Crash));
     });
 }
+
+#[test]
+fn cores_that_are_held_up_keep_their_leases_and_their_leaders() {
+    let groups = [GroupId::Root, GroupId::Shard(ShardId(0))];
+    scenario(7, 0, async move |night| {
+        let leaders = groups.map(|it| seats(night, it)[0]);
+        let (members, timeout) = (night.members(), night.sim.world().setup.timeout);
+        let others = members.iter().copied().filter(|it| !leaders.contains(it));
+        for held in [leaders.to_vec(), others.collect(), members.clone()] {
+            held.iter().for_each(|&node| night.sim.world().hold_up(node));
+            let end = night.sim.now() + timeout * 2;
+            while night.sim.now() < end {
+                night.sim.sleep(ms(50)).await;
+                assert!(members.iter().all(|&node| night.sim.world().serving_as(node).is_some()));
+            }
+            held.iter().for_each(|&node| night.sim.world().resume(node));
+            night.sim.sleep(ms(3000)).await;
+            assert_eq!(groups.map(|it| seats(night, it)[0]), leaders);
+        }
+        let world = night.sim.world();
+        assert!(world.ledger.retired.is_empty());
+        for pid in world.pids() {
+            assert!(world.process(pid).unwrap().core.standby().longest_wait() < ms(150));
+        }
+    });
+}
+
+#[test]
+fn a_core_that_is_stuck_for_good_is_retired() {
+    scenario(5, 1, async |night| {
+        let (leader, timeout) = (seats(night, GroupId::Root)[0], night.sim.world().setup.timeout);
+        night.sim.world().hold_up(leader);
+        night.sim.sleep(timeout * 4 + ms(4000)).await;
+        assert_eq!(night.sim.world().serving_as(leader), None);
+        night.sim.world().resume(leader);
+        night.sim.sleep(ms(3000)).await;
+        assert!(night.sim.world().ledger.retired.contains(&leader));
+    });
+}
+
+#[test]
+fn a_leader_that_limps_hands_over_and_one_that_pauses_once_does_not() {
+    scenario(5, 1, async |night| {
+        let group = GroupId::Shard(ShardId(0));
+        let leader = seats(night, group)[0];
+        let limp = async |period_ms: u64, periods: u64| {
+            for _ in 0..periods {
+                night.sim.world().pause(leader);
+                night.sim.sleep(ms(period_ms * 9 / 10)).await;
+                night.sim.world().resume(leader);
+                night.sim.sleep(ms(period_ms / 10)).await;
+            }
+            night.sim.sleep(ms(2000)).await;
+        };
+        limp(600, 1).await;
+        assert_eq!(seats(night, group)[0], leader);
+        let period_ms = [100, 200, 400][night.sim.world().setup.seed as usize % 3];
+        limp(period_ms, 4000 / period_ms).await;
+        assert_ne!(seats(night, group)[0], leader);
+    });
+}

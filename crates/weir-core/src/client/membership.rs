@@ -21,7 +21,7 @@ pub(crate) struct Membership {
     /// This node's last incarnation, as far as it knows.
     last: Option<Incarnation>,
     beat_at: Option<Duration>,
-    heard_at: Duration,
+    pub heard_at: Duration,
 }
 
 impl Membership {

@@ -181,6 +181,19 @@ impl Replica {
         self.probes.tick();
     }
 
+    /// A leader's heartbeats, or a follower's answer to one. They promise nothing, so they may be
+    /// sent at any later time.
+    pub fn heartbeats(&self) -> Vec<RaftMessage> {
+        let (msg_type, seats) = match self.leader() {
+            Some(leader) if leader == self.seat() => (MessageType::MsgHeartbeat, self.voters()),
+            leader => (MessageType::MsgHeartbeatResponse, Vec::from_iter(leader)),
+        };
+        let (from, term) = (self.seat().0, self.term());
+        let others = seats.into_iter().map(|seat| seat.0).filter(|&to| to != from);
+        let message = |to| pb::Message { msg_type, to, from, term, ..pb::Message::default() };
+        others.map(message).filter_map(RaftMessage::pack).collect()
+    }
+
     /// False if the message proves that this seat has forgotten entries that it acknowledged.
     #[must_use]
     pub fn step(&mut self, message: RaftMessage) -> bool {

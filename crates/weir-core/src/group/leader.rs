@@ -1,8 +1,10 @@
 //! What a group's leader does for one term: log changes, answer queries, publish, and its duties.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
 use super::Around;
@@ -39,7 +41,8 @@ enum Read {
 }
 
 enum Role {
-    Root(Leases),
+    /// The standby renews leases too.
+    Root(Arc<Mutex<Leases>>),
     Shard(Duties),
 }
 
@@ -70,7 +73,9 @@ impl Leader {
     pub fn new(group: GroupId, term: u64, machine: &Machine, around: &mut Around<'_>) -> Self {
         tracing::info!(?group, term, "leading");
         let role = match &machine.state {
-            State::Root(root) => Role::Root(Leases::new(root, term, around.config, around.out)),
+            State::Root(root) => {
+                Role::Root(Arc::new(Leases::new(root, term, around.config, around.out).into()))
+            }
             State::Shard(_) => Role::Shard(Duties::default()),
         };
         around.out.send(around.out.me, Body::Leads { group, term });
@@ -90,6 +95,10 @@ impl Leader {
             full_until: Duration::ZERO,
             replies: Default::default(),
         }
+    }
+
+    pub fn leases(&self) -> Option<Arc<Mutex<Leases>>> {
+        if let Role::Root(leases) = &self.role { Some(leases.clone()) } else { None }
     }
 
     /// A new shard serves nobody until it has the rules.
@@ -123,7 +132,7 @@ impl Leader {
             (ToLeader::Heartbeat(heartbeat), Role::Root(leases), _)
                 if self.reads.len() < MAX_IN_PROGRESS =>
             {
-                leases.heard(&heartbeat, out);
+                leases.lock().heard(&heartbeat, out.now);
                 self.reads_are_urgent |= heartbeat.urgent;
                 self.reads.push(Read::Lease(heartbeat));
             }
@@ -176,7 +185,7 @@ impl Leader {
 
     pub fn refused(&mut self, node: NodeId, dialled: Duration, out: &Outbox) {
         if let Role::Root(leases) = &mut self.role {
-            self.commands.extend(leases.refused(node, dialled, out).map(Command::Own));
+            self.commands.extend(leases.lock().refused(node, dialled, out).map(Command::Own));
         }
     }
 
@@ -187,7 +196,7 @@ impl Leader {
         match (&mut self.role, &machine.state) {
             (Role::Root(leases), State::Root(root)) => {
                 root.marks.finish(&root.roster, around.client);
-                let requests = leases.tick(root, around.config, around.out);
+                let requests = leases.lock().tick(root, around.config, around.out);
                 self.commands.extend(requests.into_iter().map(Command::Own));
             }
             (Role::Shard(duties), State::Shard(shard)) => {
@@ -212,7 +221,7 @@ impl Leader {
             || replica.voters().into_iter().all(|seat| replica.has_reached(seat, 1));
         let requests = match (&mut self.role, &machine.state) {
             (Role::Root(leases), State::Root(root)) if changed => {
-                leases.advance(root, around.config, around.out)
+                leases.lock().advance(root, around.config, around.out)
             }
             (Role::Shard(duties), State::Shard(shard)) if may_open => {
                 duties.advance(shard, changed, around.views, around.out)
@@ -300,7 +309,7 @@ impl Leader {
         for read in std::mem::take(&mut self.confirming) {
             match (read, &self.role, &machine.state) {
                 (Read::Lease(heartbeat), Role::Root(leases), State::Root(root)) => {
-                    leases.answer(root, &heartbeat, around.out)
+                    leases.lock().answer(root, &heartbeat, around.out)
                 }
                 (Read::Lease(_), ..) => {}
                 (Read::Query(node, ask), ..)

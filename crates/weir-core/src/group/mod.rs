@@ -18,6 +18,7 @@ use crate::outbox::Outbox;
 use crate::output::Output;
 use crate::roll::{QUIET_FOR, Remains, Survivor};
 use crate::shard::Shard;
+use crate::standby::Handover;
 use crate::view::Views;
 use crate::{Config, GroupId, Incarnation, NodeId, Roster, Rules, TICK};
 
@@ -31,6 +32,8 @@ const LONELY_AFTER: Duration = Duration::from_secs(4);
 pub(crate) struct Around<'a> {
     pub config: &'a Config,
     pub incarnation: Option<Incarnation>,
+    /// Whether this process is being kept from running for much of the time.
+    pub limps: bool,
     pub client: &'a mut Client,
     pub views: &'a mut Views,
     pub out: &'a mut Outbox,
@@ -189,7 +192,9 @@ impl Group {
     pub fn on_voter_message(&mut self, from: NodeId, message: ToVoter, out: &mut Outbox) {
         match message {
             _ if self.stopped.is_some() => {}
-            ToVoter::Raft { speaker, message } => self.on_raft(speaker, *message, out),
+            ToVoter::Raft { speaker, limps, message } => {
+                self.on_raft(speaker, limps, *message, out)
+            }
             ToVoter::Seated { seat, applied, last } => {
                 // It was seated at `applied`, so if it is not seated later it has been removed.
                 let seated = self.replica.voters().contains(&seat)
@@ -227,7 +232,13 @@ impl Group {
         }
     }
 
-    fn on_raft(&mut self, speaker: Option<Incarnation>, message: RaftMessage, out: &mut Outbox) {
+    fn on_raft(
+        &mut self,
+        speaker: Option<Incarnation>,
+        limps: bool,
+        message: RaftMessage,
+        out: &mut Outbox,
+    ) {
         if message.to != self.seat() {
             return;
         }
@@ -241,7 +252,7 @@ impl Group {
             return;
         }
         if let Some(leader) = &mut self.leader {
-            leader.seats.heard(message.from, speaker, out);
+            leader.seats.heard(message.from, speaker, limps, out);
         }
         if !self.replica.step(message) {
             self.ended = Some("its disk is older than what it had acknowledged".into());
@@ -360,9 +371,33 @@ impl Group {
             }
         }
         for message in self.replica.take_outgoing(around.out) {
-            let to = message.to.node();
-            let message = ToVoter::Raft { speaker: around.incarnation, message: Box::new(message) };
-            around.out.send(to, Body::Voter(self.id, message));
+            let (to, body) = self.wrap(message, around);
+            around.out.send(to, body);
+        }
+    }
+
+    fn wrap(&self, message: RaftMessage, around: &Around<'_>) -> (NodeId, Body) {
+        let (to, speaker, limps) = (message.to.node(), around.incarnation, around.limps);
+        (to, Body::Voter(self.id, ToVoter::Raft { speaker, limps, message: Box::new(message) }))
+    }
+
+    fn is_awake(&self) -> bool {
+        self.dormancy.is_none() && self.stopped.is_none()
+    }
+
+    /// What the standby may say for this seat.
+    pub fn heartbeats(&self, around: &Around<'_>) -> Vec<(NodeId, Body)> {
+        let heartbeats = self.replica.heartbeats().into_iter().filter(|_| self.is_awake());
+        heartbeats.map(|message| self.wrap(message, around)).collect()
+    }
+
+    /// The root group's part of what the standby is left.
+    pub fn handover(&self) -> Handover {
+        let leases = self.leader.as_ref().and_then(Leader::leases);
+        Handover {
+            root_seat: self.is_awake().then(|| (self.seat(), self.term())),
+            granting: leases.map(|leases| (leases, self.replica.voters())),
+            ..Handover::default()
         }
     }
 
@@ -413,7 +448,7 @@ mod tests {
         };
         let out = &mut Outbox::new(config.node, 0, Now::default());
         let (client, views) = (&mut Client::new(out), &mut Views::new(out));
-        let around = &mut Around { config, incarnation: None, client, views, out };
+        let around = &mut Around { config, incarnation: None, limps: false, client, views, out };
         let seat = Seat::of(Incarnation::new(config.node, 1));
         let mut group = Group::new(GroupId::Root, seat, &[seat], around.out);
         let mut settle = |group: &mut Group| {

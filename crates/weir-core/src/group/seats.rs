@@ -1,6 +1,6 @@
 //! Keeps a group's voters on live nodes that are apart, one change at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Around;
@@ -25,6 +25,9 @@ const SILENT_AFTER: Duration = Duration::from_secs(2);
 /// A learner that has been silent for this long is given up, although its node is a member.
 const LEARNER_LIMIT: Duration = Duration::from_secs(20);
 
+/// A leader that limps hands over, but not sooner than this, since each move loads views again.
+const LEAST_TERM: Duration = Duration::from_secs(1);
+
 /// How often the roster's hint is corrected.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
 
@@ -42,6 +45,8 @@ pub(super) struct Seats {
     /// When each seat last spoke, and as which incarnation. After a whole cluster restarts, seats
     /// live on under later incarnations than they are named for.
     heard: BTreeMap<Seat, (Duration, Option<Incarnation>)>,
+    /// Those of them that limp.
+    limping: BTreeSet<Seat>,
     leading_since: Duration,
     /// When there was last no learner, or one spoke.
     learning_at: Duration,
@@ -59,6 +64,7 @@ impl Seats {
             best: (Vec::new(), 0),
             learning_at: out.now,
             heard: BTreeMap::new(),
+            limping: BTreeSet::new(),
             leading_since: out.now,
             applied: u64::MAX,
             announced_at: Duration::ZERO,
@@ -66,8 +72,13 @@ impl Seats {
         }
     }
 
-    pub fn heard(&mut self, seat: Seat, speaker: Option<Incarnation>, out: &Outbox) {
+    pub fn heard(&mut self, seat: Seat, speaker: Option<Incarnation>, limps: bool, out: &Outbox) {
         self.heard.insert(seat, (out.now, speaker));
+        if limps {
+            self.limping.insert(seat);
+        } else {
+            self.limping.remove(&seat);
+        }
     }
 
     /// Whether the group has the voters that it should have, and would outlast the loss of any.
@@ -98,19 +109,17 @@ impl Seats {
         if roster.founders.is_empty() || replica.is_changing_seats() {
             return;
         }
-        self.heard(replica.seat(), around.incarnation, out);
+        self.heard(replica.seat(), around.incarnation, around.limps, out);
         let (voters, learners) = (replica.voters(), replica.learners());
         self.heard.retain(|_, (at, _)| out.since(*at) < FORGET_AFTER);
+        self.limping.retain(|seat| self.heard.contains_key(seat));
         self.best = (self.best_voters(around.views), around.views.roster_version());
         if learners.iter().all(|seat| self.heard.contains_key(seat)) {
             self.learning_at = out.now;
         }
         match self.next_change(replica, roster, around.views.racks(), out) {
             Some(SeatChange::Remove(seat)) if seat == replica.seat() => {
-                let heirs = voters.iter().filter(|&&heir| {
-                    heir != seat && self.health(heir, roster, out) == Health::Staying
-                });
-                if let Some(&heir) = heirs.max_by_key(|seat| self.heard.get(seat)) {
+                if let Some(heir) = self.heir(replica, roster, out) {
                     replica.hand_over(heir);
                 }
             }
@@ -121,6 +130,15 @@ impl Seats {
             None => self.settled = learners.is_empty(),
         }
         self.applied = replica.applied();
+        if around.limps
+            && out.since(self.leading_since) >= LEAST_TERM
+            && let Some(heir) = self.heir(replica, roster, out)
+            && !self.limping.contains(&heir)
+            && self.is_answering(heir, out)
+        {
+            tracing::warn!(?group, "this node is often kept from running, so it hands over");
+            replica.hand_over(heir);
+        }
 
         // Clients try the first node first.
         let mut nodes: Vec<NodeId> = voters.iter().map(|seat| seat.node()).collect();
@@ -132,6 +150,14 @@ impl Seats {
             let request = Request::Root(RootOp::Membership(Membership::Seats { group, nodes }));
             around.client.ask_unless_asking(Asker::Seats(group), request);
         }
+    }
+
+    /// The best voter to lead in this one's place.
+    fn heir(&self, replica: &Replica, roster: &Roster, out: &Outbox) -> Option<Seat> {
+        let heirs = replica.voters().into_iter().filter(|&heir| {
+            heir != replica.seat() && self.health(heir, roster, out) == Health::Staying
+        });
+        heirs.max_by_key(|seat| (!self.limping.contains(seat), self.heard.get(seat)))
     }
 
     fn next_change(

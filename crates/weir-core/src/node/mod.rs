@@ -16,6 +16,7 @@ use crate::group::{Around, Group};
 use crate::message::{Body, Reply, ToVoter};
 use crate::outbox::Outbox;
 use crate::roll::Rolls;
+use crate::standby::{Handover, Lease, Standby};
 use crate::view::Views;
 use crate::{
     Config, DirId, DirView, Effect, GenId, GroupId, Incarnation, Input, LogWrite, NodeId, Now,
@@ -27,7 +28,7 @@ use crate::{
 /// cluster whose nodes mostly hold nothing could be founded a second time.
 const MEMBER_MARK: &[u8] = b"member";
 
-/// Half of what a leader may be silent for before another is elected.
+/// A tick that is this late is mentioned in the log.
 const LONG_WAIT: Duration = Duration::from_millis(500);
 
 /// The protocol as one node runs it. Call [`poll`](Self::poll) after anything else that takes the
@@ -52,7 +53,8 @@ pub struct Core {
     unseated_at: BTreeMap<GroupId, Duration>,
     serial: u64,
     next_tick: Duration,
-    longest_wait: Duration,
+    standby: Standby,
+    limps: bool,
     roster_seen: u64,
     /// Whether this incarnation has done all that comes before serving.
     is_ready: bool,
@@ -88,7 +90,8 @@ impl Core {
             // A cluster that is founded again gives the same incarnations, and may meet an old disk.
             serial: config.seed >> 17,
             next_tick: now.steady,
-            longest_wait: Duration::ZERO,
+            standby: Standby::new(&config, now.steady),
+            limps: false,
             roster_seen: 0,
             is_ready: false,
             was_serving: false,
@@ -119,9 +122,9 @@ impl Core {
         self.views.roster()
     }
 
-    /// The longest that its heartbeats have waited, for other work or for a processor.
-    pub fn longest_wait(&self) -> Duration {
-        self.longest_wait
+    /// It must be woken, and given its messages, without waiting for the core.
+    pub fn standby(&self) -> &Standby {
+        &self.standby
     }
 
     pub fn racks(&self) -> &crate::Racks {
@@ -260,6 +263,7 @@ impl Core {
         if std::mem::replace(&mut self.was_serving, is_serving) != is_serving {
             self.out.emit(Effect::RosterChanged);
         }
+        self.standby.polled(self.handover());
         let mut effects = self.out.take();
         // Hundreds of nodes wait for an entry or a push, and only one for a reply.
         effects.sort_by_key(|effect| {
@@ -269,17 +273,26 @@ impl Core {
         effects.map(|effect| self.bypasses.route(effect, self.out.now)).collect()
     }
 
+    fn handover(&self) -> Handover {
+        let Membership { incarnation, lease_until: until, heard_at, .. } = self.membership;
+        let incarnation = incarnation.filter(|_| self.is_ready);
+        Handover {
+            polled_at: self.out.now,
+            lease: incarnation.map(|incarnation| Lease { incarnation, until, heard_at }),
+            root_leader: self.client.routes.known(GroupId::Root),
+            ..self.groups.get(&GroupId::Root).map(Group::handover).unwrap_or_default()
+        }
+    }
+
     /// Ticks first, so that after a pause the timeouts run out before old messages are believed.
     fn set_time(&mut self, now: Now) {
         self.out.set_time(now);
         if self.out.now >= self.next_tick {
             let waited = self.out.since(self.next_tick);
-            if self.is_ready {
-                self.longest_wait = self.longest_wait.max(waited);
-                if waited >= LONG_WAIT {
-                    tracing::warn!("this node's heartbeats were held up for {waited:.1?}");
-                }
+            if self.is_ready && waited >= LONG_WAIT {
+                tracing::warn!("this node's part of the catalog was held up for {waited:.1?}");
             }
+            self.limps = self.standby.limps();
             self.next_tick = self.out.now + TICK;
             self.founding.tick(&self.config, &mut self.out);
             self.client.tick(&mut self.out);
@@ -292,12 +305,15 @@ impl Core {
             self.tick_room();
             let (groups, mut around) = self.split();
             groups.values_mut().for_each(|group| group.tick(&mut around));
+            let heartbeats = groups.values().flat_map(|group| group.heartbeats(&around)).collect();
+            self.standby.ticked(self.out.now, heartbeats);
         }
     }
 
     fn split(&mut self) -> (&mut BTreeMap<GroupId, Group>, Around<'_>) {
-        let Self { config, out, client, views, groups, membership, .. } = self;
-        (groups, Around { config, incarnation: membership.incarnation, client, views, out })
+        let Self { config, out, client, views, groups, membership, limps, .. } = self;
+        let (incarnation, limps) = (membership.incarnation, *limps);
+        (groups, Around { config, incarnation, limps, client, views, out })
     }
 
     fn advance(&mut self) {
@@ -424,7 +440,7 @@ impl Core {
             Body::View(topic, message) => self.views.handle(from, topic, message, out),
             Body::Holder(message) => self.copies.handle(message, out),
             Body::Wanted(generation) => out.emit(Effect::Wanted(generation)),
-            Body::Bypass(_) => {}
+            Body::Bypass(_) | Body::Standby(_) => {}
             Body::Roll(id, message) => self.on_roll(from, id, message),
         }
     }

@@ -77,22 +77,28 @@ impl Leases {
         self.members.get(&incarnation.node()).filter(|watched| watched.incarnation == incarnation)
     }
 
-    pub fn heard(&mut self, heartbeat: &Heartbeat, out: &Outbox) {
+    pub fn heard(&mut self, heartbeat: &Heartbeat, now: Duration) {
         if let Some(watched) = self.members.get_mut(&heartbeat.incarnation.node())
             && watched.incarnation == heartbeat.incarnation
         {
-            watched.heard_at = watched.heard_at.max(out.now.saturating_sub(heartbeat.deaf_for));
+            watched.heard_at = watched.heard_at.max(now.saturating_sub(heartbeat.deaf_for));
         }
     }
 
     /// Call this only once a quorum has confirmed, after the heartbeat came, that this node leads.
+    pub fn renewal(&self, heartbeat: &Heartbeat) -> Option<LeaseVerdict> {
+        let is_deaf = heartbeat.deaf_for > self.timeout.mul_f64(DEAF_SHARE);
+        let member = self.watched(heartbeat.incarnation).filter(|watched| !watched.condemned);
+        member.map(|_| if is_deaf { LeaseVerdict::AskAgain } else { LeaseVerdict::Granted })
+    }
+
+    /// Sends the [renewal](Self::renewal), or says that the incarnation is over.
     pub fn answer(&self, root: &Root, heartbeat: &Heartbeat, out: &mut Outbox) {
-        let Heartbeat { incarnation, sent, deaf_for, .. } = *heartbeat;
+        let Heartbeat { incarnation, sent, .. } = *heartbeat;
         let standing = root.roster.members.get(&incarnation.node()).map(|member| member.standing);
-        let verdict = match self.watched(incarnation) {
-            Some(watched) if watched.condemned => return,
-            Some(_) if deaf_for > self.timeout.mul_f64(DEAF_SHARE) => LeaseVerdict::AskAgain,
-            Some(_) => LeaseVerdict::Granted,
+        let verdict = match self.renewal(heartbeat) {
+            Some(verdict) => verdict,
+            None if self.watched(incarnation).is_some() => return,
             None if standing == Some(Standing::Removed) => LeaseVerdict::Removed,
             None => LeaseVerdict::Retired,
         };

@@ -38,6 +38,7 @@ const LINGER: Duration = Duration::from_secs(5);
 
 pub(crate) struct Links {
     net: Net,
+    lane: Lane,
     tasks: Tasks,
     tell: Box<dyn Fn(Input) + Send + Sync>,
     outgoing: Mutex<FxHashMap<NodeId, Arc<Link>>>,
@@ -125,8 +126,13 @@ impl Link {
 }
 
 impl Links {
-    pub fn new(net: Net, tasks: Tasks, tell: impl Fn(Input) + Send + Sync + 'static) -> Arc<Self> {
-        Arc::new(Self { net, tasks, tell: Box::new(tell), outgoing: Mutex::default() })
+    pub fn new(
+        net: Net,
+        lane: Lane,
+        tasks: Tasks,
+        tell: impl Fn(Input) + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        Arc::new(Self { net, lane, tasks, tell: Box::new(tell), outgoing: Mutex::default() })
     }
 
     pub fn send(self: &Arc<Self>, to: NodeId, message: &Message) {
@@ -194,7 +200,7 @@ impl Links {
         if let Some(outlet) = link.offered.lock().take() {
             return Ok(outlet);
         }
-        let mut conn = self.net.dial(peer, Lane::Catalog).await?;
+        let mut conn = self.net.dial(peer, self.lane).await?;
         let me = self.net.me().and_then(|me| self.net.address(me));
         // If this fails, so does receiving.
         let _ = write_frame(&mut conn, &me.unwrap_or_default()).await;

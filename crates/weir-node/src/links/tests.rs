@@ -41,7 +41,8 @@ async fn rig() -> Rig {
     let ((tell, inputs), (called, calls_to_peer)) = (unbounded_channel(), unbounded_channel());
     let mut made = None;
     let (me, _) = listen(&cluster, ME, |net| {
-        let links = Links::new(net, Tasks::new(), move |input| drop(tell.send(input)));
+        let links =
+            Links::new(net, Lane::Catalog, Tasks::new(), move |input| drop(tell.send(input)));
         made = Some(links.clone());
         Box::new(move |conn| links.accept(PEER, conn))
     })

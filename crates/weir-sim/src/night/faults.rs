@@ -39,6 +39,8 @@ pub enum Fault {
     CutOneLink,
     /// A power cut of all that share its named rack.
     RackCut,
+    /// Its core has very long work, and only its standby runs.
+    HoldUp,
 }
 
 use Fault::*;
@@ -68,6 +70,7 @@ pub const SINGLE: &[Fault] = &[
     Limp,
     CutOneLink,
     RackCut,
+    HoldUp,
 ];
 
 /// Those that may overlap without the catalog forgetting anything.
@@ -95,6 +98,7 @@ pub const OVERLAPPING: &[Fault] = &[
     Limp,
     CutOneLink,
     RackCut,
+    HoldUp,
 ];
 
 impl Night {
@@ -113,8 +117,8 @@ impl Night {
             PowerCutAll => self.outage(&self.members(), Stop::PowerCut, span).await,
             Wipe if self.is_last_trace(node) => {}
             Wipe | OldDisk => self.swap_disk(node, fault == OldDisk, span).await,
-            Pause => {
-                self.sim.world().pause(node);
+            Pause | HoldUp => {
+                self.sim.with(|it| if fault == Pause { it.pause(node) } else { it.hold_up(node) });
                 self.sim.sleep(span).await;
                 self.sim.world().resume(node);
             }

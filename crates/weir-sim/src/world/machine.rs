@@ -61,6 +61,8 @@ pub struct Process {
     pub(super) peers: BTreeSet<NodeId>,
     /// While it is paused, what has happened to it meanwhile.
     pub(super) backlog: Option<Vec<Event>>,
+    /// Likewise while only its standby runs.
+    pub(super) held: Option<Vec<Event>>,
     /// What has happened to it while its processor was busy.
     pub(super) queued: VecDeque<Event>,
     pub(super) busy_until: Duration,
@@ -156,7 +158,9 @@ impl World {
     /// The incarnation under which `node` would answer a program now.
     pub fn serving_as(&self, node: NodeId) -> Option<Incarnation> {
         let core = &self.process(self.pid(node)?)?.core;
-        core.incarnation().filter(|_| core.is_serving(self.clock(node)))
+        let now = self.clock(node);
+        core.incarnation()
+            .filter(|_| core.is_serving(now) || now.steady < core.standby().lease_until())
     }
 
     /// Starts a server, unless one is running.
@@ -204,6 +208,7 @@ impl World {
             sights: Sights::default(),
             peers: BTreeSet::new(),
             backlog: None,
+            held: None,
             queued: VecDeque::new(),
             busy_until: Duration::ZERO,
             waiters: Vec::new(),
@@ -211,6 +216,7 @@ impl World {
         });
         self.start_plane(pid);
         self.poll_soon(pid);
+        self.schedule(self.now, Some(pid), Event::Standby);
         self.spawn(pid, async |server| server.report_progress().await);
         Some(pid)
     }
@@ -254,17 +260,25 @@ impl World {
         }
     }
 
+    /// Like a pause, as when the core has very long work. Its standby goes on.
+    pub fn hold_up(&mut self, node: NodeId) {
+        if let Some(process) = &mut self.machine_mut(node).process {
+            process.held.get_or_insert_default();
+        }
+    }
+
     pub fn resume(&mut self, node: NodeId) {
         let Some(process) = &mut self.machine_mut(node).process else { return };
         let pid = process.pid;
-        for event in process.backlog.take().into_iter().flatten() {
+        for event in [process.held.take(), process.backlog.take()].into_iter().flatten().flatten() {
             self.schedule(self.now, Some(pid), event);
         }
     }
 
     /// The process on `to`, if `from` and it can talk both ways now.
     pub fn reach(&self, from: NodeId, to: NodeId) -> Option<&Process> {
-        self.process(self.pid(to)?)
-            .filter(|process| process.backlog.is_none() && self.network.is_open(from, to))
+        self.process(self.pid(to)?).filter(|process| {
+            process.backlog.is_none() && process.held.is_none() && self.network.is_open(from, to)
+        })
     }
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use weir_core::{Effect, FetchJob, GenId, Input, NodeId, SaveJob};
+use weir_core::{Effect, FetchJob, GenId, Input, NodeId, SaveJob, StandbyEffect};
 
 pub use self::disk::Disk;
 pub use self::machine::{Machine, Pid, Process, Stop};
@@ -62,6 +62,8 @@ enum Event {
     /// Its disk has synced the oldest batch.
     Synced,
     Dial(NodeId),
+    /// Its standby is due to wake.
+    Standby,
     Wake(ProgramId),
     Work(Work),
 }
@@ -174,6 +176,7 @@ impl World {
             return None;
         }
         if let Some(pid) = pid {
+            event = self.stand_by(pid, event)?;
             event = self.take_turn(pid, event)?;
         }
         match (pid, event) {
@@ -194,7 +197,38 @@ impl World {
                 self.input(pid, Input::Persisted { batch });
             }
             (Some(pid), Event::Dial(node)) => self.dial(pid, node),
-            (None, _) | (_, Event::Idle) => {}
+            (None, _) | (_, Event::Idle | Event::Standby) => {}
+        }
+        None
+    }
+
+    /// Handles what is the standby's. Returns any other event, unless the core is held up.
+    fn stand_by(&mut self, pid: Pid, event: Event) -> Option<Event> {
+        let now = self.clock(pid.node).steady;
+        let process = self.process_mut(pid)?;
+        let effects = match event {
+            Event::Standby => {
+                let (effects, wake_at) = process.core.standby().wake(now);
+                self.schedule(self.now + (wake_at - now), Some(pid), Event::Standby);
+                effects
+            }
+            Event::Arrival(Input::Message { from, message }, _) if message.is_for_standby() => {
+                process.core.standby().handle(now, from, message)
+            }
+            event => {
+                let Some(held) = &mut process.held else { return Some(event) };
+                held.push(event);
+                return None;
+            }
+        };
+        for effect in effects {
+            match effect {
+                StandbyEffect::Send { to, message } => self.send(pid, to, message),
+                StandbyEffect::Tell(input) => {
+                    self.schedule(self.now, Some(pid), Event::Input(input))
+                }
+                StandbyEffect::Renewed => {}
+            }
         }
         None
     }
