@@ -9,7 +9,7 @@ use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 use weir_net::NodeSpec;
 
-use crate::{folder, text};
+use crate::{folder, record_files, text};
 
 const FILE_NAME: &str = "lock";
 const SERVED_NAME: &str = "discarded";
@@ -52,7 +52,7 @@ pub async fn wipe(data_dir: &Path) -> Result<()> {
         }
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
-    crate::server::record::delete(&data_dir.join(crate::server::record::NAME));
+    record_files::delete(&data_dir.join(record_files::NAME));
     for name in [crate::task::SOCKET_NAME, crate::task::sight::SOCKET_NAME, SERVED_NAME, FILE_NAME]
     {
         let _ = std::fs::remove_file(data_dir.join(name));

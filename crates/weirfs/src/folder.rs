@@ -13,9 +13,8 @@ use weir_core::{Config, NodeId};
 use weir_net::{Cluster, NodeSpec, Settings};
 use weir_store::Limits;
 
-use crate::commands::check::rules_for_servers;
 use crate::paths::Mounts;
-use crate::{host, text};
+use crate::{host, rules, text};
 
 pub const LEAST_NODES: usize = 3;
 pub const MOST_NODES: usize = 4096;
@@ -77,7 +76,7 @@ impl Recipe {
     pub fn rules(&self, dir: &Path) -> Result<Option<String>> {
         let given = self.mount.clone().map(Mounts::At).or(self.mount_dir.clone().map(Mounts::In));
         let mounts = given.unwrap_or_else(|| Mounts::of(dir));
-        self.pipeline.as_deref().map(|file| rules_for_servers(file, &mounts)).transpose()
+        self.pipeline.as_deref().map(|file| rules::for_servers(file, &mounts)).transpose()
     }
 
     pub fn check_count(nodes: usize) -> Result<()> {
@@ -375,4 +374,18 @@ pub fn parse_time(text: &str) -> Result<Duration> {
         Ok(seconds) => Ok(Duration::try_from_secs_f64(seconds)?),
         Err(_) => Ok(humantime::parse_duration(text)?),
     }
+}
+
+/// Whether the whole cluster is on one host.
+pub fn is_local(cluster: &Cluster) -> bool {
+    cluster.nodes.iter().all(|node| is_loopback(&node.address))
+}
+
+fn is_loopback(address: &str) -> bool {
+    address.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+}
+
+/// Where a node that `weir up` started writes its `log`, and its `stderr`.
+pub fn log_path(cluster: &Cluster, node: &NodeSpec, kind: &str) -> PathBuf {
+    cluster.dir.join("logs").join(format!("{}.{kind}", node.name))
 }

@@ -15,6 +15,8 @@ mod kernel;
 mod launch;
 mod mountpoint;
 mod paths;
+mod record_files;
+mod rules;
 mod server;
 mod task;
 mod text;
@@ -23,7 +25,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 use commands::{
     accept, check, doctor, down, init, ls, manual, members, report, retries, rm, run, salvage,
@@ -155,9 +157,9 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Add(args) => client(members::add(dir, args)),
         Command::Drain(args) => client(members::drain(dir, args)),
         Command::Doctor(args) => client(doctor::run(dir, args)),
-        Command::Completions(args) => client(async { manual::completions(args) }),
+        Command::Completions(args) => client(async { manual::completions(args, Cli::command()) }),
         Command::OnHost => client(launch::remote::agent::run()),
-        Command::Man(args) => manual::man(args),
+        Command::Man(args) => manual::man(args, Cli::command()),
     }
     .map(|()| ExitCode::SUCCESS)
 }

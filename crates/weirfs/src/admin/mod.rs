@@ -292,6 +292,19 @@ impl Overview {
         })
     }
 
+    /// Every step that a rule names or a task has run under, unless the root group did not answer.
+    pub fn all_steps(&self) -> Vec<(&str, StepReport)> {
+        let Some(reports) = &self.steps else { return Vec::new() };
+        let mut names = self.rules.pipeline.step_names();
+        names.extend(reports.keys().map(|name| &**name));
+        let idle = StepReport { state: Default::default(), running: 0, succeeded: 0, failed: 0 };
+        names.into_iter().map(|name| (name, reports.get(name).unwrap_or(&idle).clone())).collect()
+    }
+
+    pub fn tasks_wanted(&self, step: &str) -> Option<u64> {
+        self.rules.pipeline.steps.get(step)?.tasks
+    }
+
     pub fn lost_paths(&self) -> impl Iterator<Item = &Name> {
         self.answered().flat_map(|shard| &shard.lost_paths)
     }

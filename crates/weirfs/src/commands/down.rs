@@ -3,16 +3,16 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, NodeState, Refused, Seen, Survey, Vitals};
-use crate::launch::local::Process;
+use crate::launch::local::{self, Process};
 use crate::launch::remote::Launcher;
-use crate::{data_dir, folder, mountpoint, text};
+use crate::{data_dir, folder, text};
 
 /// How long `save_to` copies are waited for while none of them finishes.
 const SAVE_PATIENCE: Duration = Duration::from_secs(600);
@@ -57,7 +57,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     }
     let grace = if discard { Duration::from_secs(3) } else { SILENCE_PATIENCE };
     join_all(processes.iter().map(|process| process.end(grace))).await;
-    clear_here(&here, discard).await?;
+    local::clear_here(&here, discard).await?;
     for (node, error) in &failures {
         eprintln!("weir: {} did not stop cleanly: {error:#}", node.name);
     }
@@ -136,21 +136,6 @@ async fn clear_dead<'s>(
     let dead = survey.nodes.iter().filter(is_dead).map(|node| &node.spec);
     let dead: Vec<_> = dead.filter(|node| !here.contains(node)).collect();
     Ok(launcher.clear(cluster, &dead, discard).await)
-}
-
-/// Kills whichever of this host's `nodes` still run, and removes their mounts.
-pub async fn clear_here(nodes: &[&NodeSpec], discard: bool) -> Result<()> {
-    let clear = async |node: &&NodeSpec| {
-        if let Some(process) = Process::of(node) {
-            process.end(Duration::ZERO).await?;
-        }
-        if !mountpoint::is_served(&node.mount)? {
-            mountpoint::remove(&node.mount)?;
-        }
-        if discard { data_dir::wipe(&node.data_dir).await } else { Ok(()) }
-            .context(node.name.clone())
-    };
-    join_all(nodes.iter().map(clear)).await.into_iter().collect()
 }
 
 async fn finish_save_to(client: &Client) -> Survey {

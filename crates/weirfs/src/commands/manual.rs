@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use clap::CommandFactory;
 
-use crate::{Cli, text};
+use crate::text;
 
 #[derive(clap::Args)]
 pub struct CompletionsArgs {
@@ -18,13 +17,12 @@ pub struct ManArgs {
     dir: PathBuf,
 }
 
-pub fn completions(args: CompletionsArgs) -> Result<()> {
-    clap_complete::generate(args.shell, &mut Cli::command(), "weir", &mut std::io::stdout());
+pub fn completions(args: CompletionsArgs, mut weir: clap::Command) -> Result<()> {
+    clap_complete::generate(args.shell, &mut weir, "weir", &mut std::io::stdout());
     Ok(())
 }
 
-pub fn man(ManArgs { dir }: ManArgs) -> Result<()> {
-    let written =
-        std::fs::create_dir_all(&dir).and_then(|()| clap_mangen::generate_to(Cli::command(), &dir));
+pub fn man(ManArgs { dir }: ManArgs, weir: clap::Command) -> Result<()> {
+    let written = std::fs::create_dir_all(&dir).and_then(|()| clap_mangen::generate_to(weir, &dir));
     written.with_context(|| format!("cannot write man pages in {}", text::path(&dir)))
 }

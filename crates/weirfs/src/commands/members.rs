@@ -9,9 +9,9 @@ use weir_core::RootOp;
 use weir_net::NodeSpec;
 
 use crate::admin::{Ask, Client, NodeState, Seen, Survey};
-use crate::commands::{down, up};
+use crate::commands::up;
 use crate::folder::{self, LEAST_NODES, Place};
-use crate::launch::local::Process;
+use crate::launch::local::{self, Process};
 use crate::launch::ports::Ports;
 use crate::{host, launch, text};
 
@@ -36,7 +36,7 @@ pub async fn add(dir: &Path, args: AddArgs) -> Result<()> {
     let mut ports = Ports::default();
     let (cluster, id) = folder::edit(dir, |cluster| {
         ensure!(
-            args.host.is_some() || up::is_local(cluster),
+            args.host.is_some() || folder::is_local(cluster),
             "say where the node runs, with --host"
         );
         let place = args
@@ -179,7 +179,7 @@ async fn dismiss(client: &Client, node: &NodeSpec) -> Result<()> {
         process.end(Duration::from_secs(3)).await?;
     }
     if host::owns(&node.address) {
-        down::clear_here(&[node], true).await?;
+        local::clear_here(&[node], true).await?;
     } else if stopped.is_err() {
         eprintln!(
             "weir: {} did not answer; stop it on its host, and delete {}",

@@ -10,7 +10,7 @@ use weir_core::{FailedTask, Launch, Name, NodeId, Prospect, RootOp};
 use weir_net::Cluster;
 
 use crate::admin::{Ask, Client, Overview};
-use crate::commands::{status, steer};
+use crate::commands::steer;
 use crate::task::launch;
 use crate::text;
 
@@ -48,7 +48,7 @@ pub async fn list(dir: &Path, args: Args) -> Result<()> {
     args.steps.iter().try_for_each(|step| steer::report_of(&overview, step).map(drop))?;
     let is_asked = |step: &str| args.steps.is_empty() || args.steps.iter().any(|it| it == step);
     let mut tasks = failed_tasks(&client, node).await?;
-    for (step, report) in status::steps(&overview).into_iter().filter(|(step, _)| is_asked(step)) {
+    for (step, report) in overview.all_steps().into_iter().filter(|(step, _)| is_asked(step)) {
         let listed = tasks.iter().filter(|task| *task.step == *step).count() as u64;
         if report.failed > listed && !has_enough(&overview, step) {
             let more = text::count(report.failed - listed, "more failed task");
@@ -97,9 +97,9 @@ pub async fn write_off(dir: &Path, args: WriteOffArgs) -> Result<()> {
     for task in &tasks {
         println!("Written off: {}", text::printable(&describe(task, &overview)));
     }
-    for (step, _) in status::steps(&overview) {
+    for (step, _) in overview.all_steps() {
         let is_hit = tasks.iter().any(|task| *task.step == *step);
-        if is_hit && status::tasks_wanted(&overview, step).is_some() {
+        if is_hit && overview.tasks_wanted(step).is_some() {
             let (shown, word) = (text::safe(step), text::quoted(step.as_bytes()));
             println!("Step {shown} cannot reach its count now. To end it well: weir finish {word}");
         }
@@ -128,7 +128,7 @@ pub fn is_awaited(task: &FailedTask, overview: &Overview) -> bool {
 /// Then its failed tasks have been run again under other command lines.
 fn has_enough(overview: &Overview, step: &str) -> bool {
     let report = overview.steps.as_ref().and_then(|steps| steps.get(step));
-    let wanted = status::tasks_wanted(overview, step);
+    let wanted = overview.tasks_wanted(step);
     report.zip(wanted).is_some_and(|(report, tasks)| report.succeeded >= tasks)
 }
 

@@ -143,7 +143,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
 fn refuse_launchers(cluster: &Cluster, program: &OsString) -> Result<()> {
     let name = Path::new(program).file_name().and_then(|name| name.to_str()).unwrap_or_default();
     ensure!(
-        !(name == "srun" || matches!(name, "mpirun" | "mpiexec") && !super::up::is_local(cluster)),
+        !(name == "srun" || matches!(name, "mpirun" | "mpiexec") && !folder::is_local(cluster)),
         "what {name} starts would be outside this task; put it first: {name} … weir run --step NAME -- CMD"
     );
     Ok(())

@@ -229,19 +229,6 @@ fn node_row(node: &Seen) -> Vec<String> {
     ]
 }
 
-/// Every step that a rule names or a task has run under, unless the root group did not answer.
-pub fn steps(overview: &Overview) -> Vec<(&str, StepReport)> {
-    let Some(reports) = &overview.steps else { return Vec::new() };
-    let mut names = overview.rules.pipeline.step_names();
-    names.extend(reports.keys().map(|name| &**name));
-    let idle = StepReport { state: Default::default(), running: 0, succeeded: 0, failed: 0 };
-    names.into_iter().map(|name| (name, reports.get(name).unwrap_or(&idle).clone())).collect()
-}
-
-pub fn tasks_wanted(overview: &Overview, step: &str) -> Option<u64> {
-    overview.rules.pipeline.steps.get(step)?.tasks
-}
-
 pub fn step_state(report: &StepReport) -> String {
     format!("{:?}", report.state).to_lowercase()
 }
@@ -249,7 +236,7 @@ pub fn step_state(report: &StepReport) -> String {
 pub fn step_rows(overview: &Overview) -> Vec<Vec<String>> {
     let row = |(name, report): (&str, StepReport)| {
         let wanted =
-            tasks_wanted(overview, name).map_or(String::new(), |tasks| format!(" of {tasks}"));
+            overview.tasks_wanted(name).map_or(String::new(), |tasks| format!(" of {tasks}"));
         let succeeded = format!("{}{wanted}", report.succeeded);
         vec![
             text::safe(name).to_string(),
@@ -259,7 +246,7 @@ pub fn step_rows(overview: &Overview) -> Vec<Vec<String>> {
             report.failed.to_string(),
         ]
     };
-    steps(overview).into_iter().map(row).collect()
+    overview.all_steps().into_iter().map(row).collect()
 }
 
 fn to_json(survey: &Survey) -> Value {
@@ -267,9 +254,9 @@ fn to_json(survey: &Survey) -> Value {
     let paths = |paths: Vec<&weir_core::Name>| {
         Value::from_iter(paths.into_iter().map(|path| String::from_utf8_lossy(path)))
     };
-    let step = |overview, (name, report): (&str, StepReport)| {
+    let step = |overview: &Overview, (name, report): (&str, StepReport)| {
         json!({
-            "name": name, "state": step_state(&report), "tasks": tasks_wanted(overview, name),
+            "name": name, "state": step_state(&report), "tasks": overview.tasks_wanted(name),
             "running": report.running, "succeeded": report.succeeded, "failed": report.failed,
         })
     };
@@ -296,7 +283,7 @@ fn to_json(survey: &Survey) -> Value {
             "groups": overview.map(groups_json).unwrap_or_default(),
             "rules_version": overview.map(|overview| overview.rules.version),
         },
-        "steps": Value::from_iter(overview.into_iter().flat_map(|overview| steps(overview).into_iter().map(move |report| step(overview, report)))),
+        "steps": Value::from_iter(overview.into_iter().flat_map(|overview| overview.all_steps().into_iter().map(move |report| step(overview, report)))),
         "waits": Value::from_iter(waits(survey).into_iter().map(wait)),
     })
 }

@@ -8,8 +8,7 @@ use tokio::time::{Instant, sleep};
 use weir_core::{RootOp, StepReport};
 
 use crate::admin::{Ask, Client, Facts, Overview};
-use crate::commands::{check, status};
-use crate::{folder, paths, text};
+use crate::{folder, paths, rules, text};
 
 #[derive(clap::Args)]
 pub struct ApplyArgs {
@@ -43,7 +42,7 @@ pub struct ResetArgs {
 }
 
 pub async fn apply(dir: &Path, args: ApplyArgs) -> Result<()> {
-    let rules = check::rules_for_servers(&args.file, &paths::Mounts::of(dir))?;
+    let rules = rules::for_servers(&args.file, &paths::Mounts::of(dir))?;
     if !put_in_force(&Client::load(dir)?, rules.clone()).await? {
         println!("These rules are already in force.");
     }
@@ -142,9 +141,9 @@ pub async fn reset(dir: &Path, args: ResetArgs) -> Result<()> {
         names if names.is_empty() => println!("Every step starts afresh."),
         names => println!("Started afresh: {names}."),
     }
-    for (step, report) in status::steps(&overview) {
+    for (step, report) in overview.all_steps() {
         let is_reset = args.steps.is_empty() || args.steps.iter().any(|named| named == step);
-        if is_reset && report.running > 0 && status::tasks_wanted(&overview, step).is_some() {
+        if is_reset && report.running > 0 && overview.tasks_wanted(step).is_some() {
             let (step, running) = (text::safe(step), text::count(report.running, "task"));
             println!("Step {step} has {running} running from before, which will not count.");
         }
@@ -154,7 +153,7 @@ pub async fn reset(dir: &Path, args: ResetArgs) -> Result<()> {
 
 /// Refuses a step that nothing names. `None` if the root group did not say.
 pub fn report_of(overview: &Overview, step: &str) -> Result<Option<StepReport>> {
-    let steps = status::steps(overview);
+    let steps = overview.all_steps();
     let report = steps.iter().find(|(name, _)| *name == step).map(|(_, report)| report.clone());
     if report.is_none() && overview.steps.is_some() {
         let known = text::some_of(steps.iter().map(|(name, _)| text::safe(name)));

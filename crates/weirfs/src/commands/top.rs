@@ -188,7 +188,7 @@ fn step_rows(
         });
         cells
     };
-    status::steps(overview).into_iter().zip(status::step_rows(overview)).map(row).collect()
+    overview.all_steps().into_iter().zip(status::step_rows(overview)).map(row).collect()
 }
 
 fn directory_row(overview: &Overview, info: &DirInfo) -> Vec<String> {

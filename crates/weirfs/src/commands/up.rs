@@ -7,12 +7,13 @@ use futures_util::future::join_all;
 use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, Survey, Vitals};
-use crate::commands::{down, steer};
-use crate::folder::{self, LEAST_NODES, Place, Recipe};
+use crate::commands::steer;
+use crate::folder::{self, LEAST_NODES, Place, Recipe, is_local};
 use crate::launch::ports::{self, Ports};
 use crate::launch::remote::slurm::Job;
 use crate::launch::remote::{self, Launcher, Means};
-use crate::{data_dir, launch, server, text};
+use crate::launch::{self, local};
+use crate::{data_dir, record_files, server, text};
 
 const OTHERS_ASKED: usize = 3;
 
@@ -110,7 +111,7 @@ async fn forget_if_its_job_is_over(dir: &Path) -> Result<()> {
         );
     } else {
         remote::forget(dir);
-        server::record::delete_all(dir);
+        record_files::delete_all(dir);
     }
     Ok(())
 }
@@ -122,7 +123,7 @@ async fn is_any_running(client: &Client) -> bool {
 async fn start_here(client: &Client, nodes: &[&NodeSpec], is_new: bool) -> Result<()> {
     let started = launch::start_here(client, nodes).await;
     if started.is_err() && is_new {
-        down::clear_here(nodes, true).await?;
+        local::clear_here(nodes, true).await?;
     }
     started
 }
@@ -223,11 +224,6 @@ fn move_to_free_ports(cluster: &mut Cluster, ports: &mut Ports) -> Result<()> {
 
 pub fn addresses(cluster: &Cluster) -> Vec<String> {
     cluster.nodes.iter().map(|node| node.address.clone()).collect()
-}
-
-/// Whether the whole cluster is on one host.
-pub fn is_local(cluster: &Cluster) -> bool {
-    cluster.nodes.iter().all(|node| ports::is_loopback(&node.address))
 }
 
 fn chosen<'c>(

@@ -4,18 +4,19 @@ use std::fs::{self, DirBuilder, File};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use futures_util::future::join_all;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::time::{sleep, timeout};
 use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, Vitals};
-use crate::{data_dir, text};
+use crate::folder::log_path;
+use crate::{data_dir, mountpoint, text};
 
 /// Starts `node` unless it runs, and returns once its server answers. That needs no other node.
 /// A server that `is_kept` is left to the caller to end when its job does.
@@ -39,11 +40,6 @@ pub async fn start(client: &Client, node: &NodeSpec, is_kept: bool) -> Result<()
         sleep(pause).await;
         pause = (pause * 5 / 4).min(Duration::from_millis(250));
     }
-}
-
-/// Where a node that `weir up` started writes its `log`, and its `stderr`.
-pub fn log_path(cluster: &Cluster, node: &NodeSpec, kind: &str) -> PathBuf {
-    cluster.dir.join("logs").join(format!("{}.{kind}", node.name))
 }
 
 fn spawn(cluster: &Cluster, node: &NodeSpec, is_kept: bool) -> Result<Child> {
@@ -111,4 +107,19 @@ impl Process {
             sleep(Duration::from_millis(5)).await;
         }
     }
+}
+
+/// Kills whichever of this host's `nodes` still run, and removes their mounts.
+pub async fn clear_here(nodes: &[&NodeSpec], discard: bool) -> Result<()> {
+    let clear = async |node: &&NodeSpec| {
+        if let Some(process) = Process::of(node) {
+            process.end(Duration::ZERO).await?;
+        }
+        if !mountpoint::is_served(&node.mount)? {
+            mountpoint::remove(&node.mount)?;
+        }
+        if discard { data_dir::wipe(&node.data_dir).await } else { Ok(()) }
+            .context(node.name.clone())
+    };
+    join_all(nodes.iter().map(clear)).await.into_iter().collect()
 }

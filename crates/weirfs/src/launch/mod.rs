@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use weir_net::NodeSpec;
 
 use crate::admin::{Ask, Client, Survey};
-use crate::commands::up::is_local;
+use crate::folder::is_local;
 use crate::text;
 
 const PATIENCE: Duration = Duration::from_secs(45);

@@ -48,7 +48,3 @@ impl Ports {
 pub fn is_free(address: &str) -> bool {
     TcpListener::bind(address).is_ok()
 }
-
-pub fn is_loopback(address: &str) -> bool {
-    address.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
-}

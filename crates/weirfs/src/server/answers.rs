@@ -16,7 +16,7 @@ use weir_rules::DirCommit;
 
 use super::{Server, record};
 use crate::admin::{Ask, FRAME_BYTES, Facts, Listed, Salvaged};
-use crate::{paths, text};
+use crate::{paths, record_files, text};
 
 const PAGE_ENTRIES: usize = 1024;
 const PIECE_BYTES: usize = 1 << 20;
@@ -91,7 +91,7 @@ impl Server {
 
     async fn send_record(&self, reply: &mut Reply) -> Result<()> {
         self.record.flush().await;
-        let [older, newer] = record::parts(&self.record.path).map(tokio::fs::File::open);
+        let [older, newer] = record_files::parts(&self.record.path).map(tokio::fs::File::open);
         let mut piece = vec![0; PIECE_BYTES];
         for mut file in older.await.into_iter().chain([newer.await?]) {
             while let bytes @ 1.. = file.read(&mut piece).await? {

@@ -15,8 +15,7 @@ use weir_net::{Cluster, NodeSpec};
 
 use super::Server;
 use crate::admin::{Overview, Traffic};
-use crate::commands::status;
-use crate::text;
+use crate::{folder, text};
 
 /// How many members report on the whole cluster too. If all did, the catalog's load would grow
 /// with the square of the cluster.
@@ -29,7 +28,7 @@ pub fn bind(
     cluster: &Cluster,
     me: &NodeSpec,
 ) -> Result<tiny_http::Server> {
-    let offset = if crate::commands::up::is_local(cluster) { me.id.0 } else { 0 };
+    let offset = if folder::is_local(cluster) { me.id.0 } else { 0 };
     address.set_port(
         address.port().checked_add(offset).context("--metrics leaves no port for this node")?,
     );
@@ -235,7 +234,7 @@ impl Families {
         ] {
             self.one(Gauge, name, help, value as f64);
         }
-        let tasks = status::steps(overview).into_iter().flat_map(|(step, report)| {
+        let tasks = overview.all_steps().into_iter().flat_map(|(step, report)| {
             let states = [
                 ("running", report.running),
                 ("succeeded", report.succeeded),

@@ -16,16 +16,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use anyhow::{Context, Result, bail};
+use record::{Event, Record};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, OnceCell, SetOnce};
 use weir_mount::Mount;
 use weir_net::{Cluster, NodeSpec};
 use weir_node::Node;
 
-use crate::{data_dir, folder, host, kernel, mountpoint, text};
-pub use options::Options;
-use record::{Event, Record};
+use crate::{data_dir, folder, host, kernel, mountpoint, record_files, text};
 
+pub use options::Options;
 const MOST_WORKERS: usize = 8;
 const MOUNT_IS_GONE: &str = "the mount was removed, so its server stops; `weir up` starts it again";
 
@@ -68,7 +68,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let _lock = data_dir::lock(&spec.data_dir)?;
     data_dir::serve_sentence(&cluster.dir, &spec)
         .context("cannot discard this node's old files")?;
-    let record_path = record::path(&cluster, &spec, args.log_file.is_some());
+    let record_path = record_files::path(&cluster, &spec, args.log_file.is_some());
     if options.allow_other {
         folder::open_way_to(&spec.mount, &cluster.dir)?;
     }

@@ -4,12 +4,13 @@
 //! time is counted and left out.
 
 use std::collections::HashMap;
-use std::fs::{self, OpenOptions};
+use std::fs::OpenOptions;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use file_rotate::compression::Compression;
@@ -21,16 +22,12 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use weir_core::GenId;
 use weir_mount::{FileEvent, Mount};
-use weir_net::{Cluster, NodeSpec};
 
 use super::vitals::wanted;
 use crate::admin::Wanted;
-use crate::launch::local::log_path;
 use crate::text;
 
 pub const FORMAT: u32 = 1;
-/// A record's name in a `data_dir`, and its extension among the logs.
-pub const NAME: &str = "record";
 const FILE_BYTES: usize = 32 << 20;
 const QUEUED_EVENTS: usize = 1 << 15;
 /// While the writer sleeps, an event costs its sender no system call.
@@ -109,29 +106,6 @@ pub(super) struct Record {
     /// Each running task's waiting that is not in the record yet.
     waiting: Mutex<HashMap<u64, Duration>>,
     task_began: Notify,
-}
-
-/// Beside the log of a node that `weir up` started, where it outlasts a job. Else in the `data_dir`.
-pub fn path(cluster: &Cluster, node: &NodeSpec, has_log_file: bool) -> PathBuf {
-    let beside_log = log_path(cluster, node, NAME);
-    let is_usable = has_log_file && beside_log.with_file_name("").is_dir();
-    if is_usable { beside_log } else { node.data_dir.join(NAME) }
-}
-
-/// The files of the record at `path`, oldest first.
-pub fn parts(path: &Path) -> [PathBuf; 2] {
-    [path.with_added_extension("1"), path.into()]
-}
-
-pub fn delete(path: &Path) {
-    parts(path).into_iter().for_each(|part| _ = fs::remove_file(part));
-}
-
-/// Deletes the records that an earlier cluster left in the folder `dir`.
-pub fn delete_all(dir: &Path) {
-    let paths =
-        fs::read_dir(dir.join("logs")).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.filter(|path| path.extension() == Some(NAME.as_ref())).for_each(|path| delete(&path));
 }
 
 impl Record {

@@ -4,8 +4,7 @@ use std::fmt::Write;
 
 use maud::{Markup, html};
 
-use super::night::{Night, Span, Step, length};
-use super::page::duration;
+use super::night::{Night, Span, Step, duration, length};
 
 const COLUMNS: usize = 400;
 const TICKS: i64 = 5;

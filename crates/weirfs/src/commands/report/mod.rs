@@ -14,8 +14,7 @@ use tokio::time::timeout;
 use weir_core::State;
 
 use crate::admin::{Ask, Client, Facts, Seen, Survey, next_frame};
-use crate::server::record;
-use crate::{folder, text};
+use crate::{folder, record_files, text};
 use night::{Gathered, Mishap};
 
 const NODES_AT_ONCE: usize = 8;
@@ -70,12 +69,13 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
 /// From its server if that answers, and else from this host's disks.
 async fn fetch(client: &Client, node: &Seen) -> Result<Vec<u8>> {
     if node.vitals.is_err() {
-        let paths = [true, false].map(|has_log| record::path(&client.cluster, &node.spec, has_log));
+        let paths =
+            [true, false].map(|has_log| record_files::path(&client.cluster, &node.spec, has_log));
         let path = paths.iter().find(|path| path.exists());
         let path = path.with_context(|| {
             format!("it is {}, and its record is not on this host", node.state.word())
         })?;
-        let [older, newer] = record::parts(path).map(std::fs::read);
+        let [older, newer] = record_files::parts(path).map(std::fs::read);
         return Ok([older.unwrap_or_default(), newer?].concat());
     }
     let (mut conn, mut record) = (client.open(node.spec.id, &Ask::Record).await?, Vec::new());

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::chart;
-use super::night::{Night, Run, Step, length};
+use super::night::{Night, Run, Step, duration, length};
 use crate::text;
 
 const MOST_ROWS: usize = 100;
@@ -157,12 +157,4 @@ fn heads(names: &[&str]) -> Markup {
 
 fn left_out(rows: usize) -> Markup {
     html! { @if rows > MOST_ROWS { p.note { (rows - MOST_ROWS) " more are not shown." } } }
-}
-
-pub fn duration(ns: i64) -> String {
-    match ns.max(0) / 1_000_000 {
-        ms @ ..1000 => format!("{ms} ms"),
-        ms @ ..120_000 => format!("{:.1} s", ms as f64 / 1000.0),
-        ms => text::span(std::time::Duration::from_millis(ms as u64)).to_string(),
-    }
 }

@@ -147,12 +147,12 @@ impl Case<'_> {
 
     /// Explains why `step` has not produced something yet.
     fn writer_step(&mut self, step: Option<&str>) {
-        let steps = status::steps(self.overview);
+        let steps = self.overview.all_steps();
         let Some((step, report)) = steps.iter().find(|(name, _)| Some(*name) == step) else {
             return;
         };
         let (shown, word) = (text::safe(step), text::shell_word(step.as_bytes()));
-        let wanted = status::tasks_wanted(self.overview, step);
+        let wanted = self.overview.tasks_wanted(step);
         let of = wanted.map_or(String::new(), |tasks| format!(" of {tasks}"));
         let tasks = format!(
             "{} running, {}{of} succeeded, {} failed or lost",

@@ -15,10 +15,9 @@ use weir_net::{Cluster, NodeSpec};
 
 use super::{Envelope, Facts, Nodes, Order, Reply, release};
 use crate::admin::{Ask, Client, Vitals};
-use crate::commands::down;
 use crate::folder::{self, LEAST_NODES};
 use crate::launch::{self, local, ports};
-use crate::{data_dir, kernel, mountpoint, server, text};
+use crate::{data_dir, kernel, mountpoint, record_files, text};
 
 /// Slurm's default gives a job that has ended 30 s before it kills it.
 const LAST_SAVES: Duration = Duration::from_secs(20);
@@ -30,18 +29,18 @@ pub async fn run() -> Result<()> {
         serde_json::from_slice(&line).context("this command is for `weir up` to run")?;
     let host = envelope.host.clone().or_else(|| std::env::var("SLURMD_NODENAME").ok());
     let host = host.context("Slurm has not said which host this is")?;
-    let mut keeper = None;
-    let outcome = obey(envelope, &host, &mut keeper).await.map_err(|error| format!("{error:#}"));
+    let mut stay = None;
+    let outcome = obey(envelope, &host, &mut stay).await.map_err(|error| format!("{error:#}"));
     let line = crate::task::to_line(&Reply { host, outcome })?;
     // A login script may have left a line unfinished. The servers are kept even if nobody listens.
     let told = io::stdout().write_all(&[b"\n", &line[..]].concat());
-    match keeper {
-        Some(keeper) => keeper.keep().await,
+    match stay {
+        Some(stay) => stay.until_job_ends().await,
         None => Ok(told?),
     }
 }
 
-async fn obey(envelope: Envelope<Value>, host: &str, keeper: &mut Option<Keeper>) -> Result<Value> {
+async fn obey(envelope: Envelope<Value>, host: &str, stay: &mut Option<Stay>) -> Result<Value> {
     ensure!(
         envelope.release == release(),
         "it has weir {}, and this is weir {}; run one release everywhere",
@@ -59,14 +58,14 @@ async fn obey(envelope: Envelope<Value>, host: &str, keeper: &mut Option<Keeper>
                 ignore_warnings()?;
                 let (client, job_ends) =
                     (Client::new(cluster.clone())?, signal(SignalKind::terminate())?);
-                *keeper = Some(Keeper { client, nodes: here.clone(), job_ends });
+                *stay = Some(Stay { client, nodes: here.clone(), job_ends });
             }
             let client = Client::new(cluster)?;
             let started = try_join_all(here.iter().map(|node| local::start(&client, node, is_job)));
             timeout(launch::PATIENCE, started).await.map_err(|_| anyhow!(launch::SILENT))??;
         }
         Order::Clear { nodes, discard } => {
-            down::clear_here(&Vec::from_iter(&nodes.on(host)?.1), discard).await?;
+            local::clear_here(&Vec::from_iter(&nodes.on(host)?.1), discard).await?;
         }
     }
     Ok(Value::Null)
@@ -126,7 +125,7 @@ fn deliver(nodes: &Nodes, files: &[(String, String)]) -> Result<()> {
             text::path(&nodes.dir)
         );
         super::forget(&nodes.dir);
-        server::record::delete_all(&nodes.dir);
+        record_files::delete_all(&nodes.dir);
     }
     Cluster::check_unclaimed(&nodes.dir)?;
     folder::make_private(&nodes.dir)?;
@@ -149,15 +148,15 @@ impl Nodes {
     }
 }
 
-/// Stays in a job's step beside this host's servers, and clears up after them, dead or alive.
-struct Keeper {
+/// The agent stays in a job's step beside this host's servers, and clears up after them, dead or alive.
+struct Stay {
     client: Client,
     nodes: Vec<NodeSpec>,
     job_ends: Signal,
 }
 
-impl Keeper {
-    async fn keep(mut self) -> Result<()> {
+impl Stay {
+    async fn until_job_ends(mut self) -> Result<()> {
         let discarded = async {
             while self.nodes.iter().any(|node| node.data_dir.exists()) {
                 sleep(Duration::from_secs(1)).await;
@@ -170,7 +169,7 @@ impl Keeper {
         if has_job_ended {
             // The servers do not heed the job's SIGTERM, so that results can still be copied out.
             let _ = timeout(LAST_SAVES, self.finish_save_to()).await;
-            down::clear_here(&Vec::from_iter(&self.nodes), true).await?;
+            local::clear_here(&Vec::from_iter(&self.nodes), true).await?;
         }
         self.nodes.iter().for_each(remove_folders);
         Ok(())

@@ -1,0 +1,41 @@
+//! Reading a pipeline file, for every command.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use miette::Report;
+use weir_rules::Pipeline;
+
+use crate::paths::Mounts;
+use crate::text;
+
+/// The rules in `file` as servers take them: TOML, with each `save_to` made absolute.
+pub fn for_servers(file: &Path, mounts: &Mounts) -> Result<String> {
+    let mut pipeline = read(file, mounts)?;
+    for save_to in pipeline.files.iter_mut().filter_map(|rule| rule.save_to.as_mut()) {
+        let absolute = std::path::absolute(&save_to).context("cannot tell where save_to is")?;
+        *save_to = absolute.to_str().context("the path of save_to must be UTF-8")?.to_owned();
+    }
+    Ok(pipeline.to_toml())
+}
+
+/// Reads a pipeline file, and shows its mistakes and warnings with their lines.
+pub fn read(file: &Path, mounts: &Mounts) -> Result<Pipeline> {
+    let shown = text::path(file);
+    let contents = std::fs::read_to_string(file)
+        .with_context(|| format!("cannot read the pipeline file {shown}"))?;
+    // Wrapped lines would split a message that a script looks for.
+    let _ = miette::set_hook(Box::new(|_| {
+        Box::new(miette::MietteHandlerOpts::new().wrap_lines(false).build())
+    }));
+    match Pipeline::check_for(&file.to_string_lossy(), &contents, &|path| mounts.below(path)) {
+        Ok((pipeline, warnings)) => {
+            warnings.into_iter().for_each(|warning| eprintln!("{:?}", Report::new(warning)));
+            Ok(pipeline)
+        }
+        Err(invalid) => {
+            eprintln!("{:?}", Report::new(invalid));
+            bail!("{shown} is not a valid pipeline file")
+        }
+    }
+}
