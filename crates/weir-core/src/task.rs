@@ -60,6 +60,9 @@ pub struct Started {
     /// Whether it has the command line of a failed task that it repeats.
     #[serde(default)]
     pub is_same_command: bool,
+    /// Whether it may as well be the next of several tasks with that command line and no id.
+    #[serde(default)]
+    pub has_peers: bool,
 }
 
 /// What a task's node says of it at its end.
@@ -77,6 +80,9 @@ pub struct Ending {
     /// The `until-read` files that it has read through. [`RootOp::Marked`](crate::RootOp::Marked) must follow.
     #[serde(default)]
     pub read: Vec<crate::GenId>,
+    /// Whether it was taken for a retry, and has shown itself to be another task.
+    #[serde(default)]
+    pub has_peers: bool,
 }
 
 /// A task that failed or was lost, and whose place no repeat has taken.
@@ -92,13 +98,16 @@ pub struct FailedTask {
     pub input: Option<Name>,
     pub at_ns: i64,
     pub prospect: Prospect,
+    /// Whether it has no id, and other tasks are known to have had its key, as a queue's workers do.
+    #[serde(default)]
+    pub has_peers: bool,
 }
 
 /// Whether a failed task is to be run again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Prospect {
     Awaited,
-    /// A task has started since that may be its retry under another command line.
+    /// A task has started since that may be its retry: under another command line, or as a peer.
     MaybeRetried,
     /// The operator has said that no retry will come.
     WrittenOff,

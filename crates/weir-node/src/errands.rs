@@ -3,6 +3,7 @@
 //! An errand may be run twice. Nothing is deleted but the copy of a name that its own writer has
 //! taken back: whatever else is in the way is set aside.
 
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -18,7 +19,7 @@ use weir_core::{
     Unsaved,
 };
 
-use crate::save::{blocking, create_dirs, drafts_of, sync_parent};
+use crate::save::{blocking, create_dirs, drafts_of, sync_parent, unless};
 use crate::{Node, wall_ns};
 
 /// Where things are set aside, in a `save_to` folder.
@@ -196,30 +197,78 @@ fn act(action: &Action, destination: &Path, aside: &Path) -> io::Result<()> {
         (Action::WithdrawFolder, Some(found)) if found.is_dir() => {
             unless(ErrorKind::DirectoryNotEmpty, fs::remove_dir(destination))?;
         }
-        (Action::ReplaceFolder { if_it_has, at_ns, .. }, Some(_))
-            if if_it_has.iter().any(|path| below(destination, path).symlink_metadata().is_ok()) =>
-        {
-            set_aside(destination, aside, *at_ns)?;
+        (Action::ReplaceFolder { if_it_has, at_ns, stays, is_alone, .. }, Some(_)) => {
+            let taken = if_it_has.iter().find(|path| is_there(&below(destination, path)));
+            return replace_folder(destination, taken, stays, *is_alone, (aside, *at_ns));
         }
         _ => return Ok(()),
     }
     sync_parent(destination)
 }
 
+/// What is moved a name at a time gathers in `TIME.part`. Once `TIME` is there, the work is over.
+fn replace_folder(
+    folder: &Path,
+    taken: Option<&Name>,
+    stays: &[Name],
+    is_alone: bool,
+    (aside, at_ns): (&Path, i64),
+) -> io::Result<()> {
+    let (place, part) = (aside.join(at_ns.to_string()), aside.join(format!("{at_ns}.part")));
+    match taken {
+        _ if is_there(&place) => Ok(()),
+        Some(file) if is_alone => shift(&below(folder, file), &below(&part, file)),
+        None if is_alone || !is_there(&part) => Ok(()),
+        _ if stays.is_empty() && !is_there(&part) => {
+            set_aside(folder, aside, at_ns)?;
+            sync_parent(folder)
+        }
+        _ => {
+            create_dirs(&part)?;
+            let stays = stays.iter().map(|path| below(folder, path)).collect::<Vec<_>>();
+            shift_all_but(&stays.iter().flat_map(|it| it.ancestors()).collect(), folder, &part)?;
+            tracing::info!(
+                "a new version takes the place of {folder:?}, which is kept as {place:?}"
+            );
+            shift(&part, &place)
+        }
+    }
+}
+
+fn shift_all_but(stays: &HashSet<&Path>, from: &Path, to: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        let (is_dir, is_staying) = (entry.file_type()?.is_dir(), stays.contains(&*from));
+        if is_dir && (is_staying || to.is_dir()) {
+            shift_all_but(stays, &from, &to)?;
+            if !is_staying {
+                fs::remove_dir(&from)?;
+            }
+        } else if !is_staying {
+            to.parent().map_or(Ok(()), create_dirs)?;
+            fs::rename(&from, &to)?;
+        }
+    }
+    fs::File::open(from)?.sync_all()
+}
+
+fn is_there(path: &Path) -> bool {
+    path.symlink_metadata().is_ok()
+}
+
+fn shift(from: &Path, to: &Path) -> io::Result<()> {
+    to.parent().map_or(Ok(()), create_dirs)?;
+    fs::rename(from, to)?;
+    sync_parent(to).and_then(|()| sync_parent(from))
+}
+
 /// Does nothing a second time with the same `at_ns`.
 fn set_aside(what: &Path, aside: &Path, at_ns: i64) -> io::Result<()> {
     let place = aside.join(at_ns.to_string());
-    if place.symlink_metadata().is_err() {
+    if !is_there(&place) {
         create_dirs(aside)?;
         tracing::info!("a new version takes the place of {what:?}, which is kept as {place:?}");
         unless(ErrorKind::NotFound, fs::rename(what, &place))?;
     }
     sync_parent(&place)
-}
-
-fn unless<T>(kind: ErrorKind, result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == kind => Ok(None),
-        result => result.map(Some),
-    }
 }

@@ -6,6 +6,7 @@
 //! newest. Whichever is older has then renamed already, lost its file, or been told no.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -29,6 +30,10 @@ const TURNS: usize = 16;
 /// More are left for the core to ask for again.
 const MAX_PENDING_SAVES: usize = 4096;
 const CHUNK_BYTES: usize = 1 << 20;
+/// Ends the name of the note beside a copy of what `weir accept` has committed. Not every storage
+/// keeps extended attributes, nor does every way of copying.
+const CUT_SHORT: &str = ".weir-cut-short";
+const MOST_NAME_BYTES: usize = 255;
 
 pub(crate) struct Saves {
     turns: Semaphore,
@@ -109,7 +114,9 @@ impl Node {
         let draft = Arc::new(draft.await?);
         let filled = self.fill(&draft, id, sum, path).await;
         let is_in_place = blocking(move || match filled? {
-            Some(meta) => draft.install(meta),
+            Some(Located { meta, generation, .. }) => {
+                draft.install(meta, generation.is_cut_short())
+            }
             None => Ok(false),
         });
         let is_in_place = is_in_place.await?;
@@ -122,14 +129,14 @@ impl Node {
         Ok(())
     }
 
-    /// Gives the file's attributes, or None if it no longer needs saving.
+    /// Gives the file as it is by then, or None if it no longer needs saving.
     async fn fill(
         &self,
         draft: &Arc<Draft>,
         id: GenId,
         sum: Sum,
         path: &Name,
-    ) -> io::Result<Option<Meta>> {
+    ) -> io::Result<Option<Located>> {
         let Some(located) = self.still_due(id, path).await else { return Ok(None) };
         let reader = self.open(located.dir, &located.generation).map_err(io::Error::other)?;
         let mut offset = 0;
@@ -144,7 +151,7 @@ impl Node {
             blocking(move || (&draft.file).write_all(&bytes)).await?;
         }
         // Asked again, because programs often set a file's mode and times just after closing it.
-        Ok(self.still_due(id, path).await.map(|located| located.meta))
+        Ok(self.still_due(id, path).await)
     }
 
     /// The catalog keeps an older generation only until a newer one commits, so one that it still
@@ -169,6 +176,13 @@ pub(crate) fn drafts_of(destination: &Path) -> PathBuf {
     destination.with_file_name(format!(".weir-{:08x}", weir_store::crc(name)))
 }
 
+/// Where it is said that the copy at `destination` is cut short.
+fn note_of(destination: &Path) -> PathBuf {
+    let name = destination.file_name().unwrap_or_default().as_bytes();
+    let name = &name[..name.len().min(MOST_NAME_BYTES - CUT_SHORT.len())];
+    destination.with_file_name(OsStr::from_bytes(&[name, CUT_SHORT.as_bytes()].concat()))
+}
+
 impl Draft {
     fn create(destination: PathBuf, generation: GenId) -> io::Result<Self> {
         let folder = drafts_of(&destination);
@@ -184,26 +198,31 @@ impl Draft {
     fn remove_others(&self, is_other: impl Fn(&[u8]) -> bool) -> io::Result<()> {
         for entry in fs::read_dir(&self.folder)? {
             let entry = entry?;
-            if is_other(entry.file_name().as_bytes())
-                && let Err(cause) = fs::remove_file(entry.path())
-                && cause.kind() != ErrorKind::NotFound
-            {
-                return Err(cause);
+            if is_other(entry.file_name().as_bytes()) {
+                unless(ErrorKind::NotFound, fs::remove_file(entry.path()))?;
             }
         }
         Ok(())
     }
 
     /// False if another saver has removed this draft.
-    fn install(&self, meta: Meta) -> io::Result<bool> {
+    fn install(&self, meta: Meta, is_cut_short: bool) -> io::Result<bool> {
         let age = Duration::from_nanos(meta.mtime_ns.unsigned_abs());
         let mtime = if meta.mtime_ns < 0 { UNIX_EPOCH - age } else { UNIX_EPOCH + age };
         self.file.set_permissions(Permissions::from_mode(u32::from(meta.mode) & 0o777))?;
         self.file.set_modified(mtime)?;
         self.file.sync_all()?;
+        let note = note_of(&self.destination);
+        if is_cut_short {
+            fs::write(&note, "Its writer failed. This is the part that `weir accept` found.\n")?;
+            sync_parent(&note)?;
+        }
         match fs::rename(&self.path, &self.destination) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(false),
             renamed => renamed?,
+        }
+        if !is_cut_short {
+            unless(ErrorKind::NotFound, fs::remove_file(note))?;
         }
         sync_parent(&self.destination)?;
         // What savers of this generation left when they died. It does no harm if it stays.
@@ -235,6 +254,13 @@ pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(Path::new(".").join(path.parent().unwrap_or(path)))?.sync_all()
 }
 
+pub(crate) fn unless<T>(kind: ErrorKind, result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == kind => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use weir_core::Incarnation;
@@ -255,8 +281,8 @@ mod tests {
         let meta = Meta { mode: 0o640, mtime_ns: 1_000_000_007, ..Meta::default() };
         let paused = draft(&destination, 1, "old");
         std::mem::forget(draft(&destination, 2, "half of the n"));
-        assert!(draft(&destination, 2, "new").install(meta).unwrap());
-        assert!(!paused.install(meta).unwrap());
+        assert!(draft(&destination, 2, "new").install(meta, false).unwrap());
+        assert!(!paused.install(meta, false).unwrap());
         drop(paused);
 
         assert_eq!(fs::read_to_string(&destination).unwrap(), "new");

@@ -47,12 +47,19 @@ impl Root {
                     number: output.version,
                     step: crate::digest(0, [step.as_bytes()]),
                 };
-                let is_same_command =
-                    launch.as_ref().is_some_and(|it| self.steps.has_failed(&step, it));
+                let failed = launch.as_ref().and_then(|it| self.steps.failed_like(&step, it));
+                let (is_same_command, has_peers) =
+                    (failed.is_some(), failed.is_some_and(|it| it.has_peers));
                 let is_retry = self.steps.start(task, step.clone(), launch, output.version);
                 self.publish_step(step.clone(), output);
                 let step = self.roster.step(&step);
-                return Ok(Outcome::Started(Started { attempt, is_retry, step, is_same_command }));
+                return Ok(Outcome::Started(Started {
+                    attempt,
+                    is_retry,
+                    step,
+                    is_same_command,
+                    has_peers,
+                }));
             }
             RootOp::EndTask { task, succeeded, mut ending } => {
                 let read = std::mem::take(&mut ending.read);

@@ -45,6 +45,9 @@ struct Step {
     /// The version of the last `weir reset`. A task that started before it belongs to another night.
     #[serde(default, deserialize_with = "crate::added")]
     reset_at: u64,
+    /// The key of the last task without an id that succeeded.
+    #[serde(default, deserialize_with = "crate::added")]
+    last_success: Option<u64>,
 }
 
 /// Oldest first.
@@ -76,10 +79,10 @@ impl Steps {
         is_retry
     }
 
-    /// Whether this task has failed under this very command line.
-    pub fn has_failed(&self, step: &str, launch: &Launch) -> bool {
-        let mut failed = self.steps.get(step).into_iter().flat_map(|step| &step.failures.tasks);
-        failed.any(|it| it.launch.key == launch.key && it.launch.command == launch.command)
+    /// A failed task that was started like this one, with the very same command line.
+    pub fn failed_like(&self, step: &str, launch: &Launch) -> Option<&FailedTask> {
+        let mut failed = self.steps.get(step)?.failures.tasks.iter();
+        failed.find(|it| it.launch.key == launch.key && it.launch.command == launch.command)
     }
 
     /// Returns its step.
@@ -99,6 +102,7 @@ impl Steps {
             step.count_unlisted(u64::from(!succeeded));
             return Ok(name);
         };
+        let follows_a_peer = step.follows_a_peer((number, &launch), &ending);
         if number > step.reset_at {
             // A script may give each task a step of its own, and those steps are many.
             let room = match tasks_of(&name, pipeline) {
@@ -108,9 +112,23 @@ impl Steps {
             step.count((number, &launch), succeeded, &ending, room, version);
         }
         if !succeeded {
-            let Ending { cause, input, at_ns, .. } = ending;
+            let Ending { cause, input, at_ns, has_peers, .. } = ending;
+            let running = self.launches.values().map(|(_, other)| other);
+            let mut others = running.chain(step.failures.tasks.iter().map(|other| &other.launch));
+            let has_peers = launch.id.is_none()
+                && (has_peers || follows_a_peer || others.any(|other| other.key == launch.key));
             let (step, node, prospect) = (name.clone(), task.node.node(), Prospect::Awaited);
-            self.record(FailedTask { step, number, node, launch, cause, input, at_ns, prospect });
+            self.record(FailedTask {
+                step,
+                number,
+                node,
+                launch,
+                cause,
+                input,
+                at_ns,
+                prospect,
+                has_peers,
+            });
         }
         Ok(name)
     }
@@ -242,10 +260,20 @@ impl Step {
     /// Returns whether it is a retry.
     fn take_place(&mut self, launch: &Launch) -> bool {
         let failures = &mut self.failures;
-        if let Some(failed) = failures.tasks.iter().find(|failed| failed.launch.key == launch.key) {
-            let number = failed.number;
-            failures.remove(|failed| failed.number == number);
-            return true;
+        let alike = failures.tasks.iter_mut().filter(|failed| failed.launch.key == launch.key);
+        match alike.min_by_key(|failed| failed.prospect != Prospect::Awaited) {
+            // Only what it writes will show whose retry it is.
+            Some(failed) if failed.has_peers => {
+                if failed.prospect == Prospect::Awaited {
+                    failed.prospect = Prospect::MaybeRetried;
+                }
+                return true;
+            }
+            Some(&mut FailedTask { number, .. }) => {
+                failures.remove(|failed| failed.number == number);
+                return true;
+            }
+            None => {}
         }
         if launch.id.is_some() && self.successes.forget_id(launch.key) {
             self.succeeded -= 1;
@@ -255,6 +283,14 @@ impl Step {
             failed.prospect = Prospect::MaybeRetried;
         }
         launch.id.is_some()
+    }
+
+    /// Whether a task with this one's key has ended, and this one is no repeat of it.
+    fn follows_a_peer(&self, (number, launch): (u64, &Launch), ending: &Ending) -> bool {
+        let key = launch.key;
+        let marks = ending.outputs.iter().map(|path| key ^ path);
+        self.last_success == Some(key)
+            && self.successes.repeated_by(Attempt { key, number, step: 0 }, marks).is_none()
     }
 
     /// Brings `succeeded` up to date. A new success may leave `room` marks.
@@ -282,12 +318,16 @@ impl Step {
             }
             None => {}
         }
-        if succeeded {
-            self.failures.remove(|failed| {
-                has_id && failed.launch.key == key
-                    || ending.mended.contains(&failed.number) && launch.may_be(&failed.launch)
-            });
+        if succeeded && !has_id {
+            self.last_success = Some(key);
         }
+        self.failures.remove(|failed| {
+            let has_mended = ending.mended.contains(&failed.number);
+            match failed.launch.key == key {
+                true => has_mended || has_id && succeeded,
+                false => has_mended && succeeded && launch.may_be(&failed.launch),
+            }
+        });
     }
 
     fn count_unlisted(&mut self, failures: u64) {

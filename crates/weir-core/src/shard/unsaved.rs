@@ -51,8 +51,13 @@ pub enum Action {
         if_it_has: Vec<Name>,
         /// The files of earlier versions that are to be saved first, in order.
         earlier: Vec<GenId>,
-        /// Names the place where it is set aside.
+        /// Names the place where it is set aside. It is the same in all errands for one new version.
         at_ns: i64,
+        /// What the new version may have had saved already.
+        stays: Vec<Name>,
+        /// One file is no new version of a folder. So only its namesake is set aside, and the rest
+        /// follows if a second file comes.
+        is_alone: bool,
     },
 }
 

@@ -155,7 +155,7 @@ impl Call {
     pub async fn entry_at(&self, place: &Place) -> Result<Option<Entry>> {
         self.await_logged(&place.path).await?;
         let entry = self.look(place.dir, &place.path, |view| view.get(&place.name)).await?;
-        Ok(self.process().task.identity.sees(entry))
+        Ok(self.process().task.identity.sees(&place.path, entry))
     }
 
     /// A named file's entry, unless it has been removed, or renamed through another node.

@@ -59,8 +59,8 @@ impl Task {
     ) -> Result<Self, Refusal> {
         let id = fs.node.new_task().await;
         let step = Arc::<str>::from(step);
-        let waits_for_retries = launch.waits_for_retries;
-        let start = RootOp::StartTask { task: id, step: step.clone(), launch: Some(launch) };
+        let start =
+            RootOp::StartTask { task: id, step: step.clone(), launch: Some(launch.clone()) };
         let Outcome::Started(started) = fs.node.call(Request::Root(start)).await? else {
             return Err(Refusal::Invalid("the catalog did not say which task it is".into()));
         };
@@ -68,7 +68,7 @@ impl Task {
         let state = TaskState::new(
             Some(step.clone()),
             rank,
-            Identity::of(started, waits_for_retries),
+            Identity::of(started, &launch),
             fs.callers.totals(&step),
             true,
         );
@@ -88,6 +88,7 @@ impl Task {
         if end == TaskEnd::Exited(0) {
             self.fs.unlogged.logged_for(self.state.key).await;
         }
+        let is_no_retry = end == TaskEnd::Exited(0) && self.fail_if_no_retry();
         if end == TaskEnd::Exited(0)
             && self.state.failure().is_none()
             && let Err(refusal) =
@@ -115,7 +116,8 @@ impl Task {
         if report.ok {
             read = self.state.reads.take_read_through(&self.fs.node).await;
         }
-        let ending = Ending { read: read.clone(), ..self.ending(end, &report) };
+        let ending =
+            Ending { read: read.clone(), has_peers: is_no_retry, ..self.ending(end, &report) };
         let ended = RootOp::EndTask { task: self.id, succeeded: report.ok, ending };
         if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {
             report.ok = false;
@@ -126,6 +128,18 @@ impl Task {
             mark(&self.fs.node, self.id, &self.step, read).await;
         }
         report
+    }
+
+    fn fail_if_no_retry(&self) -> bool {
+        let has_committed = self.state.ledger.lock().report.committed_count > 0;
+        let has_written = has_committed || !self.state.growing_files(1).is_empty();
+        let Some(path) = self.state.identity.false_sight(has_written) else { return false };
+        self.state.fail(&format!(
+            "passed for the retry of a failed task with the same command line, so it was not told \
+             that {path} has failed, and it wrote none of that task's files again; give each task \
+             its own --task"
+        ));
+        true
     }
 
     async fn while_member(

@@ -1,21 +1,15 @@
-//! What a retry sees of its task's failed files, and how a reader waits for another task's retry.
-//!
-//! To a retry, a file that an earlier attempt failed is as it was before: its last committed version,
-//! or absent. Nothing changes for anyone else until the retry writes or removes it.
-//!
-//! A directory that an earlier attempt made, and that holds only such files, is left out of listings:
-//! casacore would take a table's folder for a stranger's. If the command line is the same, it is absent
-//! altogether until it is made again: `mv new.ms x.ms` would move into it. Another command line may
-//! rely on finding it.
+//! Which task a `weir run` is: whose retry, and what it has written, by which its repeats are known.
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use weir_core::{
-    Attempt, DirId, Ending, Entry, File, Kind, MAX_OUTPUTS, Started, StepState, digest,
+    Attempt, Author, DirId, Ending, Entry, File, Kind, Launch, MAX_OUTPUTS, Name, Refusal, Started,
+    State, StepState, digest,
 };
+use weir_node::Node;
 
 use crate::files::named::NamedFile;
 use crate::tasks::made::Made;
@@ -23,6 +17,7 @@ use crate::tasks::made::Made;
 /// How many files a task may go on to write before it gives one its last name.
 const FOLLOWED_OUTPUTS: usize = 64;
 const MOST_MENDED: usize = 64;
+const MOST_SHOWN: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Identity {
@@ -31,6 +26,11 @@ pub(crate) struct Identity {
     pub is_retry: bool,
     /// Whether it is a retry with the same command line, which will make its directories again.
     pub is_same_command: bool,
+    /// Whether other tasks have had its command line, so that it may as well be one more of those.
+    pub has_peers: bool,
+    has_id: bool,
+    /// What it has been shown as only a retry sees it, with the number of the attempt that left it.
+    shown: Mutex<BTreeMap<Name, u64>>,
     /// The earlier attempts' directories that it has made again, or has seen something in.
     pub known_dirs: Mutex<HashSet<DirId>>,
     /// Whether its step had a failed task when it started.
@@ -52,15 +52,17 @@ struct Outputs {
 }
 
 impl Identity {
-    pub fn of(started: Started, waits_for_retries: bool) -> Self {
-        let Started { attempt, is_retry, step, is_same_command } = started;
-        let may_mend = step == StepState::Troubled;
+    pub fn of(started: Started, launch: &Launch) -> Self {
+        let Started { attempt, is_retry, step, is_same_command, has_peers } = started;
+        let may_mend = is_retry || step == StepState::Troubled;
         Self {
             attempt: Some(attempt),
             is_retry,
             is_same_command,
+            has_peers,
+            has_id: launch.id.is_some(),
             may_mend,
-            waits_for_retries,
+            waits_for_retries: launch.waits_for_retries,
             ..Self::default()
         }
     }
@@ -73,6 +75,48 @@ impl Identity {
     pub fn mends(&self, failed: Attempt) {
         let mended = &mut self.outputs.lock().mended;
         mended.extend((mended.len() < MOST_MENDED).then_some(failed.number));
+        self.shown.lock().retain(|_, &mut attempt| attempt != failed.number);
+    }
+
+    /// Notes that `path` has been hidden from it, or shown as it was, since it follows `failed`.
+    pub fn note_shown(&self, path: &Name, failed: Option<Attempt>) {
+        let is_open =
+            |it: &Attempt| !self.has_id && !self.outputs.lock().mended.contains(&it.number);
+        if let Some(failed) = failed.filter(is_open) {
+            let mut shown = self.shown.lock();
+            if shown.len() < MOST_SHOWN {
+                shown.insert(path.clone(), failed.number);
+            }
+        }
+    }
+
+    /// A folder that it makes again tells it nothing false by having been absent.
+    pub fn forget_shown(&self, path: &Name) {
+        self.shown.lock().remove(path);
+    }
+
+    /// A path that it was shown as a retry sees it, if it has proved to be none: it has written none
+    /// of that attempt's files again. Where no peer is known, it must have written others instead.
+    pub fn false_sight(&self, has_written: bool) -> Option<Name> {
+        let is_other = self.has_peers || has_written && self.outputs.lock().mended.is_empty();
+        self.shown.lock().keys().next().filter(|_| is_other).cloned()
+    }
+
+    /// Comes before one of its files is committed at `path`, or is renamed to there.
+    pub async fn announce(&self, node: &Node, path: &Name, inode: u64) -> Result<(), Refusal> {
+        if self.made.names.lock().others.is_empty() || node.save_to(path).is_none() {
+            return Ok(());
+        }
+        let is_own = |entry: &Entry| match entry.file().map(|file| &file.current) {
+            Some(file) if file.state == State::Growing => {
+                Some(file.id.home) == node.incarnation()
+                    && file.author == self.attempt.map(Author::Task)
+            }
+            // It may be in the log a moment before the task hears of it.
+            _ => self.made.has(entry) || self.made.names.lock().announced.contains(&entry.inode),
+        };
+        self.made.note_announced(inode);
+        self.made.versions.lock().await.announce(node, (path, inode), is_own).await
     }
 
     pub fn wrote(&self, named: &Arc<NamedFile>) {
@@ -104,10 +148,11 @@ impl Outputs {
 }
 
 impl Identity {
-    /// `entry` as this task sees it.
-    pub fn sees(&self, entry: Option<Entry>) -> Option<Entry> {
+    /// `entry`, which is at `path`, as this task sees it.
+    pub fn sees(&self, path: &Name, entry: Option<Entry>) -> Option<Entry> {
         match entry? {
             Entry { kind: Kind::File(file), inode, version, meta } if self.has_failed(&file) => {
+                self.note_shown(path, file.current.failed_attempt());
                 let kind = Kind::File(File { current: *file.previous?, previous: None });
                 Some(Entry { kind, inode, version, meta })
             }

@@ -7,3 +7,4 @@ pub mod locks;
 pub mod made;
 pub mod task;
 pub mod totals;
+pub mod versions;

@@ -57,6 +57,42 @@ fn a_task_with_the_same_command_that_ran_beside_it_is_no_retry() {
     twin.fails_with(EIO);
 }
 
+/// A worker of a queue: its command line does not say which job it does.
+fn worker(cluster: &Cluster, job: &str) -> Running {
+    let mut worker = cluster.task(0, "w", "read -r job; eval \"$job\"");
+    worker.send_line(job);
+    worker
+}
+
+#[test]
+fn a_worker_that_passed_for_a_retry_fails_if_it_went_by_what_only_a_retry_sees() {
+    for job in ["cat part* > sum", "test -e part2 || echo none > sum", "cp old sum"] {
+        let cluster = Cluster::start(WEIR, "");
+        cluster.task(0, "first", "echo 1 | tee part1 old").succeeds();
+        worker(&cluster, "echo 2 | tee part2 old; exit 1").fails();
+        worker(&cluster, job).fails_with("--task");
+        assert_eq!(cluster.state(1, "sum").unwrap(), "failed");
+    }
+}
+
+#[test]
+fn a_queues_failed_job_stays_failed_to_its_other_workers_until_one_does_it_again() {
+    let cluster = Cluster::start(WEIR, "");
+    worker(&cluster, "echo 1 > part1").succeeds();
+    worker(&cluster, "mkdir d; echo bad | tee part2 d/2; exit 1").fails();
+    assert_eq!(
+        worker(&cluster, "mkdir -p d; echo 3 > d/3; echo part*").succeeds(),
+        "part1 part2\n"
+    );
+    assert_eq!(cluster.weir(&["retries"]).succeeds().matches("weir run").count(), 1);
+    worker(&cluster, "echo 2 >> part2; echo 2 >> d/2").succeeds();
+    assert_eq!(cluster.shell(1, "cat part2 d/*").succeeds(), "2\n2\n3\n");
+    assert_says(&cluster.weir(&["retries"]).succeeds(), &["No task has to be run again"]);
+
+    worker(&cluster, "echo bad > part4; exit 1").fails();
+    worker(&cluster, "test -e part4 || echo none").fails_with("--task");
+}
+
 #[test]
 fn a_retry_starts_clean_after_its_node_was_lost_and_can_remove_what_it_cannot_see() {
     let cluster = Cluster::start(WEIR, "");

@@ -133,6 +133,54 @@ fn a_folder_that_is_written_again_is_not_mixed_with_its_last_version() {
 }
 
 #[test]
+fn a_folder_is_not_mixed_with_its_last_version_however_early_its_files_commit() {
+    const FOLDERS: &str = "closed/{first,last,renamed} out/{copied,moved}";
+    for has_outage in [false, true] {
+        let cluster = cluster();
+        if has_outage {
+            begin_outage(&cluster);
+        }
+        let old = format!(
+            "for z in {FOLDERS}; do mkdir -p $z/{{c,d}}; echo 1 | tee $z/{{meta,c/0,d/0}}; done"
+        );
+        cluster.task(0, "image", &old).succeeds();
+        cluster.shell(1, &format!("rm -r {FOLDERS}")).succeeds();
+        let once_saved = if has_outage { "" } else { "--saved" };
+        let new = format!(
+            "put() {{ echo 2 > $1; $WEIR wait {once_saved} $1; }}
+             mkdir -p closed/{{first,last,renamed}}/c other/moved/c
+             put closed/first/meta; put closed/first/c/7
+             put closed/last/c/7; put closed/last/meta
+             for name in c/7 meta; do put closed/renamed/new; mv closed/renamed/{{new,$name}}; done
+             echo 2 | tee other/moved/{{meta,c/7}}"
+        );
+        cluster.task(1, "image", &new).succeeds();
+        cluster.shell(2, "cp -r other/moved out/copied; $WEIR wait out/copied").succeeds();
+        cluster.task(2, "tidy", "mv other/moved out").succeeds();
+        if has_outage {
+            end_outage(&cluster);
+        }
+        for folder in ["closed/first", "closed/last", "closed/renamed", "out/copied", "out/moved"] {
+            assert_eq!(saved(&cluster, folder), ["c/", "c/7: 2", "meta: 2"], "in {folder}");
+            let aside = saved(&cluster, &format!(".weir-replaced/{folder}")).join("\n");
+            assert_says(&aside, &["/c/0: 1", "/d/0: 1"]);
+        }
+    }
+}
+
+#[test]
+fn a_file_that_was_cut_short_is_saved_with_a_note_until_it_is_whole() {
+    let cluster = cluster();
+    cluster.task(0, "image", "echo part | tee out/a other/b; exit 1").fails();
+    cluster.weir(&["accept", "out", "other"]).succeeds();
+    cluster.task(1, "tidy", "mv other/b out/b").succeeds();
+    let notes = ["a.weir-cut-short: Its writer failed", "b.weir-cut-short: Its writer failed"];
+    assert_says(&saved(&cluster, "out").join("\n"), &[notes, ["a: part", "b: part"]].concat());
+    cluster.task(1, "image", "echo whole | tee out/a out/b").succeeds();
+    assert_eq!(saved(&cluster, "out"), ["a: whole", "b: whole"]);
+}
+
+#[test]
 fn a_folder_of_results_keeps_those_of_earlier_nights() {
     let cluster = cluster();
     for night in [1, 2] {

@@ -97,6 +97,27 @@ fn a_step_fails_only_when_no_ended_task_can_be_a_retry() {
 }
 
 #[test]
+fn a_queues_next_worker_replaces_a_failed_one_only_if_it_writes_that_ones_file() {
+    for is_one_at_a_time in [true, false] {
+        let mut night = Night::of(4);
+        let first = night.start(plain("work"));
+        if is_one_at_a_time {
+            night.end(first, true, &["a"]);
+        }
+        night.run(plain("work"), false, &["b"]);
+        if !is_one_at_a_time {
+            night.end(first, true, &["a"]);
+        }
+        assert_eq!(night.run(plain("work"), true, &["c"]), Troubled);
+
+        let mended = vec![night.steps.failed_tasks(0)[0].number];
+        let (retry, ending) = (night.start(plain("work")), Ending { mended, ..Ending::default() });
+        night.steps.end(retry, true, ending, &night.pipeline, night.version).unwrap();
+        assert_eq!(night.state(), Open);
+    }
+}
+
+#[test]
 fn of_two_tasks_that_run_at_once_under_one_id_a_success_counts_once() {
     for outcomes in [[true, true], [true, false], [false, true]] {
         for order in [[0, 1], [1, 0]] {

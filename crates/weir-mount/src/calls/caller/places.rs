@@ -25,7 +25,7 @@ pub(crate) async fn place_in(
     let (path, entry) = seen.await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
     let entry = match retry::is_absent_dir(call, entry.as_ref(), &path).await? {
         true => None,
-        false => call.process().task.identity.sees(entry),
+        false => call.process().task.identity.sees(&path, entry),
     };
     Ok((Place { dir, name, path }, entry))
 }

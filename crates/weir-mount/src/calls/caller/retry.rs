@@ -1,9 +1,20 @@
-//! Which missing names a listed reader is told exist, so that it comes to a call where it can wait.
+//! What a retry sees of its task's failed files, and how a reader waits for another task's retry.
+//!
+//! To a retry, a file that an earlier attempt failed is as it was before: its last committed version,
+//! or absent. Nothing changes for anyone else until the retry writes or removes it.
+//!
+//! A directory that an earlier attempt made, and that holds only such files, is left out of listings:
+//! casacore would take a table's folder for a stranger's. If the command line is the same, it is absent
+//! altogether until it is made again: `mv new.ms x.ms` would move into it. Another command line may
+//! rely on finding it.
+//!
+//! Without `--task`, what passes for a retry may be the next worker of a queue. So a task that was
+//! shown such a thing fails unless it bears the guess out: see `Identity::false_sight`.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use futures_util::future::BoxFuture;
-use weir_core::{DirId, DirView, Entry, File, Kind, Name, ShardOp, State, StepState};
+use weir_core::{Attempt, DirId, DirView, Entry, File, Kind, Name, ShardOp, State, StepState};
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs;
@@ -18,7 +29,8 @@ struct Contents {
     /// The files that are absent to it, and the directories that hold only such files or nothing.
     leftovers: Vec<(Name, Option<DirId>)>,
     /// Those among them that listings leave out: all but directories with no file below them.
-    hidden: HashSet<Name>,
+    /// Each has the attempt that left it.
+    hidden: HashMap<Name, Option<Attempt>>,
     has_others: bool,
     /// Whether an earlier attempt made it.
     is_own: bool,
@@ -26,10 +38,16 @@ struct Contents {
 
 /// The names that the caller's listing of `dir` leaves out.
 pub(crate) async fn hidden_names(call: &Call, dir: DirId, path: &Name) -> Result<HashSet<Name>> {
-    match call.identity().is_retry {
-        true => Ok(contents(call, dir, path, true).await?.hidden),
-        false => Ok(HashSet::new()),
+    // Each of a queue's workers would otherwise fail for listing what all of them write in.
+    if !call.identity().is_retry || call.identity().has_peers {
+        return Ok(HashSet::new());
     }
+    let hidden = contents(call, dir, path, true).await?.hidden;
+    // A temporary name is never written again.
+    for (name, &failed) in hidden.iter().filter(|(name, _)| !name.starts_with(b".")) {
+        call.identity().note_shown(&path.join(name), failed);
+    }
+    Ok(hidden.into_keys().collect())
 }
 
 /// Whether `entry` is a directory that the caller is not to find.
@@ -45,6 +63,7 @@ pub(crate) async fn is_absent_dir(call: &Call, entry: Option<&Entry>, path: &Nam
     let Contents { has_others, hidden, is_own, .. } = contents(call, dir, path, false).await?;
     let is_absent = !has_others && !hidden.is_empty();
     call.identity().known_dirs.lock().extend((is_own && !is_absent).then_some(dir));
+    call.identity().note_shown(path, hidden.into_values().next().flatten().filter(|_| is_absent));
     Ok(is_absent)
 }
 
@@ -58,6 +77,7 @@ pub(crate) async fn make_again(call: &Call, place: &Place) -> Result<Option<Entr
         Some(entry @ Entry { kind: Kind::Dir(dir), .. }) => {
             let was_absent = is_absent_dir(call, Some(&entry), &place.path).await?;
             call.identity().known_dirs.lock().extend(was_absent.then_some(dir));
+            call.identity().forget_shown(&place.path);
             Ok(was_absent.then_some(entry))
         }
         _ => roll_back(call, place).await.map(|()| None),
@@ -81,13 +101,15 @@ fn contents<'a>(
         }
         let mut subdirs = Vec::new();
         for (name, entry) in view.entries() {
-            match call.identity().sees(Some(entry)).map(|entry| entry.kind) {
-                None => {
-                    found.hidden.insert(name.clone());
+            match entry.kind {
+                Kind::File(file)
+                    if file.previous.is_none() && call.identity().has_failed(&file) =>
+                {
+                    found.hidden.insert(name.clone(), file.current.failed_attempt());
                     found.leftovers.push((name, None));
                 }
-                Some(Kind::Dir(child)) => subdirs.push((name, child)),
-                Some(_) => found.has_others = true,
+                Kind::Dir(child) => subdirs.push((name, child)),
+                _ => found.has_others = true,
             }
         }
         for (name, child) in subdirs {
@@ -98,7 +120,8 @@ fn contents<'a>(
             found.has_others |= below.has_others;
             if !below.has_others {
                 let is_known = call.identity().known_dirs.lock().contains(&child);
-                found.hidden.extend((!below.hidden.is_empty() && !is_known).then(|| name.clone()));
+                let failed = below.hidden.into_values().next().filter(|_| !is_known);
+                found.hidden.extend(failed.map(|failed| (name.clone(), failed)));
                 found.leftovers.push((name, Some(child)));
             }
         }
@@ -121,6 +144,7 @@ pub(crate) async fn roll_back(call: &Call, place: &Place) -> Result<()> {
         },
         _ => return Ok(()),
     };
+    will_write_over(call, place);
     call.change(place, change).await.map(drop)
 }
 
@@ -131,6 +155,7 @@ pub(crate) async fn roll_back_ends(
     to: &Place,
     no_replace: bool,
 ) -> Result<()> {
+    will_write_over(call, to);
     if !call.identity().is_retry {
         return Ok(());
     }

@@ -34,7 +34,7 @@ pub(crate) async fn rename(
     if hold.as_ref().is_some_and(|hold| !may_change_rule(call, hold.growing(), &from.path)) {
         return Err(Why::OfOtherStep.at(&from.path));
     }
-    let tree = saving::will_move(call, &from.path, &to.path, &entry).await?;
+    let tree = saving::will_move(call, &from.path, &to.path, &entry, replaced.as_ref()).await?;
     let mut terms = call.terms(&to.path);
     let current = entry.file().map(|file| &file.current);
     if let Some(of) = current.filter(|_| hold.is_none())

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Action, Entry, Errand, GenId, Kind, Name, Refusal, State};
+use weir_core::{Action, Entry, Errand, Kind, Name, Refusal, State};
 use weir_node::Node;
 use weir_rules::FileCommit;
 
@@ -18,15 +18,11 @@ use crate::fs::Fs;
 use crate::place::Place;
 use crate::tasks::made::{Names, REMEMBERED};
 use crate::tasks::task::TaskState;
+use crate::tasks::versions::{SAMPLED_FILES, Tree, Version, staying, tree};
 use crate::waits::waiters::Awaited;
 
 /// A rename that waits holds locks of the kernel's, which other programs on its node need.
 const SAVE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(30);
-/// How many of a new folder's files are looked for in what is saved, to tell an earlier version.
-const SAMPLED_FILES: usize = 64;
-
-/// A name and all that is below it, parents first, by their paths from it.
-type Tree = Vec<(Name, Entry)>;
 
 /// Notes a new folder or link.
 pub(crate) async fn made(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
@@ -35,7 +31,7 @@ pub(crate) async fn made(call: &Call, place: &Place, entry: &Entry) -> Result<()
         return Ok(());
     }
     let is_remembered = {
-        let others = &mut task.identity.made.0.lock().others;
+        let others = &mut task.identity.made.names.lock().others;
         let named = call.fs.inodes.named(place.clone(), entry);
         others.len() < REMEMBERED && others.insert(entry.inode, named).is_none()
     };
@@ -49,7 +45,7 @@ pub(crate) async fn made(call: &Call, place: &Place, entry: &Entry) -> Result<()
 /// Follows the removal of a name.
 pub(crate) async fn unmade(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
     if matches!(entry.kind, Kind::Dir(_)) && call.fs.node.save_to(&place.path).is_some() {
-        let removed = &mut call.process().task.identity.made.0.lock().removed_folders;
+        let removed = &mut call.process().task.identity.made.names.lock().removed_folders;
         removed.extend((removed.len() < REMEMBERED).then(|| place.path.clone()));
     }
     add_errands(call, &place.path, Vec::from_iter(to_withdraw(call, &place.path, entry))).await
@@ -57,7 +53,13 @@ pub(crate) async fn unmade(call: &Call, place: &Place, entry: &Entry) -> Result<
 
 /// Comes before a rename. Another task's files that would not be saved under their new names are
 /// first saved under the old. Gives what is to be told to [`moved`].
-pub(crate) async fn will_move(call: &Call, from: &Name, to: &Name, entry: &Entry) -> Result<Tree> {
+pub(crate) async fn will_move(
+    call: &Call,
+    from: &Name,
+    to: &Name,
+    entry: &Entry,
+    replaced: Option<&Entry>,
+) -> Result<Tree> {
     let (node, made) = (&call.fs.node, &call.process().task.identity.made);
     if !saves_within(node, from) && !saves_within(node, to) {
         return Ok(Tree::new());
@@ -75,7 +77,40 @@ pub(crate) async fn will_move(call: &Call, from: &Name, to: &Name, entry: &Entry
         drop(call.wait(from, Awaited::Cluster, saved).await?.map_err(|_| Why::Unsaved.at(from))?);
     }
     replace_early(call, to, entry).await?;
+    if from != to {
+        let announced = call.logged(to, announce_move(call, to, &tree, replaced)).await?;
+        announced.map_err(|refusal| Why::from(refusal).at_output(to))?;
+    }
     Ok(tree)
+}
+
+/// Committed files that come to `to` by a rename are saved there at once.
+async fn announce_move(
+    call: &Call,
+    to: &Name,
+    moved: &Tree,
+    replaced: Option<&Entry>,
+) -> std::result::Result<(), Refusal> {
+    let (node, identity, top) = (&call.fs.node, call.identity(), &moved[0].1);
+    let is_committed =
+        |entry: &Entry| entry.file().is_some_and(|it| it.current.state.sum().is_some());
+    if is_committed(top) && identity.made.has(top) {
+        return identity.announce(node, to, top.inode).await;
+    }
+    if let Some(replaced) = replaced
+        && tree(node, replaced).await.len() > 1
+    {
+        // The rename will be refused.
+        return Ok(());
+    }
+    let mut errands = Vec::new();
+    for (folder, tree) in products(node, to, moved, |_| true) {
+        if let Some(files) = sample(&tree).filter(|_| tree.iter().any(|(_, it)| is_committed(it))) {
+            errands
+                .extend(Version::default().errand(node, &folder, files, Vec::new(), false).await);
+        }
+    }
+    node.add_errands(&errands).await
 }
 
 pub(crate) async fn moved(call: &Call, from: &Name, to: &Name, tree: &Tree) -> Result<()> {
@@ -97,11 +132,14 @@ async fn replace_early(call: &Call, path: &Name, entry: &Entry) -> Result<()> {
         && node.pipeline().file_rule(path).is_some_and(|rule| rule.commit == FileCommit::Exit);
     if waits_for_end
         || !matches!(entry.kind, Kind::Dir(_))
-        || !task.identity.made.0.lock().removed_folders.remove(path)
+        || !task.identity.made.names.lock().removed_folders.remove(path)
     {
         return Ok(());
     }
-    let replace = call.wait(path, Awaited::Cluster, replacement(node, path, None)).await?;
+    let mut version = Version::default();
+    version.is_sure = true;
+    let replace = version.errand(node, path, Vec::new(), Vec::new(), false);
+    let replace = call.wait(path, Awaited::Cluster, replace).await?;
     add_errands(call, path, Vec::from_iter(replace)).await
 }
 
@@ -133,13 +171,15 @@ async fn add_errands(call: &Call, path: &Name, errands: Vec<Errand>) -> Result<(
 
 /// For a task that has exited 0, before its files commit.
 pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Result<(), Refusal> {
-    let Names { others, removed_folders, .. } = &std::mem::take(&mut *task.identity.made.0.lock());
+    let Names { others, removed_folders, announced, .. } =
+        &std::mem::take(&mut *task.identity.made.names.lock());
     let dir_of = |named: &Arc<NamedFile>| match named.last_entry().kind {
         Kind::Dir(dir) => Some(dir),
         _ => None,
     };
     let dirs: HashSet<_> = others.values().filter_map(dir_of).collect();
     let (node, mut errands) = (&fs.node, Vec::new());
+    let mut versions = std::mem::take(&mut *task.identity.made.versions.lock().await);
     for named in
         others.values().filter(|it| !it.unlinked.load(Relaxed) && !dirs.contains(&it.dir()))
     {
@@ -150,69 +190,64 @@ pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Resu
         else {
             continue;
         };
-        let mut tree = tree(node, &entry).await;
-        tree.iter_mut().for_each(|(path, _)| *path = join(&top, path));
+        let tree = tree(node, &entry).await;
         let is_own = |entry: &Entry| match fs.growing_here(entry) {
             Some(growing) => growing.has_task(|writer| writer.key == task.key),
-            None => others.contains_key(&entry.inode),
+            None => others.contains_key(&entry.inode) || announced.contains(&entry.inode),
         };
-        for (folder, files) in products(node, &tree, is_own) {
+        for (folder, tree) in products(node, &top, &tree, is_own) {
+            let (version, files) = (versions.of(&folder, &tree[0].1), sample(&tree));
             let was_removed = removed_folders.contains(&folder);
-            // One file more in a folder of results is no new version of that folder.
-            if was_removed || files.len() >= 2 {
-                errands.extend(replacement(node, &folder, (!was_removed).then_some(files)).await);
+            version.is_sure |= was_removed;
+            if was_removed || files.is_some() {
+                let has_saved = tree.iter().any(|(_, entry)| announced.contains(&entry.inode));
+                let stays = if has_saved { staying(&tree) } else { Vec::new() };
+                errands.extend(
+                    version.errand(node, &folder, files.unwrap_or_default(), stays, false).await,
+                );
             }
         }
-        let parents: HashSet<&[u8]> = tree.iter().map(|(path, _)| path.split().0).collect();
+        let parents: HashSet<&[u8]> = tree.iter().skip(1).map(|(path, _)| path.split().0).collect();
         let leaves = tree.iter().filter(|(path, it)| is_own(it) && !parents.contains(&path[..]));
-        errands.extend(leaves.filter_map(|(path, entry)| to_make(node, path, entry)));
+        errands.extend(leaves.filter_map(|(path, entry)| to_make(node, &join(&top, path), entry)));
     }
     node.add_errands(&errands).await
 }
 
-/// Sets aside what is saved of `folder`: if it has one of `files`, or with none given, in any case.
-async fn replacement(node: &Node, folder: &Name, files: Option<Vec<Name>>) -> Option<Errand> {
-    let unsaved = node.unsaved(folder).await.into_iter().flat_map(|it| it.files);
-    let (mut earlier, paths): (Vec<GenId>, HashSet<Name>) = unsaved.unzip();
-    earlier.sort_unstable();
-    // The commit of a new file drops an unsaved one at its path, which is then not found.
-    let unsure = files.filter(|files| !files.iter().any(|it| paths.contains(&folder.join(it))));
-    let if_it_has = unsure.unwrap_or_else(|| vec![Name::default()]);
-    errand(node, folder, Action::ReplaceFolder { if_it_has, earlier, at_ns: weir_node::wall_ns() })
-}
-
-/// The topmost saved folders that hold only what `is_own`, each with its first few files.
-fn products(node: &Node, tree: &Tree, is_own: impl Fn(&Entry) -> bool) -> HashMap<Name, Vec<Name>> {
+/// The topmost saved folders in the tree at `top` that hold only what `is_own`, each with its own tree.
+fn products(
+    node: &Node,
+    top: &Name,
+    tree: &Tree,
+    is_own: impl Fn(&Entry) -> bool,
+) -> HashMap<Name, Tree> {
     let ancestors = |path: &Name| {
         let ends = (0..path.len()).filter(|&end| path[end] == b'/').chain([path.len()]);
         ends.map(|end| Name::from(&path[..end])).collect::<Vec<_>>()
     };
-    let foreign = tree.iter().filter(|(_, entry)| !is_own(entry));
-    let shared: HashSet<Name> = foreign.flat_map(|(path, _)| ancestors(path)).collect();
-    let mut products = HashMap::<Name, Vec<Name>>::new();
-    for (path, entry) in tree.iter().filter(|(path, _)| !shared.contains(path)) {
-        let top = ancestors(path).into_iter().find(|folder| products.contains_key(folder));
-        match (top, &entry.kind) {
-            (None, Kind::Dir(_)) if node.save_to(path).is_some() => {
-                products.insert(path.clone(), Vec::new());
+    let tree = || tree.iter().map(|(below, entry)| (join(top, below), entry));
+    let foreign = tree().filter(|(_, entry)| !is_own(entry));
+    let shared: HashSet<Name> = foreign.flat_map(|(path, _)| ancestors(&path)).collect();
+    let mut products = HashMap::<Name, Tree>::new();
+    for (path, entry) in tree().filter(|(path, _)| !shared.contains(path)) {
+        match ancestors(&path).into_iter().find(|folder| products.contains_key(folder)) {
+            Some(folder) => {
+                let below = path[folder.len() + 1..].into();
+                products.entry(folder).or_default().push((below, entry.clone()));
             }
-            (Some(top), Kind::File(_)) => {
-                let below = path[top.len() + 1..].into();
-                let files = products.entry(top).or_default();
-                files.extend((files.len() < SAMPLED_FILES).then_some(below));
+            None if matches!(entry.kind, Kind::Dir(_)) && node.save_to(&path).is_some() => {
+                products.insert(path, vec![(Name::default(), entry.clone())]);
             }
-            _ => {}
+            None => {}
         }
     }
     products
 }
 
-async fn tree(node: &Node, top: &Entry) -> Tree {
-    let mut tree = vec![(Name::default(), top.clone())];
-    if let Kind::Dir(dir) = top.kind {
-        node.walk(dir, |found| tree.push((found.path, found.entry))).await;
-    }
-    tree
+/// The first few files of a folder. One file more in a folder of results is no new version of it.
+fn sample(tree: &Tree) -> Option<Vec<Name>> {
+    let files = tree.iter().filter(|(_, entry)| entry.file().is_some()).take(SAMPLED_FILES);
+    Some(Vec::from_iter(files.map(|(path, _)| path.clone()))).filter(|files| files.len() >= 2)
 }
 
 fn join(top: &Name, below: &Name) -> Name {

@@ -48,6 +48,12 @@ pub(crate) async fn start(
     let mut meta = new_meta(0o644);
     // Two names of a link both stay, and each needs room of its own.
     let shares = !matches!(origin, Origin::Linked { .. });
+    let author = match origin {
+        Origin::Moved { of, .. } | Origin::Linked { of, .. } if of.is_cut_short() => {
+            Some(Author::CopiedRemains)
+        }
+        _ => call.process().task.identity.attempt.map(Author::Task),
+    };
     let (over, moved_from, source) = match origin {
         Origin::New { mode } => {
             meta.mode = mode;
@@ -82,7 +88,6 @@ pub(crate) async fn start(
     check_growing(call, path)?;
     let rank = call.process().task.rank;
     retry::will_write_over(call, place);
-    let author = call.process().task.identity.attempt.map(Author::Task);
     let name = place.name.clone();
     let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank, author);
     let created = call.in_order(call.logged(path, created)).await?;
