@@ -4,8 +4,6 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tokio::sync::oneshot;
-
 use crate::calls::call::Call;
 use crate::calls::open::opening::Opened;
 use crate::ids::inode::{FileNode, Inode, Role};
@@ -22,24 +20,24 @@ impl FileNode {
 }
 
 /// What fails here is left to the reads.
+///
+/// The kernel makes a store wait for any page that is being read, even through a mapping of a handle
+/// that passes its cache by. So only a node id's first open stores, and the others wait for that.
 pub(crate) async fn fill_cache(call: &Call, node_id: u64, opened: &Opened) -> Option<()> {
-    let inode = call.fs.inodes.get(node_id).ok().filter(|_| opened.keep_cache && !opened.direct)?;
-    let Inode::File(node) = &*inode else { return None };
-    let (size, handle) = (node.small_size()?, call.fs.handles.get(opened.handle).ok()?);
-    let (reader, kernel) = (handle.file.reader()?, call.fs.kernel.get()?);
-    // Other opens wait for this, since it would block on a page that one of them is reading.
-    let filled = node.filled.get_or_init(async || {
-        let (kernel, (done, is_stored)) = (kernel.clone(), oneshot::channel());
-        let store = move |bytes: &[u8]| kernel.store(fuser::INodeNo(node_id), 0, bytes).is_ok();
-        reader.reading.read(0, size as usize, false, move |parts| {
-            let _ = done.send(parts.is_ok_and(|parts| match parts {
-                [whole] => store(whole),
-                parts => store(&parts.iter().map(|part| &**part).collect::<Vec<_>>().concat()),
-            }));
-        });
-        if is_stored.await == Ok(true) {
-            handle.opener.task.totals.bytes_read.fetch_add(size, Relaxed);
+    let Inode::File(node) = &*call.fs.inodes.get(node_id).ok()? else { return None };
+    let size = node.small_size()?;
+    let store = async || {
+        let handle = call.fs.handles.get(opened.handle).ok();
+        let handle = handle.filter(|_| opened.keep_cache && !opened.direct)?;
+        let slices = handle.file.reader()?.reading.read_slices(0, size as usize).await.ok()?;
+        let (kernel, id) = (call.fs.kernel.get()?, fuser::INodeNo(node_id));
+        match &slices[..] {
+            [whole] => kernel.store(id, 0, whole),
+            parts => kernel.store(id, 0, &Vec::from_iter(parts.iter().map(|it| &**it)).concat()),
         }
-    });
+        .ok()?;
+        Some(handle.opener.task.totals.bytes_read.fetch_add(size, Relaxed))
+    };
+    let filled = node.filled.get_or_init(async || _ = store().await);
     call.wait(&node.named.path(), Awaited::Cluster, filled).await.ok().copied()
 }
