@@ -4,7 +4,7 @@
 //! raw `RWF_APPEND` would overwrite them. So it is given a size far beyond the end, until it next
 //! asks. Whatever goes by that size comes to the mount, which can tell.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use fuser::{INodeNo, Notifier};
 
@@ -15,8 +15,10 @@ use crate::shared_memory::flow::MAX_OFFSET;
 impl GrowingFile {
     /// The ring must be attached first. The kernel then ignores answers that are on their way.
     pub fn overstate_size(&self, kernel: &Notifier, node_id: u64) -> Option<()> {
+        // It does so only if the size grows, and it may still have the last false one.
+        static FALSE_SIZE: AtomicU64 = AtomicU64::new(2 * MAX_OFFSET);
         self.ring_slot.has_misled.store(true, SeqCst);
-        kernel.store(INodeNo(node_id), 2 * MAX_OFFSET, &[0]).ok()
+        kernel.store(INodeNo(node_id), FALSE_SIZE.fetch_add(1, SeqCst), &[0]).ok()
     }
 
     /// Its size, for an answer that the kernel will keep. No ring can go on after that.
