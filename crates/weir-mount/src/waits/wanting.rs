@@ -1,4 +1,7 @@
-//! One growing generation: who writes it, and what happens to it. [`Growth`] judges it.
+//! A closed file with no rule commits for another task that waits for it.
+//!
+//! The waiter tells the file's home again and again, so a lost message only delays the commit, and
+//! a waiter that has gone hastens nothing.
 
 use std::convert::Infallible;
 use std::time::Duration;
