@@ -34,3 +34,21 @@ files at the same paths, which were the evidence, and a chunk of the second stay
 
 A saver that removed its own copy when the catalog no longer knew the file looked like the simple way to clear temporary names. It would have deleted a good
 copy whenever two nodes saved one deleted file. The writer's errand does it, and checks the length and time first.
+
+## A folder whose files commit early
+
+The errand at a task's end is too late under `"close"`, outside `weir run` and for another task's rename: new files were already saved among the old.
+
+| Option | Against it |
+|---|---|
+| Hold the folder's saves until its task ends | A task that runs all night would save nothing until morning |
+| Set the old folder aside at `mkdir` | A nightly `mkdir images` would move every earlier night away |
+| The saver notices that it overwrites a file | It cannot know that one task made the folder, and savers on several nodes would race to move it |
+| **Each of the first 64 files logs an errand before it commits, with the names that are the new version's so far** | Two more log entries for each of those files |
+
+The first file cannot say whether a second will come, and its copy would destroy the evidence. So its namesake alone is moved, to `TIME.part`, and the second file's errand finds that.
+
+## What was cut short
+
+`weir accept` marks a file in the catalog, and its saved copy looked whole. An extended attribute is lost by NFS 3, and by `cp` and `tar` as they are usually run. Another name would make a zarr store
+read the chunk as zeros. So the copy keeps its name, and a note is put beside it first.

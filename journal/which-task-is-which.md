@@ -39,6 +39,24 @@ failed task's file again, or `weir write-off`.
 A write-off does not count as a success. It was tempting, since the step could then end by itself. But a failure that had in fact been retried under another command would count twice, and a directory would fire
 a file short.
 
+## The next worker of a queue
+
+The contract makes a task with a failed one's command line and rank its retry. The next worker of a queue is just that. It ran `cat part* > sum`, was shown
+the failed part as absent, and exited 0. It also took the failed worker's record with it, so `weir retries` listed nothing and waits lost their limit.
+
+| Option | Against it |
+|---|---|
+| Only `--task` makes a retry | astropy, casacore and SQLite get `EIO` on every scheduler's plain retry, which the contract forbids |
+| Fail a retry that leaves any failed file that it was shown | A true retry never rewrites `out.tmp.1234`, so it and all later ones would fail |
+| Show it the clean state, and judge it at its end by what it wrote | Built |
+
+A true retry whose predecessor left only temporary names, and which lists their folder, fails once for nothing. The next attempt rewrites that one's files, and passes.
+
+The root can often tell that a command line is shared: two tasks ran at once with it, or one succeeded and the next wrote other files. Then hiding names from listings would fail every worker
+that lists the output folder, each failure adding to what the next is shown. So there they are listed, as on a disk.
+
+One case is left as the contract has it: a second task, with no other known, that looks at the failed file and writes nothing. It cannot be told from a retry that finds nothing to do.
+
 ## An ending from before a directory
 
 The directory is made in a shard and the step ends in the root, so no log orders them.
