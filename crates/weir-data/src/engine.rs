@@ -24,8 +24,8 @@ use crate::table::Table;
 const RING_GAP: Duration = Duration::from_millis(10);
 const MAX_LINK_THREADS: usize = 8;
 /// The first tends a file at once.
-const TIMERS: [Option<Timer>; 4] =
-    [None, Some(Timer::Tick), Some(Timer::Rest), Some(Timer::Linger)];
+const TIMERS: [Option<Timer>; 5] =
+    [None, Some(Timer::Tick), Some(Timer::QuickTick), Some(Timer::Rest), Some(Timer::Linger)];
 
 pub struct Engine {
     pub node: Node,

@@ -34,7 +34,6 @@ fn on_stage<const NODES: usize>(
         let setup =
             Setup { nodes: NODES as u16, weather, timeout: ms(10_000), ..night::plan(seed).0 };
         let ended = Sim::run(setup, async move |sim| {
-            sim.world().has_hiccups = false;
             sim.world().machines.iter_mut().zip(hardware).for_each(|(it, own)| it.hardware = own);
             let night = Night::new(sim.clone(), 0);
             night.start_all().await;
@@ -233,6 +232,47 @@ fn a_reader_that_is_busy_at_a_scans_end_keeps_the_second_copies() {
         stage.sim.world().resume(NodeId(2));
         stage.join().await;
         assert_eq!((1..5).map(|node| stage.received_bytes(node)).sum::<u64>(), 800_000);
+    });
+}
+
+#[test]
+fn a_home_whose_links_get_no_core_does_not_blame_its_second() {
+    on_stage([ROOMY; 5], async |stage| {
+        let writer = stage.on(0);
+        let file = stage.create(&writer, STREAMED).await;
+        stage.read(2, &file);
+        stage.sim.sleep(ms(100)).await;
+        let is_starved = stage.sim.world().plane(writer.pid).unwrap().links.is_starved.clone();
+        is_starved.set(true);
+        writer.write_at(file.id, 0..100_000).await.unwrap();
+        stage.start(0, async move |_, server| {
+            assert_eq!(server.sync(file.id).await.unwrap().node(), NodeId(2));
+            server.commit(file.id).await.unwrap();
+        });
+        stage.sim.sleep(ms(700)).await;
+        is_starved.set(false);
+        stage.join().await;
+        assert_eq!([1, 3, 4].map(|node| stage.received_bytes(node)), [0; 3]);
+    });
+}
+
+#[test]
+fn a_writers_later_files_do_not_take_the_room_that_an_earlier_one_waits_for() {
+    // The others have room for any of its files but the first.
+    let mut hardware = [Hardware { memory_bytes: 16 * MIB, ..ROOMY }; 5];
+    hardware[0] = ROOMY;
+    on_stage(hardware, async |stage| {
+        let writer = stage.on(0);
+        for mib in [20, 1, 1] {
+            let id = stage.create(&writer, STREAMED).await.id;
+            writer.write_at(id, 0..mib * MIB).await.unwrap();
+            writer.close(id, 7).await.unwrap();
+            stage.start(0, async move |_, server| server.commit(id).await.unwrap());
+            stage.sim.sleep(ms(1000)).await;
+        }
+        assert_eq!(Rc::strong_count(&stage.running), 4, "a later file has committed");
+        stage.sim.world().machines.iter_mut().for_each(|it| it.hardware = ROOMY);
+        stage.join().await;
     });
 }
 

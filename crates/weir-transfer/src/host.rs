@@ -79,6 +79,8 @@ pub trait Link {
     /// How long the peer has been silent, though it was pinged.
     fn quiet(&self) -> Duration;
     fn moved(&self) -> Moved;
+    /// Whether this end is behind: bytes have come and lie unread, or could be sent and have not been.
+    fn lags(&self) -> bool;
 }
 
 /// What a link has carried, for all its files.
@@ -95,6 +97,8 @@ pub type Answer<H> = Result<Bytes<H>, ReadError>;
 pub enum Timer {
     /// For watching a peer, and for trying again.
     Tick,
+    /// For watching a second that has no time to lose.
+    QuickTick,
     /// How long a copy goes unused before it may [rest](crate::File::resting).
     Rest,
     /// How long a cache outlives its last reader, unless its memory is needed first.
@@ -102,10 +106,10 @@ pub enum Timer {
 }
 
 impl Timer {
-    pub const ALL: [Self; 3] = [Self::Tick, Self::Rest, Self::Linger];
+    pub const ALL: [Self; 4] = [Self::Tick, Self::QuickTick, Self::Rest, Self::Linger];
 
     pub const fn delay(self) -> Duration {
-        Duration::from_millis([50, 1000, 60_000][self as usize])
+        Duration::from_millis([50, 20, 1000, 60_000][self as usize])
     }
 }
 

@@ -5,6 +5,7 @@
 mod intake;
 mod lend;
 mod pool;
+mod probe;
 mod receive;
 mod send;
 mod staging;
@@ -27,6 +28,7 @@ use weir_transfer::{Moved, SILENT};
 use self::lend::Lent;
 pub use self::lend::Loans;
 pub use self::pool::Links;
+use self::probe::Probe;
 pub use self::send::Batch;
 use self::send::{Outgoing, Socket};
 use self::window::Window;
@@ -55,6 +57,7 @@ pub struct Link {
     queue: Mutex<Queue>,
     outgoing: Mutex<Option<Outgoing>>,
     lent: Mutex<Lent>,
+    probe: Probe,
     dead: AtomicBool,
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
@@ -94,6 +97,7 @@ impl Link {
             queue: Mutex::default(),
             outgoing: Mutex::default(),
             lent: Mutex::default(),
+            probe: Probe::default(),
             dead: false.into(),
             sent_bytes: 0.into(),
             received_bytes: 0.into(),
@@ -330,5 +334,13 @@ impl weir_transfer::Link for Link {
         let (sent_bytes, received_bytes) =
             (self.sent_bytes.load(Relaxed), self.received_bytes.load(Relaxed));
         Moved { sent_bytes, received_bytes }
+    }
+
+    fn lags(&self) -> bool {
+        let queue = self.queue.lock();
+        let has_work =
+            self.sending.load(Relaxed) || !(queue.messages.is_empty() && queue.ready.is_empty());
+        drop(queue);
+        self.probe.is_ready(has_work)
     }
 }

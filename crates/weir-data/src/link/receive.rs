@@ -102,6 +102,7 @@ impl Link {
         let buffer = vec![0; BUFFER_BYTES].into();
         let mut incoming =
             Incoming { link: self, socket, window, buffer, unread: 0..0, waited_in_vain_at: None };
+        let _attached = self.probe.attach(incoming.window.socket);
         let mut turn_bytes = 0;
         loop {
             match incoming.message().await? {

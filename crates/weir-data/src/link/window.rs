@@ -8,7 +8,7 @@ use tokio::net::TcpStream;
 
 /// It is kept beside the socket's reading half, which holds the descriptor open.
 pub struct Window {
-    socket: RawFd,
+    pub socket: RawFd,
     is_held: bool,
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_core::{GenId, NodeId};
-use weir_transfer::SILENT;
 use weir_transfer::message::{Message, ToPusher};
+use weir_transfer::{Link as _, SILENT};
 
 use super::link::{Link, Packet};
 use crate::ms;
@@ -83,7 +83,7 @@ impl World {
             return Some(RESEND);
         }
         let far_end = self.connect(link)?;
-        if self.reach(link.owner.node, link.peer).is_none() {
+        if self.reach(link.owner.node, link.peer).is_none() || link.lags() || far_end.lags() {
             return Some(ms(5));
         }
         while let Some((_, packet)) = { link.pipe.borrow_mut().pop_front_if(|it| it.0 <= self.now) }
@@ -137,13 +137,14 @@ impl World {
             }
             Packet::Frame(id, purpose, part) => {
                 let Some(plane) = self.plane(link.owner) else { return };
-                plane.received_bytes.set(plane.received_bytes.get() + part.count());
+                let is_missed = self.setup.is_checked && self.chance(MISSED);
+                plane
+                    .received_bytes
+                    .set(plane.received_bytes.get() + part.count() * u64::from(!is_missed));
                 let place =
                     plane.look(id, |file| Some(file.landing_place(link, purpose)?.0.clone()));
                 let Some(blob) = place.flatten() else { return };
-                if !(self.setup.is_checked && self.has_hiccups && self.chance(MISSED))
-                    && blob.write(&part)
-                {
+                if !is_missed && blob.write(&part) {
                     self.visit(link.owner, id, None, |file, cx| {
                         file.landed(cx, purpose, part.range)
                     });

@@ -28,7 +28,7 @@ pub struct Plane {
     pub resting: RefCell<BTreeMap<GenId, Resting<Self>>>,
     /// For the reads that were parked, until their programs take them.
     pub answers: RefCell<BTreeMap<u64, Answer<Self>>>,
-    /// How many of its files' bytes have arrived, wanted or not.
+    /// How many of its files' bytes have arrived, wanted or not, but for frames that were missed by chance.
     pub received_bytes: Cell<u64>,
 }
 

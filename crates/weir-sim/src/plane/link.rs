@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ pub struct Link {
     pub pipe: RefCell<VecDeque<(Duration, Packet)>>,
     pub piped_bytes: Cell<u64>,
     pub is_carrying: Cell<bool>,
+    /// The thread that works its owner's links is getting no core.
+    is_starved: Rc<Cell<bool>>,
 }
 
 #[derive(Default)]
@@ -48,6 +51,7 @@ pub struct Links {
     /// And when it has taken in all that is on its way.
     pub receiving_until: Cell<Duration>,
     pub is_watched: Cell<bool>,
+    pub is_starved: Rc<Cell<bool>>,
 }
 
 impl Packet {
@@ -87,7 +91,7 @@ impl Links {
         #[rustfmt::skip]
         let link = Arc::new(Link {
             owner, peer, is_dialled, far_end, is_dead, quiet, moved, bound, ready, is_sending, pipe,
-            piped_bytes, is_carrying,
+            piped_bytes, is_carrying, is_starved: self.is_starved.clone(),
         });
         self.open.borrow_mut().entry(peer).or_default().push(link.clone());
         link
@@ -121,5 +125,9 @@ impl weir_transfer::Link for Link {
 
     fn moved(&self) -> Moved {
         self.moved.get()
+    }
+
+    fn lags(&self) -> bool {
+        self.is_starved.get()
     }
 }

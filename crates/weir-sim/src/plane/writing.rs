@@ -140,6 +140,15 @@ impl Server {
         told
     }
 
+    /// As a task's `close`, after [`set_series`](File::set_series).
+    pub async fn close(&self, id: GenId, series: u64) -> Result<(), WriteError> {
+        let may_go = self.update(id, |file, cx| {
+            file.set_series(series);
+            file.may_go_unawaited(cx)
+        });
+        if may_go { Ok(()) } else { self.sync(id).await.map(drop) }
+    }
+
     /// Returns the node that has confirmed the bytes so far.
     pub async fn sync(&self, id: GenId) -> Result<Incarnation, WriteError> {
         let second = self.confirm(id, None).await?;
@@ -161,10 +170,7 @@ impl Server {
             let Ok(second) = self.confirm(id, Some(sum)).await else {
                 break Err(Refusal::NotFound);
             };
-            if self
-                .sim
-                .with(|world| world.setup.is_checked && world.has_hiccups && world.chance(HELD_UP))
-            {
+            if self.sim.with(|world| world.setup.is_checked && world.chance(HELD_UP)) {
                 self.sim.sleep_up_to(ms(4000)).await;
             }
             let commit = ShardOp::Commit { generation: id, sum, second, mtime_ns: None };

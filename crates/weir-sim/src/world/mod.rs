@@ -85,8 +85,6 @@ pub struct World {
     pub ledger: Ledger,
     /// What each file's writer has written.
     pub written: BTreeMap<GenId, Content>,
-    /// Whether healthy nodes now and then miss a frame, or hold a commit up so that its second can die.
-    pub has_hiccups: bool,
     /// Tells the workload to finish what it is doing.
     pub is_closing: bool,
     /// How many events have happened, and a hash of them all.
@@ -110,7 +108,6 @@ impl World {
             network: Network::new(setup.weather),
             ledger: Ledger::new(setup.timeout),
             written: BTreeMap::new(),
-            has_hiccups: true,
             is_closing: false,
             events: 0,
             digest: rustc_hash::FxHasher::default(),

@@ -6,6 +6,7 @@ mod search;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use weir_core::{Generation, Incarnation, NodeId};
@@ -20,8 +21,8 @@ use crate::peers::scatter;
 use crate::ranges::Ranges;
 use crate::watch::Watch;
 
-/// A holder that owes bytes and has stopped for this many ticks is left, if there is another.
-const STUCK_TICKS: u32 = 4;
+/// A holder that owes bytes and has stopped for this long is left, if there is another.
+const STUCK_FOR: Duration = Duration::from_millis(200);
 
 pub struct Fetch<H: Host> {
     pub cache: Cache<H>,
@@ -312,10 +313,10 @@ impl<H: Host> Fetch<H> {
         needs.holders.is_some() && needs.has_parked && self.cache.asked.first().is_some()
     }
 
-    pub fn tick(&mut self, needs: &Needs) {
+    pub fn tick(&mut self, now: Duration, needs: &Needs) {
         let is_owed = self.is_owed(needs);
         if let Some(upstream) = &mut self.upstream {
-            upstream.watch.tick(is_owed.then(|| upstream.link.moved()));
+            upstream.watch.tick(now, is_owed.then_some(&*upstream.link));
         }
     }
 
@@ -350,7 +351,7 @@ impl<H: Host> Fetch<H> {
                 && self.search.is_untried(*other)
                 && !(cx.host.is_suspect(node) || cx.peer(node).is_slow(cx.now))
         };
-        if watch.stuck_ticks >= STUCK_TICKS && self.holders(cx, needs).iter().any(is_better) {
+        if watch.stuck_for >= STUCK_FOR && self.holders(cx, needs).iter().any(is_better) {
             cx.node.peers.lock().get_mut(link.peer()).was_slow(cx.now);
             return true;
         }

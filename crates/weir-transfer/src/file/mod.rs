@@ -169,10 +169,10 @@ impl<H: Host> File<H> {
 
     pub fn timer_rang(&mut self, cx: &mut Context<H>, timer: Timer) {
         self.timers_set[timer as usize] = false;
+        self.writer.iter_mut().for_each(|writer| writer.second.tick(cx, timer));
         if timer == Timer::Tick {
-            self.writer.iter_mut().for_each(|writer| writer.second.tick(cx));
             self.sendings.iter_mut().for_each(Sending::tick);
-            self.with_fetch(cx, |fetch, _, needs| fetch.tick(needs));
+            self.with_fetch(cx, |fetch, cx, needs| fetch.tick(cx.now, needs));
         }
     }
 

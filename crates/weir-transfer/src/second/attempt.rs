@@ -5,19 +5,20 @@ use std::time::Duration;
 
 use weir_core::Incarnation;
 
-use crate::host::{Context, Host, Link, SILENT, Timer};
+use crate::host::{Context, Host, Link, SILENT};
 use crate::message::Begin;
 use crate::push::{Check, Push};
-use crate::watch::Watch;
+use crate::watch::{Tick, Watch};
 
 /// A second whose link keeps breaking is given up.
 const MAX_RESUMES: u32 = 8;
-/// It is raced after this many ticks with nothing moving: sooner if it has a backlog, or a program waits.
-const STUCK_TICKS: u32 = 16;
-const BACKLOG_STUCK_TICKS: u32 = 5;
-const AWAITED_STUCK_TICKS: u32 = 2;
+/// It is raced after this long with nothing moving, if no program waits for it: sooner if it is far behind.
+const STUCK_FOR: Duration = Duration::from_millis(800);
+const FAR_STUCK_FOR: Duration = Duration::from_millis(250);
 /// With this much unsent, the network is what holds it back.
 const BACKLOG_BYTES: u64 = 4 << 20;
+/// With less, a second that no program waits for is left to catch up: a thread may merely have waited for a core.
+const FAR_BYTES: u64 = 32 << 20;
 /// How long repair then yields.
 const BUSY_FOR: Duration = Duration::from_millis(200);
 
@@ -28,8 +29,8 @@ pub struct Attempt<H: Host> {
     /// The latest state that it has confirmed having.
     pub confirmed: Option<Check>,
     pub has_reader: bool,
-    /// What was unsent at the last tick, and for how many ticks that has grown.
-    backlog: (u64, u32),
+    /// What was unsent at the last tick, and for how long that has grown.
+    backlog: (u64, Duration),
     resumes: u32,
     watch: Watch,
 }
@@ -81,27 +82,41 @@ impl<H: Host> Attempt<H> {
 
     pub fn tick(&mut self, cx: &Context<H>) {
         let Some(push) = &self.push else { return };
-        self.watch.tick(push.waits_for_peer().then(|| push.flow.link.moved()));
+        self.watch.tick(cx.now, push.waits_for_peer().then_some(&*push.flow.link));
         let unsent_bytes = push.flow.owed.first().map_or(0, |owed| owed.end - owed.start);
         let has_backlog = unsent_bytes >= BACKLOG_BYTES && push.waits_for_peer();
         let has_grown = has_backlog && unsent_bytes > self.backlog.0;
-        self.backlog = (unsent_bytes, if has_grown { self.backlog.1 + 1 } else { 0 });
+        let behind_for = self.backlog.1 + self.watch.tick.map_or(Duration::ZERO, |tick| tick.span);
+        self.backlog = (unsent_bytes, if has_grown { behind_for } else { Duration::ZERO });
         if has_backlog && push.pause.is_none() && !self.has_stopped() {
             cx.node.peers.lock().busy_until = cx.now + BUSY_FOR;
         }
     }
 
-    pub fn tick_bytes(&self) -> Option<u64> {
-        self.watch.tick_bytes
+    /// Starts to watch it now, and not at the next tick.
+    pub fn watch(&mut self, now: Duration) {
+        self.push.iter().for_each(|push| self.watch.begin(now, &*push.flow.link));
+    }
+
+    pub fn waited_for(&self) -> Duration {
+        self.watch.waited_for
+    }
+
+    pub fn last_tick(&self) -> Option<Tick> {
+        self.watch.tick
     }
 
     pub fn has_backlog(&self) -> bool {
         self.backlog.0 >= BACKLOG_BYTES
     }
 
+    pub fn is_far_behind(&self) -> bool {
+        self.backlog.0 >= FAR_BYTES
+    }
+
     /// For how long it has been falling behind its writer.
     pub fn behind_for(&self) -> Duration {
-        Timer::Tick.delay() * self.backlog.1
+        self.backlog.1
     }
 
     /// What its link has sent in all.
@@ -114,21 +129,17 @@ impl<H: Host> Attempt<H> {
     }
 
     pub fn has_stopped(&self) -> bool {
-        self.watch.stuck_ticks > 0 || self.is_silent()
+        !self.watch.stuck_for.is_zero() || self.is_silent()
     }
 
     fn is_silent(&self) -> bool {
         self.is_awaited() && self.push.as_ref().is_some_and(|push| push.flow.link.quiet() >= SILENT)
     }
 
-    /// Whether nothing is to be expected of it soon.
-    pub fn is_stuck(&self, is_urgent: bool, patience: u32) -> bool {
-        let ticks = match (is_urgent, self.has_backlog()) {
-            (true, _) => AWAITED_STUCK_TICKS,
-            (false, true) => BACKLOG_STUCK_TICKS,
-            (false, false) => STUCK_TICKS,
-        };
-        self.is_full() || self.is_silent() || self.watch.stuck_ticks >= ticks * patience
+    /// Whether nothing is to be expected of it soon. `limit` is set if a program waits for it.
+    pub fn is_stuck(&self, limit: Option<Duration>, patience: u32) -> bool {
+        let limit = limit.unwrap_or(if self.is_far_behind() { FAR_STUCK_FOR } else { STUCK_FOR });
+        self.is_full() || self.is_silent() || self.watch.stuck_for >= limit * patience
     }
 
     /// With `retain`, its node keeps what it has.

@@ -16,7 +16,7 @@ use std::time::Duration;
 use weir_core::{Incarnation, NodeId, Shape, Sum};
 
 use self::attempt::Attempt;
-use self::race::{Cause, Race};
+use self::race::{BEHIND_AFTER, Cause, LARGE_BEHIND_AFTER, Race};
 use crate::closed::Margin;
 use crate::host::{Blob, Context, Effect, Host, Link, RETRY, Timer};
 use crate::message::{Begin, ToPusher};
@@ -28,6 +28,8 @@ const UNPLACED_FOR: Duration = Duration::from_millis(100);
 const UNPLACED_BYTES: u64 = 16 << 20;
 /// While nobody is waiting for them, writes are batched for a tick, or until they come to this.
 const BATCH_BYTES: u64 = 256 << 10;
+/// Sending this much again takes a good part of the time for which a program may be kept waiting.
+const LARGE_BYTES: u64 = 32 << 20;
 /// Two rivals, since the first may have been lost along with the second.
 const MAX_ATTEMPTS: usize = 3;
 /// Each node that turns out fuller than was thought costs the file a round trip.
@@ -320,7 +322,7 @@ impl<H: Host> Second<H> {
 
     fn has_confirmed(&mut self, cx: &mut Context<H>, mut index: usize, check: Check) {
         if let Some(race) = self.race.take_if(|race| race.version <= check.version) {
-            race.end(cx, &self.attempts[..index], &self.attempts[index]);
+            race.end(cx, &self.attempts, index);
             let winner = self.attempts.remove(index);
             for mut loser in std::mem::replace(&mut self.attempts, vec![winner]) {
                 // The winner has all that a writer can have been told of.
@@ -359,7 +361,15 @@ impl<H: Host> Second<H> {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context<H>) {
+    /// Whether a program waits for a file that would take a while to send again.
+    fn is_hurried(&self) -> bool {
+        self.syncs > 0 && self.blob.size() >= LARGE_BYTES
+    }
+
+    pub fn tick(&mut self, cx: &mut Context<H>, timer: Timer) {
+        if timer != if self.is_hurried() { Timer::QuickTick } else { Timer::Tick } {
+            return;
+        }
         self.attempts.iter_mut().for_each(|attempt| attempt.tick(cx));
         if self.race.as_mut().is_some_and(|race| race.is_in_vain(cx, &self.attempts)) {
             self.give_up(cx, 1, "is no faster");
@@ -381,7 +391,9 @@ impl<H: Host> Second<H> {
             self.place(cx, series, is_sealed);
         } else if self.retry_at <= cx.now
             && let waited = (self.waiters > 0).then(|| cx.since(self.waited_since))
-            && let Some(cause) = race::cause(cx, &self.attempts, waited, self.syncs > 0)
+            && let limit = if self.is_hurried() { LARGE_BEHIND_AFTER } else { BEHIND_AFTER }
+            && let limit = (self.syncs > 0).then_some(limit)
+            && let Some(cause) = race::cause(cx, &self.attempts, waited, limit)
         {
             self.start_rival(cx, cause);
         }
@@ -395,6 +407,10 @@ impl<H: Host> Second<H> {
         for attempt in &mut self.attempts {
             self.wanted.into_iter().for_each(|wanted| attempt.want(wanted));
             attempt.push.iter_mut().for_each(|push| push.wake(cx));
+        }
+        if self.is_hurried() {
+            self.attempts.iter_mut().for_each(|attempt| attempt.watch(cx.now));
+            cx.set(Timer::QuickTick);
         }
         let is_unplaced =
             self.attempts.is_empty() && self.first_write.is_some() && self.is_logged && !is_sealed;
@@ -449,8 +465,7 @@ impl<H: Host> Second<H> {
             return;
         }
         if self.race.is_none() {
-            let link_bytes = self.attempts[0].link_bytes();
-            self.race = Some(Race { version: self.version, cause, link_bytes, even_ticks: 0 });
+            self.race = Some(Race::new(self.version, cause, self.attempts[0].link_bytes()));
             self.want_all(None);
         }
         if self.attempts.len() > MAX_ATTEMPTS {
