@@ -47,6 +47,14 @@ pub(crate) enum Why {
     NeverWritten(String),
     #[error("it does not exist, and its directory's rule has fired")]
     LeftOut,
+    #[error("it does not exist, and {0}, of which it would be a part, has committed")]
+    NoSuchPart(Name),
+    #[error(
+        "it may or may not come, and nothing has changed in its folder for 10 minutes; \
+         if it is optional, narrow the rule's `path` or add the step to `poll`; \
+         if not, give the writer step `tasks` or the rule a `wait_limit`"
+    )]
+    Undecided,
     #[error("its rule has not fired, and its writer step {0:?} has succeeded")]
     NeverFired(String),
     #[error(
@@ -150,8 +158,8 @@ impl Why {
             Self::Output(why) => why.errno(),
             Self::Interrupted => libc::EINTR,
             Self::Freed => libc::ENODATA,
-            Self::NeverWritten(_) | Self::LeftOut => libc::ENOENT,
-            Self::StepTroubled(_) | Self::WaitLimit(_) => libc::ETIMEDOUT,
+            Self::NeverWritten(_) | Self::LeftOut | Self::NoSuchPart(_) => libc::ENOENT,
+            Self::StepTroubled(_) | Self::WaitLimit(_) | Self::Undecided => libc::ETIMEDOUT,
             Self::Stale(_) | Self::Outdated => libc::ESTALE,
             Self::Remnant => libc::ENOTCONN,
             Self::Deadlock(_) => libc::EDEADLK,

@@ -1,7 +1,8 @@
 //! Which system call a request belongs to.
 //!
 //! A LOOKUP looks the same for `open`, `stat` and `mkdir`, and for the middle and the end of a
-//! path. Only an `open` for reading may be told that a missing name exists.
+//! path. A call that makes or removes a name must be told that a missing one is missing. Those few are
+//! listed, and any other may be made to wait.
 
 use std::time::Duration;
 
@@ -9,9 +10,11 @@ use super::sight;
 
 const QUICK_TRIES: u32 = 20;
 const SLOW_TRIES: u32 = 500;
+/// Where the linker puts a program that is not position-independent. Descriptors stay far below.
+const LOWEST_ADDRESS: u64 = 1 << 21;
 
 /// A waiting thread's call, as the kernel has it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Raw {
     pub number: libc::c_long,
     pub arguments: [u64; 6],
@@ -24,13 +27,19 @@ pub enum Syscall {
         flags: i32,
         path_address: u64,
     },
-    Stat {
+    /// Any call that needs its name to exist, and does not open it.
+    Look {
+        path_address: u64,
+    },
+    /// `lgetxattr`, which the kernel answers by itself for a symbolic link.
+    LinkAttribute {
         path_address: u64,
     },
     Mkdir {
         path_address: u64,
     },
-    Other,
+    /// Any other call that makes or removes a name.
+    Naming,
     /// The server may not look, or the arguments are out of sight.
     Unknown,
 }
@@ -62,31 +71,37 @@ impl Raw {
     }
 
     fn meaning(self) -> Syscall {
-        let open = |at: usize| Syscall::Open {
-            path_address: self.arguments[at],
-            flags: self.arguments[at + 1] as i32,
+        // A path is the first argument, unless a directory's descriptor is.
+        let is_descriptor =
+            self.arguments[0] < LOWEST_ADDRESS || self.arguments[0] as i32 == libc::AT_FDCWD;
+        let at = usize::from(is_descriptor);
+        let (path_address, flags) = (self.arguments[at], self.arguments[at + 1] as i32);
+        let open = match flags & libc::O_PATH {
+            0 => Syscall::Open { flags, path_address },
+            _ => Syscall::Look { path_address },
         };
         match self.number {
-            #[cfg(target_arch = "x86_64")]
-            libc::SYS_open => open(0),
-            libc::SYS_openat => open(1),
-            #[cfg(target_arch = "x86_64")]
-            libc::SYS_access | libc::SYS_stat | libc::SYS_lstat | libc::SYS_readlink => {
-                Syscall::Stat { path_address: self.arguments[0] }
+            libc::SYS_openat => open,
+            libc::SYS_mkdirat => Syscall::Mkdir { path_address },
+            libc::SYS_lgetxattr => Syscall::LinkAttribute { path_address },
+            libc::SYS_mknodat | libc::SYS_symlinkat | libc::SYS_linkat | libc::SYS_bind => {
+                Syscall::Naming
             }
-            libc::SYS_chdir => Syscall::Stat { path_address: self.arguments[0] },
-            libc::SYS_readlinkat
-            | libc::SYS_statx
-            | libc::SYS_newfstatat
-            | libc::SYS_faccessat
-            | libc::SYS_faccessat2 => Syscall::Stat { path_address: self.arguments[1] },
+            libc::SYS_renameat | libc::SYS_renameat2 | libc::SYS_unlinkat => Syscall::Naming,
             #[cfg(target_arch = "x86_64")]
-            libc::SYS_mkdir => Syscall::Mkdir { path_address: self.arguments[0] },
-            libc::SYS_mkdirat => Syscall::Mkdir { path_address: self.arguments[1] },
+            libc::SYS_open => open,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_mkdir => Syscall::Mkdir { path_address },
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_creat | libc::SYS_mknod | libc::SYS_symlink | libc::SYS_link => {
+                Syscall::Naming
+            }
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_rename | libc::SYS_unlink | libc::SYS_rmdir => Syscall::Naming,
             ..0 | libc::SYS_openat2 | libc::SYS_io_uring_enter | libc::SYS_io_uring_setup => {
                 Syscall::Unknown
             }
-            _ => Syscall::Other,
+            _ => Syscall::Look { path_address },
         }
     }
 }
@@ -94,6 +109,15 @@ impl Raw {
 /// What the thread, which is waiting for a LOOKUP, is doing.
 pub async fn current(tid: u32) -> Syscall {
     Raw::of(tid).await.map_or(Syscall::Unknown, Raw::meaning)
+}
+
+/// Whether the thread, which is waiting for a READLINK, may want the link itself and not what it leads to.
+pub async fn reads_link(tid: u32) -> bool {
+    Raw::of(tid).await.is_none_or(|call| match call.number {
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_readlink => true,
+        number => number == libc::SYS_readlinkat,
+    })
 }
 
 /// Whether the thread's write sets `O_APPEND` aside, which its request does not show.
@@ -126,7 +150,11 @@ mod tests {
         let open = Syscall::Open { flags: 0x80042, path_address: 0x7f00 };
         assert_eq!(parse(&line(libc::SYS_openat)), Some(open));
         assert_eq!(parse(&line(libc::SYS_mkdirat)), Some(Syscall::Mkdir { path_address: 0x7f00 }));
-        assert_eq!(parse(&line(libc::SYS_unlinkat)), Some(Syscall::Other));
+        assert_eq!(parse(&line(libc::SYS_unlinkat)), Some(Syscall::Naming));
+        assert_eq!(parse(&line(libc::SYS_statx)), Some(Syscall::Look { path_address: 0x7f00 }));
+        let statfs =
+            format!("{} 0x5600000000 0x7f00 0x0 0x0 0x0 0x0 0x7ffd 0x7f", libc::SYS_statfs);
+        assert_eq!(parse(&statfs), Some(Syscall::Look { path_address: 0x56_0000_0000 }));
         assert_eq!(parse("-1 0x7ffd 0x7f"), None);
     }
 }

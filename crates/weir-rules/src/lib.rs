@@ -8,6 +8,7 @@ mod describe;
 mod document;
 mod finding;
 mod lint;
+mod missing;
 mod pattern;
 mod pipeline;
 mod read_toml;

@@ -20,6 +20,7 @@ use weir_preload::ring;
 
 use crate::calls::access::Access;
 use crate::calls::ahead::{guesses, mkdir, small_files};
+use crate::calls::lookup::links;
 use crate::calls::names::{hard_links, listing, make, remove};
 use crate::calls::open::steps;
 use crate::calls::read::request::ReadRequest;
@@ -123,8 +124,10 @@ impl Filesystem for Edge {
     }
 
     fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
-        let call = self.call(request);
-        replies::answer(&call, reply, make::readlink(&call, ino.0), |reply, target| reply.data(&target));
+        serve!(self, request, |call| {
+            let target = links::readlink(&call, ino.0).await;
+            replies::answer(&call, reply, target, |reply, target| reply.data(&target));
+        });
     }
 
     fn mknod(
@@ -329,8 +332,12 @@ impl Filesystem for Edge {
     }
 
     /// weir's own attributes are not listed, so that `cp -a` and `rsync -X` leave them behind.
-    fn listxattr(&self, _: &Request, _: INodeNo, room: u32, reply: ReplyXattr) {
-        if room == 0 { reply.size(0) } else { reply.data(&[]) }
+    fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
+        serve!(self, request, |call| {
+            replies::answer(&call, reply, queries::exists(&call, ino.0).await, |reply, ()| {
+                if room == 0 { reply.size(0) } else { reply.data(&[]) }
+            });
+        });
     }
 
     fn access(&self, request: &Request, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {

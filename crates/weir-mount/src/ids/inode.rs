@@ -63,8 +63,9 @@ pub(crate) enum OnStat {
     Missing,
     /// Its caller may be `mkdir -p`.
     Exists,
-    /// Its caller will `open` it next.
     Waits,
+    /// It waits, and is shown as a symbolic link to its own name.
+    Link,
     /// It is missing, and the `open` that follows is to create it.
     Creating {
         dir: DirId,

@@ -3,9 +3,9 @@
 use std::future::pending;
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, try_join_all};
+use futures_util::future::{BoxFuture, join_all, select_all, try_join_all};
 use tokio::time::{Instant, sleep_until};
-use weir_core::{DirId, DirInfo, Entry, GenId, Kind, Name, State, StepState, Topic};
+use weir_core::{DirId, DirInfo, DirView, Entry, GenId, Kind, Name, State, StepState, Topic};
 use weir_node::Node;
 use weir_rules::{DirCommit, DirRule};
 use weir_tasks::expand;
@@ -29,7 +29,7 @@ async fn committed(node: &Node, path: &Name) -> Result<()> {
     loop {
         let (place, entry) = match walk(node, path, true).await? {
             Walk::Found(place, entry) => (place, entry),
-            Walk::Missing(_) => await_entry(node, path).await?,
+            Walk::Missing(_) => await_entry_from(node, path, &[Source::of(node, path)]).await?,
         };
         let current = match entry.kind {
             Kind::Dir(dir) => return await_ruled(node, dir, path).await,
@@ -113,6 +113,26 @@ impl Source {
         Self { writer, limit }
     }
 
+    /// For a folder with no rule of its own, those of the rules below it.
+    pub fn all(node: &Node, path: &Name) -> Vec<Self> {
+        let pipeline = node.pipeline();
+        if pipeline.dir_rule(path).is_some() || pipeline.file_rule(path).is_some() {
+            return vec![Self::of(node, path)];
+        }
+        let below = pipeline.writers_below(path).into_iter();
+        below.map(|(writer, limit)| Self { writer: writer.map(Into::into), limit }).collect()
+    }
+
+    pub fn is_anybody(&self) -> bool {
+        self.writer.is_none()
+    }
+
+    /// Whether a wait for it ends without a person's help.
+    pub fn has_an_end(&self, node: &Node) -> bool {
+        let tasks = |step| node.pipeline().steps.get(step)?.tasks;
+        self.limit.is_some() || self.writer.as_ref().and_then(tasks).is_some()
+    }
+
     /// The writer step, while [`TROUBLE_LIMIT`] applies.
     pub fn troubled_step(&self, node: &Node) -> Option<String> {
         self.writer
@@ -188,17 +208,45 @@ pub(crate) async fn walk(node: &Node, path: &Name, sync: bool) -> Result<Walk> {
 
 /// Waits until something exists at `path`, or cannot any more.
 pub(crate) async fn await_entry(node: &Node, path: &Name) -> Result<(Place, Entry)> {
-    let source = Source::of(node, path);
+    let sources = Source::all(node, path);
+    let limit = sources.iter().filter_map(|source| source.limit).max();
+    within(path, limit, Duration::ZERO, await_entry_from(node, path, &sources)).await
+}
+
+async fn await_entry_from(node: &Node, path: &Name, sources: &[Source]) -> Result<(Place, Entry)> {
+    let given_up = async {
+        let ends = join_all(sources.iter().map(|source| source.given_up(node, true))).await;
+        match ends.into_iter().min_by_key(|why| matches!(why, Why::NeverWritten(_))) {
+            Some(why) => why,
+            None => pending().await,
+        }
+    };
     let why = tokio::select! {
         biased;
         found = appears(node, path) => return found,
-        why = source.given_up(node, true) => why,
+        why = given_up => why,
+        main = main_file_committed(node, path) => Why::NoSuchPart(main),
     };
     // The step's end may have reached this node ahead of its last files.
     match walk(node, path, true).await? {
         Walk::Found(place, entry) => Ok((place, entry)),
         Walk::Missing(_) => Err(why.at(path)),
     }
+}
+
+/// Waits for the commit of a file of which `path` would be an optional part.
+async fn main_file_committed(node: &Node, path: &Name) -> Name {
+    let committed = async |main: Name| {
+        let Ok((place, _)) = appears(node, &main).await else { return pending().await };
+        let is_committed = |view: &DirView| view.get(&place.name)?.file()?.current.state.sum();
+        node.wait_for(place.dir, Some(&place.name), |view, _| is_committed(view)).await;
+        main
+    };
+    let mains = node.pipeline().main_files(path);
+    if mains.is_empty() {
+        return pending().await;
+    }
+    select_all(mains.iter().map(|main| Box::pin(committed(main[..].into())))).await.0
 }
 
 async fn appears(node: &Node, path: &Name) -> Result<(Place, Entry)> {

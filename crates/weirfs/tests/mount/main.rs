@@ -7,6 +7,7 @@ mod directories;
 mod gathering;
 mod kernel;
 mod locks;
+mod missing;
 mod names;
 mod races;
 mod readers;

@@ -263,10 +263,9 @@ fn a_look_for_a_missing_input_waits_for_it() {
 
 #[test]
 fn a_reader_is_told_at_once_of_a_name_that_it_polls_for_or_that_cannot_come() {
-    let rules = "[[files]]\npath = 'a.ms/**'\nwriter = 'w'\nreaders = ['r']\n";
-    let cluster = Cluster::start(env!("CARGO_BIN_EXE_weir"), &format!("{PIPELINE}{rules}"));
+    let cluster = start();
     let line =
-        "for f in a.stream a.ms/table.f0 deep deep/x/other; do test ! -e $f; done; rm -f a.whole";
+        "for f in a.stream unruled deep/notes deep/x/other; do test ! -e $f; done; rm -f a.whole";
     cluster.task(1, "r", line).succeeds();
     let mut reader = cluster.task(1, "r", "test ! -e a.once");
     reader.assert_blocked();

@@ -13,6 +13,7 @@ use crate::calls::stat::attributes::Attributes;
 use crate::error::{Error, Result};
 use crate::files::sizes::UNKNOWN_SIZE;
 use crate::ids::inode::{Inode, Key, OnStat, Placeholder, ROOT};
+use crate::listings::item::FileKind;
 use crate::processes::second_walk::{SecondWalk, Want};
 
 const MAX_NAME_BYTES: usize = 255;
@@ -95,11 +96,12 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
     // It is to become the id of the file that comes.
     let following = &call.process().following;
     let is_early = following.is_habit() && placeholder.stat == OnStat::Missing;
-    let is_own_id = (is_second_walk || is_early) && !placeholder.is_dir;
+    let is_own_id = (is_second_walk || is_early) && attributes.kind == FileKind::File;
     if is_own_id {
         attributes.size = UNKNOWN_SIZE;
     }
-    let is_shared = !is_own_id && !matches!(placeholder.stat, OnStat::Creating { .. });
+    let is_shared =
+        !is_own_id && !matches!(placeholder.stat, OnStat::Creating { .. } | OnStat::Link);
     let key = Key::Below(parent_id, Key::Placeholder(placeholder.clone()).into());
     let key = is_shared.then_some(key);
     let node_id = call.fs.inodes.look_up(key, || Inode::Placeholder(placeholder));

@@ -1,68 +1,73 @@
 //! Which missing names a listed reader is told exist, so that it comes to a call where it can wait.
+//!
+//! | The caller is in | It is shown | And waits in |
+//! |---|---|---|
+//! | `open` | a file | OPEN |
+//! | a call that makes or removes the name | nothing | |
+//! | any other call | a symbolic link | READLINK, or whatever asks about the link itself |
+//! | any of these, for a name below | a directory | |
 
 use weir_core::Name;
 use weir_process::syscall::{self, Syscall};
-use weir_rules::FileRule;
 
 use crate::calls::call::Call;
-use crate::calls::caller::programs::{self, CHECKING_PROGRAMS};
+use crate::calls::caller::inputs;
+use crate::calls::caller::programs::CHECKING_PROGRAMS;
 use crate::ids::inode::{OnStat, Placeholder};
 
 /// What the rules let a missing name turn out to be, for the caller's step.
 #[derive(Clone, Copy)]
 struct Expected {
     file: bool,
-    ruled_dir: bool,
     /// A ruled directory, or one on the way to something awaited.
     dir: bool,
     /// The step is also the writer of this very name.
     is_own: bool,
-    is_named: bool,
-    /// It may be a directory above such a file, or above a ruled directory.
-    leads_to_named: bool,
-}
-
-/// Whether another step is to write files of just these names, and `step` does not poll for them.
-fn is_named(rule: &FileRule, step: &str) -> bool {
-    // Programs probe for optional files in the folders that `**` stands for.
-    rule.writer.is_some() && !rule.is_polled_by(step) && !rule.path.as_str().ends_with("**")
+    /// Any look waits for it, and not only `open`.
+    is_awaited: bool,
+    /// It may be a directory above such a name.
+    leads_to_awaited: bool,
+    /// Its rule names the step that is to write it.
+    has_writer: bool,
 }
 
 pub(crate) async fn placeholder(call: &Call, path: Name) -> Option<Placeholder> {
     let step = call.process().task.step.as_deref()?;
     let pipeline = call.fs.node.pipeline();
-    let (file_rule, dir_rule) = (pipeline.file_rule(&path), pipeline.dir_rule(&path));
-    let writes = |writer: &Option<String>| writer.as_deref() == Some(step);
-    let expected = Expected {
-        file: file_rule.is_some_and(|rule| rule.is_reader(step)),
-        ruled_dir: dir_rule.is_some_and(|rule| rule.is_reader(step)),
-        dir: !pipeline.awaited_below(step, &path).is_empty(),
-        is_own: file_rule.is_some_and(|rule| writes(&rule.writer))
-            || dir_rule.is_some_and(|rule| writes(&rule.writer)),
-        is_named: file_rule.is_some_and(|rule| is_named(rule, step)),
-        leads_to_named: pipeline.files.iter().any(|rule| {
-            rule.is_reader(step) && is_named(rule, step) && rule.path.can_match_below(&path)
-        }) || (pipeline.directories.iter())
-            .any(|rule| rule.is_reader(step) && rule.path.can_match_below(&path)),
-    };
-    if !expected.file && !expected.dir {
+    let file_rule = pipeline.file_rule(&path);
+    let file = file_rule.is_some_and(|rule| rule.is_reader(step));
+    let dir = !pipeline.awaited_below(step, &path).is_empty();
+    if !file && !dir {
         return None;
     }
+    let expected = Expected {
+        file,
+        dir,
+        is_own: pipeline.is_own_name(step, &path),
+        is_awaited: pipeline.awaits_name(step, &path),
+        leads_to_awaited: pipeline.awaits_below(step, &path),
+        has_writer: file_rule.is_some_and(|rule| rule.writer.is_some()),
+    };
+    let is_ruled_dir = || pipeline.dir_rule(&path).is_some_and(|rule| rule.is_reader(step));
     let name = path.split().1;
     let (is_dir, stat) = match syscall::current(call.tid).await {
-        Syscall::Mkdir { .. } | Syscall::Other => return None,
+        Syscall::Mkdir { .. } | Syscall::Naming => return None,
         Syscall::Open { flags, path_address } => {
-            (for_open(call, expected, name, flags, path_address).await?, OnStat::Missing)
+            for_open(call, expected, name, flags, path_address).await?
         }
-        Syscall::Stat { path_address } => for_stat(call, expected, name, path_address).await?,
+        Syscall::Look { path_address } => for_look(call, expected, name, path_address).await?,
+        Syscall::LinkAttribute { path_address } => {
+            let (is_dir, stat) = for_look(call, expected, name, path_address).await?;
+            (is_dir, if stat == OnStat::Link { OnStat::Waits } else { stat })
+        }
         // The caller may be about to make this name, so go by what its step writes.
         Syscall::Unknown if expected.file => {
-            let stat = if expected.is_named { OnStat::Waits } else { OnStat::Missing };
+            let stat = if expected.is_awaited { OnStat::Waits } else { OnStat::Missing };
             (!expected.is_own).then_some((false, stat))?
         }
-        Syscall::Unknown if expected.ruled_dir && !expected.is_own => (true, OnStat::Waits),
+        Syscall::Unknown if is_ruled_dir() && !expected.is_own => (true, OnStat::Waits),
         Syscall::Unknown if file_rule.is_some() => return None,
-        Syscall::Unknown if pipeline.files.iter().any(|rule| writes(&rule.writer)) => {
+        Syscall::Unknown if pipeline.files.iter().any(|it| it.writer.as_deref() == Some(step)) => {
             (!name.contains(&b'.')).then_some((true, OnStat::Exists))?
         }
         Syscall::Unknown => (true, OnStat::Missing),
@@ -70,50 +75,57 @@ pub(crate) async fn placeholder(call: &Call, path: Name) -> Option<Placeholder> 
     Some(Placeholder { path, is_dir, stat })
 }
 
-/// Whether to show a directory or a file, if either.
 async fn for_open(
     call: &Call,
     expected: Expected,
     name: &[u8],
     flags: i32,
     path_address: u64,
-) -> Option<bool> {
+) -> Option<(bool, OnStat)> {
     // gfortran asks for O_RDWR | O_CREAT even to read.
     let creates = flags & libc::O_CREAT != 0;
-    let no_read = libc::O_WRONLY | libc::O_TRUNC | libc::O_EXCL | libc::O_PATH;
-    if flags & no_read != 0 || creates && expected.is_own {
+    let reads = flags & libc::O_WRONLY == 0;
+    if flags & (libc::O_TRUNC | libc::O_EXCL) != 0
+        || !reads && flags & libc::O_APPEND == 0
+        || creates && expected.is_own
+    {
         return None;
     }
-    let is_last = match expected.dir && (expected.file || creates) {
-        true => syscall::last_name(call.tid, path_address).await? == name,
-        false => !expected.dir,
+    let is_last = match expected.file || creates {
+        true => match syscall::last_name(call.tid, path_address).await {
+            Some(last) => last == name,
+            None => (!expected.dir).then_some(true)?,
+        },
+        false => false,
     };
-    let is_dir = !is_last || flags & libc::O_DIRECTORY != 0;
-    (if is_dir { expected.dir } else { expected.file }).then_some(is_dir)
+    if is_last && flags & libc::O_DIRECTORY == 0 {
+        let is_input = expected.file && (reads || expected.is_awaited && expected.has_writer);
+        return is_input.then_some((false, OnStat::Missing));
+    }
+    match expected.dir {
+        true => Some((true, OnStat::Missing)),
+        // It is to be a folder, or the caller has come by a link. Either way it is not known what.
+        false => (reads && expected.file).then_some((false, OnStat::Link)),
+    }
 }
 
-/// A program that is told `ENOENT` may carry on as if it had no input, so `stat` waits too.
-async fn for_stat(
+/// A program that is told `ENOENT` may carry on as if it had no input.
+async fn for_look(
     call: &Call,
     expected: Expected,
     name: &[u8],
     path_address: u64,
 ) -> Option<(bool, OnStat)> {
-    if expected.is_own {
-        return None;
-    }
     let checks = || CHECKING_PROGRAMS.contains(&&*call.process().program());
-    let wants_file = expected.file && (expected.is_named || checks());
-    if (wants_file || expected.ruled_dir) && programs::ignores_size(call, false).await {
+    let waits = expected.is_awaited || expected.file && !expected.is_own && checks();
+    let leads_on = expected.leads_to_awaited || expected.dir && checks();
+    if !waits && !leads_on || inputs::clears_up(call).await {
         return None;
     }
-    let is_file = wants_file
-        && !expected.ruled_dir
-        && (!expected.dir || syscall::last_name(call.tid, path_address).await? == name);
-    match is_file || expected.ruled_dir {
-        true => Some((!is_file, OnStat::Waits)),
-        false => {
-            (expected.leads_to_named || expected.dir && checks()).then_some((true, OnStat::Missing))
-        }
+    let is_last = !expected.dir || syscall::last_name(call.tid, path_address).await? == name;
+    match (is_last, waits) {
+        (true, _) => waits.then_some((false, OnStat::Link)),
+        (false, true) => Some((true, OnStat::Waits)),
+        (false, false) => Some((true, OnStat::Missing)),
     }
 }

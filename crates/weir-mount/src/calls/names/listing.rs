@@ -7,7 +7,7 @@ use weir_core::{DirId, DirView, Name};
 use weir_rules::DirRule;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{places, retry, shortcuts};
+use crate::calls::caller::{inputs, places, retry, shortcuts};
 use crate::calls::names::remove;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -36,7 +36,9 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
         call.second_walk(SecondWalk { path: path.clone(), want, fetched: None })
     };
     let Some(dir) = dir else {
-        rule.ok_or_else(|| Error::plain(libc::ENOENT))?;
+        if rule.is_none() && !call.is_step(|step| pipeline.awaits_name(step, &path)) {
+            return Err(Error::plain(libc::ENOENT));
+        }
         retry::await_entry(call, &path).await?;
         return Err(again());
     };
@@ -49,7 +51,7 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
         gatherer.lists(dir.id, dir.inode(), has_fired);
     }
     let names = match (rule, dir.named.as_ref().filter(|_| dir.private)) {
-        (None, _) => Names::Current(Mutex::default()),
+        (None, _) => unruled(call, dir.id, &path).await?,
         (Some(rule), Some(named)) if streams && !has_fired => {
             Names::Streamed(stream(call, dir.id, named, &path, rule).await?)
         }
@@ -69,6 +71,22 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
     let dot = |name: &str, inode| Item { name: name.into(), inode, kind: FileKind::Dir };
     let dots = [dot(".", dir.inode()), dot("..", dir.parent_inode)];
     Ok(call.fs.listings.insert(Arc::new(Listing { dir: dir.id, path, dots, names })))
+}
+
+/// A folder that one task fills with another step's inputs is listed once that task has ended.
+async fn unruled(call: &Call, dir: DirId, path: &Name) -> Result<Names> {
+    let (step, pipeline) = (call.process().task.step.as_deref(), call.fs.node.pipeline());
+    if let Some(rule) = step.and_then(|step| pipeline.awaited_folder(step, path))
+        && !inputs::clears_up(call).await
+    {
+        match inputs::await_folder(call, dir, path, rule).await {
+            end @ Err(Error { why: Why::MemberFailed, .. }) => {
+                return Ok(Names::Awaited(call.look(dir, path, Snapshot::of).await?.into(), end));
+            }
+            ended => ended?,
+        }
+    }
+    Ok(Names::Current(Mutex::default()))
 }
 
 /// The directory's stream, unless that would show what a new one would not.

@@ -1,6 +1,6 @@
 //! `mkdir`, `mknod` and `symlink`.
 
-use weir_core::{Entry, Kind, Name, Outcome, Refusal, ShardOp, Topic};
+use weir_core::{Entry, Name, Outcome, Refusal, ShardOp, Topic};
 
 use crate::calls::call::Call;
 use crate::calls::caller::{places, retry};
@@ -63,12 +63,5 @@ pub(crate) async fn symlink(call: &Call, parent: u64, name: Name, target: Name) 
             Ok(found::found(call, place, &entry, ROOT))
         }
         _ => Err(Error::plain(libc::EIO)),
-    }
-}
-
-pub(crate) fn readlink(call: &Call, node_id: u64) -> Result<Name> {
-    match call.fs.inodes.get(node_id)?.named().map(|named| named.last_entry().kind) {
-        Some(Kind::Symlink(target)) => Ok(target),
-        _ => Err(Error::plain(libc::EINVAL)),
     }
 }

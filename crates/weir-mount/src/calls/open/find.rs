@@ -4,7 +4,7 @@ use weir_core::{Entry, Name};
 use weir_process::syscall::{self, Syscall};
 use weir_rules::FileRule;
 
-use crate::calls::caller::retry;
+use crate::calls::caller::{inputs, retry};
 use crate::calls::open::create;
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::write::settled;
@@ -40,6 +40,10 @@ impl Opening<'_> {
                 drop(call.wait(path, Awaited::Room, node.named.starting.lock()).await?);
             }
             let entry = match (self.access.will_write(), self.access.may_write()) {
+                (true, _) if self.is_listed(rule) => match call.entry_at(&place).await? {
+                    Some(entry) if inputs::is_unfinished_input(call, path, &entry) => Some(entry),
+                    _ => settled::writable_entry(call, &place).await?,
+                },
                 (true, _) => settled::writable_entry(call, &place).await?,
                 (_, true) => settled::settled_entry(call, &place).await?,
                 _ => call.entry_at(&place).await?,
@@ -49,7 +53,9 @@ impl Opening<'_> {
             }
         }
         let can_look_again = self.node.is_some() && !self.is_second_walk;
-        if self.access.will_write() || can_look_again || self.in_create || !self.is_listed(rule) {
+        // Only one that is to wait is shown a placeholder for an append.
+        let creates = self.access.will_write() && (self.node.is_some() || !self.access.appends());
+        if creates || can_look_again || self.in_create || !self.is_listed(rule) {
             return Ok(None);
         }
         retry::await_entry(call, path).await.map(Some)

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use weir_core::{Entry, Generation, State};
+use weir_core::{Entry, Generation, Name, State};
 use weir_rules::FileRule;
 
-use crate::calls::caller::sharing;
+use crate::calls::caller::{inputs, sharing};
 use crate::calls::open::opening::Opening;
 use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
@@ -30,6 +30,7 @@ impl Opening<'_> {
     /// `None` means "wait for the commit".
     pub fn plan(
         &self,
+        path: &Name,
         entry: &Entry,
         current: &Generation,
         rule: Option<&FileRule>,
@@ -41,6 +42,9 @@ impl Opening<'_> {
             && !access.may_write()
         {
             return Ok(Some(Plan::Read(seen.clone(), Pace::FullCount)));
+        }
+        if access.will_write() && inputs::is_unfinished_input(call, path, entry) {
+            return if self.in_create { Err(Why::OfOtherStep) } else { Ok(None) };
         }
         let growing = call.fs.growing_here(entry).filter(|_| current.state == State::Growing);
         let may_join = access.may_write() && !is_listed;

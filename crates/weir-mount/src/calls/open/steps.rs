@@ -82,7 +82,7 @@ impl Opening<'_> {
                 u16::from(self.access.reads()) << 2 | u16::from(self.access.may_write()) << 1;
             call.permit(entry.meta.mode, wanted)?;
             let named = call.fs.inodes.named(found.clone(), &entry);
-            match self.plan(&entry, &file.current, rule).map_err(|why| why.at(&path))? {
+            match self.plan(&path, &entry, &file.current, rule).map_err(|why| why.at(&path))? {
                 Some(plan) => {
                     if let Some(opened) = self.carry_out(plan, &found, &named, rule).await? {
                         return Ok(opened);

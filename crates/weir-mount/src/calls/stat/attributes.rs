@@ -8,7 +8,7 @@ use crate::files::named::NamedFile;
 use crate::files::sizes::size_shown;
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
-use crate::ids::inode::{Placeholder, ROOT};
+use crate::ids::inode::{OnStat, Placeholder, ROOT};
 use crate::listings::item::FileKind;
 
 /// The buffer that C's and Python's libraries will use. A follower's read waits for all of it.
@@ -41,9 +41,15 @@ impl Attributes {
     }
 
     pub fn of_placeholder(placeholder: &Placeholder) -> Self {
-        let kind = if placeholder.is_dir { FileKind::Dir } else { FileKind::File };
+        let (kind, size) = match placeholder {
+            Placeholder { is_dir: true, .. } => (FileKind::Dir, 0),
+            Placeholder { stat: OnStat::Link, path, .. } => {
+                (FileKind::Symlink, path.split().1.len())
+            }
+            _ => (FileKind::File, 0),
+        };
         let meta = Meta { mode: 0o755, ..Meta::default() };
-        Self { inode: u64::MAX, kind, size: 0, meta, links: 1 }
+        Self { inode: u64::MAX, kind, size: size as u64, meta, links: 1 }
     }
 
     pub fn of_named(named: &NamedFile, entry: &Entry) -> Self {

@@ -2,12 +2,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Author, Entry, File, GenId, Generation, State};
+use weir_core::{Author, Entry, File, GenId, Generation, Kind, Name, State};
 use weir_rules::FileRule;
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
-use crate::calls::caller::{retry, sharing, shortcuts};
+use crate::calls::caller::{inputs, retry, sharing, shortcuts};
 use crate::calls::stat::attributes::Attributes;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -15,7 +15,7 @@ use crate::files::sizes::{UNKNOWN_SIZE, size_shown};
 use crate::handles::handle::{Content, OpenFile, Reader};
 use crate::ids::inode::{Dir, FileNode, Inode, OnStat, Role};
 use crate::place::Place;
-use crate::waits::paths::await_settled;
+use crate::waits::paths::{Walk, await_settled, walk};
 use crate::waits::waiters::Awaited;
 
 /// How long `stat` waits for another node's commit, if the caller's lock may be in the way of that.
@@ -41,9 +41,9 @@ pub(crate) async fn getattr(call: &Call, node_id: u64, seeks: bool) -> Result<At
         Inode::Placeholder(placeholder) => match placeholder.stat {
             OnStat::Missing | OnStat::Creating { .. } => Err(Error::plain(libc::ENOENT)),
             OnStat::Exists => Ok(Attributes::of_placeholder(placeholder)),
-            OnStat::Waits => {
-                retry::await_entry(call, &placeholder.path).await?;
-                Err(Error::plain(libc::ESTALE))
+            OnStat::Waits | OnStat::Link => {
+                Box::pin(inputs::await_name(call, &placeholder.path)).await?;
+                Err(Box::pin(await_final(call, &placeholder.path)).await?)
             }
         },
         Inode::File(node) => match node.open_file().filter(|_| node.role == Role::Private) {
@@ -118,6 +118,43 @@ async fn size_for_reader(
     call.wait_within(&path, Awaited::Commit, reader.wait_limit, size).await
 }
 
+/// For a `stat` that must be tried again. The kernel does that once, so this waits until a second
+/// try will not have to: the writer may replace the file any number of times.
+pub(crate) async fn await_final(call: &Call, path: &Name) -> Result<Error> {
+    let pipeline = call.fs.node.pipeline();
+    let rule = pipeline.file_rule(path);
+    loop {
+        let walked = call.wait(path, Awaited::Cluster, walk(&call.fs.node, path, false)).await??;
+        match walked {
+            Walk::Missing(_) if call.is_step(|step| pipeline.awaits_name(step, path)) => {
+                inputs::await_name(call, path).await?;
+            }
+            Walk::Found(place, Entry { kind: Kind::File(File { current, .. }), .. })
+                if current.state == State::Growing
+                    && size_need(call, &current, rule).await == Need::Final =>
+            {
+                await_size(call, &place, current.id, rule).await?;
+            }
+            _ => return Ok(Error::plain(libc::ESTALE)),
+        }
+    }
+}
+
+/// Waits for the commit of a growing input whose mode may yet change, or that cannot be read sooner.
+pub(crate) async fn await_mode(call: &Call, node: &FileNode, wanted: u16) -> Result<()> {
+    let (place, pipeline) = (node.named.place(), call.fs.node.pipeline());
+    let (entry, rule) = (node.named.last_entry(), pipeline.file_rule(&place.path));
+    let follows = rule.is_some_and(|rule| call.is_step(|step| rule.streams_to(step)));
+    if let Some(File { current, .. }) = entry.file()
+        && inputs::is_unfinished_input(call, &place.path, &entry)
+        && (wanted & 0o1 != 0 || !follows)
+        && size_need(call, current, rule).await == Need::Final
+    {
+        return Err(Box::pin(await_final(call, &place.path)).await?);
+    }
+    Ok(())
+}
+
 /// `stat` on a path, or `fstat` where the size is final.
 async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
     let (named, place) = (&node.named, node.named.place());
@@ -153,14 +190,16 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
         (entry, safe_bytes) = measure(call, named, id).await?;
     }
     let size = match entry.generation(id) {
-        Some(found) if waits && found.state == State::Growing => return Err(stale()),
+        found if waits && found.is_none_or(|found| found.state == State::Growing) => {
+            return Err(Box::pin(await_final(call, &place.path)).await?);
+        }
         Some(found @ Generation { state: State::Failed(failure), .. }) => {
             size_of_failed(call, found, safe_bytes, need, rule)
                 .ok_or_else(|| Why::Failed(failure.cause.as_str().into()).at(&place.path))?
         }
         Some(found) => size_shown(found, safe_bytes),
         // The name has left it behind, but a handle may still have it open.
-        None => node.final_size.filter(|_| !waits).ok_or_else(stale)?,
+        None => node.final_size.ok_or_else(stale)?,
     };
     Ok(Attributes { size, ..Attributes::of_named(named, &entry) })
 }

@@ -3,18 +3,33 @@
 use weir_core::State;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{places, shortcuts};
+use crate::calls::caller::{inputs, places, shortcuts};
 use crate::calls::stat::{board, getattr};
 use crate::error::{Error, Result};
 use crate::files::sizes::safe_size;
 use crate::handles::handle::Content;
-use crate::ids::inode::{FileNode, Inode};
+use crate::ids::inode::{FileNode, Inode, OnStat, Placeholder};
 
 pub(crate) async fn access(call: &Call, node_id: u64, wanted: u16) -> Result<()> {
     match shortcuts::reached(call, node_id).await?.as_ref() {
-        Inode::Placeholder(_) => getattr::getattr(call, node_id, false).await.map(drop),
-        Inode::File(node) => call.permit(node.named.last_entry().meta.mode, wanted),
+        Inode::Placeholder(_) => exists(call, node_id).await,
+        Inode::File(node) => {
+            getattr::await_mode(call, node, wanted).await?;
+            call.permit(node.named.last_entry().meta.mode, wanted)
+        }
         Inode::Dir(_) | Inode::Special(_) => Ok(()),
+    }
+}
+
+/// Waits for a name that is yet to come, for a call that needs nothing else of it.
+pub(crate) async fn exists(call: &Call, node_id: u64) -> Result<()> {
+    match &*call.fs.inodes.get(node_id)? {
+        Inode::Placeholder(Placeholder { path, stat: OnStat::Waits | OnStat::Link, .. }) => {
+            Box::pin(inputs::await_name(call, path)).await?;
+            Err(Error::plain(libc::ESTALE))
+        }
+        Inode::Placeholder(_) => getattr::getattr(call, node_id, false).await.map(drop),
+        _ => Ok(()),
     }
 }
 
@@ -26,7 +41,10 @@ pub(crate) async fn getxattr(call: &Call, node_id: u64, name: &[u8]) -> Result<V
     }
     let inode = shortcuts::reached(call, node_id).await?;
     let (state, safe_bytes) = match &*inode {
-        Inode::Placeholder(_) => return Err(Error::plain(libc::ENOENT)),
+        Inode::Placeholder(_) => {
+            exists(call, node_id).await?;
+            return Err(Error::plain(libc::ENODATA));
+        }
         Inode::File(node) if name == weir_preload::board::WATCH.to_bytes() => {
             let watch = board::watch(call, node).await.ok_or(Error::plain(libc::ENODATA))?;
             return Ok(watch.to_bytes().into());

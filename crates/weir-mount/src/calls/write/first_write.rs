@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use weir_core::Topic;
 
 use crate::calls::call::Call;
+use crate::calls::caller::{inputs, sharing};
 use crate::calls::write::settled;
 use crate::calls::write::start::{self, Origin};
 use crate::error::{Error, Result, Why};
@@ -13,6 +14,7 @@ use crate::growing::file::Hold;
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::handle::{Content, Handle};
 use crate::ids::inode::Key;
+use crate::waits::paths::{Source, await_settled};
 use crate::waits::waiters::Awaited;
 
 /// What a first write is about to do, which decides what it needs of the old bytes.
@@ -37,6 +39,16 @@ pub(crate) async fn write_handle<'a>(
 
 async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<&'a WriteHandle> {
     let (file, path) = (&handle.file, handle.file.named.path());
+    // Not under the lock below, which the file's writer needs to open it again.
+    while sharing::is_listed_for(call, &file.named)
+        && let Some(entry) = call.entry_of(&file.named).await?
+        && let Some(growing) =
+            entry.file().filter(|_| inputs::is_unfinished_input(call, &path, &entry))
+    {
+        let (node, place) = (&call.fs.node, file.named.place());
+        let settled = async { Ok(await_settled(node, &place, growing.current.id).await) };
+        call.wait_within(&path, Awaited::Commit, Source::of(node, &path).limit, settled).await?;
+    }
     let _starting = call.wait(&path, Awaited::Room, file.named.starting.lock()).await?;
     if let Some(write_handle) = handle.write_handle.get() {
         return Ok(write_handle);
@@ -83,6 +95,9 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
         else {
             return Err(Why::Gone.at(&place.path));
         };
+        if inputs::is_unfinished_input(call, &place.path, entry) {
+            return Err(Why::Busy.at(&place.path));
+        }
         let appends = matches!(edit, Edit::Write { offset: None, .. });
         if !appends && handle.file.has_read_older_than(file.current.id) {
             return Err(Why::Outdated.at(&place.path));

@@ -2,7 +2,7 @@
 VPATH := $(dir $(MAKEFILE_LIST))
 CFLAGS := -O1 -Wall -Werror
 
-all: die uring uring-position read-c read-static read-cpp read-go read-rust Read.class fortran cfitsio inputs/image.fits
+all: die uring uring-position read-c read-static read-cpp read-go read-rust Read.class fortran inquire cfitsio inputs/image.fits
 
 die: die.c
 	$(CC) $(CFLAGS) -pthread -o $@ $< -luring
@@ -22,7 +22,7 @@ read-rust: read.rs
 	+rustc --edition 2024 -o $@ $<
 Read.class: Read.java
 	javac -d . $<
-fortran: fortran.f90
+fortran inquire: %: %.f90
 	gfortran -o $@ $<
 cfitsio: cfitsio.c
 	$(CC) $(CFLAGS) -o $@ $< -lcfitsio

@@ -3,8 +3,7 @@ program fortran
   use iso_fortran_env
   implicit none
   character(4096) :: way, path
-  integer(int32), allocatable :: values(:)
-  integer(int64) :: total = 0, count = 0, bytes
+  integer(int64) :: total = 0, count = 0
   integer :: unit, status, value, i, row
 
   call get_command_argument(1, way)
@@ -23,12 +22,6 @@ program fortran
       count = count + 1
     end do
     print *, count, total
-  case ('read-inquire')
-    open (newunit=unit, file=path, access='stream', action='read', status='old')
-    inquire (unit, size=bytes)
-    allocate (values(bytes/4))
-    read (unit) values
-    print *, size(values), sum(int(values, int64))
   case ('write-stream', 'write-sequential', 'error-stop')
     if (way == 'write-sequential') open (newunit=unit, file=path, form='unformatted')
     if (way /= 'write-sequential') open (newunit=unit, file=path, access='stream')

@@ -1,0 +1,117 @@
+//! A listed reader's waits for what another step has yet to make, or to finish.
+
+use std::time::Duration;
+
+use weir_core::{
+    Attempt, Author, DirId, DirView, Entry, Generation, Name, Query, Refusal, Request, State,
+    Topic, digest,
+};
+use weir_node::Node;
+use weir_rules::FileRule;
+
+use crate::calls::call::Call;
+use crate::calls::caller::{places, programs, retry};
+use crate::error::{Error, Result, Why};
+use crate::place::Place;
+use crate::waits::paths::await_settled;
+use crate::waits::quiet::gone_quiet;
+use crate::waits::waiters::Awaited;
+
+/// The end of a task is not pushed to other nodes, so they ask, less and less often.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// Waits for a missing name in a call other than `open`. False if a directory on the way has come as
+/// a link.
+pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
+    let (place, _) = tokio::select! {
+        biased;
+        found = retry::await_entry(call, path) => found?,
+        why = gone_quiet(&call.fs.node, path) => return Err(why.at(path)),
+    };
+    // To a retry, what its earlier attempt left is absent.
+    let (place, entry) = places::place_in(call, place.dir, place.name).await?;
+    let is_hidden = entry.is_none() && call.identity().is_retry;
+    if is_hidden { Err(Error::plain(libc::ENOENT)) } else { Ok(place.path == *path) }
+}
+
+/// Whether the caller is `rm` or `mv`. They never wait for a writer, or nobody could clear up.
+pub(crate) async fn clears_up(call: &Call) -> bool {
+    ["rm", "mv"].contains(&&*call.process().program()) && programs::ignores_size(call, false).await
+}
+
+/// Whether `attempt` is of the step that writes under `rule`, and that is not the caller's.
+pub(crate) fn is_writer(call: &Call, rule: &FileRule, attempt: Attempt) -> bool {
+    call.identity().attempt.is_some_and(|own| own.step != attempt.step)
+        && rule.writer.as_ref().is_none_or(|step| digest(0, [step.as_bytes()]) == attempt.step)
+}
+
+/// Whether the caller is a listed reader of a file that another step is still writing. Its own
+/// changes must come after that step's.
+pub(crate) fn is_unfinished_input(call: &Call, path: &Name, entry: &Entry) -> bool {
+    let Some(current) = entry.file().map(|file| &file.current) else { return false };
+    let is_colleagues = || match (current.author, call.identity().attempt) {
+        (Some(Author::Task(author)), Some(own)) => author.step == own.step,
+        _ => false,
+    };
+    let is_input = |step: &str| {
+        let pipeline = call.fs.node.pipeline();
+        pipeline.file_rule(path).is_some_and(|rule| rule.is_reader(step))
+            && !pipeline.is_own_name(step, path)
+    };
+    current.state == State::Growing
+        && call.is_step(is_input)
+        && !is_colleagues()
+        && !call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()))
+}
+
+/// Waits until a task has ended. An error if it failed and has not been run again.
+pub(crate) async fn await_end(node: &Node, task: Attempt) -> std::result::Result<(), Refusal> {
+    let mut pause = FIRST_PAUSE;
+    loop {
+        match node.call(Request::Query(Query::Attempt(task.number))).await {
+            Err(Refusal::Busy { .. }) => tokio::time::sleep(pause).await,
+            answer => return answer.map(drop),
+        }
+        pause = LONGEST_PAUSE.min(2 * pause);
+    }
+}
+
+/// Waits until the writer's task that made a folder has ended, and none of that step's files grows in
+/// it. `Why::MemberFailed` if that task failed.
+pub(crate) async fn await_folder(
+    call: &Call,
+    dir: DirId,
+    path: &Name,
+    rule: &FileRule,
+) -> Result<()> {
+    let maker = call.look(dir, path, |view| view.info().maker).await?;
+    let Some(maker) = maker.filter(|&maker| is_writer(call, rule, maker)) else { return Ok(()) };
+    let node = &call.fs.node;
+    let any_file = |view: &DirView, is_it: &dyn Fn(&Generation) -> bool| {
+        let mut files =
+            view.entries().filter_map(|(name, it)| Some((name, it.file()?.current.clone())));
+        files.find(|(_, file)| is_it(file))
+    };
+    let grows = |file: &Generation| {
+        file.state == State::Growing
+            && matches!(file.author, Some(Author::Task(author)) if is_writer(call, rule, author))
+    };
+    let has_failed = |file: &Generation| file.failed_attempt() == Some(maker);
+    let finished = async {
+        let mut has_succeeded = None;
+        loop {
+            if let Some((name, file)) = node.look(dir, |view| any_file(view, &grows)).await {
+                await_settled(node, &Place { dir, path: path.join(&name), name }, file.id).await;
+            } else if let Some(has_succeeded) = has_succeeded {
+                let failed = node.look(dir, |view| any_file(view, &has_failed)).await;
+                let is_whole = has_succeeded && failed.is_none();
+                return is_whole.then_some(()).ok_or(Why::MemberFailed.at(path));
+            } else {
+                has_succeeded = Some(await_end(node, maker).await.is_ok());
+                node.sync(Topic::Dir(dir)).await;
+            }
+        }
+    };
+    call.wait_within(path, Awaited::Directory, rule.wait_limit, finished).await
+}

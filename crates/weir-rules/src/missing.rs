@@ -1,0 +1,171 @@
+//! What the rules say of a name that does not exist yet: who waits for it, and until when.
+
+use std::time::Duration;
+
+use crate::{FileCommit, FileRule, Pipeline};
+
+/// Stands for a name that no pattern spells out.
+const ANY_NAME: &[u8] = b"\x01";
+
+/// SQLite's. They are gone when the database's last writer closes it.
+const JOURNALS: &[&str] = &["-journal", "-wal", "-shm"];
+/// GDAL's, which it may write after it has closed the image.
+const SIDECARS: &[&str] = &[".aux.xml", ".ovr", ".msk"];
+const ZARR_METADATA: &[&str] = &[".zarray", ".zgroup", ".zattrs", ".zmetadata", "zarr.json"];
+/// Every casacore table has this, and its other files' names start alike.
+const TABLE: &str = "table.dat";
+
+fn join(dir: &[u8], name: &[u8]) -> Vec<u8> {
+    if dir.is_empty() { name.into() } else { [dir, name].join(&b'/') }
+}
+
+fn split(path: &[u8]) -> (&[u8], &[u8]) {
+    let slash = path.iter().rposition(|&byte| byte == b'/');
+    slash.map_or((&[], path), |at| (&path[..at], &path[at + 1..]))
+}
+
+impl FileRule {
+    fn is_written_by(&self, step: &str) -> bool {
+        self.writer.as_deref() == Some(step)
+    }
+
+    /// Whether `step` is never told that one of its files is missing while it can still come.
+    fn is_awaited_by(&self, step: &str) -> bool {
+        self.is_reader(step) && !self.is_polled_by(step) && !self.is_written_by(step)
+    }
+}
+
+impl Pipeline {
+    /// Whether `step` is the `writer` of this very name.
+    pub fn is_own_name(&self, step: &str, path: &[u8]) -> bool {
+        self.file_rule(path).is_some_and(|rule| rule.is_written_by(step))
+            || self.dir_rule(path).is_some_and(|rule| rule.writer.as_deref() == Some(step))
+    }
+
+    /// Whether a look by `step` at a missing `path`, such as `stat`, waits for it.
+    pub fn awaits_name(&self, step: &str, path: &[u8]) -> bool {
+        !self.is_own_name(step, path)
+            && (self.file_rule(path).is_some_and(|rule| rule.is_awaited_by(step))
+                || self.dir_rule(path).is_some_and(|rule| rule.is_reader(step))
+                || self.awaits_folder(step, path))
+    }
+
+    /// Whether such a look may wait for something below `dir`.
+    pub fn awaits_below(&self, step: &str, dir: &[u8]) -> bool {
+        self.files.iter().any(|it| it.is_awaited_by(step) && it.path.can_match_below(dir))
+            || self.directories.iter().any(|it| it.is_reader(step) && it.path.can_match_below(dir))
+    }
+
+    /// A folder with no rule is awaited if a pattern spells out its name or takes all that is in it,
+    /// unless `step` may be about to make it.
+    fn awaits_folder(&self, step: &str, dir: &[u8]) -> bool {
+        let other = join(split(dir).0, ANY_NAME);
+        let below = || self.files.iter().filter(|rule| rule.path.can_match_below(dir));
+        let is_awaited = |rule: &FileRule| rule.is_awaited_by(step) && rule.writer.is_some();
+        let is_named = below().any(|it| is_awaited(it) && !it.path.can_match_below(&other));
+        (is_named || self.tree_rule(dir).is_some_and(is_awaited))
+            && !below().any(|rule| rule.is_written_by(step))
+    }
+
+    /// The rule that takes any name below `dir`, at any depth.
+    fn tree_rule(&self, dir: &[u8]) -> Option<&FileRule> {
+        let child = join(dir, ANY_NAME);
+        self.file_rule(&child).filter(|rule| rule.path.matches(&join(&child, ANY_NAME)))
+    }
+
+    /// The rule under which a listing of `dir` by `step` waits for the task that made the folder. None
+    /// of that task's files could be read any sooner.
+    pub fn awaited_folder(&self, step: &str, dir: &[u8]) -> Option<&FileRule> {
+        let waits = |rule: &&FileRule| rule.commit == FileCommit::Exit && !rule.streams_to(step);
+        self.tree_rule(dir)
+            .or(self.file_rule(dir))
+            .filter(|rule| rule.is_awaited_by(step))
+            .filter(waits)
+    }
+
+    /// The `writer` and `wait_limit` of each rule with readers that can match something below `dir`.
+    pub fn writers_below(&self, dir: &[u8]) -> Vec<(Option<&str>, Option<Duration>)> {
+        let files = self.files.iter().map(|it| (&it.path, &it.readers, &it.writer, it.wait_limit));
+        let dirs =
+            self.directories.iter().map(|it| (&it.path, &it.readers, &it.writer, it.wait_limit));
+        let below = files.chain(dirs).filter(|it| !it.1.is_empty() && it.0.can_match_below(dir));
+        below.map(|(.., writer, limit)| (writer.as_deref(), limit)).collect()
+    }
+
+    /// Whether `path` has its rule only because that takes any name in its folder.
+    pub fn takes_any_name(&self, path: &[u8]) -> bool {
+        let other = join(split(path).0, ANY_NAME);
+        self.file_rule(path).is_some_and(|rule| rule.path.matches(&other))
+    }
+
+    /// The files of which `path` is an optional part, by their formats. Once one of them has
+    /// committed, so have all its parts: to add one later is to write the file again.
+    pub fn main_files(&self, path: &[u8]) -> Vec<Vec<u8>> {
+        let Some(rule) = self.file_rule(path) else { return Vec::new() };
+        let (dir, name) = split(path);
+        let without = |ends: &[&str]| ends.iter().find_map(|end| name.strip_suffix(end.as_bytes()));
+        let mut names = Vec::from_iter(without(JOURNALS));
+        if rule.commit == FileCommit::Exit && rule.writer.is_some() {
+            names.extend(without(SIDECARS));
+            names.extend(name.starts_with(b"table.").then_some(TABLE.as_bytes()));
+            let zarr = ZARR_METADATA.iter().map(|name| name.as_bytes());
+            names.extend(zarr.clone().filter(|_| zarr.clone().any(|known| known == name)));
+        }
+        let others = names.into_iter().filter(|&main| !main.is_empty() && main != name);
+        let has_same_rule = |main: &Vec<u8>| self.file_rule(main) == Some(rule);
+        others.map(|main| join(dir, main)).filter(has_same_rule).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pipeline() -> Pipeline {
+        let text = "files = [
+            { path = 'cal/own/*', writer = 'r' },
+            { path = 'cal/*.db-wal', writer = 'other', readers = ['r'] },
+            { path = 'cal/*/**', writer = 'w', readers = ['r', 'monitor'], poll = ['monitor'] },
+            { path = 'cal/*', writer = 'w', readers = ['x'] },
+            { path = 'closed/**', writer = 'w', readers = ['r'], commit = 'close' },
+            { path = 'raw/*/*.vis', writer = 'w', readers = ['r'] },
+            { path = '*.in', readers = ['r'] },
+        ]";
+        Pipeline::reread(text).unwrap()
+    }
+
+    #[test]
+    fn a_look_waits_for_inputs_and_for_the_folders_that_patterns_name() {
+        let waits = |step, path: &str| pipeline().awaits_name(step, path.as_bytes());
+        for path in ["cal/a.ms", "cal/a.ms/b/c", "closed", "raw", "raw/1/a.vis", "a.in"] {
+            assert!(waits("r", path), "{path}");
+            assert!(!waits("monitor", path) && !waits("w", path), "{path}");
+        }
+        for path in ["cal", "cal/own", "cal/own/a", "raw/README", "raw/1/a.txt", "other"] {
+            assert!(!waits("r", path), "{path}");
+        }
+    }
+
+    #[test]
+    fn a_listing_waits_for_a_task_only_where_its_files_do() {
+        let waits = |dir: &str| pipeline().awaited_folder("r", dir.as_bytes()).is_some();
+        assert!(waits("cal/a.ms") && waits("cal/a.ms/FIELD"));
+        assert!(!["", "cal", "cal/own", "closed/a", "raw/1"].into_iter().any(waits));
+    }
+
+    #[test]
+    fn optional_parts_belong_to_main_files_under_the_same_rule() {
+        let mains = |path: &str| {
+            let mains = pipeline().main_files(path.as_bytes()).join(&b' ');
+            String::from_utf8(mains).unwrap()
+        };
+        assert_eq!(mains("cal/a.db-journal"), "cal/a.db");
+        assert_eq!(mains("closed/a.db-wal"), "closed/a.db");
+        assert_eq!(mains("cal/a.tif.aux.xml"), "cal/a.tif");
+        assert_eq!(mains("cal/a.ms/table.lock"), "cal/a.ms/table.dat");
+        assert!(mains("cal/z/.zattrs").starts_with("cal/z/.zarray cal/z/.zgroup "));
+        for path in ["cal/a.db-wal", "closed/a.tif.aux.xml", "cal/a.ms/table.dat", "cal/z/0.1"] {
+            assert_eq!(mains(path), "", "{path}");
+        }
+    }
+}
