@@ -12,8 +12,9 @@
 //! | `entries`, `packed` | How shards and views keep a directory's entries small |
 //! | `racks` | Which nodes may fail together, and so where copies and voters may go |
 //! | `standby` | Heartbeats and leases while the rest is held up, and noticing a limp |
-//! | `roll` | The proof that a group has lost its majority for good |
-//! | `consensus` | The Raft library, and nothing else knows of it |
+//! | `lost_majority` | The proof that a group has lost its majority for good |
+//! | `consensus` | The Raft library, around one `seat` |
+//! | `message` | What cores say to each other |
 
 mod change;
 mod client;
@@ -24,6 +25,7 @@ mod entry;
 mod group;
 mod ids;
 mod io;
+mod lost_majority;
 mod message;
 mod node;
 mod outbox;
@@ -31,9 +33,9 @@ mod output;
 mod packed;
 mod racks;
 mod request;
-mod roll;
 mod root;
 mod roster;
+mod seat;
 mod shard;
 mod standby;
 mod task;
@@ -71,6 +73,9 @@ pub const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
 /// The beat of Raft's clock and of every periodic duty.
 const TICK: Duration = Duration::from_millis(100);
+
+/// A lease lasts for this share of the timeout. `root::leases` says why that is safe.
+const LEASE_SHARE: f64 = 0.6;
 
 /// The most voters that a group has.
 const MAX_VOTERS: usize = 5;

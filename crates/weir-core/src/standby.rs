@@ -18,10 +18,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::consensus::Seat;
 use crate::message::{Body, Heartbeat, LeaseVerdict, ToStandby};
-use crate::root::{LEASE_SHARE, Leases};
-use crate::{Config, Incarnation, Input, Message, NodeId, TICK};
+use crate::root::Leases;
+use crate::seat::Seat;
+use crate::{Config, Incarnation, Input, LEASE_SHARE, Message, NodeId, TICK};
 
 /// Its sleeps, in milliseconds. They vary, so that they cannot fall into step with a limp.
 const SLEEP_MS: std::ops::Range<u64> = 20..100;

@@ -14,7 +14,6 @@ use weir_core::{
 };
 
 use crate::clock;
-use crate::files::Tracking;
 use crate::watchers::Watchers;
 
 pub(crate) struct Shell {
@@ -255,5 +254,22 @@ impl weir_data::Catalog for Shell {
 
     fn locate(&self, generation: GenId) -> BoxFuture<'_, Option<Generation>> {
         Box::pin(async move { Some(Self::locate(self, generation).await?.generation) })
+    }
+}
+
+/// The readers of one growing generation share this.
+pub(crate) struct Tracking {
+    pub shell: Arc<Shell>,
+    pub generation: GenId,
+}
+
+impl Drop for Tracking {
+    fn drop(&mut self) {
+        let mut state = self.shell.state.lock();
+        if state.tracked.get(&self.generation).is_some_and(|last| std::ptr::eq(last.as_ptr(), self))
+        {
+            state.tracked.remove(&self.generation);
+            state.core.untrack(self.generation);
+        }
     }
 }

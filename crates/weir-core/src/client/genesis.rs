@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::consensus::Seat;
 use crate::message::{Body, Genesis};
 use crate::outbox::Outbox;
+use crate::seat::Seat;
 use crate::{Config, Incarnation, MAX_VOTERS, NodeId, TICK};
 
 /// How long the founders are reminded of their seats.

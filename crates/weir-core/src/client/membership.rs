@@ -5,8 +5,9 @@ use std::time::Duration;
 use super::{Asker, Client};
 use crate::message::{Body, Heartbeat, LeaseVerdict, ToLeader};
 use crate::outbox::Outbox;
-use crate::root::LEASE_SHARE;
-use crate::{Answer, Config, GroupId, Incarnation, Outcome, Refusal, Request, RootOp, TICK};
+use crate::{
+    Answer, Config, GroupId, Incarnation, LEASE_SHARE, Outcome, Refusal, Request, RootOp, TICK,
+};
 
 /// Heartbeats in one timeout.
 const HEARTBEATS: u32 = 10;

@@ -2,10 +2,8 @@
 
 mod log;
 mod probes;
-mod seat;
 mod spares;
 mod stored;
-mod wire;
 
 use std::collections::VecDeque;
 
@@ -13,13 +11,11 @@ use raft::eraftpb::{self as pb, MessageType};
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole, Storage};
 
 use self::log::Log;
-pub(crate) use self::seat::{Seat, SeatChange};
-use self::seat::{conf_change, sorted};
-pub(crate) use self::wire::RaftMessage;
-use self::wire::Snapshot;
 use crate::GroupId;
 use crate::encoding::{load, store};
+use crate::message::raft::{RaftMessage, Snapshot};
 use crate::outbox::Outbox;
+use crate::seat::{Seat, SeatChange, conf_change, sorted};
 
 const HEARTBEAT_TICKS: usize = 2;
 const ELECTION_TICKS: std::ops::Range<usize> = 10..18;
@@ -52,7 +48,8 @@ pub(crate) struct Replica {
     spares: spares::Spares,
     probes: probes::Probes,
     /// The entry that it proposed, as leader, after the last change of seats.
-    seats_told_at: u64,
+    /// `None` while that is still to be done.
+    seats_told_at: Option<u64>,
     /// Reads that a quorum has confirmed: their tag, and the index that must be applied first.
     pub confirmed_reads: Vec<(u64, u64)>,
 }
@@ -112,7 +109,7 @@ impl Replica {
             outgoing: Vec::new(),
             spares: Default::default(),
             probes: Default::default(),
-            seats_told_at: 0,
+            seats_told_at: Some(0),
             confirmed_reads: Vec::new(),
         })
     }
@@ -164,7 +161,7 @@ impl Replica {
     /// Whether it leads, and a majority has stored that the last change of seats is committed.
     /// A follower stores what is committed only along with a later entry.
     pub fn has_told_of_seats(&self) -> bool {
-        self.leads() && self.applied() >= self.seats_told_at
+        self.leads() && self.seats_told_at.is_some_and(|index| self.applied() >= index)
     }
 
     pub fn is_changing_seats(&self) -> bool {
@@ -179,6 +176,17 @@ impl Replica {
         self.raft.raft.set_randomized_election_timeout(self.election_ticks);
         self.raft.tick();
         self.probes.tick();
+        if self.seats_told_at.is_none() {
+            self.tell_of_seats();
+        }
+    }
+
+    /// The library drops proposals during a hand-over, which may then come to nothing.
+    fn tell_of_seats(&mut self) {
+        self.seats_told_at = match self.raft.raft.state {
+            StateRole::Leader => self.propose(Vec::new()).then(|| self.last().1),
+            _ => Some(0),
+        };
     }
 
     /// A leader's heartbeats, or a follower's answer to one. They promise nothing, so they may be
@@ -226,8 +234,11 @@ impl Replica {
         }
     }
 
+    /// Does nothing while a hand-over is under way, or two heirs would campaign.
     pub fn hand_over(&mut self, to: Seat) {
-        self.raft.transfer_leader(to.0);
+        if self.raft.raft.lead_transferee.is_none() {
+            self.raft.transfer_leader(to.0);
+        }
     }
 
     pub fn link_broke(&mut self, seat: Seat) {
@@ -330,8 +341,8 @@ impl Replica {
             if !self.raft.raft.promotable() && self.raft.raft.state != StateRole::Follower {
                 self.forget_leader();
             }
-            let is_telling = self.raft.raft.state == StateRole::Leader && self.propose(Vec::new());
-            self.seats_told_at = if is_telling { self.last().1 } else { 0 };
+            self.seats_told_at = None;
+            self.tell_of_seats();
         } else if !entry.data.is_empty() {
             state.apply(&entry.data)?;
         }

@@ -6,8 +6,8 @@
 use raft::eraftpb::{self as pb, MessageType};
 use raft::{ProgressState, RawNode};
 
-use super::Seat;
 use super::log::Log;
+use crate::seat::Seat;
 
 /// The seats whose answer to a heartbeat has earned them a probe since the last tick.
 #[derive(Default)]

@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
-use super::{RaftMessage, Seat};
+use crate::message::raft::RaftMessage;
 use crate::outbox::Outbox;
+use crate::seat::Seat;
 
 /// A leader is busy while its appends are this close together.
 const BUSY_GAP: Duration = Duration::from_millis(10);

@@ -4,10 +4,11 @@ use raft::Storage;
 use raft::eraftpb as pb;
 
 use super::log::{Log, Record};
-use super::wire::Snapshot;
-use super::{Replica, Replicated, Seat, SeatChange};
+use super::{Replica, Replicated};
 use crate::encoding::{load, store};
+use crate::message::raft::Snapshot;
 use crate::outbox::Outbox;
+use crate::seat::{Seat, SeatChange};
 use crate::{GroupId, LogWrite};
 
 /// The stored records are replaced by a snapshot once they are this large, and larger than it.

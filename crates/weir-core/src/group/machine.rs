@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::change::Change;
 use crate::consensus::Replicated;
 use crate::encoding::{load, store};
+use crate::lost_majority::Remains;
 use crate::message::{Ask, Reply};
 use crate::output::Output;
-use crate::roll::Remains;
 use crate::root::Root;
 use crate::shard::{Locks, Moves, Shard, UnpackedShard};
 use crate::{

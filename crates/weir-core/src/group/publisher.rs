@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use super::machine::Machine;
 use crate::change::Change;
-use crate::message::{Body, ToView};
+use crate::message::{Body, ToView, Update};
 use crate::outbox::Outbox;
-use crate::view::{PULSE_EVERY, Update, Views};
+use crate::view::{PULSE_EVERY, Views};
 use crate::{NodeId, PROGRESS_EVERY, Racks, Roster, Topic};
 
 /// The most children that a node below the leader has while none has failed.

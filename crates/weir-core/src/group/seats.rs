@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use super::Around;
 use crate::client::Asker;
-use crate::consensus::{Replica, Seat, SeatChange};
+use crate::consensus::Replica;
 use crate::outbox::Outbox;
+use crate::seat::{Seat, SeatChange};
 use crate::view::Views;
 use crate::{
     GroupId, Incarnation, MIN_NODES, Membership, NodeId, Racks, Request, RootOp, Roster, Standing,

@@ -11,11 +11,11 @@ use std::time::Duration;
 use self::bypass::Bypasses;
 pub use self::room::Footprint;
 use crate::client::{Asker, Client, Copies, Found, Founding, Membership, Pending, Sizes};
-use crate::consensus::Seat;
 use crate::group::{Around, Group};
+use crate::lost_majority::Rolls;
 use crate::message::{Body, Reply, ToVoter};
 use crate::outbox::Outbox;
-use crate::roll::Rolls;
+use crate::seat::Seat;
 use crate::standby::{Handover, Lease, Standby};
 use crate::view::Views;
 use crate::{

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use super::Core;
 use crate::client::Founding;
-use crate::consensus::Seat;
 use crate::group::Group;
-use crate::message::{Body, Roll};
-use crate::roll::{QUIET_FOR, Remains, Report};
+use crate::lost_majority::{QUIET_FOR, Remains};
+use crate::message::{Body, Report, Roll};
+use crate::seat::Seat;
 use crate::{GroupId, Incarnation, MAX_VOTERS, NodeId, Roster, Rules, Standing};
 
 impl Core {

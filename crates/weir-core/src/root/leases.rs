@@ -1,4 +1,4 @@
-//! The root leader's duties: grant leases, retire the dead and the silent, and found the shards.
+//! The root leader's duties: grant leases, and found the shards.
 //!
 //! All spans are shares of the timeout. A lease ends at 0.6 after its heartbeat was sent, and is
 //! granted only to a node last heard at most 0.3 before that. A new leader counts every node as
@@ -11,11 +11,9 @@ use super::Root;
 use crate::message::{Body, Heartbeat, LeaseVerdict};
 use crate::outbox::Outbox;
 use crate::{
-    Config, GroupId, Incarnation, MIN_NODES, Membership, NodeId, Request, RootOp, ShardId,
-    Standing, TICK,
+    Config, GroupId, Incarnation, MIN_NODES, Membership, NodeId, Request, RootOp, ShardId, Standing,
 };
 
-pub(crate) const LEASE_SHARE: f64 = 0.6;
 const DEAF_SHARE: f64 = 0.3;
 const ELECTION_SHARE: f64 = 0.2;
 
@@ -23,21 +21,21 @@ const ELECTION_SHARE: f64 = 0.2;
 const STRAGGLER_WAIT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Leases {
-    term: u64,
-    timeout: Duration,
-    members: BTreeMap<NodeId, Watched>,
-    ticked_at: Duration,
+    pub(super) term: u64,
+    pub(super) timeout: Duration,
+    pub(super) members: BTreeMap<NodeId, Watched>,
+    pub(super) ticked_at: Duration,
     joined_at: Duration,
 }
 
-struct Watched {
-    incarnation: Incarnation,
+pub(super) struct Watched {
+    pub(super) incarnation: Incarnation,
     /// Its server was listening by then, so a later refusal means that it has crashed.
-    known_since: Duration,
-    heard_at: Duration,
-    called_at: Duration,
+    pub(super) known_since: Duration,
+    pub(super) heard_at: Duration,
+    pub(super) called_at: Duration,
     /// Its retirement has been proposed, so it gets no more leases.
-    condemned: bool,
+    pub(super) condemned: bool,
 }
 
 impl Leases {
@@ -105,44 +103,14 @@ impl Leases {
         out.send(incarnation.node(), Body::Lease { incarnation, sent, verdict });
     }
 
-    pub fn refused(&mut self, node: NodeId, dialled: Duration, out: &Outbox) -> Option<Request> {
-        let watched = self
-            .members
-            .get_mut(&node)
-            .filter(|watched| dialled >= watched.known_since && !watched.condemned)?;
-        Some(watched.condemn("its host refused a connection", out))
-    }
-
     /// Call this when the roster has changed.
     pub fn advance(&mut self, root: &Root, config: &Config, out: &Outbox) -> Vec<Request> {
         self.follow(root, out.now, out);
         self.found(root, config, out).into_iter().collect()
     }
 
-    pub fn tick(&mut self, root: &Root, config: &Config, out: &mut Outbox) -> Vec<Request> {
-        // While this node was itself held up it could hear nobody.
-        let held_up =
-            out.since(std::mem::replace(&mut self.ticked_at, out.now)).saturating_sub(TICK * 5);
-        let mut requests = Vec::from_iter(self.found(root, config, out));
-        if root.steps.are_too_many(&root.roster.rules.pipeline) {
-            requests.push(Request::Root(RootOp::ForgetIdleSteps));
-        }
-        for (&node, watched) in &mut self.members {
-            watched.heard_at = (watched.heard_at + held_up).min(out.now);
-            let silence = out.since(watched.heard_at);
-            if (silence >= self.timeout || watched.condemned)
-                && (!watched.condemned || out.every(TICK * 10, &mut watched.called_at))
-            {
-                requests.push(watched.condemn("it fell silent", out));
-            } else if silence > self.timeout / 4 && out.every(TICK * 5, &mut watched.called_at) {
-                out.send(node, Body::Leads { group: GroupId::Root, term: self.term });
-            }
-        }
-        requests
-    }
-
     /// Spreads the shards' seats, and their first leaders, evenly over the members.
-    fn found(&self, root: &Root, config: &Config, out: &Outbox) -> Option<Request> {
+    pub(super) fn found(&self, root: &Root, config: &Config, out: &Outbox) -> Option<Request> {
         let has_waited =
             self.members.len() >= config.nodes.len() || out.since(self.joined_at) >= STRAGGLER_WAIT;
         if !root.roster.founders.is_empty() || self.members.len() < MIN_NODES || !has_waited {
@@ -159,18 +127,5 @@ impl Leases {
             shards,
             rules: config.rules.clone(),
         })))
-    }
-}
-
-impl Watched {
-    fn condemn(&mut self, cause: &str, out: &Outbox) -> Request {
-        if !std::mem::replace(&mut self.condemned, true) {
-            tracing::warn!(incarnation = %self.incarnation, "retiring a node: {cause}");
-        }
-        self.called_at = out.now;
-        Request::Root(RootOp::Membership(Membership::Retire {
-            incarnation: self.incarnation,
-            at_ns: out.wall_ns,
-        }))
     }
 }

@@ -2,6 +2,7 @@
 
 mod leases;
 mod marks;
+mod node_death;
 mod steps;
 mod successes;
 
@@ -10,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::leases::{LEASE_SHARE, Leases};
+pub(crate) use self::leases::Leases;
 use self::steps::Steps;
 use crate::change::Change;
 use crate::output::Output;

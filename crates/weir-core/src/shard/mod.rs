@@ -1,12 +1,15 @@
 //! One shard of the catalog: some directories, their files, and every decision about those.
 
+mod commit;
 mod duties;
-mod fate;
 mod format_1;
+mod freeing;
+mod holders;
 mod index;
 mod locks;
 mod moves;
 mod names;
+mod node_death;
 mod places;
 mod repairs;
 mod size;
@@ -320,7 +323,7 @@ impl Shard {
                 .iter()
                 .all(|reader| file.current.read_by.iter().any(|step| **step == **reader))
         {
-            fate::free(&mut file.current, output);
+            freeing::free(&mut file.current, output);
         }
         let entry = entry.map(|entry| {
             Arc::new(Entry {

@@ -4,10 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Update;
 use crate::change::Change;
 use crate::client::Client;
-use crate::message::{Body, ToLeader, ToView};
+use crate::message::{Body, ToLeader, ToView, Update};
 use crate::outbox::Outbox;
 use crate::{NodeId, Topic};
 

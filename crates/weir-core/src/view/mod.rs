@@ -5,8 +5,7 @@
 
 mod dir;
 mod feed;
-mod tracker;
-mod update;
+mod open_files;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,11 +15,10 @@ pub use self::dir::DirView;
 pub(crate) use self::dir::contents;
 pub(crate) use self::feed::PULSE_EVERY;
 use self::feed::{Feed, STALE_AFTER};
-use self::tracker::Tracker;
-pub(crate) use self::update::Update;
+use self::open_files::OpenFiles;
 use crate::change::Change;
 use crate::client::Client;
-use crate::message::{Body, ToLeader, ToView};
+use crate::message::{Body, ToLeader, ToView, Update};
 use crate::outbox::Outbox;
 use crate::{
     Answer, DirId, Effect, Entry, Fate, GenId, GroupId, Kind, Located, Name, NodeId, Progress,
@@ -45,7 +43,7 @@ pub(crate) struct Views {
     racks: Racks,
     /// The views whose watch is still to be sent.
     seeking: BTreeSet<Topic>,
-    tracker: Tracker,
+    open_files: OpenFiles,
     /// The sizes that dropped views showed, oldest first. They are not logged, so a later leader may
     /// not know them, and they must not shrink.
     old_sizes: VecDeque<(DirId, GenId, Progress)>,
@@ -71,7 +69,7 @@ impl Views {
             roster: Roster::default(),
             racks: Racks::default(),
             seeking,
-            tracker: Tracker::default(),
+            open_files: OpenFiles::default(),
             old_sizes: VecDeque::new(),
             changes: 0,
         };
@@ -178,7 +176,7 @@ impl Views {
         version: u64,
         out: &mut Outbox,
     ) {
-        self.tracker.saw(entry.as_deref(), out);
+        self.open_files.saw(entry.as_deref(), out);
         let view = self.view(Topic::Dir(dir), out);
         if view.feed.version < Some(version)
             && view.dir.run_ahead(&name, entry, version, out.wall_ns)
@@ -191,21 +189,21 @@ impl Views {
 
     pub fn track(&mut self, dir: DirId, generation: GenId, out: &Outbox) {
         let is_shown = self.view(Topic::Dir(dir), out).dir.is_growing(generation);
-        self.tracker.track(dir, generation, is_shown);
+        self.open_files.track(dir, generation, is_shown);
     }
 
     pub fn untrack(&mut self, generation: GenId) {
-        self.tracker.untrack(generation);
+        self.open_files.untrack(generation);
     }
 
     pub fn located(&mut self, generation: GenId, located: Option<Located>, out: &mut Outbox) {
-        if let Some(dir) = self.tracker.located(generation, located, out) {
+        if let Some(dir) = self.open_files.located(generation, located, out) {
             self.prepare(Topic::Dir(dir), out);
         }
     }
 
     pub fn settle(&mut self, generation: GenId, fate: Fate, out: &mut Outbox) {
-        self.tracker.settle(generation, Some(fate), out);
+        self.open_files.settle(generation, Some(fate), out);
     }
 
     pub fn handle(&mut self, from: NodeId, topic: Topic, message: ToView, out: &mut Outbox) {
@@ -277,7 +275,7 @@ impl Views {
             }
             Topic::Dir(dir) => {
                 let taken = view.dir.apply(&update.changes, update.to, out.wall_ns, |entry| {
-                    self.tracker.saw(entry, out)
+                    self.open_files.saw(entry, out)
                 });
                 if from.is_none() {
                     let old = self.old_sizes.iter().filter(|(of, ..)| *of == dir);
@@ -293,7 +291,7 @@ impl Views {
                         _ => {}
                     }
                 }
-                self.tracker.lost_sight_of(&taken);
+                self.open_files.lost_sight_of(&taken);
                 if wholly || changed {
                     out.emit(Effect::DirChanged { dir, wholly });
                 }
@@ -330,7 +328,7 @@ impl Views {
     }
 
     pub fn tick(&mut self, timeout: Duration, client: &mut Client, out: &mut Outbox) {
-        for dir in self.tracker.tick(
+        for dir in self.open_files.tick(
             |dir, id| self.views.get(&Topic::Dir(dir)).is_some_and(|view| view.dir.is_growing(id)),
             out,
         ) {
@@ -373,7 +371,7 @@ impl Views {
         self.seeking.retain(|topic| {
             self.views.get_mut(topic).is_some_and(|view| !view.feed.watch(client, out))
         });
-        self.tracker.advance(client);
+        self.open_files.advance(client);
     }
 }
 

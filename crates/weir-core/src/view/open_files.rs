@@ -1,4 +1,5 @@
-//! Follows the generations that readers have open until each has a fate.
+//! Follows the generations that readers have open until each has committed or failed.
+//! Only this gives a reader its end-of-file, or its error.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,14 +12,14 @@ use crate::{DirId, Effect, Entry, Fate, GenId, Generation, Located, Query, Reque
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Tracker {
+pub(super) struct OpenFiles {
     tracked: BTreeMap<GenId, DirId>,
     /// Those that their view does not show as growing, so that their shard must be asked.
     unseen: BTreeSet<GenId>,
     checked_at: Duration,
 }
 
-impl Tracker {
+impl OpenFiles {
     pub fn track(&mut self, dir: DirId, id: GenId, is_shown: bool) {
         self.tracked.insert(id, dir);
         if !is_shown {

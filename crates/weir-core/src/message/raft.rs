@@ -3,10 +3,10 @@
 
 use std::collections::BTreeSet;
 
-use raft::eraftpb::{self as pb, MessageType};
+use ::raft::eraftpb::{self as pb, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::Seat;
+use crate::seat::Seat;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RaftMessage {
@@ -27,7 +27,7 @@ pub(crate) struct RaftMessage {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct LogEntry {
+pub(crate) struct LogEntry {
     pub term: u64,
     pub index: u64,
     changes_seats: bool,
@@ -37,7 +37,7 @@ pub(super) struct LogEntry {
 
 /// A group's state after the entry at `index`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Snapshot {
+pub(crate) struct Snapshot {
     pub index: u64,
     pub term: u64,
     pub voters: Vec<u64>,
@@ -47,7 +47,7 @@ pub(super) struct Snapshot {
 }
 
 /// Terms and indexes stay below this, so that no sum of them overflows.
-pub(super) const MAX_NUMBER: u64 = 1 << 60;
+pub(crate) const MAX_NUMBER: u64 = 1 << 60;
 
 /// The kinds that travel between nodes. The first three come only from a leader.
 const KINDS: [MessageType; 10] = [
@@ -64,7 +64,7 @@ const KINDS: [MessageType; 10] = [
 ];
 
 impl RaftMessage {
-    pub(super) fn is_append(&self) -> bool {
+    pub(crate) fn is_append(&self) -> bool {
         KINDS.get(usize::from(self.kind)) == Some(&MessageType::MsgAppend)
     }
 
@@ -72,7 +72,7 @@ impl RaftMessage {
         self.kind < 3
     }
 
-    pub(super) fn pack(mut message: pb::Message) -> Option<Self> {
+    pub(crate) fn pack(mut message: pb::Message) -> Option<Self> {
         Some(Self {
             kind: KINDS.iter().position(|&kind| kind == message.msg_type)? as u8,
             to: Seat(message.to),
@@ -106,7 +106,7 @@ impl RaftMessage {
     }
 
     /// `None` for a message that no correct peer sends.
-    pub(super) fn unpack(self) -> Option<pb::Message> {
+    pub(crate) fn unpack(self) -> Option<pb::Message> {
         let msg_type = *KINDS.get(usize::from(self.kind)).filter(|_| self.is_sane())?;
         let mut message = pb::Message { msg_type, ..pb::Message::default() };
         (message.to, message.from) = (self.to.0, self.from.0);

@@ -9,13 +9,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use itertools::Itertools;
-use serde::{Deserialize, Serialize};
-
-use crate::consensus::Seat;
-use crate::message::{Body, Roll};
+use crate::message::{Body, Report, Roll, Survivor};
 use crate::outbox::Outbox;
+use crate::seat::Seat;
 use crate::{GroupId, NodeId, Roster, Rules};
+use itertools::Itertools;
 
 pub(crate) const QUIET_FOR: Duration = Duration::from_secs(4);
 const CALL_LIMIT: Duration = Duration::from_secs(2);
@@ -26,27 +24,6 @@ const REPEAT_EVERY: Duration = Duration::from_millis(500);
 /// A re-formed group's counters start at least this far above any that were reported, to clear
 /// those that only the lost seats knew.
 const LEAP: u64 = 1 << 30;
-
-/// What one node knows of a group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Report {
-    pub survivor: Option<Survivor>,
-    /// The highest term and version of the group's that this node has met.
-    pub term: u64,
-    pub version: u64,
-    /// For the root group: the latest rules, if they are newer than the caller's.
-    pub rules: Option<Rules>,
-    /// Nodes that were added too lately for the caller to know.
-    pub added: Vec<NodeId>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Survivor {
-    pub seat: Seat,
-    /// The term and index of its last entry.
-    pub last: (u64, u64),
-    pub voters: Vec<Seat>,
-}
 
 /// Where a re-formed group starts.
 pub(crate) struct Remains {

@@ -12,7 +12,7 @@ const NUMBER_SHIFT: u32 = 58;
 /// was given it, and a number. No node takes the same one twice, so one that has given up or lost its
 /// log can only come back as another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Seat(pub(super) u64);
+pub(crate) struct Seat(pub(crate) u64);
 
 impl Seat {
     /// One that founds a group.
@@ -41,13 +41,13 @@ pub(crate) enum SeatChange {
     Remove(Seat),
 }
 
-pub(super) fn sorted(ids: &[u64]) -> Vec<Seat> {
+pub(crate) fn sorted(ids: &[u64]) -> Vec<Seat> {
     let mut seats: Vec<Seat> = ids.iter().map(|&id| Seat(id)).collect();
     seats.sort_unstable();
     seats
 }
 
-pub(super) fn conf_change(change: SeatChange) -> pb::ConfChange {
+pub(crate) fn conf_change(change: SeatChange) -> pb::ConfChange {
     let (change_type, seat) = match change {
         SeatChange::AddLearner(seat) => (pb::ConfChangeType::AddLearnerNode, seat),
         SeatChange::Promote(seat) => (pb::ConfChangeType::AddNode, seat),

@@ -1,16 +1,19 @@
 //! What cores say to each other.
 
+pub(crate) mod raft;
+mod update;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::{RaftMessage, Seat};
-use crate::roll::Report;
-use crate::view::Update;
+use self::raft::RaftMessage;
+pub(crate) use self::update::Update;
+use crate::seat::Seat;
 use crate::{
     Answer, DirId, Entry, FetchJob, GenId, GroupId, Incarnation, Name, NodeId, Progress, Request,
-    RequestId, SaveJob, ShardId, Topic,
+    RequestId, Rules, SaveJob, ShardId, Topic,
 };
 
 /// What one node's core says to another's.
@@ -212,4 +215,25 @@ impl Body {
     pub fn to_shard(shard: ShardId, message: ToLeader) -> Self {
         Self::Leader(GroupId::Shard(shard), message)
     }
+}
+
+/// What one node knows of a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub survivor: Option<Survivor>,
+    /// The highest term and version of the group's that this node has met.
+    pub term: u64,
+    pub version: u64,
+    /// For the root group: the latest rules, if they are newer than the caller's.
+    pub rules: Option<Rules>,
+    /// Nodes that were added too lately for the caller to know.
+    pub added: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Survivor {
+    pub seat: Seat,
+    /// The term and index of its last entry.
+    pub last: (u64, u64),
+    pub voters: Vec<Seat>,
 }

@@ -1,0 +1,126 @@
+//! The one decision about a growing file: it commits, or it fails.
+
+use std::sync::Arc;
+
+use super::Shard;
+use crate::output::Output;
+use crate::{
+    Attempt, Author, DirId, Entry, Failure, File, GenId, Generation, Incarnation, Kind, Name,
+    Refusal, State, Sum,
+};
+
+/// To the retries of any more, a failed file stays failed until one of these has written it again.
+const MOST_JOINERS: usize = 64;
+
+impl Shard {
+    pub(super) fn commit(
+        &mut self,
+        id: GenId,
+        sum: Sum,
+        [home, second]: [Incarnation; 2],
+        mtime_ns: Option<i64>,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        let (dir, name, mut entry) = self.place(id).ok_or(Refusal::NotFound)?;
+        let declared = growing(home, entry.generation(id))?.shape.declared_bytes;
+        if second.node() == home.node() || self.is_retired(second) {
+            return Err(Refusal::SecondRetired);
+        }
+        if let Some(declared) = declared.filter(|&declared| declared != sum.bytes) {
+            return Err(Refusal::Invalid(format!(
+                "it has {} bytes, and its rule declares {declared}",
+                sum.bytes
+            )));
+        }
+        if let Some(mtime_ns) = mtime_ns {
+            entry.meta.mtime_ns = mtime_ns;
+            entry.meta.ctime_ns = entry.meta.ctime_ns.max(mtime_ns);
+        }
+        if let Kind::File(file) = &mut entry.kind {
+            file.current.state = State::Committed(sum);
+            file.current.holders = vec![home, second];
+            file.previous = None;
+            if let Some(Author::Remains(failed)) = file.current.author {
+                return self.accept((dir, name), file.clone(), failed, output);
+            }
+            file.current.joiners = Vec::new();
+            file.current.author.take_if(|author| matches!(author, Author::Task(_)));
+        }
+        self.replace(dir, &name, Some(entry), output);
+        Ok(())
+    }
+
+    /// Moves `remains` from the name under which it grew to that of the generation that it is left
+    /// of. Until now that has kept its bytes.
+    fn accept(
+        &mut self,
+        from: (DirId, Name),
+        remains: File,
+        failed: GenId,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        let (dir, name, entry) = self.place(failed).ok_or(Refusal::Changed)?;
+        self.put(from.0, &from.1, None, output);
+        self.replace(dir, &name, Some(Entry { kind: Kind::File(remains), ..entry }), output);
+        Ok(())
+    }
+
+    pub(super) fn fail(
+        &mut self,
+        home: Incarnation,
+        id: GenId,
+        failure: Failure,
+        second: Option<Incarnation>,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        growing(home, self.generation(id).as_ref())?;
+        let second = second.filter(|&second| second != home && !self.is_retired(second));
+        self.edit(id, output, |generation| {
+            generation.state = State::Failed(Arc::new(failure));
+            generation.holders = [home].into_iter().chain(second).collect();
+        });
+        Ok(())
+    }
+
+    pub(super) fn share(&mut self, id: GenId, output: &mut Output) {
+        self.edit(id, output, |generation| {
+            generation.author.take_if(|author| matches!(author, crate::Author::Task(_)));
+        });
+    }
+
+    pub(super) fn join(&mut self, id: GenId, joiner: Attempt, output: &mut Output) {
+        self.edit(id, output, |Generation { state, joiners, .. }| {
+            if state.sum().is_none() && joiners.len() < MOST_JOINERS && !joiners.contains(&joiner) {
+                joiners.push(joiner);
+            }
+        });
+    }
+
+    pub(super) fn reached(
+        &mut self,
+        id: GenId,
+        safe_bytes: u64,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        if self.generation(id).is_some_and(|generation| generation.state == State::Growing) {
+            return Err(Refusal::Busy { home: id.home });
+        }
+        self.edit(id, output, |generation| {
+            if let State::Failed(failure) = &mut generation.state {
+                Arc::make_mut(failure).safe_bytes = failure.safe_bytes.max(safe_bytes);
+            }
+        });
+        Ok(())
+    }
+}
+
+/// A generation whose fate `sender` may still decide.
+fn growing(sender: Incarnation, generation: Option<&Generation>) -> Result<&Generation, Refusal> {
+    let generation = generation.ok_or(Refusal::NotFound)?;
+    match &generation.state {
+        State::Growing if generation.id.home == sender => Ok(generation),
+        State::Growing => Err(Refusal::Retired),
+        State::Failed(failure) => Err(Refusal::AlreadyFailed(failure.clone())),
+        State::Committed(_) | State::Freed(_) => Err(Refusal::Changed),
+    }
+}

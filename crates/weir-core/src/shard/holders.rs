@@ -1,0 +1,113 @@
+//! Who holds a generation: judging the copies that a node has, and listing or striking it.
+
+use super::Shard;
+use crate::output::Output;
+use crate::{Answer, GenId, Incarnation, Outcome, Refusal, State, Sum};
+
+/// What is to become of a copy.
+#[derive(PartialEq)]
+enum Verdict {
+    Keep,
+    /// It is needed, and not listed yet.
+    Claim,
+    /// It is good, but two others are listed.
+    Surplus,
+    Discard,
+}
+
+impl Shard {
+    fn verdict(&self, holder: Incarnation, id: GenId, held: Option<Sum>) -> Verdict {
+        let Some(generation) = self.generation(id) else { return Verdict::Discard };
+        let is_replaced = generation.holders.iter().any(|other| other.node() == holder.node());
+        let is_needed = self.following.staying(&generation).count() < 2
+            || self.index.together.contains(&id)
+                && self.following.apart_from(holder, &generation).is_some();
+        match generation.state {
+            _ if generation.holders.contains(&holder) => Verdict::Keep,
+            State::Growing => Verdict::Keep,
+            State::Freed(_) => Verdict::Discard,
+            State::Committed(sum) if held != Some(sum) => Verdict::Discard,
+            // Any of them may be the one with the most.
+            State::Failed(_) if self.following.edition > 0 => Verdict::Claim,
+            _ if is_replaced || (is_needed && !self.following.draining.contains(&holder)) => {
+                Verdict::Claim
+            }
+            _ => Verdict::Surplus,
+        }
+    }
+
+    pub fn audit(&self, holder: Incarnation, copies: &[(GenId, Option<Sum>)]) -> Answer {
+        if self.is_retired(holder) {
+            return Err(Refusal::Retired);
+        }
+        let (mut claim, mut surplus, mut discard, mut growing) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let mut elsewhere = Vec::new();
+        for &(id, held) in copies {
+            if let Some(shard) = self.elsewhere(id) {
+                elsewhere.push((id, shard));
+                continue;
+            }
+            match self.verdict(holder, id, held) {
+                Verdict::Keep
+                    if self.generation(id).is_some_and(|kept| kept.state == State::Growing) =>
+                {
+                    growing.push(id)
+                }
+                Verdict::Keep => {}
+                Verdict::Claim => claim.push(id),
+                Verdict::Surplus => surplus.push(id),
+                Verdict::Discard => discard.push(id),
+            }
+        }
+        let floors = self.following.floors();
+        Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors, elsewhere })
+    }
+
+    pub(super) fn claim(
+        &mut self,
+        holder: Incarnation,
+        copies: &[(GenId, Option<Sum>)],
+        output: &mut Output,
+    ) {
+        for &(id, held) in copies {
+            let Some(mut generation) = self.generation(id) else { continue };
+            if self.verdict(holder, id, held) != Verdict::Claim {
+                continue;
+            }
+            let following = &self.following;
+            generation.holders.retain(|other| other.node() != holder.node());
+            generation.holders.push(holder);
+            let staying: Vec<Incarnation> = following.staying(&generation).collect();
+            match following.apart_from(holder, &generation) {
+                Some(other) if staying.len() > 2 && self.index.together.contains(&id) => {
+                    generation.holders = vec![other, holder]
+                }
+                _ if staying.len() >= 2 => generation.holders = staying,
+                _ => {}
+            }
+            self.edit(id, output, |old| *old = generation);
+        }
+    }
+
+    /// Refused while the file grows, because a commit that names `holder` may still be on its way.
+    pub(super) fn disown(
+        &mut self,
+        holder: Incarnation,
+        id: GenId,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        match self.generation(id) {
+            Some(generation) if generation.state == State::Growing => {
+                return Err(Refusal::Busy { home: id.home });
+            }
+            Some(generation) if generation.holders.contains(&holder) => {
+                self.edit(id, output, |generation| {
+                    generation.holders.retain(|&other| other != holder)
+                });
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

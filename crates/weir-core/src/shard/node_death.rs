@@ -1,0 +1,114 @@
+//! What a shard does when the roster changes. Above all, a dead node's growing files fail.
+
+use std::sync::Arc;
+
+use super::Shard;
+use crate::output::Output;
+use crate::{Failure, Following, Generation, Refusal, Roster, Rules, Standing, State};
+
+impl Shard {
+    /// Whether this shard has acted on all that `roster` says.
+    pub fn is_following(&self, roster: &Roster) -> bool {
+        let wanted = Following::of(roster, 0, 0);
+        let ours = &self.following;
+        (&ours.floors, &ours.draining, ours.rules_version, ours.edition)
+            == (&wanted.floors, &wanted.draining, wanted.rules_version, wanted.edition)
+            && ours.racks == wanted.racks
+    }
+
+    pub(super) fn follow(
+        &mut self,
+        following: Following,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        if following.version <= self.following.version {
+            return Ok(());
+        }
+        let new_rules = following.rules_version != self.rules.version;
+        let mut is_judged_anew = false;
+        if new_rules {
+            let rules = Rules::try_from((following.rules_version, following.rules.clone()));
+            let old = std::mem::replace(&mut self.rules, rules.map_err(Refusal::Invalid)?);
+            is_judged_anew = !self.is_judged_as_by(&old.pipeline);
+            self.touched.extend(self.dirs.keys());
+        }
+        let old = std::mem::replace(&mut self.following, following);
+        if is_judged_anew {
+            self.reindex();
+        } else if old.draining != self.following.draining || old.racks != self.following.racks {
+            let entries = self.dirs.values().flat_map(|dir| dir.entries.whole().values());
+            self.index.judge_holders_anew(&self.following, entries);
+        }
+        if new_rules {
+            self.drop_all_settled(output);
+        }
+        if old.floors != self.following.floors {
+            self.retire(output);
+        }
+        Ok(())
+    }
+
+    /// Fails the growing files of retired incarnations, frees their locks, and strikes them from all
+    /// holders.
+    pub(super) fn retire(&mut self, output: &mut Output) {
+        self.free_retired_locks(output.version);
+        self.edit_all(output, |shard, old| {
+            let is_orphan = old.state == State::Growing && shard.is_retired(old.id.home);
+            let is_hit = is_orphan || old.holders.iter().any(|&holder| shard.is_retired(holder));
+            let mut new = is_hit.then(|| old.clone())?;
+            new.holders.retain(|&holder| !shard.is_retired(holder));
+            if is_orphan {
+                let (name, _) = shard.following.floors.get(&old.id.home.node())?;
+                let cause = format!("its writer's node {name} was lost");
+                let at_ns = shard.following.at_ns;
+                new.state = State::Failed(Arc::new(Failure { cause, at_ns, safe_bytes: 0 }));
+            }
+            Some(new)
+        });
+    }
+
+    /// Any fate, claim or release may have been lost. So growing files fail, copies must be claimed
+    /// again, and every view is replaced.
+    pub fn reform(&mut self, at_ns: i64, output: &mut Output) {
+        let cause = "its part of the catalog lost most of its disks".into();
+        let failure = Arc::new(Failure { cause, at_ns, safe_bytes: 0 });
+        self.edit_all(output, |_, old| {
+            let state = match old.state {
+                State::Growing => State::Failed(failure.clone()),
+                _ => old.state.clone(),
+            };
+            Some(Generation { state, holders: Vec::new(), ..old.clone() })
+        });
+        self.touched.clear();
+        for dir in self.dirs.values_mut() {
+            (dir.version, dir.info.removed_at) = (output.version, output.version);
+        }
+        (self.dropped_at, self.reformed_ns) = (output.version, Some(at_ns));
+    }
+}
+
+impl Following {
+    /// As [`Roster::floors`].
+    pub(super) fn floors(&self) -> u64 {
+        self.floors.values().fold(0, |sum, (_, floor)| floor.0.wrapping_add(sum))
+    }
+
+    pub(super) fn of(roster: &Roster, version: u64, at_ns: i64) -> Self {
+        let draining =
+            roster.members.values().filter(|member| member.standing == Standing::Draining);
+        Self {
+            version,
+            floors: roster
+                .members
+                .iter()
+                .map(|(&node, member)| (node, (member.host.name.clone(), member.floor())))
+                .collect(),
+            draining: draining.map(|member| member.incarnation).collect(),
+            rules_version: roster.rules.version,
+            rules: roster.rules.text.clone(),
+            at_ns,
+            edition: 1,
+            racks: roster.racks(),
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Starting a generation, having its name logged, and reporting how far it has grown.
+
+use std::time::{Duration, Instant};
+
+use tokio::sync::oneshot;
+use weir_core::{
+    Answer, Author, Create, DirId, Entry, GenId, Input, Meta, Name, Over, PROGRESS_EVERY, Refusal,
+    Request, Shape, ShardOp,
+};
+use weir_data::Catalog;
+
+use super::Writer;
+use crate::Node;
+use crate::names::entry_of;
+
+/// How long a name may stay busy, with a writer that is closing or whose node has just died.
+const BUSY_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A create that is not answered yet. If its caller leaves, the file must not grow for ever.
+struct Creating {
+    writer: Writer,
+    answer: Option<oneshot::Receiver<Answer>>,
+}
+
+impl Node {
+    /// Starts a generation, and returns once that is logged. `rank` is its step's place in the
+    /// pipeline, which decides who gets memory when it is short.
+    #[expect(clippy::too_many_arguments, reason = "they are the fields of `Create`")]
+    pub async fn create(
+        &self,
+        dir: DirId,
+        name: Name,
+        shape: Shape,
+        meta: Meta,
+        over: Over,
+        moved_from: Option<GenId>,
+        rank: u8,
+        author: Option<Author>,
+    ) -> Result<(Writer, Entry), Refusal> {
+        let writer = self.begin(dir, shape, rank).await;
+        let (generation, inode) = (writer.id(), None);
+        let create = Create { dir, name, generation, shape, meta, over, moved_from, author, inode };
+        writer.log_create(create).await.map(|entry| (writer, entry))
+    }
+
+    /// Starts a generation in `dir`'s shard. [`Writer::log_create`] or [`Writer::discard`] must follow.
+    pub async fn begin(&self, dir: DirId, shape: Shape, rank: u8) -> Writer {
+        let generation = self.0.shell.when_serving(|core| core.new_generation(dir)).await;
+        Writer { node: self.clone(), writing: self.0.data.create(generation, shape, rank) }
+    }
+
+    /// Starts a generation that is deleted from the first: scratch space for its writer alone.
+    pub async fn create_deleted(&self, dir: DirId, rank: u8) -> Writer {
+        let writer = self.begin(dir, Shape::default(), rank).await;
+        writer.discard();
+        writer
+    }
+
+    /// Tells the core how far this node's files have grown, and sleeps while none grows.
+    pub(crate) async fn report_progress(self) {
+        loop {
+            self.0.created.notified().await;
+            let mut is_growing = true;
+            while is_growing {
+                tokio::time::sleep(PROGRESS_EVERY).await;
+                let growing = self.0.data.growing();
+                is_growing = !growing.is_empty();
+                self.0.shell.input(Input::Growing(growing));
+            }
+        }
+    }
+}
+
+impl Writer {
+    /// Has its create logged. If that is refused, its bytes are discarded.
+    pub async fn log_create(&self, create: Create) -> Result<Entry, Refusal> {
+        // A writer that has gone ahead cannot be told to try again.
+        let patience = if create.inode.is_some() { BUSY_PATIENCE } else { Duration::ZERO };
+        let deadline = Instant::now() + patience;
+        let request = Request::Shard(create.dir.shard(), ShardOp::Create(create));
+        loop {
+            let (_, answer) = self.node.0.shell.submit(request.clone());
+            match (Creating { writer: self.clone(), answer: Some(answer) }).finish().await {
+                Err(Refusal::Busy { .. }) if Instant::now() < deadline => {
+                    tokio::time::sleep(BUSY_PATIENCE / 20).await;
+                }
+                answer => return answer.inspect_err(|_| self.discard()),
+            }
+        }
+    }
+
+    /// Frees its bytes once it is closed. The log must not know of it.
+    pub fn discard(&self) {
+        self.node.0.data.discard(self.id());
+    }
+}
+
+impl Creating {
+    async fn finish(&mut self) -> Result<Entry, Refusal> {
+        let answer = self.answer.as_mut().ok_or(Refusal::Retired)?.await;
+        self.answer = None;
+        let (node, generation) = (&self.writer.node.0, self.writer.id());
+        let entry = answer.unwrap_or(Err(Refusal::Retired)).and_then(entry_of);
+        if let Ok(entry) = &entry {
+            node.replacing.note(entry);
+            node.shell.holding(generation, None);
+            node.created.notify_one();
+            self.writer.logged();
+        }
+        entry
+    }
+}
+
+impl Drop for Creating {
+    fn drop(&mut self) {
+        let Some(answer) = self.answer.take() else { return };
+        let writer = self.writer.clone();
+        self.writer.node.spawn(async move {
+            let mut creating = Self { writer, answer: Some(answer) };
+            match creating.finish().await {
+                // A refusal means that it has been deleted or has failed already.
+                Ok(_) => drop(creating.writer.fail("its creation was interrupted".into()).await),
+                Err(_) => creating.writer.discard(),
+            }
+        });
+    }
+}
