@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use weir_faults::check::{self, Limits};
-use weir_faults::record::{self, Destination, Event, Fault, Recorder};
+use weir_faults::check::{self, History, Limits};
+use weir_faults::record::{self, Destination, Event, Fault, Line, Recorder};
 use weir_faults::workload::{self, Launcher, Night, Plan};
-use weir_faults::{bench, rules, soak};
+use weir_faults::{bench, drill, rules, soak};
 
 /// Records what programs get from weir while nodes fail, and judges the record
 #[derive(Parser)]
@@ -24,6 +24,23 @@ enum Action {
         site: Site,
         #[command(flatten)]
         plan: Plan,
+    },
+    /// Play this machine's share of a night that keeps to the clock, with faults at set times
+    Drill {
+        #[command(flatten)]
+        site: Site,
+        #[command(flatten)]
+        options: drill::Options,
+    },
+    /// Until stopped, note in a record whenever the cluster is healthy, and print what changes
+    Watch {
+        #[command(flatten)]
+        site: Site,
+    },
+    /// Show what each fault of a drill cost the other nodes
+    Figures {
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
     },
     /// List and read every scan of a night that has ended
     Audit {
@@ -109,6 +126,10 @@ fn actor() -> Result<Vec<std::ffi::OsString>> {
     Ok(vec![std::env::current_exe()?.into(), "act".into()])
 }
 
+fn load(records: &[PathBuf]) -> Result<Vec<Line>> {
+    Ok(records.iter().map(|path| record::load(path)).collect::<Result<Vec<_>>>()?.concat())
+}
+
 fn main() -> Result<ExitCode> {
     match Action::parse() {
         Action::Pipeline => print!("{}", rules::pipeline()),
@@ -117,6 +138,11 @@ fn main() -> Result<ExitCode> {
             let launcher = site.launcher()?;
             let scans = Night::start(launcher.clone(), plan).wait().len();
             println!("{scans} scans; {} tasks succeeded here", launcher.successes());
+        }
+        Action::Drill { site, options } => drill::run(&options, &site.launcher()?),
+        Action::Watch { site } => drill::watch(&*site.launcher()?),
+        Action::Figures { records } => {
+            print!("{}", drill::table(&History::new(load(&records)?, Limits::default())?));
         }
         Action::Audit { site, night, scans, shares, share } => {
             let scans = (share..scans).step_by(shares.get());
@@ -132,8 +158,7 @@ fn main() -> Result<ExitCode> {
             Note::Calm => Event::Calm,
         }),
         Action::Check { limits, records } => {
-            let records: Result<Vec<_>> = records.iter().map(|path| record::load(path)).collect();
-            let verdict = check::judge(records?.concat(), limits)?;
+            let verdict = check::judge(load(&records)?, limits)?;
             print!("{verdict}");
             return Ok(if verdict.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
         }

@@ -19,7 +19,7 @@ mod verdict;
 
 use std::time::Duration;
 
-pub use history::{Call, Handle, History};
+pub use history::{Call, Handle, History, NEVER, clock};
 pub use verdict::{Promise, Verdict};
 
 use crate::record::Line;

@@ -96,6 +96,14 @@ pub fn act() -> ! {
             paths.iter().for_each(|path| _ = actor.look(path));
             true
         }
+        Job::Sweep { paths } => {
+            for path in &paths {
+                if actor.look(path).is_some() {
+                    actor.move_file(path, None);
+                }
+            }
+            true
+        }
         Job::Move { path, to } => actor.move_file(&path, to.as_deref()).is_some(),
         Job::Gather { folders } => folders.iter().filter(|f| !actor.gather(f)).count() == 0,
         Job::AreCommitted { paths } => {

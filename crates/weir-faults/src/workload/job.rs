@@ -62,6 +62,10 @@ pub enum Job {
     Look {
         paths: Vec<String>,
     },
+    /// The same, and then deletes each.
+    Sweep {
+        paths: Vec<String>,
+    },
     /// Renames a file as soon as it exists, or deletes it if there is no new name.
     Move {
         path: String,

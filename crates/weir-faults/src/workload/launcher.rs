@@ -97,9 +97,19 @@ impl Launcher {
     }
 
     /// Runs `weir ARGUMENTS…` beside a node, and returns whether it succeeded.
-    pub(super) fn weir(&self, node: usize, arguments: &[&str]) -> bool {
+    pub(crate) fn weir(&self, node: usize, arguments: &[&str]) -> bool {
         let output = self.weir_command(node).args(arguments).output();
         output.is_ok_and(|output| output.status.success())
+    }
+
+    /// What `weir status --json` says beside a node, or null.
+    pub(crate) fn status(&self, node: usize) -> serde_json::Value {
+        let output = self.weir_command(node).args(["status", "--json"]).output();
+        serde_json::from_slice(&output.expect("run weir").stdout).unwrap_or_default()
+    }
+
+    pub(crate) fn name(&self, node: usize) -> &str {
+        &self.nodes[node].0
     }
 
     fn weir_command(&self, node: usize) -> Command {

@@ -11,9 +11,11 @@ mod launcher;
 mod ledger;
 mod night;
 mod outside;
+mod paced;
 mod signals;
 
 pub use actor::{JOB_VARIABLE, act};
 pub use job::{Ending, Job, Writing};
 pub use launcher::{Launcher, Task};
 pub use night::{Night, Plan, audit};
+pub use paced::{Pace, sleep_until};
