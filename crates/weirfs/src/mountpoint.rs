@@ -5,11 +5,10 @@
 //! The folder beneath a mount admits nobody.
 
 use std::ffi::{CString, OsStr};
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt, symlink};
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::mpsc;
@@ -30,8 +29,6 @@ use crate::text;
 
 /// Nobody can make this, not even root with `mkdir -p`.
 const NOWHERE: &str = "/proc/weir-is-not-mounted";
-/// What `fusermount3` needs of a folder. It cannot be listed, and so does not look empty.
-const MOUNTABLE: u32 = 0o300;
 /// How long a mount may outlast its server's lock.
 const DYING_LIMIT: Duration = Duration::from_secs(5);
 
@@ -230,31 +227,26 @@ fn staging_path(path: &Path) -> PathBuf {
 fn mount_on_empty<T>(path: &Path, mount: impl FnOnce(&Path) -> io::Result<T>) -> Result<T> {
     let shown = text::path(path);
     ensure!(!path.is_symlink(), "{shown} is a symbolic link; mount on the folder that it leads to");
-    crate::folder::make_private(parent_of(path))?;
-    let _ = DirBuilder::new().mode(MOUNTABLE).create(path);
     crate::folder::make_private(path)?;
-    // Through the descriptor, this still reaches the folder once the mount covers it.
-    let held = File::options().read(true).custom_flags(libc::O_PATH).open(path)?;
-    let folder = PathBuf::from(format!("/proc/self/fd/{}", held.as_raw_fd()));
-    // An administrator's folder keeps its mode.
-    let set_mode = |mode| drop(fs::set_permissions(&folder, Permissions::from_mode(mode)));
+    if path.metadata()?.permissions().mode() & 0o777 == 0 {
+        fs::set_permissions(path, Permissions::from_mode(0o700))?;
+    }
+    let folder = File::open(path)?;
+    // Through the descriptor, this still sees the folder once the mount covers it.
     let check_empty = || {
-        if fs::read_dir(&folder).is_ok_and(|mut names| names.next().is_some()) {
-            set_mode(0o700);
-            bail!(
-                "{shown} holds files that were written while weir was not mounted; move them away first"
-            );
-        }
+        let is_empty = rustix::fs::Dir::read_from(&folder)?.count() <= [".", ".."].len();
+        ensure!(
+            is_empty,
+            "{shown} holds files that were written while weir was not mounted; move them away first"
+        );
         Ok(())
     };
     check_empty()?;
-    set_mode(MOUNTABLE);
-    let mounted = mount(path).inspect_err(|_| set_mode(0));
-    let mounted = mounted
+    let mounted = mount(path)
         .with_context(|| format!("cannot mount {shown} (`weir doctor` checks this host)"))?;
-    set_mode(0o400);
     check_empty()?;
-    set_mode(0);
+    // An administrator's folder keeps its mode.
+    let _ = folder.set_permissions(Permissions::from_mode(0));
     Ok(mounted)
 }
 

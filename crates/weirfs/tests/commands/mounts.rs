@@ -102,21 +102,22 @@ fn a_restarting_nodes_mount_is_never_an_empty_folder() {
 
 /// `scripts/test` also runs this where user namespaces are forbidden.
 #[test]
-fn a_mount_alone_in_its_folder_is_never_an_empty_folder_to_a_writer() {
+fn a_mount_alone_in_its_folder_is_never_a_local_folder() {
     let cluster = Cluster::start(WEIR, "");
     cluster.weir(&["down"]).succeeds();
     let settings = cluster.folder().join("cluster.toml");
     let moved = fs::read_to_string(&settings).unwrap().replace("mnt/n1", "alone/n1");
     fs::write(settings, moved).unwrap();
     cluster.restart();
-    let (stray, is_over) = (cluster.folder().join("alone/n1/stray"), AtomicBool::new(false));
+    let (mount, is_over) = (cluster.folder().join("alone/n1"), AtomicBool::new(false));
     let device = |file: fs::File| rustix::fs::fstat(file).map(|found| found.st_dev).ok();
     let local = device(fs::File::open(cluster.folder()).unwrap());
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_over.load(SeqCst) {
-                let made = fs::File::create(&stray).ok().and_then(device);
+                let made = fs::File::create(mount.join("stray")).ok().and_then(device);
                 assert_ne!(made, local, "a file was made on the local disk");
+                assert_ne!(fs::File::open(&mount).ok().and_then(device), local, "it was bare");
             }
         });
         let restarts = scope.spawn(|| {
