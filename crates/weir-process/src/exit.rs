@@ -55,15 +55,15 @@ pub fn of(tid: u32) -> Exit {
         Some(false) => {}
         None => return Exit::Unseen,
     }
+    // This comes first, as it cannot be told of a process that has been reaped meanwhile.
+    let is_private = is_private(tid);
     // The last thread closes the files, and it may have been leaving with a status of its own when
     // the process was killed. This path, unlike the one under `task`, has the process's.
     let Ok(stat) = parsed::<Stat>(&format!("/proc/{tid}/stat")) else { return Exit::Unseen };
     let flags = StatFlags::from_bits_truncate(stat.flags);
     match stat.exit_code {
         _ if !flags.contains(StatFlags::PF_EXITING) => Exit::Running,
-        Some(0) if is_private(tid) => {
-            Exit::Hidden { is_killed: flags.contains(StatFlags::PF_SIGNALED) }
-        }
+        Some(0) if is_private => Exit::Hidden { is_killed: flags.contains(StatFlags::PF_SIGNALED) },
         status => status.map_or(Exit::Unseen, |status| Exit::With(ExitStatus::from_raw(status))),
     }
 }

@@ -16,8 +16,8 @@
 //! | none | as `"exit"`, or it is closed and another task waits for it | as `"exit"` |
 //! | `after` | it is closed, and those files are committed | |
 //!
-//! While it is in doubt how one of its writers ended, it must meet `"exit"` as well. A streamed file
-//! with a hole fails where it would commit.
+//! While it is in doubt how one of its writers ended, it does not commit, and fails with any of its
+//! tasks. A streamed file with a hole fails where it would commit.
 
 use std::sync::Arc;
 
@@ -207,13 +207,11 @@ impl Growth {
             FileCommit::Bytes(_) => false,
             FileCommit::Exit => is_over || is_closed && self.terms.is_unruled && seen.is_wanted,
         };
-        (is_met && (is_over || !is_in_doubt)).then(|| {
-            match self.terms.shape.streamed && seen.has_hole {
-                true => Err("it is streamed, and was closed with an unwritten range; \
+        (is_met && !is_in_doubt).then(|| match self.terms.shape.streamed && seen.has_hole {
+            true => Err("it is streamed, and was closed with an unwritten range; \
                              with `stream = false` a hole reads as zeros"
-                    .into()),
-                false => Ok(()),
-            }
+                .into()),
+            false => Ok(()),
         })
     }
 
@@ -223,6 +221,10 @@ impl Growth {
 
     pub fn is_growing(&self) -> bool {
         self.phase == Phase::Growing
+    }
+
+    pub fn has_running_task(&self) -> bool {
+        self.tasks_running > 0
     }
 
     pub fn terms(&self) -> &Terms {

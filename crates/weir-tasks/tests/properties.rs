@@ -130,7 +130,7 @@ impl Life {
         };
         is_met
             && (self.holds == 0 && !self.has_failed)
-            && (self.doubts == 0 || exited_well)
+            && self.doubts == 0
             && !(terms.shape.streamed && seen.has_hole)
     }
 }

@@ -76,6 +76,7 @@ impl GrowingFile {
 
     /// Logs its end if nothing more is needed for that. True if it has ended.
     pub async fn conclude(&self, node: &Node) -> bool {
+        self.judged().await;
         let terms = self.state.borrow().growth.terms().clone();
         if !terms.prerequisites.is_empty()
             && node.is_serving()

@@ -8,12 +8,18 @@
 //! Where its status cannot be seen, the file is in doubt: see [`GrowingFile::suspect`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::time::timeout;
 use weir_process::exit::{Exit, mishap};
 use weir_tasks::Event;
 
 use crate::growing::file::{GrowingFile, State};
 use crate::processes::process::Process;
+
+/// How long after its task's end a process's status may still be on its way.
+const REPORT_LAG: Duration = Duration::from_secs(2);
+const UNSEEN: &str = "ended in a way that this kernel does not show";
 
 impl GrowingFile {
     /// `process` has the file open.
@@ -28,7 +34,7 @@ impl GrowingFile {
     }
 
     /// A process has ended with the file open, and its status cannot be seen yet. The file waits
-    /// for that, or else for its tasks to exit 0.
+    /// for that, and fails if its tasks end first.
     pub fn suspect(self: &Arc<Self>, process: &Arc<Process>) {
         self.update(|state| {
             state.suspects.push(process.clone());
@@ -36,11 +42,26 @@ impl GrowingFile {
         });
         let (growing, process) = (self.clone(), process.clone());
         tokio::spawn(async move {
+            let is_over =
+                || growing.until(|it| !it.growth.is_growing() || !it.growth.has_running_task());
             tokio::select! {
                 () = process.life.recorded() => growing.update(State::judge_suspects),
-                () = growing.until(|state| !state.growth.is_growing()) => {}
+                () = is_over() => drop(timeout(REPORT_LAG, process.life.recorded()).await),
             }
+            is_over().await;
+            growing.update(|state| {
+                state.judge_suspects();
+                if state.suspects.iter().any(|suspect| Arc::ptr_eq(suspect, &process)) {
+                    state.tell(Event::Failed(process.blame(UNSEEN).into()));
+                }
+            });
         });
+    }
+
+    /// Returns once every doubt that its tasks have left behind has been settled.
+    pub async fn judged(&self) {
+        let is_over = |state: &State| state.growth.is_growing() && !state.growth.has_running_task();
+        self.until(|state| state.suspects.is_empty() || !is_over(state)).await;
     }
 }
 

@@ -150,8 +150,11 @@ impl Handle {
             growing.judge(&last.process, last.exit);
         }
         // Not for every handle: `echo x > f; exit 1` would fail or commit by a race.
-        if write_handle.mapped.load(Relaxed) || is_written_since || is_late {
+        if write_handle.mapped.load(Relaxed) || is_written_since {
             growing.judge(&self.opener, self.opener.life.now());
+        } else if is_late && let Some(status) = self.opener.life.status() {
+            // The server itself may be what is late, so this alone raises no doubt.
+            growing.judge(&self.opener, Exit::With(status));
         }
     }
 }

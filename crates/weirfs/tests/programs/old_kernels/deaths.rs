@@ -55,3 +55,23 @@ fn a_killed_writer_fails_its_file_although_its_task_exits_0() {
         assert_eq!(settled(&cluster, how), "failed");
     }
 }
+
+/// The shell reaps it at once, and hides its status. A healthy one may fail only where nothing at all
+/// can tell weir how it ended.
+#[test]
+fn a_death_that_only_a_shell_saw_never_commits() {
+    let cluster = crate::cluster(PIPELINE).start();
+    let is_new_enough = crate::maps_files_that_are_written();
+    let ways = ["hidden", "fixed", "untouched", "synced"];
+    for how in &ways[..if is_new_enough { 4 } else { 2 }] {
+        for end in ["kill", "1", "0"] {
+            let path = format!("{how}-{end}");
+            let task = cluster.task(0, "w", &format!("$BIN/die {how} {end} {path} || true")).wait();
+            let state = settled(&cluster, &path);
+            assert_eq!(task.status.success(), state == "committed", "{path}: {task}");
+            if end != "0" || is_new_enough {
+                assert_eq!(state == "committed", end == "0", "{path}: {task}");
+            }
+        }
+    }
+}
