@@ -32,6 +32,17 @@ That check missed a ring that was first used after two ordinary calls, and an or
 | Compare the offset with the descriptor's position in `fdinfo` | Reasoned. A program with explicit offsets leaves that at 0, where every second reading starts |
 | Read the ring's submission entries (chosen) | They stay in the process's memory, and say -1 outright |
 
-A call that starts where one of the handle's last 16 did is refused if any entry is a read or write without an offset, or if the entries cannot be seen.
-Most processes have no ring, and that is remembered until their address space changes size. It would miss a program that overwrote every such entry,
-or made 16 other calls on the file, between one call and its repeat.
+The first version looked at the entries only when a call started where one of the handle's last 16 did. A program that overwrote its entries, took its ring
+down or made 16 calls in between got wrong bytes. The fault was in judging a call by what came after it.
+
+## Judging each call as it is made
+
+A call with no offset starts at its descriptor's position. So in a process that has a ring, a request that starts there must be accounted for, by an entry that
+names that offset or by an ordinary system call. If an entry has no offset, the first call is refused. If the entry is gone, as with a deep queue on a small ring,
+the call is served, and the next unexplained one at that position is refused. To refuse the first would fail honest programs at offset 0, by a race.
+
+That needs to know, at every request, whether the process has a ring. Making one maps shared memory, so the server keeps the process's `statm` open, and reads
+its `maps` again only when the pages that are not private have changed in number. That is one `pread` for each request. Kernels before 6.14 pay it only under `O_DIRECT`.
+
+**What it cannot see.** A ring that is made inside memory that the process already has (`IORING_SETUP_NO_MMAP`) changes no count. The process's descriptors are
+searched for one when a handle first repeats an offset, so such a program gets its error one call later. Nothing in a request says that it came through io_uring.

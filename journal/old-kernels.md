@@ -30,8 +30,39 @@ The kernel refuses to rename a mount point only if the caller's namespace has a 
 unmount what it inherits one by one, but it can `pivot_root` away from all of it, and still rename through a descriptor.
 Root unmounts the two, since `pivot_root` fails on a diskless host. That replaced `MOVE_MOUNT_BENEATH`, which needed Linux 6.5.
 
-**The gap remains** where user namespaces are forbidden, as by Ubuntu 24.04's AppArmor policy. `weir doctor` says so, and a server
-refuses to start over files that were written into the gap.
+**Where user namespaces are forbidden,** as by Ubuntu 24.04's AppArmor policy, nobody can rename a mount point. Anyone can rename a folder above one. So
+a mount that is alone in its parent is replaced while a link that leads nowhere stands in for that parent, and hosts' default mount is now alone. The folder beneath
+has mode 000 once it is covered, which closes the gap at a stop on any host.
+
+A mount that shares its parent, as in a cluster on one machine, is still a bare folder while `fusermount3` runs, and a server refuses to start over files that
+were written then. That cannot be mended: `fusermount3` demands a writable folder under the final name, and to move the parent would fail the other nodes' programs.
+Mode 300 would at least refuse a listing, but fuser opens the folder for reading.
+
+## A death that nobody saw
+
+Before Linux 6.15 a reaped process has no status, and a set-user-ID or undumpable one shows 0. A file that such a process kept open was committed if its task exited 0,
+so `writer || true` hid a crash. It now fails unless the status is known, so the status has to be found for healthy writers.
+
+| Source | Verdict |
+|---|---|
+| `weir run`, for what it reaps | Kept. It has the command and orphans, but not what a shell reaps |
+| The kernel's process connector | Kept. It reports every exit to any user since 6.6, which is also the first kernel that maps a growing file. Not inside a container |
+| Tracing the writer | Reasoned. It is refused for just the hidden programs, and stops the others at each signal |
+| A descriptor that every process inherits, so that each exit sends a FLUSH | Reasoned. It costs each process a request, and Python closes it in its children |
+
+A RELEASE that is merely late no longer raises a doubt, since a loaded server would then fail healthy files.
+
+## An append that is not one
+
+`RWF_NOAPPEND` shows only in the caller's system call, which is hidden under `ptrace_scope = 2`, and under 1 outside `weir run`. Such a write appended. The kernel puts a true
+append at the size that it last knew, which is between the end of its last write on that node id and the file's size. A hidden write anywhere else is now refused.
+
+Inside that range, which is empty unless another writer has added bytes since, the two requests are the same in every field. To refuse both would break concurrent `>>`, so it appends.
+
+## A guest that panicked
+
+One boot of three, on a loaded host, died on an `int3` in `sched_clock_cpu`. Linux patches its own code by way of a breakpoint, and qemu 7.2's other processors can keep
+a translation of it. Nearly all patching is done while booting, so the guest boots on one processor, with `tsc=reliable`, and starts the others afterwards.
 
 ## Who dies when memory runs out
 

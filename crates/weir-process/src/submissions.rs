@@ -1,47 +1,155 @@
-//! What a process has asked of io_uring. The entries that it submits stay in its memory.
+//! What a process has asked of io_uring. The entries that it submits stay in its memory until it
+//! uses their places again.
 
+use std::fs::{self, File};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
-use procfs::process::{MMapPath, Process};
+use parking_lot::Mutex;
 
-use super::sight;
+use super::{descriptors, sight};
 
-/// Where a ring's file has its entries.
-const ENTRIES_OFFSET: u64 = 0x1000_0000;
+const RING_NAME: &str = "anon_inode:[io_uring]";
+/// Where a ring's file has its entries, as `maps` shows it.
+const ENTRIES_OFFSET: &str = "10000000";
 const ENTRY_BYTES: usize = 64;
-/// `READV`, `WRITEV`, `READ` and `WRITE`, and their forms for registered buffers.
-const TRANSFERS: [u8; 8] = [1, 2, 22, 23, 4, 5, 60, 61];
+const FIXED_FILE: u8 = 1;
 
-/// The size of a process's address space, which changes when it makes a ring.
-pub fn address_space(tid: u32) -> Option<u64> {
-    Some(Process::new(tid as i32).ok()?.statm().ok()?.size)
+/// Where the entries of each of a process's rings are. `None` if it has no ring.
+pub type Queues = Option<Arc<[Range<u64>]>>;
+
+/// One process's rings. Making one maps shared memory, so they are looked for again only when the
+/// amount of that has changed.
+#[derive(Default)]
+pub struct Rings(Mutex<Known>);
+
+#[derive(Default)]
+struct Known {
+    statm: Option<File>,
+    last: Option<(u64, Queues)>,
 }
 
-/// Where the entries of each of its rings are.
-pub async fn queues(tid: u32) -> Option<Vec<Range<u64>>> {
-    let find = move || {
-        let maps = Process::new(tid as i32).ok()?.maps().ok()?.into_iter();
-        let queues = maps.filter(|map| {
-            map.offset == ENTRIES_OFFSET
-                && matches!(&map.pathname, MMapPath::Path(path) if path == "anon_inode:[io_uring]")
-        });
-        Some(queues.map(|map| map.address.0..map.address.1).collect())
-    };
-    sight::aside(find).await
+/// A read or a write.
+pub struct Entry {
+    pub is_read: bool,
+    /// `None` for one of the ring's own table.
+    pub descriptor: Option<u32>,
+    /// `None` for the file's own position.
+    pub offset: Option<u64>,
 }
 
-/// Whether any entry reads or writes at its file's own position.
-pub async fn any_without_offset(tid: u32, queues: &[Range<u64>]) -> Option<bool> {
-    for queue in queues {
-        for start in queue.clone().step_by(sight::MOST_BYTES) {
-            let entries = sight::memory(tid, start, (queue.end - start) as usize).await?;
-            let has_none = |entry: &[u8; ENTRY_BYTES]| {
-                TRANSFERS.contains(&entry[0]) && entry[8..16] == [0xff; 8]
-            };
-            if entries.as_chunks().0.iter().any(has_none) {
-                return Some(true);
-            }
+impl Rings {
+    /// Whether it is known to have none. This costs one system call, and never blocks.
+    pub fn are_none(&self, tid: u32) -> bool {
+        let known = &mut *self.0.lock();
+        let Some((pages, None)) = known.last else { return false };
+        known.pages_not_private(tid) == Some(pages)
+    }
+
+    pub async fn find(&self, tid: u32) -> Queues {
+        let (pages, last) = {
+            let known = &mut *self.0.lock();
+            (known.pages_not_private(tid)?, known.last.clone())
+        };
+        if let Some((_, queues)) = last.filter(|last| last.0 == pages) {
+            return queues;
+        }
+        let maps = sight::aside(move || super::text_of(&format!("/proc/{tid}/maps")).ok()).await;
+        let Some(maps) = maps else { return has_ring_descriptor(tid).then(Arc::default) };
+        let queues = Arc::from_iter(maps.lines().filter_map(queue_on));
+        let queues = (!queues.is_empty() || has_ring_descriptor(tid)).then_some(queues);
+        self.0.lock().last = Some((pages, queues.clone()));
+        queues
+    }
+
+    /// For a process that has ended.
+    pub fn forget(&self) {
+        *self.0.lock() = Known::default();
+    }
+
+    /// Looks for a ring that was made in memory that the process already had.
+    pub fn look_again(&self, tid: u32) {
+        if has_ring_descriptor(tid) {
+            self.0.lock().last.take_if(|last| last.1.is_none());
         }
     }
-    Some(false)
+}
+
+impl Known {
+    fn pages_not_private(&mut self, tid: u32) -> Option<u64> {
+        let read = |statm: &File| {
+            let mut line = [0; 160];
+            let len = statm.read_at(&mut line, 0).ok()?;
+            let mut pages = str::from_utf8(&line[..len]).ok()?.split(' ').map(str::parse::<u64>);
+            let (all, private) = (pages.next()?.ok()?, pages.nth(4)?.ok()?);
+            all.checked_sub(private).filter(|_| all > 0)
+        };
+        // The thread whose file this is may have ended.
+        self.statm.as_ref().and_then(read).or_else(|| {
+            let statm = File::open(format!("/proc/{tid}/task/{tid}/statm")).ok()?;
+            let pages = read(&statm);
+            self.statm = Some(statm).filter(|statm| descriptors::is_spare(statm));
+            pages
+        })
+    }
+}
+
+fn queue_on(line: &str) -> Option<Range<u64>> {
+    let mut words = line.strip_suffix(RING_NAME)?.split(' ');
+    let (start, end) = words.next()?.split_once('-')?;
+    let range = u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?;
+    (words.nth(1)? == ENTRIES_OFFSET).then_some(range)
+}
+
+fn has_ring_descriptor(tid: u32) -> bool {
+    let mut open = fs::read_dir(format!("/proc/{tid}/fd")).into_iter().flatten().flatten();
+    open.any(|it| fs::read_link(it.path()).is_ok_and(|target| target.as_os_str() == RING_NAME))
+}
+
+/// Those that can be seen.
+pub async fn entries(tid: u32, queues: &[Range<u64>]) -> Vec<Entry> {
+    let mut entries = Vec::new();
+    for queue in queues {
+        for start in queue.clone().step_by(sight::MOST_BYTES) {
+            let bytes = sight::memory(tid, start, (queue.end - start) as usize).await;
+            entries.extend(bytes.unwrap_or_default().as_chunks().0.iter().filter_map(Entry::parse));
+        }
+    }
+    entries
+}
+
+impl Entry {
+    fn parse(bytes: &[u8; ENTRY_BYTES]) -> Option<Self> {
+        // Vectored, with a registered buffer, plain, and vectored with a registered buffer.
+        let is_read = match bytes[0] {
+            1 | 4 | 22 | 60 => true,
+            2 | 5 | 23 | 61 => false,
+            _ => return None,
+        };
+        let descriptor = u32::from_ne_bytes(*bytes[4..].first_chunk()?);
+        let offset = u64::from_ne_bytes(*bytes[8..].first_chunk()?);
+        Some(Self {
+            is_read,
+            descriptor: (bytes[1] & FIXED_FILE == 0).then_some(descriptor),
+            offset: (offset != u64::MAX).then_some(offset),
+        })
+    }
+}
+
+/// The thread's descriptors that have one of these inode numbers, each with its position.
+pub async fn positions(tid: u32, inodes: [u64; 2]) -> Vec<(u32, u64)> {
+    let position = move |descriptor: fs::DirEntry| {
+        let text = fs::read_to_string(descriptor.path()).ok()?;
+        let field = |name| {
+            text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse::<u64>().ok())
+        };
+        inodes.contains(&field("ino:")?).then_some(())?;
+        Some((descriptor.file_name().to_str()?.parse().ok()?, field("pos:")?))
+    };
+    let look = move || {
+        let open = fs::read_dir(format!("/proc/{tid}/fdinfo")).ok()?;
+        Some(open.flatten().filter_map(position).collect())
+    };
+    sight::aside(look).await.unwrap_or_default()
 }

@@ -246,7 +246,7 @@ fn mount_on_empty<T>(path: &Path, mount: impl FnOnce(&Path) -> io::Result<T>) ->
         .with_context(|| format!("cannot mount {shown} (`weir doctor` checks this host)"))?;
     check_empty()?;
     // An administrator's folder keeps its mode.
-    let _ = folder.set_permissions(Permissions::from_mode(0));
+    let _ = folder.set_permissions(Permissions::from_mode(0o000));
     Ok(mounted)
 }
 

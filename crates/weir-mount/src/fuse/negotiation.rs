@@ -1,13 +1,28 @@
 //! What weir asks of the kernel.
 
 use std::io;
+use std::sync::OnceLock;
 
 use fuser::{InitFlags, KernelConfig};
 
 /// The most that a kernel with default settings puts in one request.
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 
+/// The minor version of the kernel's protocol. Unlike its release, that follows what is backported.
+static PROTOCOL: OnceLock<u32> = OnceLock::new();
+
+/// Whether io_uring fails to move the offset of a handle with these flags. Linux 6.14 always does.
+pub(crate) fn misplaces_io_uring(open_flags: i32) -> bool {
+    PROTOCOL.get() >= Some(&42) || open_flags & libc::O_DIRECT != 0
+}
+
+/// Whether there may be `RWF_NOAPPEND`, which came with Linux 6.9.
+pub(crate) fn may_decline_to_append() -> bool {
+    PROTOCOL.get() >= Some(&40)
+}
+
 pub(crate) fn negotiate(config: &mut KernelConfig, memory_bytes: u64) -> io::Result<()> {
+    PROTOCOL.get_or_init(|| config.kernel_abi().1);
     let required = InitFlags::FUSE_ATOMIC_O_TRUNC
         | InitFlags::FUSE_POSIX_LOCKS
         | InitFlags::FUSE_FLOCK_LOCKS

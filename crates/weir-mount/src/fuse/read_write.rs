@@ -6,15 +6,20 @@ use fuser::{Errno, FileHandle, OpenFlags, ReplyData, ReplyWrite, Request, WriteF
 use weir_process::syscall;
 
 use crate::calls::access::Access;
+use crate::calls::call::Call;
 use crate::calls::errno;
 use crate::calls::read::request::ReadRequest;
 use crate::calls::read::{direct, waiting};
 use crate::calls::stat::setattr;
 use crate::calls::write::bytes::{self, WriteRequest};
 use crate::calls::write::close;
+use crate::error::Why;
 use crate::fuse::edge::{Edge, serve};
+use crate::fuse::negotiation;
 use crate::fuse::replies::{self, Refusable};
-use crate::processes::uring::Part;
+use crate::handles::appends;
+use crate::handles::handle::Handle;
+use crate::processes::uring::{Part, Suspicion};
 use crate::waits::waiters::Patience;
 
 impl Edge {
@@ -22,14 +27,14 @@ impl Edge {
         &self,
         request: &Request,
         fh: FileHandle,
-        read: ReadRequest,
+        (read, flags): (ReadRequest, OpenFlags),
         reply: ReplyData,
     ) {
         let _turn = self.turn(read.len);
         let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let tid = request.pid();
         handle.file.note_look(read.for_cache);
-        let suspicion = read.part(tid).and_then(|part| handle.uring.suspect(part));
+        let suspicion = read.part(tid).and_then(|part| self.suspect(&handle, part, flags));
         if let (None, Some(reader)) = (suspicion, handle.direct_reader(&self.fs, read)) {
             let fs = self.fs.clone();
             let caller = (request.request_id().0, tid);
@@ -46,7 +51,7 @@ impl Edge {
             return reply.data_vectored(&parts);
         }
         serve!(self, request, |mut call| {
-            if let Err(why) = handle.uring.judge(tid, suspicion).await {
+            if let Err(why) = judge(&call, &handle, suspicion).await {
                 return reply.refuse(errno::report_read(
                     &call.fs,
                     tid,
@@ -78,10 +83,11 @@ impl Edge {
         let appends = !from_cache && Access(flags.0).appends();
         let mut write = WriteRequest { offset: (!appends).then_some(offset), from_cache };
         let (len, is_off_end) = (bytes.len() as u32, appends && offset != handle.size());
+        let least_end = handle.file.kernel_end.wrote(offset, len, appends);
         let tid = request.pid();
         let part = |offset| Part { tid, offset, len: bytes.len(), is_read: false };
         let direct = write.offset.filter(|_| !from_cache);
-        let suspicion = direct.and_then(|offset| handle.uring.suspect(part(offset)));
+        let suspicion = direct.and_then(|offset| self.suspect(&handle, part(offset), flags));
         // The kernel leaves `O_SYNC` and `O_DSYNC` to the server.
         let syncs = flags.0 & libc::O_DSYNC != 0;
         let is_plain = !syncs && !is_off_end && suspicion.is_none();
@@ -90,12 +96,19 @@ impl Edge {
         }
         let bytes = self.fs.node.hold(bytes);
         serve!(self, request, |mut call| {
-            if let Err(why) = handle.uring.judge(tid, suspicion).await {
+            if let Err(why) = judge(&call, &handle, suspicion).await {
                 return reply.refuse(errno::report(&call.fs, tid, &handle.refuse_write(why)));
             }
             call.patience = if from_cache { Patience::Full } else { Patience::None };
-            if is_off_end && syscall::declines_to_append(call.tid).await == Some(true) {
-                write.offset = Some(offset);
+            if is_off_end && negotiation::may_decline_to_append() {
+                match syscall::declines_to_append(tid).await {
+                    Some(true) => write.offset = Some(offset),
+                    None if !appends::is_plausible(offset, least_end, handle.size()) => {
+                        let refusal = handle.refuse_write(Why::Unsupported(appends::UNSEEN));
+                        return reply.refuse(errno::report(&call.fs, tid, &refusal));
+                    }
+                    _ => {}
+                }
             }
             let mut written = Ok(());
             if how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
@@ -111,4 +124,25 @@ impl Edge {
             replies::answer(&call, reply, written, |reply, ()| reply.written(len));
         });
     }
+
+    fn suspect(&self, handle: &Handle, part: Part, flags: OpenFlags) -> Option<(Part, Suspicion)> {
+        // The kernel gives 0 for a caller in a namespace that the server cannot see into.
+        (negotiation::misplaces_io_uring(flags.0) && part.tid != 0).then_some(())?;
+        let suspicion = match handle.opener.pid == part.tid {
+            true => handle.uring.suspect(part, Some(&handle.opener)),
+            false => handle.uring.suspect(part, self.fs.callers.known(part.tid).as_deref()),
+        };
+        Some((part, suspicion?))
+    }
+}
+
+async fn judge(
+    call: &Call,
+    handle: &Handle,
+    suspected: Option<(Part, Suspicion)>,
+) -> Result<(), Why> {
+    let Some(suspected) = suspected else { return Ok(()) };
+    let inodes = [handle.file.node_id, handle.file.named.inode];
+    // Boxed, or each of thousands of stalled writes would have room for it.
+    Box::pin(handle.uring.judge(suspected, call.process(), inodes)).await
 }

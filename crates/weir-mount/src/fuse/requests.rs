@@ -222,11 +222,11 @@ impl Filesystem for Edge {
     }
 
     fn read(
-        &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64, len: u32, _: OpenFlags,
+        &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64, len: u32, flags: OpenFlags,
         owner: Option<LockOwner>, reply: ReplyData,
     ) {
         let read = ReadRequest { offset, len: len as usize, for_cache: owner.is_none() };
-        self.read_bytes(request, fh, read, reply);
+        self.read_bytes(request, fh, (read, flags), reply);
     }
 
     fn write(

@@ -13,6 +13,7 @@ use crate::files::locks::Lock;
 use crate::files::named::NamedFile;
 use crate::growing::file::GrowingFile;
 use crate::growing::write_handle::WriteHandle;
+use crate::handles::appends::KernelEnd;
 use crate::processes::process::Process;
 use crate::processes::uring::Uring;
 use crate::shared_memory::flow::Voucher;
@@ -54,6 +55,7 @@ pub(crate) struct OpenFile {
     pub node_id: u64,
     pub content: RwLock<Content>,
     pub seen: Seen,
+    pub kernel_end: KernelEnd,
     pub openers: Arc<Member<Openers>>,
 }
 
@@ -120,10 +122,15 @@ impl OpenFile {
         node_id: u64,
         content: Content,
     ) -> Arc<Self> {
+        let known_size = match &content {
+            Content::Reader(reader) => reader.try_size().and_then(Result::ok),
+            _ => None,
+        };
         Arc::new(Self {
             openers: sharing.by_inode.get_or(named.inode, Mutex::default),
             named,
             node_id,
+            kernel_end: KernelEnd::new(known_size.unwrap_or(0)),
             content: content.into(),
             seen: Default::default(),
         })

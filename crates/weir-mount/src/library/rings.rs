@@ -69,7 +69,8 @@ pub(crate) async fn lend_ring(
     }
     let (ring_bytes, most_rings) = limits(fs);
     let (offset, len) = (order.offset, order.call_bytes as usize);
-    if uid != fs.owner.0 || len > ring_bytes / 2 || offset >= MAX_OFFSET {
+    let is_fit = len <= ring_bytes / 2 && offset < MAX_OFFSET && !handle.uring.is_doubted();
+    if uid != fs.owner.0 || !is_fit {
         return None;
     }
     let is_mine = |lent: &&Lent| Arc::ptr_eq(&lent.process, process);

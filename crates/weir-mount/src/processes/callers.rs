@@ -65,7 +65,7 @@ impl Callers {
         self.totals.entry(step.into()).or_default().clone()
     }
 
-    fn known(&self, tid: u32) -> Option<Arc<Process>> {
+    pub fn known(&self, tid: u32) -> Option<Arc<Process>> {
         let process = self.threads.get(&tid)?.clone();
         (process.pid == tid || weir_process::is_thread_of(tid, process.pid)).then_some(process)
     }
@@ -88,6 +88,7 @@ impl Callers {
             task,
             bar,
             life,
+            rings: Default::default(),
             threads,
             program,
             is_tar,
@@ -150,6 +151,7 @@ impl Callers {
         process.threads.lock().iter().for_each(|&tid| self.forget(tid, &process));
         self.forget(process.pid, &process);
         process.second_walks.lock().clear();
+        process.rings.forget();
         // Only the files that it wrote still know of it, and only they need its status.
         if Arc::strong_count(&process) > 1 {
             process.life.record_end().await;

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use weir_process::life::Life;
+use weir_process::submissions::Rings;
 
 use crate::processes::removals::Removals;
 use crate::processes::second_walk::{Following, SecondWalk};
@@ -27,6 +28,8 @@ pub(crate) struct Process {
     pub task: Arc<TaskState>,
     pub bar: Option<Bar>,
     pub life: Life,
+    /// Those of io_uring.
+    pub rings: Rings,
     pub threads: Mutex<Vec<u32>>,
     pub program: Mutex<Option<(Instant, Arc<str>)>>,
     /// Whether the program that had this name is a `tar`.

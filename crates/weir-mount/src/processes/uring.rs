@@ -4,10 +4,9 @@
 //!
 //! - After a short count, io_uring asks for the remainder, and so reads the same bytes again. If that
 //!   request gets an error, the program gets the short count.
-//! - Calls at the descriptor's own position all go to one offset. A call that starts where a
-//!   recent one did is refused, if its process has submitted any without an offset.
-//!
-//! Requests are picked out by their shape. Only then is their thread looked at.
+//! - A call with no offset leaves its descriptor's position behind. So, in a process that has a ring,
+//!   each request that starts at that position must be accounted for. It is refused if its entry has
+//!   no offset. If its entry cannot be seen, the next such request on the handle is refused.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -16,11 +15,11 @@ use parking_lot::Mutex;
 use weir_process::{submissions, syscall};
 
 use crate::error::Why;
+use crate::processes::process::Process;
 
 /// The kernel splits a call into pieces of no less than this.
 const PIECE_BYTES: usize = 252 << 10;
 const REMAINDERS_REMEMBERED: usize = 64;
-const STARTS_REMEMBERED: usize = 16;
 const NO_POSITION: &str =
     "file position for io_uring, since the kernel does not move it; give each call an offset";
 
@@ -34,13 +33,10 @@ struct State {
     short: VecDeque<(Part, usize)>,
     /// The end of the last read, if it may not have been its call's last piece.
     piece_end: Option<u64>,
-    /// The offsets at which the latest calls began, oldest first.
-    starts: VecDeque<u64>,
-    /// Where the last request ended, if its call may go on from there.
-    next_piece: Option<u64>,
-    /// The last caller's queues, while it is this thread and its address space has this size.
-    queues: Vec<Range<u64>>,
-    queues_of: (u32, u64),
+    last_start: Option<u64>,
+    has_repeated: bool,
+    /// The bytes of a call that may have left the position behind.
+    doubted: Option<Range<u64>>,
 }
 
 /// One request.
@@ -55,11 +51,12 @@ pub(crate) struct Part {
 #[derive(Clone, Copy)]
 pub(crate) enum Suspicion {
     Remainder,
-    AtPosition,
+    NoOffset,
 }
 
 impl Uring {
-    pub fn suspect(&self, part: Part) -> Option<Suspicion> {
+    /// `process` is the caller's, if that is known yet.
+    pub fn suspect(&self, part: Part, process: Option<&Process>) -> Option<Suspicion> {
         let state = &mut *self.0.lock();
         let end = |&(short, got): &(Part, usize)| short.offset + got as u64;
         let is_remainder = |it @ &(short, got): &(Part, usize)| {
@@ -73,17 +70,19 @@ impl Uring {
         if found.and_then(|at| state.short.remove(at)).is_some_and(|it| part.offset != end(&it)) {
             return Some(Suspicion::Remainder);
         }
-        let is_repeat = state.starts.contains(&part.offset);
-        let end = (part.len >= PIECE_BYTES).then_some(part.offset + part.len as u64);
-        let is_piece = std::mem::replace(&mut state.next_piece, end) == Some(part.offset);
-        // Pieces must not crowd out the start of their call, but each may be a call of its own.
-        if is_piece && state.starts.len() == STARTS_REMEMBERED {
-            state.starts.remove(STARTS_REMEMBERED / 2);
-        } else if state.starts.len() == STARTS_REMEMBERED {
-            state.starts.pop_front();
-        }
-        state.starts.push_back(part.offset);
-        is_repeat.then_some(Suspicion::AtPosition)
+        let is_repeat = state.last_start.replace(part.offset) == Some(part.offset);
+        let is_clear = process.is_some_and(|Process { rings, .. }| {
+            if is_repeat && !std::mem::replace(&mut state.has_repeated, true) {
+                rings.look_again(part.tid);
+            }
+            rings.are_none(part.tid)
+        });
+        (!is_clear || state.doubted.is_some()).then_some(Suspicion::NoOffset)
+    }
+
+    /// Whether its descriptors' position may be wrong.
+    pub fn is_doubted(&self) -> bool {
+        self.0.lock().doubted.is_some()
     }
 
     /// Must be called before a read is answered. An error counts as no bytes.
@@ -91,54 +90,116 @@ impl Uring {
         let state = &mut *self.0.lock();
         let end = (got == part.len && got >= PIECE_BYTES).then_some(part.offset + got as u64);
         let follows_piece = std::mem::replace(&mut state.piece_end, end) == Some(part.offset);
+        if let Some(doubted) = &mut state.doubted
+            && doubted.end == part.offset + part.len as u64
+        {
+            doubted.end = part.offset + got as u64;
+        }
         if got < part.len && (got > 0 || follows_piece) {
             state.short.truncate(REMAINDERS_REMEMBERED);
             state.short.push_front((part, got));
         }
     }
 
-    /// Refuses a suspected request if it would give wrong bytes.
-    pub async fn judge(&self, tid: u32, suspicion: Option<Suspicion>) -> Result<(), Why> {
-        match suspicion {
-            Some(Suspicion::Remainder) if self.is_submitting(tid).await => {
-                Err(Why::Plain(libc::EINTR))
+    /// Refuses a suspected request if it would give wrong bytes. The kernel knows the handle's file
+    /// by one of `inodes`.
+    pub async fn judge(
+        &self,
+        (part, suspicion): (Part, Suspicion),
+        process: &Process,
+        inodes: [u64; 2],
+    ) -> Result<(), Why> {
+        if matches!(suspicion, Suspicion::Remainder) && is_submitting(part.tid, process).await {
+            return Err(Why::Plain(libc::EINTR));
+        }
+        let queues = process.rings.find(part.tid).await;
+        if queues.is_none() && !self.is_doubted() {
+            return Ok(());
+        }
+        let mut entries = submissions::entries(part.tid, &queues.clone().unwrap_or_default()).await;
+        entries.retain(|entry| entry.is_read == part.is_read);
+        let mut way = Way::Unseen;
+        if entries.iter().any(|entry| entry.offset == Some(part.offset)) {
+            way = Way::WithOffset;
+        }
+        entries.retain(|entry| entry.offset.is_none());
+        if way == Way::Unseen || !entries.is_empty() {
+            way = Way::of_call(part.tid).await.unwrap_or(way);
+        }
+        if way == Way::Unseen && queues.is_none() {
+            way = Way::Ordinary;
+        }
+        let is_harmless = way == Way::WithOffset || way == Way::Ordinary && !self.is_doubted();
+        if is_harmless && entries.is_empty() {
+            return Ok(());
+        }
+        let positions = submissions::positions(part.tid, inodes).await;
+        let lacks_offset = entries.iter().any(|entry| match entry.descriptor {
+            Some(named) => positions.iter().any(|&(descriptor, _)| descriptor == named),
+            None => way == Way::Unseen,
+        });
+        let is_at_position =
+            (!positions.is_empty()).then(|| positions.iter().any(|it| it.1 == part.offset));
+        let is_sound = (!lacks_offset || is_at_position == Some(false))
+            && (is_harmless || self.0.lock().doubt(part, way, is_at_position));
+        is_sound.then_some(()).ok_or(Why::Unsupported(NO_POSITION))
+    }
+}
+
+impl State {
+    /// Notes a request that nothing accounts for. False if it starts at a position that may be wrong.
+    /// A file that only a ring's table keeps open has no position to be seen.
+    fn doubt(&mut self, part: Part, way: Way, is_at_position: Option<bool>) -> bool {
+        let (start, end) = (part.offset, part.offset + part.len as u64);
+        match (&mut self.doubted, is_at_position) {
+            (Some(last), Some(true)) if last.end != start => return false,
+            (Some(all), None) if all.contains(&start) => return false,
+            (Some(all), None) => *all = all.start.min(start)..all.end.max(end),
+            // The next piece of the same call.
+            (Some(last), Some(false)) if last.end == start => last.end = end,
+            (_, Some(false)) => {}
+            (doubted, _) => *doubted = (way == Way::Unseen).then_some(start..end),
+        }
+        true
+    }
+}
+
+/// How a request was made.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Way {
+    WithOffset,
+    /// By a system call that moves the position.
+    Ordinary,
+    Unseen,
+}
+
+impl Way {
+    async fn of_call(tid: u32) -> Option<Self> {
+        match syscall::Raw::of(tid).await?.number {
+            libc::SYS_pread64 | libc::SYS_pwrite64 | libc::SYS_preadv | libc::SYS_pwritev => {
+                Some(Self::WithOffset)
             }
-            Some(_) if self.uses_position(tid).await => Err(Why::Unsupported(NO_POSITION)),
-            _ => Ok(()),
+            libc::SYS_read
+            | libc::SYS_write
+            | libc::SYS_readv
+            | libc::SYS_writev
+            | libc::SYS_preadv2
+            | libc::SYS_pwritev2
+            | libc::SYS_splice
+            | libc::SYS_sendfile
+            | libc::SYS_copy_file_range => Some(Self::Ordinary),
+            _ => None,
         }
     }
+}
 
-    /// A worker does not ask for remainders. Where calls are hidden, having a ring must do.
-    async fn is_submitting(&self, tid: u32) -> bool {
-        match weir_process::program(tid) {
-            name if name.starts_with("iou-") => !name.starts_with("iou-wrk"),
-            _ => match syscall::Raw::of(tid).await {
-                Some(call) => call.number == libc::SYS_io_uring_enter,
-                None => submissions::queues(tid).await.is_some_and(|queues| !queues.is_empty()),
-            },
-        }
-    }
-
-    async fn uses_position(&self, tid: u32) -> bool {
-        let Some(space) = submissions::address_space(tid) else { return false };
-        let known = {
-            let state = self.0.lock();
-            (state.queues_of == (tid, space)).then(|| state.queues.clone())
-        };
-        let queues = match known {
-            Some(queues) => queues,
-            None => {
-                let queues = submissions::queues(tid).await.unwrap_or_default();
-                // A ring may live in memory of the program's own.
-                let is_worker = || weir_process::program(tid).starts_with("iou-");
-                if queues.is_empty() && (is_worker() || self.is_submitting(tid).await) {
-                    return true;
-                }
-                let state = &mut *self.0.lock();
-                (state.queues_of, state.queues) = ((tid, space), queues.clone());
-                queues
-            }
-        };
-        submissions::any_without_offset(tid, &queues).await.unwrap_or(true)
+/// A worker does not ask for remainders. Where calls are hidden, having a ring must do.
+async fn is_submitting(tid: u32, process: &Process) -> bool {
+    match weir_process::program(tid) {
+        name if name.starts_with("iou-") => !name.starts_with("iou-wrk"),
+        _ => match syscall::Raw::of(tid).await {
+            Some(call) => call.number == libc::SYS_io_uring_enter,
+            None => process.rings.find(tid).await.is_some(),
+        },
     }
 }

@@ -74,3 +74,29 @@ fn a_look_at_the_start_of_a_small_file_does_not_free_it() {
     assert_eq!(cluster.task(1, "r", "cat a.once").succeeds().len(), 15_000);
     cluster.task(2, "r", "cat a.once").fails_with("No data available");
 }
+
+/// Under Yama, an ordinary user's server cannot see the calls of a program outside `weir run`.
+#[test]
+fn an_unseen_write_that_sets_o_append_aside_never_appends() {
+    let cluster = crate::cluster("").start();
+    for (path, start) in [("fresh", "os.write(fd, b'12345')"), ("committed", "pass")] {
+        cluster.shell(0, "printf 12345 > committed").succeeds();
+        let open = format!("fd = os.open('{path}', os.O_WRONLY | os.O_CREAT | os.O_APPEND)");
+        let code = format!("import os; {open}; {start}; os.pwritev(fd, [b'X'], 1, 0x20)");
+        let edit = cluster.shell(0, &format!("/usr/bin/python3 -Sc \"{code}\"")).wait();
+        let read = cluster.shell(1, &format!("cat {path}")).wait();
+        match edit.status.success() {
+            true => assert_eq!(read.stdout, "1X345"),
+            false => assert!(!read.status.success() || read.stdout == "12345", "{read}"),
+        }
+    }
+}
+
+#[test]
+fn unseen_appenders_that_opened_a_file_apart_are_not_refused() {
+    let cluster = crate::cluster("").start();
+    cluster.shell(0, "echo 0 > log").succeeds();
+    let line = "exec 3>> log 4>> log; for fd in 3 4 3 3 4; do echo $fd >&$fd; echo - >> log; done";
+    cluster.shell(0, line).succeeds();
+    assert_eq!(cluster.shell(1, "tr -d '\\n' < log").succeeds(), "03-4-3-3-4-");
+}

@@ -31,9 +31,9 @@ fn reads_of_any_size_and_depth_end_where_the_file_does() {
 fn calls_at_the_files_position_are_right_or_refused() {
     let cluster = crate::cluster("").start();
     let whole = "aabbccdd";
-    cluster.shell(0, &format!("printf {whole} > in")).succeeds();
+    cluster.shell(0, &format!("printf '{whole}%64s' > in")).succeeds();
     let run = |words| cluster.task(0, "w", &format!("{PRELUDE} uring-position {words}")).wait();
-    for calls in ["uuuu", "--uu", "-u--"] {
+    for calls in ["uuuu", "--uu", "-u--", "oooo", "-o--", "wwww", "-w--", "-x--", "uu--"] {
         let (read, written) =
             (run(format!("read {calls} 0<> in")), run(format!("write {calls} > out{calls}")));
         assert!(whole.starts_with(&read.stdout), "{calls} read {}", read.stdout);
@@ -45,4 +45,13 @@ fn calls_at_the_files_position_are_right_or_refused() {
             assert!(written.stderr.contains("give each call an offset"), "{}", written.stderr);
         }
     }
+}
+
+/// Each entry's place has been used again before its call reaches the mount.
+#[test]
+fn calls_with_offsets_work_although_their_entries_are_gone() {
+    let cluster = crate::cluster("").start();
+    let run = |words| cluster.task(0, "w", &format!("{PRELUDE} uring-position {words}")).succeeds();
+    run("write eeee > file");
+    assert_eq!(run("read eeee 0<> file"), "aabbccdd");
 }

@@ -1,0 +1,36 @@
+//! Telling an append from a write with `RWF_NOAPPEND`, where the caller's system call is hidden.
+//!
+//! Both come with the handle's `O_APPEND`. The kernel puts an append at the size that it last knew,
+//! which is not the end if the file has since been changed by another node id, or through a ring.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use crate::shared_memory::flow::MAX_OFFSET;
+
+pub(crate) const UNSEEN: &str = "RWF_NOAPPEND from a program that the server may not inspect";
+
+/// The least size that the kernel can have for one node id.
+pub(crate) struct KernelEnd(AtomicU64);
+
+impl KernelEnd {
+    pub fn new(known_size: u64) -> Self {
+        Self(known_size.into())
+    }
+
+    /// Notes where the kernel has put a write, and returns the size from before.
+    pub fn wrote(&self, offset: u64, len: u32, appends: bool) -> u64 {
+        let end = offset.saturating_add(len.into());
+        match appends {
+            // That size is a stand-in, and lasts only until the kernel next asks.
+            _ if offset >= MAX_OFFSET => self.0.load(Relaxed),
+            true => self.0.swap(end, Relaxed),
+            false => self.0.fetch_max(end, Relaxed),
+        }
+    }
+}
+
+/// Whether the kernel can have taken `offset` for the end of a file that now has `size` bytes.
+pub(crate) fn is_plausible(offset: u64, least_end: u64, size: u64) -> bool {
+    let has_been_cut = least_end > size;
+    has_been_cut || (least_end..=size).contains(&offset) || offset >= MAX_OFFSET
+}
