@@ -1,12 +1,13 @@
 //! One request from a program: who makes it, how it waits, and how it looks at the catalog.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use futures_util::future::poll_immediate;
+use futures_util::future::{join_all, poll_immediate};
 use weir_core::{DirId, DirView, Entry, Name, Outcome, Request, ShardOp, Topic};
 use weir_tasks::Terms;
 
@@ -141,14 +142,40 @@ impl Call {
     ) -> Result<R> {
         let (node, task) = (&self.fs.node, &self.process().task);
         self.admit(path).await?;
-        if !task.has_synced(dir) {
-            self.wait(path, Awaited::Cluster, node.sync(Topic::Dir(dir))).await?;
-            task.note_synced(dir);
+        self.sync(dir, path).await?;
+        let mut look = |view: &DirView| (look(view), view.info().crossed_at);
+        let (seen, crossed_at) = match node.try_look(dir, &mut look) {
+            Some(seen) => seen,
+            None => self.wait(path, Awaited::Cluster, node.look(dir, look)).await?,
+        };
+        if task.views.saw(dir, crossed_at) {
+            Box::pin(self.sync_now(Vec::new(), path)).await?;
         }
-        match node.try_look(dir, &mut look) {
-            Some(seen) => Ok(seen),
-            None => self.wait(path, Awaited::Cluster, node.look(dir, look)).await,
+        Ok(seen)
+    }
+
+    async fn sync(&self, dir: DirId, path: &Name) -> Result<()> {
+        let views = &self.process().task.views;
+        if let Some(round) = views.needs_sync(dir) {
+            self.wait(path, Awaited::Cluster, self.fs.node.sync(Topic::Dir(dir))).await?;
+            views.note_synced(dir, round);
         }
+        Ok(())
+    }
+
+    /// Brings up to date, all at once, these views and those that the task sees on the board.
+    pub async fn sync_now(&self, mut dirs: Vec<DirId>, path: &Name) -> Result<()> {
+        let views = &self.process().task.views;
+        if views.uses_board.load(Relaxed) {
+            dirs.extend(self.fs.polled.dirs());
+        }
+        let stale = dirs.into_iter().filter_map(|dir| Some((dir, views.needs_sync(dir)?)));
+        let each = BTreeMap::from_iter(stale).into_iter().map(async |(dir, round)| {
+            self.fs.node.sync(Topic::Dir(dir)).await;
+            views.note_synced(dir, round);
+        });
+        let all = join_all(each);
+        self.wait(path, Awaited::Cluster, all).await.map(drop)
     }
 
     /// What is at a place now, to the caller.

@@ -8,14 +8,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio_util::task::AbortOnDropHandle;
-use weir_core::GenId;
+use weir_core::{GenId, Grant, ShardId};
 use weir_node::NodeLock;
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::caller::sharing;
 use crate::calls::open::opening::Opening;
-use crate::calls::write::settled::BUSY_GRACE;
+use crate::calls::write::settled::{self, BUSY_GRACE};
 use crate::error::{Error, Result, Why};
 use crate::files::locks::{Claim, Lock};
 use crate::files::sizes::committed_bytes;
@@ -48,6 +48,10 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
         return Ok(());
     };
     let path = named.path();
+    if is_exclusive {
+        // It would not keep out those who lock the file's other name.
+        settled::check_single(call, &named.place(), &named.last_entry()).await?;
+    }
     let is_shared = |held: &(Lock, _)| held.0.exclusive == Some(false);
     if lock.is_flock && is_exclusive && named.locks.owned_like(&lock).iter().any(is_shared) {
         // As in Linux. Two holders that both upgrade would otherwise wait for each other.
@@ -62,18 +66,20 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
         }
         let taken = claim(call, &handle, &lock, sleep).await?.ok_or_else(busy)?;
         call.check_locks(&path)?;
-        let (was_held, claim) = (taken.was_held(), guard(call, &handle, &lock, taken));
+        // HDF5 measures a file before it locks it, so that must not change while the call waits.
+        let is_too_late = lock.is_flock && !sleep && taken.was_held();
+        let claim = guard(call, &handle, &lock, taken);
         let before = named.locks.owned_like(&lock);
         if !named.locks.try_set(lock, &Some(claim.clone())) {
             continue;
         }
         call.fs.locked_files.add(named, &claim);
         handle.opener.task.locks.took(&claim);
+        let (shard, grant) = (claim.taken.span().shard(), claim.taken.grant());
         drop(claim);
-        let renewal = renew_all(call, &handle).await;
+        let renewal = renew_all(call, &handle, shard, grant).await;
         match renewal {
-            // It came while the lock was held, by one who went on to write.
-            Ok(Renewal::Moved) if was_held && !sleep => {}
+            Ok(Renewal::Moved) if is_too_late => {}
             Ok(Renewal::Current | Renewal::Moved) => {
                 named.locks.vouch(&lock, || handle.vouch(call.process(), &lock));
                 return Ok(());
@@ -82,16 +88,18 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
         }
         named.locks.restore(&lock, before);
         let Renewal::Behind(place, growing) = renewal? else { return Err(busy()) };
-        let patience = if sleep { COMMIT_PATIENCE } else { BUSY_GRACE };
-        let settled = await_settled(&call.fs.node, &place, growing);
-        let settled = tokio::time::timeout(patience, wanting(&call.fs.node, &place.path, settled));
-        let awaited = if sleep { Awaited::Commit } else { Awaited::Cluster };
-        match (call.wait(&place.path, awaited, settled).await?, sleep) {
-            (Ok(_), _) if sleep || !was_held => {}
-            (_, true) => return Err(Why::Busy.at(&place.path)),
-            (_, false) => return Err(busy()),
+        if is_too_late || !await_commit(call, &place, growing).await? {
+            return Err(if sleep { Why::Busy.at(&place.path) } else { busy() });
         }
     }
+}
+
+/// False if another node goes on writing it for longer than a lock may wait.
+async fn await_commit(call: &Call, place: &Place, growing: GenId) -> Result<bool> {
+    let settled = await_settled(&call.fs.node, place, growing);
+    let settled =
+        tokio::time::timeout(COMMIT_PATIENCE, wanting(&call.fs.node, &place.path, settled));
+    Ok(call.wait(&place.path, Awaited::Commit, settled).await?.is_ok())
 }
 
 /// `F_GETLK`. Of another node's lock, only its kind is known.
@@ -140,15 +148,33 @@ fn guard(call: &Call, handle: &Handle, lock: &Lock, taken: NodeLock) -> Arc<Clai
 }
 
 /// Brings up to date the locked file, and the others that the lock may guard.
-async fn renew_all(call: &Call, locked: &Arc<Handle>) -> Result<Renewal> {
-    call.process().task.forget_synced();
+///
+/// The kernel does not say which those are. So it is all of the task's, if the file has had a rival
+/// lock since they were last brought up to date.
+async fn renew_all(
+    call: &Call,
+    locked: &Arc<Handle>,
+    shard: ShardId,
+    grant: Grant,
+) -> Result<Renewal> {
+    let task = &call.process().task;
+    task.views.forget();
+    let is_news = task.locks.is_news(shard, grant);
+    let mut others = if is_news { locked.task_handles() } else { locked.neighbours() };
+    others.retain(|other| !Arc::ptr_eq(&other.file, &locked.file));
+    if is_news {
+        let movers = others.iter().filter(|it| !sharing::is_listed_for(call, &it.file.named));
+        let dirs = movers.chain([locked]).map(|handle| handle.file.named.dir()).collect();
+        call.sync_now(dirs, &locked.file.named.path()).await?;
+    }
     let own = renew(call, locked, true).await?;
-    for handle in locked.guarded() {
-        if !Arc::ptr_eq(&handle.file, &locked.file)
-            && let behind @ Renewal::Behind(..) = renew(call, &handle, false).await?
-        {
+    for handle in others {
+        if let behind @ Renewal::Behind(..) = renew(call, &handle, false).await? {
             return Ok(behind);
         }
+    }
+    if is_news && !matches!(own, Renewal::Behind(..)) {
+        task.locks.caught_up(shard, grant);
     }
     Ok(own)
 }

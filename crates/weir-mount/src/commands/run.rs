@@ -13,6 +13,7 @@ use crate::tasks::coverage::mark;
 use crate::tasks::failures::by_folder;
 use crate::tasks::identity::Identity;
 use crate::tasks::task::{ENDED_AT_ONCE, PATHS_REPORTED, TaskReport, TaskState};
+use crate::waits::wanting::WANTED_FOR;
 
 /// Each step of a chain of failures quotes the one before.
 const CAUSE_BYTES: usize = 400;
@@ -87,6 +88,7 @@ impl Task {
     pub async fn end(self, end: TaskEnd) -> TaskReport {
         if end == TaskEnd::Exited(0) {
             self.fs.unlogged.logged_for(self.state.key).await;
+            self.state.guessed_dirs.fault_in_ending().inspect(|fault| self.state.fail(fault));
         }
         let is_no_retry = end == TaskEnd::Exited(0) && self.fail_if_no_retry();
         if end == TaskEnd::Exited(0)
@@ -190,8 +192,13 @@ impl Task {
     }
 
     /// Leaves a file to its other writers. To wait for them could deadlock, so the log is told that
-    /// their retries must not silently drop this task's bytes.
+    /// their retries must not silently drop this task's bytes. A closed file with no rule commits
+    /// instead, as it would for a reader, and those retries start from that.
     async fn share(&self, growing: &GrowingFile) {
+        if self.fs.node.pipeline().file_rule(&growing.named.path()).is_none() && !growing.is_open()
+        {
+            growing.want(tokio::time::Instant::now() + WANTED_FOR);
+        }
         let share = Request::Shard(growing.id.shard(), weir_core::ShardOp::Share(growing.id));
         growing.created().await;
         // Only a retired node is refused, and then the task's end is too.

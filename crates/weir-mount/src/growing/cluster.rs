@@ -71,9 +71,9 @@ impl GrowingFile {
         for path in paths.iter().filter(|_| task.identity.is_retry) {
             if let Ok(Walk::Found(place, _)) = walk(node, path, true).await {
                 let is_rewritten = |view: &DirView| {
-                    let failed =
-                        view.get(&place.name).and_then(|it| it.file()?.current.failed_attempt());
-                    (!task.identity.follows(failed)).then_some(())
+                    let entry = view.get(&place.name);
+                    let file = entry.as_ref().and_then(|entry| entry.file());
+                    (!file.is_some_and(|file| task.identity.has_failed(file))).then_some(())
                 };
                 node.wait_for(place.dir, Some(&place.name), |view, _| is_rewritten(view)).await;
             }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::Refusal;
+use futures_util::future::join_all;
+use weir_core::{Attempt, Refusal, Request, ShardOp};
+use weir_node::Node;
 use weir_tasks::{Ending, Event};
 
 use crate::error::describe_rule;
@@ -43,6 +45,9 @@ impl GrowingFile {
                 "{path} ({}) has failed: {cause}",
                 describe_rule(&table.node.pipeline(), &path)
             );
+            let tasks = self.state.borrow().tasks.clone();
+            let joiners = tasks.iter().skip(1).map(|task| task.identity.attempt);
+            join_all(joiners.map(|joiner| self.log_joiner(&table.node, joiner))).await;
             // A refusal means that it is deleted, or that its node's retirement has failed it.
             if self.writer.fail(cause.to_string()).await.is_err() {
                 self.log_size(table);
@@ -60,6 +65,15 @@ impl GrowingFile {
             Box::pin(task.identity.announce(&table.node, &path, inode)).await?;
         }
         self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await.map(drop)
+    }
+
+    /// Lets a task's retries start clean, should the file fail. A program outside `weir run` has no
+    /// retry, and has been told that its bytes are safe, so then nobody's may.
+    pub async fn log_joiner(&self, node: &Node, joiner: Option<Attempt>) {
+        let op = joiner.map_or(ShardOp::Share(self.id), |joiner| ShardOp::Join(self.id, joiner));
+        self.created().await;
+        // Only a retired node is refused.
+        drop(node.call(Request::Shard(self.id.shard(), op)).await);
     }
 
     /// This node has shown more of it than it has reported, and a size must not shrink.

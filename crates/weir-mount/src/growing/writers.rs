@@ -57,9 +57,11 @@ impl Hold {
     /// Makes `process` and its task writers of the file.
     pub fn enlist(&self, process: &Arc<Process>) {
         let task = &process.task;
+        let mut has_joined = false;
         self.0.update(|state| {
             state.add_author(process);
             if state.tasks.iter().all(|known| known.key != task.key) {
+                has_joined = !state.tasks.is_empty();
                 state.tasks.reserve_exact(1);
                 state.tasks.push(task.clone());
                 state.tell(Event::TaskJoined { is_in_run: task.step.is_some() });
@@ -70,6 +72,11 @@ impl Hold {
             }
             state.heed(task);
         });
+        if let Some(table) = self.0.table.upgrade().filter(|_| has_joined) {
+            // The file's failure says this again, unless it is that of its node.
+            let (growing, attempt) = (self.0.clone(), task.identity.attempt);
+            tokio::spawn(async move { growing.log_joiner(&table.node, attempt).await });
+        }
     }
 }
 

@@ -90,13 +90,13 @@ impl Handle {
         }
     }
 
-    fn task_handles(&self) -> Vec<Arc<Handle>> {
+    pub fn task_handles(&self) -> Vec<Arc<Handle>> {
         self.siblings.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
-    /// Its task's handles that a lock on it may be meant to guard. A directory that has a lock of
-    /// its own, such as a casacore table, is left to that.
-    pub fn guarded(&self) -> Vec<Arc<Handle>> {
+    /// Its task's handles that any lock on it is likely to be meant for: those beside it, and
+    /// read-write ones in a directory that has no lock of its own, as a casacore table has.
+    pub fn neighbours(&self) -> Vec<Arc<Handle>> {
         let (dir, mut handles) = (self.file.named.dir(), self.task_handles());
         let locked_dirs = self.opener.task.locks.locked_dirs.lock();
         handles.retain(|handle| {

@@ -93,6 +93,11 @@ impl Polled {
         self.0.lock().as_mut().filter(|board| board.memory.address().inode == inode).map(work)
     }
 
+    /// The directories whose views its answers come from.
+    pub fn dirs(&self) -> Vec<DirId> {
+        self.0.lock().iter().flat_map(|board| board.dirs.keys().copied()).collect()
+    }
+
     /// The mount is about to show this size, so the board may never again show less.
     pub fn showing(&self, place: &Place, id: GenId, safe_bytes: u64) {
         if let Some(board) = &*self.0.lock()

@@ -152,7 +152,7 @@ impl Identity {
     pub fn sees(&self, path: &Name, entry: Option<Entry>) -> Option<Entry> {
         match entry? {
             Entry { kind: Kind::File(file), inode, version, meta } if self.has_failed(&file) => {
-                self.note_shown(path, file.current.failed_attempt());
+                self.note_shown(path, self.failed_by(&file));
                 let kind = Kind::File(File { current: *file.previous?, previous: None });
                 Some(Entry { kind, inode, version, meta })
             }
@@ -162,6 +162,11 @@ impl Identity {
 
     /// Whether an earlier attempt of this task has failed `file`.
     pub fn has_failed(&self, file: &File) -> bool {
-        self.follows(file.current.failed_attempt())
+        self.failed_by(file).is_some()
+    }
+
+    /// That attempt.
+    pub fn failed_by(&self, file: &File) -> Option<Attempt> {
+        file.current.failed_attempts().find(|&failed| self.follows(Some(failed)))
     }
 }

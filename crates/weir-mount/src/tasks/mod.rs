@@ -2,9 +2,11 @@
 
 pub mod coverage;
 pub mod failures;
+pub mod guessed_dirs;
 pub mod identity;
 pub mod locks;
 pub mod made;
 pub mod task;
 pub mod totals;
 pub mod versions;
+pub mod views;

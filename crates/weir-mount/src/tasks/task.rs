@@ -1,25 +1,26 @@
 //! One task, and what becomes of its files.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use weir_core::{DirId, GenId, Name};
+use weir_core::{GenId, Name};
 
 use crate::files::named::NamedFile;
 use crate::tasks::coverage::Reads;
 use crate::tasks::failures::Failed;
+use crate::tasks::guessed_dirs::GuessedDirs;
 use crate::tasks::identity::Identity;
 use crate::tasks::locks::TaskLocks;
 use crate::tasks::totals::Totals;
+use crate::tasks::views::Views;
 
 /// A task may end with tens of thousands of files, and each takes memory while its end is logged.
 pub(crate) const ENDED_AT_ONCE: usize = 1024;
 pub(crate) const PATHS_REPORTED: usize = 100;
-const DIRECTORIES_REMEMBERED: usize = 1 << 16;
 const FAILURES_REMEMBERED: usize = 1 << 16;
 
 /// What became of a task's files. The lists hold the first hundred.
@@ -64,11 +65,10 @@ pub(crate) struct TaskState {
     /// Turns to log its files' commits, and their failures, which must not wait behind those.
     pub turns_to_commit: Semaphore,
     pub turns_to_fail: Semaphore,
-    /// False where many processes may hide behind it, so that every look is a first one.
+    /// False where many processes may hide behind it.
     remembers: bool,
-    synced: Mutex<HashSet<DirId>>,
-    /// The directories whose names it has checked, after the kernel may have skipped them.
-    checked: Mutex<HashSet<DirId>>,
+    pub views: Views,
+    pub guessed_dirs: GuessedDirs,
     pub ledger: Mutex<Ledger>,
 }
 
@@ -94,7 +94,7 @@ impl TaskState {
         remembers: bool,
     ) -> Arc<Self> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
-        let (key, (gatherer, synced, checked, ledger)) =
+        let (key, (gatherer, guessed_dirs, ledger)) =
             (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
         Arc::new(Self {
             key,
@@ -109,44 +109,14 @@ impl TaskState {
             turns_to_commit: Semaphore::new(ENDED_AT_ONCE),
             turns_to_fail: Semaphore::new(ENDED_AT_ONCE),
             remembers,
-            synced,
-            checked,
+            views: Views::new(remembers),
+            guessed_dirs,
             ledger,
         })
     }
 
     pub fn lone(totals: Arc<Totals>, remembers: bool) -> Arc<Self> {
         Self::new(None, 0, Identity::default(), totals, remembers)
-    }
-
-    pub fn has_synced(&self, dir: DirId) -> bool {
-        self.synced.lock().contains(&dir)
-    }
-
-    pub fn note_synced(&self, dir: DirId) {
-        self.remember(&self.synced, dir);
-    }
-
-    /// Its next look at any directory is a first one again.
-    pub fn forget_synced(&self) {
-        self.synced.lock().clear();
-        self.checked.lock().clear();
-    }
-
-    pub fn has_checked(&self, dir: DirId) -> bool {
-        self.checked.lock().contains(&dir)
-    }
-
-    pub fn note_checked(&self, dir: DirId) {
-        self.remember(&self.checked, dir);
-    }
-
-    fn remember(&self, dirs: &Mutex<HashSet<DirId>>, dir: DirId) {
-        let mut dirs = dirs.lock();
-        if dirs.len() == DIRECTORIES_REMEMBERED {
-            dirs.clear();
-        }
-        dirs.extend(self.remembers.then_some(dir));
     }
 
     /// Makes this one of the tasks that write `growing`. False if its end cannot be reported.

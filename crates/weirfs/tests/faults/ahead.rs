@@ -128,6 +128,39 @@ fn a_name_that_the_log_finds_taken_fails_the_task_and_harms_nobody() {
     assert_eq!(cluster.task(2, "image", "cat raw/0/{a,b,c}.vis").succeeds(), "old\nold\nnew\n");
 }
 
+/// Node 0 is cut off, and its tasks make directories that another node then makes first.
+#[test]
+fn two_tasks_never_both_succeed_with_a_directory_as_their_lock() {
+    let cluster =
+        Cluster::builder(WEIR, PIPELINE).arg("--timeout=120s").separate_networks().start();
+    cluster.task(0, "ingest", "mkdir -p raw/0").succeeds();
+    let python = |code: &str| format!("/usr/bin/python3 -Ic 'import os; {code}'");
+    let lines = [
+        python(r#"os.mkdir("raw/claimed")"#),
+        python(r#"os.mkdir("raw/locked"); open("raw/locked/a.vis", "w")"#)
+            + "; echo done; read -r; rmdir raw/locked || true",
+        python(r#"os.makedirs("raw/scan", exist_ok=True); open("raw/scan/a.vis", "w")"#),
+        "mkdir -vp raw/unused".into(),
+        python(r#"os.mkdir("raw/won")"#),
+    ];
+    let mut tasks = lines.map(|line| ready(&cluster, 0, &line));
+    let mut plain = ready(&cluster, 0, "echo asking; mkdir raw/plain");
+    cluster.network().partition(&[0], &[1, 2]);
+    tasks.iter_mut().for_each(|task| task.send_line(""));
+    tasks.iter_mut().for_each(|task| drop(task.wait_for_output("done")));
+    plain.send_line("");
+    plain.wait_for_output("asking");
+    plain.assert_blocked();
+    cluster.task(1, "ingest", "mkdir -p raw/{claimed,locked,scan,unused,plain}").succeeds();
+    cluster.network().heal();
+    let [claimer, mut locker, writer, tolerant, winner] = tasks;
+    plain.fails_with("File exists");
+    claimer.fails_with("made raw/claimed, which another task had made first");
+    locker.send_line("");
+    locker.fails_with("made raw/locked, which another task had made first");
+    drop([writer, tolerant, winner].map(Running::succeeds));
+}
+
 #[test]
 fn a_closed_file_whose_node_dies_before_its_commit_is_never_whole() {
     let cluster = start();

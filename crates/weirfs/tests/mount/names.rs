@@ -115,6 +115,49 @@ fn a_hard_link_publishes_a_file_once_and_never_hides_a_change() {
 }
 
 #[test]
+fn the_names_of_a_hard_link_share_their_attributes_and_refuse_an_exclusive_lock() {
+    let cluster = cluster();
+    let make = "mkdir {0..7}; echo a > 0/f; for i in {1..7}; do ln 0/f $i/f; done
+        touch -cd @1000 3/f; chmod 640 5/f";
+    cluster.task(0, "w", make).succeeds();
+    let look = |node| cluster.task(node, "x", "stat -c '%a %Y' */* | uniq -c | xargs").succeeds();
+    assert_eq!(look(1), "8 640 1000\n");
+    cluster.task(1, "x", "mv 1/f 2/moved; chmod 600 7/f; touch -cd @2000 2/moved").succeeds();
+    assert_eq!(look(2), "8 600 2000\n");
+    let racers = [(0, "604 0/f"), (0, "644 3/f"), (1, "660 4/f")].map(|(node, change)| {
+        cluster.task(node, "x", &format!("for _ in {{1..10}}; do chmod {change}; done"))
+    });
+    drop(racers.map(|racer| racer.succeeds()));
+    assert!(look(2).starts_with("8 "));
+    // It would not keep out those who lock another of the names.
+    cluster.task(0, "x", "flock -s 0/f true; flock 0/f true").fails_with("Operation not permitted");
+}
+
+/// The watcher asks for one end of each rename until that changes, and then for the other.
+#[test]
+fn a_task_on_another_node_sees_both_ends_of_a_rename_at_once() {
+    let cluster = cluster();
+    let make = "mkdir {0..7}; for i in {0..199}; do echo > $((i % 8))/$i; done; mkfifo $SCRATCH/go";
+    cluster.task(0, "w", make).succeeds();
+    let each = r#"for i in range(200):
+    old, new = f"{i % 8}/{i}", f"{(i + 1 + i % 7) % 8}/{i}""#;
+    let go = r#"go = os.environ["SCRATCH"] + "/go""#;
+    let rename =
+        format!("{go}; go = open(go, \"rb\", 0)\n{each}\n    go.read(1); os.rename(old, new)");
+    let watch = format!(
+        r#"{go}; go = open(go, "wb", 0)
+def has(path): return os.path.basename(path) in os.listdir(os.path.dirname(path))
+{each}
+    assert has(old) and not has(new); go.write(b".")
+    while has(old) if i % 3 == 0 else not has(new): pass
+    assert has(new) if i % 3 == 0 else not has(old), i"#
+    );
+    let renamer = cluster.task(0, "w", &python(&rename));
+    cluster.task(1, "x", &python(&watch)).succeeds();
+    renamer.succeeds();
+}
+
+#[test]
 fn what_rm_has_removed_is_gone_everywhere() {
     let cluster = cluster();
     let fill = "mkdir -p n/{1,2}/in; for d in n/* n/*/in; do (cd $d; seq 300 | xargs touch); done";

@@ -349,7 +349,8 @@ fn named(cluster: &Cluster, id: &str, line: &str) -> Running {
 fn a_retry_never_drops_what_another_task_added_to_its_file() {
     let cluster = start();
     cluster.shell(0, "echo 0 | tee left stayed").succeeds();
-    let mut first = named(&cluster, "b", "echo b | tee -a left stayed; echo up; read -r; false");
+    let line = "exec 3>> left; echo b | tee -a stayed >&3; echo up; read -r; false";
+    let mut first = named(&cluster, "b", line);
     first.wait_for_output("up");
     named(&cluster, "a", "echo a >> left").succeeds();
     let mut staying = named(&cluster, "c", "echo c >> stayed; echo up; read -r");
@@ -366,6 +367,39 @@ fn a_retry_never_drops_what_another_task_added_to_its_file() {
     named(&cluster, "b", "echo b > stayed").succeeds();
     staying.send_line("");
     staying.fails_with("stayed failed");
+}
+
+#[test]
+fn a_task_that_succeeds_commits_the_closed_file_that_it_joined_if_it_has_no_rule() {
+    let cluster = start();
+    let mut first =
+        named(&cluster, "b", "echo b >> log; echo up; read -r; echo lost >> log; false");
+    first.wait_for_output("up");
+    named(&cluster, "a", "echo a >> log").succeeds();
+    first.send_line("");
+    first.fails();
+    named(&cluster, "b", "echo again >> log").succeeds();
+    assert_eq!(cluster.task(1, "r", "cat log").succeeds(), "b\na\nagain\n");
+}
+
+#[test]
+fn the_retries_of_all_who_wrote_a_failed_file_start_clean_in_any_order() {
+    let cluster = start();
+    for (path, order) in [("1.exit", ["a", "b"]), ("2.exit", ["b", "a"])] {
+        cluster.task(0, "w", &format!("echo 0 > {path}")).succeeds();
+        let append = |id: &str, then: &str| {
+            named(&cluster, &format!("{id}{path}"), &format!("echo {id} >> {path}; {then}"))
+        };
+        let mut first = append("a", "echo up; read -r");
+        first.wait_for_output("up");
+        append("b", "false").fails();
+        first.send_line("");
+        first.fails_with(&format!("{path} failed"));
+        named(&cluster, "stranger", &format!("echo c >> {path}")).fails_with(EIO);
+        order.into_iter().for_each(|id| drop(append(id, "").succeeds()));
+        let read = cluster.task(1, "r", &format!("xargs < {path}")).succeeds();
+        assert_eq!(read, format!("0 {}\n", order.join(" ")));
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use weir_process::syscall::{self, Syscall};
 
 use crate::calls::ahead::{grace, mkdir, small_files};
 use crate::calls::call::Call;
-use crate::calls::caller::places;
+use crate::calls::caller::{places, programs};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::name;
 use crate::calls::stat::attributes::Attributes;
@@ -64,6 +64,10 @@ pub(crate) async fn access_ahead(call: &Call, node_id: u64, wanted: u16) -> Resu
 }
 
 async fn guess_entry(call: &Call, parent: u64, path: &Name) -> Option<Result<Found>> {
+    // Its `EEXIST` is a promise, as that of `O_EXCL` is.
+    if programs::mkdir_accepts_existing(call).await == Some(false) {
+        return None;
+    }
     if let Some(pending) = call.fs.unlogged.get(path) {
         return pending.is_dir.then(|| Ok(mkdir::unlogged_dir(&call.fs, path)));
     }

@@ -6,7 +6,7 @@ use weir_core::{DirId, Entry, Kind, Name, Topic};
 
 use crate::calls::ahead::grace;
 use crate::calls::call::Call;
-use crate::calls::caller::places;
+use crate::calls::caller::{places, programs};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::names::make;
 use crate::calls::stat::attributes::Attributes;
@@ -28,7 +28,12 @@ pub(crate) async fn mkdir_ahead(call: &Call, parent: u64, name: Name, mode: u16)
         let (place, _) = places::place_in(call, dir, name).await?;
         make::make_dir(call, &place, mode).await.map(|entry| (place, entry))
     });
-    if let Some(made) = grace::in_time(call, made.as_mut()).await {
+    let mut answer = grace::in_time(call, made.as_mut()).await;
+    if answer.is_none() && !may_guess(call, &path).await {
+        // It runs to its end, as any change does.
+        answer = Some(call.logged(&path, made.as_mut()).await?);
+    }
+    if let Some(made) = answer {
         return made.map(|(place, entry)| {
             found::found(call, place, &entry, places::inode_number(call, parent))
         });
@@ -39,7 +44,7 @@ pub(crate) async fn mkdir_ahead(call: &Call, parent: u64, name: Name, mode: u16)
     call.fs.eager.start(async move {
         let made = match made.await {
             Err(error) if error.errno() == libc::EEXIST => existing_dir(&fs, &path).await,
-            made => made,
+            made => made.inspect(|_| task.guessed_dirs.confirm(&path)),
         };
         match made {
             Ok((place, entry)) => replace_placeholder(&fs, &path, place, &entry, parent_inode),
@@ -48,6 +53,12 @@ pub(crate) async fn mkdir_ahead(call: &Call, parent: u64, name: Name, mode: u16)
         fs.unlogged.remove(&pending);
     });
     Ok(found)
+}
+
+/// Whether the caller may be told that it has made `path`, which another task may be told too.
+async fn may_guess(call: &Call, path: &Name) -> bool {
+    let accepts_existing = programs::mkdir_accepts_existing(call).await;
+    accepts_existing.unwrap_or_else(|| call.process().task.guessed_dirs.add(path))
 }
 
 fn placeholder(path: &Name) -> Placeholder {

@@ -105,7 +105,7 @@ fn contents<'a>(
                 Kind::File(file)
                     if file.previous.is_none() && call.identity().has_failed(&file) =>
                 {
-                    found.hidden.insert(name.clone(), file.current.failed_attempt());
+                    found.hidden.insert(name.clone(), call.identity().failed_by(&file));
                     found.leftovers.push((name, None));
                 }
                 Kind::Dir(child) => subdirs.push((name, child)),
@@ -216,7 +216,7 @@ pub(crate) async fn await_retry(call: &Call, path: &Name) -> Result<()> {
             Some(attempt) == call.identity().attempt || call.identity().follows(Some(attempt))
         };
         matches!(file.current.state, State::Failed(_))
-            && !file.current.failed_attempt().is_some_and(is_own)
+            && !file.current.failed_attempts().any(is_own)
     };
     let step_is_open = async || {
         let mut changes = node.roster_changes();

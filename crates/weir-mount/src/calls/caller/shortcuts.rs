@@ -27,11 +27,14 @@ pub(crate) async fn reached(call: &Call, node_id: u64) -> Result<Arc<Inode>> {
     let task = &call.process().task;
     for _ in 0..MAX_DEPTH {
         let Some((named, is_skipped)) = call.fs.inodes.shortcuts.step(dir) else { break };
-        if is_skipped && !task.has_checked(dir) && !named.unlinked.load(Relaxed) {
+        if is_skipped
+            && !named.unlinked.load(Relaxed)
+            && let Some(round) = task.views.needs_check(dir)
+        {
             if call.entry_of(&named).await?.is_none() {
                 return Err(walk_again(call, &named).await);
             }
-            task.note_checked(dir);
+            task.views.note_checked(dir, round);
         }
         dir = named.dir();
     }

@@ -36,6 +36,7 @@ pub(crate) async fn rename(
     }
     let tree = saving::will_move(call, &from.path, &to.path, &entry, replaced.as_ref()).await?;
     let mut terms = call.terms(&to.path);
+    call.process().task.guessed_dirs.note_file(&to.path, &terms);
     let current = entry.file().map(|file| &file.current);
     if let Some(of) = current.filter(|_| hold.is_none())
         && must_grow_again(call, of, &from, &terms).await

@@ -1,5 +1,7 @@
 //! Putting a file on the board, for a program that polls it.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use weir_core::{DirId, Kind, State};
 use weir_preload::board::Watch;
 
@@ -12,6 +14,7 @@ use crate::ids::inode::FileNode;
 pub(crate) async fn watch(call: &Call, node: &FileNode) -> Option<Watch> {
     let (fs, place) = (&call.fs, node.named.place());
     let board = fs.polled.open(&fs.node, call.process().pid).filter(|_| call.uid == fs.owner.0)?;
+    call.process().task.views.uses_board.store(true, Relaxed);
     let mut dir = DirId::ROOT;
     for name in place.path.split().0.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
         let step = call.look(dir, &place.path, |view| {

@@ -113,6 +113,7 @@ pub(crate) fn follow(
     start: Start,
 ) -> Hold {
     let (task, path) = (call.process().task.key, place.path.clone());
+    call.process().task.guessed_dirs.note_file(&path, &terms);
     writer.set_series(task);
     call.fs.events.tell(FileEvent::Created { file: writer.id(), path, task });
     GrowingFile::spawn(

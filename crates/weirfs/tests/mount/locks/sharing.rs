@@ -276,6 +276,34 @@ fcntl.flock(fd, fcntl.LOCK_EX); print(errno_of(lambda: os.pread(fd, 2, 0)) or os
     }
 }
 
+/// The reader has locked the data too, as HDF5 does, or has only opened it.
+#[test]
+fn a_lock_file_guards_handles_in_other_directories() {
+    let code = r#"lock = open(name + ".locks/it")
+if me == 0:
+    wait("read"); fcntl.flock(lock, fcntl.LOCK_EX)
+    for path in "ab": open(f"{name}.{path}/it", "r+").write("new")
+else:
+    fds = [os.open(name + path, mode) for path in (".a/it", ".b/it") for mode in (os.O_RDONLY, os.O_RDWR)]
+    fcntl.flock(fds[2], fcntl.LOCK_SH); fcntl.flock(lock, fcntl.LOCK_SH)
+    assert [os.pread(fd, 3, 0) for fd in fds] == [b"old"] * 4
+    fcntl.flock(lock, fcntl.LOCK_UN); mark("read"); input(); fcntl.flock(lock, fcntl.LOCK_SH)
+    print(*(errno_of(lambda: os.pread(fd, 3, 0)) or os.pread(fd, 3, 0).decode() for fd in fds))"#;
+    every_way(|site| {
+        for (node, step, name) in PAIRS {
+            let make =
+                format!("mkdir {name}.{{a,b,locks}}; printf old | tee {name}.{{a,b,locks}}/it");
+            site.task(0, "make", &make).succeeds();
+            let [writer, mut reader] = site.pair(node, step, name, code);
+            writer.succeeds();
+            reader.send_line("");
+            let end = reader.wait();
+            assert_eq!(end.stdout, "ESTALE new ESTALE new\n", "{name}: {end}");
+            assert!(!end.status.success(), "{name}: {end}");
+        }
+    });
+}
+
 #[test]
 fn a_databases_reader_gives_way_to_another_nodes_open_transaction() {
     let code = r#"import sqlite3; db = sqlite3.connect(name, timeout=20, isolation_level=None); meet("open")

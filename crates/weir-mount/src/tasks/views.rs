@@ -1,0 +1,102 @@
+//! Which of this node's views are known to be new enough for a task.
+//!
+//! A view trails the log, and each does so by itself. A task must see all that happened before it
+//! started, before it took a lock, and before any rename of which it has seen one end.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::AtomicBool;
+
+use parking_lot::Mutex;
+use weir_core::DirId;
+
+const DIRECTORIES_REMEMBERED: usize = 1 << 16;
+
+#[derive(Default)]
+pub(crate) struct Views {
+    /// Many processes may hide behind the task, so that every look is a first one.
+    is_forgetful: bool,
+    /// One of its programs takes answers from the board, and so does not always look.
+    pub uses_board: AtomicBool,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    round: Round,
+    synced: HashSet<DirId>,
+    /// The directories whose names it has checked, after the kernel may have skipped them.
+    checked: HashSet<DirId>,
+    /// The last [`weir_core::DirInfo::crossed_at`] that it has seen of each.
+    crossings: HashMap<DirId, u64>,
+}
+
+/// Counts the times that all was forgotten. What began before that counts for nothing.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Round(u64);
+
+impl Views {
+    pub fn new(remembers: bool) -> Self {
+        Self { is_forgetful: !remembers, ..Self::default() }
+    }
+
+    /// If `dir` must be brought up to date, what to give [`Views::note_synced`] afterwards.
+    pub fn needs_sync(&self, dir: DirId) -> Option<Round> {
+        let known = self.known.lock();
+        (!known.synced.contains(&dir)).then_some(known.round)
+    }
+
+    pub fn note_synced(&self, dir: DirId, round: Round) {
+        self.remember(dir, round, |known| &mut known.synced);
+    }
+
+    pub fn needs_check(&self, dir: DirId) -> Option<Round> {
+        let known = self.known.lock();
+        (!known.checked.contains(&dir)).then_some(known.round)
+    }
+
+    pub fn note_checked(&self, dir: DirId, round: Round) {
+        self.remember(dir, round, |known| &mut known.checked);
+    }
+
+    fn remember(&self, dir: DirId, round: Round, set: fn(&mut Known) -> &mut HashSet<DirId>) {
+        let mut known = self.known.lock();
+        let counts = known.round == round && !self.is_forgetful;
+        let dirs = set(&mut known);
+        if dirs.len() == DIRECTORIES_REMEMBERED {
+            dirs.clear();
+        }
+        dirs.extend(counts.then_some(dir));
+    }
+
+    /// Its next look at any directory is a first one again.
+    pub fn forget(&self) {
+        self.known.lock().forget();
+    }
+
+    /// Notes a look at `dir`. True if that may have shown one end of a rename, so that the next
+    /// look at any other directory is a first one again.
+    pub fn saw(&self, dir: DirId, crossed_at: u64) -> bool {
+        if crossed_at == 0 {
+            return false;
+        }
+        let mut known = self.known.lock();
+        if known.crossings.len() == DIRECTORIES_REMEMBERED {
+            known.crossings.clear();
+        }
+        let is_news = known.crossings.insert(dir, crossed_at) != Some(crossed_at);
+        if is_news {
+            let own = known.synced.take(&dir);
+            known.forget();
+            known.synced.extend(own);
+        }
+        is_news
+    }
+}
+
+impl Known {
+    fn forget(&mut self) {
+        self.round.0 += 1;
+        self.synced.clear();
+        self.checked.clear();
+    }
+}
