@@ -164,10 +164,14 @@ fn read_hostfile(file: &Path) -> Result<Vec<Place>> {
     let shown = text::path(file);
     let lines = std::fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
     let (mut seen, mut places) = (BTreeSet::new(), Vec::new());
-    for (index, line) in lines.trim_start_matches('\u{feff}').lines().enumerate() {
+    for (index, line) in
+        lines.trim_start_matches('\u{feff}').replace("\r\n", "\n").split(['\n', '\r']).enumerate()
+    {
         let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
         if let Some(host) = words.next().map(without_slots).filter(|host| seen.insert(*host)) {
-            let ours: Vec<&str> = words.filter(|word| word.starts_with("rack=")).collect();
+            // A rack that is misspelt must not pass for one of MPI's words.
+            let ours: Vec<&str> =
+                words.filter(|word| word.to_lowercase().starts_with("rack")).collect();
             let place = format!("{host} {}", ours.join(" ")).parse();
             places.push(place.with_context(|| format!("{shown}:{}", index + 1))?);
             ensure!(places.len() <= MOST_NODES, "a cluster has at most {MOST_NODES} nodes");
@@ -217,7 +221,8 @@ mod tests {
         std::fs::write(&file, "a slots=4 rack=r1\nb:4 rack=r2 # rack=no\nc\n").unwrap();
         let racks = read_hostfile(file.path()).unwrap().into_iter().map(|place| place.rack);
         assert_eq!(Vec::from_iter(racks), [Some("r1".into()), Some("r2".into()), None]);
-        for line in ["c rack=", "c rack=a/b", "c rack=a rack=b", "rack=a"] {
+        for line in ["c rack=", "c rack=a/b", "c rack=a rack=b", "rack=a", "c Rack=a", "c rack = a"]
+        {
             let error = format!("{:#}", addresses(&format!("a\nb\n{line}\n")).unwrap_err());
             assert!(error.contains(":3: a host may be followed"), "{error}");
         }
@@ -226,7 +231,7 @@ mod tests {
     #[test]
     fn a_count_of_processes_is_not_a_port() {
         let found =
-            addresses("\u{feff}a:4\r\na:2\nb slots=4\nc:7000\nlow=d:700\nfd00::1\n").unwrap();
+            addresses("\u{feff}a:4\r\na:2\nb slots=4\rc:7000\nlow=d:700\nfd00::1\n").unwrap();
         assert_eq!(found, ["a:7744", "b:7744", "c:7000", "d:700", "[fd00::1]:7744"]);
         assert!(
             addresses("a b c\n")
