@@ -140,6 +140,14 @@ impl Entries {
         (count, self.runs_from(&[]).flat_map(|run| (0..run.count).map(move |nth| run.name(nth))))
     }
 
+    pub fn condensed_bytes(&self) -> usize {
+        self.runs.heap_bytes()
+    }
+
+    pub fn forget_condensed(&mut self) {
+        self.runs = Packed::default();
+    }
+
     /// Inserts or, with `None`, removes. Returns what was there.
     pub fn set(&mut self, name: &[u8], entry: Option<&Entry>) -> Option<Entry> {
         let trace = entry.and_then(|entry| Trace::of(entry, name));

@@ -147,6 +147,9 @@ pub struct DirInfo {
     /// The version at which a rename last took a name to or from another directory, or 0.
     #[serde(default, deserialize_with = "crate::added")]
     pub crossed_at: u64,
+    /// Set once it has forgotten the names of freed files, to how many of them its rule counts.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub forgotten: Option<u64>,
 }
 
 /// Files by state. A freed file counts as committed.

@@ -301,6 +301,8 @@ pub enum Upkeep {
     Fire { dir: DirId, rules_version: u64 },
     /// Only the names, sizes and modes of these freed files are to be kept.
     Condense(Vec<GenId>),
+    /// These directories are to forget their condensed names, since memory for names is short.
+    Forget(Vec<DirId>),
 }
 
 /// The part of the roster that a shard's decisions depend on.

@@ -120,6 +120,7 @@ impl Leader {
             }
             (ToLeader::Ask(ask), ..) => self.admit(from, ask, out),
             (ToLeader::Full, ..) => self.full_until = out.now + FULL_FOR,
+            (ToLeader::NearlyFull, Role::Shard(duties), _) => duties.is_short_of_room = true,
             (ToLeader::Watch { topic, have, avoid }, ..) if topic.group() == self.group => {
                 if from == out.me {
                     let changes = self.contents(topic, machine);

@@ -130,6 +130,8 @@ pub(crate) enum ToLeader {
     RepairFailed(GenId),
     /// The sender has no memory for more names. It says so again while that lasts.
     Full,
+    /// Likewise, while it has little left.
+    NearlyFull,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

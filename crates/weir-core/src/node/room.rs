@@ -32,6 +32,11 @@ impl Footprint {
     pub fn is_full(&self) -> bool {
         self.bytes() > self.limit_bytes
     }
+
+    /// Whether it is time to forget old freed names.
+    fn is_nearly_full(&self) -> bool {
+        self.bytes() > self.limit_bytes / 4 * 3
+    }
 }
 
 impl Core {
@@ -61,10 +66,13 @@ impl Core {
             _ => {}
         }
         // Any shard's new file may put a copy here.
-        if is_full && self.out.every(TICK * 2, &mut self.said_full_at) {
+        if self.footprint.is_nearly_full() && self.out.every(TICK * 2, &mut self.said_full_at) {
             for shard in self.views.roster().shards() {
                 if let Some(to) = self.client.routes.leader(GroupId::Shard(shard), &self.out) {
-                    self.out.send(to, Body::to_shard(shard, ToLeader::Full));
+                    self.out.send(to, Body::to_shard(shard, ToLeader::NearlyFull));
+                    if is_full {
+                        self.out.send(to, Body::to_shard(shard, ToLeader::Full));
+                    }
                 }
             }
         }

@@ -29,6 +29,9 @@ const MOST_CONDENSED: usize = 2048;
 #[derive(Default)]
 pub(crate) struct Duties {
     pub repairs: Repairs,
+    /// Whether a node has said so since the last look for names to forget.
+    pub is_short_of_room: bool,
+    forgot_at: Duration,
     sizes: FxHashMap<GenId, Size>,
     /// The roster's version that was last compared with the shard.
     followed: u64,
@@ -163,6 +166,10 @@ impl Duties {
         if excess > 0 && out.every(CONDENSE_EVERY, &mut self.condensed_at) {
             let oldest = index.lately_freed.iter().take(excess).map(|&(_, id)| id);
             work.push(Upkeep::Condense(oldest.collect()));
+        }
+        if self.is_short_of_room && out.every(CONDENSE_EVERY, &mut self.forgot_at) {
+            self.is_short_of_room = false;
+            work.extend(shard.to_forget().map(Upkeep::Forget));
         }
         self.is_stale |=
             changed || std::mem::replace(&mut self.views_seen, views.changes()) != views.changes();

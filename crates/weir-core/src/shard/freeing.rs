@@ -1,11 +1,15 @@
-//! Dropping a committed file's bytes by its `keep` rule, and later most of its record.
+//! Dropping a committed file's bytes by its `keep` rule, later most of its record, and its name
+//! when the catalog would otherwise refuse new ones.
 
 use std::sync::Arc;
 
-use super::Shard;
 use super::index::Judged;
+use super::{Dir, Shard};
 use crate::output::Output;
-use crate::{GenId, Generation, Kind, State};
+use crate::{DirId, GenId, Generation, Kind, State};
+
+/// A shard forgets no names while they take less than this.
+const KEPT_NAME_BYTES: usize = 64 << 10;
 
 impl Shard {
     pub(super) fn mark_read(
@@ -48,6 +52,42 @@ impl Shard {
                 self.replace(dir, &name, Some(condensed), output);
             }
         }
+    }
+
+    /// A name that was forgotten and written again would count twice towards a rule that has not fired.
+    fn may_forget(&self, dir: &Dir) -> bool {
+        dir.entries.condensed_bytes() > 0
+            && (dir.info.fired || self.rules.pipeline.dir_rule(&dir.info.path).is_none())
+            && self.transfers.open_count() == 0
+    }
+
+    /// The directories that have been quiet the longest, up to a quarter of all that may be forgotten.
+    pub(super) fn to_forget(&self) -> Option<Vec<DirId>> {
+        let mut dirs = Vec::from_iter(self.dirs.iter().filter(|(_, dir)| self.may_forget(dir)));
+        dirs.sort_by_key(|(_, dir)| dir.version);
+        let all_bytes: usize = dirs.iter().map(|(_, dir)| dir.entries.condensed_bytes()).sum();
+        let mut bytes = 0;
+        let oldest = dirs.into_iter().take_while(|(_, dir)| {
+            let is_wanted = bytes < all_bytes / 4;
+            bytes += dir.entries.condensed_bytes();
+            is_wanted
+        });
+        (all_bytes > KEPT_NAME_BYTES).then(|| oldest.map(|(&id, _)| id).collect())
+    }
+
+    pub(super) fn forget_names(&mut self, id: DirId, output: &mut Output) {
+        let may_forget = self.dirs.get(&id).is_some_and(|dir| self.may_forget(dir));
+        let Some(dir) = self.dirs.get_mut(&id).filter(|_| may_forget) else { return };
+        let (count, names) = dir.entries.condensed();
+        let rule = self.rules.pipeline.dir_rule(&dir.info.path);
+        let counted = rule.map_or(0, |rule| names.filter(|name| rule.counts(name)).count());
+        *dir.info.forgotten.get_or_insert(0) += counted as u64;
+        dir.info.removed_at = output.version;
+        self.index.forget_condensed(count);
+        self.content_bytes -= dir.entries.condensed_bytes();
+        dir.entries.forget_condensed();
+        self.publish_whole(id, output.changes.len(), output);
+        self.touched.push(id);
     }
 }
 

@@ -160,6 +160,11 @@ impl Index {
         self.freed += count;
     }
 
+    pub fn forget_condensed(&mut self, count: u64) {
+        self.tally.committed -= count;
+        self.freed -= count;
+    }
+
     pub fn account_dir(&mut self, pipeline: &Pipeline, dir: DirId, info: &DirInfo) {
         let waits = pipeline
             .dir_rule(&info.path)

@@ -273,6 +273,9 @@ impl Shard {
             }
             ShardOp::Upkeep(Upkeep::Fire { dir, .. }) => self.fire(dir),
             ShardOp::Upkeep(Upkeep::Condense(generations)) => self.condense(&generations, output),
+            ShardOp::Upkeep(Upkeep::Forget(dirs)) => {
+                dirs.into_iter().for_each(|dir| self.forget_names(dir, output))
+            }
         }
         Ok(Outcome::Done)
     }
@@ -489,8 +492,10 @@ impl Shard {
             let rule = self.rules.pipeline.dir_rule(&dir.info.path);
             let (count, names) = dir.entries.condensed();
             self.index.add_condensed(count);
-            dir.info.tally.committed =
-                rule.map_or(0, |rule| names.filter(|name| rule.counts(name)).count() as u64);
+            dir.info.tally.committed = rule.map_or(0, |rule| {
+                names.filter(|name| rule.counts(name)).count() as u64
+                    + dir.info.forgotten.unwrap_or(0)
+            });
             for (name, entry) in dir.entries.whole().iter() {
                 let judged = Judged::new(&self.rules.pipeline, &self.following, &dir.info, &name);
                 self.index.account(&judged, Some(&entry), true, &mut dir.info.tally);

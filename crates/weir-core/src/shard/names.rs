@@ -63,7 +63,9 @@ impl Shard {
         if let Some(dir) = self.dirs.get_mut(&id) {
             self.content_bytes = self.content_bytes - dir.info.path.len() + path.len();
             let DirInfo { removed_at, made_at, maker, crossed_at, .. } = dir.info;
-            dir.info = DirInfo { removed_at, made_at, maker, crossed_at, ..Dir::at(path).info };
+            let forgotten = dir.info.forgotten.and(Some(0));
+            dir.info =
+                DirInfo { removed_at, made_at, maker, crossed_at, forgotten, ..Dir::at(path).info };
         }
         for (name, entry) in entries.iter() {
             self.put(id, &name, Some(moved(entry)), output);

@@ -46,7 +46,11 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
         retry::await_retry(call, &path).await?;
     }
     remove::will_list(call, dir.id, &path).await?;
-    let has_fired = call.look(dir.id, &path, |view| view.info().fired).await?;
+    let state = |view: &DirView| (view.info().fired, view.info().forgotten.is_some());
+    let (has_fired, has_forgotten) = call.look(dir.id, &path, state).await?;
+    if rule.is_some() && has_forgotten {
+        return Err(Why::Freed.at(&path));
+    }
     if let Some(gatherer) = call.process().task.gatherer.get().filter(|_| rule.is_some()) {
         gatherer.lists(dir.id, dir.inode(), has_fired);
     }
