@@ -149,6 +149,7 @@ impl Engine {
             if due > Instant::now() {
                 woken_at = due.max(woken_at + RING_GAP);
                 sleep_until(woken_at).await;
+                self.node.rang_late(self.now(), woken_at.elapsed());
             }
             self.node.lingering.fetch_sub(u64::from(timer == Some(Timer::Linger)), Relaxed);
             if !(timer == Some(Timer::Rest) && self.files.lay_to_rest(id, self.now())) {

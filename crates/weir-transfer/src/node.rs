@@ -71,6 +71,11 @@ impl Node {
         self.tokens.fetch_add(1, Relaxed)
     }
 
+    /// One of its timers has rung `late`.
+    pub fn rang_late(&self, now: Duration, late: Duration) {
+        self.peers.lock().slack.learn(now, late);
+    }
+
     /// The nodes that are being passed over for their slowness.
     pub fn slow_peers(&self, now: Duration) -> Vec<NodeId> {
         self.peers.lock().slow(now)

@@ -20,6 +20,10 @@ const MAX_SLOW_FOR: Duration = Duration::from_secs(16);
 const PATIENT_FOR: Duration = Duration::from_secs(3);
 const MAX_DOUBLINGS: u32 = 5;
 
+/// A peer is allowed this many times this node's own longest delay, up to a limit, for `PATIENT_FOR`.
+const SLACK_FACTOR: u32 = 4;
+const MAX_SLACK: Duration = Duration::from_secs(2);
+
 /// Past this many, all are forgotten and learnt again.
 const MAX_SERIES: usize = 4096;
 
@@ -31,6 +35,7 @@ pub struct Peers {
     /// With seconds that have stopped, and with those that are only behind.
     pub rescues: Patience,
     pub trials: Patience,
+    pub slack: Slack,
     pub next_trial_at: Duration,
     /// Until then, the network is left to the races that writers are waiting for.
     pub urgent_until: Duration,
@@ -41,6 +46,13 @@ pub struct Peers {
 /// When every node is slow, or this one is, races only add to the load. So it waits longer.
 #[derive(Clone, Copy, Default)]
 pub struct Patience {
+    until: Duration,
+}
+
+/// A node whose own threads wait for cores allows for the same in its peers, which run the same night.
+#[derive(Clone, Copy, Default)]
+pub struct Slack {
+    allowed: Duration,
     until: Duration,
 }
 
@@ -136,6 +148,19 @@ impl Peers {
     /// The node that keeps reading this series, and so is expected to read its next file.
     pub fn regular_reader(&self, series: u64) -> Option<NodeId> {
         self.series.get(&series).and_then(|&(node, is_habit)| is_habit.then_some(node))
+    }
+}
+
+impl Slack {
+    pub fn get(self, now: Duration) -> Duration {
+        self.allowed * u32::from(now < self.until)
+    }
+
+    pub fn learn(&mut self, now: Duration, late: Duration) {
+        let allowed = (late * SLACK_FACTOR).min(MAX_SLACK);
+        if allowed >= self.get(now) {
+            *self = Self { allowed, until: now + PATIENT_FOR };
+        }
     }
 }
 

@@ -30,7 +30,7 @@ async fn the_second_copy_moves_to_a_late_reader() {
     let (rig, bytes) = (Rig::new(4).await, noise(20 * MIB));
     let writing = rig.create(0, STREAMED);
     pour(&writing, 0, &bytes[..MIB]).await;
-    writing.sync().await.unwrap();
+    rig.sync_unraced(&writing).await;
     let late = rig.bystander(writing.second().unwrap().node().0.into());
     let reading = rig.follow(late, &writing);
     reading.ready().await;

@@ -41,6 +41,8 @@ pub struct Node {
 pub struct Book {
     pub members: Vec<Incarnation>,
     pub racks: Racks,
+    /// No further node may be given a copy.
+    has_no_rivals: bool,
     pub retired: HashSet<Incarnation>,
     pub committed: HashMap<GenId, (Sum, Vec<Incarnation>)>,
     pub holdings: HashMap<(GenId, Incarnation), Option<Sum>>,
@@ -60,7 +62,9 @@ impl Catalog for View {
 
     fn second_holders(&self) -> Arc<[Incarnation]> {
         let members = self.candidates();
-        self.1.lock().racks.second_holders(self.0.node(), &members).into()
+        let book = self.1.lock();
+        let members = if book.has_no_rivals { &[] } else { &members[..] };
+        book.racks.second_holders(self.0.node(), members).into()
     }
 
     fn is_retired(&self, who: Incarnation) -> bool {
@@ -153,6 +157,14 @@ impl Rig {
         let writing = self[home].data.create(id, shape, 0);
         writing.logged();
         writing
+    }
+
+    /// Syncs with the second that it is given first, however long a busy machine keeps that waiting.
+    pub async fn sync_unraced(&self, writing: &Writing) {
+        until(|| writing.second().is_some()).await;
+        self.book.lock().has_no_rivals = true;
+        soon(writing.sync()).await.unwrap();
+        self.book.lock().has_no_rivals = false;
     }
 
     /// Returns the second holder.

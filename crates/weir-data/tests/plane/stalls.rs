@@ -87,7 +87,7 @@ async fn a_copy_that_moves_to_a_reader_frees_the_old_one() {
     let (rig, bytes) = (Rig::new(3).await, noise(MIB));
     let writing = rig.create(0, STREAMED);
     pour(&writing, 0, &bytes).await;
-    writing.sync().await.unwrap();
+    rig.sync_unraced(&writing).await;
     let old = usize::from(writing.second().unwrap().node().0);
     let _reading = rig.follow(rig.bystander(old), &writing);
     until(|| rig[old].store.usage().kept_memory_bytes == 0).await;

@@ -129,17 +129,18 @@ impl<H: Host> Attempt<H> {
     }
 
     pub fn has_stopped(&self) -> bool {
-        !self.watch.stuck_for.is_zero() || self.is_silent()
+        !self.watch.stuck_for.is_zero() || self.is_silent(Duration::ZERO)
     }
 
-    fn is_silent(&self) -> bool {
-        self.is_awaited() && self.push.as_ref().is_some_and(|push| push.flow.link.quiet() >= SILENT)
+    fn is_silent(&self, slack: Duration) -> bool {
+        self.is_awaited()
+            && self.push.as_ref().is_some_and(|push| push.flow.link.quiet() >= SILENT + slack)
     }
 
     /// Whether nothing is to be expected of it soon. `limit` is set if a program waits for it.
-    pub fn is_stuck(&self, limit: Option<Duration>, patience: u32) -> bool {
+    pub fn is_stuck(&self, limit: Option<Duration>, patience: u32, slack: Duration) -> bool {
         let limit = limit.unwrap_or(if self.is_far_behind() { FAR_STUCK_FOR } else { STUCK_FOR });
-        self.is_full() || self.is_silent() || self.watch.stuck_for >= limit * patience
+        self.is_full() || self.is_silent(slack) || self.watch.stuck_for >= limit * patience + slack
     }
 
     /// With `retain`, its node keeps what it has.

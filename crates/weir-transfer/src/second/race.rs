@@ -58,15 +58,16 @@ pub fn cause<H: Host>(
     if !is_urgent && cx.now < peers.urgent_until {
         return None;
     }
-    if attempts.iter().all(|it| it.is_stuck(limit, peers.rescues.factor(cx.now))) {
+    let slack = peers.slack.get(cx.now);
+    if attempts.iter().all(|it| it.is_stuck(limit, peers.rescues.factor(cx.now), slack)) {
         return Some(Cause::Stuck);
     }
     let [second] = attempts else { return None };
     let waited = waited.map(|waited| waited.min(second.waited_for()));
     let waited = waited.map(|waited| if is_urgent { waited } else { waited / COMMIT_PATIENCE });
     let falling = (is_urgent || second.is_far_behind()).then(|| second.behind_for());
-    let (behind, patience) = (falling.max(waited).unwrap_or_default(), peers.trials.factor(cx.now));
-    let peer = peers.get(second.node.node());
+    let behind = falling.max(waited).unwrap_or_default().saturating_sub(slack);
+    let (peer, patience) = (peers.get(second.node.node()), peers.trials.factor(cx.now));
     if peer.is_slow(cx.now) {
         (second.has_stopped() || behind >= behind_after / 2).then_some(Cause::Slow)
     } else if peer.was_lately_slow(cx.now) || patience == 1 && is_urgent && second.has_backlog() {
