@@ -40,7 +40,10 @@ That search misses a writer that polls. SQLite calls `stat` on the journal under
 trying for the exclusive one. A test that had passed once met this, and was still running after 60 s. Such a `stat` now gets `EBUSY` after 2 s.
 
 A lock that must not wait still tries for half a second, because an unlock is logged after it returns. HDF5 calls `fstat` and then
-locks, so a lock that was granted late gave it a file of another size. Such a lock is now refused if the file changed while it was held.
+locks, so a lock that was granted late gave it a file of another size. Such a `flock` is now refused if the file changed while it was held.
+
+That refusal once covered `fcntl` locks too, and so did the half second's limit on waiting for another node's commit. On a loaded machine a test of casacore then failed now and then: the
+lock was free, but its last holder's Python took longer than that to exit. casacore answers a refusal by writing to its lock file, which got `ESTALE`. A free lock now waits the full 10 s.
 
 ## Which handles move
 
@@ -53,10 +56,22 @@ The kernel does not say what a lock guards.
 | Move a task's handles at each lock, and at no other time | A checkpoint in SQLite, or a holder of another range, writes while this task holds its lock |
 | Move them at each lock, and from then on to each generation that starts here (chosen) | A lock moves files that it has nothing to do with, as a disk would |
 
-Listed readers are left out, since a rule promises them committed bytes. A directory that has a lock of its own is left to that lock:
-otherwise a task with 1,600 tables open would ask 1,600 shards' leaders at each lock.
+Listed readers are left out, since a rule promises them committed bytes.
 
-Whatever this misses ends in an error. A write is refused if its handle has read an older generation, and a mapped page is refused if the
+At first only the handles beside the lock moved, and read-write ones in directories with no lock of their own. A reader with a lock file in
+another directory went on reading old bytes, with status 0. These were reasoned:
+
+| Option | Against it |
+|---|---|
+| Check every handle at every lock | A task that opens 1,600 tables asks about 1,600 directories at each of 5,000 locks |
+| Also leave out only directories with a lock of their own | HDF5 locks whatever it reads, so its files would never be checked |
+| Check a handle at its next read | Reads from the page cache and from rings never reach the server |
+| **Check all, but only if the locked file has had a rival lock since the last such check** | A little state in each shard |
+
+A lock orders its holder only after those whose locks clash with it. So each shard notes the version of the last unlock, in 1,021 slots that inodes share, and
+a grant carries it. Tables that are only read have no rivals, and a shared slot costs one needless check.
+
+A handle that cannot move ends in an error. A write is refused if its handle has read an older generation, and a mapped page is refused if the
 file was written through another node id since the kernel cached it.
 
 A read-only handle usually has a node id that all readers of its generation share, with their page cache, so it cannot move. Refusing

@@ -9,7 +9,7 @@
 | The mount copies the file to a new generation | It costs the file's size, breaks open handles and followers, and cannot move a failed file or a folder |
 | The first shard stays in charge, and mirrors the entry to the other | Every commit waits for two logs, for the rest of the file's life |
 | The source drops the name at once, and the target adds it | For a while the file has no name, and a refused rename may find its old name taken |
-| **The source freezes the entry, the target runs the ordinary rename on a copy, and the source leaves a forward** | Three log entries for one. For a moment both names exist, which POSIX allows. Each later request about the file costs one more hop |
+| **The source freezes the entry, the target runs the ordinary rename on a copy, and the source leaves a forward** | Three log entries for one. For a moment both names are in the logs. Each later request about the file costs one more hop |
 
 The core's client follows the steps and the forwards itself, so the server and the simulator needed no code for either. The source's leader takes over after a tick.
 
@@ -26,11 +26,26 @@ A directory's new path was ordered by its parent's version, which assumed one sh
 | A delete cancels a save | 418 |
 | The entry misses a retirement on its way | None. A unit test holds it instead |
 
+### Seeing both ends at once
+
+Each directory's view trails the log by itself, so a running task could see both names, or neither, also within one shard. A task's first look was already
+right: it waits for the renames out of that directory. These were reasoned:
+
+| Option | Against it |
+|---|---|
+| The rename waits until every view has both ends | One slow node holds up all renames |
+| The new entry says where it came from | A name that has gone has no entry to say where it went |
+| A node brings all its views up to date at each such rename | Every task on 500 nodes pays for a rename that it never looks at |
+| **A directory says when a rename last crossed it, and a task that sees that change treats its next looks as first ones** | A round trip for each directory that the task then uses |
+
+Two tasks that compare notes outside the mount can still disagree for as long as views trail, as about any other change.
+
 ## Hard links
 
 zarr 3 publishes a key with `link` and then `unlink`. A second name for one generation would have two rules for its commit, its keeping and its saving. An
 alias that the mount resolves would be missed by directory rules and `save_to`, silently. So the new name gets a copy. What a copy cannot do is show a write through the other
-name, and so such a write is refused while both exist.
+name, and so such a write is refused while both exist. So is an exclusive lock, which would not keep out those who lock the other name. Attributes are set on
+each name in turn, under one lock for the whole cluster, so that two changes at once leave all names alike.
 
 ## Removing a night
 

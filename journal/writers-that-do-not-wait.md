@@ -37,6 +37,19 @@ Creates in a crowded directory or a quick series skip it always, since the kerne
 - **A full cluster stopped draining.** Writers ran on to files whose second copies had no room, so none committed. `close` waits again when its node is short of room.
 - **Retries** do not go ahead. They did at first, and were shown a directory that was absent to them one call later: 2 of 7 runs of a fault test, with lateness forced.
 
+## `mkdir` as a lock
+
+Two tasks could both be told that they had made a directory. The call does not say whether its caller would accept `EEXIST`. These were reasoned:
+
+| Option | Against it |
+|---|---|
+| Only `mkdir -p` goes ahead | Recorders in Python, C or Rust would wait for a sick leader again |
+| Every loser's task fails | Of 1,600 writers that share a scan's directory, nearly all lose |
+| Answer `EEXIST`, and make it when it is used | A task that claims work this way would skip it, and so might all others |
+| **The `mkdir` command without `-p` waits. Any other loser fails unless it puts a ruled file there, and fails if it removes it** | A program that claims a directory and then fills it is taken for one that shares it |
+
+That last case is what the contract allows: a writer need not wait to make the directory for its file.
+
 ## How names that the log lacks are kept
 
 [The lease](creates.md) could not be shared, and stalled others. Nothing is reserved here. An unlogged name is in no view, and any call that would meet

@@ -1,0 +1,20 @@
+# Retrying a file that several tasks wrote
+
+Two promises meet here. A retry sees its failed file as it was before, and no update is lost silently. Task A appends to B's growing log and exits 0, and
+B then fails. If B's retry starts from the last committed version, A's line is gone. At first that happened. The repair left the file failed for everybody, so
+B's retry got `EIO`. And only a file's creator was on record, so a joiner's retry got `EIO` even when nobody had been told 0.
+
+These were reasoned:
+
+| Option | Against it |
+|---|---|
+| A's `weir run` waits for the commit, and fails with it | B may be waiting for A, or may run all night |
+| Take B's bytes out, and keep A's | A may have read them: a counter, or a database's page |
+| The retry starts from what survives | It is not clean, and B's torn last write would pass for whole |
+| Count A as failed afterwards | Its scheduler has been told 0, and will not run it again |
+| **Split the cases** | One of them keeps the error |
+
+- **Nobody was told 0.** Each joiner is logged, up to 64, and the file is clean to the retry of any of them, in any order.
+- **It has no rule, and is closed when A exits.** It commits then, as it would for a reader. B's retry starts from that, as on a disk.
+- **Otherwise** A's bytes are mixed with those of a task that failed. No version has the first without the second, so the two promises cannot both be kept. The file stays failed, which
+  loses nothing silently. A joiner outside `weir run` counts as told 0 from the start.
