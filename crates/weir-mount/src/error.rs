@@ -39,6 +39,8 @@ pub(crate) enum Why {
     Freed,
     #[error("it was deleted or replaced while it was open")]
     Gone,
+    #[error("what was read has been moved to {0}, and another file has its name")]
+    Displaced(Name),
     #[error("no live node holds it")]
     Lost,
     #[error("its bytes are damaged on every node that holds them")]
@@ -177,6 +179,7 @@ impl Why {
             Self::Failed(_)
             | Self::Unidentified
             | Self::Gone
+            | Self::Displaced(_)
             | Self::Lost
             | Self::LockLost(_)
             | Self::Damaged

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
-use weir_core::{Fate, GenId, Shape};
+use weir_core::{Fate, GenId, Name, Shape};
 use weir_preload::steady_ns;
 
 use crate::error::Why;
@@ -14,6 +14,7 @@ use crate::files::named::NamedFile;
 use crate::growing::file::GrowingFile;
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::appends::KernelEnd;
+use crate::place::Place;
 use crate::processes::process::Process;
 use crate::processes::uring::Uring;
 use crate::shared_memory::flow::Voucher;
@@ -85,6 +86,8 @@ pub(crate) struct Reader {
     pub broke: OnceLock<Why>,
     /// Its reads bypass the page cache.
     pub is_direct: bool,
+    /// Where it was opened, if it was growing there until its task should exit.
+    pub followed_at: Option<Place>,
     pub ring_slot: RingSlot,
 }
 
@@ -156,6 +159,11 @@ impl Content {
 }
 
 impl Reader {
+    /// The path to wait under. A new name with no rule would have the file commit for the wait.
+    pub fn awaited_path(&self, file: &OpenFile) -> Name {
+        self.followed_at.as_ref().map_or_else(|| file.named.path(), |place| place.path.clone())
+    }
+
     pub fn misstate(&self, tid: u32) {
         *self.misstated.lock() = Some((tid, Instant::now()));
     }

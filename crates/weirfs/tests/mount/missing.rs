@@ -196,3 +196,33 @@ fn an_awaited_file_may_come_as_a_folder() {
     finish(writer);
     assert_eq!(readers.map(Running::succeeds), ["b\n"; 2]);
 }
+
+#[test]
+fn a_follower_fails_if_its_file_is_moved_aside_for_another() {
+    let cluster = start();
+    let line =
+        "seq 9 > a.stream; echo; read -r; mv a.stream old; echo moved; read -r; seq 3 > a.stream";
+    let mut writer = cluster.task(0, "w", line);
+    writer.wait_for_output("\n");
+    let follow = "exec 3< a.stream; echo open; read -r; cat <&3";
+    let mut followers = [0, 1].map(|node| cluster.task(node, "r", follow));
+    followers.iter_mut().for_each(|follower| drop(follower.wait_for_output("open")));
+    writer.send_line("");
+    writer.wait_for_output("moved");
+    followers.iter_mut().for_each(|follower| follower.send_line(""));
+    assert_waiting(&cluster, &mut followers);
+    finish(writer);
+    for follower in followers {
+        follower.fails_with("moved to old");
+    }
+}
+
+#[test]
+fn a_follower_may_keep_its_input_under_another_name() {
+    let cluster = start();
+    let writer = half_written(&cluster, 0, "a.stream");
+    let [editor] =
+        waiting(&cluster, 1, ["exec 3< a.stream; cat <&3; mv a.stream old; echo > a.stream"]);
+    finish(writer);
+    assert_eq!(editor.succeeds(), "helloworld");
+}

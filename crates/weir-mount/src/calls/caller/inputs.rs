@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use weir_core::{
-    Attempt, Author, DirId, DirView, Entry, Generation, Name, Query, Refusal, Request, State,
-    Topic, digest,
+    Attempt, Author, DirId, DirView, Entry, Generation, Name, Outcome, Query, Refusal, Request,
+    State, Topic, digest,
 };
 use weir_node::Node;
 use weir_rules::FileRule;
@@ -12,6 +12,7 @@ use weir_rules::FileRule;
 use crate::calls::call::Call;
 use crate::calls::caller::{places, programs, retry};
 use crate::error::{Error, Result, Why};
+use crate::handles::handle::Reader;
 use crate::place::Place;
 use crate::waits::paths::await_settled;
 use crate::waits::quiet::gone_quiet;
@@ -63,6 +64,29 @@ pub(crate) fn is_unfinished_input(call: &Call, path: &Name, entry: &Entry) -> bo
         && call.is_step(is_input)
         && !is_colleagues()
         && !call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()))
+}
+
+/// Refuses a follower whose file has been moved aside for another, as in the rotation of a log. What it
+/// has read is not what the writer has left under that name.
+pub(crate) async fn check_followed(call: &Call, reader: &Reader) -> Result<()> {
+    let Some(place) = &reader.followed_at else { return Ok(()) };
+    let (node, id) = (&call.fs.node, reader.reading.id());
+    let is_anothers = |entry: &Entry| {
+        let is_own = call.identity().made.has(entry)
+            || call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()));
+        entry.generation(id).is_none() && !is_own
+    };
+    let entry = node.try_look(place.dir, |view| view.get(&place.name)).flatten();
+    if !entry.as_ref().is_some_and(is_anothers) {
+        return Ok(());
+    }
+    let located = node.call(Request::Query(Query::Locate(id)));
+    match call.wait(&place.path, Awaited::Cluster, located).await? {
+        Ok(Outcome::Located(Some(found))) if found.is_current && found.path != place.path => {
+            Err(Why::Displaced(found.path).at(&place.path))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Waits until a task has ended. An error if it failed and has not been run again.

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use weir_core::{Generation, Name, Shape, State};
 use weir_node::ReadError;
-use weir_rules::{FileRule, Keep};
+use weir_rules::{FileCommit, FileRule, Keep};
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
@@ -92,6 +92,9 @@ impl Opening<'_> {
                 let Some(reading) = self.fetch(place, &generation).await? else { return Ok(None) };
                 let size = generation.state.sum().map(|sum| sum.bytes);
                 let reader = self.reader(reading, (generation.shape, size), pace, rule);
+                let awaits_exit = rule.is_some_and(|rule| rule.commit == FileCommit::Exit);
+                let followed_at = (follows && awaits_exit).then(|| place.clone());
+                let reader = Reader { followed_at, ..reader };
                 return Ok(Some(self.open_reader(node, named, reader, rule)));
             }
         };
@@ -193,6 +196,7 @@ impl Opening<'_> {
             coverage: counts.then(|| call.process().task.reads.open(id, size)).flatten(),
             broke: OnceLock::new(),
             is_direct: true,
+            followed_at: None,
             ring_slot: Default::default(),
         }
     }

@@ -53,7 +53,9 @@ pub(crate) async fn read(call: &Call, handle: &Handle, read: ReadRequest) -> Res
         Ok(bytes)
     };
     let bytes = async { bytes.await.map_err(|why: Why| why.at(&path)) };
-    let bytes = call.wait_within(&path, Awaited::Bytes, reader.wait_limit, bytes).await;
+    let bytes = call
+        .wait_within(&reader.awaited_path(&handle.file), Awaited::Bytes, reader.wait_limit, bytes)
+        .await;
     handle.note_read(&reader, read, bytes.as_ref().map(Vec::len).map_err(|error| &error.why));
     bytes
 }

@@ -115,7 +115,7 @@ async fn size_for_reader(
         None => {}
     }
     let size = async { reader.size().await.map_err(|why| why.at(&path)) };
-    call.wait_within(&path, Awaited::Commit, reader.wait_limit, size).await
+    call.wait_within(&reader.awaited_path(file), Awaited::Commit, reader.wait_limit, size).await
 }
 
 /// For a `stat` that must be tried again. The kernel does that once, so this waits until a second

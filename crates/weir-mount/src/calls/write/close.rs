@@ -10,6 +10,7 @@ use weir_process::exit::Exit;
 use weir_process::mappings;
 
 use crate::calls::call::Call;
+use crate::calls::caller::inputs;
 use crate::calls::read::recycle;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
@@ -29,6 +30,9 @@ pub(crate) async fn flush(call: &Call, handle: &Handle, lock_owner: u64) -> Resu
     named.locks.closed(lock_owner);
     handle.close_ring();
     let Some(write_handle) = handle.write_handle.get() else {
+        if let Some(reader) = handle.file.reader() {
+            inputs::check_followed(call, &reader).await?;
+        }
         let failure = match handle.file.content() {
             Content::Reader(reader) => match reader.try_size() {
                 Some(Err(why @ Why::Failed(_))) => Some(why),
