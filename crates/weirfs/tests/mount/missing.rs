@@ -213,8 +213,9 @@ fn a_follower_fails_if_its_file_is_moved_aside_for_another() {
     assert_waiting(&cluster, &mut followers);
     finish(writer);
     for follower in followers {
-        follower.fails_with("moved to old");
+        follower.fails_with(EIO);
     }
+    wait_logged(&cluster, "moved to old");
 }
 
 #[test]
