@@ -42,8 +42,10 @@ impl Site {
             site.boot(name);
         }
         for (device, net) in [("eth0", 18), ("ib0", 19)] {
+            // Without an address of its own a bridge borrows a port's, and loses it with that host.
             let switch = format!(
-                "ip link add {device} up type bridge; ip address add 198.{net}.0.100/24 dev {device}"
+                "ip link add {device} address 02:00:00:00:00:{net} up type bridge
+                 ip address add 198.{net}.0.100/24 dev {device}"
             );
             site.on(LOGIN, &switch).succeeds();
             for ((host, machine), last) in site.machines.iter().zip(100..).skip(1) {
