@@ -157,7 +157,7 @@ impl Call {
     async fn sync(&self, dir: DirId, path: &Name) -> Result<()> {
         let views = &self.process().task.views;
         if let Some(round) = views.needs_sync(dir) {
-            self.wait(path, Awaited::Cluster, self.fs.node.sync(Topic::Dir(dir))).await?;
+            self.wait(path, Awaited::Cluster, self.fs.node.first_use(dir, round.began)).await?;
             views.note_synced(dir, round);
         }
         Ok(())

@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::AtomicBool;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use weir_core::DirId;
@@ -31,8 +32,17 @@ struct Known {
 }
 
 /// Counts the times that all was forgotten. What began before that counts for nothing.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct Round(u64);
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Round {
+    number: u64,
+    pub began: Instant,
+}
+
+impl Default for Round {
+    fn default() -> Self {
+        Self { number: 0, began: Instant::now() }
+    }
+}
 
 impl Views {
     pub fn new(remembers: bool) -> Self {
@@ -42,7 +52,8 @@ impl Views {
     /// If `dir` must be brought up to date, what to give [`Views::note_synced`] afterwards.
     pub fn needs_sync(&self, dir: DirId) -> Option<Round> {
         let known = self.known.lock();
-        (!known.synced.contains(&dir)).then_some(known.round)
+        let round = if self.is_forgetful { Round::default() } else { known.round };
+        (!known.synced.contains(&dir)).then_some(round)
     }
 
     pub fn note_synced(&self, dir: DirId, round: Round) {
@@ -95,7 +106,7 @@ impl Views {
 
 impl Known {
     fn forget(&mut self) {
-        self.round.0 += 1;
+        self.round = Round { number: self.round.number + 1, began: Instant::now() };
         self.synced.clear();
         self.checked.clear();
     }
