@@ -49,7 +49,7 @@ pub async fn put_on_disk_here(
     id: GenId,
     spare_bytes: u64,
 ) -> Option<Remains> {
-    if let Err(error) = engine.store.get(id)?.save(spare_bytes).await {
+    if let Err(error) = engine.store.save(id, spare_bytes).await {
         tracing::warn!("cannot put generation {id} on disk: {error}");
     }
     remains(engine, id, 0, 0).await

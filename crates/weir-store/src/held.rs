@@ -15,9 +15,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use crate::blob::Shared;
 use crate::disk::{about, punch};
-use crate::process::LARGE_BLOCK_BYTES;
-use crate::store::Shared;
+use crate::memory::process::LARGE_BLOCK_BYTES;
 use crate::{Damaged, MAX_CALL_BYTES, crc, overhead};
 
 /// A sixteenth of the cap may be on the heap, within these bounds.
@@ -28,6 +28,7 @@ const LOADS: usize = 2;
 const SPARES: usize = 4;
 
 pub struct WaitingRoom {
+    shared: Arc<Shared>,
     heap_bytes: AtomicUsize,
     spares: Mutex<Vec<Vec<u8>>>,
     sections: Mutex<Sections>,
@@ -44,14 +45,14 @@ struct Sections {
 }
 
 struct Section {
-    shared: Arc<Shared>,
+    room: Arc<WaitingRoom>,
     file: Arc<File>,
     number: u64,
 }
 
 /// A copy of one write's bytes.
 pub struct Held {
-    shared: Arc<Shared>,
+    room: Arc<WaitingRoom>,
     place: Place,
     may_stall: bool,
 }
@@ -61,9 +62,10 @@ enum Place {
     File { section: Arc<Section>, len: usize, crc: u32 },
 }
 
-impl Default for WaitingRoom {
-    fn default() -> Self {
+impl WaitingRoom {
+    pub(crate) fn new(shared: &Arc<Shared>) -> Self {
         Self {
+            shared: shared.clone(),
             heap_bytes: 0.into(),
             spares: Mutex::default(),
             sections: Mutex::default(),
@@ -73,11 +75,11 @@ impl Default for WaitingRoom {
 }
 
 impl Held {
-    pub(crate) fn new(shared: &Arc<Shared>, bytes: &[u8]) -> Self {
-        let (WaitingRoom { heap_bytes, spares, .. }, len) = (&shared.waiting_room, bytes.len());
+    pub(crate) fn new(room: &Arc<WaitingRoom>, bytes: &[u8]) -> Self {
+        let (WaitingRoom { shared, heap_bytes, spares, .. }, len) = (&**room, bytes.len());
         let limit_bytes = (shared.budget.memory_bytes / 16).clamp(HEAP_BYTES.0, HEAP_BYTES.1);
         let is_crowded = heap_bytes.load(Relaxed) + len > limit_bytes && len <= MAX_CALL_BYTES;
-        let section = is_crowded.then(|| Section::fill(shared, bytes));
+        let section = is_crowded.then(|| Section::fill(room, bytes));
         let may_stall = !matches!(section, Some(Err(_))) || overhead::can_take(shared, len);
         let place = match section {
             Some(Ok(section)) => Place::File { section: Arc::new(section), len, crc: crc(bytes) },
@@ -90,7 +92,7 @@ impl Held {
                 Place::Heap(copy)
             }
         };
-        Self { shared: shared.clone(), place, may_stall }
+        Self { room: room.clone(), place, may_stall }
     }
 
     /// False if neither the disk nor the cap has room for it. It must then be written at once, or
@@ -119,11 +121,11 @@ impl Held {
         match &self.place {
             Place::Heap(bytes) => Ok(work(bytes)),
             &Place::File { ref section, len, crc } => {
-                let _turn = self.shared.waiting_room.loads.acquire().await;
+                let _turn = self.room.loads.acquire().await;
                 let section = section.clone();
                 let bytes =
                     blocking::unblock(move || section.read(len, crc)).await.map_err(|error| {
-                        let error = about(&self.shared.disk.dir, error);
+                        let error = about(&self.room.shared.disk.dir, error);
                         tracing::warn!("cannot read a stalled write back from {error}");
                         Damaged(error.to_string().into())
                     })?;
@@ -136,7 +138,7 @@ impl Held {
 impl Drop for Held {
     fn drop(&mut self) {
         let Place::Heap(copy) = &mut self.place else { return };
-        let WaitingRoom { heap_bytes, spares, .. } = &self.shared.waiting_room;
+        let WaitingRoom { heap_bytes, spares, .. } = &*self.room;
         heap_bytes.fetch_sub(copy.capacity(), Relaxed);
         if copy.capacity() >= LARGE_BLOCK_BYTES
             && let mut spares = spares.lock()
@@ -149,11 +151,12 @@ impl Drop for Held {
 }
 
 impl Section {
-    fn fill(shared: &Arc<Shared>, bytes: &[u8]) -> io::Result<Self> {
+    fn fill(room: &Arc<WaitingRoom>, bytes: &[u8]) -> io::Result<Self> {
+        let shared = &room.shared;
         if shared.disk.free_bytes()? < bytes.len() as u64 {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let mut sections = shared.waiting_room.sections.lock();
+        let mut sections = room.sections.lock();
         let file = match &sections.file {
             Some(file) => file.clone(),
             None => sections.file.insert(tempfile::tempfile_in(&shared.disk.dir)?.into()).clone(),
@@ -161,7 +164,7 @@ impl Section {
         let number = sections.free.pop().unwrap_or(sections.count);
         sections.count = sections.count.max(number + 1);
         drop(sections);
-        let section = Self { shared: shared.clone(), file, number };
+        let section = Self { room: room.clone(), file, number };
         section.file.write_all_at(bytes, section.start()).map(|()| section)
     }
 
@@ -181,11 +184,11 @@ impl Section {
 
 impl Drop for Section {
     fn drop(&mut self) {
-        let (shared, file, number) = (self.shared.clone(), self.file.clone(), self.number);
+        let (room, file, number) = (self.room.clone(), self.file.clone(), self.number);
         let pages = self.start()..self.start() + MAX_CALL_BYTES as u64;
-        self.shared.loaders.run(false, move || {
+        self.room.shared.loaders.run(false, move || {
             punch(&file, pages);
-            let mut sections = shared.waiting_room.sections.lock();
+            let mut sections = room.sections.lock();
             sections.free.push(number);
             if sections.free.len() as u64 == sections.count {
                 *sections = Sections::default();

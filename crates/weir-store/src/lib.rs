@@ -5,39 +5,39 @@
 //! memory through the `budget`, which makes them wait when their class has had its share. The
 //! `evictor` thread frees memory ahead of them, by dropping or spilling what will be read last. The
 //! `writeback` thread puts copies that are kept on disk, where a restart finds them.
+//!
+//! A module uses only those below it here.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `store`, `defaults` | All the blobs, and the limits that a node gets |
+//! | `spill` | The threads that take bytes to disk, and saving and restoring copies |
+//! | `held`, `loan`, `overhead` | Memory outside the arena, which counts against the same cap |
+//! | `blob` | One copy's bytes, and what all blobs share |
+//! | `disk` | The spill folder's segments and index |
+//! | `memory` | The arena, and who may take from it |
+//! | `crc`, `workers` | Checksums and threads |
 
-mod arena;
 mod blob;
-mod budget;
 mod crc;
 mod defaults;
-mod depth;
 mod disk;
-mod evictor;
-mod extents;
-mod free_list;
 mod held;
-mod lifetimes;
 mod loan;
+mod memory;
 mod overhead;
-mod process;
-mod saved;
 mod spill;
 mod store;
-mod unread;
-mod vacancies;
-mod victims;
 mod workers;
-mod writeback;
 
-pub use arena::Slice;
 pub use blob::{Blob, Buffer, Slices};
-pub use budget::{Shortage, Stall};
 pub use crc::{Byte, crc, crc_join};
 pub use defaults::{Limits, default_limits, host_memory_bytes};
 pub use held::Held;
 pub use loan::Loan;
-pub use process::keep_heap_tight;
+pub use memory::arena::Slice;
+pub use memory::budget::{Shortage, Stall};
+pub use memory::process::keep_heap_tight;
 pub use store::{Store, Usage};
 pub use weir_transfer::room::{Class, PIECE_BYTES, Ranks, Room};
 
@@ -47,6 +47,8 @@ pub const MAX_CALL_BYTES: usize = 4 * PIECE_BYTES;
 pub const MIN_MEMORY_BYTES: u64 = 16 << 20;
 /// What a server may have resident beside its cap.
 pub const OVERHEAD_BYTES: u64 = 96 << 20;
+/// What direct I/O is aligned to.
+const PAGE_BYTES: usize = 4096;
 /// The version of the files in the spill folder.
 pub const SPILL_FORMAT: u32 = 1;
 

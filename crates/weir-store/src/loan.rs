@@ -2,9 +2,9 @@
 
 use smallvec::SmallVec;
 
-use crate::arena::Blank;
-use crate::budget::Claim;
-use crate::store::Shared;
+use crate::blob::Shared;
+use crate::memory::arena::Blank;
+use crate::memory::budget::Claim;
 use crate::{Class, PIECE_BYTES};
 
 /// Nothing is lent unless writers have room for this many times as much.

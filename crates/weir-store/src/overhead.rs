@@ -6,10 +6,10 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crate::arena::Blank;
-use crate::budget::{Budget, Claim};
-use crate::process::{resident_bytes, socket_bytes, trim_heap};
-use crate::store::Shared;
+use crate::blob::Shared;
+use crate::memory::arena::Blank;
+use crate::memory::budget::{Budget, Claim};
+use crate::memory::process::{resident_bytes, socket_bytes, trim_heap};
 use crate::{Class, OVERHEAD_BYTES, PIECE_BYTES};
 
 /// What the record of one spilled extent takes on the heap, with its list's spare room.

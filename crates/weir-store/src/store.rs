@@ -5,31 +5,21 @@ use std::fs::DirBuilder;
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use weir_core::{GenId, Sum};
 
-use crate::arena::Arena;
-use crate::budget::Budget;
-use crate::depth::SPILLERS;
-use crate::disk::{Disk, about};
-use crate::evictor::{self, Errands};
+use crate::blob::Shared;
+use crate::disk::about;
 use crate::held::{Held, WaitingRoom};
-use crate::lifetimes::Lifetimes;
-use crate::saved::{self, Index};
-use crate::unread::Unread;
-use crate::victims::window_for;
-use crate::workers::Workers;
-use crate::writeback::{self, Unindexed};
+use crate::spill::depth::SPILLERS;
+use crate::spill::victims::window_for;
+use crate::spill::{evictor, saved, writeback};
 use crate::{Blob, Class, MIN_MEMORY_BYTES, Stall};
-
-/// How many extents are read from disk at once.
-const LOADERS: usize = 8;
 
 /// A node's blobs, under one cap on memory and one on spill. Clones share them.
 #[derive(Clone)]
@@ -37,34 +27,8 @@ pub struct Store(Arc<Owner>);
 
 struct Owner {
     shared: Arc<Shared>,
+    waiting_room: Arc<WaitingRoom>,
     blobs: RwLock<HashMap<GenId, Arc<Blob>>>,
-}
-
-/// What the blobs and the evictor have in common.
-pub(crate) struct Shared {
-    pub budget: Arc<Budget>,
-    pub arena: Arc<Arena>,
-    pub disk: Arc<Disk>,
-    pub loaders: Arc<Workers>,
-    pub spillers: Arc<Workers>,
-    pub errands: Errands,
-    pub lifetimes: Lifetimes,
-    pub waiting_room: WaitingRoom,
-    /// The blobs that may have bytes in memory, by serial. Locked after a blob, never before.
-    pub resident: Mutex<HashMap<u64, Weak<Blob>>>,
-    pub unread: Unread,
-    pub unsealed: AtomicUsize,
-    /// How far ahead of each reader bytes are loaded and kept.
-    pub window_bytes: AtomicU64,
-    /// Whether the whole process is to stay near the cap.
-    pub caps_process: AtomicBool,
-    /// What the heap may take too suddenly to be measured.
-    pub burst_bytes: AtomicUsize,
-    /// Held while the index changes.
-    pub index: Mutex<Index>,
-    pub unindexed: Unindexed,
-    serial: AtomicU64,
-    opened_at: Instant,
 }
 
 /// What a store holds, and who is waiting for it.
@@ -104,32 +68,13 @@ impl Store {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
         DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(|e| about(dir, e))?;
-        let budget = Arc::new(Budget::new(memory_bytes as usize));
-        let shared = Arc::new(Shared {
-            arena: Arc::new(Arena::new(budget.clone())?),
-            disk: Disk::new(dir, spill_bytes, budget.clone()),
-            loaders: Workers::new(LOADERS),
-            // One more, so that giving space back never waits behind writes.
-            spillers: Workers::new(SPILLERS + 1),
-            errands: Errands::default(),
-            lifetimes: Lifetimes::default(),
-            waiting_room: WaitingRoom::default(),
-            resident: Mutex::default(),
-            unread: Unread::default(),
-            unsealed: AtomicUsize::new(0),
-            window_bytes: AtomicU64::new(window_for(budget.memory_bytes, 1)),
-            caps_process: AtomicBool::new(false),
-            burst_bytes: AtomicUsize::new(0),
-            index: Mutex::default(),
-            unindexed: Unindexed::default(),
-            serial: AtomicU64::new(1),
-            opened_at: Instant::now(),
-            budget,
-        });
+        let shared = Arc::new(Shared::new(dir, memory_bytes, spill_bytes, SPILLERS)?);
+        shared.window_bytes.store(window_for(shared.budget.memory_bytes, 1), Relaxed);
         let blobs = saved::restore(&shared)?;
         let copies = blobs.iter().filter_map(|blob| Some((blob.id(), blob.sum()?))).collect();
         let blobs = RwLock::new(blobs.into_iter().map(|blob| (blob.id(), blob)).collect());
-        let store = Self(Arc::new(Owner { shared, blobs }));
+        let waiting_room = Arc::new(WaitingRoom::new(&shared));
+        let store = Self(Arc::new(Owner { shared, waiting_room, blobs }));
         evictor::start(&store.0.shared)?;
         writeback::start(&store.0.shared)?;
         Ok((store, copies))
@@ -185,7 +130,7 @@ impl Store {
 
     /// Copies the bytes of a write that may have to wait, without exceeding the cap.
     pub fn hold(&self, bytes: &[u8]) -> Held {
-        Held::new(&self.0.shared, bytes)
+        Held::new(&self.0.waiting_room, bytes)
     }
 
     pub fn set_ranks(&self, ranks: crate::Ranks) {
@@ -226,6 +171,12 @@ impl Store {
         }
     }
 
+    /// Puts a sealed copy on disk now, if it fits in the allowance and `spare_bytes` beyond.
+    pub async fn save(&self, id: GenId, spare_bytes: u64) -> io::Result<()> {
+        let Some(blob) = self.get(id) else { return Ok(()) };
+        blocking::unblock(move || writeback::write_now(&blob, spare_bytes)).await
+    }
+
     /// Saves every sealed copy for the next [`open`](Self::open), even beyond the allowance. After
     /// an error the store still holds them all, and those that fitted are saved.
     pub async fn persist_all(&self) -> io::Result<()> {
@@ -246,33 +197,5 @@ impl Drop for Owner {
         self.shared.strike_and_reclaim(&mut index);
         self.shared.disk.close();
         self.shared.budget.evictor.ring();
-    }
-}
-
-impl Shared {
-    /// A number that is never 0 and never repeats.
-    pub fn next_serial(&self) -> u64 {
-        self.serial.fetch_add(1, Relaxed)
-    }
-
-    pub fn now_ms(&self) -> u32 {
-        self.opened_at.elapsed().as_millis() as u32
-    }
-
-    /// Gives back the disk space of what has gone.
-    pub fn reclaim(&self) {
-        self.strike_and_reclaim(&mut self.index.lock());
-    }
-
-    /// As [`reclaim`](Self::reclaim), for a caller that has locked the index.
-    pub fn strike_and_reclaim(&self, index: &mut Index) {
-        let mut released = self.disk.take_released();
-        if !released.copies.is_empty()
-            && let Err(error) = index.strike(&self.disk, &released.copies)
-        {
-            tracing::warn!("cannot update the index in {:?}: {error}", self.disk.dir);
-        }
-        released.ranges.extend(released.vacancies.into_runs());
-        self.disk.reclaim(released.ranges);
     }
 }

@@ -1,23 +1,28 @@
 //! One copy of one generation.
 
+pub mod extents;
+mod lifetimes;
 mod read;
+mod shared;
+mod unindexed;
+mod unread;
 mod write;
 
+use std::fmt;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
-use std::{fmt, io};
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Sum};
 use weir_transfer::eviction::{Awaited, Readers};
 
 pub use self::read::Slices;
+pub(crate) use self::shared::Shared;
 pub use self::write::Buffer;
-use crate::extents::{Extents, PIECE};
-use crate::free_list::Pool;
-use crate::store::Shared;
+use crate::blob::extents::{Extents, PIECE};
+use crate::memory::free_list::Pool;
 use crate::{Class, MAX_CALL_BYTES};
 
 /// A sparse file whose bytes are in memory or spilled.
@@ -155,11 +160,6 @@ impl Blob {
     /// Whether a restart would find it.
     pub fn is_saved(&self) -> bool {
         self.state.lock().is_saved
-    }
-
-    /// Puts a sealed copy on disk now, if it fits in the allowance and `spare_bytes` beyond.
-    pub async fn save(self: Arc<Self>, spare_bytes: u64) -> io::Result<()> {
-        blocking::unblock(move || crate::writeback::write_now(&self, spare_bytes)).await
     }
 
     pub(crate) fn set_saved(&self, state: &mut State) {

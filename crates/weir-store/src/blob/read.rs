@@ -8,11 +8,11 @@ use parking_lot::MutexGuard;
 use smallvec::SmallVec;
 
 use super::{Blob, State};
-use crate::arena::Blank;
-use crate::budget::Claim;
-use crate::extents::{Extent, Load, PIECE};
-use crate::store::Shared;
-use crate::unread::FILES_AHEAD;
+use crate::blob::Shared;
+use crate::blob::extents::{Extent, Load, PIECE};
+use crate::blob::unread::FILES_AHEAD;
+use crate::memory::arena::Blank;
+use crate::memory::budget::Claim;
 use crate::{Class, Damaged, MAX_CALL_BYTES, OnDisk, PIECE_BYTES, Shortage, Slice};
 
 /// Consecutive bytes of a blob.

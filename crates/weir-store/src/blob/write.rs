@@ -7,10 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use smallvec::SmallVec;
 
 use super::{Blob, State};
-use crate::arena::{Blank, Span};
-use crate::budget::Claim;
+use crate::blob::extents::{Extent, PIECE};
 use crate::crc::{copy_with_crc, shift};
-use crate::extents::{Extent, PIECE};
+use crate::memory::arena::{Blank, Span};
+use crate::memory::budget::Claim;
 use crate::{Byte, Class, Damaged, Full, MAX_CALL_BYTES, Shortage, Slice, crc};
 
 /// How many places in one blob may have memory set aside, beside those of the call in hand.

@@ -190,7 +190,7 @@ async fn copies_go_to_disk_only_within_the_allowance() {
     for blob in &blobs {
         append(blob, 3 * MIB).await;
         blob.seal();
-        blob.clone().save(0).await.unwrap();
+        store.save(blob.id(), 0).await.unwrap();
     }
     assert_eq!(blobs.each_ref().map(|blob| blob.is_saved()), [true, false]);
     assert!(store.usage().spill_bytes <= 4 * MIB);

@@ -5,8 +5,8 @@ use std::sync::{Arc, Weak};
 
 use weir_transfer::eviction::{self, Order, Outlook};
 
-use crate::extents::{Extent, PIECE, Piece};
-use crate::store::Shared;
+use crate::blob::Shared;
+use crate::blob::extents::{Extent, PIECE, Piece};
 use crate::{Blob, Class};
 
 const MAX_WINDOW_BYTES: u64 = 16 << 20;

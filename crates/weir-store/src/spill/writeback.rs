@@ -4,43 +4,21 @@
 //! oldest first, and stay in memory as a cache. A copy that is wholly on disk, for this reason or
 //! because it was spilled, is then added to the index.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use parking_lot::Mutex;
-
+use crate::blob::Shared;
 use crate::disk::MAX_BATCH_BYTES;
-use crate::spill::Batch;
-use crate::store::Shared;
-use crate::{Blob, PIECE_BYTES, saved};
+use crate::spill::batch::Batch;
+use crate::spill::saved;
+use crate::{Blob, PIECE_BYTES};
 
-/// How long a whole copy is kept before it goes to disk.
-const AFTER: Duration = Duration::from_secs(60);
 /// How often the copies are looked over, and the index is added to.
 const EVERY: Duration = Duration::from_secs(1);
 /// How many copies are looked over at a time, in the order in which they are due.
 const MAX_LOOKS: usize = 1 << 16;
-
-/// The whole copies that the index lacks, by when they are due and their serial. Locked after a
-/// blob, never before.
-#[derive(Default)]
-pub struct Unindexed(Mutex<BTreeMap<(Instant, u64), Weak<Blob>>>);
-
-impl Unindexed {
-    /// Returns when it is due.
-    pub fn add(&self, serial: u64, blob: Weak<Blob>, is_urgent: bool) -> Instant {
-        let due = Instant::now() + if is_urgent { EVERY } else { AFTER };
-        self.0.lock().insert((due, serial), blob);
-        due
-    }
-
-    pub fn remove(&self, serial: u64, due: Instant) {
-        self.0.lock().remove(&(due, serial));
-    }
-}
 
 pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
     let shared = Arc::downgrade(shared);
@@ -65,9 +43,7 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
 /// Works for about a second. Says whether it had to leave copies that are due and have room.
 fn write_due(shared: &Shared) -> io::Result<bool> {
     let began = Instant::now();
-    let waiting: Vec<_> = (shared.unindexed.0.lock().iter().take(MAX_LOOKS))
-        .map(|(&(due, _), blob)| (due, blob.clone()))
-        .collect();
+    let waiting = shared.unindexed.first(MAX_LOOKS);
     let due = &waiting[..waiting.partition_point(|(due, _)| *due <= began)];
     // Writers that wait for memory need the disk more.
     let may_go_on = || began.elapsed() < EVERY && !shared.budget.writers_wait_for_memory();

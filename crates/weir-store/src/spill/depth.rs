@@ -4,9 +4,9 @@
 //! Readers need several syncs for each file that they free, so a deep queue keeps them behind.
 
 use crate::PIECE_BYTES;
-use crate::budget::Budget;
 use crate::disk::MAX_BATCH_BYTES;
-use crate::free_list::FreeList;
+use crate::memory::budget::Budget;
+use crate::memory::free_list::FreeList;
 
 /// The most batches that are written at once.
 pub const SPILLERS: usize = 4;

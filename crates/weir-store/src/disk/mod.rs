@@ -4,6 +4,9 @@
 //! first. No address that an index has named is used again, so whatever a stale index finds there
 //! is its own bytes or a hole, and a hole fails its checksum.
 
+pub mod index;
+mod vacancies;
+
 use std::fs::{File, OpenOptions};
 use std::io::{self, IoSlice};
 use std::ops::Range;
@@ -18,12 +21,10 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl, statvfs};
 use weir_core::GenId;
 
-use crate::budget::Budget;
-use crate::vacancies::Vacancies;
-use crate::{Damaged, PIECE_BYTES, SPILL_FORMAT, crc};
+use self::vacancies::Vacancies;
+use crate::memory::budget::Budget;
+use crate::{Damaged, PAGE_BYTES, PIECE_BYTES, SPILL_FORMAT, crc};
 
-/// What direct I/O is aligned to.
-pub const PAGE_BYTES: usize = 4096;
 /// The most that one write to a segment carries.
 pub const MAX_BATCH_BYTES: usize = 4 << 20;
 pub const HEADER_BYTES: usize = 12;

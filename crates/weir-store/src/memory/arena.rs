@@ -16,10 +16,9 @@ use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use crate::budget::{Budget, Claim, Shortage};
-use crate::disk::PAGE_BYTES;
-use crate::free_list::{FreeList, GRAIN_BYTES};
-use crate::{PIECE_BYTES, crc};
+use crate::memory::budget::{Budget, Claim, Shortage};
+use crate::memory::free_list::{FreeList, GRAIN_BYTES};
+use crate::{PAGE_BYTES, PIECE_BYTES, crc};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 

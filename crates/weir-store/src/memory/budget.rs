@@ -16,7 +16,7 @@ use weir_core::GenId;
 use weir_transfer::room::{Class, MAX_RANK, Ranks, Room};
 
 use crate::PIECE_BYTES;
-use crate::free_list::{FreeList, Pool};
+use crate::memory::free_list::{FreeList, Pool};
 use crate::workers::Bell;
 
 const QUEUES: usize = 3 + 2 * (MAX_RANK as usize + 1);

@@ -4,11 +4,11 @@ use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::arena::Span;
-use crate::budget::Claim;
-use crate::disk::{Disk, MAX_BATCH_BYTES, PAGE_BYTES, Place, Scratch, is_aligned};
-use crate::extents::{Extent, PIECE};
-use crate::{Blob, PIECE_BYTES, Slice, crc_join};
+use crate::blob::extents::{Extent, PIECE};
+use crate::disk::{Disk, MAX_BATCH_BYTES, Place, Scratch, is_aligned};
+use crate::memory::arena::Span;
+use crate::memory::budget::Claim;
+use crate::{Blob, PAGE_BYTES, PIECE_BYTES, Slice, crc_join};
 
 /// A batch is closed after a whole piece, whose runs may each be padded to a page.
 const SCRATCH_BYTES: usize = MAX_BATCH_BYTES + 3 * PIECE_BYTES;

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tokio::sync::SetOnce;
 
-use crate::arena::Span;
 use crate::crc::{crc_pad, shift};
 use crate::disk::Place;
+use crate::memory::arena::Span;
 use crate::{Damaged, PIECE_BYTES, Slice, crc, crc_join};
 
 pub const PIECE: u64 = PIECE_BYTES as u64;

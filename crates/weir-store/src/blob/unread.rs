@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::Blob;
-use crate::free_list::Pool;
+use crate::memory::free_list::Pool;
 
 /// How many files are loaded ahead. Several readers take turns, so one would not do.
 pub const FILES_AHEAD: usize = 3;

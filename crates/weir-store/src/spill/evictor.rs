@@ -1,21 +1,19 @@
 //! The thread that keeps free memory ahead of the writers. It sleeps until it is rung.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use parking_lot::Mutex;
 use weir_transfer::eviction::Outlook;
 
-use crate::budget::RESERVED_PIECES;
-use crate::depth::{Depth, SPILLERS};
+use crate::blob::Shared;
 use crate::disk::MAX_BATCH_BYTES;
+use crate::memory::budget::RESERVED_PIECES;
 use crate::overhead::{self, Overhead};
-use crate::spill::Batch;
-use crate::store::Shared;
-use crate::victims::{Victim, Victims};
+use crate::spill::batch::Batch;
+use crate::spill::depth::{Depth, SPILLERS};
+use crate::spill::victims::{Victim, Victims};
 use crate::{Blob, Class, PIECE_BYTES};
 
 /// How long a choice of victims, or a figure for the disk's free space, is trusted.
@@ -30,17 +28,6 @@ const LAG: Duration = Duration::from_secs(1);
 const RECLAIM_EVERY: Duration = Duration::from_millis(500);
 /// With less room than this it goes back at once, since it counts against the allowance.
 const AMPLE_BYTES: u64 = 2 * (SPILLERS * MAX_BATCH_BYTES) as u64;
-
-/// The disk work that is under way.
-#[derive(Default)]
-pub struct Errands {
-    batches: AtomicUsize,
-    memory_bytes: AtomicUsize,
-    pub disk_bytes: AtomicUsize,
-    is_reclaiming: AtomicBool,
-    /// When and why the last write failed, until one succeeds.
-    pub failure: Mutex<Option<(Instant, String)>>,
-}
 
 struct Evictor {
     shared: Arc<Shared>,
@@ -251,20 +238,5 @@ impl Evictor {
             budget.evictor.ring();
         });
         true
-    }
-}
-
-impl Errands {
-    fn note(&self, written: io::Result<()>) {
-        let failure = written.err().map(|error| (Instant::now(), error.to_string()));
-        let mut last = self.failure.lock();
-        match (&*last, &failure) {
-            (None, Some((_, error))) => {
-                tracing::warn!("cannot spill, so files stay in memory: {error}")
-            }
-            (Some(_), None) => tracing::info!("spilling works again"),
-            _ => {}
-        }
-        *last = failure;
     }
 }

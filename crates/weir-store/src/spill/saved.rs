@@ -1,59 +1,23 @@
-//! The index, by which whole copies are found again after a restart.
-//!
-//! A copy's record is added after its bytes are durable. When a copy goes, a record that says so is
-//! made durable before its space is given back. Once most records are out of date, a new index
-//! replaces the old one atomically.
+//! Saving whole copies, and finding them again after a restart.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
-use std::io::{self, BufReader, BufWriter, Read, Write};
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use weir_core::{GenId, Sum};
 
-use crate::depth::SPILLERS;
-use crate::disk::{
-    Disk, HEADER_BYTES, MAX_BATCH_BYTES, PAGE_BYTES, Place, Segment, Slot, about, has_header,
-    header, private,
-};
-use crate::extents::{Extent, PIECE};
-use crate::spill::Batch;
-use crate::store::Shared;
-use crate::{Blob, Class, crc, crc_join};
-
-const INDEX: &str = "index";
-/// An index may have this many records that are out of date, beside one for each copy.
-const SPARE_RECORDS: usize = 4096;
-
-/// What is known of the file.
-#[derive(Default)]
-pub struct Index {
-    /// Where its last good record ends, or 0 if there is no file.
-    len: u64,
-    records: usize,
-    copies: usize,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Record {
-    Copy(GenId, Sum, Vec<Located>),
-    Gone(GenId),
-}
-
-#[derive(Serialize, Deserialize)]
-struct Located {
-    start: u64,
-    len: u32,
-    crc: u32,
-    segment: u64,
-    address: u64,
-}
+use crate::blob::Shared;
+use crate::blob::extents::{Extent, PIECE};
+use crate::disk::index::{INDEX, Located, Record, encode, read_index};
+use crate::disk::{Disk, MAX_BATCH_BYTES, Place, Segment, Slot, about, has_header, private};
+use crate::spill::batch::Batch;
+use crate::spill::depth::SPILLERS;
+use crate::{Blob, Class, PAGE_BYTES, crc_join};
 
 /// Writes out every sealed blob, whatever the allowance, and indexes those that reached the disk.
 pub fn save(shared: &Shared, blobs: &[Arc<Blob>]) -> io::Result<()> {
@@ -176,59 +140,6 @@ fn describe(blob: &Blob, segments: &mut HashMap<u64, Arc<Segment>>) -> Option<Re
     Some(Record::Copy(blob.id(), sum, located))
 }
 
-impl Index {
-    /// Records that these copies are gone.
-    pub fn strike(&mut self, disk: &Disk, copies: &[GenId]) -> io::Result<()> {
-        let records = copies.iter().map(|&copy| encode(&Record::Gone(copy)));
-        self.append(disk, &records.collect::<io::Result<Vec<_>>>()?.concat(), copies.len())?;
-        self.copies = self.copies.saturating_sub(copies.len());
-        if self.records > 2 * self.copies + SPARE_RECORDS {
-            let copies = read_index(File::open(disk.dir.join(INDEX))?)?.into_iter();
-            self.replace(disk, copies.map(|(id, (sum, at))| Record::Copy(id, sum, at)))?;
-        }
-        Ok(())
-    }
-
-    /// What a failed append has left is written over by the next.
-    fn append(&mut self, disk: &Disk, bytes: &[u8], records: usize) -> io::Result<()> {
-        if self.len == 0 {
-            self.replace(disk, std::iter::empty())?;
-        }
-        let file = private().open(disk.dir.join(INDEX))?;
-        file.set_len(self.len)?;
-        file.write_all_at(bytes, self.len)?;
-        file.sync_data()?;
-        self.len += bytes.len() as u64;
-        self.records += records;
-        Ok(())
-    }
-
-    fn replace(&mut self, disk: &Disk, copies: impl Iterator<Item = Record>) -> io::Result<()> {
-        let (path, draft) = (disk.dir.join(INDEX), disk.dir.join("index.new"));
-        let write = || {
-            let mut file = BufWriter::new(private().create(true).truncate(true).open(&draft)?);
-            file.write_all(&header())?;
-            let mut count = 0;
-            for record in copies {
-                file.write_all(&encode(&record)?)?;
-                count += 1;
-            }
-            let file = file.into_inner()?;
-            file.sync_data()?;
-            let len = file.metadata()?.len();
-            fs::rename(&draft, &path)?;
-            *self = Self { len, records: count, copies: count };
-            File::open(&disk.dir)?.sync_all()
-        };
-        write().map_err(|error| about(&path, error))
-    }
-}
-
-fn encode(record: &Record) -> io::Result<Vec<u8>> {
-    let body = postcard::to_stdvec(record).map_err(io::Error::other)?;
-    Ok([&(body.len() as u32).to_le_bytes()[..], &crc(&body).to_le_bytes(), &body].concat())
-}
-
 /// Finds the saved copies, and clears everything else from the folder.
 pub fn restore(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Blob>>> {
     let disk = &shared.disk;
@@ -261,28 +172,6 @@ pub fn restore(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Blob>>> {
         segment.punch(next..*len);
     }
     Ok(blobs)
-}
-
-fn read_index(file: File) -> io::Result<BTreeMap<GenId, (Sum, Vec<Located>)>> {
-    if !has_header(&file)? {
-        // Each record has a checksum of its own.
-        tracing::warn!("the spill index's header is damaged");
-    }
-    let mut file = BufReader::new(file);
-    file.seek_relative(HEADER_BYTES as i64)?;
-    let mut copies = BTreeMap::new();
-    loop {
-        let (mut frame, mut body) = (Vec::new(), Vec::new());
-        (&mut file).take(8).read_to_end(&mut frame)?;
-        let ([len, expected], []) = frame.as_chunks() else { return Ok(copies) };
-        (&mut file).take(u32::from_le_bytes(*len).into()).read_to_end(&mut body)?;
-        let is_intact = crc(&body) == u32::from_le_bytes(*expected);
-        match postcard::from_bytes(&body).ok().filter(|_| is_intact) {
-            Some(Record::Copy(id, sum, extents)) => drop(copies.insert(id, (sum, extents))),
-            Some(Record::Gone(id)) => drop(copies.remove(&id)),
-            None => tracing::warn!("skipping a damaged record in the spill index"),
-        }
-    }
 }
 
 /// Each segment by its number, with its length. Nothing is changed if any has another version.

@@ -1,0 +1,119 @@
+//! The index, by which whole copies are found again after a restart.
+//!
+//! A copy's record is added after its bytes are durable. When a copy goes, a record that says so is
+//! made durable before its space is given back. Once most records are out of date, a new index
+//! replaces the old one atomically.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::os::unix::fs::FileExt;
+
+use serde::{Deserialize, Serialize};
+use weir_core::{GenId, Sum};
+
+use super::{Disk, HEADER_BYTES, about, has_header, header, private};
+use crate::crc;
+
+pub const INDEX: &str = "index";
+/// An index may have this many records that are out of date, beside one for each copy.
+const SPARE_RECORDS: usize = 4096;
+
+/// What is known of the file.
+#[derive(Default)]
+pub struct Index {
+    /// Where its last good record ends, or 0 if there is no file.
+    len: u64,
+    records: usize,
+    pub copies: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    Copy(GenId, Sum, Vec<Located>),
+    Gone(GenId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Located {
+    pub start: u64,
+    pub len: u32,
+    pub crc: u32,
+    pub segment: u64,
+    pub address: u64,
+}
+
+impl Index {
+    /// Records that these copies are gone.
+    pub fn strike(&mut self, disk: &Disk, copies: &[GenId]) -> io::Result<()> {
+        let records = copies.iter().map(|&copy| encode(&Record::Gone(copy)));
+        self.append(disk, &records.collect::<io::Result<Vec<_>>>()?.concat(), copies.len())?;
+        self.copies = self.copies.saturating_sub(copies.len());
+        if self.records > 2 * self.copies + SPARE_RECORDS {
+            let copies = read_index(File::open(disk.dir.join(INDEX))?)?.into_iter();
+            self.replace(disk, copies.map(|(id, (sum, at))| Record::Copy(id, sum, at)))?;
+        }
+        Ok(())
+    }
+
+    /// What a failed append has left is written over by the next.
+    pub fn append(&mut self, disk: &Disk, bytes: &[u8], records: usize) -> io::Result<()> {
+        if self.len == 0 {
+            self.replace(disk, std::iter::empty())?;
+        }
+        let file = private().open(disk.dir.join(INDEX))?;
+        file.set_len(self.len)?;
+        file.write_all_at(bytes, self.len)?;
+        file.sync_data()?;
+        self.len += bytes.len() as u64;
+        self.records += records;
+        Ok(())
+    }
+
+    pub fn replace(&mut self, disk: &Disk, copies: impl Iterator<Item = Record>) -> io::Result<()> {
+        let (path, draft) = (disk.dir.join(INDEX), disk.dir.join("index.new"));
+        let write = || {
+            let mut file = BufWriter::new(private().create(true).truncate(true).open(&draft)?);
+            file.write_all(&header())?;
+            let mut count = 0;
+            for record in copies {
+                file.write_all(&encode(&record)?)?;
+                count += 1;
+            }
+            let file = file.into_inner()?;
+            file.sync_data()?;
+            let len = file.metadata()?.len();
+            fs::rename(&draft, &path)?;
+            *self = Self { len, records: count, copies: count };
+            File::open(&disk.dir)?.sync_all()
+        };
+        write().map_err(|error| about(&path, error))
+    }
+}
+
+pub fn encode(record: &Record) -> io::Result<Vec<u8>> {
+    let body = postcard::to_stdvec(record).map_err(io::Error::other)?;
+    Ok([&(body.len() as u32).to_le_bytes()[..], &crc(&body).to_le_bytes(), &body].concat())
+}
+
+pub fn read_index(file: File) -> io::Result<BTreeMap<GenId, (Sum, Vec<Located>)>> {
+    if !has_header(&file)? {
+        // Each record has a checksum of its own.
+        tracing::warn!("the spill index's header is damaged");
+    }
+    let mut file = BufReader::new(file);
+    file.seek_relative(HEADER_BYTES as i64)?;
+    let mut copies = BTreeMap::new();
+    loop {
+        let (mut frame, mut body) = (Vec::new(), Vec::new());
+        (&mut file).take(8).read_to_end(&mut frame)?;
+        let ([len, expected], []) = frame.as_chunks() else { return Ok(copies) };
+        (&mut file).take(u32::from_le_bytes(*len).into()).read_to_end(&mut body)?;
+        let is_intact = crc(&body) == u32::from_le_bytes(*expected);
+        match postcard::from_bytes(&body).ok().filter(|_| is_intact) {
+            Some(Record::Copy(id, sum, extents)) => drop(copies.insert(id, (sum, extents))),
+            Some(Record::Gone(id)) => drop(copies.remove(&id)),
+            None => tracing::warn!("skipping a damaged record in the spill index"),
+        }
+    }
+}

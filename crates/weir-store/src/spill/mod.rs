@@ -1,0 +1,8 @@
+//! Taking blobs' bytes to disk: to free memory, and so that a restart finds them.
+
+mod batch;
+pub mod depth;
+pub mod evictor;
+pub mod saved;
+pub mod victims;
+pub mod writeback;
