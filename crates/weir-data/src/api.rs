@@ -85,7 +85,7 @@ impl Data {
         let engine = Engine::start(store, net, catalog);
         for &(id, sum) in copies {
             if let Some(blob) = engine.store.get(id) {
-                engine.files.add_resting(id, Resting { blob, sum, series: None });
+                engine.files.add_resting(id, Resting { blob, sum: Some(sum), series: None });
             }
         }
         Self(engine)
@@ -170,7 +170,15 @@ impl Data {
     pub fn growing(&self) -> Vec<(GenId, Progress)> {
         let files = self.0.growing_files();
         let progress = |file: &Decider| file.progress().filter(|_| file.is_growing());
-        files.iter().filter_map(|file| Some((file.id, file.look(progress)?))).collect()
+        let mut all =
+            Vec::from_iter(files.iter().filter_map(|it| Some((it.id, it.look(progress)?))));
+        let resting = self.0.resting_sizes.lock();
+        all.extend(
+            resting
+                .iter()
+                .map(|(&id, &written_bytes)| (id, Progress { safe_bytes: 0, written_bytes })),
+        );
+        all
     }
 
     pub fn stats(&self) -> Stats {

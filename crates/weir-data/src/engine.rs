@@ -40,6 +40,8 @@ pub struct Engine {
     pub files: Table,
     /// The files that have a writer here.
     pub growing: Mutex<HashMap<GenId, Arc<File>>>,
+    /// The sizes of the growing files whose writers rest.
+    pub resting_sizes: Mutex<HashMap<GenId, u64>>,
     timers: [mpsc::UnboundedSender<(Instant, GenId)>; TIMERS.len()],
     runtime: Handle,
     link_threads: LocalPoolHandle,
@@ -65,6 +67,7 @@ impl Engine {
             started_at: Instant::now(),
             files: Table::default(),
             growing: Mutex::default(),
+            resting_sizes: Mutex::default(),
             timers: channels.each_ref().map(|channel| channel.0.clone()),
             runtime: Handle::current(),
             link_threads: LocalPoolHandle::new(cores.min(MAX_LINK_THREADS)),

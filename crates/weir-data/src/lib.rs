@@ -30,4 +30,4 @@ mod writing;
 pub use api::{Catalog, Data, Source, Stats, Troubles};
 pub use reading::{Parked, Reading};
 pub use weir_transfer::{Gather, ReadError, RepairError, WriteError};
-pub use writing::Writing;
+pub use writing::{RestingWriting, Writing};

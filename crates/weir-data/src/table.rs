@@ -1,6 +1,6 @@
 //! The generations that this node knows of.
 //!
-//! Most are whole copies that nobody is using, and a node has hundreds of thousands. Those rest: they
+//! Most are copies that nobody is using, and a node has hundreds of thousands. Those rest: they
 //! keep only what is needed to make their [`File`] again.
 
 use std::collections::HashMap;

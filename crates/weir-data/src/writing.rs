@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use weir_core::{GenId, Incarnation, Progress, Shape, Sum};
 use weir_store::{Blob, Byte, Full, Held, MAX_CALL_BYTES, Slice, Slices};
+use weir_transfer::RestingSecond;
 
 use crate::engine::Engine;
 use crate::file::{Decider, File};
@@ -24,7 +25,39 @@ struct Handle {
     turn: Mutex<()>,
 }
 
+/// What is left of a [`Writing`] that rests. Its size is reported for as long as this lives.
+pub struct RestingWriting {
+    blob: Arc<Blob>,
+    second: RestingSecond,
+    engine: Arc<Engine>,
+}
+
+impl RestingWriting {
+    pub fn wake(&self) -> Writing {
+        let (engine, id, blob) = (&self.engine, self.blob.id(), self.blob.clone());
+        let (file, ()) =
+            engine.visit(id, |state, _| state.decider.wake_writer(blob.clone(), self.second));
+        engine.growing.lock().insert(id, file.clone());
+        Writing(Arc::new(Handle { file, blob, turn: Mutex::default() }))
+    }
+}
+
+impl Drop for RestingWriting {
+    fn drop(&mut self) {
+        self.engine.resting_sizes.lock().remove(&self.blob.id());
+    }
+}
+
 impl Writing {
+    /// Keeps next to nothing of a closed file, if it can. This handle must then be dropped unused.
+    pub fn rest(&self) -> Option<RestingWriting> {
+        let Handle { file, blob, .. } =
+            Some(&*self.0).filter(|_| Arc::strong_count(&self.0) == 1)?;
+        let second = file.update(Decider::rest_writer)?;
+        file.engine.resting_sizes.lock().insert(file.id, blob.len());
+        Some(RestingWriting { blob: blob.clone(), second, engine: file.engine.clone() })
+    }
+
     pub(crate) fn create(engine: &Arc<Engine>, id: GenId, shape: Shape, rank: u8) -> Self {
         let (file, blob) = engine.visit(id, |state, cx| state.decider.create(cx, shape, rank));
         engine.growing.lock().insert(id, file.clone());

@@ -26,7 +26,7 @@ mod views;
 mod watchers;
 
 pub use clock::wall_ns;
-pub use files::{Reader, Writer};
+pub use files::{Reader, RestingWriter, Writer};
 pub use gather::Gatherer;
 pub use linger::Linger;
 pub use locks::NodeLock;

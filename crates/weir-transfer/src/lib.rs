@@ -51,3 +51,4 @@ pub use holding::Remains;
 pub use host::{Answer, Blob, Context, Effect, Host, Link, Moved, SILENT, Timer};
 pub use node::{Node, Settings};
 pub use reads::{ReadAhead, Request};
+pub use second::RestingSecond;

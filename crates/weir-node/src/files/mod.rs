@@ -6,7 +6,7 @@ mod open;
 
 use std::ops::Deref;
 
-use weir_data::Writing;
+use weir_data::{RestingWriting, Writing};
 
 pub use self::open::Reader;
 use crate::Node;
@@ -16,6 +16,22 @@ use crate::Node;
 pub struct Writer {
     node: Node,
     writing: Writing,
+}
+
+/// What is left of a [`Writer`] while its file is closed.
+pub struct RestingWriter(RestingWriting);
+
+impl Writer {
+    /// See [`Writing::rest`].
+    pub fn rest(&self) -> Option<RestingWriter> {
+        self.writing.rest().map(RestingWriter)
+    }
+}
+
+impl RestingWriter {
+    pub fn wake(&self, node: &Node) -> Writer {
+        Writer { node: node.clone(), writing: self.0.wake() }
+    }
 }
 
 impl Deref for Writer {

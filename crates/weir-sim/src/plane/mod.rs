@@ -42,7 +42,7 @@ impl World {
             let mut content = self.written.get(&id).cloned().unwrap_or_default();
             content.resize(sum.bytes);
             let blob = plane.store.restore(id, content);
-            plane.resting.borrow_mut().insert(id, Resting { blob, sum, series: None });
+            plane.resting.borrow_mut().insert(id, Resting { blob, sum: Some(sum), series: None });
         }
         self.machine_mut(pid.node).plane = Some(Rc::new(plane));
     }

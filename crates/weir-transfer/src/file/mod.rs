@@ -56,11 +56,18 @@ pub struct File<H: Host> {
     is_forgotten: bool,
 }
 
-/// All that need be remembered of a whole copy that nobody is using.
+/// All that need be remembered of a copy that nobody is using.
 pub struct Resting<H: Host> {
     pub blob: Arc<H::Blob>,
-    pub sum: Sum,
+    /// None if it was written here, and is neither streamed nor sealed.
+    pub sum: Option<Sum>,
     pub series: Option<u64>,
+}
+
+fn may_rest<H: Host>(copy: &Copy<H>) -> bool {
+    matches!(copy.role, Role::Whole(_) | Role::Written { streamed: false })
+        && !copy.discarded
+        && copy.mended.is_empty()
 }
 
 impl<H: Host> Default for File<H> {
@@ -89,21 +96,21 @@ impl<H: Host> File<H> {
     /// The host must set its [`Timer::Rest`].
     pub fn woken(resting: &Resting<H>) -> Self {
         let mut file = Self { series: resting.series, ..Self::default() };
-        file.sources.holding.0 = Some(Copy::new(resting.blob.clone(), Role::Whole(resting.sum)));
+        let role = resting.sum.map_or(Role::Written { streamed: false }, Role::Whole);
+        file.sources.holding.0 = Some(Copy::new(resting.blob.clone(), role));
         file.timers_set[Timer::Rest as usize] = true;
         file
     }
 
-    /// None unless it is a whole copy and nothing is being done with it.
+    /// None unless its copy may rest and nothing is being done with it.
     pub fn resting(&self, now: Duration) -> Option<Resting<H>> {
         let is_busy = self.is_in_use()
             || self.sources.fetch.is_some()
             || self.askers.is_some()
             || !self.sendings.is_empty()
             || now < self.spared_until;
-        let holding = &self.sources.holding;
-        let copy = holding.0.as_ref().filter(|copy| !is_busy && copy.mended.is_empty())?;
-        Some(Resting { blob: copy.blob.clone(), sum: holding.kept_sum()?, series: self.series })
+        let copy = self.sources.holding.0.as_ref().filter(|copy| !is_busy && may_rest(copy))?;
+        Some(Resting { blob: copy.blob.clone(), sum: copy.sum(), series: self.series })
     }
 
     pub fn is_forgotten(&self) -> bool {
@@ -392,7 +399,7 @@ impl<H: Host> File<H> {
         if copy.is_none() && self.sendings.is_empty() {
             self.is_forgotten = true;
             cx.emit(Effect::Forget);
-        } else if copy.as_ref().is_some_and(|copy| copy.sum().is_some() && copy.mended.is_empty()) {
+        } else if copy.as_ref().is_some_and(may_rest) {
             cx.set(Timer::Rest);
         }
     }

@@ -11,7 +11,7 @@ use crate::holding::{Copy, Role};
 use crate::host::{Blob, Context, Effect, Host, Link};
 use crate::message::MAX_FILE_BYTES;
 use crate::room::{Class, Used};
-use crate::second::Second;
+use crate::second::{RestingSecond, Second};
 use crate::serve::Serve;
 
 pub struct Writing<H: Host> {
@@ -46,6 +46,25 @@ impl<H: Host> File<H> {
         self.writer =
             Some(Box::new(Writing { second, is_damaged, is_unsendable, is_sealed, is_abandoned }));
         blob
+    }
+
+    /// Lets go of a closed file's writer until [`wake_writer`](Self::wake_writer), unless a program
+    /// here or elsewhere still counts on it. Its second keeps what it has.
+    pub fn rest_writer(&mut self, cx: &mut Context<H>) -> Option<RestingSecond> {
+        self.live_writer().ok().filter(|it| !it.is_sealed && !it.is_damaged)?;
+        let is_wanted = self.is_read() || self.sources.holding.is_deleted();
+        let resting = self.writer.as_mut().filter(|_| !is_wanted)?.second.rest(cx)?;
+        self.writer = None;
+        Some(resting)
+    }
+
+    /// It is abandoned if its copy has been dropped meanwhile.
+    pub fn wake_writer(&mut self, blob: Arc<H::Blob>, resting: RestingSecond) {
+        let is_abandoned = !self.sources.holding.has(&blob);
+        let [is_damaged, is_unsendable, is_sealed] = [false; 3];
+        let second = Second::woken(blob, resting);
+        self.writer =
+            Some(Box::new(Writing { second, is_damaged, is_unsendable, is_sealed, is_abandoned }));
     }
 
     fn live_writer(&self) -> Result<&Writing<H>, WriteError> {

@@ -54,6 +54,8 @@ pub struct Second<H: Host> {
     /// Idle pushes to nodes that a reader has taken over from. Each keeps what it has confirmed,
     /// until another node has confirmed as much.
     replaced: Vec<(Push<H>, u64)>,
+    /// The node that had the second copy when it was laid to rest.
+    rested_on: Option<Incarnation>,
     surprises: u8,
     race: Option<Race>,
     /// Counts writes and truncations, from 1.
@@ -72,6 +74,14 @@ pub struct Second<H: Host> {
     retry_at: Duration,
 }
 
+/// All that need be remembered while its file is closed, and nobody waits for a second copy.
+#[derive(Clone, Copy)]
+pub struct RestingSecond {
+    rank: u8,
+    series: Option<u64>,
+    node: Option<Incarnation>,
+}
+
 impl<H: Host> Second<H> {
     pub fn new(blob: Arc<H::Blob>, shape: Shape, rank: u8) -> Self {
         Self {
@@ -85,6 +95,7 @@ impl<H: Host> Second<H> {
             is_read_here: false,
             attempts: Vec::new(),
             replaced: Vec::new(),
+            rested_on: None,
             surprises: 0,
             race: None,
             version: 1,
@@ -99,9 +110,25 @@ impl<H: Host> Second<H> {
         }
     }
 
+    /// None if bytes have been confirmed to anyone, or have had no chance to go to a second yet.
+    pub fn rest(&mut self, cx: &mut Context<H>) -> Option<RestingSecond> {
+        let is_placed = self.attempts.len() == 1 || self.first_write.is_none();
+        let may_rest = is_placed && self.is_logged && self.wanted.is_none();
+        let resting = RestingSecond { rank: self.rank, series: self.series, node: self.node() };
+        (may_rest && self.shape == Shape::default()).then(|| {
+            self.stop(cx);
+            resting
+        })
+    }
+
+    /// It sends nothing until the next write or wait, and then starts again.
+    pub fn woken(blob: Arc<H::Blob>, RestingSecond { rank, series, node }: RestingSecond) -> Self {
+        Self { series, is_logged: true, rested_on: node, ..Self::new(blob, Shape::default(), rank) }
+    }
+
     /// The node that has, or is getting, the second copy.
     pub fn node(&self) -> Option<Incarnation> {
-        Some(self.attempts.first()?.node)
+        self.attempts.first().map(|attempt| attempt.node).or(self.rested_on)
     }
 
     pub fn links(&self) -> impl Iterator<Item = &Arc<H::Link>> {
@@ -127,6 +154,7 @@ impl<H: Host> Second<H> {
         let begin = Begin { most_used, ..Self::begin(&self.blob, self.shape, self.rank, to) };
         // A `Vec` would make room for four, in each of thousands of open files.
         self.attempts.reserve_exact(1);
+        self.rested_on = None;
         self.attempts.push(Attempt::start(cx, link, self.blob.clone(), begin));
     }
 
@@ -356,6 +384,7 @@ impl<H: Host> Second<H> {
         why: &str,
         which: impl Fn(Incarnation) -> bool,
     ) {
+        self.rested_on.take_if(|node| which(*node));
         while let Some(index) = self.attempts.iter().position(|attempt| which(attempt.node)) {
             self.give_up(cx, index, why);
         }
@@ -428,6 +457,7 @@ impl<H: Host> Second<H> {
         }
         let regular = series.and_then(|series| cx.node.peers.lock().regular_reader(series));
         let expected = regular.or(self.is_read_here.then_some(cx.id.home.node()));
+        let expected = self.rested_on.map(Incarnation::node).or(expected);
         let is_due = is_awaited
             || expected.is_some()
             || age >= Some(UNPLACED_FOR)
