@@ -1,33 +1,40 @@
 //! A file's bytes between nodes: the connections, threads and timers around `weir-transfer`, which
 //! makes the decisions.
 //!
-//! A [`Writing`] puts bytes in its home's store, and they stream to the node with the second copy. A
+//! A [`Writer`] puts bytes in its home's store, and they stream to the node with the second copy. A
 //! [`Reading`] is served from this node's copy if it has one, and otherwise through a cache.
+//!
+//! A module uses only those below it here.
 //!
 //! | Module | Its job |
 //! |---|---|
-//! | `api`, `writing`, `reading` | What the node and its programs call |
-//! | `file` | One generation's decisions under their lock, and carrying them out |
-//! | `engine`, `table` | All the files, their timers, and what they can see of the node |
-//! | `link`, `wire` | The connections that they share |
-//! | `mend`, `salvage`, `durable` | Rare requests to other holders, which are simple calls |
+//! | `data`, `writer`, `reading` | What the node and its programs call |
+//! | `dispatch` | What the links call |
+//! | `durable`, `salvage` | Rare requests to other holders, which are simple calls |
+//! | `files` | Each generation's decisions under their lock, and carrying them out |
+//! | `host`, `catalog` | What those decisions can see of the node |
+//! | `link`, `wire` | The connections that files share |
+//! | `timers`, `tasks` | Time and threads |
 //!
 //! Locks are taken in this order: a writer's turn, a link's outgoing half, a file, and then any one
 //! of the others.
 
-mod api;
+mod catalog;
+mod data;
+mod dispatch;
 mod durable;
-mod engine;
-mod file;
+mod files;
+mod host;
 mod link;
-mod mend;
 mod reading;
 mod salvage;
-mod table;
+mod tasks;
+mod timers;
 mod wire;
-mod writing;
+mod writer;
 
-pub use api::{Catalog, Data, Source, Stats, Troubles};
+pub use catalog::{Catalog, Source};
+pub use data::{Data, Stats, Troubles};
 pub use reading::{Parked, Reading};
 pub use weir_transfer::{Gather, ReadError, RepairError, WriteError};
-pub use writing::{RestingWriting, Writing};
+pub use writer::{RestingWriter, Writer};

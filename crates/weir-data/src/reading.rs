@@ -11,10 +11,10 @@ use weir_core::{Fate, GenId, Shape};
 use weir_store::{MAX_CALL_BYTES, Slices};
 use weir_transfer::{Gather, ReadAhead, Request, Supply};
 
-use crate::engine::Engine;
-use crate::file::{File, deliver};
+use crate::ReadError;
+use crate::catalog::Source;
+use crate::files::{File, Files, deliver};
 use crate::salvage::Salvage;
-use crate::{ReadError, Source};
 
 const READY_LIMIT: Duration = Duration::from_secs(1);
 
@@ -35,7 +35,7 @@ pub struct Parked(Option<(Arc<File>, u64)>);
 
 impl Reading {
     pub(crate) fn open(
-        engine: &Arc<Engine>,
+        files: &Arc<Files>,
         id: GenId,
         shape: Shape,
         source: Source,
@@ -46,7 +46,7 @@ impl Reading {
             Source::Committed { sum, holders } => (Some(Fate::Committed { sum, holders }), None),
             Source::Failed { holders } => (None, Some(Salvage::new(holders))),
         };
-        let (file, ()) = engine.visit(id, |state, _| {
+        let (file, ()) = files.visit(id, |state, _| {
             fate.into_iter().for_each(|fate| state.decider.settle(fate));
             match gather {
                 _ if salvage.is_some() => {}
@@ -77,7 +77,7 @@ impl Reading {
         let Handle { file, salvage, .. } = &*self.0;
         if salvage.is_some() {
             let reading = self.clone();
-            file.engine.spawn(async move {
+            file.files.tasks.spawn(async move {
                 match reading.read_vec(offset, len, short).await {
                     Ok(bytes) => done(Ok(&[IoSlice::new(&bytes)])),
                     Err(error) => done(Err(error)),
@@ -88,7 +88,7 @@ impl Reading {
         self.start_read(offset, len, short, |answer| deliver(answer, done))
     }
 
-    /// The bytes where they lie, for [`Writing::share`](crate::Writing::share). Not for salvage.
+    /// The bytes where they lie, for [`Writer::share`](crate::Writer::share). Not for salvage.
     pub async fn read_slices(&self, offset: u64, len: usize) -> Result<Slices, ReadError> {
         let (reply, replied) = oneshot::channel();
         let mut canceller =
@@ -136,7 +136,7 @@ impl Reading {
     ) -> Result<Vec<u8>, ReadError> {
         let Handle { file, salvage, .. } = &*self.0;
         if let Some(salvage) = salvage {
-            return salvage.read(&file.engine, file.id, offset, len).await;
+            return salvage.read(&file.files, file.id, offset, len).await;
         }
         let mut bytes = Vec::new();
         loop {
@@ -156,12 +156,6 @@ impl Reading {
                 return Ok(bytes);
             }
         }
-    }
-
-    /// Asks for the first `bytes`, which no read wants yet. It does not wait for them.
-    pub async fn fetch_ahead(&self, bytes: u64) {
-        self.ready().await;
-        self.0.file.update(|file, cx| file.fetch_ahead(cx, bytes));
     }
 
     /// Waits until nothing that was to be [gathered](crate::Data::gather) is on its way any more.
@@ -186,10 +180,10 @@ impl Reading {
         let file = &self.0.file;
         let answer = file.wait(|state| match state.supply() {
             Supply::Asked => None,
-            _ if !state.is_pinned(&file.engine) => None,
+            _ if !state.is_pinned(&file.files.host) => None,
             supply => Some(supply == Supply::Held),
         });
-        timeout(file.engine.net.settings().timeout(), answer).await.unwrap_or(false)
+        timeout(file.files.host.net.settings().timeout(), answer).await.unwrap_or(false)
     }
 
     /// Waits until a holder of a growing file has heard of this handle. False if it has stopped
@@ -202,11 +196,6 @@ impl Reading {
         known.await
     }
 
-    /// Whether this node has the file, or is being sent all of it to keep.
-    pub fn is_kept(&self) -> bool {
-        self.0.file.look(|file| file.is_kept())
-    }
-
     /// How much of the file this node has seen to be final.
     pub fn safe_bytes(&self) -> u64 {
         self.0.file.look(|file| file.final_bytes())
@@ -215,7 +204,7 @@ impl Reading {
     /// How much can be read of a generation that was opened as [`Source::Failed`].
     pub async fn surviving_bytes(&self) -> Result<u64, ReadError> {
         let Handle { file, salvage, .. } = &*self.0;
-        salvage.as_ref().ok_or(ReadError::Lost)?.surviving_bytes(&file.engine, file.id).await
+        salvage.as_ref().ok_or(ReadError::Lost)?.surviving_bytes(&file.files, file.id).await
     }
 
     /// None while the file grows.

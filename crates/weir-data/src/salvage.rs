@@ -10,7 +10,7 @@ use weir_transfer::Host;
 use weir_transfer::message::{FRAME_BYTES, MAX_FILE_BYTES};
 
 use crate::ReadError;
-use crate::engine::Engine;
+use crate::files::Files;
 use crate::wire::Remains;
 
 pub struct Salvage {
@@ -26,17 +26,17 @@ impl Salvage {
 
     pub async fn read(
         &self,
-        engine: &Arc<Engine>,
+        files: &Arc<Files>,
         id: GenId,
         offset: u64,
         len: usize,
     ) -> Result<Vec<u8>, ReadError> {
-        let node = *self.chosen.get_or_try_init(|| self.choose(engine, id)).await?;
+        let node = *self.chosen.get_or_try_init(|| self.choose(files, id)).await?;
         let mut bytes = Vec::new();
         while bytes.len() < len {
             let at = offset.saturating_add(bytes.len() as u64).min(MAX_FILE_BYTES);
             let wanted = FRAME_BYTES.min(len - bytes.len()) as u32;
-            let remains = ask(engine, node, id, at, wanted).await.ok_or(ReadError::Lost)?;
+            let remains = ask(files, node, id, at, wanted).await.ok_or(ReadError::Lost)?;
             if remains.bytes.is_empty() {
                 break;
             }
@@ -45,14 +45,14 @@ impl Salvage {
         Ok(bytes)
     }
 
-    pub async fn surviving_bytes(&self, engine: &Arc<Engine>, id: GenId) -> Result<u64, ReadError> {
-        let node = *self.chosen.get_or_try_init(|| self.choose(engine, id)).await?;
-        Ok(ask(engine, node, id, 0, 0).await.ok_or(ReadError::Lost)?.extent_bytes)
+    pub async fn surviving_bytes(&self, files: &Arc<Files>, id: GenId) -> Result<u64, ReadError> {
+        let node = *self.chosen.get_or_try_init(|| self.choose(files, id)).await?;
+        Ok(ask(files, node, id, 0, 0).await.ok_or(ReadError::Lost)?.extent_bytes)
     }
 
-    async fn choose(&self, engine: &Arc<Engine>, id: GenId) -> Result<NodeId, ReadError> {
+    async fn choose(&self, files: &Arc<Files>, id: GenId) -> Result<NodeId, ReadError> {
         let probes = self.holders.iter().map(|&holder| async move {
-            let remains = ask(engine, holder.node(), id, 0, 0).await?;
+            let remains = ask(files, holder.node(), id, 0, 0).await?;
             Some(((holder == id.home, remains.recency, remains.extent_bytes), holder.node()))
         });
         let best = join_all(probes).await.into_iter().flatten().max();
@@ -61,23 +61,23 @@ impl Salvage {
 }
 
 pub async fn ask(
-    engine: &Arc<Engine>,
+    files: &Arc<Files>,
     node: NodeId,
     id: GenId,
     offset: u64,
     len: u32,
 ) -> Option<Remains> {
-    if engine.net.me() == Some(node) {
-        remains(engine, id, offset, len).await
+    if files.host.net.me() == Some(node) {
+        remains(files, id, offset, len).await
     } else {
-        engine.link_to(node).salvage(id, offset, len).await
+        files.host.link_to(node).salvage(id, offset, len).await
     }
 }
 
 /// What this node has of a generation, up to the first byte that it cannot vouch for.
-pub async fn remains(engine: &Arc<Engine>, id: GenId, offset: u64, len: u32) -> Option<Remains> {
+pub async fn remains(files: &Arc<Files>, id: GenId, offset: u64, len: u32) -> Option<Remains> {
     let weir_transfer::Remains { blob, len: extent_bytes, recency } =
-        engine.file(id)?.look(|file| file.remains())?;
+        files.get(id)?.look(|file| file.remains())?;
     let mut bytes = vec![0; extent_bytes.saturating_sub(offset).min(len.into()) as usize];
     for run in blob.present(offset..offset + bytes.len() as u64) {
         let found = copy_out(&blob, run.start, (run.end - run.start) as usize).await.ok()?;

@@ -83,13 +83,13 @@ impl Loans {
 
 impl Link {
     pub(super) fn may_lend(&self, len: usize) -> bool {
-        let limit_bytes = self.engine.net.settings().memory_bytes / MEMORY_SHARE;
-        len >= LEAST_BYTES && self.engine.loans.bytes.load(Relaxed) + len as u64 <= limit_bytes
+        let limit_bytes = self.links.net.settings().memory_bytes / MEMORY_SHARE;
+        len >= LEAST_BYTES && self.links.loans.bytes.load(Relaxed) + len as u64 <= limit_bytes
     }
 
     /// Puts as much of `slice` as fits in a pipe. Without one, it must be sent the ordinary way.
     pub(super) fn lend(&self, slice: Slice) -> Option<Piped> {
-        let loans = &self.engine.loans;
+        let loans = &self.links.loans;
         let pipe = loans.pipe()?;
         let pages = [IoSliceRaw::from_slice(&slice)];
         // SAFETY: given a pipe's writing end, the call only reads the pages. They stay unchanged
@@ -121,7 +121,7 @@ impl Link {
         let moved = ready!(poll_call(tcp, cx, splice))?;
         *bytes -= moved;
         if let Some(empty) = piped.take_if(|piped| piped.bytes == 0) {
-            self.engine.loans.spare_pipes.lock().push(empty.pipe);
+            self.links.loans.spare_pipes.lock().push(empty.pipe);
         }
         Poll::Ready(Ok(moved))
     }
@@ -145,7 +145,7 @@ impl Link {
 
     /// Takes back the slices before `mark`.
     pub(super) fn take_back(&self, mark: u64) {
-        let (loans, mut lent) = (&self.engine.loans, self.lent.lock());
+        let (loans, mut lent) = (&self.links.loans, self.lent.lock());
         let count = mark.saturating_sub(lent.returned).min(lent.slices.len() as u64);
         lent.returned += count;
         let bytes = lent.slices.drain(..count as usize).map(|slice| slice.len() as u64).sum();

@@ -9,6 +9,7 @@ mod probe;
 mod receive;
 mod send;
 mod staging;
+mod users;
 mod window;
 
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -26,14 +27,12 @@ use weir_net::{Conn, Lane};
 use weir_transfer::{Moved, SILENT};
 
 use self::lend::Lent;
-pub use self::lend::Loans;
 pub use self::pool::Links;
 use self::probe::Probe;
 pub use self::send::Batch;
 use self::send::{Outgoing, Socket};
+pub use self::users::{Landing, Receiver, Sender, Users};
 use self::window::Window;
-use crate::engine::Engine;
-use crate::file::File;
 use crate::wire::{Message, Remains};
 
 /// Silence is counted in ticks, so that this node's own pause is not taken for its peer's.
@@ -51,7 +50,7 @@ const MAX_QUEUED_BYTES: usize = 16 << 20;
 
 pub struct Link {
     pub peer: NodeId,
-    engine: Arc<Engine>,
+    links: Arc<Links>,
     /// Whether this node made the connection. Only that end gives it new work, or closes it.
     dialled: bool,
     queue: Mutex<Queue>,
@@ -74,7 +73,7 @@ struct Queue {
     /// Encoded messages, which go ahead of files' bytes.
     messages: Vec<u8>,
     /// Files with bytes to send, in turn.
-    ready: VecDeque<Arc<File>>,
+    ready: VecDeque<Arc<dyn Sender>>,
     /// Set while the sending task has nothing to do.
     sleeper: Option<Waker>,
     bound: HashSet<GenId>,
@@ -89,10 +88,10 @@ pub struct Binding {
 }
 
 impl Link {
-    fn new(engine: &Arc<Engine>, peer: NodeId, dialled: bool) -> Arc<Self> {
+    fn new(links: &Arc<Links>, peer: NodeId, dialled: bool) -> Arc<Self> {
         Arc::new(Self {
             peer,
-            engine: engine.clone(),
+            links: links.clone(),
             dialled,
             queue: Mutex::default(),
             outgoing: Mutex::default(),
@@ -109,10 +108,10 @@ impl Link {
         })
     }
 
-    pub fn accept(engine: &Arc<Engine>, peer: NodeId, conn: Conn) {
-        let link = Self::new(engine, peer, false);
-        engine.links.add(link.clone());
-        engine.spawn_link(link.run(Some(conn)));
+    pub fn accept(links: &Arc<Links>, peer: NodeId, conn: Conn) {
+        let link = Self::new(links, peer, false);
+        links.add(link.clone());
+        links.tasks.spawn_link(link.run(Some(conn)));
     }
 
     async fn run(self: Arc<Self>, accepted: Option<Conn>) {
@@ -124,27 +123,27 @@ impl Link {
         };
         match result {
             Err(cause) if cause.kind() == ErrorKind::InvalidData => {
-                self.engine.node.damaged.fetch_add(1, Relaxed);
+                self.links.damaged.fetch_add(1, Relaxed);
                 tracing::warn!("closed a data connection with node {}: {cause}", self.peer.0);
             }
             Err(cause) => tracing::debug!("lost a data link with node {}: {cause}", self.peer.0),
             Ok(()) => {}
         }
         self.close();
-        self.engine.tend_all(self.bound());
+        self.links.users.tend(self.bound());
     }
 
     async fn carry(self: &Arc<Self>, accepted: Option<Conn>) -> io::Result<()> {
         let conn = match accepted {
             Some(mut conn) => conn.move_here().map(|()| conn)?,
-            None => self.engine.net.dial(self.peer, Lane::Data).await.map_err(|cause| {
-                self.engine.links.suspect(self.peer);
+            None => self.links.net.dial(self.peer, Lane::Data).await.map_err(|cause| {
+                self.links.suspect(self.peer);
                 io::Error::other(cause)
             })?,
         };
         // The greeting counts as hearing from it.
         self.received_bytes.fetch_add(1, Relaxed);
-        self.engine.links.acquit(self.peer);
+        self.links.acquit(self.peer);
         let window = Window::of(conn.tcp());
         match conn {
             Conn::Plain(tcp) => {
@@ -169,7 +168,7 @@ impl Link {
             let before = std::mem::replace(&mut moved, weir_transfer::Link::moved(self));
             let heard = moved.received_bytes > before.received_bytes;
             if heard && self.quiet_ticks() >= SILENT_TICKS {
-                self.engine.links.acquit(self.peer);
+                self.links.acquit(self.peer);
             }
             let quiet_ticks = if heard { 0 } else { self.quiet_ticks() + 1 };
             mute_ticks = if moved.sent_bytes > before.sent_bytes { 0 } else { mute_ticks + 1 };
@@ -189,8 +188,8 @@ impl Link {
                 0 if mute_ticks >= PING_TICKS => self.send(&Message::Pong),
                 PING_TICKS => self.send(&Message::Ping),
                 SILENT_TICKS..DEAD_TICKS => {
-                    self.engine.links.suspect(self.peer);
-                    self.engine.tend_all(self.bound());
+                    self.links.suspect(self.peer);
+                    self.links.users.tend(self.bound());
                 }
                 DEAD_TICKS.. => return Err(ErrorKind::TimedOut.into()),
                 _ => {}
@@ -225,7 +224,7 @@ impl Link {
 
     pub fn close(&self) {
         self.break_off(self.queue.lock());
-        self.engine.links.remove(self);
+        self.links.remove(self);
     }
 
     /// Safe under a file's lock: the link's own tasks do the rest.
@@ -256,7 +255,7 @@ impl Link {
         queue.bound.insert(id);
         self.rouse(&mut queue);
         if self.is_dead() {
-            self.engine.set_timer(None, id);
+            self.links.users.tend_soon(id);
         }
         Binding { link: self.clone(), id }
     }
@@ -271,10 +270,10 @@ impl Link {
     }
 
     /// Gives `file` a turn to send.
-    pub fn enqueue(&self, file: &Arc<File>) {
+    pub fn enqueue(&self, file: Arc<dyn Sender>) {
         let mut queue = self.queue.lock();
         if !self.is_dead() {
-            queue.ready.push_back(file.clone());
+            queue.ready.push_back(file);
             Self::wake_sender(queue);
         }
     }
@@ -294,7 +293,8 @@ impl Link {
 
     /// Sends a message that is answered with [`Message::Salvaged`].
     pub async fn call(&self, message: impl FnOnce(u64) -> Message) -> Option<Remains> {
-        let (token, (reply, replied)) = (self.engine.node.token(), oneshot::channel());
+        let (token, (reply, replied)) =
+            (self.links.calls.fetch_add(1, Relaxed), oneshot::channel());
         {
             let mut queue = self.queue.lock();
             queue.calls.insert(token, reply);

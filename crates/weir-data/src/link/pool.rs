@@ -3,14 +3,17 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use weir_core::NodeId;
+use weir_net::Net;
 
-use super::Link;
 use super::intake::Intake;
-use crate::engine::Engine;
+use super::lend::Loans;
+use super::{Link, Users};
+use crate::tasks::Tasks;
 
 /// Each end of a connection is worked by one core at a time, which limits its speed.
 const MAX_DIALLED: usize = 4;
@@ -19,8 +22,17 @@ const AMPLE_LINKS: usize = 32;
 /// Long enough that a silent node is not tried again and again before it is retired.
 const SUSPICION: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub struct Links {
+    pub sent_bytes: AtomicU64,
+    pub received_bytes: AtomicU64,
+    /// Frames that arrived damaged.
+    pub damaged: AtomicU64,
+    /// Numbers the calls.
+    pub(super) calls: AtomicU64,
+    pub(super) net: Net,
+    pub(super) tasks: Tasks,
+    pub(super) users: Box<dyn Users>,
+    pub(super) loans: Loans,
     open: Mutex<HashMap<NodeId, Vec<Arc<Link>>>>,
     /// When each peer last refused a call or was found silent, unless it has been heard since.
     suspects: Mutex<HashMap<NodeId, Instant>>,
@@ -28,6 +40,24 @@ pub struct Links {
 }
 
 impl Links {
+    pub fn new(net: Net, tasks: Tasks, users: Box<dyn Users>) -> Self {
+        let (sent_bytes, received_bytes, damaged, calls, loans, open, suspects, intake) =
+            Default::default();
+        Self {
+            sent_bytes,
+            received_bytes,
+            damaged,
+            calls,
+            net,
+            tasks,
+            users,
+            loans,
+            open,
+            suspects,
+            intake,
+        }
+    }
+
     pub fn all(&self) -> Vec<Arc<Link>> {
         self.open.lock().values().flatten().cloned().collect()
     }
@@ -76,7 +106,7 @@ impl Link {
 
 impl Links {
     /// The least used link to `peer`. It takes messages at once, even while it is being dialled.
-    pub fn to(&self, engine: &Arc<Engine>, peer: NodeId) -> Arc<Link> {
+    pub fn to(self: &Arc<Self>, peer: NodeId) -> Arc<Link> {
         let mut open = self.open.lock();
         let most = (AMPLE_LINKS / open.len().max(1)).clamp(1, MAX_DIALLED);
         let links = open.entry(peer).or_default();
@@ -86,9 +116,9 @@ impl Links {
         {
             return link.clone();
         }
-        let link = Link::new(engine, peer, true);
+        let link = Link::new(self, peer, true);
         links.push(link.clone());
-        engine.spawn_link(link.clone().run(None));
+        self.tasks.spawn_link(link.clone().run(None));
         link
     }
 }

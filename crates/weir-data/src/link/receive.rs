@@ -12,12 +12,10 @@ use tokio::time::timeout;
 use weir_store::{Blob, Buffer, crc_join};
 use weir_transfer::message::FRAME_BYTES;
 
-use super::Link;
 use super::staging::{STAGE_BYTES, Stage};
 use super::window::Window;
-use crate::file::Decider;
+use super::{Landing, Link};
 use crate::wire::{self, Bytes, HEAD_BYTES, Message};
-use crate::{durable, salvage};
 
 const BUFFER_BYTES: usize = 16 << 10;
 /// How long one frame may hold up the link while the store spills or evicts to make room for it.
@@ -90,7 +88,7 @@ impl<R: AsyncRead + Unpin> Incoming<'_, R> {
 impl Link {
     fn count(&self, received: usize) -> io::Result<usize> {
         self.received_bytes.fetch_add(received as u64, Relaxed);
-        self.engine.received_bytes.fetch_add(received as u64, Relaxed);
+        self.links.received_bytes.fetch_add(received as u64, Relaxed);
         if received == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(received) }
     }
 
@@ -122,28 +120,13 @@ impl Link {
     }
 
     fn dispatch(self: &Arc<Self>, message: Message) {
-        let engine = &self.engine;
         match message {
             Message::Ping => self.send(&Message::Pong),
             Message::Mark(mark) => self.send(&Message::Marked(mark)),
             Message::Marked(mark) => self.take_back(mark),
             Message::Pong | Message::Bytes(_) => {}
-            Message::File(id, message) => {
-                engine.update(id, |file, cx| file.hear(cx, self, message))
-            }
-            Message::Salvage { token, id, offset, len } => {
-                let link = self.clone();
-                engine.spawn(async move {
-                    let remains = salvage::remains(&link.engine, id, offset, len).await;
-                    link.send(&Message::Salvaged { token, remains });
-                });
-            }
-            Message::PutOnDisk { token, id, spare_bytes } => {
-                let link = self.clone();
-                engine.spawn(async move {
-                    let remains = durable::put_on_disk_here(&link.engine, id, spare_bytes).await;
-                    link.send(&Message::Salvaged { token, remains });
-                });
+            Message::File(..) | Message::Salvage { .. } | Message::PutOnDisk { .. } => {
+                self.links.users.hear(self, message);
             }
             Message::Salvaged { token, remains } => {
                 if let Some(reply) = self.queue.lock().calls.remove(&token) {
@@ -158,13 +141,9 @@ impl Link {
         incoming: &mut Incoming<'_, impl AsyncRead + Unpin>,
         head: Bytes,
     ) -> io::Result<()> {
-        let file = self.engine.files.awake(head.id);
-        let look = |file: &Decider| {
-            let (blob, may_wait) = file.landing_place(self, head.purpose)?;
-            Some((blob.clone(), may_wait, file.is_awaited(), file.is_read()))
-        };
-        let place = file.as_ref().and_then(|file| file.look(look));
-        let (Some(file), Some((blob, may_wait, is_awaited, is_read))) = (file, place) else {
+        let Some(Landing { file, blob, may_wait, is_awaited, is_read }) =
+            self.links.users.landing(self, &head)
+        else {
             return incoming.skip(head.len as usize).await;
         };
         let mut stage = Stage::take(head.len as usize).filter(|_| !is_awaited);
@@ -173,7 +152,6 @@ impl Link {
         if buffers.is_none()
             && may_wait
             && incoming.waited_in_vain_at.is_none_or(|at| at.elapsed() > IMPATIENCE)
-            && self.engine.store.room_bytes(blob.class()) > 0
         {
             let _ = timeout(ROOM_PATIENCE, blob.room(head.offset, head.len as usize)).await;
             buffers = reserve(&blob, head.range(), part_bytes);
@@ -183,7 +161,7 @@ impl Link {
             file.land(self, &head, &blob, None);
             return incoming.skip(head.len as usize).await;
         };
-        let arriving = self.engine.links.intake.admit(
+        let arriving = self.links.intake.admit(
             self.peer,
             blob.class(),
             is_read,

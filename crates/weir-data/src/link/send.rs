@@ -18,9 +18,8 @@ use weir_net::Conn;
 use weir_store::{Slice, Slices};
 use weir_transfer::message::Purpose;
 
-use super::Link;
 use super::lend::{Piped, poll_head};
-use crate::file::File;
+use super::{Link, Sender};
 use crate::wire::{Bytes, Message};
 
 /// A batch is closed once it has this much. It pins that memory until the socket has taken it.
@@ -190,7 +189,7 @@ impl Link {
             }
             batch.advance(written);
             self.sent_bytes.fetch_add(written as u64, Relaxed);
-            self.engine.sent_bytes.fetch_add(written as u64, Relaxed);
+            self.links.sent_bytes.fetch_add(written as u64, Relaxed);
         }
         if let Socket::Encrypted(tls) = socket {
             ready!(Pin::new(tls).poll_flush(cx))?;
@@ -231,7 +230,7 @@ impl Link {
     }
 
     /// Gives `file` a turn to send: on this thread if the link is idle, to save waking another.
-    pub fn send_now(self: &Arc<Self>, file: &Arc<File>) {
+    pub fn send_now(self: &Arc<Self>, file: Arc<dyn Sender>) {
         if let Some(mut outgoing) = self.outgoing.try_lock()
             && let Some(Outgoing { socket, batch, waker, last_write }) = &mut *outgoing
             && !self.sending.load(Relaxed)

@@ -1,7 +1,7 @@
 //! What writers may do, and that a second copy ends up the same as the first.
 
 use weir_core::{Incarnation, NodeId, Shape};
-use weir_data::{WriteError, Writing};
+use weir_data::{WriteError, Writer};
 
 use crate::rig::*;
 
@@ -32,7 +32,7 @@ async fn a_shape_is_enforced() {
     assert_eq!((writing.sync().await, writing.seal().await), (Ok(()), Err(WriteError::Deleted)));
 }
 
-async fn scribble(writing: &Writing, model: &mut Vec<u8>, span_bytes: usize) {
+async fn scribble(writing: &Writer, model: &mut Vec<u8>, span_bytes: usize) {
     let offset = fastrand::usize(..span_bytes);
     match fastrand::u8(..20) {
         0 => {

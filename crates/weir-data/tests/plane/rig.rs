@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use weir_core::{Fate, GenId, Generation, Incarnation, NodeId, Racks, Shape, State, Sum};
-use weir_data::{Catalog, Data, ReadError, Reading, Source, Writing};
+use weir_data::{Catalog, Data, ReadError, Reading, Source, Writer};
 use weir_net::{Cluster, Net, Settings};
 use weir_store::Store;
 
@@ -152,7 +152,7 @@ impl Rig {
         Self { nodes, book, serial: AtomicU64::new(1) }
     }
 
-    pub fn create(&self, home: usize, shape: Shape) -> Writing {
+    pub fn create(&self, home: usize, shape: Shape) -> Writer {
         let id = GenId { home: self[home].me, serial: self.serial.fetch_add(1, Relaxed) << 16 };
         let writing = self[home].data.create(id, shape, 0);
         writing.logged();
@@ -160,7 +160,7 @@ impl Rig {
     }
 
     /// Syncs with the second that it is given first, however long a busy machine keeps that waiting.
-    pub async fn sync_unraced(&self, writing: &Writing) {
+    pub async fn sync_unraced(&self, writing: &Writer) {
         until(|| writing.second().is_some()).await;
         self.book.lock().has_no_rivals = true;
         soon(writing.sync()).await.unwrap();
@@ -168,7 +168,7 @@ impl Rig {
     }
 
     /// Returns the second holder.
-    pub async fn commit(&self, writing: &Writing) -> usize {
+    pub async fn commit(&self, writing: &Writer) -> usize {
         let (id, (sum, second)) = (writing.id(), soon(writing.seal()).await.unwrap());
         let holders = vec![id.home, second];
         self.book.lock().committed.insert(id, (sum, holders.clone()));
@@ -193,7 +193,7 @@ impl Rig {
         (writing.id(), self.commit(&writing).await)
     }
 
-    pub fn follow(&self, node: usize, writing: &Writing) -> Reading {
+    pub fn follow(&self, node: usize, writing: &Writer) -> Reading {
         self[node].data.open(writing.id(), writing.shape(), Source::Growing)
     }
 
@@ -266,7 +266,7 @@ pub async fn verify(
 }
 
 /// Writes in uneven calls, and lets other tasks run between them.
-pub async fn pour(writing: &Writing, mut offset: usize, bytes: &[u8]) {
+pub async fn pour(writing: &Writer, mut offset: usize, bytes: &[u8]) {
     while offset < bytes.len() {
         let end = bytes.len().min(offset + fastrand::usize(1..400_000));
         soon(writing.write(offset as u64, &bytes[offset..end])).await.unwrap();

@@ -6,8 +6,6 @@ mod open;
 
 use std::ops::Deref;
 
-use weir_data::{RestingWriting, Writing};
-
 pub use self::open::Reader;
 use crate::Node;
 
@@ -15,14 +13,14 @@ use crate::Node;
 #[derive(Clone)]
 pub struct Writer {
     node: Node,
-    writing: Writing,
+    writing: weir_data::Writer,
 }
 
 /// What is left of a [`Writer`] while its file is closed.
-pub struct RestingWriter(RestingWriting);
+pub struct RestingWriter(weir_data::RestingWriter);
 
 impl Writer {
-    /// See [`Writing::rest`].
+    /// See [`weir_data::Writer::rest`].
     pub fn rest(&self) -> Option<RestingWriter> {
         self.writing.rest().map(RestingWriter)
     }
@@ -35,9 +33,9 @@ impl RestingWriter {
 }
 
 impl Deref for Writer {
-    type Target = Writing;
+    type Target = weir_data::Writer;
 
-    fn deref(&self) -> &Writing {
+    fn deref(&self) -> &weir_data::Writer {
         &self.writing
     }
 }

@@ -122,7 +122,7 @@ impl World {
             return Err(format!("node {node} still has {id} on a link"));
         }
         let (awake, resting) = (plane.awake.borrow(), plane.resting.borrow());
-        let kept = awake.iter().filter(|(_, it)| it.file.is_kept()).map(|(id, _)| id);
+        let kept = awake.iter().filter(|(_, it)| it.file.blob().is_some()).map(|(id, _)| id);
         match kept.chain(resting.keys()).find(|id| !self.machine(pid.node).copies.contains_key(id))
         {
             Some(id) => Err(format!("node {node} still has the bytes of {id}")),

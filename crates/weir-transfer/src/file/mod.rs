@@ -15,7 +15,7 @@ use std::time::Duration;
 use weir_core::{Fate, Generation, Incarnation, State, Sum};
 
 pub use self::reader::Gather;
-use self::writer::Writing;
+use self::writer::Writer;
 use crate::fetch::{Fetch, Needs};
 use crate::holding::{Copy, Holding, Remains, Role};
 use crate::host::{Blob, Bytes, Context, Effect, Host, Link, Timer};
@@ -37,7 +37,7 @@ const MAX_MENDED: usize = 16;
 pub struct File<H: Host> {
     sources: Sources<H>,
     /// Present while a writer has it.
-    writer: Option<Box<Writing<H>>>,
+    writer: Option<Box<Writer<H>>>,
     /// The series that it was written in here, until somebody has opened it.
     series: Option<u64>,
     /// The handles that programs read through, and those that only gather.

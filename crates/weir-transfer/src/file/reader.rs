@@ -86,11 +86,6 @@ impl<H: Host> File<H> {
             .for_each(|read| cx.emit(Effect::Answer(read.token, Err(error.clone()))));
     }
 
-    /// Asks for the first `bytes`, which no read wants yet.
-    pub fn fetch_ahead(&mut self, cx: &mut Context<H>, bytes: u64) {
-        self.sources.want(cx, 0..bytes.min(MAX_FILE_BYTES));
-    }
-
     pub fn supply(&self) -> Supply {
         self.sources.fetch.as_ref().map_or(Supply::Held, |fetch| fetch.supply())
     }
@@ -108,11 +103,6 @@ impl<H: Host> File<H> {
     /// How many bytes this node knows to be final.
     pub fn final_bytes(&self) -> u64 {
         self.sources.final_bytes()
-    }
-
-    /// Whether this node has the file, or is being sent all of it to keep.
-    pub fn is_kept(&self) -> bool {
-        self.sources.holding.0.is_some()
     }
 
     /// How much is here from the start on, whether or not it may be read yet.

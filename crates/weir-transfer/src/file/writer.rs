@@ -14,7 +14,7 @@ use crate::room::{Class, Used};
 use crate::second::{RestingSecond, Second};
 use crate::serve::Serve;
 
-pub struct Writing<H: Host> {
+pub struct Writer<H: Host> {
     pub second: Second<H>,
     /// Some of its bytes cannot be read back.
     pub is_damaged: bool,
@@ -24,7 +24,7 @@ pub struct Writing<H: Host> {
     is_abandoned: bool,
 }
 
-impl<H: Host> Writing<H> {
+impl<H: Host> Writer<H> {
     /// The load with this token has failed.
     pub fn cannot_load(&mut self, cx: &mut Context<H>, token: u64) {
         if self.second.pushes().any(|push| push.flow.token == token) {
@@ -44,7 +44,7 @@ impl<H: Host> File<H> {
         let second = Second::new(blob.clone(), shape, rank);
         let [is_damaged, is_unsendable, is_sealed, is_abandoned] = [false; 4];
         self.writer =
-            Some(Box::new(Writing { second, is_damaged, is_unsendable, is_sealed, is_abandoned }));
+            Some(Box::new(Writer { second, is_damaged, is_unsendable, is_sealed, is_abandoned }));
         blob
     }
 
@@ -64,10 +64,10 @@ impl<H: Host> File<H> {
         let [is_damaged, is_unsendable, is_sealed] = [false; 3];
         let second = Second::woken(blob, resting);
         self.writer =
-            Some(Box::new(Writing { second, is_damaged, is_unsendable, is_sealed, is_abandoned }));
+            Some(Box::new(Writer { second, is_damaged, is_unsendable, is_sealed, is_abandoned }));
     }
 
-    fn live_writer(&self) -> Result<&Writing<H>, WriteError> {
+    fn live_writer(&self) -> Result<&Writer<H>, WriteError> {
         self.writer.as_deref().filter(|writer| !writer.is_abandoned).ok_or(WriteError::Abandoned)
     }
 
@@ -84,7 +84,7 @@ impl<H: Host> File<H> {
 
     /// Whether its writer may close it and go on without waiting for the second copy.
     pub fn may_go_unawaited(&mut self, cx: &Context<H>) -> bool {
-        let is_hopeless = |writer: &Writing<H>| writer.is_abandoned || writer.is_unsendable;
+        let is_hopeless = |writer: &Writer<H>| writer.is_abandoned || writer.is_unsendable;
         self.writer.as_mut().is_none_or(|writer| is_hopeless(writer) || writer.second.close(cx))
     }
 
@@ -109,7 +109,7 @@ impl<H: Host> File<H> {
 
     /// Whether `changed` may be changed and the file reach `len`, and if so whether that is a rewrite.
     pub fn admit(&self, changed: Range<u64>, len: u64) -> Result<bool, WriteError> {
-        let Writing { second: Second { blob, shape, .. }, is_sealed, .. } = self.live_writer()?;
+        let Writer { second: Second { blob, shape, .. }, is_sealed, .. } = self.live_writer()?;
         if len > shape.declared_bytes.unwrap_or(MAX_FILE_BYTES) {
             return Err(WriteError::TooBig);
         } else if *is_sealed {
@@ -220,7 +220,7 @@ impl<H: Host> File<H> {
     ) -> bool {
         let is_deleted = self.sources.holding.is_deleted();
         let wants_second =
-            |it: &&mut Box<Writing<H>>| !(it.is_abandoned || it.is_unsendable || is_deleted);
+            |it: &&mut Box<Writer<H>>| !(it.is_abandoned || it.is_unsendable || is_deleted);
         let Some(writer) = self.writer.as_mut().filter(wants_second) else { return false };
         if let Some((reader, used)) = offer {
             cx.node.peers.lock().get_mut(link.peer()).has_used(used, cx.now);
@@ -232,7 +232,7 @@ impl<H: Host> File<H> {
     pub(super) fn tend_writer(&mut self, cx: &mut Context<H>) {
         match self.writer.as_deref_mut() {
             Some(writer) if writer.is_abandoned || writer.is_unsendable => {}
-            Some(Writing { second, .. }) if self.sources.holding.is_deleted() => {
+            Some(Writer { second, .. }) if self.sources.holding.is_deleted() => {
                 second.deleted(cx);
             }
             Some(writer) => writer.second.tend(cx, self.series, writer.is_sealed),

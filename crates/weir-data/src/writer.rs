@@ -7,8 +7,7 @@ use weir_core::{GenId, Incarnation, Progress, Shape, Sum};
 use weir_store::{Blob, Byte, Full, Held, MAX_CALL_BYTES, Slice, Slices};
 use weir_transfer::RestingSecond;
 
-use crate::engine::Engine;
-use crate::file::{Decider, File};
+use crate::files::{Decider, File, Files};
 use crate::{ReadError, WriteError};
 
 /// A write of more than this is worth the wake-up of a thread that sends it beside the next one.
@@ -16,7 +15,7 @@ const SEND_INLINE_BYTES: usize = 32 << 10;
 
 /// Dropping the last clone before it is sealed abandons it.
 #[derive(Clone)]
-pub struct Writing(Arc<Handle>);
+pub struct Writer(Arc<Handle>);
 
 struct Handle {
     file: Arc<File>,
@@ -25,42 +24,42 @@ struct Handle {
     turn: Mutex<()>,
 }
 
-/// What is left of a [`Writing`] that rests. Its size is reported for as long as this lives.
-pub struct RestingWriting {
+/// What is left of a [`Writer`] that rests. Its size is reported for as long as this lives.
+pub struct RestingWriter {
     blob: Arc<Blob>,
     second: RestingSecond,
-    engine: Arc<Engine>,
+    files: Arc<Files>,
 }
 
-impl RestingWriting {
-    pub fn wake(&self) -> Writing {
-        let (engine, id, blob) = (&self.engine, self.blob.id(), self.blob.clone());
+impl RestingWriter {
+    pub fn wake(&self) -> Writer {
+        let (files, id, blob) = (&self.files, self.blob.id(), self.blob.clone());
         let (file, ()) =
-            engine.visit(id, |state, _| state.decider.wake_writer(blob.clone(), self.second));
-        engine.growing.lock().insert(id, file.clone());
-        Writing(Arc::new(Handle { file, blob, turn: Mutex::default() }))
+            files.visit(id, |state, _| state.decider.wake_writer(blob.clone(), self.second));
+        files.growing.lock().insert(id, file.clone());
+        Writer(Arc::new(Handle { file, blob, turn: Mutex::default() }))
     }
 }
 
-impl Drop for RestingWriting {
+impl Drop for RestingWriter {
     fn drop(&mut self) {
-        self.engine.resting_sizes.lock().remove(&self.blob.id());
+        self.files.resting_sizes.lock().remove(&self.blob.id());
     }
 }
 
-impl Writing {
+impl Writer {
     /// Keeps next to nothing of a closed file, if it can. This handle must then be dropped unused.
-    pub fn rest(&self) -> Option<RestingWriting> {
+    pub fn rest(&self) -> Option<RestingWriter> {
         let Handle { file, blob, .. } =
             Some(&*self.0).filter(|_| Arc::strong_count(&self.0) == 1)?;
         let second = file.update(Decider::rest_writer)?;
-        file.engine.resting_sizes.lock().insert(file.id, blob.len());
-        Some(RestingWriting { blob: blob.clone(), second, engine: file.engine.clone() })
+        file.files.resting_sizes.lock().insert(file.id, blob.len());
+        Some(RestingWriter { blob: blob.clone(), second, files: file.files.clone() })
     }
 
-    pub(crate) fn create(engine: &Arc<Engine>, id: GenId, shape: Shape, rank: u8) -> Self {
-        let (file, blob) = engine.visit(id, |state, cx| state.decider.create(cx, shape, rank));
-        engine.growing.lock().insert(id, file.clone());
+    pub(crate) fn create(files: &Arc<Files>, id: GenId, shape: Shape, rank: u8) -> Self {
+        let (file, blob) = files.visit(id, |state, cx| state.decider.create(cx, shape, rank));
+        files.growing.lock().insert(id, file.clone());
         Self(Arc::new(Handle { file, blob, turn: Mutex::default() }))
     }
 
@@ -115,7 +114,11 @@ impl Writing {
         let rest = file.perform(state, cx, None);
         drop(turn);
         rest.finish_by(|link| {
-            if len <= SEND_INLINE_BYTES { link.send_now(file) } else { link.enqueue(file) }
+            if len <= SEND_INLINE_BYTES {
+                link.send_now(file.clone())
+            } else {
+                link.enqueue(file.clone())
+            }
         });
         Ok(())
     }
@@ -306,7 +309,7 @@ impl Drop for Waiter<'_> {
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        self.file.engine.growing.lock().remove(&self.file.id);
+        self.file.files.growing.lock().remove(&self.file.id);
         self.file.update(Decider::stop_writing);
     }
 }

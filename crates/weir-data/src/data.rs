@@ -1,52 +1,24 @@
-//! What a node tells its data plane, and what the data plane needs to know from it.
+//! What a node tells its data plane.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
-use weir_core::{Fate, GenId, Generation, Incarnation, NodeId, Progress, Shape, Sum};
+use weir_core::{Fate, GenId, Incarnation, NodeId, Progress, Shape, Sum};
 use weir_net::{Conn, Net};
 use weir_store::Store;
-use weir_transfer::{Host, Resting};
+use weir_transfer::{Gather, Host, RepairError, Resting};
 
-use crate::engine::Engine;
-use crate::file::Decider;
-use crate::link::Link;
-use crate::{Gather, Reading, RepairError, Writing, durable};
-
-/// The node's knowledge of the cluster.
-///
-/// All methods but the last are called under locks, so they must not wait, or call into [`Data`].
-pub trait Catalog: Send + Sync + 'static {
-    /// None while this node is not a member.
-    fn me(&self) -> Option<Incarnation>;
-    /// The members that may be given new copies.
-    fn candidates(&self) -> Arc<[Incarnation]>;
-    /// Those of them that may hold the second copy of a file which is written here.
-    fn second_holders(&self) -> Arc<[Incarnation]>;
-    fn is_retired(&self, who: Incarnation) -> bool;
-    /// This node keeps a copy, which is whole if there is a sum.
-    fn holding(&self, generation: GenId, sum: Option<Sum>);
-    /// This node has lost or given up a copy without being told to.
-    fn dropped(&self, generation: GenId);
-    /// The catalog's current record, if it has one.
-    fn locate(&self, generation: GenId) -> BoxFuture<'_, Option<Generation>>;
-}
-
-/// What the catalog said about a generation when it was opened.
-#[derive(Clone, Debug)]
-pub enum Source {
-    Growing,
-    Committed {
-        sum: Sum,
-        holders: Vec<Incarnation>,
-    },
-    /// Reads give what survives of it, and then come back empty.
-    Failed {
-        holders: Vec<Incarnation>,
-    },
-}
+use crate::catalog::{Catalog, Source};
+use crate::dispatch::Dispatch;
+use crate::durable;
+use crate::files::{Decider, Files};
+use crate::host::Server;
+use crate::link::{Link, Links};
+use crate::reading::Reading;
+use crate::tasks::Tasks;
+use crate::timers::Timers;
+use crate::writer::Writer;
 
 /// Counts since this server started. Bytes include the framing, but not TLS's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +43,7 @@ pub struct Troubles {
 
 /// One node's data plane. Its methods may run readers' callbacks before they return.
 #[derive(Clone)]
-pub struct Data(Arc<Engine>);
+pub struct Data(Arc<Files>);
 
 impl Data {
     /// Call it inside the runtime that is to carry the connections. `copies` are the whole ones
@@ -82,23 +54,28 @@ impl Data {
         net: Net,
         catalog: Arc<dyn Catalog>,
     ) -> Self {
-        let engine = Engine::start(store, net, catalog);
+        let (tasks, (timers, queues)) = (Tasks::new(), Timers::new());
+        let files = Arc::new_cyclic(|files| {
+            let links = Links::new(net.clone(), tasks.clone(), Box::new(Dispatch(files.clone())));
+            Files::new(Server::new(store, net, catalog, links), tasks, timers)
+        });
+        queues.for_each(|queue| files.tasks.spawn(files.clone().ring(queue)));
         for &(id, sum) in copies {
-            if let Some(blob) = engine.store.get(id) {
-                engine.files.add_resting(id, Resting { blob, sum: Some(sum), series: None });
+            if let Some(blob) = files.host.store.get(id) {
+                files.add_resting(id, Resting { blob, sum: Some(sum), series: None });
             }
         }
-        Self(engine)
+        Self(files)
     }
 
     /// Takes over a connection that `peer` made on the data lane.
     pub fn accept(&self, peer: NodeId, conn: Conn) {
-        Link::accept(&self.0, peer, conn);
+        Link::accept(&self.0.host.links, peer, conn);
     }
 
     /// Moves copies and reads away from members that have been retired.
     pub fn roster_changed(&self) {
-        for link in self.0.links.all() {
+        for link in self.0.host.links.all() {
             self.0.tend_all(link.bound());
         }
     }
@@ -121,8 +98,8 @@ impl Data {
     }
 
     /// Starts a generation whose home is this node. `rank` is its step's place in the pipeline.
-    pub fn create(&self, id: GenId, shape: Shape, rank: u8) -> Writing {
-        Writing::create(&self.0, id, shape, rank)
+    pub fn create(&self, id: GenId, shape: Shape, rank: u8) -> Writer {
+        Writer::create(&self.0, id, shape, rank)
     }
 
     /// Opens a generation. Opening one that grows offers this node for its second copy.
@@ -138,7 +115,7 @@ impl Data {
 
     /// How much of memory can be had for caches, by spilling if need be.
     pub fn cache_room_bytes(&self) -> u64 {
-        self.0.room().cache_bytes()
+        self.0.host.room().cache_bytes()
     }
 
     /// Gets a whole copy to keep from one of `from`. Only a few run at a time.
@@ -183,19 +160,20 @@ impl Data {
 
     pub fn stats(&self) -> Stats {
         Stats {
-            sent_bytes: self.0.sent_bytes.load(Relaxed),
-            received_bytes: self.0.received_bytes.load(Relaxed),
-            links: self.0.links.all().len() as u64,
-            seconds_replaced: self.0.node.seconds_replaced.load(Relaxed),
-            damaged: self.0.node.damaged.load(Relaxed),
+            sent_bytes: self.0.host.links.sent_bytes.load(Relaxed),
+            received_bytes: self.0.host.links.received_bytes.load(Relaxed),
+            links: self.0.host.links.all().len() as u64,
+            seconds_replaced: self.0.host.node.seconds_replaced.load(Relaxed),
+            damaged: self.0.host.node.damaged.load(Relaxed)
+                + self.0.host.links.damaged.load(Relaxed),
         }
     }
 
     pub fn troubles(&self) -> Troubles {
-        let members = self.0.members();
+        let members = self.0.host.members();
         let nodes = members.iter().map(|member| member.node());
-        let unreachable = nodes.filter(|&node| self.0.is_suspect(node)).collect();
-        Troubles { unreachable, slow: self.0.node.slow_peers(self.0.now()) }
+        let unreachable = nodes.filter(|&node| self.0.host.is_suspect(node)).collect();
+        Troubles { unreachable, slow: self.0.host.node.slow_peers(self.0.host.now()) }
     }
 
     /// Closes every connection, and fails the reads that are waiting.

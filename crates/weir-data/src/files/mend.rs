@@ -1,4 +1,4 @@
-//! Reading spilled bytes, and mending a few damaged pieces of a copy from its other holder.
+//! Mending a few damaged pieces of a copy from its other holder.
 //!
 //! Giving a copy up for one bad piece would lose the file if the other copy had a bad piece too.
 
@@ -7,47 +7,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use weir_core::{Incarnation, State, Sum};
+use weir_core::{GenId, Incarnation, State, Sum};
 use weir_store::{Blob, Damaged, MAX_CALL_BYTES, PIECE_BYTES, Slices};
 use weir_transfer::Host;
 
-use crate::file::File;
+use crate::host::Server;
 
 /// A copy on a node that has no room for the piece is made again elsewhere.
 const ROOM_LIMIT: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(100);
 const PIECE: u64 = PIECE_BYTES as u64;
 
-/// As [`Blob::read`], but it fails only for damage that cannot be mended.
-pub async fn read(
-    file: &Arc<File>,
-    blob: &Arc<Blob>,
-    offset: u64,
-    len: usize,
-) -> Result<Slices, Damaged> {
-    if let Ok(slices) = blob.read(offset, len).await {
-        return Ok(slices);
-    }
-    let is_first = file.look(|file| !file.is_mended());
-    let slices = mend_and_read(file, blob, offset, len).await?;
-    if is_first {
-        file.engine.spawn(scrub(file.clone(), blob.clone()));
-    }
-    Ok(slices)
-}
-
-/// Looks for more damage while the other holder is known to be there.
-async fn scrub(file: Arc<File>, blob: Arc<Blob>) {
-    let runs = blob.present(0..blob.len());
-    for offset in runs.into_iter().flat_map(|run| run.step_by(PIECE_BYTES)) {
-        if mend_and_read(&file, &blob, offset, PIECE_BYTES).await.is_err() {
-            return file.update(|file, cx| file.found_damaged(cx, &blob));
-        }
-    }
-}
-
-async fn mend_and_read(
-    file: &File,
+/// `may_mend` is asked about each damaged piece, and gives the copy's sum.
+pub async fn mend_and_read(
+    host: &Server,
+    may_mend: impl Fn(u64) -> Option<Sum>,
     blob: &Arc<Blob>,
     offset: u64,
     len: usize,
@@ -55,38 +29,38 @@ async fn mend_and_read(
     let end = offset + len.min(MAX_CALL_BYTES) as u64;
     for start in (offset / PIECE * PIECE..end).step_by(PIECE_BYTES) {
         if let Err(damage) = blob.read(start, PIECE_BYTES).await {
-            mend(file, blob, start).await.ok_or(damage)?;
+            let Some(sum) = may_mend(start) else { return Err(damage) };
+            mend(host, blob, sum, start).await.ok_or(damage)?;
         }
     }
     blob.read(offset, len).await
 }
 
-async fn mend(file: &File, blob: &Arc<Blob>, start: u64) -> Option<()> {
-    let sum = file.lock().decider.may_mend(blob, start)?;
-    let bytes = fetch_piece(file, sum, start).await?;
+async fn mend(host: &Server, blob: &Arc<Blob>, sum: Sum, start: u64) -> Option<()> {
+    let bytes = fetch_piece(host, blob.id(), sum, start).await?;
     timeout(ROOM_LIMIT, blob.write_all(start, &bytes)).await.ok()?.ok()?;
-    file.engine.node.damaged.fetch_add(1, Relaxed);
-    tracing::warn!("mended generation {} at byte {start} from its other holder", file.id);
+    host.node.damaged.fetch_add(1, Relaxed);
+    tracing::warn!("mended generation {} at byte {start} from its other holder", blob.id());
     (blob.seal() == sum).then_some(())
 }
 
 /// The other holder may be paused or cut off, so it is given the cluster's timeout. Just after a
 /// start, it may not even be listed yet.
-async fn fetch_piece(file: &File, sum: Sum, start: u64) -> Option<Vec<u8>> {
-    let (engine, len) = (&file.engine, sum.bytes.saturating_sub(start).min(PIECE));
+async fn fetch_piece(host: &Server, id: GenId, sum: Sum, start: u64) -> Option<Vec<u8>> {
+    let len = sum.bytes.saturating_sub(start).min(PIECE);
     let ask = async |node, len: u64| {
-        let remains = engine.link_to(node).salvage(file.id, start, len as u32).await?;
+        let remains = host.link_to(node).salvage(id, start, len as u32).await?;
         let is_whole = (remains.extent_bytes, remains.bytes.len() as u64) == (sum.bytes, len);
         is_whole.then_some(remains.bytes)
     };
-    let patience = engine.net.settings().timeout();
+    let patience = host.net.settings().timeout();
     let deadline = Instant::now() + patience;
     while Instant::now() < deadline {
-        let found = engine.catalog.locate(file.id).await;
+        let found = host.catalog.locate(id).await;
         let holders = found.filter(|found| found.state == State::Committed(sum))?.holders;
         let mut others: Vec<_> = holders.into_iter().map(Incarnation::node).collect();
-        others.retain(|&node| Some(node) != engine.net.me());
-        if others.is_empty() && engine.started_at.elapsed() >= patience {
+        others.retain(|&node| Some(node) != host.net.me());
+        if others.is_empty() && host.started_at.elapsed() >= patience {
             return None;
         }
         for node in others {

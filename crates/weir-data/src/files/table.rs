@@ -1,35 +1,30 @@
 //! The generations that this node knows of.
 //!
 //! Most are copies that nobody is using, and a node has hundreds of thousands. Those rest: they
-//! keep only what is needed to make their [`File`] again.
+//! keep only what is needed to make their file again.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use weir_core::GenId;
-use weir_transfer::{Resting, Timer};
 
-use crate::engine::Engine;
-use crate::file::{Decider, File};
+type Resting = weir_transfer::Resting<crate::host::Server>;
 
-#[derive(Default)]
-pub struct Table(Mutex<HashMap<GenId, Slot>>);
+pub struct Table<File>(Mutex<HashMap<GenId, Slot<File>>>);
 
-enum Slot {
+enum Slot<File> {
     Awake(Arc<File>),
-    Resting(Box<Resting<Engine>>),
+    Resting(Box<Resting>),
 }
 
-impl Slot {
-    fn wake(&mut self, engine: &Arc<Engine>, id: GenId) -> Arc<File> {
+impl<File> Slot<File> {
+    fn wake(&mut self, wake: impl FnOnce(&Resting) -> Arc<File>) -> Arc<File> {
         match self {
             Self::Awake(file) => file.clone(),
             Self::Resting(resting) => {
-                let file = File::new(engine, id, Decider::woken(resting));
-                engine.set_timer(Some(Timer::Rest), id);
+                let file = wake(resting);
                 *self = Self::Awake(file.clone());
                 file
             }
@@ -37,32 +32,38 @@ impl Slot {
     }
 }
 
-impl Table {
-    pub fn get(&self, engine: &Arc<Engine>, id: GenId) -> Option<Arc<File>> {
-        Some(self.0.lock().get_mut(&id)?.wake(engine, id))
+impl<File> Table<File> {
+    pub fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    pub fn get(&self, id: GenId, wake: impl FnOnce(&Resting) -> Arc<File>) -> Option<Arc<File>> {
+        Some(self.0.lock().get_mut(&id)?.wake(wake))
     }
 
     pub fn awake(&self, id: GenId) -> Option<Arc<File>> {
         if let Slot::Awake(file) = self.0.lock().get(&id)? { Some(file.clone()) } else { None }
     }
 
-    /// Its state is blank if nothing was known of it.
-    pub fn get_or_new(&self, engine: &Arc<Engine>, id: GenId) -> Arc<File> {
-        let new = || Slot::Awake(File::new(engine, id, Decider::default()));
-        self.0.lock().entry(id).or_insert_with(new).wake(engine, id)
+    pub fn get_or_new(
+        &self,
+        id: GenId,
+        new: impl FnOnce() -> Arc<File>,
+        wake: impl FnOnce(&Resting) -> Arc<File>,
+    ) -> Arc<File> {
+        self.0.lock().entry(id).or_insert_with(|| Slot::Awake(new())).wake(wake)
     }
 
-    pub fn add_resting(&self, id: GenId, resting: Resting<Engine>) {
+    pub fn add_resting(&self, id: GenId, resting: Resting) {
         self.0.lock().insert(id, Slot::Resting(Box::new(resting)));
     }
 
     /// Says whether it could. Nobody else may have the file, or they would be left with a stale one.
-    pub fn lay_to_rest(&self, id: GenId, now: Duration) -> bool {
+    pub fn lay_to_rest(&self, id: GenId, resting: impl FnOnce(&File) -> Option<Resting>) -> bool {
         let mut slots = self.0.lock();
         let Entry::Occupied(mut slot) = slots.entry(id) else { return false };
         let Slot::Awake(file) = slot.get_mut() else { return true };
-        let Some(resting) = Arc::get_mut(file).and_then(|file| file.look(|it| it.resting(now)))
-        else {
+        let Some(resting) = Arc::get_mut(file).and_then(|file| resting(file)) else {
             return false;
         };
         slot.insert(Slot::Resting(Box::new(resting)));
@@ -75,7 +76,7 @@ impl Table {
     }
 
     /// Forgets everything, and returns the files that were awake.
-    pub fn clear(&self) -> impl Iterator<Item = Arc<File>> {
+    pub fn clear(&self) -> impl Iterator<Item = Arc<File>> + use<File> {
         let slots = std::mem::take(&mut *self.0.lock()).into_values();
         slots.filter_map(|slot| if let Slot::Awake(file) = slot { Some(file) } else { None })
     }

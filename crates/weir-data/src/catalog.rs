@@ -1,0 +1,39 @@
+//! What the data plane needs to know from the rest of its node.
+
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use weir_core::{GenId, Generation, Incarnation, Sum};
+
+/// The node's knowledge of the cluster.
+///
+/// All methods but the last are called under locks, so they must not wait, or call into [`Data`](crate::Data).
+pub trait Catalog: Send + Sync + 'static {
+    /// None while this node is not a member.
+    fn me(&self) -> Option<Incarnation>;
+    /// The members that may be given new copies.
+    fn candidates(&self) -> Arc<[Incarnation]>;
+    /// Those of them that may hold the second copy of a file which is written here.
+    fn second_holders(&self) -> Arc<[Incarnation]>;
+    fn is_retired(&self, who: Incarnation) -> bool;
+    /// This node keeps a copy, which is whole if there is a sum.
+    fn holding(&self, generation: GenId, sum: Option<Sum>);
+    /// This node has lost or given up a copy without being told to.
+    fn dropped(&self, generation: GenId);
+    /// The catalog's current record, if it has one.
+    fn locate(&self, generation: GenId) -> BoxFuture<'_, Option<Generation>>;
+}
+
+/// What the catalog said about a generation when it was opened.
+#[derive(Clone, Debug)]
+pub enum Source {
+    Growing,
+    Committed {
+        sum: Sum,
+        holders: Vec<Incarnation>,
+    },
+    /// Reads give what survives of it, and then come back empty.
+    Failed {
+        holders: Vec<Incarnation>,
+    },
+}
