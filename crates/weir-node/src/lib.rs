@@ -34,5 +34,5 @@ pub use node::{Node, discard};
 pub use rank::rank;
 pub use trees::Walked;
 pub use views::{Changes, Missing, Observer};
-pub use weir_data::{Parked, ReadError, Reading, WriteError};
+pub use weir_data_io::{Parked, ReadError, Reading, WriteError};
 pub use weir_store::{Held, Loan, Usage};

@@ -15,7 +15,7 @@ use weir_core::{
     Answer, Config, Core, DirId, Footprint, Host, Incarnation, Input, Name, NodeId, Recovered,
     Request, Roster, TaskId, Topic,
 };
-use weir_data::Data;
+use weir_data_io::Data;
 use weir_net::{Cluster, Conn, Lane, Net, NodeSpec};
 use weir_rules::Pipeline;
 use weir_store::{Store, Usage};
@@ -264,11 +264,11 @@ impl Node {
     }
 
     /// The nodes that files' bytes are being steered around.
-    pub fn troubles(&self) -> weir_data::Troubles {
+    pub fn troubles(&self) -> weir_data_io::Troubles {
         self.0.data.troubles()
     }
 
-    pub fn traffic(&self) -> weir_data::Stats {
+    pub fn traffic(&self) -> weir_data_io::Stats {
         self.0.data.stats()
     }
 

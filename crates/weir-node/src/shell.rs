@@ -224,7 +224,7 @@ impl Drop for CancelOnDrop<'_> {
     }
 }
 
-impl weir_data::Catalog for Shell {
+impl weir_data_io::Catalog for Shell {
     fn me(&self) -> Option<Incarnation> {
         self.known.read().me
     }

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use weir_core::{DirId, GenId, Generation, NodeId, Over, Query, Request, Shape, ShardOp};
+use weir_data_logic::{File, Gather, Supply};
 use weir_sim::ms;
 use weir_sim::night::{self, Night};
 use weir_sim::plane::{Hardware, STREAMED};
 use weir_sim::world::{Server, Setup, Sim, Stop, Weather};
-use weir_transfer::{File, Gather, Supply};
 
 const MIB: u64 = 1 << 20;
 const ROOMY: Hardware = Hardware { memory_bytes: 4 << 30, spill_bytes: 0, bytes_per_s: 3 << 30 };

@@ -39,7 +39,7 @@ pub use memory::arena::Slice;
 pub use memory::budget::{Shortage, Stall};
 pub use memory::process::keep_heap_tight;
 pub use store::{Store, Usage};
-pub use weir_transfer::room::{Class, PIECE_BYTES, Ranks, Room};
+pub use weir_data_logic::room::{Class, PIECE_BYTES, Ranks, Room};
 
 /// The most that one write takes, or one read returns.
 pub const MAX_CALL_BYTES: usize = 4 * PIECE_BYTES;

@@ -1,7 +1,7 @@
 //! Ending a generation that grows here: its second copy and its commit, or its failure.
 
 use weir_core::{Answer, Failure, Fate, GenId, PROGRESS_EVERY, Refusal, Request, ShardOp, Sum};
-use weir_data::{Catalog, WriteError};
+use weir_data_io::{Catalog, WriteError};
 
 use super::Writer;
 use crate::{Node, wall_ns};

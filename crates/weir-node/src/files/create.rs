@@ -7,7 +7,7 @@ use weir_core::{
     Answer, Author, Create, DirId, Entry, GenId, Input, Meta, Name, Over, PROGRESS_EVERY, Refusal,
     Request, Shape, ShardOp,
 };
-use weir_data::Catalog;
+use weir_data_io::Catalog;
 
 use super::Writer;
 use crate::Node;

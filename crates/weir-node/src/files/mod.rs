@@ -13,14 +13,14 @@ use crate::Node;
 #[derive(Clone)]
 pub struct Writer {
     node: Node,
-    writing: weir_data::Writer,
+    writing: weir_data_io::Writer,
 }
 
 /// What is left of a [`Writer`] while its file is closed.
-pub struct RestingWriter(weir_data::RestingWriter);
+pub struct RestingWriter(weir_data_io::RestingWriter);
 
 impl Writer {
-    /// See [`weir_data::Writer::rest`].
+    /// See [`weir_data_io::Writer::rest`].
     pub fn rest(&self) -> Option<RestingWriter> {
         self.writing.rest().map(RestingWriter)
     }
@@ -33,9 +33,9 @@ impl RestingWriter {
 }
 
 impl Deref for Writer {
-    type Target = weir_data::Writer;
+    type Target = weir_data_io::Writer;
 
-    fn deref(&self) -> &weir_data::Writer {
+    fn deref(&self) -> &weir_data_io::Writer {
         &self.writing
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::{Arc, Weak};
 
 use weir_core::{DirId, GenId, Generation, State};
-use weir_data::{Catalog, Gather, ReadError, Reading, Source};
+use weir_data_io::{Catalog, Gather, ReadError, Reading, Source};
 
 use crate::shell::Tracking;
 use crate::{Node, wall_ns};

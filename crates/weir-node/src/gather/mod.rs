@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use weir_core::{DirId, GenId, LockSpan, Name};
-use weir_data::Gather;
+use weir_data_io::Gather;
 use weir_rules::Pattern;
 
 use self::plan::{Extent, Hold, Plan};

@@ -1,7 +1,7 @@
 //! How a night's programs write and read files' bytes.
 
 use weir_core::{DirId, Fate, GenId, Generation, State};
-use weir_transfer::{File, Gather};
+use weir_data_logic::{File, Gather};
 
 use crate::ms;
 use crate::world::Server;

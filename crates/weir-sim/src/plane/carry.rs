@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_core::{GenId, NodeId};
-use weir_transfer::message::{Message, ToPusher};
-use weir_transfer::{Link as _, SILENT};
+use weir_data_logic::message::{Message, ToPusher};
+use weir_data_logic::{Link as _, SILENT};
 
 use super::link::{Link, Packet};
 use crate::ms;

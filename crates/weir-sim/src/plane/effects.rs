@@ -1,4 +1,4 @@
-//! Visiting a file, and carrying out what it decides. This is the simulator's `weir-data`.
+//! Visiting a file, and carrying out what it decides. This is the simulator's `weir-data-io`.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use weir_core::{GenId, Input, Outcome, Query, Refusal, Request};
-use weir_transfer::message::Purpose;
-use weir_transfer::{Context, Effect, File, Host, Timer};
+use weir_data_logic::message::Purpose;
+use weir_data_logic::{Context, Effect, File, Host, Timer};
 
 use super::host::{Awake, Known, Plane};
 use super::link::{Link, Packet};

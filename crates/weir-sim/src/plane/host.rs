@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_core::{Core, GenId, Incarnation, NodeId, Roster};
-use weir_transfer::room::{Class, Room};
-use weir_transfer::{Answer, File, Host, Node, Resting, Settings};
+use weir_data_logic::room::{Class, Room};
+use weir_data_logic::{Answer, File, Host, Node, Resting, Settings};
 
 use super::link::{Link, Links};
 use super::store::{Blob, News, Store};

@@ -7,8 +7,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use weir_core::{GenId, NodeId};
-use weir_transfer::Moved;
-use weir_transfer::message::{Message, Purpose};
+use weir_data_logic::Moved;
+use weir_data_logic::message::{Message, Purpose};
 
 use super::content::Part;
 use crate::world::Pid;
@@ -110,7 +110,7 @@ impl Links {
     }
 }
 
-impl weir_transfer::Link for Link {
+impl weir_data_logic::Link for Link {
     fn peer(&self) -> NodeId {
         self.peer
     }

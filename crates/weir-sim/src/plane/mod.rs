@@ -1,4 +1,4 @@
-//! The data plane: `weir-transfer`'s own decisions, on simulated stores and links.
+//! The data plane: `weir-data-logic`'s own decisions, on simulated stores and links.
 //!
 //! | Module | Its job |
 //! |---|---|
@@ -23,7 +23,7 @@ mod writing;
 use std::rc::Rc;
 
 use weir_core::{GenId, NodeId, Sum};
-use weir_transfer::{Resting, Settings};
+use weir_data_logic::{Resting, Settings};
 
 pub use self::content::Content;
 pub use self::host::Plane;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use weir_core::{Fate, GenId, Generation, Shape, State};
-use weir_transfer::{Gather, ReadAhead, ReadError, Request, Supply};
+use weir_data_logic::{Gather, ReadAhead, ReadError, Request, Supply};
 
 use super::content::Part;
 use crate::ms;

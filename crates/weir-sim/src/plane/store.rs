@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::sync::{Arc, Weak};
 
 use weir_core::{GenId, Sum};
-use weir_transfer::eviction::{Awaited, Order, Outlook, Piece, Readers};
-use weir_transfer::room::{Class, PIECE_BYTES, Ranks, Room};
+use weir_data_logic::eviction::{Awaited, Order, Outlook, Piece, Readers};
+use weir_data_logic::room::{Class, PIECE_BYTES, Ranks, Room};
 
 use super::content::{Content, Part};
 
@@ -240,7 +240,7 @@ impl Drop for Blob {
     }
 }
 
-impl weir_transfer::Blob for Blob {
+impl weir_data_logic::Blob for Blob {
     type Bytes = Bytes;
 
     fn count(bytes: &Bytes) -> u64 {

@@ -6,7 +6,7 @@ use weir_core::{
     Create, DirId, Failure, Fate, GenId, Incarnation, Input, Meta, Name, Over, PROGRESS_EVERY,
     Progress, Refusal, Shape, ShardOp, Sum,
 };
-use weir_transfer::{Blob as _, Context, File, WriteError};
+use weir_data_logic::{Blob as _, Context, File, WriteError};
 
 use super::content::Part;
 use super::host::Plane;

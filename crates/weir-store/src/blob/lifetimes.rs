@@ -4,7 +4,7 @@
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_transfer::room::{Class, MAX_RANK};
+use weir_data_logic::room::{Class, MAX_RANK};
 
 /// A moving average for each rank in milliseconds, or 0 until one of its files has been freed.
 #[derive(Default)]

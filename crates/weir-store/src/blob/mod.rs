@@ -16,7 +16,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Sum};
-use weir_transfer::eviction::{Awaited, Readers};
+use weir_data_logic::eviction::{Awaited, Readers};
 
 pub use self::read::Slices;
 pub(crate) use self::shared::Shared;
@@ -215,7 +215,7 @@ impl Blob {
     }
 }
 
-impl weir_transfer::Blob for Blob {
+impl weir_data_logic::Blob for Blob {
     type Bytes = Slices;
 
     fn count(slices: &Slices) -> u64 {

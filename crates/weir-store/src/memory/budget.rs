@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex as Queue, Notify};
 use weir_core::GenId;
-use weir_transfer::room::{Class, MAX_RANK, Ranks, Room};
+use weir_data_logic::room::{Class, MAX_RANK, Ranks, Room};
 
 use crate::PIECE_BYTES;
 use crate::memory::free_list::{FreeList, Pool};

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use weir_transfer::eviction::Outlook;
+use weir_data_logic::eviction::Outlook;
 
 use crate::blob::Shared;
 use crate::disk::MAX_BATCH_BYTES;

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use weir_transfer::eviction::{self, Order, Outlook};
+use weir_data_logic::eviction::{self, Order, Outlook};
 
 use crate::blob::Shared;
 use crate::blob::extents::{Extent, PIECE, Piece};

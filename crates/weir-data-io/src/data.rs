@@ -1,0 +1,183 @@
+//! What a node tells its data plane.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use serde::{Deserialize, Serialize};
+use weir_core::{Fate, GenId, Incarnation, NodeId, Progress, Shape, Sum};
+use weir_data_logic::{Gather, Host, RepairError, Resting};
+use weir_net::{Conn, Net};
+use weir_store::Store;
+
+use crate::catalog::{Catalog, Source};
+use crate::dispatch::Dispatch;
+use crate::durable;
+use crate::files::{Decider, Files};
+use crate::host::Server;
+use crate::link::{Link, Links};
+use crate::reading::Reading;
+use crate::tasks::Tasks;
+use crate::timers::Timers;
+use crate::writer::Writer;
+
+/// Counts since this server started. Bytes include the framing, but not TLS's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    /// Connections open now.
+    pub links: u64,
+    /// Second copies that were started again on another node.
+    pub seconds_replaced: u64,
+    /// Frames that arrived damaged, and copies found damaged on disk.
+    pub damaged: u64,
+}
+
+/// The nodes that files' bytes are being steered around.
+#[derive(Clone, Debug, Default)]
+pub struct Troubles {
+    /// Members that have lately refused a connection or been silent on one.
+    pub unreachable: Vec<NodeId>,
+    pub slow: Vec<NodeId>,
+}
+
+/// One node's data plane. Its methods may run readers' callbacks before they return.
+#[derive(Clone)]
+pub struct Data(Arc<Files>);
+
+impl Data {
+    /// Call it inside the runtime that is to carry the connections. `copies` are the whole ones
+    /// that the store found on its disk.
+    pub fn start(
+        store: Store,
+        copies: &[(GenId, Sum)],
+        net: Net,
+        catalog: Arc<dyn Catalog>,
+    ) -> Self {
+        let (tasks, (timers, queues)) = (Tasks::new(), Timers::new());
+        let files = Arc::new_cyclic(|files| {
+            let links = Links::new(net.clone(), tasks.clone(), Box::new(Dispatch(files.clone())));
+            Files::new(Server::new(store, net, catalog, links), tasks, timers)
+        });
+        queues.for_each(|queue| files.tasks.spawn(files.clone().ring(queue)));
+        for &(id, sum) in copies {
+            if let Some(blob) = files.host.store.get(id) {
+                files.add_resting(id, Resting { blob, sum: Some(sum), series: None });
+            }
+        }
+        Self(files)
+    }
+
+    /// Takes over a connection that `peer` made on the data lane.
+    pub fn accept(&self, peer: NodeId, conn: Conn) {
+        Link::accept(&self.0.host.links, peer, conn);
+    }
+
+    /// Moves copies and reads away from members that have been retired.
+    pub fn roster_changed(&self) {
+        for link in self.0.host.links.all() {
+            self.0.tend_all(link.bound());
+        }
+    }
+
+    /// This node's incarnation is over, so every file growing here has failed.
+    pub fn retired(&self) {
+        for file in self.0.growing_files() {
+            file.update(|file, cx| file.abandon(cx));
+        }
+    }
+
+    /// Drops this node's copy, once nobody has it open here or on another node.
+    pub fn discard(&self, id: GenId) {
+        self.0.update(id, |file, cx| file.discard(cx));
+    }
+
+    /// Says what became of a generation that was opened while it grew.
+    pub fn settle(&self, id: GenId, fate: Fate) {
+        self.0.update(id, |file, _| file.settle(fate));
+    }
+
+    /// Starts a generation whose home is this node. `rank` is its step's place in the pipeline.
+    pub fn create(&self, id: GenId, shape: Shape, rank: u8) -> Writer {
+        Writer::create(&self.0, id, shape, rank)
+    }
+
+    /// Opens a generation. Opening one that grows offers this node for its second copy.
+    pub fn open(&self, id: GenId, shape: Shape, source: Source) -> Reading {
+        Reading::open(&self.0, id, shape, source, None)
+    }
+
+    /// Has a generation sent here for as long as the handle lives, and before anybody reads it. Its
+    /// writer never waits for that. Another call with more bytes asks for the rest.
+    pub fn gather(&self, id: GenId, shape: Shape, source: Source, gather: Gather) -> Reading {
+        Reading::open(&self.0, id, shape, source, Some(gather))
+    }
+
+    /// How much of memory can be had for caches, by spilling if need be.
+    pub fn cache_room_bytes(&self) -> u64 {
+        self.0.host.room().cache_bytes()
+    }
+
+    /// Gets a whole copy to keep from one of `from`. Only a few run at a time.
+    pub async fn fetch_copy(
+        &self,
+        id: GenId,
+        sum: Sum,
+        from: Vec<Incarnation>,
+    ) -> Result<(), RepairError> {
+        let (reply, outcome) = tokio::sync::oneshot::channel();
+        self.0.visit(id, |state, cx| {
+            state.repairs.push(reply);
+            state.decider.repair(cx, sum, from);
+        });
+        outcome.await.unwrap_or(Err(RepairError::Lost))
+    }
+
+    /// Whether a restart would find a whole generation on one of its holders.
+    pub async fn is_on_disk(&self, id: GenId, holders: &[Incarnation]) -> bool {
+        durable::is_on_disk(&self.0, id, holders).await
+    }
+
+    /// Makes it so, if a holder has room in its allowance and `spare_bytes` beyond.
+    pub async fn put_on_disk(&self, id: GenId, holders: &[Incarnation], spare_bytes: u64) -> bool {
+        durable::put_on_disk(&self.0, id, holders, spare_bytes).await
+    }
+
+    /// The files that are being written here.
+    pub fn growing(&self) -> Vec<(GenId, Progress)> {
+        let files = self.0.growing_files();
+        let progress = |file: &Decider| file.progress().filter(|_| file.is_growing());
+        let mut all =
+            Vec::from_iter(files.iter().filter_map(|it| Some((it.id, it.look(progress)?))));
+        let resting = self.0.resting_sizes.lock();
+        all.extend(
+            resting
+                .iter()
+                .map(|(&id, &written_bytes)| (id, Progress { safe_bytes: 0, written_bytes })),
+        );
+        all
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats {
+            sent_bytes: self.0.host.links.sent_bytes.load(Relaxed),
+            received_bytes: self.0.host.links.received_bytes.load(Relaxed),
+            links: self.0.host.links.all().len() as u64,
+            seconds_replaced: self.0.host.node.seconds_replaced.load(Relaxed),
+            damaged: self.0.host.node.damaged.load(Relaxed)
+                + self.0.host.links.damaged.load(Relaxed),
+        }
+    }
+
+    pub fn troubles(&self) -> Troubles {
+        let members = self.0.host.members();
+        let nodes = members.iter().map(|member| member.node());
+        let unreachable = nodes.filter(|&node| self.0.host.is_suspect(node)).collect();
+        Troubles { unreachable, slow: self.0.host.node.slow_peers(self.0.host.now()) }
+    }
+
+    /// Closes every connection, and fails the reads that are waiting.
+    pub fn shutdown(&self) {
+        self.0.shutdown();
+    }
+}

@@ -1,0 +1,294 @@
+//! One generation's decisions under their lock, and carrying them out.
+
+use std::io::IoSlice;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::timeout;
+use weir_core::GenId;
+use weir_data_logic::message::Purpose;
+use weir_data_logic::{Blob as _, Effect, ReadError, RepairError, Timer};
+use weir_store::{Blob, Buffer, Class, Damaged, MAX_CALL_BYTES, PIECE_BYTES, Slices};
+
+use super::Files;
+use super::mend::mend_and_read;
+use crate::host::Server;
+use crate::link::{Batch, Binding, Link, Receiver, Sender};
+use crate::wire::{Bytes, Message};
+
+const LOCATE_LIMIT: Duration = Duration::from_secs(2);
+
+pub type Decider = weir_data_logic::File<Server>;
+pub type Context<'a> = weir_data_logic::Context<'a, Server>;
+pub type Answer = weir_data_logic::Answer<Server>;
+pub type Done = Box<dyn FnOnce(Answer) + Send>;
+
+pub struct File {
+    pub id: GenId,
+    pub files: Arc<Files>,
+    state: Mutex<State>,
+    /// Rung whenever it has been tended.
+    changed: Notify,
+}
+
+pub struct State {
+    pub decider: Decider,
+    /// The callbacks of parked reads, by their tokens.
+    pub reads: Vec<(u64, Done)>,
+    pub repairs: Vec<oneshot::Sender<Result<(), RepairError>>>,
+    bindings: Vec<Binding>,
+}
+
+/// What is left to do once the lock is free.
+#[derive(Default)]
+#[must_use]
+pub struct Rest {
+    answers: SmallVec<[(Done, Answer); 1]>,
+    ready: SmallVec<[Arc<Link>; 2]>,
+}
+
+pub fn deliver(answer: Answer, done: impl FnOnce(Result<&[IoSlice<'_>], ReadError>)) {
+    match answer {
+        Ok(slices) => {
+            let parts: SmallVec<[_; 4]> = slices.iter().map(|slice| IoSlice::new(slice)).collect();
+            done(Ok(&parts));
+        }
+        Err(error) => done(Err(error)),
+    }
+}
+
+impl Rest {
+    pub fn finish(self, file: &Arc<File>) {
+        self.finish_by(|link| link.enqueue(file.clone()));
+    }
+
+    /// `send` gets each link that the file has bytes for.
+    pub fn finish_by(self, send: impl FnMut(&Arc<Link>)) {
+        self.answers.into_iter().for_each(|(done, answer)| done(answer));
+        self.ready.iter().for_each(send);
+    }
+}
+
+impl File {
+    pub fn new(files: &Arc<Files>, id: GenId, decider: Decider) -> Arc<Self> {
+        let (reads, repairs, bindings) = Default::default();
+        let state = Mutex::new(State { decider, reads, repairs, bindings });
+        Arc::new(Self { id, files: files.clone(), state, changed: Notify::new() })
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
+    }
+
+    pub fn context(&self) -> Context<'_> {
+        Context::new(&self.files.host, self.id)
+    }
+
+    pub fn look<R>(&self, look: impl FnOnce(&Decider) -> R) -> R {
+        look(&self.lock().decider)
+    }
+
+    /// Makes a change, and then does whatever follows from it.
+    pub fn update<R>(self: &Arc<Self>, change: impl FnOnce(&mut Decider, &mut Context) -> R) -> R {
+        let (mut state, mut cx) = (self.lock(), self.context());
+        let result = change(&mut state.decider, &mut cx);
+        self.tend(state, cx);
+        result
+    }
+
+    pub fn tend(self: &Arc<Self>, mut state: MutexGuard<State>, mut cx: Context) {
+        state.decider.tend(&mut cx);
+        self.perform(state, cx, None).finish(self);
+        self.changed.notify_waiters();
+    }
+
+    /// Waits until `check` has an answer.
+    pub async fn wait<R>(&self, mut check: impl FnMut(&Decider) -> Option<R>) -> R {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(answer) = self.look(&mut check) {
+                return answer;
+            }
+            changed.await;
+        }
+    }
+
+    /// Carries out the effects that must keep their order. `sending` is a batch that is being filled.
+    pub fn perform(
+        self: &Arc<Self>,
+        mut state: MutexGuard<State>,
+        cx: Context,
+        mut sending: Option<(&Arc<Link>, &mut Batch)>,
+    ) -> Rest {
+        let (files, id, mut rest) = (&self.files, self.id, Rest::default());
+        state.bind_links(id);
+        for effect in state.decider.effects(cx) {
+            match (effect, &mut sending) {
+                (Effect::Send(to, message), Some((link, batch))) if Arc::ptr_eq(&to, link) => {
+                    batch.message(&Message::File(id, message));
+                }
+                (Effect::Send(to, message), _) => to.send(&Message::File(id, message)),
+                (Effect::Frames { purpose, offset, bytes }, Some((_, batch))) => {
+                    batch.frames(id, purpose, offset, bytes);
+                }
+                (Effect::Frames { .. }, None) => unreachable!("only `transmit` gives frames"),
+                (Effect::Ready(link), _) => rest.ready.push(link),
+                (Effect::Timer(timer), _) => files.set_timer(Some(timer), id),
+                (Effect::Wake(other), _) => files.set_timer(None, other),
+                (Effect::Load { token, blob, range }, _) => {
+                    files.tasks.spawn(self.clone().load(token, blob, range))
+                }
+                (Effect::AwaitRoom { purpose, blob, range }, _) => {
+                    files.tasks.spawn(self.clone().await_room(purpose, blob, range));
+                }
+                (Effect::Locate, _) => files.tasks.spawn(self.clone().locate()),
+                (Effect::Holding(sum), _) => files.host.catalog.holding(id, sum),
+                (Effect::Dropped, _) => files.host.catalog.dropped(id),
+                (Effect::Answer(token, answer), _) => {
+                    rest.answers.extend(state.take_read(token).map(|done| (done, answer)));
+                }
+                (Effect::Repaired(outcome), _) => {
+                    std::mem::take(&mut state.repairs)
+                        .into_iter()
+                        .for_each(|to| _ = to.send(outcome));
+                }
+                (Effect::Forget, _) => files.table.forget(id),
+            }
+        }
+        rest
+    }
+
+    async fn load(self: Arc<Self>, token: u64, blob: Arc<Blob>, range: Range<u64>) {
+        let load = async {
+            let mut slices = Slices::new();
+            for offset in range.clone().step_by(MAX_CALL_BYTES) {
+                if range.start + Blob::count(&slices) == offset {
+                    let len = (range.end - offset) as usize;
+                    slices.extend(self.read(&blob, offset, len).await.ok()?);
+                }
+            }
+            Some(slices)
+        };
+        let slices = load.await;
+        self.update(|file, cx| file.loaded(cx, token, (&blob, range), slices));
+    }
+
+    /// As [`Blob::read`], but it fails only for damage that cannot be mended.
+    async fn read(
+        self: &Arc<Self>,
+        blob: &Arc<Blob>,
+        offset: u64,
+        len: usize,
+    ) -> Result<Slices, Damaged> {
+        if let Ok(slices) = blob.read(offset, len).await {
+            return Ok(slices);
+        }
+        let is_first = self.look(|file| !file.is_mended());
+        let slices = self.mend(blob, offset, len).await?;
+        if is_first {
+            self.files.tasks.spawn(self.clone().scrub(blob.clone()));
+        }
+        Ok(slices)
+    }
+
+    async fn mend(&self, blob: &Arc<Blob>, offset: u64, len: usize) -> Result<Slices, Damaged> {
+        let may_mend = |start| self.lock().decider.may_mend(blob, start);
+        mend_and_read(&self.files.host, may_mend, blob, offset, len).await
+    }
+
+    /// Looks for more damage while the other holder is known to be there.
+    async fn scrub(self: Arc<Self>, blob: Arc<Blob>) {
+        let runs = blob.present(0..blob.len());
+        for offset in runs.into_iter().flat_map(|run| run.step_by(PIECE_BYTES)) {
+            if self.mend(&blob, offset, PIECE_BYTES).await.is_err() {
+                return self.update(|file, cx| file.found_damaged(cx, &blob));
+            }
+        }
+    }
+
+    async fn await_room(self: Arc<Self>, purpose: Purpose, blob: Arc<Blob>, range: Range<u64>) {
+        // Room is set aside in the blob that waits. A cache may not ask for those bytes again soon.
+        let waiter = match purpose {
+            Purpose::Copy(_) => blob.clone(),
+            _ => self.files.host.store.detached(self.id, Class::Cache),
+        };
+        let room = tokio::select! {
+            room = waiter.room(range.start, (range.end - range.start) as usize) => room,
+            () = self.wait(|file| (!file.awaits_room(purpose, &blob)).then_some(())) => return,
+        };
+        self.update(|file, cx| match room {
+            Ok(()) => file.found_room(cx, purpose, &blob),
+            Err(_) => file.found_damaged(cx, &blob),
+        });
+    }
+
+    async fn locate(self: Arc<Self>) {
+        let answer = timeout(LOCATE_LIMIT, self.files.host.catalog.locate(self.id)).await;
+        self.update(|file, cx| file.located(cx, answer.ok()));
+    }
+
+    pub fn timer_rang(self: &Arc<Self>, timer: Option<Timer>) {
+        self.update(|file, cx| timer.into_iter().for_each(|timer| file.timer_rang(cx, timer)));
+    }
+}
+
+impl Sender for File {
+    fn transmit(self: Arc<Self>, link: &Arc<Link>, batch: &mut Batch) {
+        let (mut state, mut cx) = (self.lock(), self.context());
+        // What the file has said so far must arrive before what it sends now.
+        link.take_messages(batch);
+        state.decider.transmit(&mut cx, link);
+        self.perform(state, cx, Some((link, batch))).finish(&self);
+    }
+}
+
+impl Receiver for File {
+    fn land(
+        self: Arc<Self>,
+        link: &Arc<Link>,
+        head: &Bytes,
+        blob: &Arc<Blob>,
+        buffers: Option<SmallVec<[Buffer; 2]>>,
+    ) {
+        let (mut state, mut cx) = (self.lock(), self.context());
+        let place = state.decider.landing_place(link, head.purpose);
+        if !place.is_some_and(|(place, _)| Arc::ptr_eq(place, blob)) {
+            return;
+        }
+        // Publishing waits only to overwrite spilled bytes. They can be loaded and sent again.
+        let publish = |buffer| matches!(blob.publish(buffer, None).now_or_never(), Some(Ok(_)));
+        if !buffers.is_some_and(|buffers| buffers.into_iter().all(publish)) {
+            state.decider.missed(&mut cx, head.purpose, head.range());
+            return self.tend(state, cx);
+        }
+        state.decider.landed(&mut cx, head.purpose, head.range());
+        let is_gathered = state.decider.is_gathered();
+        self.perform(state, cx, None).finish(&self);
+        if is_gathered {
+            self.changed.notify_waiters();
+        }
+    }
+}
+
+impl State {
+    pub fn take_read(&mut self, token: u64) -> Option<Done> {
+        let index = self.reads.iter().position(|read| read.0 == token)?;
+        Some(self.reads.swap_remove(index).1)
+    }
+
+    fn bind_links(&mut self, id: GenId) {
+        let Self { decider, bindings, .. } = self;
+        bindings.retain(|binding| decider.links().any(|link| binding.is(link)));
+        for link in decider.links() {
+            if !bindings.iter().any(|binding| binding.is(link)) {
+                bindings.reserve_exact(1);
+                bindings.push(link.bind(id));
+            }
+        }
+    }
+}

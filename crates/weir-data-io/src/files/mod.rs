@@ -1,0 +1,118 @@
+//! All the files on a node: finding each, and ringing its timers.
+
+mod file;
+mod mend;
+mod table;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use weir_core::GenId;
+use weir_data_logic::{Host, ReadError, Resting, Timer};
+
+pub use self::file::{Context, Decider, File, State, deliver};
+use self::table::Table;
+use crate::host::Server;
+use crate::tasks::Tasks;
+use crate::timers::{Queue, Timers};
+
+pub struct Files {
+    pub host: Server,
+    pub tasks: Tasks,
+    /// Those that have a writer here.
+    pub growing: Mutex<HashMap<GenId, Arc<File>>>,
+    /// The sizes of the growing files whose writers rest.
+    pub resting_sizes: Mutex<HashMap<GenId, u64>>,
+    table: Table<File>,
+    timers: Timers,
+}
+
+impl Files {
+    pub fn new(host: Server, tasks: Tasks, timers: Timers) -> Self {
+        let (growing, resting_sizes) = Default::default();
+        Self { host, tasks, growing, resting_sizes, table: Table::new(), timers }
+    }
+
+    pub fn shutdown(&self) {
+        self.tasks.stop();
+        self.host.links.all().iter().for_each(|link| link.close());
+        self.growing.lock().clear();
+        for file in self.table.clear() {
+            file.update(|file, cx| file.fail_reads(cx, &ReadError::Lost));
+        }
+    }
+
+    pub fn add_resting(&self, id: GenId, resting: Resting<Server>) {
+        self.table.add_resting(id, resting);
+    }
+
+    pub fn get(self: &Arc<Self>, id: GenId) -> Option<Arc<File>> {
+        self.table.get(id, |resting| self.wake(id, resting))
+    }
+
+    /// None if it rests.
+    pub fn awake(&self, id: GenId) -> Option<Arc<File>> {
+        self.table.awake(id)
+    }
+
+    fn wake(self: &Arc<Self>, id: GenId, resting: &Resting<Server>) -> Arc<File> {
+        self.set_timer(Some(Timer::Rest), id);
+        File::new(self, id, Decider::woken(resting))
+    }
+
+    pub fn growing_files(&self) -> Vec<Arc<File>> {
+        self.growing.lock().values().cloned().collect()
+    }
+
+    /// Changes a generation, which is blank if nothing was known of it.
+    pub fn update(self: &Arc<Self>, id: GenId, change: impl FnOnce(&mut Decider, &mut Context)) {
+        self.visit(id, |state, cx| change(&mut state.decider, cx));
+    }
+
+    /// As [`update`](Self::update), for a caller that keeps the file.
+    pub fn visit<R>(
+        self: &Arc<Self>,
+        id: GenId,
+        change: impl FnOnce(&mut State, &mut Context) -> R,
+    ) -> (Arc<File>, R) {
+        loop {
+            let file = self.table.get_or_new(
+                id,
+                || File::new(self, id, Decider::default()),
+                |resting| self.wake(id, resting),
+            );
+            let (mut state, mut cx) = (file.lock(), file.context());
+            if !state.decider.is_forgotten() {
+                let result = change(&mut state, &mut cx);
+                file.tend(state, cx);
+                return (file, result);
+            }
+        }
+    }
+
+    /// Has these files look again at their links and peers.
+    pub fn tend_all(self: &Arc<Self>, ids: Vec<GenId>) {
+        ids.into_iter().filter_map(|id| self.get(id)).for_each(|file| file.update(|_, _| ()));
+    }
+
+    /// With no timer, it is tended at once.
+    pub fn set_timer(&self, timer: Option<Timer>, id: GenId) {
+        self.host.node.lingering.fetch_add(u64::from(timer == Some(Timer::Linger)), Relaxed);
+        self.timers.set(timer, id);
+    }
+
+    pub async fn ring(self: Arc<Self>, mut queue: Queue) {
+        let (timer, host) = (queue.timer, &self.host);
+        while let Some((id, late)) = queue.next().await {
+            late.into_iter().for_each(|late| host.node.rang_late(host.now(), late));
+            host.node.lingering.fetch_sub(u64::from(timer == Some(Timer::Linger)), Relaxed);
+            let resting = |file: &File| file.look(|file| file.resting(host.now()));
+            if !(timer == Some(Timer::Rest) && self.table.lay_to_rest(id, resting)) {
+                // One that has been forgotten or laid to rest has no use for it.
+                self.awake(id).into_iter().for_each(|file| file.timer_rang(timer));
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! A file's bytes between nodes: the connections, threads and timers around `weir-data-logic`, which
+//! makes the decisions.
+//!
+//! A [`Writer`] puts bytes in its home's store, and they stream to the node with the second copy. A
+//! [`Reading`] is served from this node's copy if it has one, and otherwise through a cache.
+//!
+//! A module uses only those below it here.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `data`, `writer`, `reading` | What the node and its programs call |
+//! | `dispatch` | What the links call |
+//! | `durable`, `salvage` | Rare requests to other holders, which are simple calls |
+//! | `files` | Each generation's decisions under their lock, and carrying them out |
+//! | `host`, `catalog` | What those decisions can see of the node |
+//! | `link`, `wire` | The connections that files share |
+//! | `timers`, `tasks` | Time and threads |
+//!
+//! Locks are taken in this order: a writer's turn, a link's outgoing half, a file, and then any one
+//! of the others.
+
+mod catalog;
+mod data;
+mod dispatch;
+mod durable;
+mod files;
+mod host;
+mod link;
+mod reading;
+mod salvage;
+mod tasks;
+mod timers;
+mod wire;
+mod writer;
+
+pub use catalog::{Catalog, Source};
+pub use data::{Data, Stats, Troubles};
+pub use reading::{Parked, Reading};
+pub use weir_data_logic::{Gather, ReadError, RepairError, WriteError};
+pub use writer::{RestingWriter, Writer};

@@ -1,0 +1,248 @@
+//! A reader's handle on a generation, wherever its bytes are.
+
+use std::io::IoSlice;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+use weir_core::{Fate, GenId, Shape};
+use weir_data_logic::{Gather, ReadAhead, Request, Supply};
+use weir_store::{MAX_CALL_BYTES, Slices};
+
+use crate::ReadError;
+use crate::catalog::Source;
+use crate::files::{File, Files, deliver};
+use crate::salvage::Salvage;
+
+const READY_LIMIT: Duration = Duration::from_secs(1);
+
+/// It stays on the generation that it opened, whatever becomes of the name.
+#[derive(Clone)]
+pub struct Reading(Arc<Handle>);
+
+struct Handle {
+    file: Arc<File>,
+    shape: Shape,
+    ahead: Mutex<ReadAhead>,
+    salvage: Option<Salvage>,
+    gathers: bool,
+}
+
+/// A read that is waiting. Dropping this does not cancel it.
+pub struct Parked(Option<(Arc<File>, u64)>);
+
+impl Reading {
+    pub(crate) fn open(
+        files: &Arc<Files>,
+        id: GenId,
+        shape: Shape,
+        source: Source,
+        gather: Option<Gather>,
+    ) -> Self {
+        let (fate, salvage) = match source {
+            Source::Growing => (None, None),
+            Source::Committed { sum, holders } => (Some(Fate::Committed { sum, holders }), None),
+            Source::Failed { holders } => (None, Some(Salvage::new(holders))),
+        };
+        let (file, ()) = files.visit(id, |state, _| {
+            fate.into_iter().for_each(|fate| state.decider.settle(fate));
+            match gather {
+                _ if salvage.is_some() => {}
+                Some(gather) => state.decider.start_gathering(gather),
+                None => state.decider.open(),
+            }
+        });
+        let (ahead, gathers) = (Mutex::default(), gather.is_some());
+        Self(Arc::new(Handle { file, shape, ahead, salvage, gathers }))
+    }
+
+    pub fn id(&self) -> GenId {
+        self.0.file.id
+    }
+
+    /// Calls `done` with `len` bytes from `offset`: on this thread if they are here, and otherwise
+    /// on the one that receives them.
+    ///
+    /// It gets fewer only at the end of a committed file, or with `short` while the file grows. It
+    /// gets none only at the end of a committed file.
+    pub fn read(
+        &self,
+        offset: u64,
+        len: usize,
+        short: bool,
+        done: impl FnOnce(Result<&[IoSlice<'_>], ReadError>) + Send + 'static,
+    ) -> Option<Parked> {
+        let Handle { file, salvage, .. } = &*self.0;
+        if salvage.is_some() {
+            let reading = self.clone();
+            file.files.tasks.spawn(async move {
+                match reading.read_vec(offset, len, short).await {
+                    Ok(bytes) => done(Ok(&[IoSlice::new(&bytes)])),
+                    Err(error) => done(Err(error)),
+                }
+            });
+            return Some(Parked(None));
+        }
+        self.start_read(offset, len, short, |answer| deliver(answer, done))
+    }
+
+    /// The bytes where they lie, for [`Writer::share`](crate::Writer::share). Not for salvage.
+    pub async fn read_slices(&self, offset: u64, len: usize) -> Result<Slices, ReadError> {
+        let (reply, replied) = oneshot::channel();
+        let mut canceller =
+            Canceller(self.start_read(offset, len, false, |it| drop(reply.send(it))));
+        let slices = replied.await.unwrap_or(Err(ReadError::Lost));
+        canceller.0 = None;
+        slices
+    }
+
+    fn start_read(
+        &self,
+        offset: u64,
+        len: usize,
+        short: bool,
+        done: impl FnOnce(Result<Slices, ReadError>) + Send + 'static,
+    ) -> Option<Parked> {
+        let Handle { file, shape, ahead, .. } = &*self.0;
+        let request = Request { offset, len, short, shape: *shape };
+        let (mut state, mut cx) = (file.lock(), file.context());
+        let outcome = state.decider.read(&mut cx, request, &mut ahead.lock());
+        match outcome {
+            Ok(answer) => {
+                file.perform(state, cx, None).finish(file);
+                done(answer);
+                None
+            }
+            Err(token) => {
+                state.reads.push((token, Box::new(done)));
+                if state.decider.supply() == Supply::Held {
+                    file.perform(state, cx, None).finish(file);
+                } else {
+                    file.tend(state, cx);
+                }
+                Some(Parked(Some((file.clone(), token))))
+            }
+        }
+    }
+
+    /// [`read`](Self::read), into a vector.
+    pub async fn read_vec(
+        &self,
+        offset: u64,
+        len: usize,
+        short: bool,
+    ) -> Result<Vec<u8>, ReadError> {
+        let Handle { file, salvage, .. } = &*self.0;
+        if let Some(salvage) = salvage {
+            return salvage.read(&file.files, file.id, offset, len).await;
+        }
+        let mut bytes = Vec::new();
+        loop {
+            let wanted = MAX_CALL_BYTES.min(len - bytes.len());
+            let (reply, replied) = oneshot::channel();
+            let (at, had) = (offset + bytes.len() as u64, bytes.len());
+            let parked = self.read(at, wanted, short, move |result| {
+                let _ = reply.send(result.map(|parts| {
+                    parts.iter().for_each(|part| bytes.extend_from_slice(part));
+                    bytes
+                }));
+            });
+            let mut canceller = Canceller(parked);
+            bytes = replied.await.unwrap_or(Err(ReadError::Lost))?;
+            canceller.0 = None;
+            if short || bytes.len() == len || bytes.len() < had + wanted {
+                return Ok(bytes);
+            }
+        }
+    }
+
+    /// Waits until nothing that was to be [gathered](crate::Data::gather) is on its way any more.
+    pub async fn gathered(&self) {
+        self.0.file.wait(|file| file.is_gathered().then_some(())).await;
+    }
+
+    /// How much is on this node from the start on, whether or not it may be read yet.
+    pub fn cached_bytes(&self) -> u64 {
+        self.0.file.look(|file| file.local_bytes())
+    }
+
+    /// Waits for the answer of the holder that has been asked: one round trip, or a second if none
+    /// comes. The file then stays readable through this handle even if it is deleted.
+    pub async fn ready(&self) {
+        let answered = self.0.file.wait(|state| (state.supply() != Supply::Asked).then_some(()));
+        let _ = timeout(READY_LIMIT, answered).await;
+    }
+
+    /// Whether the holders have heard of this handle. Waits for as long as one may be silent and live.
+    pub async fn held(&self) -> bool {
+        let file = &self.0.file;
+        let answer = file.wait(|state| match state.supply() {
+            Supply::Asked => None,
+            _ if !state.is_pinned(&file.files.host) => None,
+            supply => Some(supply == Supply::Held),
+        });
+        timeout(file.files.host.net.settings().timeout(), answer).await.unwrap_or(false)
+    }
+
+    /// Waits until a holder of a growing file has heard of this handle. False if it has stopped
+    /// growing by then.
+    pub async fn held_while_growing(&self) -> bool {
+        let known = self.0.file.wait(|state| match state.fate() {
+            Some(_) => Some(false),
+            None => (state.supply() == Supply::Held).then_some(true),
+        });
+        known.await
+    }
+
+    /// How much of the file this node has seen to be final.
+    pub fn safe_bytes(&self) -> u64 {
+        self.0.file.look(|file| file.final_bytes())
+    }
+
+    /// How much can be read of a generation that was opened as [`Source::Failed`].
+    pub async fn surviving_bytes(&self) -> Result<u64, ReadError> {
+        let Handle { file, salvage, .. } = &*self.0;
+        salvage.as_ref().ok_or(ReadError::Lost)?.surviving_bytes(&file.files, file.id).await
+    }
+
+    /// None while the file grows.
+    pub fn try_fate(&self) -> Option<Fate> {
+        self.0.file.look(|file| file.fate().cloned())
+    }
+
+    pub async fn fate(&self) -> Fate {
+        self.0.file.wait(|state| state.fate().cloned()).await
+    }
+}
+
+impl Parked {
+    /// Returns true if the read was still waiting. Its callback is then dropped without a call.
+    pub fn cancel(&self) -> bool {
+        let Some((file, token)) = &self.0 else { return false };
+        let mut state = file.lock();
+        state.decider.cancel(*token);
+        let read = state.take_read(*token);
+        file.tend(state, file.context());
+        read.is_some()
+    }
+}
+
+struct Canceller(Option<Parked>);
+
+impl Drop for Canceller {
+    fn drop(&mut self) {
+        self.0.as_ref().map(Parked::cancel);
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        match (&self.salvage, self.gathers) {
+            (Some(_), _) => {}
+            (None, true) => self.file.update(|file, _| file.stop_gathering()),
+            (None, false) => self.file.update(|file, _| file.close()),
+        }
+    }
+}

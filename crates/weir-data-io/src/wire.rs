@@ -1,0 +1,116 @@
+//! The messages of the data lane, and their framing.
+//!
+//! A frame is a head, a message, and after [`Message::Bytes`] the bytes that it announces. The head
+//! is the message's length, that length inverted, and the message's checksum.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use weir_core::GenId;
+use weir_data_logic::message::{self, FRAME_BYTES, MAX_FILE_BYTES, Purpose};
+use weir_store::crc;
+
+pub const HEAD_BYTES: usize = 12;
+const MAX_MESSAGE_BYTES: u32 = FRAME_BYTES as u32 + 128;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Message {
+    Ping,
+    Pong,
+    /// Asks for the same number back, once everything before it has been read.
+    Mark(u64),
+    Marked(u64),
+    Bytes(Bytes),
+    File(GenId, message::Message),
+    /// Asks for what survives of a failed generation.
+    Salvage {
+        token: u64,
+        id: GenId,
+        offset: u64,
+        len: u32,
+    },
+    Salvaged {
+        token: u64,
+        remains: Option<Remains>,
+    },
+    /// Answered with `Salvaged`, once this whole copy is on disk or cannot be.
+    PutOnDisk {
+        token: u64,
+        id: GenId,
+        spare_bytes: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Bytes {
+    pub id: GenId,
+    pub purpose: Purpose,
+    pub offset: u64,
+    pub len: u32,
+    pub crc: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Remains {
+    /// Orders the copies of one generation: a greater one holds what a later `fsync` covered.
+    pub recency: u64,
+    /// Whether a restart would find it.
+    pub is_on_disk: bool,
+    /// How much survives.
+    pub extent_bytes: u64,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
+impl Bytes {
+    pub fn range(&self) -> Range<u64> {
+        self.offset..self.offset + u64::from(self.len)
+    }
+}
+
+impl Message {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend([0; HEAD_BYTES]);
+        weir_core::encode(self, out).expect("a vector takes any message");
+        let (head, message) = out[start..].split_at_mut(HEAD_BYTES);
+        let len = message.len() as u32;
+        head.copy_from_slice([len, !len, crc(message)].map(u32::to_le_bytes).as_flattened());
+    }
+
+    pub fn decode(bytes: &[u8], expected_crc: u32) -> io::Result<Self> {
+        if crc(bytes) != expected_crc {
+            return Err(nonsense("a message with a wrong checksum"));
+        }
+        let message: Self = weir_core::decode(bytes).map_err(|_| nonsense("a bad message"))?;
+        if message.is_in_bounds() { Ok(message) } else { Err(nonsense("an absurd length")) }
+    }
+
+    fn is_in_bounds(&self) -> bool {
+        match *self {
+            Self::Bytes(Bytes { offset, len, .. }) => {
+                (1..=FRAME_BYTES).contains(&(len as usize))
+                    && offset <= MAX_FILE_BYTES - u64::from(len)
+            }
+            Self::Salvage { offset, len, .. } => {
+                len as usize <= FRAME_BYTES && offset <= MAX_FILE_BYTES
+            }
+            Self::File(_, ref message) => message.is_in_bounds(),
+            _ => true,
+        }
+    }
+}
+
+/// The length and checksum of the message that follows this head.
+pub fn parse_head(head: &[u8; HEAD_BYTES]) -> io::Result<(usize, u32)> {
+    let word = |index: usize| u32::from_le_bytes(head.as_chunks().0[index]);
+    if word(0) != !word(1) || word(0) > MAX_MESSAGE_BYTES {
+        return Err(nonsense("a frame with a bad length"));
+    }
+    Ok((word(0) as usize, word(2)))
+}
+
+pub fn nonsense(what: &str) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, format!("received {what}"))
+}

@@ -1,0 +1,315 @@
+//! A writer's handle on a generation whose home is this node.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use weir_core::{GenId, Incarnation, Progress, Shape, Sum};
+use weir_data_logic::RestingSecond;
+use weir_store::{Blob, Byte, Full, Held, MAX_CALL_BYTES, Slice, Slices};
+
+use crate::files::{Decider, File, Files};
+use crate::{ReadError, WriteError};
+
+/// A write of more than this is worth the wake-up of a thread that sends it beside the next one.
+const SEND_INLINE_BYTES: usize = 32 << 10;
+
+/// Dropping the last clone before it is sealed abandons it.
+#[derive(Clone)]
+pub struct Writer(Arc<Handle>);
+
+struct Handle {
+    file: Arc<File>,
+    blob: Arc<Blob>,
+    /// Held through each change, so that the file's own lock is free while bytes are copied.
+    turn: Mutex<()>,
+}
+
+/// What is left of a [`Writer`] that rests. Its size is reported for as long as this lives.
+pub struct RestingWriter {
+    blob: Arc<Blob>,
+    second: RestingSecond,
+    files: Arc<Files>,
+}
+
+impl RestingWriter {
+    pub fn wake(&self) -> Writer {
+        let (files, id, blob) = (&self.files, self.blob.id(), self.blob.clone());
+        let (file, ()) =
+            files.visit(id, |state, _| state.decider.wake_writer(blob.clone(), self.second));
+        files.growing.lock().insert(id, file.clone());
+        Writer(Arc::new(Handle { file, blob, turn: Mutex::default() }))
+    }
+}
+
+impl Drop for RestingWriter {
+    fn drop(&mut self) {
+        self.files.resting_sizes.lock().remove(&self.blob.id());
+    }
+}
+
+impl Writer {
+    /// Keeps next to nothing of a closed file, if it can. This handle must then be dropped unused.
+    pub fn rest(&self) -> Option<RestingWriter> {
+        let Handle { file, blob, .. } =
+            Some(&*self.0).filter(|_| Arc::strong_count(&self.0) == 1)?;
+        let second = file.update(Decider::rest_writer)?;
+        file.files.resting_sizes.lock().insert(file.id, blob.len());
+        Some(RestingWriter { blob: blob.clone(), second, files: file.files.clone() })
+    }
+
+    pub(crate) fn create(files: &Arc<Files>, id: GenId, shape: Shape, rank: u8) -> Self {
+        let (file, blob) = files.visit(id, |state, cx| state.decider.create(cx, shape, rank));
+        files.growing.lock().insert(id, file.clone());
+        Self(Arc::new(Handle { file, blob, turn: Mutex::default() }))
+    }
+
+    pub fn id(&self) -> GenId {
+        self.0.file.id
+    }
+
+    /// Says which run of files this one belongs to, such as its writer's. When one node keeps
+    /// reading a series, the second copies go there even before it has opened them.
+    pub fn set_series(&self, series: u64) {
+        self.0.file.lock().decider.set_series(series);
+    }
+
+    /// The catalog has logged its create, so its second copy can begin.
+    pub fn logged(&self) {
+        self.0.file.update(|file, _| file.logged());
+    }
+
+    /// Whether `len` bytes may be written at `offset`, and if so whether that is a rewrite.
+    fn admit(&self, offset: u64, len: usize) -> Result<bool, WriteError> {
+        let end = offset.saturating_add(len as u64);
+        self.0.file.look(|file| file.admit(offset..end, end))
+    }
+
+    /// Writes all of `bytes` or none. After [`WriteError::Full`], use [`write`](Self::write).
+    pub fn try_write(&self, offset: u64, bytes: &[impl Byte]) -> Result<(), WriteError> {
+        self.change(offset, bytes.len(), |blob| blob.write(offset, bytes))
+    }
+
+    /// Appends bytes of another file, without a copy. After [`WriteError::Full`], write them.
+    pub fn share(&self, offset: u64, slice: &Slice) -> Result<(), WriteError> {
+        self.change(offset, slice.len(), |blob| blob.share(offset, slice))
+    }
+
+    fn change(
+        &self,
+        offset: u64,
+        len: usize,
+        write: impl FnOnce(&Blob) -> Result<(), Full>,
+    ) -> Result<(), WriteError> {
+        if len == 0 {
+            return Ok(());
+        }
+        let Handle { file, blob, turn, .. } = &*self.0;
+        let turn = turn.lock();
+        let is_rewrite = self.admit(offset, len)?;
+        if len > MAX_CALL_BYTES || write(blob).is_err() {
+            return Err(WriteError::Full);
+        }
+        let (mut state, mut cx) = (file.lock(), file.context());
+        state.decider.wrote(&mut cx, offset..offset + len as u64, is_rewrite);
+        let rest = file.perform(state, cx, None);
+        drop(turn);
+        rest.finish_by(|link| {
+            if len <= SEND_INLINE_BYTES {
+                link.send_now(file.clone())
+            } else {
+                link.enqueue(file.clone())
+            }
+        });
+        Ok(())
+    }
+
+    /// Stalls while the node is full. If it is cancelled, a write of up to 2 MiB has left no trace.
+    pub async fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), WriteError> {
+        if bytes.len() > MAX_CALL_BYTES {
+            self.admit(offset, bytes.len())?;
+        }
+        for (index, chunk) in bytes.chunks(MAX_CALL_BYTES).enumerate() {
+            let offset = offset + (index * MAX_CALL_BYTES) as u64;
+            self.when_room(offset, chunk.len(), || self.try_write(offset, chunk)).await?;
+        }
+        Ok(())
+    }
+
+    /// As [`write`](Self::write), of bytes that are read back only once there is room for them.
+    pub async fn write_held(&self, offset: u64, held: &Held) -> Result<(), WriteError> {
+        if let Some(bytes) = held.in_memory() {
+            if held.may_stall() {
+                return self.write(offset, bytes).await;
+            }
+            return match self.try_write(offset, bytes) {
+                Err(WriteError::Full) => Err(WriteError::Crowded),
+                result => result,
+            };
+        }
+        loop {
+            self.admit(offset, held.len())?;
+            self.room(offset, held.len()).await?;
+            match held.with(|bytes| self.try_write(offset, bytes)).await {
+                Ok(Err(WriteError::Full)) => {}
+                result => return result.unwrap_or(Err(WriteError::Damaged)),
+            }
+        }
+    }
+
+    async fn when_room(
+        &self,
+        offset: u64,
+        len: usize,
+        attempt: impl Fn() -> Result<(), WriteError>,
+    ) -> Result<(), WriteError> {
+        loop {
+            match attempt() {
+                Err(WriteError::Full) => self.room(offset, len).await?,
+                result => return result,
+            }
+        }
+    }
+
+    /// Waits until there is room for a write, or the file has been abandoned.
+    async fn room(&self, offset: u64, len: usize) -> Result<(), WriteError> {
+        let is_over = |file: &Decider| (!file.is_growing()).then_some(());
+        tokio::select! {
+            room = self.0.blob.room(offset, len) => room.map_err(|_| WriteError::Damaged),
+            () = self.0.file.wait(is_over) => Ok(()),
+        }
+    }
+
+    /// Cuts the file, or extends it with a hole.
+    pub async fn truncate(&self, len: u64) -> Result<(), WriteError> {
+        let Handle { file, blob, turn, .. } = &*self.0;
+        let attempt = || {
+            let turn = turn.lock();
+            let is_cut = file.look(|file| file.admit(len..blob.len(), len))?;
+            blob.try_truncate(len).map_err(|_| WriteError::Full)?;
+            let mut state = file.lock();
+            state.decider.truncated(is_cut.then_some(len));
+            drop(turn);
+            file.tend(state, file.context());
+            Ok(())
+        };
+        self.when_room(len.saturating_sub(1), 1, attempt).await
+    }
+
+    /// Reads as from a local disk: short at the end, and zeros in a hole.
+    pub async fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>, ReadError> {
+        crate::salvage::copy_out(&self.0.blob, offset, len).await.map_err(|_| ReadError::Damaged)
+    }
+
+    /// As [`read`](Self::read), if the bytes are in memory.
+    pub fn try_read(&self, offset: u64, len: usize) -> Option<Slices> {
+        (len <= MAX_CALL_BYTES).then(|| self.0.blob.try_read(offset, len).ok())?
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.0.file.look(Decider::progress).unwrap_or_default()
+    }
+
+    /// Whether any offset below its length is unwritten.
+    pub fn has_hole(&self) -> bool {
+        let _turn = self.0.turn.lock();
+        self.0.blob.prefix() < self.0.blob.len()
+    }
+
+    /// As [`has_hole`](Self::has_hole), from `offset` on.
+    pub fn has_hole_from(&self, offset: u64) -> bool {
+        let _turn = self.0.turn.lock();
+        let rest = offset..self.0.blob.len();
+        !rest.is_empty() && self.0.blob.present(rest.clone()).first() != Some(&rest)
+    }
+
+    pub fn shape(&self) -> Shape {
+        self.0.file.look(Decider::shape).unwrap_or_default()
+    }
+
+    /// Follows a rename. A file that has been streamed stays so, since readers may have its bytes.
+    pub fn reshape(&self, shape: Shape) -> Result<(), WriteError> {
+        let Handle { file, turn, .. } = &*self.0;
+        let turn = turn.lock();
+        let (mut state, mut cx) = (file.lock(), file.context());
+        let result = state.decider.reshape(&mut cx, shape);
+        drop(turn);
+        file.tend(state, cx);
+        result
+    }
+
+    /// Whether its writer may close it and go on without a [`sync`](Self::sync).
+    pub fn may_go_unawaited(&self) -> bool {
+        self.0.file.update(|file, cx| file.may_go_unawaited(cx))
+    }
+
+    /// Returns once the bytes so far are on two nodes.
+    pub async fn sync(&self) -> Result<(), WriteError> {
+        if self.0.blob.is_empty() {
+            return Ok(());
+        }
+        let version = self.0.file.update(|file, cx| file.add_waiter(cx, None));
+        match Waiter(&self.0.file, None).confirmation(version).await {
+            Ok(_) | Err(WriteError::Deleted) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Has it go to this node's disk as soon as it is whole.
+    pub fn hurry_to_disk(&self) {
+        self.0.blob.hurry_to_disk();
+    }
+
+    /// Ends the writing. Returns once another node has confirmed holding the whole file.
+    pub async fn seal(&self) -> Result<(Sum, Incarnation), WriteError> {
+        let Handle { file, blob, turn, .. } = &*self.0;
+        let (sum, version) = {
+            let turn = turn.lock();
+            let sum = blob.seal();
+            let (mut state, mut cx) = (file.lock(), file.context());
+            state.decider.seal(&mut cx, sum)?;
+            let version = state.decider.add_waiter(&cx, Some(sum));
+            drop(turn);
+            file.tend(state, cx);
+            (sum, version)
+        };
+        let second = Waiter(file, Some(sum)).confirmation(version).await?;
+        Ok((sum, second))
+    }
+
+    /// The catalog has refused a commit that named `retired`, so the next seal must find another.
+    pub fn replace_second(&self, retired: Incarnation) {
+        self.0.file.update(|file, cx| file.replace_second(cx, retired));
+    }
+
+    /// The node that has, or is getting, the second copy.
+    pub fn second(&self) -> Option<Incarnation> {
+        self.0.file.look(Decider::second)
+    }
+
+    /// The file has failed. Its bytes stay for salvage until they are discarded.
+    pub fn abandon(&self) {
+        self.0.file.update(Decider::abandon);
+    }
+}
+
+/// A caller of `sync` or `seal`, which may leave at any time.
+struct Waiter<'a>(&'a File, Option<Sum>);
+
+impl Waiter<'_> {
+    async fn confirmation(self, version: u64) -> Result<Incarnation, WriteError> {
+        self.0.wait(|file| file.confirmation(version, self.1)).await
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.0.lock().decider.remove_waiter(self.1);
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.file.files.growing.lock().remove(&self.file.id);
+        self.file.update(Decider::stop_writing);
+    }
+}

@@ -1,0 +1,54 @@
+//! The data plane's decisions, with no sockets, disks, threads or clocks.
+//!
+//! A [`File`] is all that one node knows of one generation. Its owner tells it what has happened,
+//! has it [`tend`](File::tend) its parts, and carries out its [`effects`](File::effects). It looks at
+//! the time, the members, its links and its bytes through a [`Host`], whose calls never wait. The
+//! server's host is `weir-data-io`, and the simulator has another.
+//!
+//! A module uses only those below it here.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `file` | Passes each event to the part that it concerns, and keeps the parts in step |
+//! | `second` | The home: which node gets the second copy, and when another is raced against it |
+//! | `repair` | Both ends of replacing a lost copy |
+//! | `reads`, `serve` | Giving bytes to programs here, and to other nodes that fetch |
+//! | `sources` | Whether bytes come from this node's copy or from a fetch |
+//! | `push` → `holding` | Sending a copy, and receiving and keeping it |
+//! | `fetch` | Filling a cache from a holder or a relay, and pinning the other holder |
+//! | `flow`, `watch` | The ranges owed to one peer, and whether that peer is getting on |
+//! | `host` | What a file can look at, and what it can ask for |
+//! | `node`, `peers`, `turns`, `closed` | What all files on a node share |
+//! | `room`, `eviction` | Who may take memory, and what leaves it first |
+//! | `message`, `error`, `ranges` | Plain values |
+
+mod closed;
+mod error;
+pub mod eviction;
+mod fetch;
+mod file;
+mod flow;
+mod holding;
+mod host;
+pub mod message;
+mod node;
+mod peers;
+mod push;
+mod ranges;
+mod reads;
+mod repair;
+pub mod room;
+mod second;
+mod serve;
+mod sources;
+mod turns;
+mod watch;
+
+pub use error::{ReadError, RepairError, WriteError};
+pub use fetch::Supply;
+pub use file::{File, Gather, Resting};
+pub use holding::Remains;
+pub use host::{Answer, Blob, Context, Effect, Host, Link, Moved, SILENT, Timer};
+pub use node::{Node, Settings};
+pub use reads::{ReadAhead, Request};
+pub use second::RestingSecond;
