@@ -63,6 +63,9 @@ pub struct Started {
     /// Whether it may as well be the next of several tasks with that command line and no id.
     #[serde(default)]
     pub has_peers: bool,
+    /// Whether it has an id that no task of its step is known to have had.
+    #[serde(default)]
+    pub is_new_id: bool,
 }
 
 /// What a task's node says of it at its end.

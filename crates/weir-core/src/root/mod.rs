@@ -51,6 +51,7 @@ impl Root {
                 let failed = launch.as_ref().and_then(|it| self.steps.failed_like(&step, it));
                 let (is_same_command, has_peers) =
                     (failed.is_some(), failed.is_some_and(|it| it.has_peers));
+                let is_new_id = launch.as_ref().is_some_and(|it| self.steps.is_new_id(&step, it));
                 let is_retry = self.steps.start(task, step.clone(), launch, output.version);
                 self.publish_step(step.clone(), output);
                 let step = self.roster.step(&step);
@@ -60,6 +61,7 @@ impl Root {
                     step,
                     is_same_command,
                     has_peers,
+                    is_new_id,
                 }));
             }
             RootOp::EndTask { task, succeeded, mut ending } => {

@@ -79,6 +79,18 @@ impl Steps {
         is_retry
     }
 
+    /// See [`Started::is_new_id`](crate::Started::is_new_id).
+    pub fn is_new_id(&self, step: &str, launch: &Launch) -> bool {
+        let may_have_had = |step: &Step| {
+            step.unlisted > 0
+                || step.successes.has_id(launch.key)
+                || step.failures.tasks.iter().any(|it| it.launch.key == launch.key)
+        };
+        launch.id.is_some()
+            && !self.steps.get(step).is_some_and(may_have_had)
+            && self.launches.values().all(|(_, running)| running.key != launch.key)
+    }
+
     /// A failed task that was started like this one, with the very same command line.
     pub fn failed_like(&self, step: &str, launch: &Launch) -> Option<&FailedTask> {
         let mut failed = self.steps.get(step)?.failures.tasks.iter();

@@ -1,5 +1,6 @@
 //! Writers that go on while the catalog and their second holder do not answer.
 
+use std::process::Command;
 use std::time::Duration;
 
 use weir_testkit::{Cluster, Running};
@@ -39,7 +40,10 @@ fn start() -> Cluster {
 
 /// A task that has used nothing in the mount, and runs `line` there when it is sent a line.
 fn ready(cluster: &Cluster, node: usize, line: &str) -> Running {
-    let mut command = cluster.task_command(node, "ingest");
+    ready_as(cluster, cluster.task_command(node, "ingest"), line)
+}
+
+fn ready_as(cluster: &Cluster, mut command: Command, line: &str) -> Running {
     command.args([
         "bash",
         "-ec",
@@ -308,4 +312,15 @@ fn measure_the_longest_call() {
         });
         println!("{fault}: {}", results.join(", "));
     }
+}
+
+#[test]
+fn the_first_task_with_an_id_goes_ahead_too() {
+    let cluster = start();
+    let mut command = cluster.weir_command(Some(0));
+    command.args(["run", "--step=ingest", "--task=a", "--node", cluster.name(0), "--"]);
+    let mut task = ready_as(&cluster, command, "mkdir -p raw/1; echo a > raw/1/a.vis");
+    alone(&cluster, &mut [&mut task]);
+    (1..3).for_each(|node| cluster.resume(node));
+    task.succeeds();
 }

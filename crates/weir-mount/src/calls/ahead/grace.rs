@@ -47,7 +47,7 @@ pub(crate) async fn or_ahead<T>(
 
 /// A retry never goes ahead: what it is to see depends on what its earlier attempts left.
 fn is_first_attempt_of(call: &Call, is_listed: impl FnOnce(&str) -> bool) -> bool {
-    !call.process().task.identity.is_retry && call.is_step(is_listed)
+    call.process().task.identity.is_first_attempt && call.is_step(is_listed)
 }
 
 pub(crate) fn writes_ahead(call: &Call, path: &Name) -> bool {
