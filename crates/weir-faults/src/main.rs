@@ -55,7 +55,7 @@ enum Action {
         shares: NonZeroUsize,
         /// The first scan to take
         #[arg(long, default_value_t = 0)]
-        share: u32,
+        share: usize,
     },
     /// Put a fault in a record, so that the checker knows what it excuses
     Note {
@@ -145,9 +145,9 @@ fn main() -> Result<ExitCode> {
             print!("{}", drill::table(&History::new(load(&records)?, Limits::default())?));
         }
         Action::Audit { site, night, scans, shares, share } => {
-            let scans = (share..scans).step_by(shares.get());
-            let folders: Vec<_> = scans.map(|scan| rules::scan_folder(&night, scan)).collect();
-            workload::audit(&site.launcher()?, &folders);
+            let all: Vec<_> = (0..scans).map(|scan| rules::scan_folder(&night, scan)).collect();
+            let own: Vec<_> = all.iter().skip(share).step_by(shares.get()).cloned().collect();
+            workload::audit(&site.launcher()?, &own, &all);
         }
         Action::Note { to, note } => Recorder::open(&to)?.note(match note {
             Note::Fault { kind, node, within } => {

@@ -73,7 +73,7 @@ impl Trial {
 
     /// Reads every scan so far on every usable node.
     pub fn audit(&self) {
-        audit(&self.launcher, &self.folders);
+        audit(&self.launcher, &self.folders, &self.folders);
     }
 
     /// Runs one task to its end, and returns whether it succeeded.

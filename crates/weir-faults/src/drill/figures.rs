@@ -29,7 +29,7 @@ struct Scan<'a> {
     imaged_ns: i64,
 }
 
-/// A row for each fault, one for its node's return, and one for all the time between.
+/// A row for each fault, one for its node's return, and two for the time before and between.
 pub fn table(history: &History) -> String {
     let periods = periods(history);
     let period_of = |from_ns: i64, to_ns: i64| {
@@ -75,7 +75,7 @@ pub fn table(history: &History) -> String {
         let lengths: Vec<_> = calls.iter().map(length).collect();
         let mut delays = delays.remove(&period).unwrap_or_default();
         delays.sort();
-        let title = period.map_or("No fault", |period| &periods[period].title);
+        let title = period.map_or("Between faults", |period| &periods[period].title);
         let (calls_ms, delays_ms) = (columns(&lengths, 0.99), columns(&delays, 0.5));
         let (handle, call) = calls[calls.len() - 1];
         let (node, began) = (&history.task_of(handle).node, clock(call.began_ns));
@@ -100,7 +100,7 @@ fn is_recording(history: &History, handle: &Handle) -> bool {
 fn periods(history: &History) -> Vec<Period<'_>> {
     let mut troubles: Vec<_> = history.troubles.iter().collect();
     troubles.sort_by_key(|trouble| trouble.since_ns);
-    let mut periods = Vec::new();
+    let mut periods = Vec::<Period>::new();
     for group in troubles.chunk_by(|one, next| next.since_ns - one.since_ns < TOGETHER_NS) {
         let broken: Vec<_> = group.iter().map(|trouble| trouble.node.as_str()).collect();
         let (fault, from_ns) = (group[0].fault, group[0].since_ns);
@@ -112,6 +112,10 @@ fn periods(history: &History) -> Vec<Period<'_>> {
         let (title, to_ns) = ("         and back".to_owned(), over_ns.saturating_add(AFTERMATH_NS));
         periods.push(Period { title, from_ns: healed_ns, to_ns, broken });
     }
+    // It comes last, so that a call which runs into the first fault is that fault's.
+    let (title, to_ns) =
+        ("Before any fault".to_owned(), periods.first().map_or(NEVER, |it| it.from_ns));
+    periods.push(Period { title, from_ns: 0, to_ns, broken: Vec::new() });
     periods
 }
 

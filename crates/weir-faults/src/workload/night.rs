@@ -129,28 +129,31 @@ impl Night {
     }
 }
 
-/// Lists and reads every folder, and what is left beside it, on every usable node.
-pub fn audit(launcher: &Arc<Launcher>, folders: &[String]) {
-    for folders in folders.chunks(200) {
+/// On every usable node, lists and reads the folders of `share` and what is left beside them, and
+/// looks for the saved files of `all`, since each machine may save to a folder of its own.
+pub fn audit(launcher: &Arc<Launcher>, share: &[String], all: &[String]) {
+    let everywhere = |step, job: Job| {
+        let start = |node| launcher.start(node, step, job.clone());
+        Task::successes(launcher.usable_nodes().into_iter().map(start).collect());
+    };
+    for folders in all.chunks(200) {
+        let kept = folders.iter().flat_map(|folder| keeping::kept_names(folder));
+        let paths = kept.filter(|path| Rule::of(path) == Rule::Saved).collect();
+        everywhere(Step::Watch, Job::ReadSaved { paths });
+    }
+    for folders in share.chunks(200) {
         let beside = |folder: &String| {
             let names = churn::names(folder).into_iter().chain(keeping::kept_names(folder));
             names.chain(keeping::stream_names(folder))
         };
         let paths: Vec<_> = folders.iter().flat_map(beside).collect();
-        let saved = paths.iter().filter(|path| Rule::of(path) == Rule::Saved).cloned().collect();
         let gather = Job::Gather { folders: folders.to_vec() };
         let chains = folders.iter().flat_map(|folder| chain::folders(folder)).collect();
         let ledgers = folders.iter().flat_map(|folder| ledger::names(folder)).collect();
-        for (step, job) in [
-            (Step::Watch, Job::LookAtChains { folders: chains }),
-            (Step::Watch, Job::ReadLedgers { paths: ledgers }),
-            (Step::Image, gather),
-            (Step::Watch, Job::Look { paths }),
-            (Step::Watch, Job::ReadSaved { paths: saved }),
-        ] {
-            let start = |node| launcher.start(node, step, job.clone());
-            Task::successes(launcher.usable_nodes().into_iter().map(start).collect());
-        }
+        everywhere(Step::Watch, Job::LookAtChains { folders: chains });
+        everywhere(Step::Watch, Job::ReadLedgers { paths: ledgers });
+        everywhere(Step::Image, gather);
+        everywhere(Step::Watch, Job::Look { paths });
     }
 }
 
