@@ -5,6 +5,8 @@
 
 mod blow;
 mod figures;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::thread;
