@@ -54,7 +54,7 @@ impl GrowingFile {
             }
         }
         let failure = logged.as_ref().err().map(ToString::to_string);
-        let (file, path, bytes) = (self.id, self.named.path(), self.len());
+        let (file, path, bytes) = (self.id, self.named.path().to_string(), self.len());
         table.events.tell(FileEvent::Ended { file, path, bytes, failure });
         self.logged(table, logged);
     }

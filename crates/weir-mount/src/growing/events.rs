@@ -2,14 +2,17 @@
 
 use std::sync::OnceLock;
 
-use weir_core::{GenId, Name};
+use serde::{Deserialize, Serialize};
+use weir_core::GenId;
 
 /// A `task` is a [`Task::key`](crate::Task::key), or stands for a program outside `weir run`.
-#[derive(Clone, Debug)]
+/// Paths are escaped. The record stores these, so a change is one of its format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum FileEvent {
     Created {
         file: GenId,
-        path: Name,
+        path: String,
         task: u64,
     },
     /// For reading, by a task of a step.
@@ -20,7 +23,7 @@ pub enum FileEvent {
     /// Its commit or its failure is logged.
     Ended {
         file: GenId,
-        path: Name,
+        path: String,
         bytes: u64,
         failure: Option<String>,
     },

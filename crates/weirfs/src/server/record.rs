@@ -20,7 +20,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
-use weir_core::GenId;
 use weir_mount::{FileEvent, Mount};
 
 use super::vitals::wanted;
@@ -63,21 +62,6 @@ pub enum Event {
         task: u64,
         failure: Option<String>,
     },
-    Created {
-        file: GenId,
-        path: String,
-        task: u64,
-    },
-    Opened {
-        file: GenId,
-        task: u64,
-    },
-    Ended {
-        file: GenId,
-        path: String,
-        bytes: u64,
-        failure: Option<String>,
-    },
     /// It has just ended.
     Stalled {
         path: String,
@@ -90,6 +74,8 @@ pub enum Event {
     },
     /// Of every step.
     Reset,
+    #[serde(untagged)]
+    File(FileEvent),
 }
 
 enum Queued {
@@ -135,18 +121,11 @@ impl Record {
         }
     }
 
-    pub fn add_file_event(&self, event: FileEvent) {
-        self.add(match event {
-            FileEvent::Created { file, path, task } => {
-                Event::Created { file, path: path.to_string(), task: self.first_task + task }
-            }
-            FileEvent::Opened { file, task } => {
-                Event::Opened { file, task: self.first_task + task }
-            }
-            FileEvent::Ended { file, path, bytes, failure } => {
-                Event::Ended { file, path: path.to_string(), bytes, failure }
-            }
-        });
+    pub fn add_file_event(&self, mut event: FileEvent) {
+        if let FileEvent::Created { task, .. } | FileEvent::Opened { task, .. } = &mut event {
+            *task += self.first_task;
+        }
+        self.add(Event::File(event));
     }
 
     pub fn begin_task(&self, key: u64, step: &str) {

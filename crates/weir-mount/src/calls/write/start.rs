@@ -112,8 +112,8 @@ pub(crate) fn follow(
     terms: Terms,
     start: Start,
 ) -> Hold {
-    let (task, path) = (call.process().task.key, place.path.clone());
-    call.process().task.guessed_dirs.note_file(&path, &terms);
+    let (task, path) = (call.process().task.key, place.path.to_string());
+    call.process().task.guessed_dirs.note_file(&place.path, &terms);
     writer.set_series(task);
     call.fs.events.tell(FileEvent::Created { file: writer.id(), path, task });
     GrowingFile::spawn(

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use weir_core::GenId;
+use weir_mount::FileEvent;
 
 use crate::admin::Wanted;
 use crate::server::record::{Event, FORMAT, Line};
@@ -150,7 +151,7 @@ impl Gathered {
             Event::TaskWaited { task, lasted_ns } => {
                 open.tasks.entry(task).and_modify(|task| task.waited_ns += lasted_ns);
             }
-            Event::Opened { file, task } => {
+            Event::File(FileEvent::Opened { file, task }) => {
                 open.tasks.entry(task).and_modify(|task| task.inputs.push(file));
             }
             Event::TaskEnded { task: id, failure } => {
@@ -158,10 +159,10 @@ impl Gathered {
                     self.tasks.insert(id, Task { run: task.run.ended(at_ns, failure), ..task });
                 }
             }
-            Event::Created { file, path, task } => {
+            Event::File(FileEvent::Created { file, path, task }) => {
                 open.files.insert(file, File { run: now, path, bytes: 0, task });
             }
-            Event::Ended { file, path, bytes, failure } => {
+            Event::File(FileEvent::Ended { file, path, bytes, failure }) => {
                 let (run, task) =
                     open.files.remove(&file).map_or((now, 0), |file| (file.run, file.task));
                 self.files.push((file, File { run: run.ended(at_ns, failure), path, bytes, task }));
@@ -360,11 +361,13 @@ mod tests {
         let (file, path) = (id(task), format!("file{task}"));
         let mut events = vec![(span.start, Event::TaskBegan { task, step: step.into() })];
         events.extend(
-            inputs.iter().map(|input| (span.start, Event::Opened { file: id(*input), task })),
+            inputs.iter().map(|input| {
+                (span.start, Event::File(FileEvent::Opened { file: id(*input), task }))
+            }),
         );
         events.extend([
-            (span.start, Event::Created { file, path: path.clone(), task }),
-            (span.end, Event::Ended { file, path, bytes: 1, failure: None }),
+            (span.start, Event::File(FileEvent::Created { file, path: path.clone(), task })),
+            (span.end, Event::File(FileEvent::Ended { file, path, bytes: 1, failure: None })),
             (span.end, Event::TaskWaited { task, lasted_ns }),
             (span.end, Event::TaskEnded { task, failure: None }),
         ]);
@@ -393,6 +396,16 @@ mod tests {
         let chain: Vec<_> = night.chain.iter().map(|(_, file)| &file.path).collect();
         assert_eq!(chain, ["file2", "file3", "file4"]);
         assert!(night.mishaps.is_empty());
+    }
+
+    #[test]
+    fn events_of_files_are_spelt_as_in_format_1() {
+        let file = serde_json::to_string(&id(2)).unwrap();
+        let line =
+            format!(r#"{{"format":1,"at_ns":5,"event":{{"opened":{{"file":{file},"task":7}}}}}}"#);
+        let read: Line = serde_json::from_str(&line).unwrap();
+        assert!(matches!(read.event, Event::File(FileEvent::Opened { task: 7, .. })));
+        assert_eq!(serde_json::to_string(&read).unwrap(), line);
     }
 
     #[test]
