@@ -31,10 +31,24 @@ pub struct Meta {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     Dir(DirId),
-    Symlink(Name),
+    Symlink(Symlink),
     File(File),
     /// A named pipe, which joins the programs of one node.
     Pipe,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Symlink {
+    pub target: Name,
+    /// The task that made it.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub maker: Option<Attempt>,
+}
+
+impl<T: Into<Name>> From<T> for Symlink {
+    fn from(target: T) -> Self {
+        Self { target: target.into(), maker: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Attempt, Author, DirId, DirInfo, Ending, Entry, Errand, ErrandId, FailedTask, Failure, GenId,
     Generation, GroupId, Incarnation, Launch, Meta, Name, NodeId, Shape, ShardId, Started,
-    StepState, Sum, TaskId, Topic, Transfer, Unsaved,
+    StepState, Sum, Symlink, TaskId, Topic, Transfer, Unsaved,
 };
 
 /// The core retries a request until it is answered, and it takes effect once.
@@ -63,7 +63,7 @@ pub enum ShardOp {
         dir: DirId,
         name: Name,
         meta: Meta,
-        target: Name,
+        link: Symlink,
     },
     /// Starts a growing generation under a new or an existing name.
     Create(Create),
@@ -125,7 +125,7 @@ pub enum ShardOp {
         dir: DirId,
         name: Name,
         meta: Meta,
-        target: Name,
+        link: Symlink,
     },
     /// That of a directory is complete after [`finish_move`](crate::finish_move).
     Rename(Rename),

@@ -180,9 +180,9 @@ impl Shard {
             | ShardOp::FormerLinkDir { dir, name, meta, child } => {
                 return self.link(dir, name, meta, Kind::Dir(child), output);
             }
-            ShardOp::Symlink { dir, name, meta, target }
-            | ShardOp::FormerSymlink { dir, name, meta, target } => {
-                return self.link(dir, name, meta, Kind::Symlink(target), output);
+            ShardOp::Symlink { dir, name, meta, link }
+            | ShardOp::FormerSymlink { dir, name, meta, link } => {
+                return self.link(dir, name, meta, Kind::Symlink(link), output);
             }
             ShardOp::Create(create) => return self.create(member?, create, output),
             ShardOp::FormerRename(rename) => return self.rename(member?, rename, output),

@@ -467,7 +467,7 @@ mod tests {
         let (mut shard, meta) = (Shard::new(ShardId(0)), Meta::default());
         let rules =
             Following { version: 1, rules_version: 1, rules: RULES.into(), ..Default::default() };
-        let link = |dir| ShardOp::Symlink { dir, name: "link".into(), meta, target: "x".into() };
+        let link = |dir| ShardOp::Symlink { dir, name: "link".into(), meta, link: "x".into() };
         for op in [
             ShardOp::Upkeep(Upkeep::Follow(Box::new(rules))),
             ShardOp::MakeDir { dir: SET, path: "set".into(), made_at: 0, maker: None },

@@ -279,7 +279,8 @@ impl Server {
         // Now and then a long target, so that logs are trimmed and replaced by snapshots.
         let length = if self.sim.world().setup.seed % 16 == 5 { 600_000 } else { 8 };
         let (meta, target) = (Meta::default(), vec![b'x'; length][..].into());
-        self.alter(dir.shard(), ShardOp::Symlink { dir, name: link.clone(), meta, target }).await?;
+        self.alter(dir.shard(), ShardOp::Symlink { dir, name: link.clone(), meta, link: target })
+            .await?;
         self.alter(dir.shard(), ShardOp::Unlink { dir, name: link }).await?;
         self.alter(top.shard(), ShardOp::Unlink { dir: top, name: last }).await?;
         self.alter(dir.shard(), ShardOp::DropDir { dir }).await?;

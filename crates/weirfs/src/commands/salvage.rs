@@ -117,7 +117,7 @@ impl Salvage<'_> {
                     match &entry.kind {
                         Kind::Dir(_) => pending.push((path, dest)),
                         Kind::Symlink(_) if dest.is_symlink() => {}
-                        Kind::Symlink(target) => symlink(paths::as_path(target), dest)?,
+                        Kind::Symlink(link) => symlink(paths::as_path(&link.target), dest)?,
                         _ if entry.file().is_none() => {}
                         _ => match self.open(&path).await {
                             Ok((mut conn, salvaged)) => {

@@ -227,3 +227,39 @@ fn a_follower_may_keep_its_input_under_another_name() {
     finish(writer);
     assert_eq!(editor.succeeds(), "helloworld");
 }
+
+#[test]
+fn a_ruled_link_leads_to_its_file_only_when_its_writer_is_done() {
+    let cluster = start();
+    let write = "mkdir wide made; seq 2 | tee target chained made/a > renamed
+        ln -s target a.in; ln -s ../hop wide/a; ln -s chained hop; ln -s made b.in
+        ln -s $PWD/renamed new; mv new c.in; ln -s later d.in; ln -s no e.in; echo; read -r
+        ln -sf target e.in
+        seq 2 > later; for f in target chained made/a renamed later; do echo 3 >> $f; done";
+    let mut writer = cluster.task(0, "w", write);
+    writer.wait_for_output("\n");
+    cluster.shell(1, "ls -l a.in d.in").succeeds();
+    let ways = [
+        "cat a.in",
+        "cat wide/a",
+        "cat b.in/a",
+        "cat c.in",
+        "cat d.in",
+        "cat e.in",
+        "cat $(realpath a.in)",
+    ];
+    let readers = waiting(&cluster, 0, ways);
+    let far = cluster.task(1, "other", "cat a.in");
+    finish(writer);
+    assert_eq!(readers.map(Running::succeeds), ["1\n2\n3\n"; 7]);
+    assert_eq!(far.succeeds(), "1\n2\n3\n");
+}
+
+#[test]
+fn a_ruled_link_whose_task_failed_is_an_error() {
+    let cluster = start();
+    cluster.shell(0, "echo old > target").succeeds();
+    cluster.task(0, "w", "ln -s target a.in; exit 1").fails();
+    cluster.task(1, "r", "cat a.in").fails_with(EIO);
+    cluster.task(1, "r", "rm a.in").succeeds();
+}

@@ -162,6 +162,10 @@ fn only_code_that_is_opening_the_file_gets_a_stand_in() {
     let writer = writer(&cluster, "a.in");
     let ways = [
         r#"python3 -c 'import os; print(os.fstat(os.open("a.in", 0)).st_size)'"#,
+        r#"python3 -c 'import os; print(os.stat(os.open("a.in", 0)).st_size)'"#,
+        r#"/usr/bin/python3 -c 'import os; print(10 * os.path.isfile(os.open("a.in", 0)))'"#,
+        r#"python3 -c 'import mmap, os; print(len(mmap.mmap(os.open("a.in", 0), 0, prot=1)))'"#,
+        "inquire a.in | sed -n 1p",
         r#"perl -le 'print -s STDIN' < a.in"#,
         r#"perl -le 'open F, "a.in"; print -s F'"#,
         "read-static print-size a.in",
@@ -170,7 +174,7 @@ fn only_code_that_is_opening_the_file_gets_a_stand_in() {
     ];
     let readers = ways.map(|line| blocked(&cluster, "monitor", line));
     finish(writer, "world");
-    assert_eq!(readers.map(Running::succeeds), ["10\n"; 6]);
+    assert_eq!(readers.map(Running::succeeds), ["10\n"; 10]);
 }
 
 /// The kernel drops an answer that another has overtaken, and goes by the other.

@@ -38,7 +38,7 @@ pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
 
 /// Whether the caller is `rm` or `mv`. They never wait for a writer, or nobody could clear up.
 pub(crate) async fn clears_up(call: &Call) -> bool {
-    ["rm", "mv"].contains(&&*call.process().program()) && programs::ignores_size(call, false).await
+    programs::changes_names(call).await
 }
 
 /// Whether `attempt` is of the step that writes under `rule`, and that is not the caller's.

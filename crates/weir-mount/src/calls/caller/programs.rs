@@ -2,8 +2,9 @@
 //!
 //! A name alone may make a caller wait. To be spared a wait it must also hold the text beside it.
 
+use std::path::PathBuf;
+
 use weir_process::{executable, site};
-use weir_rules::FileRule;
 
 use crate::calls::call::Call;
 
@@ -17,8 +18,12 @@ const FILTERS: &[Known] = &[
 /// These call `fstat` in every `open`, to refuse directories. The names are the starts of files'.
 const RUNTIMES: &[Known] =
     &[(&["perl", "libperl."], "Perl_do_open"), (&["libjava."], "Java_java_io_FileInputStream")];
-/// These call `stat` on their way to an extended attribute or to a change of name.
-const SIZE_BLIND: &[Known] = &[(&["getfattr"], "--only-values"), (&["rm", "mv"], "GNU coreutils")];
+/// These call `stat` on their way to a change of name.
+const RENAMERS: &[Known] = &[(&["rm", "mv"], "GNU coreutils")];
+/// It calls `stat` on its way to an extended attribute.
+const GETFATTR: &[Known] = &[(&["getfattr"], "--only-values")];
+/// gfortran's `INQUIRE` and `FSEEK` go by what its `OPEN` was told.
+const FORTRAN_SIZES: [&str; 2] = ["_gfortran_st_inquire", "_gfortran_fseek_sub"];
 /// It lists a directory only to remove it.
 const REMOVER: &[Known] = &[(&["rm"], "GNU coreutils")];
 /// It calls `stat` on the file that it is to replace, and opens any that it is to read.
@@ -35,11 +40,11 @@ type Known = (&'static [&'static str], &'static str);
 pub(crate) enum FirstAnswer {
     RealSize,
     StandIn,
-    /// Python's `open` does without an answer, and its `os.fstat` asks again.
+    /// Python's `open` does without an answer.
     Interruption,
 }
 
-pub(crate) async fn first_answer(call: &Call, rule: Option<&FileRule>) -> FirstAnswer {
+pub(crate) async fn first_answer(call: &Call) -> FirstAnswer {
     if runs(call, FILTERS).await {
         return FirstAnswer::StandIn;
     }
@@ -47,17 +52,26 @@ pub(crate) async fn first_answer(call: &Call, rule: Option<&FileRule>) -> FirstA
     let (name, file) = (site.file_name(), || site.file.clone());
     let is_among = |starts: &[&str]| starts.iter().any(|start| name.starts_with(start));
     let is_opening = if is_among(&["python", "libpython"]) {
-        return FirstAnswer::Interruption;
+        let is_opening = site.has_python_file().await;
+        return if is_opening { FirstAnswer::Interruption } else { FirstAnswer::RealSize };
     } else if let Some((_, text)) = RUNTIMES.iter().find(|(starts, _)| is_among(starts)) {
         // They have not opened their standard streams.
         site.descriptor > 2 && executable::holds_text(file(), text).await
     } else if is_among(&["libgfortran"]) {
-        // `INQUIRE` repeats what `OPEN` was told.
-        rule.is_some_and(|rule| call.is_step(|step| rule.is_polled_by(step)))
+        !may_use_fortran_size(&site.code).await
     } else {
         executable::is_in_function(file(), site.offset, "_IO_file_doallocate").await
     };
     if is_opening { FirstAnswer::StandIn } else { FirstAnswer::RealSize }
+}
+
+async fn may_use_fortran_size(code: &[PathBuf]) -> bool {
+    for (file, function) in code.iter().flat_map(|file| FORTRAN_SIZES.map(|it| (file, it))) {
+        if executable::may_import(file.clone(), function).await {
+            return true;
+        }
+    }
+    false
 }
 
 /// Whether the caller's `stat` must wait for the commit, even where others poll.
@@ -68,7 +82,14 @@ pub(crate) async fn is_archiver(call: &Call) -> bool {
 
 /// Whether the caller makes no use of the size of a file that grows, or that `has_failed`.
 pub(crate) async fn ignores_size(call: &Call, has_failed: bool) -> bool {
-    runs(call, SIZE_BLIND).await || has_failed && runs(call, COPIER).await
+    changes_names(call).await
+        || runs(call, GETFATTR).await
+        || has_failed && runs(call, COPIER).await
+}
+
+/// Such a caller never waits for a writer, or nobody could clear up.
+pub(crate) async fn changes_names(call: &Call) -> bool {
+    runs(call, RENAMERS).await
 }
 
 pub(crate) async fn is_remover(call: &Call) -> bool {

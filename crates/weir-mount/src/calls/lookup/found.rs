@@ -8,6 +8,7 @@ use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
 use crate::calls::caller::sharing;
+use crate::calls::lookup::links;
 use crate::calls::stat::attributes::Attributes;
 use crate::files::named::NamedFile;
 use crate::files::sizes::UNKNOWN_SIZE;
@@ -66,6 +67,12 @@ pub(crate) fn found_below(
             let dir =
                 Dir { id, named: Some(named), parent_inode, private, crowd: Default::default() };
             call.fs.inodes.look_up(shared.filter(|_| !private), || Inode::Dir(dir))
+        }
+        // The kernel remembers where a link leads, and would not ask again for one who must wait.
+        Kind::Symlink(link) if links::awaited_maker(call, &named.path(), link).is_some() => {
+            // It may be told the link's own name, and cuts that to this size.
+            attributes.size = attributes.size.max(named.place().name.len() as u64);
+            call.fs.inodes.look_up(None, || Inode::Special(named))
         }
         Kind::Symlink(_) | Kind::Pipe => call.fs.inodes.look_up(shared, || Inode::Special(named)),
         Kind::File(file) => file_id(call, named, &file.current, want, &mut attributes.size),

@@ -1,12 +1,16 @@
 //! READLINK. It holds no lock and comes in the middle of any call's path, so a reader can wait in it.
 
-use weir_core::{Kind, Name};
+use weir_core::{Attempt, Kind, Name, Symlink, Topic};
 use weir_process::syscall;
+use weir_rules::FileCommit;
 
 use crate::calls::call::Call;
-use crate::calls::caller::inputs;
-use crate::error::{Error, Result};
+use crate::calls::caller::{inputs, programs};
+use crate::error::{Error, Result, Why};
+use crate::files::named::NamedFile;
 use crate::ids::inode::Inode;
+use crate::waits::paths::Source;
+use crate::waits::waiters::Awaited;
 
 pub(crate) async fn readlink(call: &Call, node_id: u64) -> Result<Name> {
     match &*call.fs.inodes.get(node_id)? {
@@ -16,10 +20,42 @@ pub(crate) async fn readlink(call: &Call, node_id: u64) -> Result<Name> {
                 false => Err(Error::plain(libc::ESTALE)),
             }
         }
-        inode => match inode.named().map(|named| named.last_entry().kind) {
-            Some(Kind::Symlink(target)) => Ok(target),
+        Inode::Special(named) => match named.last_entry().kind {
+            Kind::Symlink(link) => follow(call, named, link).await,
             _ => Err(Error::plain(libc::EINVAL)),
         },
+        _ => Err(Error::plain(libc::EINVAL)),
+    }
+}
+
+/// The task whose end the caller must wait for before it follows a link at `path`. Until then the task
+/// may replace the link, or add to a target that has no rule and would commit for being wanted.
+pub(crate) fn awaited_maker(call: &Call, path: &Name, link: &Symlink) -> Option<Attempt> {
+    let (step, pipeline) = (call.process().task.step.as_deref()?, call.fs.node.pipeline());
+    let rule = pipeline.file_rule(path).filter(|rule| rule.commit != FileCommit::Close)?;
+    link.maker.filter(|&maker| inputs::is_writer(call, rule, maker) && !rule.is_polled_by(step))
+}
+
+async fn follow(call: &Call, named: &NamedFile, link: Symlink) -> Result<Name> {
+    let (node, place) = (&call.fs.node, named.place());
+    let Some(maker) = awaited_maker(call, &place.path, &link) else { return Ok(link.target) };
+    if programs::changes_names(call).await {
+        return Ok(link.target);
+    }
+    let ended = async {
+        let ending = inputs::await_end(node, maker).await;
+        node.sync(Topic::Dir(place.dir)).await;
+        Ok(ending)
+    };
+    let limit = Source::of(node, &place.path).limit;
+    let ending = call.wait_within(&place.path, Awaited::Commit, limit, ended).await?;
+    match (call.entry_of(named).await?, ending) {
+        (None, _) => look_again(call, &place.path).await,
+        (_, Ok(())) => Ok(link.target),
+        (_, Err(cause)) => {
+            Err(Why::Failed(format!("the task that made it failed: {cause}").into())
+                .at(&place.path))
+        }
     }
 }
 

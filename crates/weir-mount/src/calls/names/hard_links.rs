@@ -40,7 +40,7 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
     let entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
     let original = match &entry.kind {
         Kind::File(file) => &file.current,
-        Kind::Symlink(target) => return make::symlink(call, parent, name, target.clone()).await,
+        Kind::Symlink(link) => return make::symlink(call, parent, name, link.target.clone()).await,
         _ => return Err(Error::plain(libc::EPERM)),
     };
     if original.twins.len() >= MAX_TWINS {

@@ -1,6 +1,6 @@
 //! `mkdir`, `mknod` and `symlink`.
 
-use weir_core::{Entry, Name, Outcome, Refusal, ShardOp, Topic};
+use weir_core::{Entry, Name, Outcome, Refusal, ShardOp, Symlink, Topic};
 
 use crate::calls::call::Call;
 use crate::calls::caller::{places, retry};
@@ -56,7 +56,8 @@ pub(crate) async fn unsupported(call: &Call, parent: u64, name: Name, what: &'st
 pub(crate) async fn symlink(call: &Call, parent: u64, name: Name, target: Name) -> Result<Found> {
     let place = places::new_place(call, parent, name.clone()).await?;
     retry::roll_back(call, &place).await?;
-    let link = ShardOp::Symlink { dir: place.dir, name, meta: new_meta(0o777), target };
+    let link = Symlink { target, maker: call.identity().attempt };
+    let link = ShardOp::Symlink { dir: place.dir, name, meta: new_meta(0o777), link };
     match call.change(&place, link).await? {
         Outcome::Entry(entry) => {
             saving::made(call, &place, &entry).await?;

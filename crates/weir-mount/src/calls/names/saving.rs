@@ -153,8 +153,8 @@ fn to_withdraw(call: &Call, path: &Name, entry: &Entry) -> Option<Errand> {
             mtime_ns: entry.meta.mtime_ns,
         },
         Kind::Dir(_) => Action::WithdrawFolder,
-        Kind::Symlink(target) if task.step.is_none() => {
-            Action::WithdrawLink { target: target.clone() }
+        Kind::Symlink(link) if task.step.is_none() => {
+            Action::WithdrawLink { target: link.target.clone() }
         }
         _ => return None,
     };
@@ -263,7 +263,7 @@ fn saves_within(node: &Node, path: &Name) -> bool {
 fn to_make(node: &Node, path: &Name, entry: &Entry) -> Option<Errand> {
     match &entry.kind {
         Kind::Dir(_) => errand(node, path, Action::MakeFolder),
-        Kind::Symlink(target) => errand(node, path, Action::MakeLink { target: target.clone() }),
+        Kind::Symlink(link) => errand(node, path, Action::MakeLink { target: link.target.clone() }),
         _ => None,
     }
 }

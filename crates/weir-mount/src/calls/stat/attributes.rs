@@ -29,7 +29,7 @@ impl Attributes {
         let size = match &entry.kind {
             Kind::Dir(_) => 4096,
             Kind::Pipe => 0,
-            Kind::Symlink(target) => target.len() as u64,
+            Kind::Symlink(link) => link.target.len() as u64,
             Kind::File(file) => size_shown(&file.current, 0),
         };
         let links = 1 + entry.file().map_or(0, |file| file.current.twins.len() as u32);

@@ -101,8 +101,7 @@ async fn size_for_reader(
         _ if reader.try_size().is_some() => {}
         Some(bytes) => return Ok(bytes),
         None if is_first => {
-            let pipeline = call.fs.node.pipeline();
-            match programs::first_answer(call, pipeline.file_rule(&path)).await {
+            match programs::first_answer(call).await {
                 // The kernel would keep the stand-in, and drop its answer to a waiting seek.
                 FirstAnswer::StandIn if reader.sizes_asked.load(Relaxed) == 1 => {
                     reader.misstate(call.tid);

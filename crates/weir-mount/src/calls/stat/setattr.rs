@@ -9,7 +9,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::shortcuts;
 use crate::calls::names::hard_links;
 use crate::calls::stat::attributes::Attributes;
-use crate::calls::stat::getattr;
+use crate::calls::stat::{getattr, queries};
 use crate::calls::write::bytes;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -34,6 +34,7 @@ pub(crate) async fn setattr(
     changes: Changes,
 ) -> Result<Attributes> {
     let inode = shortcuts::reached(call, node_id).await?;
+    queries::exists(call, node_id).await?;
     let (uid, gid) = call.fs.owner;
     let is_given_away = changes.uid.unwrap_or(uid) != uid || changes.gid.unwrap_or(gid) != gid;
     // root's `tar x` and `cp -p` would otherwise fail on every file.

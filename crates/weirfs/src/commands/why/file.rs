@@ -11,8 +11,8 @@ impl Case<'_> {
     pub(super) fn file(&mut self, listed: &Listed) {
         let file = match &listed.entry.kind {
             Kind::File(file) => file,
-            Kind::Symlink(target) => {
-                return self.say(format!("{} is a symbolic link to {target}", self.path));
+            Kind::Symlink(link) => {
+                return self.say(format!("{} is a symbolic link to {}", self.path, link.target));
             }
             Kind::Pipe => return self.say(format!("{} is a named pipe", self.path)),
             Kind::Dir(_) => return,
