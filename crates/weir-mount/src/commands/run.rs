@@ -87,6 +87,7 @@ impl Task {
     /// Settles the task's files, waits until that is logged, and then logs the task's end.
     pub async fn end(self, end: TaskEnd) -> TaskReport {
         if end == TaskEnd::Exited(0) {
+            self.state.stale.take_any().inspect(|stale| self.state.fail(&stale.mishap()));
             self.fs.unlogged.logged_for(self.state.key).await;
             self.state.guessed_dirs.fault_in_ending().inspect(|fault| self.state.fail(fault));
         }

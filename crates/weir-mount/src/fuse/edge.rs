@@ -38,6 +38,7 @@ macro_rules! serve {
         let _turn = $edge.turn(0);
         let call = $edge.call($request);
         $edge.run(async move {
+            $crate::calls::caller::stale::check(&call).await;
             let $call = call;
             $body
         })

@@ -20,6 +20,7 @@ use weir_preload::ring;
 
 use crate::calls::access::Access;
 use crate::calls::ahead::{guesses, mkdir, small_files};
+use crate::calls::caller::stale;
 use crate::calls::lookup::links;
 use crate::calls::names::{hard_links, listing, make, remove};
 use crate::calls::open::steps;
@@ -72,7 +73,7 @@ impl Filesystem for Edge {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = named(name);
-        serve!(self, request, |call| replies::entry(&call, reply, guesses::lookup_ahead(&call, parent.0, name).await));
+        serve!(self, request, |call| replies::entry(&call, reply, stale::noted(&call, parent.0, guesses::lookup_ahead(&call, parent.0, name).await).await));
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
@@ -90,7 +91,7 @@ impl Filesystem for Edge {
             handle.file.note_look(false);
         }
         serve!(self, request, |call| {
-            let found = guesses::getattr_ahead(&call, ino.0, fh.is_some()).await;
+            let found = stale::noted(&call, ino.0, guesses::getattr_ahead(&call, ino.0, fh.is_some()).await).await;
             replies::answer(&call, reply, found, |reply, found| {
                 reply.attr(NO_CACHING, &replies::file_attr(&call, found, None));
             });
@@ -116,7 +117,7 @@ impl Filesystem for Edge {
         };
         let changes = Changes { size: set.size, uid: set.uid, gid: set.gid, meta, drops_set_ids };
         serve!(self, request, |call| {
-            let changed = setattr::setattr(&call, ino.0, fh.map(|fh| fh.0), changes).await;
+            let changed = stale::noted(&call, ino.0, setattr::setattr(&call, ino.0, fh.map(|fh| fh.0), changes).await).await;
             replies::answer(&call, reply, changed, |reply, changed| {
                 reply.attr(NO_CACHING, &replies::file_attr(&call, changed, None));
             });
@@ -125,7 +126,7 @@ impl Filesystem for Edge {
 
     fn readlink(&self, request: &Request, ino: INodeNo, reply: ReplyData) {
         serve!(self, request, |call| {
-            let target = links::readlink(&call, ino.0).await;
+            let target = stale::noted(&call, ino.0, links::readlink(&call, ino.0).await).await;
             replies::answer(&call, reply, target, |reply, target| reply.data(&target));
         });
     }
@@ -279,7 +280,7 @@ impl Filesystem for Edge {
 
     fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         serve!(self, request, |call| {
-            replies::answer(&call, reply, call.in_order(listing::opendir(&call, ino.0)).await, |reply, handle| {
+            replies::answer(&call, reply, stale::noted(&call, ino.0, call.in_order(listing::opendir(&call, ino.0)).await).await, |reply, handle| {
                 reply.opened(FileHandle(handle), FopenFlags::empty());
             });
         });
@@ -322,7 +323,7 @@ impl Filesystem for Edge {
     ) {
         let name = named(name);
         serve!(self, request, |call| {
-            replies::answer(&call, reply, queries::getxattr(&call, ino.0, &name).await, |reply, value| match room {
+            replies::answer(&call, reply, stale::noted(&call, ino.0, queries::getxattr(&call, ino.0, &name).await).await, |reply, value| match room {
                 // A growing size may have more digits by the time that it is fetched.
                 0 => reply.size(u64::MAX.ilog10() + 1),
                 room if (room as usize) < value.len() => reply.error(Errno::ERANGE),
@@ -334,7 +335,7 @@ impl Filesystem for Edge {
     /// weir's own attributes are not listed, so that `cp -a` and `rsync -X` leave them behind.
     fn listxattr(&self, request: &Request, ino: INodeNo, room: u32, reply: ReplyXattr) {
         serve!(self, request, |call| {
-            replies::answer(&call, reply, queries::exists(&call, ino.0).await, |reply, ()| {
+            replies::answer(&call, reply, stale::noted(&call, ino.0, queries::exists(&call, ino.0).await).await, |reply, ()| {
                 if room == 0 { reply.size(0) } else { reply.data(&[]) }
             });
         });
@@ -342,7 +343,7 @@ impl Filesystem for Edge {
 
     fn access(&self, request: &Request, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
         let wanted = mask.bits() as u16 & 0o7;
-        serve!(self, request, |call| replies::done(&call, reply, guesses::access_ahead(&call, ino.0, wanted).await));
+        serve!(self, request, |call| replies::done(&call, reply, stale::noted(&call, ino.0, guesses::access_ahead(&call, ino.0, wanted).await).await));
     }
 
     fn setxattr(

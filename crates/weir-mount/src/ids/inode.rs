@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use weir_core::{DirId, GenId, Name};
+use weir_core::{DirId, Entry, GenId, Name};
 
 use crate::files::named::NamedFile;
 use crate::handles::handle::OpenFile;
@@ -76,7 +76,7 @@ pub(crate) enum OnStat {
 /// What makes two LOOKUPs share a node id.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Key {
-    /// A directory or symbolic link, by its inode number.
+    /// What is not a file, by its inode number.
     Entry(u64),
     Committed(GenId),
     Growing(GenId),
@@ -85,10 +85,16 @@ pub(crate) enum Key {
     /// One task's handles that could write to this generation's file, and have not yet.
     Writable(GenId, u64),
     WritableByStep(GenId, Arc<str>),
-    /// A directory as it is seen below this node id. The kernel lets a directory have one parent.
-    /// Shown the same id below another, it moves it there, or gives `ESTALE` if it cannot at once.
+    /// What is seen below this node id. The kernel lets a directory have one parent. Shown the same id
+    /// below another, it moves it there, or gives the program `ESTALE` if it cannot at once.
     Below(u64, Box<Key>),
     Placeholder(Placeholder),
+}
+
+impl Key {
+    pub fn of_dir(parent_id: u64, entry: &Entry) -> Self {
+        Self::Below(parent_id, Self::Entry(entry.inode).into())
+    }
 }
 
 impl Inode {

@@ -6,6 +6,7 @@ pub mod guessed_dirs;
 pub mod identity;
 pub mod locks;
 pub mod made;
+pub mod stale;
 pub mod task;
 pub mod totals;
 pub mod versions;

@@ -15,6 +15,7 @@ use crate::tasks::failures::Failed;
 use crate::tasks::guessed_dirs::GuessedDirs;
 use crate::tasks::identity::Identity;
 use crate::tasks::locks::TaskLocks;
+use crate::tasks::stale::StaleAnswers;
 use crate::tasks::totals::Totals;
 use crate::tasks::views::Views;
 
@@ -60,6 +61,7 @@ pub(crate) struct TaskState {
     /// Set under `weir run`.
     pub gatherer: OnceLock<weir_node::Gatherer>,
     pub locks: TaskLocks,
+    pub stale: StaleAnswers,
     /// The first path whose error failed it.
     pub failed_input: OnceLock<Name>,
     /// Turns to log its files' commits, and their failures, which must not wait behind those.
@@ -105,6 +107,7 @@ impl TaskState {
             totals,
             gatherer,
             locks: Default::default(),
+            stale: StaleAnswers::default(),
             failed_input: OnceLock::new(),
             turns_to_commit: Semaphore::new(ENDED_AT_ONCE),
             turns_to_fail: Semaphore::new(ENDED_AT_ONCE),

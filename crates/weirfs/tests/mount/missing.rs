@@ -263,3 +263,39 @@ fn a_ruled_link_whose_task_failed_is_an_error() {
     cluster.task(1, "r", "cat a.in").fails_with(EIO);
     cluster.task(1, "r", "rm a.in").succeeds();
 }
+
+#[test]
+fn an_estale_that_reaches_a_program_fails_its_task() {
+    let cluster = start();
+    let code = r#"
+        fd = os.open("a.in", os.O_PATH | os.O_NOFOLLOW)
+        print(errno_of(lambda: os.fstat(fd)))"#;
+    let then_writes = format!("({}); echo > out", python(code));
+    let readers = waiting(&cluster, 1, [&python(code), &then_writes]);
+    cluster.task(0, "w", "echo > a.in").succeeds();
+    for reader in readers {
+        reader.fails_with("ESTALE for a.in");
+    }
+}
+
+/// The kernel would move the directory that it knows, and cannot while any rename is under way.
+#[test]
+fn a_directory_that_another_node_has_moved_is_found_during_renames() {
+    let cluster = start();
+    cluster.shell(0, "mkdir -p 0/d/e {1..5} p/d q; echo hello > 0/d/e/f").succeeds();
+    let code = r#"
+        print("moving")
+        while not os.path.exists("done"): os.rename("p/d", "q/d"); os.rename("q/d", "p/d")"#;
+    let mut mover = cluster.shell(1, &python(code));
+    let mut inside = cluster.shell(1, "cd 0/d/e; echo inside; read -r; cat f");
+    mover.wait_for_output("moving");
+    inside.wait_for_output("inside");
+    for place in 1..=5 {
+        cluster.shell(0, &format!("mv {}/d {place}", place - 1)).succeeds();
+        assert_eq!(cluster.task(1, "r", &format!("cat {place}/d/e/f")).succeeds(), "hello\n");
+    }
+    inside.send_line("");
+    assert_eq!(inside.succeeds(), "inside\nhello\n");
+    cluster.shell(0, "touch done").succeeds();
+    mover.succeeds();
+}

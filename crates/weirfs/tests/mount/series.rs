@@ -59,7 +59,7 @@ fn a_series_is_followed_to_its_last_commit_through_a_flood_of_calls() {
 
 #[test]
 fn estale_is_logged() {
-    let cluster = start();
+    let cluster = start_with("r", "handles_errors = true");
     cluster.shell(0, "echo x > a").succeeds();
     let code = r#"
         fd = os.open("a", os.O_RDONLY)

@@ -69,14 +69,14 @@ async fn guess_entry(call: &Call, parent: u64, path: &Name) -> Option<Result<Fou
         return None;
     }
     if let Some(pending) = call.fs.unlogged.get(path) {
-        return pending.is_dir.then(|| Ok(mkdir::unlogged_dir(&call.fs, path)));
+        return pending.is_dir.then(|| Ok(mkdir::unlogged_dir(&call.fs, parent, path)));
     }
     let (dir, name) = (places::dir_id(call, parent), path.split().1);
     let seen = dir.and_then(|dir| Some((dir, call.fs.node.try_look(dir, |it| it.get(name))??)));
     match seen {
         Some((dir, entry @ Entry { kind: Kind::Dir(_), .. })) => {
             let place = Place { dir, name: name.into(), path: path.clone() };
-            Some(Ok(found::found(call, place, &entry, places::inode_number(call, parent))))
+            Some(Ok(found::found(call, place, &entry, parent)))
         }
         Some(_) => None,
         None => {

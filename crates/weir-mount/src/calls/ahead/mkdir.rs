@@ -34,12 +34,11 @@ pub(crate) async fn mkdir_ahead(call: &Call, parent: u64, name: Name, mode: u16)
         answer = Some(call.logged(&path, made.as_mut()).await?);
     }
     if let Some(made) = answer {
-        return made.map(|(place, entry)| {
-            found::found(call, place, &entry, places::inode_number(call, parent))
-        });
+        return made.map(|(place, entry)| found::found(call, place, &entry, parent));
     }
     let (fs, task) = (call.fs.clone(), call.process().task.clone());
-    let (pending, found) = (fs.unlogged.add(&path, true, task.key), unlogged_dir(&fs, &path));
+    let (pending, found) =
+        (fs.unlogged.add(&path, true, task.key), unlogged_dir(&fs, parent, &path));
     let parent_inode = places::inode_number(call, parent);
     call.fs.eager.start(async move {
         let made = match made.await {
@@ -47,7 +46,9 @@ pub(crate) async fn mkdir_ahead(call: &Call, parent: u64, name: Name, mode: u16)
             made => made.inspect(|_| task.guessed_dirs.confirm(&path)),
         };
         match made {
-            Ok((place, entry)) => replace_placeholder(&fs, &path, place, &entry, parent_inode),
+            Ok((place, entry)) => {
+                replace_placeholder(&fs, &path, place, &entry, (parent, parent_inode))
+            }
             Err(error) => task.fail(&format!("made {path}, and the log refused that ({error})")),
         }
         fs.unlogged.remove(&pending);
@@ -65,24 +66,34 @@ fn placeholder(path: &Name) -> Placeholder {
     Placeholder { path: path.clone(), is_dir: true, stat: OnStat::Exists }
 }
 
+fn placeholder_key(parent: u64, path: &Name) -> Key {
+    Key::Below(parent, Key::Placeholder(placeholder(path)).into())
+}
+
 /// Counts a lookup of a directory that the log does not have yet.
-pub(crate) fn unlogged_dir(fs: &Fs, path: &Name) -> Found {
-    let (key, dir) = (Key::Placeholder(placeholder(path)), placeholder(path));
+pub(crate) fn unlogged_dir(fs: &Fs, parent: u64, path: &Name) -> Found {
+    let (key, dir) = (placeholder_key(parent, path), placeholder(path));
     let attributes = Attributes::of_placeholder(&dir);
     let node_id = fs.inodes.look_up(Some(key), || Inode::Placeholder(dir));
     Found { node_id, attributes, life: Duration::ZERO }
 }
 
 /// The directory takes over its placeholder's node id, since programs may be standing in it.
-fn replace_placeholder(fs: &Fs, path: &Name, place: Place, entry: &Entry, parent_inode: u64) {
-    let node_id = fs.inodes.id_of(&Key::Placeholder(placeholder(path)));
+fn replace_placeholder(
+    fs: &Fs,
+    path: &Name,
+    place: Place,
+    entry: &Entry,
+    (parent, parent_inode): (u64, u64),
+) {
+    let node_id = fs.inodes.id_of(&placeholder_key(parent, path));
     if let (Some(node_id), &Kind::Dir(id)) = (node_id, &entry.kind) {
         let (named, crowd) = (Some(fs.inodes.named(place, entry)), Default::default());
         let dir = Dir { id, named, parent_inode, private: false, crowd };
         fs.inodes.replace(node_id, Inode::Dir(dir));
         // The kernel may already have what is in it below another id.
-        if fs.inodes.id_of(&Key::Entry(entry.inode)).is_none() {
-            fs.inodes.rekey(node_id, Key::Entry(entry.inode));
+        if fs.inodes.id_of(&Key::of_dir(parent, entry)).is_none() {
+            fs.inodes.rekey(node_id, Key::of_dir(parent, entry));
         }
     }
 }

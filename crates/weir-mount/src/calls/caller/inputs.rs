@@ -10,7 +10,7 @@ use weir_node::Node;
 use weir_rules::FileRule;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{places, programs, retry};
+use crate::calls::caller::{places, retry};
 use crate::error::{Error, Result, Why};
 use crate::handles::handle::Reader;
 use crate::place::Place;
@@ -34,11 +34,6 @@ pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
     let (place, entry) = places::place_in(call, place.dir, place.name).await?;
     let is_hidden = entry.is_none() && call.identity().is_retry;
     if is_hidden { Err(Error::plain(libc::ENOENT)) } else { Ok(place.path == *path) }
-}
-
-/// Whether the caller is `rm` or `mv`. They never wait for a writer, or nobody could clear up.
-pub(crate) async fn clears_up(call: &Call) -> bool {
-    programs::changes_names(call).await
 }
 
 /// Whether `attempt` is of the step that writes under `rule`, and that is not the caller's.

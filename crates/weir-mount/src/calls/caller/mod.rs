@@ -6,3 +6,4 @@ pub mod programs;
 pub mod retry;
 pub mod sharing;
 pub mod shortcuts;
+pub mod stale;

@@ -7,7 +7,7 @@ use weir_core::{Entry, Generation, Kind, State};
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::sharing;
+use crate::calls::caller::{places, sharing};
 use crate::calls::lookup::links;
 use crate::calls::stat::attributes::Attributes;
 use crate::files::named::NamedFile;
@@ -23,19 +23,8 @@ pub(crate) struct Found {
     pub life: Duration,
 }
 
-/// Counts a lookup of an entry.
-pub(crate) fn found(call: &Call, place: Place, entry: &Entry, parent_inode: u64) -> Found {
-    found_below(call, None, place, entry, parent_inode)
-}
-
-/// `below` is the parent's node id, unless that is the one which its path usually leads to.
-pub(crate) fn found_below(
-    call: &Call,
-    below: Option<u64>,
-    place: Place,
-    entry: &Entry,
-    parent_inode: u64,
-) -> Found {
+/// Counts a lookup of an entry in the directory with node id `parent`.
+pub(crate) fn found(call: &Call, place: Place, entry: &Entry, parent: u64) -> Found {
     let want = {
         let mut second_walks = call.process().second_walks.lock();
         let mut mine = second_walks
@@ -55,8 +44,6 @@ pub(crate) fn found_below(
     };
     let named = call.fs.inodes.named(place, entry);
     let mut attributes = Attributes::of(entry);
-    let key = Key::Entry(entry.inode);
-    let shared = Some(below.map_or(key.clone(), |parent| Key::Below(parent, key.into())));
     let mut life = Duration::ZERO;
     let node_id = match &entry.kind {
         &Kind::Dir(id) => {
@@ -64,9 +51,11 @@ pub(crate) fn found_below(
             if !private {
                 life = call.fs.inodes.shortcuts.life(id, &named);
             }
+            let (parent_inode, key) =
+                (places::inode_number(call, parent), Key::of_dir(parent, entry));
             let dir =
                 Dir { id, named: Some(named), parent_inode, private, crowd: Default::default() };
-            call.fs.inodes.look_up(shared.filter(|_| !private), || Inode::Dir(dir))
+            call.fs.inodes.look_up((!private).then_some(key), || Inode::Dir(dir))
         }
         // The kernel remembers where a link leads, and would not ask again for one who must wait.
         Kind::Symlink(link) if links::awaited_maker(call, &named.path(), link).is_some() => {
@@ -74,7 +63,9 @@ pub(crate) fn found_below(
             attributes.size = attributes.size.max(named.place().name.len() as u64);
             call.fs.inodes.look_up(None, || Inode::Special(named))
         }
-        Kind::Symlink(_) | Kind::Pipe => call.fs.inodes.look_up(shared, || Inode::Special(named)),
+        Kind::Symlink(_) | Kind::Pipe => {
+            call.fs.inodes.look_up(Some(Key::Entry(entry.inode)), || Inode::Special(named))
+        }
         Kind::File(file) => file_id(call, named, &file.current, want, &mut attributes.size),
     };
     Found { node_id, attributes, life }

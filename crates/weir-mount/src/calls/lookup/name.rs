@@ -12,7 +12,7 @@ use crate::calls::lookup::placeholder;
 use crate::calls::stat::attributes::Attributes;
 use crate::error::{Error, Result};
 use crate::files::sizes::UNKNOWN_SIZE;
-use crate::ids::inode::{Inode, Key, OnStat, Placeholder, ROOT};
+use crate::ids::inode::{Inode, Key, OnStat, Placeholder};
 use crate::listings::item::FileKind;
 use crate::processes::second_walk::{SecondWalk, Want};
 
@@ -32,10 +32,10 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         return Err(Error::plain(libc::ENAMETOOLONG));
     }
     let parent = shortcuts::reached(call, parent_id).await?;
-    let (dir, parent_inode) = match &*parent {
-        Inode::Dir(dir) => (Ok(dir.id), dir.inode()),
+    let dir = match &*parent {
+        Inode::Dir(dir) => Ok(dir.id),
         Inode::Placeholder(placeholder) => {
-            (places::existing_dir(call, &placeholder.path).await?.ok_or(&placeholder.path), 1)
+            places::existing_dir(call, &placeholder.path).await?.ok_or(&placeholder.path)
         }
         _ => return Err(Error::plain(libc::ENOTDIR)),
     };
@@ -43,11 +43,7 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         Ok(dir) => match places::place_below(call, &parent, dir, name).await? {
             (place, Some(entry)) => {
                 let own_id = found::id_for_follower(call, &place, &entry).await;
-                let is_usual = parent_id == ROOT
-                    || call.fs.inodes.id_of(&Key::Entry(parent_inode)) == Some(parent_id);
-                let below = (!is_usual).then_some(parent_id);
-                let found = || found::found_below(call, below, place, &entry, parent_inode);
-                return Ok(own_id.unwrap_or_else(found));
+                return Ok(own_id.unwrap_or_else(|| found::found(call, place, &entry, parent_id)));
             }
             (place, None) => place.path,
         },

@@ -11,8 +11,7 @@ use weir_core::Name;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::inputs;
-use crate::calls::caller::programs::CHECKING_PROGRAMS;
+use crate::calls::caller::programs::{self, CHECKING_PROGRAMS};
 use crate::ids::inode::{OnStat, Placeholder};
 
 /// What the rules let a missing name turn out to be, for the caller's step.
@@ -119,7 +118,7 @@ async fn for_look(
     let checks = || CHECKING_PROGRAMS.contains(&&*call.process().program());
     let waits = expected.is_awaited || expected.file && !expected.is_own && checks();
     let leads_on = expected.leads_to_awaited || expected.dir && checks();
-    if !waits && !leads_on || inputs::clears_up(call).await {
+    if !waits && !leads_on || programs::changes_names(call).await {
         return None;
     }
     let is_last = !expected.dir || syscall::last_name(call.tid, path_address).await? == name;

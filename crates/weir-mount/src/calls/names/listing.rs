@@ -7,7 +7,7 @@ use weir_core::{DirId, DirView, Name};
 use weir_rules::DirRule;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{inputs, places, retry, shortcuts};
+use crate::calls::caller::{inputs, places, programs, retry, shortcuts};
 use crate::calls::names::remove;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -81,7 +81,7 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
 async fn unruled(call: &Call, dir: DirId, path: &Name) -> Result<Names> {
     let (step, pipeline) = (call.process().task.step.as_deref(), call.fs.node.pipeline());
     if let Some(rule) = step.and_then(|step| pipeline.awaited_folder(step, path))
-        && !inputs::clears_up(call).await
+        && !programs::changes_names(call).await
     {
         match inputs::await_folder(call, dir, path, rule).await {
             end @ Err(Error { why: Why::MemberFailed, .. }) => {

@@ -8,7 +8,6 @@ use crate::calls::lookup::found::{self, Found};
 use crate::calls::names::saving;
 use crate::error::{Error, Result, Why};
 use crate::fs::new_meta;
-use crate::ids::inode::ROOT;
 use crate::place::Place;
 
 /// After `EEXIST` a program goes on to use the name, so this node must have heard of it.
@@ -22,7 +21,7 @@ pub(crate) async fn refused(call: &Call, place: &Place, refusal: Refusal) -> Err
 pub(crate) async fn mkdir(call: &Call, parent: u64, name: Name, mode: u16) -> Result<Found> {
     let place = places::new_place(call, parent, name).await?;
     let entry = make_dir(call, &place, mode).await?;
-    Ok(found::found(call, place, &entry, places::inode_number(call, parent)))
+    Ok(found::found(call, place, &entry, parent))
 }
 
 pub(crate) async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
@@ -43,7 +42,7 @@ pub(crate) async fn mkfifo(call: &Call, parent: u64, name: Name, mode: u16) -> R
     retry::roll_back(call, &place).await?;
     let pipe = ShardOp::MakePipe { dir: place.dir, name, meta: new_meta(mode) };
     match call.change(&place, pipe).await? {
-        Outcome::Entry(entry) => Ok(found::found(call, place, &entry, ROOT)),
+        Outcome::Entry(entry) => Ok(found::found(call, place, &entry, parent)),
         _ => Err(Error::plain(libc::EIO)),
     }
 }
@@ -61,7 +60,7 @@ pub(crate) async fn symlink(call: &Call, parent: u64, name: Name, target: Name) 
     match call.change(&place, link).await? {
         Outcome::Entry(entry) => {
             saving::made(call, &place, &entry).await?;
-            Ok(found::found(call, place, &entry, ROOT))
+            Ok(found::found(call, place, &entry, parent))
         }
         _ => Err(Error::plain(libc::EIO)),
     }

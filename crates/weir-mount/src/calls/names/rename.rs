@@ -14,6 +14,7 @@ use crate::calls::write::start::{self, Origin};
 use crate::error::{Error, Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::growing::file::{GrowingFile, Hold};
+use crate::ids::inode::Key;
 use crate::ids::shortcuts::LONGEST_LIFE;
 use crate::place::Place;
 use crate::waits::paths::are_committed;
@@ -24,6 +25,7 @@ pub(crate) async fn rename(
     to: (u64, Name),
     no_replace: bool,
 ) -> Result<()> {
+    let parents = (from.0, to.0);
     let from = places::new_place(call, from.0, from.1).await?;
     let to = places::new_place(call, to.0, to.1).await?;
     retry::roll_back_ends(call, &from, &to, no_replace).await?;
@@ -64,6 +66,9 @@ pub(crate) async fn rename(
         saving::moved(call, &from.path, &to.path, &tree).await?;
     }
     if let Kind::Dir(_) = entry.kind {
+        // The kernel moves its node id too.
+        let moved = call.fs.inodes.id_of(&Key::of_dir(parents.0, &entry));
+        moved.inspect(|&id| call.fs.inodes.rekey(id, Key::of_dir(parents.1, &entry)));
         follow_directory(call, &from.path, &to.path);
         // Other nodes' kernels may remember the old name.
         tokio::time::sleep(LONGEST_LIFE).await;

@@ -1,0 +1,40 @@
+//! Failing a task that an `ESTALE` has reached. See [`crate::tasks::stale`].
+
+use weir_process::syscall::Raw;
+
+use crate::calls::call::Call;
+use crate::calls::errno;
+use crate::error::{Result, Why};
+use crate::ids::inode::Inode;
+use crate::tasks::stale::StaleAnswers;
+
+/// Passes on the answer to a request about `node_id`.
+pub(crate) async fn noted<T>(call: &Call, node_id: u64, answer: Result<T>) -> Result<T> {
+    if answer.as_ref().is_err_and(|error| error.errno() == libc::ESTALE) {
+        Box::pin(note(call, node_id)).await;
+    }
+    answer
+}
+
+async fn note(call: &Call, node_id: u64) {
+    let task = &call.process().task;
+    if task.step.is_some() && call.fs.policy(task).fails_on(libc::ESTALE, true) {
+        let path = call.fs.inodes.get(node_id).ok().and_then(|inode| match &*inode {
+            Inode::Placeholder(placeholder) => Some(placeholder.path.clone()),
+            inode => inode.named().map(|named| named.path()),
+        });
+        task.stale.note(call.tid, Raw::of(call.tid).await, path.unwrap_or_default());
+    }
+}
+
+/// Comes before each request.
+pub(crate) async fn check(call: &Call) {
+    if StaleAnswers::are_there_any()
+        && let task = &call.process().task
+        && let Some(stale) = task.stale.take(call.tid)
+        && stale.call.zip(Box::pin(Raw::of(call.tid)).await).is_some_and(|(then, now)| then != now)
+    {
+        errno::report(&call.fs, call.tid, &Why::Stale("it changed or moved").at(&stale.path));
+        task.fail(&stale.mishap());
+    }
+}
