@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
@@ -22,7 +23,12 @@ pub type Queues = Option<Arc<[Range<u64>]>>;
 /// One process's rings. Making one maps shared memory, so they are looked for again only when the
 /// amount of that has changed.
 #[derive(Default)]
-pub struct Rings(Mutex<Known>);
+pub struct Rings {
+    known: Mutex<Known>,
+    /// When the last look began, and what it found. Held during a look: thousands of threads may ask
+    /// at once, and their process's map is then large.
+    look: tokio::sync::Mutex<Option<(Instant, Queues)>>,
+}
 
 #[derive(Default)]
 struct Known {
@@ -42,14 +48,29 @@ pub struct Entry {
 impl Rings {
     /// Whether it is known to have none. This costs one system call, and never blocks.
     pub fn are_none(&self, tid: u32) -> bool {
-        let known = &mut *self.0.lock();
+        let known = &mut *self.known.lock();
         let Some((pages, None)) = known.last else { return false };
         known.pages_not_private(tid) == Some(pages)
     }
 
     pub async fn find(&self, tid: u32) -> Queues {
+        let asked_at = Instant::now();
+        let mut last = self.look.lock().await;
+        if let Some((_, queues)) = last.as_ref().filter(|(began_at, _)| *began_at > asked_at) {
+            return queues.clone();
+        }
+        let began_at = Instant::now();
+        let queues = self.look_for(tid).await;
+        // A thread that has ended sees nothing, which says nothing of the others.
+        if queues.is_some() || self.known.lock().pages_not_private(tid).is_some() {
+            *last = Some((began_at, queues.clone()));
+        }
+        queues
+    }
+
+    async fn look_for(&self, tid: u32) -> Queues {
         let (pages, last) = {
-            let known = &mut *self.0.lock();
+            let known = &mut *self.known.lock();
             (known.pages_not_private(tid)?, known.last.clone())
         };
         if let Some((_, queues)) = last.filter(|last| last.0 == pages) {
@@ -59,19 +80,19 @@ impl Rings {
         let Some(maps) = maps else { return has_ring_descriptor(tid).then(Arc::default) };
         let queues = Arc::from_iter(maps.lines().filter_map(queue_on));
         let queues = (!queues.is_empty() || has_ring_descriptor(tid)).then_some(queues);
-        self.0.lock().last = Some((pages, queues.clone()));
+        self.known.lock().last = Some((pages, queues.clone()));
         queues
     }
 
     /// For a process that has ended.
     pub fn forget(&self) {
-        *self.0.lock() = Known::default();
+        *self.known.lock() = Known::default();
     }
 
     /// Looks for a ring that was made in memory that the process already had.
     pub fn look_again(&self, tid: u32) {
         if has_ring_descriptor(tid) {
-            self.0.lock().last.take_if(|last| last.1.is_none());
+            self.known.lock().last.take_if(|last| last.1.is_none());
         }
     }
 }

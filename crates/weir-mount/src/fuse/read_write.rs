@@ -96,7 +96,12 @@ impl Edge {
         }
         let bytes = self.fs.node.hold(bytes);
         serve!(self, request, |mut call| {
-            if let Err(why) = judge(&call, &handle, suspicion).await {
+            let judged = match suspicion {
+                // The look at its caller may take a while, and its bytes have nowhere to wait.
+                Some(_) if !bytes.may_stall() => Err(Why::Crowded),
+                _ => judge(&call, &handle, suspicion).await,
+            };
+            if let Err(why) = judged {
                 return reply.refuse(errno::report(&call.fs, tid, &handle.refuse_write(why)));
             }
             call.patience = if from_cache { Patience::Full } else { Patience::None };
