@@ -110,6 +110,53 @@ fn old_freed_names_cost_nothing_and_still_fail_count_and_go() {
 }
 
 #[test]
+fn a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one() {
+    const NIGHTS: u64 = 20;
+    const FILES: u64 = 1000;
+    let pipeline = r#"
+        files = [{ path = "*/*.vis", writer = "w", readers = ["r"], keep = { until = "done" } }]
+        directories = [{ path = "night*", writer = "w", readers = ["r"], commit = { files = 1000 } }]
+    "#;
+    let cluster = small(pipeline, "1GiB").start();
+    shell(&cluster, 0, "mkdir links; touch done").succeeds();
+    let charge = || total(&cluster.status(), "catalog_bytes") / 3;
+    for batch in 0.. {
+        if charge() > 32 * MIB {
+            break;
+        }
+        let link = |number| symlink(target(number), cluster.path(0, format!("links/{number}")));
+        (batch * 50..batch * 50 + 50).try_for_each(link).unwrap();
+    }
+    // Each name is charged 1 kB, so all of them would not fit.
+    let write = |night| {
+        let each = format!(
+            "open F, '>', join('', 'night{night}/', (map {{ chr 97 + rand 26 }} 1..240), '.vis') or die $!; \
+             print F 'x' x rand 500; close F or die $!"
+        );
+        std::fs::write(cluster.scratch().join("w.pl"), format!("for (1..{FILES}) {{ {each} }}"))
+            .unwrap();
+        cluster.task(0, "w", &format!("mkdir night{night}; perl $SCRATCH/w.pl")).succeeds();
+    };
+    for night in 0..NIGHTS {
+        write(night);
+        cluster.wait_status("freeing, and room for a night", |status| {
+            status.files.committed == 1 && total(status, "catalog_bytes") / 3 < 42 * MIB
+        });
+    }
+    let is_whole = |night: &u64| {
+        let listed = cluster.task(1, "r", &format!("ls night{night} | wc -l")).wait();
+        match listed.status.success() {
+            true => assert_eq!(listed.stdout, format!("{FILES}\n")),
+            false => assert!(listed.stderr.contains("No data available"), "{}", listed.stderr),
+        }
+        listed.status.success()
+    };
+    assert!((0..NIGHTS).filter(is_whole).count() < NIGHTS as usize);
+    shell(&cluster, 2, "rm -r night*").succeeds();
+    cluster.wait_status("no names", |status| status.files.more["freed"] == 0);
+}
+
+#[test]
 fn open_listings_share_their_names() {
     const NAMES: usize = 4000;
     let rule = "[[directories]]\npath = 'flow'\nwriter = 'w'\nreaders = ['r']\n\
