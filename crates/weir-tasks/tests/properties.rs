@@ -167,7 +167,7 @@ proptest! {
     ) {
         let mut life = Life::new(path);
         events.into_iter().for_each(|(event, seen)| _ = life.live(event, seen));
-        for event in [Event::LetGo, Event::Released, Event::TaskEnded(None)] {
+        for event in [Event::LetGo, Event::Released, Event::TaskEnded(None), Event::Cleared] {
             while life.live(event.clone(), last).is_some() {}
         }
         life.live(Event::PrerequisitesMet, last);
