@@ -50,6 +50,7 @@ GROUPS = {
         *(Program(name, "n1") for name in ["sqlite_bulk", "npz_write", "hdf5_groups", "fits_write"]),
         Program("fpack", "n2", "fpack -q1 4 a.fits"),
         Program("funpack", "n3", "rm a.fits; funpack a.fits.fz", "fits_read"),
+        *(Program("fits_append", "n1"), Program("ms_write", "n1"), Program("ms_split", "n2")),
     ],
 }
 
@@ -102,6 +103,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("groups", nargs="*", metavar="GROUP", help=f"of {', '.join(GROUPS)} (default: all)")
     parser.add_argument("--weir", action="append", help="a program to measure; give it twice to compare two")
+    parser.add_argument("--also", action="append", default=[], type=Path, help="a folder of another file system")
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     if unknown := set(options.groups) - set(GROUPS):
@@ -109,6 +111,8 @@ def main() -> None:
     times: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     with ExitStack() as stack:
         sites = [Site("tmpfs", Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))))]
+        for folder in options.also:
+            sites.append(Site(folder.name, Path(stack.enter_context(tempfile.TemporaryDirectory(dir=folder)))))
         for number, weir in enumerate(options.weir or ["weir"], 1):
             sites.append(stack.enter_context(cluster(f"weir {number}", weir)))
         for group in (options.groups or list(GROUPS)) * options.repeats:

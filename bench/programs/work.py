@@ -162,6 +162,18 @@ def hdf5_groups() -> Any:
         return file["scan49/gain2999"][:]
 
 
+def fits_append() -> Any:
+    for number in range(200):
+        fits.append("planes.fits", PLANE + number, verify=False)
+    return fits.getdata("planes.fits", 199)
+
+
+def ms_split() -> Any:
+    with tables.table("a.ms", ack=False) as table:
+        table.query("ANTENNA1 < 3").copy("split.ms", deep=True).close()
+    return tables.table("split.ms", ack=False).getcol("UVW")
+
+
 work: Callable[[], Any] = globals()[sys.argv[1]]
 began = time.perf_counter()
 result = work()
