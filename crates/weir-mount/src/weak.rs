@@ -38,11 +38,15 @@ impl<T> WeakMap<T> {
             member
         })
     }
+
+    pub fn get(&self, key: u64) -> Option<Arc<Member<T>>> {
+        self.0.get(&key)?.upgrade()
+    }
 }
 
 impl<T> Member<T> {
     pub fn sibling(&self, key: u64) -> Option<Arc<Self>> {
-        self.map.0.get(&key)?.upgrade()
+        self.map.get(key)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The library that `weir run` preloads into programs, and the memory that it shares with a server.
 //!
-//! It only ever takes short cuts. Files are opened and closed through the mount, the kernel keeps
+//! But for [`LOCK_DIRECTORY`], it only takes short cuts.
+//! Files are opened and closed through the mount, the kernel keeps
 //! their offsets, and every wait, error and end-of-file comes from the mount. A server lends a
 //! [`ring`] for a run of reads or writes that it already knows the answers to, and takes it back
 //! as soon as anything else happens to the file. Repeated calls of `stat` go to its [`board`].
@@ -32,6 +33,10 @@ pub static LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libweir.so
 
 /// Holds the mount's device number, as `MAJOR:MINOR`. Without it the library does nothing.
 pub const DEVICE_VARIABLE: &CStr = c"WEIR_DEVICE";
+
+/// The `ioctl` that has a directory's `flock` hold between nodes, since the kernel keeps that to
+/// itself. It takes the call's operation, as an `i32`.
+pub const LOCK_DIRECTORY: u32 = 1 << 30 | 4 << 16 | (b'w' as u32) << 8 | 0xf0;
 
 /// Where a program finds some of a server's memory: `/proc/PID/fd/FD`, which only its user can open.
 #[repr(C)]

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio_util::task::AbortOnDropHandle;
-use weir_core::{GenId, Grant, ShardId};
+use weir_core::{DirId, GenId, Grant, LockSpan, Name, ShardId};
 use weir_node::NodeLock;
 
 use crate::calls::access::Access;
@@ -22,6 +22,7 @@ use crate::files::sizes::committed_bytes;
 use crate::handles::handle::{Content, Handle, Pace};
 use crate::ids::inode::{Inode, Role};
 use crate::place::Place;
+use crate::processes::process::Process;
 use crate::waits::paths::await_settled;
 use crate::waits::waiters::Awaited;
 use crate::waits::wanting::wanting;
@@ -64,11 +65,11 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
         } else if !named.locks.is_free(&lock).await {
             return Err(busy());
         }
-        let taken = claim(call, &handle, &lock, sleep).await?.ok_or_else(busy)?;
+        let taken = claim(call, &path, lock.span(named.inode), sleep).await?.ok_or_else(busy)?;
         call.check_locks(&path)?;
         // HDF5 measures a file before it locks it, so that must not change while the call waits.
         let is_too_late = lock.is_flock && !sleep && taken.was_held();
-        let claim = guard(call, &handle, &lock, taken);
+        let claim = guard(call, &handle.opener, named.dir(), path.clone(), taken);
         let before = named.locks.owned_like(&lock);
         if !named.locks.try_set(lock, &Some(claim.clone())) {
             continue;
@@ -108,43 +109,76 @@ pub(crate) async fn lock_in_the_way(call: &Call, wanted: Lock) -> Result<Option<
     if let Some(held) = handle.file.named.locks.conflict(&wanted) {
         return Ok(Some(held));
     }
-    if claim(call, &handle, &wanted, false).await?.is_some() {
+    let (path, inode) = (handle.file.named.path(), handle.file.named.inode);
+    if claim(call, &path, wanted.span(inode), false).await?.is_some() {
         return Ok(None);
     }
     let shared = Lock { exclusive: Some(false), ..wanted };
-    let is_exclusive = wanted == shared || claim(call, &handle, &shared, false).await?.is_none();
+    let is_exclusive =
+        wanted == shared || claim(call, &path, shared.span(inode), false).await?.is_none();
     Ok(Some(Lock { exclusive: Some(is_exclusive), pid: 0, ..wanted }))
 }
 
 /// Keeps other nodes out. None if one has the range, and the caller will not wait.
-async fn claim(call: &Call, handle: &Handle, lock: &Lock, sleep: bool) -> Result<Option<NodeLock>> {
-    let named = &handle.file.named;
-    let span = lock.span(named.inode);
+async fn claim(call: &Call, path: &Name, span: LockSpan, sleep: bool) -> Result<Option<NodeLock>> {
     let (awaited, patience) = match sleep {
         true => (Awaited::Lock(span), Duration::MAX),
         // Another node's unlock is logged just after it returns.
         false => (Awaited::Cluster, BUSY_GRACE),
     };
-    call.wait(&named.path(), awaited, call.fs.node.lock(span, patience)).await
+    call.wait(path, awaited, call.fs.node.lock(span, patience)).await
 }
 
 /// A lock belongs to whoever opened the file: `flock 9` leaves it to its shell.
-fn guard(call: &Call, handle: &Handle, lock: &Lock, taken: NodeLock) -> Arc<Claim> {
-    let (named, lost) = (&handle.file.named, taken.lost());
-    let (fs, holder, path) = (call.fs.clone(), handle.opener.clone(), named.path());
+fn guard(
+    call: &Call,
+    holder: &Arc<Process>,
+    dir: DirId,
+    path: Name,
+    taken: NodeLock,
+) -> Arc<Claim> {
+    let (fs, holder, at, lost) = (call.fs.clone(), holder.clone(), path.clone(), taken.lost());
     let watch = tokio::spawn(async move {
         lost.await;
-        fs.lost_holders.add(&holder, &path);
+        fs.lost_holders.add(&holder, &at);
     });
-    Arc::new(Claim {
-        taken,
-        inode: named.inode,
-        dir: named.dir(),
-        path: named.path(),
-        is_flock: lock.is_flock,
-        is_exclusive: lock.exclusive == Some(true),
-        _watch: AbortOnDropHandle::new(watch),
-    })
+    let LockSpan { inode, is_flock, is_shared, .. } = taken.span();
+    let _watch = AbortOnDropHandle::new(watch);
+    Arc::new(Claim { taken, inode, dir, path, is_flock, is_exclusive: !is_shared, _watch })
+}
+
+/// `flock` on an open directory, which the kernel has granted among this node's processes.
+pub(crate) async fn lock_directory(call: &Call, number: u64, operation: i32) -> Result<()> {
+    let (listing, process) = (call.fs.listings.get(number)?, call.process());
+    let (path, handles) = (&listing.path, call.fs.sharing.handles_of(process.task.key));
+    let is_shared = operation & libc::LOCK_SH != 0;
+    let is_unlock = operation & libc::LOCK_UN != 0;
+    let old = listing.claim.lock().take_if(|old| is_unlock || old.is_exclusive == is_shared);
+    old.and(handles.first()).inspect(|handle| handle.before_unlock());
+    if is_unlock || listing.claim.lock().is_some() {
+        return Ok(());
+    }
+    let inode = listing.dots[0].inode;
+    let span = LockSpan { inode, is_flock: true, first: 0, last: u64::MAX, is_shared };
+    let taken = claim(call, path, span, operation & libc::LOCK_NB == 0).await?;
+    let taken = taken.ok_or_else(|| Error::plain(libc::EAGAIN))?;
+    let claim = guard(call, process, listing.dir, path.clone(), taken);
+    process.task.locks.took(&claim);
+    process.task.views.forget();
+    call.sync_now(dirs_to_renew(call, &handles), path).await?;
+    for handle in handles {
+        while let Renewal::Behind(place, growing) = renew(call, &handle, false).await? {
+            let has_settled = await_commit(call, &place, growing).await?;
+            has_settled.then_some(()).ok_or_else(|| Why::Busy.at(&place.path))?;
+        }
+    }
+    *listing.claim.lock() = Some(claim);
+    Ok(())
+}
+
+fn dirs_to_renew(call: &Call, handles: &[Arc<Handle>]) -> Vec<DirId> {
+    let named = handles.iter().map(|handle| &handle.file.named);
+    named.filter(|named| !sharing::is_listed_for(call, named)).map(|named| named.dir()).collect()
 }
 
 /// Brings up to date the locked file, and the others that the lock may guard.
@@ -161,12 +195,10 @@ async fn renew_all(
     task.views.forget();
     let is_news = task.locks.is_news(shard, grant);
     let mut others = if is_news { locked.task_handles() } else { locked.neighbours() };
-    others.retain(|other| !Arc::ptr_eq(&other.file, &locked.file));
     if is_news {
-        let movers = others.iter().filter(|it| !sharing::is_listed_for(call, &it.file.named));
-        let dirs = movers.chain([locked]).map(|handle| handle.file.named.dir()).collect();
-        call.sync_now(dirs, &locked.file.named.path()).await?;
+        call.sync_now(dirs_to_renew(call, &others), &locked.file.named.path()).await?;
     }
+    others.retain(|other| !Arc::ptr_eq(&other.file, &locked.file));
     let own = renew(call, locked, true).await?;
     for handle in others {
         if let behind @ Renewal::Behind(..) = renew(call, &handle, false).await? {

@@ -389,7 +389,14 @@ impl Filesystem for Edge {
         &self, request: &Request, _: INodeNo, fh: FileHandle, how: IoctlFlags, command: u32,
         input: &[u8], _: u32, reply: ReplyIoctl,
     ) {
-        let is_order = command == ring::LEND && !how.contains(IoctlFlags::FUSE_IOCTL_DIR);
+        let is_dir = how.contains(IoctlFlags::FUSE_IOCTL_DIR);
+        if let (true, weir_preload::LOCK_DIRECTORY, Ok(operation)) = (is_dir, command, input.try_into()) {
+            return serve!(self, request, |call| {
+                let locked = call.in_order(lock::lock_directory(&call, fh.0, i32::from_ne_bytes(operation)));
+                replies::answer(&call, reply, locked.await, |reply, ()| reply.ioctl(0, &[]));
+            });
+        }
+        let is_order = command == ring::LEND && !is_dir;
         let order = ring::Order::from_bytes(input).filter(|_| is_order);
         let Some((order, handle)) = order.zip(self.fs.handles.get(fh.0).ok()) else {
             return reply.error(Errno::ENOTTY);

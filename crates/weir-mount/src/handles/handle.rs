@@ -42,11 +42,11 @@ pub(crate) struct Handle {
 /// Finds the other handles of a task, and of a file, for [`super::sharing`].
 #[derive(Default)]
 pub(crate) struct Sharing {
-    by_task: WeakMap<Siblings>,
+    pub(super) by_task: WeakMap<Siblings>,
     by_inode: WeakMap<Openers>,
 }
 
-type Siblings = Mutex<Vec<Weak<Handle>>>;
+pub(super) type Siblings = Mutex<Vec<Weak<Handle>>>;
 /// What is open of one file for writing or under locks, each with its task's key.
 type Openers = Mutex<Vec<(Weak<OpenFile>, u64)>>;
 

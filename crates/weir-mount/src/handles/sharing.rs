@@ -11,11 +11,18 @@ use weir_core::GenId;
 
 use crate::error::Why;
 use crate::growing::file::GrowingFile;
-use crate::handles::handle::{Content, Handle, OpenFile};
+use crate::handles::handle::{Content, Handle, OpenFile, Sharing};
 use crate::weak::push_pruning;
 
 /// A file is taken to be guarded by at most this many of its writers' latest locks.
 const GUARDS_REMEMBERED: usize = 16;
+
+impl Sharing {
+    pub fn handles_of(&self, task: u64) -> Vec<Arc<Handle>> {
+        let handles = self.by_task.get(task);
+        handles.map_or_else(Vec::new, |it| it.lock().iter().filter_map(Weak::upgrade).collect())
+    }
+}
 
 impl OpenFile {
     fn is_tracking(&self) -> bool {

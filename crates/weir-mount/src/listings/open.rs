@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use weir_core::{DirId, DirView, Name};
 
 use crate::error::Result;
+use crate::files::locks::Claim;
 use crate::listings::item::Item;
 use crate::listings::stream::Stream;
 
@@ -15,6 +16,8 @@ pub(crate) struct Listing {
     pub path: Name,
     pub dots: [Item; 2],
     pub names: Names,
+    /// Of the `flock` that is held through it.
+    pub claim: Mutex<Option<Arc<Claim>>>,
 }
 
 pub(crate) enum Names {

@@ -119,6 +119,7 @@ originals! {
     mmap64 = c"mmap64"(at: usize, len: usize, access: c_int, flags: c_int, fd: c_int, offset: i64) -> isize;
     fcntl = c"fcntl"(fd: c_int, command: c_int, argument: usize) -> c_int;
     fcntl64 = c"fcntl64"(fd: c_int, command: c_int, argument: usize) -> c_int;
+    flock = c"flock"(fd: c_int, operation: c_int) -> c_int;
     isatty = c"isatty"(fd: c_int) -> c_int;
     close = c"close"(fd: c_int) -> c_int;
     exit = c"exit"(status: c_int) -> c_int;
@@ -279,6 +280,12 @@ macro_rules! controls {
 }
 
 controls!(fcntl fcntl64);
+
+#[cfg_attr(preloaded, unsafe(no_mangle))]
+pub unsafe extern "C" fn flock(fd: c_int, operation: c_int) -> c_int {
+    // SAFETY: the call takes no pointer.
+    controls::flock(fd, operation, |operation| unsafe { original::flock(fd, operation) })
+}
 
 /// Flags with which `stat` and `lstat` of a file's own path give the same answer.
 const NO_FOLLOW_OR_AUTOMOUNT: u32 = 0x900;

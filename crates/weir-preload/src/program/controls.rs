@@ -1,10 +1,11 @@
-//! `fcntl`. casacore takes a lock that it already holds before every row that it reads.
+//! `fcntl` and `flock`. casacore takes a lock that it already holds before every row that it reads.
 
 use core::ffi::c_int;
 
 use super::{kernel, slots};
 use crate::sys;
 
+const LOCK_UN: c_int = 8;
 const F_SETFL: c_int = 4;
 const F_SETLK: c_int = 6;
 const F_SETLKW: c_int = 7;
@@ -53,6 +54,21 @@ pub unsafe fn run(
     // A ring knows nothing of `O_APPEND`, and the server cannot tell the two kinds of record lock apart.
     if matches!(command, F_SETFL | F_OFD_SETLK | F_OFD_SETLKW) {
         slots::with_ring(fd, |_, _| None::<()>);
+    }
+    result
+}
+
+/// The kernel orders one node's locks on a directory, and then the server is told.
+pub fn flock(fd: c_int, operation: c_int, ask_kernel: impl Fn(c_int) -> c_int) -> c_int {
+    let result = ask_kernel(operation);
+    let is_ours = |file: kernel::Statx| file.is_dir() && Some(file.device()) == super::device();
+    if result == 0
+        && kernel::identify(fd, c"").is_some_and(is_ours)
+        && let Err(errno) = kernel::lock_directory(fd, operation)
+    {
+        ask_kernel(LOCK_UN);
+        sys::set_errno(errno);
+        return -1;
     }
     result
 }

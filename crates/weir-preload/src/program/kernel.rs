@@ -1,5 +1,5 @@
 //! What the library asks the kernel. None of it reaches a server, except [`order_ring`],
-//! [`read_at`], [`refresh_size`] and [`watch`].
+//! [`read_at`], [`refresh_size`], [`lock_directory`] and [`watch`].
 
 use core::ffi::{CStr, c_int, c_void};
 use core::mem::MaybeUninit;
@@ -26,7 +26,8 @@ const MARK: usize = 29;
 #[repr(C)]
 #[derive(Clone, Copy, Default)]
 pub struct Statx {
-    _before: [u64; 4],
+    _before: [u16; 14],
+    mode: u16,
     pub inode: u64,
     size: u64,
     _between: [u64; 11],
@@ -35,6 +36,10 @@ pub struct Statx {
 }
 
 impl Statx {
+    pub fn is_dir(&self) -> bool {
+        self.mode >> 12 == 4
+    }
+
     pub fn device(&self) -> u64 {
         device(self.device[0], self.device[1])
     }
@@ -127,6 +132,12 @@ pub fn order_ring(fd: c_int, mut order: Order) -> Option<Address> {
     // SAFETY: the call reads and fills in `order`, whose size is part of the command.
     unsafe { call(sys::IOCTL, [fd as usize, LEND as usize, &raw mut order as usize]) }.ok()?;
     Some(order.ring)
+}
+
+pub fn lock_directory(fd: c_int, operation: c_int) -> Result<usize, c_int> {
+    let command = crate::LOCK_DIRECTORY as usize;
+    // SAFETY: the call reads `operation`, whose size is part of the command.
+    unsafe { call(sys::IOCTL, [fd as usize, command, &raw const operation as usize]) }
 }
 
 pub fn watch(path: &CStr) -> Option<Watch> {

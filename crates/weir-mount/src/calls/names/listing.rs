@@ -74,7 +74,13 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
     };
     let dot = |name: &str, inode| Item { name: name.into(), inode, kind: FileKind::Dir };
     let dots = [dot(".", dir.inode()), dot("..", dir.parent_inode)];
-    Ok(call.fs.listings.insert(Arc::new(Listing { dir: dir.id, path, dots, names })))
+    Ok(call.fs.listings.insert(Arc::new(Listing {
+        dir: dir.id,
+        path,
+        dots,
+        names,
+        claim: None.into(),
+    })))
 }
 
 /// A folder that one task fills with another step's inputs is listed once that task has ended.
@@ -129,7 +135,7 @@ pub(crate) async fn readdir(
     mut is_full: impl FnMut(&Item, u64) -> bool,
 ) -> Result<()> {
     let listing = call.fs.listings.get(handle)?;
-    let Listing { dir, path, dots, names } = &*listing;
+    let Listing { dir, path, dots, names, .. } = &*listing;
     let mut next = offset;
     let mut is_full = |item: &Item| {
         next = next.saturating_add(1);

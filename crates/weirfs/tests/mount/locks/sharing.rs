@@ -304,6 +304,27 @@ else:
     });
 }
 
+/// The kernel never tells a server of these, so they need the library.
+#[test]
+fn a_lock_on_a_directory_holds_between_nodes() {
+    let cluster =
+        Cluster::builder(env!("CARGO_BIN_EXE_weir"), "").env("WEIR_NO_PRELOAD", "0").start();
+    cluster.task(0, "make", "mkdir d; echo 0 > d/count").succeeds();
+    for dir in ["d", "."] {
+        let mut holder = cluster.task(0, "a", &format!("flock -s {dir} sh -c 'echo held; read _'"));
+        holder.wait_for_output("held");
+        let line =
+            format!("flock -ns {dir} echo shared; flock -n {dir} echo alone || echo refused");
+        assert_eq!(cluster.task(1, "b", &line).succeeds(), "shared\nrefused\n");
+        holder.send_line("");
+        holder.succeeds();
+    }
+    let add =
+        "for _ in {1..10}; do flock d sh -c 'n=$(cat d/count); echo $((n + 1)) > d/count'; done";
+    drop([0, 0, 1, 2].map(|node| cluster.task(node, "add", add)).map(Running::succeeds));
+    assert_eq!(cluster.task(1, "look", "cat d/count").succeeds(), "40\n");
+}
+
 #[test]
 fn a_databases_reader_gives_way_to_another_nodes_open_transaction() {
     let code = r#"import sqlite3; db = sqlite3.connect(name, timeout=20, isolation_level=None); meet("open")
