@@ -90,6 +90,11 @@ SQLite calls `stat` on a database before it can lock it. A file that has had an 
 An `open` with `O_RDWR` used to wait for the commit, so two ranks deadlocked at their first barrier. It now never waits, except for a listed
 reader. A task of a writing step, or one that uses locks, sees the growing bytes. Any other may be gfortran, so its reads wait until it writes.
 
+## Directories
+
+`flock DIR COMMAND` gave the lock to two nodes at once: FUSE has no hook for a directory's locks. Refusing it in the library would have broken tasks on one node, where it was right.
+So the library lets the kernel order that node's holders, and then passes the call on by `ioctl`. A server cannot see or refuse such a lock from a program without the library.
+
 ## A lost holder
 
 A retired node's locks are freed with its growing files, and its programs may wake up believing that they hold them. Failing each file that
