@@ -32,6 +32,9 @@ pub struct Args {
     /// Use the servers' memory once before the night, as if they had been running for a while
     #[arg(long)]
     warm: bool,
+    /// Have imaging tasks say which scans they will read, which releases before 0.4 cannot
+    #[arg(long)]
+    will_read: bool,
     /// Run only some of the three nights
     #[arg(long, value_name = "NIGHT", value_delimiter = ',')]
     only: Vec<Kind>,
@@ -116,7 +119,8 @@ fn compare(name: &str, night: &Night, args: &Args, lab: &Lab) -> Result<(Table, 
         site.warm_up(args.memory)?;
     }
     let sent_before_bytes = site.sent_bytes()?;
-    let weir = NightRun::of(&site, night, seed, Order::Together)?;
+    let order = if args.will_read { Order::Announced } else { Order::Together };
+    let weir = NightRun::of(&site, night, seed, order)?;
     let sent_bytes = site.sent_bytes()? - sent_before_bytes;
     let resident_bytes = site.resident_bytes()?;
     drop(site);

@@ -38,13 +38,24 @@ pub struct Program {
     pub tasks: u32,
     /// Whether it waits for [`Job::release`].
     pub gated: bool,
+    /// What each task tells weir that it will read.
+    pub will_read: Vec<Vec<PathBuf>>,
 }
 
 impl Program {
     /// One of the telescope's steps.
     pub fn step(name: &'static str, side: Side, tasks: u32) -> Self {
         let args = vec![name.to_owned()];
-        Self { exe: TELESCOPE, args, name, step: name, side, tasks, gated: false }
+        Self {
+            exe: TELESCOPE,
+            args,
+            name,
+            step: name,
+            side,
+            tasks,
+            gated: false,
+            will_read: Vec::new(),
+        }
     }
 
     /// A drill that belongs to the step `write`, and waits at the gate.
@@ -118,7 +129,8 @@ impl<'a> Job<'a> {
         let Program { name, step, side, tasks, gated, .. } = *program;
         let exe = self.site.lab.beside_weir(program.exe);
         for task in 0..tasks {
-            let mut command = self.site.launch(&exe, step, side, task);
+            let inputs = program.will_read.get(task as usize).map_or(&[][..], Vec::as_slice);
+            let mut command = self.site.launch(&exe, step, side, task, inputs);
             command.args(&program.args).arg("--logs").arg(&self.logs);
             command.arg("--root").arg(self.site.mount(side, task).join(&self.root));
             command.args([format!("--task={task}"), format!("--seed={}", self.seed)]);

@@ -14,6 +14,8 @@ use super::{Job, Program, Side, Site};
 pub enum Order {
     /// All steps at once, which needs a file system that makes readers wait.
     Together,
+    /// The same, and each imaging task says beforehand which scans it will read.
+    Announced,
     /// Each step after the one before it has ended.
     Staged,
 }
@@ -40,10 +42,13 @@ impl NightRun {
         watch: Watcher,
     ) -> Result<Self> {
         let mut job = Job::new(site, "", seed)?;
+        let inputs =
+            |task| night.imaged_by(seed, task).filter(|_| order == Order::Announced).collect();
+        let will_read = (0..night.imagers).map(inputs).collect();
         let steps = [
             Program::step("ingest", Side::Writers, night.writers).gated(),
             Program::step("calibrate", Side::Readers, night.calibrators),
-            Program::step("image", Side::Readers, night.imagers),
+            Program { will_read, ..Program::step("image", Side::Readers, night.imagers) },
         ];
         for step in steps {
             job.start(&step.with(night.to_args()))?;

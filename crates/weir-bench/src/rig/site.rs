@@ -147,10 +147,18 @@ impl<'a> Site<'a> {
     }
 
     /// A command that runs `program` as a task of `step`.
-    pub(super) fn launch(&self, program: &Path, step: &str, side: Side, task: u32) -> Command {
+    pub(super) fn launch(
+        &self,
+        program: &Path,
+        step: &str,
+        side: Side,
+        task: u32,
+        will_read: &[PathBuf],
+    ) -> Command {
         let Kind::Weir { cluster, preload } = &self.kind else { return Command::new(program) };
         let mut run = weir(self.lab, "run", cluster);
         run.args(["--step", step, "--node", &self.node(side, task).name]);
+        will_read.iter().for_each(|path| _ = run.arg("--will-read").arg(path));
         run.args((!preload).then_some("--no-preload")).arg("--").arg(program);
         run
     }

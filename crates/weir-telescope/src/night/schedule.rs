@@ -67,6 +67,12 @@ impl Night {
         }
     }
 
+    /// The directories that imaging's `task` reads, below the root.
+    pub fn imaged_by(&self, seed: u64, task: u32) -> impl Iterator<Item = PathBuf> {
+        let scans = (0..self.scans).filter(move |&scan| self.imager_of(seed, scan) == task);
+        scans.map(|scan| self.scan_path("cal", scan))
+    }
+
     fn scan_name(&self, scan: u32) -> String {
         match self.scheduled {
             true => format!("obs-{:016x}", mix(0, scan.into())),
