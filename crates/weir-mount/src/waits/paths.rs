@@ -226,12 +226,29 @@ async fn await_entry_from(node: &Node, path: &Name, sources: &[Source]) -> Resul
         found = appears(node, path) => return found,
         why = given_up => why,
         main = main_file_committed(node, path) => Why::NoSuchPart(main),
+        () = fired_above_hidden(node, path) => Why::LeftOut,
     };
     // The step's end may have reached this node ahead of its last files.
     match walk(node, path, true).await? {
         Walk::Found(place, entry) => Ok((place, entry)),
         Walk::Missing(_) => Err(why.at(path)),
     }
+}
+
+/// Waits for the firing of the directory that holds `path`, at any depth, if that is a name such as
+/// `.git`, which no rule asks for and many programs look for.
+async fn fired_above_hidden(node: &Node, path: &Name) {
+    let pipeline = node.pipeline();
+    if path.split().1.starts_with(b".") && pipeline.takes_any_name(path) {
+        let parent = |path: &Name| (!path.is_empty()).then(|| Name::from(path.split().0));
+        let mut above = std::iter::successors(parent(path), parent);
+        if let Some(dir) = above.find(|dir| pipeline.dir_rule(dir).is_some())
+            && await_all(node, &[dir]).await.is_ok()
+        {
+            return;
+        }
+    }
+    pending().await
 }
 
 /// Waits for the commit of a file of which `path` would be an optional part.

@@ -11,6 +11,7 @@ files = [
     { path = "*.in", writer = "w", readers = ["r"] },
     { path = "*.stream", writer = "w", readers = ["r"], stream = true },
 ]
+directories = [{ path = "tree/set", writer = "w", readers = ["r"], commit = { files = 1 } }]
 "#;
 
 fn start() -> Cluster {
@@ -298,4 +299,12 @@ fn a_directory_that_another_node_has_moved_is_found_during_renames() {
     assert_eq!(inside.succeeds(), "inside\nhello\n");
     cluster.shell(0, "touch done").succeeds();
     mover.succeeds();
+}
+
+#[test]
+fn a_look_for_a_hidden_name_ends_when_its_directory_fires() {
+    let cluster = start();
+    let readers = waiting(&cluster, 1, ["test ! -e tree/set/.git", "test ! -e tree/set/a/.ignore"]);
+    cluster.task(0, "w", "mkdir -p tree/set/a; touch tree/set/1").succeeds();
+    drop(readers.map(Running::succeeds));
 }
