@@ -324,3 +324,20 @@ fn the_first_task_with_an_id_goes_ahead_too() {
     (1..3).for_each(|node| cluster.resume(node));
     task.succeeds();
 }
+
+#[test]
+fn a_reader_that_waits_on_its_node_does_not_hold_up_a_writer() {
+    let cluster = start();
+    // Its first use of `raw` is to look for the scan, which the kernel does under that one's lock.
+    let line = r#"test ! -e other; echo ready; read -r; read -r a < raw/1/a.vis; echo "$a""#;
+    let mut image = cluster.task(0, "image", line);
+    image.wait_for_output("ready");
+    let mut writer = ready(&cluster, 0, "mkdir -p raw/1; echo a > raw/1/a.vis");
+    (1..3).for_each(|node| cluster.pause(node));
+    image.send_line("");
+    image.assert_blocked();
+    alone(&cluster, &mut [&mut writer]);
+    (1..3).for_each(|node| cluster.resume(node));
+    writer.succeeds();
+    assert_eq!(image.succeeds(), "ready\na\n");
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_core::{Entry, Kind, Name};
 use weir_process::syscall::{self, Syscall};
 
-use crate::calls::ahead::{grace, mkdir, small_files};
+use crate::calls::ahead::{grace, mkdir, readers, small_files};
 use crate::calls::call::Call;
 use crate::calls::caller::{places, programs};
 use crate::calls::lookup::found::{self, Found};
@@ -34,12 +34,12 @@ pub(crate) async fn lookup_ahead(call: &Call, parent: u64, name: Name) -> Result
     };
     // In a second walk the ordinary way keeps track of the kernel's one retry, and must finish.
     let is_first_walk = || call.process().second_walks.lock().iter().all(|it| it.0 != call.tid);
-    match path
-        .as_ref()
-        .filter(|path| grace::leads_ahead(call, path) || grace::writes_ahead(call, path))
-    {
-        Some(path) if is_first_walk() => {
+    match path.as_ref().filter(|_| is_first_walk()) {
+        Some(path) if grace::leads_ahead(call, path) || grace::writes_ahead(call, path) => {
             grace::or_ahead(call, ordinary, guess_entry(call, parent, path)).await
+        }
+        Some(path) if readers::may_await(call, path) => {
+            grace::or_ahead(call, ordinary, readers::guess(call, parent, path)).await
         }
         _ => ordinary.await,
     }

@@ -18,4 +18,5 @@ pub mod create;
 pub mod grace;
 pub mod guesses;
 pub mod mkdir;
+pub mod readers;
 pub mod small_files;

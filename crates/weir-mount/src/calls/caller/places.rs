@@ -54,7 +54,11 @@ pub(crate) async fn mend_dir(call: &Call, named: &NamedFile) -> Result<bool> {
 }
 
 pub(crate) async fn existing_dir(call: &Call, path: &Name) -> Result<Option<DirId>> {
-    match call.wait(path, Awaited::Cluster, walk(&call.fs.node, path, false)).await?? {
+    let find = async || call.wait(path, Awaited::Cluster, walk(&call.fs.node, path, false)).await?;
+    // Its placeholder may have been shown from a view that was not up to date.
+    let (Walk::Found(place, _) | Walk::Missing(place)) = find().await?;
+    call.look(place.dir, path, |_| ()).await?;
+    match find().await? {
         Walk::Found(_, Entry { kind: Kind::Dir(dir), .. }) => Ok(Some(dir)),
         _ => Ok(None),
     }

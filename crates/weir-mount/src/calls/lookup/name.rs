@@ -88,6 +88,16 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         }
     };
     let placeholder = placeholder.ok_or_else(|| Error::plain(libc::ENOENT))?;
+    Ok(show(call, parent_id, placeholder, is_second_walk))
+}
+
+/// Counts a lookup of a name that is yet to come.
+pub(crate) fn show(
+    call: &Call,
+    parent_id: u64,
+    placeholder: Placeholder,
+    is_second_walk: bool,
+) -> Found {
     let mut attributes = Attributes::of_placeholder(&placeholder);
     // It is to become the id of the file that comes.
     let following = &call.process().following;
@@ -104,5 +114,5 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
     if is_own_id {
         following.reserve(node_id);
     }
-    Ok(Found { node_id, attributes, life: Duration::ZERO })
+    Found { node_id, attributes, life: Duration::ZERO }
 }
