@@ -1,0 +1,34 @@
+# Queues at a directory
+
+A soak failed: as 2,000 tasks started, `mkdir -p` took up to 5.6 s on one node. On 12 separate hosts the same calls left one at a time, 25 to 35 a second.
+
+The kernel holds a directory's lock through each `mkdir` and create in it, also when the name exists, and asks the mount about the name meanwhile. That question
+was the task's first use of the directory, which waits for a round trip to the catalog. Callers that wait together share a round trip, but these never did.
+
+| Option | |
+|---|---|
+| Any round trip that began after the task started serves it | Keeps the promise. But a task that has run for hours, and is told of a file by other means, would race with the push |
+| No round trip for the calls that make a name, since the log judges those | It must be known which call a LOOKUP belongs to, and the kernel does not always say |
+| The library asks with `stat` before `mkdir` | A reader's `stat` may wait, and the failure was without the library |
+| The first, but only once four round trips have followed each other, and only for 50 ms or as long as the last took (kept) | |
+
+400 tasks, released together on one node of two cores, on a machine with a load of 180. The longest `mkdir`, in seconds, in two runs each:
+
+| | Before | After |
+|---|---|---|
+| Tasks that wait for the catalog | 1.5, 2.1 | 0.42, 0.48 |
+| Tasks with `--task` | 1.9, 2.5 | 0.68, 0.64 |
+| Writers that go ahead | 0.50, 0.41 | 0.38, 0.48 |
+
+When the tasks are still being started on those two cores, it takes 1.1 to 2.2 s either way: each holder of the lock then waits for a processor. Nothing
+in a file system can take that lock away.
+
+Two more causes had the same look:
+
+- **A task with `--task` never went ahead.** An id makes it a repeat of any task that had it, and retries wait. The root group now says when no task is known to have had the id.
+- **A reader held the lock.** With a leader paused, a sixth of the writers' `mkdir`s waited for the election, though writers go ahead. A reader on the same node was looking for the
+  scan's name, under the same lock. When the catalog is late, its `open` now gets its placeholder from the view, and waits in the next request. Any other
+  program's first look at a name still holds the lock while it waits.
+
+**Not explained.** In the soak, every call on that node was ten to thirty times slower than on the others for eight seconds, `fsync` included. It had just become the root's leader,
+but we found no work there that grows with the tasks. The queue turned that slowness into seconds.
