@@ -33,12 +33,16 @@ pub struct Stats {
     pub damaged: u64,
 }
 
-/// The nodes that files' bytes are being steered around.
+/// What is in the way of files' bytes.
 #[derive(Clone, Debug, Default)]
 pub struct Troubles {
     /// Members that have lately refused a connection or been silent on one.
     pub unreachable: Vec<NodeId>,
     pub slow: Vec<NodeId>,
+    /// A file that is closed here waits for room on another node.
+    pub second_lacks_room: bool,
+    /// This node is refusing repairs for want of room.
+    pub repair_lacks_room: bool,
 }
 
 /// One node's data plane. Its methods may run readers' callbacks before they return.
@@ -173,7 +177,13 @@ impl Data {
         let members = self.0.host.members();
         let nodes = members.iter().map(|member| member.node());
         let unreachable = nodes.filter(|&node| self.0.host.is_suspect(node)).collect();
-        Troubles { unreachable, slow: self.0.host.node.slow_peers(self.0.host.now()) }
+        let (node, now) = (&self.0.host.node, self.0.host.now());
+        Troubles {
+            unreachable,
+            slow: node.slow_peers(now),
+            second_lacks_room: node.second_lacks_room(now),
+            repair_lacks_room: node.repair_lacks_room(now),
+        }
     }
 
     /// Closes every connection, and fails the reads that are waiting.

@@ -13,6 +13,8 @@ use crate::turns::Turns;
 
 /// All fetches together read ahead by at most this fraction of the node's memory.
 const READ_AHEAD_SHARE: u64 = 8;
+/// What is refused for want of room is tried again well within this time.
+const LACKING_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub struct Settings {
@@ -79,6 +81,16 @@ impl Node {
     /// The nodes that are being passed over for their slowness.
     pub fn slow_peers(&self, now: Duration) -> Vec<NodeId> {
         self.peers.lock().slow(now)
+    }
+
+    /// Whether a file that is closed here waits for room on another node.
+    pub fn second_lacks_room(&self, now: Duration) -> bool {
+        self.peers.lock().second_refused_at.is_some_and(|at| now < at + LACKING_FOR)
+    }
+
+    /// Whether this node is refusing repairs for want of room.
+    pub fn repair_lacks_room(&self, now: Duration) -> bool {
+        self.peers.lock().repair_refused_at.is_some_and(|at| now < at + LACKING_FOR)
     }
 
     /// How much one fetch may ask for beyond what is being read.

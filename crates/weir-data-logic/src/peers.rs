@@ -39,6 +39,9 @@ pub struct Peers {
     pub next_trial_at: Duration,
     /// Until then, the network is left to the races that writers are waiting for.
     pub urgent_until: Duration,
+    /// When a closed file last found no node with room, and when a repair last found none here.
+    pub second_refused_at: Option<Duration>,
+    pub repair_refused_at: Option<Duration>,
     /// Until then, repair yields to second copies that are behind.
     pub busy_until: Duration,
 }

@@ -99,6 +99,9 @@ impl<H: Host> Repair<H> {
         self.untried.retain(|&holder| cx.is_other(holder));
         self.untried.sort_by_key(|holder| !cx.host.is_suspect(holder.node()));
         let (Some(holder), Some(to)) = (self.untried.pop(), cx.host.me()) else {
+            if self.error == RepairError::Full {
+                cx.node.peers.lock().repair_refused_at = Some(cx.now);
+            }
             return Some(Err(self.error));
         };
         let link = cx.host.link_to(holder.node());

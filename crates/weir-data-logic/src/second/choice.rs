@@ -52,6 +52,11 @@ pub fn is_fit<H: Host>(cx: &Context<H>, rank: u8, reader: Incarnation) -> bool {
     fittest(cx, rank, |_| false).0.iter().any(|(member, _)| *member == reader)
 }
 
+/// Whether any node that may hold the copy has just said that it has no room for it.
+pub fn is_any_full<H: Host>(cx: &Context<H>, rank: u8) -> bool {
+    cx.host.second_holders().iter().any(|member| cx.peer(member.node()).refuses(rank, cx.now))
+}
+
 /// How full a chosen node may turn out to be, before it is worth choosing again. No limit is set
 /// on a reader.
 pub fn most_used<H: Host>(cx: &Context<H>, chosen: NodeId) -> Option<Used> {

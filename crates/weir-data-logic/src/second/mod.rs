@@ -430,6 +430,9 @@ impl<H: Host> Second<H> {
         if lacks_room && self.closed_bytes.is_some() {
             self.lead(cx);
         }
+        if lacks_room && is_sealed && choice::is_any_full(cx, self.rank) {
+            cx.node.peers.lock().second_refused_at = Some(cx.now);
+        }
         if self.race.is_some() && self.syncs > 0 {
             cx.node.peers.lock().urgent_until = cx.now + Timer::Tick.delay();
         }

@@ -94,6 +94,10 @@ pub struct Vitals {
     /// The nodes that files' bytes are being steered around.
     pub unreachable: Vec<NodeId>,
     pub slow: Vec<NodeId>,
+    /// A file that is closed here waits for room on another node.
+    pub second_lacks_room: bool,
+    /// It is refusing repairs for want of room.
+    pub repair_lacks_room: bool,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

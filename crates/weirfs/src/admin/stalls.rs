@@ -13,7 +13,9 @@ impl Survey {
     pub fn stalls(&self) -> Vec<String> {
         let mut causes = BTreeMap::<String, Vec<&String>>::new();
         for (node, vitals) in self.answering() {
-            for cause in self.writers_cause(vitals).into_iter().chain(self.readers_cause(vitals)) {
+            let writers = self.writers_cause(vitals).or_else(|| self.commits_cause(vitals));
+            let all = [writers, self.readers_cause(vitals), self.repairs_cause(vitals)];
+            for cause in all.into_iter().flatten() {
                 causes.entry(cause).or_default().push(&node.name);
             }
         }
@@ -37,6 +39,20 @@ impl Survey {
         })
     }
 
+    fn commits_cause(&self, vitals: &Vitals) -> Option<String> {
+        vitals.second_lacks_room.then(|| {
+            let way_out = self.way_out(vitals);
+            format!("closed files cannot commit until another node has room for a copy. {way_out}")
+        })
+    }
+
+    fn repairs_cause(&self, vitals: &Vitals) -> Option<String> {
+        let is_short = self.overview.as_ref().is_some_and(|it| it.files().under_replicated > 0);
+        (is_short && vitals.repair_lacks_room).then(|| {
+            "no room to replace lost copies; delete files, or add a node with `weir add`".into()
+        })
+    }
+
     fn writers_cause(&self, vitals: &Vitals) -> Option<String> {
         let awaits_copy =
             !vitals.is_full && vitals.waits.iter().any(|it| it.wanted == Wanted::SecondCopy);
@@ -49,7 +65,10 @@ impl Survey {
             format!(
                 "for a second copy: {nodes} cannot be reached, and no other node has taken it yet"
             )
-        } else if awaits_copy && !self.answering().any(|(_, other)| is_filling(&other.usage)) {
+        } else if awaits_copy
+            && !vitals.second_lacks_room
+            && !self.answering().any(|(_, other)| is_filling(&other.usage))
+        {
             let slow = self.names(&vitals.slow);
             let what = if slow.is_empty() { "the network or the other nodes" } else { &slow };
             format!("for a second copy, which is slow to arrive; look at the load on {what}")

@@ -76,6 +76,8 @@ impl Server {
             is_full: store.stalls.iter().any(is_full),
             unreachable: troubles.unreachable,
             slow: troubles.slow,
+            second_lacks_room: troubles.second_lacks_room,
+            repair_lacks_room: troubles.repair_lacks_room,
             cut_links: self.node.cut_links(),
         }
     }

@@ -171,6 +171,26 @@ fn a_writer_that_has_filled_its_own_node_is_told_where_there_is_room() {
 }
 
 #[test]
+fn a_commit_and_a_repair_that_find_no_room_are_explained() {
+    let cluster = start(small("", "0").nodes(4));
+    // Each of these has no name, and so takes room on its writer's node alone.
+    let fill = "exec 3> $$; rm $$; head -c 24M /dev/zero >&3; echo full; read";
+    let mut fillers = [2, 3].map(|node| shell(&cluster, node, fill));
+    fillers.iter_mut().for_each(|filler| drop(filler.wait_for_output("full")));
+    task(&cluster, 0, "any", "bytes 1 8M > first").succeeds();
+    cluster.kill(1);
+    let says = |words: &str| {
+        weir_testkit::wait_until(words, || cluster.weir(&["status"]).stdout.contains(words));
+    };
+    says("no room to replace lost copies");
+    let writer = task(&cluster, 0, "any", "bytes 2 6M > second");
+    says("n1: closed files cannot commit until another node has room");
+    fillers.iter_mut().for_each(|filler| filler.send_line(""));
+    writer.succeeds();
+    cluster.wait_status("repair", |status| status.files.more["short_of_copies"] == 0);
+}
+
+#[test]
 fn a_last_step_whose_results_do_not_fit_is_named() {
     let rules = r#"files = [
         { path = "*.raw", writer = "ingest", readers = ["sum"], commit = "close", keep = "until-read" },
