@@ -4,8 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use awaiting::Why::{LeftOut, NeverWritten, NoSuchPart, StepTroubled, Undecided, WaitLimit};
 use parking_lot::Mutex;
 use weir_core::{Name, Refusal};
+use weir_node::awaiting::{self, Unmet};
 use weir_node::{ReadError, WriteError};
 use weir_rules::Pipeline;
 
@@ -45,37 +47,12 @@ pub(crate) enum Why {
     Lost,
     #[error("its bytes are damaged on every node that holds them")]
     Damaged,
-    #[error("it does not exist, and its writer step {0:?} has succeeded")]
-    NeverWritten(String),
-    #[error("it does not exist, and its directory's rule has fired")]
-    LeftOut,
-    #[error("it does not exist, and {0}, of which it would be a part, has committed")]
-    NoSuchPart(Name),
-    #[error(
-        "it may or may not come, and nothing has changed in its folder for 10 minutes; \
-         if it is optional, narrow the rule's `path` or add the step to `poll`; \
-         if not, give the writer step `tasks` or the rule a `wait_limit`"
-    )]
-    Undecided,
-    #[error("its rule has not fired, and its writer step {0:?} has succeeded")]
-    NeverFired(String),
-    #[error(
-        "its writer step {0:?} had succeeded before it was made; \
-         `weir reset` starts another night, and `weir finish` ends the step anew"
-    )]
-    MadeLate(String),
-    #[error("its writer step {0:?} has failed")]
-    StepFailed(String),
-    #[error("its writer step {0:?} has had a lost or failed task for 10 minutes, with no retry")]
-    StepTroubled(String),
-    #[error("the wait reached its wait_limit of {0:?}")]
-    WaitLimit(Duration),
     #[error("{0}")]
     Deadlock(Arc<str>),
+    #[error("{0}")]
+    Unmet(awaiting::Why),
     #[error("a file in it has failed")]
     MemberFailed,
-    #[error("it waits for {0}, and {1}")]
-    Prerequisite(Name, Box<Why>),
     #[error(
         "this node's memory is full of files and stalled writes, \
          and its disk is full or failing, so the write has nowhere to wait"
@@ -160,8 +137,8 @@ impl Why {
             Self::Output(why) => why.errno(),
             Self::Interrupted => libc::EINTR,
             Self::Freed => libc::ENODATA,
-            Self::NeverWritten(_) | Self::LeftOut | Self::NoSuchPart(_) => libc::ENOENT,
-            Self::StepTroubled(_) | Self::WaitLimit(_) | Self::Undecided => libc::ETIMEDOUT,
+            Self::Unmet(NeverWritten(_) | LeftOut | NoSuchPart(_)) => libc::ENOENT,
+            Self::Unmet(StepTroubled(_) | WaitLimit(_) | Undecided) => libc::ETIMEDOUT,
             Self::Stale(_) | Self::Outdated => libc::ESTALE,
             Self::Remnant => libc::ENOTCONN,
             Self::Deadlock(_) => libc::EDEADLK,
@@ -183,13 +160,24 @@ impl Why {
             | Self::Lost
             | Self::LockLost(_)
             | Self::Damaged
-            | Self::NeverFired(_)
-            | Self::MadeLate(_)
-            | Self::StepFailed(_)
             | Self::MemberFailed
-            | Self::Prerequisite(..)
+            | Self::Unmet(_)
             | Self::Refused(_) => libc::EIO,
         }
+    }
+}
+
+impl From<Unmet> for Error {
+    fn from(Unmet { path, why }: Unmet) -> Self {
+        let why = match why {
+            awaiting::Why::NotDir => Why::Plain(libc::ENOTDIR),
+            awaiting::Why::Failed(cause) => Why::Failed(cause),
+            awaiting::Why::Gone => Why::Gone,
+            awaiting::Why::Lost => Why::Lost,
+            awaiting::Why::MemberFailed => Why::MemberFailed,
+            why => Why::Unmet(why),
+        };
+        Self { path, why }
     }
 }
 

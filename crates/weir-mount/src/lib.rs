@@ -15,8 +15,8 @@
 //! | `shared_memory` | The library's rings and board |
 //! | `processes`, `tasks` | Who is calling |
 //! | `files`, `listings` | A file through its renames, with its locks; open directories |
-//! | `waits` | Waiting for a path to exist, to commit or to fire, and who is |
-//! | `error`, `place`, `eager`, `weak` | Small things that stand alone |
+//! | `waits` | The requests that are waiting |
+//! | `error`, `eager`, `weak` | Small things that stand alone |
 
 mod calls;
 mod commands;
@@ -30,7 +30,7 @@ mod handles;
 mod ids;
 mod library;
 mod listings;
-mod place;
+
 mod processes;
 mod shared_memory;
 mod tasks;
@@ -42,7 +42,11 @@ pub use commands::run::{Task, TaskEnd};
 pub use error::{Error, Logged};
 pub use fuse::session::Options;
 pub use growing::events::FileEvent;
-pub use tasks::failures::{Failed, by_folder};
+
 pub use tasks::task::TaskReport;
-pub use waits::paths::await_commit;
+
 pub use waits::waiters::{Awaited, Wait};
+
+// Former names, until their last users have been changed.
+#[allow(unused_imports)]
+use weir_node::awaiting as place;

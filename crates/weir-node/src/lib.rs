@@ -3,7 +3,9 @@
 //! Any thread may give the core an input or read its views, under one mutex (`shell`). One task
 //! (`driver`) then polls it and carries out its effects in order.
 
+pub mod awaiting;
 mod clock;
+pub mod coverage;
 mod driver;
 mod errands;
 mod files;

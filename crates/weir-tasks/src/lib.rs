@@ -4,14 +4,17 @@
 //! - [`Growth`] follows one file from its create until it commits or fails.
 //! - [`Policy`] says which errors fail a task, and which signals may end its waits.
 //! - [`circles`] finds tasks that wait for each other.
+//! - [`by_folder`] sums up a failed task's files for people.
 
 mod circles;
+mod failures;
 mod growth;
 mod policy;
 mod signals;
 mod terms;
 
 pub use circles::{Blocked, Circle, Lack, Need, Output, circles};
+pub use failures::{Failed, by_folder};
 pub use growth::{Ending, Event, Growth, Phase, Seen, Start};
 pub use policy::Policy;
 pub use signals::{Pending, SignalSets};

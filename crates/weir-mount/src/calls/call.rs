@@ -9,20 +9,18 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, poll_immediate};
 use weir_core::{DirId, DirView, Entry, Name, Outcome, Request, ShardOp, Topic};
+use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, wanting, within};
 use weir_tasks::Terms;
 
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
-use crate::place::Place;
 use crate::processes::process::{Bar, Process};
 use crate::processes::second_walk::{SecondWalk, Want};
 use crate::tasks::identity::Identity;
-use crate::waits::paths::{Source, TROUBLE_LIMIT, within};
 use crate::waits::resumed::Interrupted;
 use crate::waits::waiters::{Awaited, Patience, Waiter};
-use crate::waits::wanting::wanting;
 
 /// A ring that takes longer than this to empty is waiting for room.
 const DRAIN_LAG: std::time::Duration = std::time::Duration::from_millis(100);
@@ -299,7 +297,7 @@ impl Call {
         if let (Some(step), Some(since)) = (troubled, troubled_since)
             && since.elapsed() >= TROUBLE_LIMIT
         {
-            return Err(Why::StepTroubled(step).at(path));
+            return Err(Why::Unmet(awaiting::Why::StepTroubled(step)).at(path));
         }
         resumed.retain(|_, other| other.is_recent());
         resumed.insert(self.tid, Interrupted { what, at: Instant::now(), began, troubled_since });

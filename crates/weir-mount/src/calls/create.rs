@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use weir_core::Name;
+use weir_node::awaiting::Place;
 
 use crate::calls::access::Access;
 use crate::calls::ahead::{create, small_files};
@@ -24,7 +25,6 @@ use crate::error::{Error, Result, Why};
 use crate::files::sizes::UNKNOWN_SIZE;
 use crate::handles::handle::Content;
 use crate::ids::inode::{Inode, Key, OnStat, Placeholder, Role};
-use crate::place::Place;
 use crate::processes::second_walk::{SecondWalk, Want};
 use crate::waits::waiters::Awaited;
 

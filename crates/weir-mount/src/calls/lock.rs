@@ -10,6 +10,7 @@ use std::time::Duration;
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::{DirId, GenId, Grant, LockSpan, Name, ShardId};
 use weir_node::NodeLock;
+use weir_node::awaiting::{Place, await_settled, wanting};
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
@@ -21,11 +22,8 @@ use crate::files::locks::{Claim, Lock};
 use crate::files::sizes::committed_bytes;
 use crate::handles::handle::{Content, Handle, Pace};
 use crate::ids::inode::{Inode, Role};
-use crate::place::Place;
 use crate::processes::process::Process;
-use crate::waits::paths::await_settled;
 use crate::waits::waiters::Awaited;
-use crate::waits::wanting::wanting;
 
 /// How long a lock that is free waits for another node's commit. That node's task may in turn be
 /// waiting for this one, in a way that weir cannot see.

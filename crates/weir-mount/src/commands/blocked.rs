@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use weir_core::{Kind, Name};
+use weir_node::awaiting::{Walk, walk};
 use weir_process::idleness;
 use weir_rules::{FileCommit, Pipeline};
 use weir_tasks::{Blocked, Lack, Need, Output};
@@ -17,7 +18,6 @@ use crate::error::{Error, Why};
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
 use crate::tasks::task::TaskState;
-use crate::waits::paths::{Walk, walk};
 use crate::waits::waiters::{Awaited, Waiter};
 
 /// A shorter wait is no sign of anything.

@@ -7,11 +7,11 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use weir_core::{DirId, Entry, Name};
+use weir_node::awaiting::Place;
 
 use crate::files::locks::{Claim, Locks};
 use crate::files::sharers::Sharers;
 use crate::listings::stream::Stream;
-use crate::place::Place;
 use crate::weak::Member;
 
 const LOCKED_FILES_REMEMBERED: usize = 1024;

@@ -4,6 +4,7 @@ use std::io;
 
 use fuser::{Errno, FileHandle, OpenFlags, ReplyData, ReplyWrite, Request, WriteFlags};
 use weir_process::syscall;
+use weir_process::uring::{Part, Suspicion};
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
@@ -19,8 +20,10 @@ use crate::fuse::negotiation;
 use crate::fuse::replies::{self, Refusable};
 use crate::handles::appends;
 use crate::handles::handle::Handle;
-use crate::processes::uring::{Part, Suspicion};
 use crate::waits::waiters::Patience;
+
+const NO_POSITION: &str =
+    "file position for io_uring, since the kernel does not move it; give each call an offset";
 
 impl Edge {
     pub fn read_bytes(
@@ -134,8 +137,10 @@ impl Edge {
         // The kernel gives 0 for a caller in a namespace that the server cannot see into.
         (negotiation::misplaces_io_uring(flags.0) && part.tid != 0).then_some(())?;
         let suspicion = match handle.opener.pid == part.tid {
-            true => handle.uring.suspect(part, Some(&handle.opener)),
-            false => handle.uring.suspect(part, self.fs.callers.known(part.tid).as_deref()),
+            true => handle.uring.suspect(part, Some(&handle.opener.rings)),
+            false => handle
+                .uring
+                .suspect(part, self.fs.callers.known(part.tid).as_ref().map(|it| &it.rings)),
         };
         Some((part, suspicion?))
     }
@@ -149,5 +154,9 @@ async fn judge(
     let Some(suspected) = suspected else { return Ok(()) };
     let inodes = [handle.file.node_id, handle.file.named.inode];
     // Boxed, or each of thousands of stalled writes would have room for it.
-    Box::pin(handle.uring.judge(suspected, call.process(), inodes)).await
+    let judged = Box::pin(handle.uring.judge(suspected, &call.process().rings, inodes)).await;
+    judged.map_err(|found| match found {
+        Suspicion::Remainder => Why::Plain(libc::EINTR),
+        Suspicion::NoOffset => Why::Unsupported(NO_POSITION),
+    })
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout, timeout_at};
 use weir_node::Node;
+use weir_node::awaiting::are_committed;
 use weir_tasks::{Event, Phase};
 
 use crate::growing::file::{GrowingFile, State};
 use crate::growing::write_handle::WriteHandle;
-use crate::waits::paths::are_committed;
 
 /// How long after a `close` its RELEASE is expected. The kernel queues it before `close` returns,
 /// so only a race between the mount's threads lets a later call overtake it.

@@ -10,10 +10,10 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
 use weir_core::{Create, DirId, Name, Over};
+use weir_node::awaiting::Place;
 use weir_node::{Changes, Node};
 
 use crate::files::named::NamedFile;
-use crate::place::Place;
 
 /// Beyond this many, writers wait for the log again.
 const MOST_NAMES: usize = 4096;

@@ -6,7 +6,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use weir_core::{Fate, GenId, Name, Shape};
+use weir_node::awaiting::Place;
+use weir_node::coverage::Coverage;
 use weir_preload::steady_ns;
+use weir_process::uring::Uring;
 
 use crate::error::Why;
 use crate::files::locks::Lock;
@@ -14,12 +17,9 @@ use crate::files::named::NamedFile;
 use crate::growing::file::GrowingFile;
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::appends::KernelEnd;
-use crate::place::Place;
 use crate::processes::process::Process;
-use crate::processes::uring::Uring;
 use crate::shared_memory::flow::Voucher;
 use crate::shared_memory::slot::RingSlot;
-use crate::tasks::coverage::Coverage;
 use crate::weak::{Member, WeakMap};
 
 /// Taking a lock also shows a program what other nodes have done, such as asking for that lock.

@@ -6,12 +6,12 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use weir_core::{DirId, DirView, Entry, Name, State, Topic};
+use weir_node::awaiting::await_fired;
 use weir_node::{Changes, Node};
 use weir_rules::DirRule;
 
 use crate::error::Result;
 use crate::listings::item::Item;
-use crate::waits::paths::await_fired;
 
 pub(crate) struct Stream {
     dir: DirId,
@@ -38,7 +38,7 @@ impl Stream {
         let fired = FutureExt::boxed(async move {
             let end = await_fired(&node, dir, &path, &rule).await;
             node.sync(Topic::Dir(dir)).await;
-            end
+            Ok(end?)
         });
         Self { dir, rule: kept_rule, fired: fired.shared(), changes, names: Mutex::default() }
     }

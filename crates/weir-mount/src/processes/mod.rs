@@ -5,4 +5,3 @@ pub mod lost_holders;
 pub mod process;
 pub mod removals;
 pub mod second_walk;
-pub mod uring;

@@ -10,11 +10,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use weir_core::{DirId, DirView, GenId, Name};
+use weir_node::awaiting::Place;
 use weir_node::{Loan, Node, Observer};
 use weir_preload::board::{Slot, Watch, digest};
 use weir_preload::{Memory, steady_ns};
-
-use crate::place::Place;
 
 const MAX_SLOTS: usize = 1 << 17;
 /// A slot with its records here takes about 256 bytes, and they are borrowed this many at a time.

@@ -1,7 +1,5 @@
 //! Tasks: one `weir run` with its descendants, or one process outside any.
 
-pub mod coverage;
-pub mod failures;
 pub mod guessed_dirs;
 pub mod identity;
 pub mod locks;
@@ -11,3 +9,7 @@ pub mod task;
 pub mod totals;
 pub mod versions;
 pub mod views;
+
+// Former names, until their last users have been changed.
+#[allow(unused_imports)]
+pub(crate) use {weir_node::coverage, weir_tasks as failures};

@@ -1,7 +1,20 @@
-//! Waiting: for what, for how long, and who is.
+//! The requests that are waiting. `weir_node::awaiting` knows how long for.
 
-pub mod paths;
-pub mod quiet;
 pub mod resumed;
 pub mod waiters;
-pub mod wanting;
+
+// Former names, until their last users have been changed.
+#[allow(unused_imports)]
+pub(crate) use weir_node::awaiting as wanting;
+#[allow(unused)]
+pub mod paths {
+    pub use weir_node::awaiting::*;
+    pub async fn await_fired(
+        node: &weir_node::Node,
+        dir: weir_core::DirId,
+        path: &weir_core::Name,
+        rule: &weir_rules::DirRule,
+    ) -> crate::error::Result<()> {
+        Ok(weir_node::awaiting::await_fired(node, dir, path, rule).await?)
+    }
+}

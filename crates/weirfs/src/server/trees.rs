@@ -30,7 +30,7 @@ impl Server {
         caller: Option<Attempt>,
     ) -> Result<()> {
         if !saved || !(self.is_deleted_for_saving(path).await? || path.is_empty()) {
-            weir_mount::await_commit(&self.node, path).await?;
+            weir_node::awaiting::await_commit(&self.node, path).await?;
             self.await_folder(path, caller).await?;
         }
         if saved && let Err(lost) = self.node.await_saved(path).await {
@@ -89,7 +89,7 @@ impl Server {
         if let Some(own) = own {
             bail!("{own} commits only when this very task has ended");
         }
-        let lines = weir_mount::by_folder(failed);
+        let lines = weir_tasks::by_folder(failed);
         let lines: Vec<_> = lines.iter().take(10).map(ToString::to_string).collect();
         ensure!(is_growing || lines.is_empty(), "{}", lines.join("\n"));
         Ok(!is_growing)

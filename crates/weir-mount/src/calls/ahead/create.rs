@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use weir_core::{Author, Create, Entry, Name, Over};
 use weir_node::Writer;
+use weir_node::awaiting::Place;
 use weir_tasks::Start;
 
 use crate::calls::access::Access;
@@ -17,7 +18,6 @@ use crate::fs::new_meta;
 use crate::growing::file::Hold;
 use crate::growing::unlogged::Pending;
 use crate::ids::inode::Inode;
-use crate::place::Place;
 
 /// Starts a new file. `None` if the caller must wait for the log.
 pub(crate) async fn start_ahead(

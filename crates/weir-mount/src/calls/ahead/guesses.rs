@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use weir_core::{Entry, Kind, Name};
+use weir_node::awaiting::Place;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::ahead::{grace, mkdir, readers, small_files};
@@ -15,7 +16,6 @@ use crate::calls::stat::{getattr, queries};
 use crate::error::{Error, Result};
 use crate::handles::handle::Content;
 use crate::ids::inode::Inode;
-use crate::place::Place;
 
 /// For the view of a directory, when the caller would not empty a file that is already there. To go
 /// ahead without it would fail a task that only meant to append.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use weir_core::{DirId, Entry, Kind, Name, Topic};
+use weir_node::awaiting::{Place, Walk, walk};
 
 use crate::calls::ahead::grace;
 use crate::calls::call::Call;
@@ -13,8 +14,6 @@ use crate::calls::stat::attributes::Attributes;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
 use crate::ids::inode::{Dir, Inode, Key, OnStat, Placeholder};
-use crate::place::Place;
-use crate::waits::paths::{Walk, walk};
 
 pub(crate) async fn mkdir_ahead(call: &Call, parent: u64, name: Name, mode: u16) -> Result<Found> {
     let path = grace::path_below(call, parent, &name);

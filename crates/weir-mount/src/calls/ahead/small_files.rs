@@ -8,6 +8,7 @@ use std::pin::pin;
 
 use futures_util::future::poll_immediate;
 use weir_core::{Name, Over, Shape};
+use weir_node::awaiting::Place;
 use weir_rules::FileCommit;
 use weir_tasks::{Start, Terms};
 
@@ -20,7 +21,6 @@ use crate::calls::names::rename;
 use crate::calls::write::start;
 use crate::error::{Result, Why};
 use crate::growing::file::Hold;
-use crate::place::Place;
 
 /// `None` unless it is one of a quick series of such files.
 pub(crate) async fn start_small(

@@ -7,15 +7,13 @@ use weir_core::{
     State, Topic, digest,
 };
 use weir_node::Node;
+use weir_node::awaiting::{Place, await_settled, gone_quiet};
 use weir_rules::FileRule;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{places, retry};
 use crate::error::{Error, Result, Why};
 use crate::handles::handle::Reader;
-use crate::place::Place;
-use crate::waits::paths::await_settled;
-use crate::waits::quiet::gone_quiet;
 use crate::waits::waiters::Awaited;
 
 /// The end of a task is not pushed to other nodes, so they ask, less and less often.
@@ -28,7 +26,7 @@ pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
     let (place, _) = tokio::select! {
         biased;
         found = retry::await_entry(call, path) => found?,
-        why = gone_quiet(&call.fs.node, path) => return Err(why.at(path)),
+        why = gone_quiet(&call.fs.node, path) => return Err(why.at(path).into()),
     };
     // To a retry, what its earlier attempt left is absent.
     let (place, entry) = places::place_in(call, place.dir, place.name).await?;

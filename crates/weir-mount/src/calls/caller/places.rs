@@ -1,6 +1,7 @@
 //! From a node id and a name to a place in a directory.
 
 use weir_core::{DirId, Entry, Kind, Name, Refusal};
+use weir_node::awaiting::{Place, Walk, walk};
 
 use crate::calls::call::Call;
 use crate::calls::caller::{retry, shortcuts};
@@ -8,8 +9,6 @@ use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::fs::new_meta;
 use crate::ids::inode::{Inode, OnStat, ROOT};
-use crate::place::Place;
-use crate::waits::paths::{Walk, walk};
 use crate::waits::waiters::Awaited;
 
 /// A name's place in a directory, and what is there.
@@ -54,7 +53,9 @@ pub(crate) async fn mend_dir(call: &Call, named: &NamedFile) -> Result<bool> {
 }
 
 pub(crate) async fn existing_dir(call: &Call, path: &Name) -> Result<Option<DirId>> {
-    let find = async || call.wait(path, Awaited::Cluster, walk(&call.fs.node, path, false)).await?;
+    let find = async || -> Result<Walk> {
+        Ok(call.wait(path, Awaited::Cluster, walk(&call.fs.node, path, false)).await??)
+    };
     // Its placeholder may have been shown from a view that was not up to date.
     let (Walk::Found(place, _) | Walk::Missing(place)) = find().await?;
     call.look(place.dir, path, |_| ()).await?;

@@ -13,14 +13,14 @@
 
 use std::collections::{HashMap, HashSet};
 
+use futures_util::TryFutureExt;
 use futures_util::future::BoxFuture;
 use weir_core::{Attempt, DirId, DirView, Entry, File, Kind, Name, ShardOp, State, StepState};
+use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, Walk, walk};
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs;
 use crate::error::{Result, Why};
-use crate::place::Place;
-use crate::waits::paths::{self, Source, TROUBLE_LIMIT, Walk, walk};
 use crate::waits::waiters::Awaited;
 
 /// A directory's names, as a retry finds them.
@@ -251,5 +251,6 @@ pub(crate) async fn await_retry(call: &Call, path: &Name) -> Result<()> {
 pub(crate) async fn await_entry(call: &Call, path: &Name) -> Result<(Place, Entry)> {
     await_retry(call, path).await?;
     let (node, limit) = (&call.fs.node, Source::of(&call.fs.node, path).limit);
-    call.wait_within(path, Awaited::Missing, limit, paths::await_entry(node, path)).await
+    call.wait_within(path, Awaited::Missing, limit, awaiting::await_entry(node, path).err_into())
+        .await
 }

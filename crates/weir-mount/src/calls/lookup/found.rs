@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_core::{Entry, Generation, Kind, State};
+use weir_node::awaiting::Place;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
@@ -13,7 +14,6 @@ use crate::calls::stat::attributes::Attributes;
 use crate::files::named::NamedFile;
 use crate::files::sizes::UNKNOWN_SIZE;
 use crate::ids::inode::{Dir, Inode, Key, Role};
-use crate::place::Place;
 use crate::processes::second_walk::Want;
 
 pub(crate) struct Found {

@@ -1,6 +1,7 @@
 //! READLINK. It holds no lock and comes in the middle of any call's path, so a reader can wait in it.
 
 use weir_core::{Attempt, Kind, Name, Symlink, Topic};
+use weir_node::awaiting::Source;
 use weir_process::syscall;
 use weir_rules::FileCommit;
 
@@ -9,7 +10,6 @@ use crate::calls::caller::{inputs, programs};
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::ids::inode::Inode;
-use crate::waits::paths::Source;
 use crate::waits::waiters::Awaited;
 
 pub(crate) async fn readlink(call: &Call, node_id: u64) -> Result<Name> {

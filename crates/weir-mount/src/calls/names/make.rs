@@ -1,6 +1,7 @@
 //! `mkdir`, `mknod` and `symlink`.
 
 use weir_core::{Entry, Name, Outcome, Refusal, ShardOp, Symlink, Topic};
+use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{places, retry};
@@ -8,7 +9,6 @@ use crate::calls::lookup::found::{self, Found};
 use crate::calls::names::saving;
 use crate::error::{Error, Result, Why};
 use crate::fs::new_meta;
-use crate::place::Place;
 
 /// After `EEXIST` a program goes on to use the name, so this node must have heard of it.
 pub(crate) async fn refused(call: &Call, place: &Place, refusal: Refusal) -> Error {

@@ -7,6 +7,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{DirId, Entry, Kind, Name, Request, ShardOp};
+use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{places, programs, retry};
@@ -14,7 +15,6 @@ use crate::calls::names::{hard_links, saving};
 use crate::calls::write::settled;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
-use crate::place::Place;
 use crate::waits::waiters::Awaited;
 
 /// Comes before a listing, which must not show what the caller has unlinked.

@@ -9,13 +9,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Action, Entry, Errand, Kind, Name, Refusal, State};
 use weir_node::Node;
+use weir_node::awaiting::Place;
 use weir_rules::FileCommit;
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
 use crate::files::named::NamedFile;
 use crate::fs::Fs;
-use crate::place::Place;
 use crate::tasks::made::{Names, REMEMBERED};
 use crate::tasks::task::TaskState;
 use crate::tasks::versions::{SAMPLED_FILES, Tree, Version, staying, tree};

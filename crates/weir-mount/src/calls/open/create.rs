@@ -1,6 +1,7 @@
 //! An OPEN that makes its file, and the handle on a new file.
 
 use weir_core::Topic;
+use weir_node::awaiting::Place;
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
@@ -11,7 +12,6 @@ use crate::error::{Error, Result, Why};
 use crate::growing::file::Hold;
 use crate::handles::handle::Content;
 use crate::ids::inode::{Inode, Key, Role};
-use crate::place::Place;
 use crate::processes::second_walk::{SecondWalk, Want};
 use crate::waits::waiters::Awaited;
 

@@ -1,6 +1,7 @@
 //! Step 1: what has the name now.
 
 use weir_core::{Entry, Name};
+use weir_node::awaiting::{Place, Walk, walk};
 use weir_process::syscall::{self, Syscall};
 use weir_rules::FileRule;
 
@@ -9,8 +10,6 @@ use crate::calls::open::create;
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::write::settled;
 use crate::error::{Error, Result};
-use crate::place::Place;
-use crate::waits::paths::{Walk, walk};
 use crate::waits::waiters::Awaited;
 
 impl Opening<'_> {

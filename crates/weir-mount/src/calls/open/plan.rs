@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use weir_core::{Entry, Generation, Name, State};
+use weir_node::awaiting::{Place, await_settled};
 use weir_rules::FileRule;
 
 use crate::calls::caller::{inputs, sharing};
@@ -12,8 +13,6 @@ use crate::files::sizes::committed_bytes;
 use crate::growing::file::GrowingFile;
 use crate::handles::handle::Pace;
 use crate::ids::inode::{FileNode, Role};
-use crate::place::Place;
-use crate::waits::paths::await_settled;
 use crate::waits::waiters::Awaited;
 
 /// What a handle is to be on.

@@ -1,6 +1,7 @@
 //! The steps in their order.
 
 use weir_core::Name;
+use weir_node::awaiting::Place;
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
@@ -9,7 +10,6 @@ use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{create, small};
 use crate::error::{Error, Result};
 use crate::ids::inode::{Inode, OnStat, Placeholder};
-use crate::place::Place;
 use crate::processes::second_walk::SecondWalk;
 
 pub(crate) async fn open(call: &Call, node_id: u64, access: Access) -> Result<Opened> {

@@ -2,10 +2,11 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use weir_process::uring::Part;
+
 use crate::error::Why;
 use crate::files::sizes::UNKNOWN_SIZE;
 use crate::handles::handle::{Handle, Pace, Reader};
-use crate::processes::uring::Part;
 use crate::waits::waiters::Patience;
 
 #[derive(Clone, Copy, Debug)]

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Author, Entry, File, GenId, Generation, Kind, Name, State};
+use weir_node::awaiting::{Place, Walk, await_settled, walk};
 use weir_rules::FileRule;
 
 use crate::calls::call::Call;
@@ -14,8 +15,6 @@ use crate::files::named::NamedFile;
 use crate::files::sizes::{UNKNOWN_SIZE, size_shown};
 use crate::handles::handle::{Content, OpenFile, Reader};
 use crate::ids::inode::{Dir, FileNode, Inode, OnStat, Role};
-use crate::place::Place;
-use crate::waits::paths::{Walk, await_settled, walk};
 use crate::waits::waiters::Awaited;
 
 /// How long `stat` waits for another node's commit, if the caller's lock may be in the way of that.

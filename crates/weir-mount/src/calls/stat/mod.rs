@@ -5,3 +5,4 @@ pub mod board;
 pub mod getattr;
 pub mod queries;
 pub mod setattr;
+pub mod twins;

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use weir_core::Refusal;
+use weir_node::awaiting;
 use weir_process::exit::Exit;
 use weir_process::mappings;
 
@@ -36,7 +37,11 @@ pub(crate) async fn flush(call: &Call, handle: &Handle, lock_owner: u64) -> Resu
         let failure = match handle.file.content() {
             Content::Reader(reader) => match reader.try_size() {
                 Some(Err(why @ Why::Failed(_))) => Some(why),
-                _ => reader.broke.get().filter(|why| !matches!(why, Why::WaitLimit(_))).cloned(),
+                _ => reader
+                    .broke
+                    .get()
+                    .filter(|why| !matches!(why, Why::Unmet(awaiting::Why::WaitLimit(_))))
+                    .cloned(),
             },
             Content::Growing(growing) => growing.failure().map(|why| Why::Output(why.into())),
             Content::Unreadable(_) => None,

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::Topic;
+use weir_node::awaiting::{Source, await_settled};
 
 use crate::calls::call::Call;
 use crate::calls::caller::{inputs, sharing};
@@ -14,7 +15,6 @@ use crate::growing::file::Hold;
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::handle::{Content, Handle};
 use crate::ids::inode::Key;
-use crate::waits::paths::{Source, await_settled};
 use crate::waits::waiters::Awaited;
 
 /// What a first write is about to do, which decides what it needs of the old bytes.

@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use weir_core::{Entry, Kind, Outcome, Query, Request, State};
+use weir_node::awaiting::{Place, await_settled, wanting_to_write};
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
 use crate::growing::file::Hold;
-use crate::place::Place;
-use crate::waits::paths::await_settled;
 use crate::waits::waiters::Awaited;
-use crate::waits::wanting::wanting_to_write;
 
 /// A commit is logged just after `close` returns, so a file that looks busy gets this long.
 pub(crate) const BUSY_GRACE: Duration = Duration::from_millis(500);

@@ -1,23 +1,20 @@
-//! Waiting for a path to exist, to commit or to fire, and knowing when it never will.
+//! The waits for a name, a commit and a directory's rule.
 
 use std::future::pending;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, join_all, select_all, try_join_all};
-use tokio::time::{Instant, sleep_until};
 use weir_core::{DirId, DirInfo, DirView, Entry, GenId, Kind, Name, State, StepState, Topic};
-use weir_node::Node;
 use weir_rules::{DirCommit, DirRule};
 use weir_tasks::expand;
 
-use crate::error::{Error, Result, Why};
-use crate::place::Place;
-
-/// How long a wait lasts while its writer step has a lost or failed task, without a `wait_limit`.
-pub(crate) const TROUBLE_LIMIT: Duration = Duration::from_secs(600);
+use crate::Node;
+use crate::awaiting::source::Source;
+use crate::awaiting::unmet::{Result, Unmet, Why};
+use crate::awaiting::walk::{Place, Walk, walk};
 
 /// Waits until the file at `path` is committed, or the directory there has fired.
-pub async fn await_commit(node: &Node, path: &[u8]) -> std::result::Result<(), Error> {
+pub async fn await_commit(node: &Node, path: &[u8]) -> Result<()> {
     let path = Name::from(path);
     within(&path, Source::of(node, &path).limit, Duration::ZERO, committed(node, &path)).await
 }
@@ -58,9 +55,9 @@ async fn await_ruled(node: &Node, dir: DirId, path: &Name) -> Result<()> {
 }
 
 /// Waits for all that an `after` rule names.
-pub(crate) fn await_all<'a>(node: &'a Node, paths: &'a [Name]) -> BoxFuture<'a, Result<()>> {
+pub fn await_all<'a>(node: &'a Node, paths: &'a [Name]) -> BoxFuture<'a, Result<()>> {
     let each = paths.iter().map(async |path| {
-        let blame = |error: Error| Why::Prerequisite(path.clone(), error.why.into()).at(path);
+        let blame = |error: Unmet| Why::Prerequisite(path.clone(), error.why.into()).at(path);
         await_commit(node, path).await.map_err(blame)
     });
     let all = try_join_all(each);
@@ -68,7 +65,7 @@ pub(crate) fn await_all<'a>(node: &'a Node, paths: &'a [Name]) -> BoxFuture<'a, 
 }
 
 /// Whether all of these are committed or fired right now.
-pub(crate) async fn are_committed(node: &Node, paths: &[Name]) -> bool {
+pub async fn are_committed(node: &Node, paths: &[Name]) -> bool {
     for path in paths {
         let Ok(Walk::Found(_, entry)) = walk(node, path, true).await else { return false };
         let is_committed = match entry.kind {
@@ -86,128 +83,20 @@ pub(crate) async fn are_committed(node: &Node, paths: &[Name]) -> bool {
     true
 }
 
-pub(crate) async fn within<T>(
+/// Gives `future` what is left of a rule's `limit`.
+pub async fn within<T, E: From<Unmet>>(
     path: &Name,
     limit: Option<Duration>,
     spent: Duration,
-    future: impl Future<Output = Result<T>>,
-) -> Result<T> {
+    future: impl Future<Output = std::result::Result<T, E>>,
+) -> std::result::Result<T, E> {
     let Some(limit) = limit else { return future.await };
     (tokio::time::timeout(limit.saturating_sub(spent), future).await)
-        .unwrap_or_else(|_| Err(Why::WaitLimit(limit).at(path)))
-}
-
-/// What the rules say about where a path is to come from.
-pub(crate) struct Source {
-    writer: Option<String>,
-    pub limit: Option<Duration>,
-}
-
-impl Source {
-    pub fn of(node: &Node, path: &Name) -> Self {
-        let pipeline = node.pipeline();
-        let of_dir = |rule: &DirRule| (rule.writer.clone(), rule.wait_limit);
-        let (writer, limit) = (pipeline.dir_rule(path).map(of_dir))
-            .or_else(|| pipeline.file_rule(path).map(|rule| (rule.writer.clone(), rule.wait_limit)))
-            .unwrap_or_default();
-        Self { writer, limit }
-    }
-
-    /// For a folder with no rule of its own, those of the rules below it.
-    pub fn all(node: &Node, path: &Name) -> Vec<Self> {
-        let pipeline = node.pipeline();
-        if pipeline.dir_rule(path).is_some() || pipeline.file_rule(path).is_some() {
-            return vec![Self::of(node, path)];
-        }
-        let below = pipeline.writers_below(path).into_iter();
-        below.map(|(writer, limit)| Self { writer: writer.map(Into::into), limit }).collect()
-    }
-
-    pub fn is_anybody(&self) -> bool {
-        self.writer.is_none()
-    }
-
-    /// Whether a wait for it ends without a person's help.
-    pub fn has_an_end(&self, node: &Node) -> bool {
-        let tasks = |step| node.pipeline().steps.get(step)?.tasks;
-        self.limit.is_some() || self.writer.as_ref().and_then(tasks).is_some()
-    }
-
-    /// The writer step, while [`TROUBLE_LIMIT`] applies.
-    pub fn troubled_step(&self, node: &Node) -> Option<String> {
-        self.writer
-            .clone()
-            .filter(|_| self.limit.is_none() && self.state(node) == StepState::Troubled)
-    }
-
-    pub fn state(&self, node: &Node) -> StepState {
-        self.writer.as_ref().map_or(StepState::Open, |step| node.roster(|all| all.step(step)))
-    }
-
-    /// Returns once the writer step has failed or been troubled for too long, or, with
-    /// `or_succeeded`, has succeeded. The roster has then been brought up to date.
-    async fn given_up(&self, node: &Node, or_succeeded: bool) -> Why {
-        let Some(step) = self.writer.clone() else { return pending().await };
-        let mut changes = node.roster_changes();
-        let mut deadline = None;
-        loop {
-            let state = self.state(node);
-            deadline = (state == StepState::Troubled && self.limit.is_none())
-                .then(|| deadline.unwrap_or_else(|| Instant::now() + TROUBLE_LIMIT));
-            if state == StepState::Failed || state == StepState::Succeeded && or_succeeded {
-                node.sync(Topic::Roster).await;
-                match self.state(node) {
-                    now if now != state => continue,
-                    StepState::Failed => return Why::StepFailed(step),
-                    _ => return Why::NeverWritten(step),
-                }
-            }
-            tokio::select! {
-                Ok(()) = changes.changed() => {}
-                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
-                    return Why::StepTroubled(step);
-                }
-                else => pending().await,
-            }
-        }
-    }
-}
-
-pub(crate) enum Walk {
-    Found(Place, Entry),
-    /// The first name on the path that does not exist.
-    Missing(Place),
-}
-
-/// Follows a path that is not empty from the top of the mount.
-pub(crate) async fn walk(node: &Node, path: &Name, sync: bool) -> Result<Walk> {
-    let (mut dir, mut so_far) = (DirId::ROOT, Name::default());
-    for name in path.split_inclusive(|&byte| byte == b'/') {
-        let inner = name.strip_suffix(b"/");
-        let name = inner.unwrap_or(name);
-        so_far = so_far.join(name);
-        if sync {
-            node.sync(Topic::Dir(dir)).await;
-            // Only a retired node is refused, and its next look waits.
-            let _ = node.mend_dir(dir, &name.into()).await;
-        }
-        let place = Place { dir, name: name.into(), path: so_far.clone() };
-        match node.look(dir, |view| view.get(name)).await {
-            None => return Ok(Walk::Missing(place)),
-            Some(entry) if inner.is_none() => return Ok(Walk::Found(place, entry)),
-            Some(Entry { kind: Kind::Dir(child), .. }) => dir = child,
-            // The kernel follows a link when it looks the path up again.
-            Some(entry @ Entry { kind: Kind::Symlink(_), .. }) => {
-                return Ok(Walk::Found(place, entry));
-            }
-            Some(_) => break,
-        }
-    }
-    Err(Why::Plain(libc::ENOTDIR).at(path))
+        .unwrap_or_else(|_| Err(Why::WaitLimit(limit).at(path).into()))
 }
 
 /// Waits until something exists at `path`, or cannot any more.
-pub(crate) async fn await_entry(node: &Node, path: &Name) -> Result<(Place, Entry)> {
+pub async fn await_entry(node: &Node, path: &Name) -> Result<(Place, Entry)> {
     let sources = Source::all(node, path);
     let limit = sources.iter().filter_map(|source| source.limit).max();
     within(path, limit, Duration::ZERO, await_entry_from(node, path, &sources)).await
@@ -299,7 +188,7 @@ enum Change {
 }
 
 /// Waits until `generation` no longer grows at `place`, and returns what is there then.
-pub(crate) async fn await_settled(node: &Node, place: &Place, generation: GenId) -> Option<Entry> {
+pub async fn await_settled(node: &Node, place: &Place, generation: GenId) -> Option<Entry> {
     let settled = node.wait_for(place.dir, Some(&place.name), |view, _| {
         let entry = view.get(&place.name);
         let found = entry.as_ref().and_then(|entry| entry.generation(generation));
@@ -309,12 +198,7 @@ pub(crate) async fn await_settled(node: &Node, place: &Place, generation: GenId)
 }
 
 /// Waits until a directory's rule fires, one of its members fails, or it can no longer fire.
-pub(crate) async fn await_fired(
-    node: &Node,
-    dir: DirId,
-    path: &Name,
-    rule: &DirRule,
-) -> Result<()> {
+pub async fn await_fired(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -> Result<()> {
     let source = Source { writer: rule.writer.clone(), limit: rule.wait_limit };
     let verdict = |info: &DirInfo| match info {
         _ if !info.exists => Some(Err(Why::Gone.at(path))),

@@ -12,20 +12,17 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use weir_process::{submissions, syscall};
 
-use crate::error::Why;
-use crate::processes::process::Process;
+use crate::submissions::{self, Rings};
+use crate::syscall;
 
 /// The kernel splits a call into pieces of no less than this.
 const PIECE_BYTES: usize = 252 << 10;
 const REMAINDERS_REMEMBERED: usize = 64;
-const NO_POSITION: &str =
-    "file position for io_uring, since the kernel does not move it; give each call an offset";
 
 /// One handle's.
 #[derive(Default)]
-pub(crate) struct Uring(Mutex<State>);
+pub struct Uring(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -41,7 +38,7 @@ struct State {
 
 /// One request.
 #[derive(Clone, Copy)]
-pub(crate) struct Part {
+pub struct Part {
     pub tid: u32,
     pub offset: u64,
     pub len: usize,
@@ -49,14 +46,14 @@ pub(crate) struct Part {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Suspicion {
+pub enum Suspicion {
     Remainder,
     NoOffset,
 }
 
 impl Uring {
-    /// `process` is the caller's, if that is known yet.
-    pub fn suspect(&self, part: Part, process: Option<&Process>) -> Option<Suspicion> {
+    /// `rings` are the caller's, if its process is known yet.
+    pub fn suspect(&self, part: Part, rings: Option<&Rings>) -> Option<Suspicion> {
         let state = &mut *self.0.lock();
         let end = |&(short, got): &(Part, usize)| short.offset + got as u64;
         let is_remainder = |it @ &(short, got): &(Part, usize)| {
@@ -71,7 +68,7 @@ impl Uring {
             return Some(Suspicion::Remainder);
         }
         let is_repeat = state.last_start.replace(part.offset) == Some(part.offset);
-        let is_clear = process.is_some_and(|Process { rings, .. }| {
+        let is_clear = rings.is_some_and(|rings| {
             if is_repeat && !std::mem::replace(&mut state.has_repeated, true) {
                 rings.look_again(part.tid);
             }
@@ -106,13 +103,13 @@ impl Uring {
     pub async fn judge(
         &self,
         (part, suspicion): (Part, Suspicion),
-        process: &Process,
+        rings: &Rings,
         inodes: [u64; 2],
-    ) -> Result<(), Why> {
-        if matches!(suspicion, Suspicion::Remainder) && is_submitting(part.tid, process).await {
-            return Err(Why::Plain(libc::EINTR));
+    ) -> Result<(), Suspicion> {
+        if matches!(suspicion, Suspicion::Remainder) && is_submitting(part.tid, rings).await {
+            return Err(Suspicion::Remainder);
         }
-        let queues = process.rings.find(part.tid).await;
+        let queues = rings.find(part.tid).await;
         if queues.is_none() && !self.is_doubted() {
             return Ok(());
         }
@@ -142,7 +139,7 @@ impl Uring {
             (!positions.is_empty()).then(|| positions.iter().any(|it| it.1 == part.offset));
         let is_sound = (!lacks_offset || is_at_position == Some(false))
             && (is_harmless || self.0.lock().doubt(part, way, is_at_position));
-        is_sound.then_some(()).ok_or(Why::Unsupported(NO_POSITION))
+        is_sound.then_some(()).ok_or(Suspicion::NoOffset)
     }
 }
 
@@ -194,12 +191,12 @@ impl Way {
 }
 
 /// A worker does not ask for remainders. Where calls are hidden, having a ring must do.
-async fn is_submitting(tid: u32, process: &Process) -> bool {
-    match weir_process::program(tid) {
+async fn is_submitting(tid: u32, rings: &Rings) -> bool {
+    match crate::program(tid) {
         name if name.starts_with("iou-") => !name.starts_with("iou-wrk"),
         _ => match syscall::Raw::of(tid).await {
             Some(call) => call.number == libc::SYS_io_uring_enter,
-            None => process.rings.find(tid).await.is_some(),
+            None => rings.find(tid).await.is_some(),
         },
     }
 }

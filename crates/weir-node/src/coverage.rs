@@ -6,7 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use weir_core::{GenId, Outcome, Query, Refusal, Request, RootOp, ShardId, ShardOp, State, TaskId};
-use weir_node::Node;
+
+use crate::Node;
 
 /// The longest range that a task may leave unread. File formats pad, and their readers skip that.
 const SLACK_BYTES: u64 = 4096;
@@ -18,11 +19,11 @@ const MARKED_AT_ONCE: usize = 4096;
 
 /// One task's, by file.
 #[derive(Default)]
-pub(crate) struct Reads(Mutex<HashMap<GenId, Arc<Coverage>>>);
+pub struct Reads(Mutex<HashMap<GenId, Arc<Coverage>>>);
 
 /// Shared by all of a task's handles on one file.
 #[derive(Default)]
-pub(crate) struct Coverage(Mutex<Covered>);
+pub struct Coverage(Mutex<Covered>);
 
 #[derive(Default)]
 struct Covered {
@@ -77,7 +78,7 @@ impl Reads {
 /// that counts as failed is run again, and needs its inputs.
 ///
 /// Only a retired node is refused, and the root's leader then does the rest.
-pub(crate) async fn mark(node: &Node, task: TaskId, step: &Arc<str>, mut read: Vec<GenId>) {
+pub async fn mark(node: &Node, task: TaskId, step: &Arc<str>, mut read: Vec<GenId>) {
     read.sort_unstable_by_key(|generation| generation.shard());
     let of_shards = read.chunk_by(|one, other| one.shard() == other.shard());
     for batch in of_shards.flat_map(|files| files.chunks(MARKED_AT_ONCE)).collect::<Vec<_>>() {

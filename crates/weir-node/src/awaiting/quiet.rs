@@ -4,14 +4,15 @@ use std::future::pending;
 use std::time::Duration;
 
 use weir_core::{DirView, Name};
-use weir_node::Node;
 
-use crate::error::Why;
-use crate::waits::paths::{Source, TROUBLE_LIMIT, Walk, walk};
+use crate::Node;
+use crate::awaiting::source::{Source, TROUBLE_LIMIT};
+use crate::awaiting::unmet::Why;
+use crate::awaiting::walk::{Walk, walk};
 
 /// Returns if a look for `path` is probably for an optional file, and only a person could end it: its
 /// rule does not spell it out, its step has no `tasks`, and its folder has long been left alone.
-pub(crate) async fn gone_quiet(node: &Node, path: &Name) -> Why {
+pub async fn gone_quiet(node: &Node, path: &Name) -> Why {
     let sources = Source::all(node, path);
     let is_vague = node.pipeline().takes_any_name(path) || sources.iter().any(Source::is_anybody);
     if !is_vague || sources.iter().all(|source| source.has_an_end(node)) {

@@ -8,15 +8,15 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use weir_core::{Name, State};
-use weir_node::Node;
 
-use crate::waits::paths::{Walk, walk};
+use crate::Node;
+use crate::awaiting::walk::{Walk, walk};
 
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
-pub(crate) const WANTED_FOR: Duration = Duration::from_millis(250);
+pub const WANTED_FOR: Duration = Duration::from_millis(250);
 
 /// Runs `wait`, which waits for the commit of `path`.
-pub(crate) async fn wanting<T>(node: &Node, path: &Name, wait: impl Future<Output = T>) -> T {
+pub async fn wanting<T>(node: &Node, path: &Name, wait: impl Future<Output = T>) -> T {
     let has_rule = node.pipeline().file_rule(path).is_some();
     match has_rule {
         true => wait.await,
@@ -25,11 +25,7 @@ pub(crate) async fn wanting<T>(node: &Node, path: &Name, wait: impl Future<Outpu
 }
 
 /// The same whatever its rule, since a failed task's file may be in the way.
-pub(crate) async fn wanting_to_write<T>(
-    node: &Node,
-    path: &Name,
-    wait: impl Future<Output = T>,
-) -> T {
+pub async fn wanting_to_write<T>(node: &Node, path: &Name, wait: impl Future<Output = T>) -> T {
     tokio::select! {
         biased;
         value = wait => value,

@@ -1,0 +1,17 @@
+//! Waiting for a path to exist, to commit or to fire, and knowing when it never will.
+
+mod paths;
+mod quiet;
+mod source;
+mod unmet;
+mod walk;
+mod wanting;
+
+pub use paths::{
+    are_committed, await_all, await_commit, await_entry, await_fired, await_settled, within,
+};
+pub use quiet::gone_quiet;
+pub use source::{Source, TROUBLE_LIMIT};
+pub use unmet::{Unmet, Why};
+pub use walk::{Place, Walk, walk};
+pub use wanting::{WANTED_FOR, wanting, wanting_to_write};

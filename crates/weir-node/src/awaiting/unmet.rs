@@ -1,0 +1,62 @@
+//! Why a wait has ended without what it was for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_core::Name;
+
+pub(super) type Result<T> = std::result::Result<T, Unmet>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{why}")]
+pub struct Unmet {
+    pub path: Name,
+    pub why: Why,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Why {
+    #[error("a name on the way to it is not a directory")]
+    NotDir,
+    #[error("it failed: {0}")]
+    Failed(Arc<str>),
+    #[error("it was deleted or replaced while it was open")]
+    Gone,
+    #[error("no live node holds it")]
+    Lost,
+    #[error("it does not exist, and its writer step {0:?} has succeeded")]
+    NeverWritten(String),
+    #[error("it does not exist, and its directory's rule has fired")]
+    LeftOut,
+    #[error("it does not exist, and {0}, of which it would be a part, has committed")]
+    NoSuchPart(Name),
+    #[error(
+        "it may or may not come, and nothing has changed in its folder for 10 minutes; \
+         if it is optional, narrow the rule's `path` or add the step to `poll`; \
+         if not, give the writer step `tasks` or the rule a `wait_limit`"
+    )]
+    Undecided,
+    #[error("its rule has not fired, and its writer step {0:?} has succeeded")]
+    NeverFired(String),
+    #[error(
+        "its writer step {0:?} had succeeded before it was made; \
+         `weir reset` starts another night, and `weir finish` ends the step anew"
+    )]
+    MadeLate(String),
+    #[error("its writer step {0:?} has failed")]
+    StepFailed(String),
+    #[error("its writer step {0:?} has had a lost or failed task for 10 minutes, with no retry")]
+    StepTroubled(String),
+    #[error("the wait reached its wait_limit of {0:?}")]
+    WaitLimit(Duration),
+    #[error("a file in it has failed")]
+    MemberFailed,
+    #[error("it waits for {0}, and {1}")]
+    Prerequisite(Name, Box<Why>),
+}
+
+impl Why {
+    pub fn at(self, path: &Name) -> Unmet {
+        Unmet { path: path.clone(), why: self }
+    }
+}
