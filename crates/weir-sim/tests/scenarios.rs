@@ -1,6 +1,8 @@
 //! Faults that once broke the core, and that random nights meet only rarely.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use rayon::prelude::*;
 use weir_core::{
@@ -449,5 +451,75 @@ fn a_leader_that_limps_hands_over_and_one_that_pauses_once_does_not() {
         let period_ms = [100, 200, 400][night.sim.world().setup.seed as usize % 3];
         limp(period_ms, 4000 / period_ms).await;
         assert_ne!(seats(night, group)[0], leader);
+    });
+}
+
+#[test]
+fn a_gateway_that_fails_delays_its_neighbours_once_and_briefly() {
+    use Fault::*;
+    let weather = Weather { latency: ms(1), ..Weather::default() };
+    [Crash, PowerCut, Pause, Limp, Deafen, Mute].into_par_iter().for_each(|fault| {
+        let timeout = ms(10_000);
+        let setup = Setup { nodes: 70, shards: 1, timeout, weather, ..night::plan(0).0 };
+        let ended = Sim::run(setup, async move |sim| {
+            let night = Night::new(sim.clone(), 0);
+            night.start_all().await;
+            night.recover().await;
+            let voters = [GroupId::Root, GroupId::Shard(ShardId(0))].map(|it| seats(&night, it));
+            let mut unseated = (16..32).map(NodeId).filter(|it| !voters.concat().contains(it));
+            let (gateway, neighbour) = (unseated.next().unwrap(), unseated.next().unwrap());
+            let neighbour = sim.server(sim.with(|it| it.pid(neighbour)).unwrap());
+            let slow = Rc::new(RefCell::new(Vec::new()));
+            let noted = slow.clone();
+            sim.world().spawn(neighbour.pid, async move |writer| {
+                for number in 0..100 {
+                    let (began, name) = (writer.sim.now(), number.to_string()[..].into());
+                    writer.create(DirId::ROOT, name, Over::Nothing, None).await.unwrap();
+                    let took = writer.sim.now() - began;
+                    noted.borrow_mut().extend((took > ms(100)).then_some(took));
+                    writer.sim.sleep(ms(50)).await;
+                }
+            });
+            sim.sleep(ms(500)).await;
+            match fault {
+                Crash => sim.world().stop(gateway, Stop::Crash),
+                PowerCut => sim.world().stop(gateway, Stop::PowerCut),
+                Deafen => sim.world().network.cut(neighbour.pid.node, gateway),
+                Mute => sim.world().network.cut(gateway, neighbour.pid.node),
+                _ => sim.world().pause(gateway),
+            }
+            while Rc::strong_count(&slow) > 1 {
+                sim.sleep(ms(360)).await;
+                if fault == Limp {
+                    sim.world().resume(gateway);
+                    sim.sleep(ms(40)).await;
+                    sim.world().pause(gateway);
+                }
+            }
+            slow.take()
+        });
+        let slow = ended.unwrap();
+        assert!(slow.len() == usize::from(fault != Crash), "{fault:?}: {slow:?}");
+        assert!(slow.iter().all(|&took| took < ms(300)), "{fault:?}: {slow:?}");
+    });
+}
+
+#[test]
+fn a_cluster_with_gateways_keeps_every_promise_through_faults() {
+    (0..6).into_par_iter().for_each(|seed| {
+        let setup = Setup { nodes: 66, shards: 2, ..night::plan(seed).0 };
+        let ended = Sim::run(setup, async move |sim| {
+            let night = Night::new(sim, 1);
+            night.start_all().await;
+            night.recover().await;
+            for (fault, first) in [(Fault::Pause, 16), (Fault::Crash, 32), (Fault::Isolate, 0)] {
+                let voters = night.operator().core(|core, _| core.roster().seats.clone());
+                let is_unseated = |node: &NodeId| voters.values().all(|it| !it.contains(node));
+                night.inflict(fault, (first..).map(NodeId).find(is_unseated).unwrap()).await;
+                night.recover().await;
+            }
+            night.finish().await
+        });
+        ended.unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
 }

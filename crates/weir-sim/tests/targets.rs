@@ -51,8 +51,23 @@ fn a_scan_meets_no_cold_link_and_a_lost_rack_delays_it_by_three_seconds_at_most(
     (0..4).into_par_iter().for_each(|seed| {
         // If each node had to connect to a leader, the creates would take half a second.
         let cost = Cost { per_handshake: ms(10), ..Cost::default() };
-        let scans = scans::measure((seed, 50, cost), 2, ms(20), Some(scans::Loss::Rack)).unwrap();
+        let scans = scans::measure(
+            (seed, 50, cost),
+            (2, scans::SCAN_EVERY),
+            ms(20),
+            Some(scans::Loss::Rack),
+        )
+        .unwrap();
         assert!(scans[1].create < ms(200) && scans[0].end_p99 < ms(50), "{scans:?}");
         assert!((ms(500)..ms(3000)).contains(&(scans[1].firing - scans[0].firing)), "{scans:?}");
     });
+}
+
+#[test]
+fn gateways_spare_a_leader_the_packets_of_a_scans_end() {
+    // Without them it is 160 ms.
+    let cost = Cost { per_message: ms(1) / 2, ..Cost::default() };
+    let scans = scans::measure((0, 150, cost), (2, ms(20_000)), ms(20), None).unwrap();
+
+    assert!(scans.iter().all(|scan| scan.end_median < ms(110)), "{scans:?}");
 }

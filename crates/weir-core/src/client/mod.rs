@@ -28,7 +28,7 @@ const RESEND_AFTER: Duration = Duration::from_millis(700);
 
 /// In a large cluster, a request waits this long at most for the answer to the last ones that went
 /// to its group, so that those of a node's many writers share a packet.
-const SHARE_FOR: Duration = Duration::from_millis(15);
+const SHARE_FOR: Duration = Duration::from_millis(8);
 
 /// Who is waiting for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

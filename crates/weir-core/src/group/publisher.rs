@@ -30,6 +30,8 @@ struct Published {
     /// The version last pushed, once this node's view has asked for the topic.
     version: Option<u64>,
     pushed_at: Duration,
+    /// A directory's firing is pushed at once.
+    has_fired: bool,
     changes: Vec<Change>,
     tree: Tree,
 }
@@ -96,7 +98,10 @@ impl Publisher {
         self.dirty.retain(|&topic| {
             let Some(published) = self.topics.get_mut(&topic) else { return false };
             let is_large = published.tree.places.len() > FAN_OUT * (FAN_OUT + 1);
-            let gathers = is_large && !out.is_due(published.pushed_at + GATHER_FOR);
+            let has_fired =
+                matches!(published.changes.last(), Some(Change::Info(info)) if info.fired);
+            let is_news = !std::mem::replace(&mut published.has_fired, has_fired) && has_fired;
+            let gathers = is_large && !is_news && !out.is_due(published.pushed_at + GATHER_FOR);
             if !gathers {
                 published.push(topic, machine.version(topic), out);
             }

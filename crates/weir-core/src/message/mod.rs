@@ -49,6 +49,16 @@ pub(crate) enum Body {
     Wanted(GenId),
     Bypass(Bypass),
     Standby(ToStandby),
+    Gateway(Gateway),
+}
+
+/// Between a node and a shard's leader, by way of that node's gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Gateway {
+    /// To be passed on to this node.
+    To(NodeId, Box<Body>),
+    /// Passed on for this node.
+    From(NodeId, Box<Body>),
 }
 
 /// What one node's standby says to another's.

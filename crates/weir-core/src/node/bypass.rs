@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::message::{Body, Bypass, ToLeader, ToView};
+use crate::message::{Body, Bypass, Gateway, ToLeader, ToView};
 use crate::outbox::Outbox;
 use crate::{Config, Effect, Message, NodeId, Roster};
 
@@ -59,9 +59,13 @@ impl Bypasses {
         }
         let peer = self.peers.entry(to).or_default();
         peer.sent_at = now;
-        match &message.0 {
+        let content = match &message.0 {
+            Body::Gateway(Gateway::To(_, body) | Gateway::From(_, body)) => body,
+            body => body,
+        };
+        match content {
             // Nothing is owed for these, and a leader sends them to hundreds.
-            Body::Lease { .. } | Body::Reply(_) => {}
+            Body::Lease { .. } | Body::Reply(_) | Body::View(_, ToView::Parent(_)) => {}
             body if is_push(body) => {}
             Body::Leader(_, ToLeader::Sizes(_)) => {
                 _ = peer.silent_since.get_or_insert(now + SILENT_FOR)

@@ -1,6 +1,7 @@
 //! One node's core: routes inputs to its parts, and keeps them moving.
 
 mod bypass;
+mod gateway;
 mod recovery;
 mod room;
 
@@ -9,6 +10,7 @@ use std::hash::{BuildHasher, Hasher};
 use std::time::Duration;
 
 use self::bypass::Bypasses;
+use self::gateway::Gateways;
 pub use self::room::Footprint;
 use crate::client::{Asker, Client, Copies, Found, Founding, Membership, Pending, Sizes};
 use crate::group::{Around, Group};
@@ -47,6 +49,7 @@ pub struct Core {
     taken: BTreeSet<(GroupId, Seat)>,
     rolls: Rolls,
     bypasses: Bypasses,
+    gateways: Gateways,
     footprint: Footprint,
     said_full_at: Duration,
     started_at: Duration,
@@ -83,6 +86,7 @@ impl Core {
             taken: BTreeSet::new(),
             rolls: Rolls::default(),
             bypasses: Bypasses::default(),
+            gateways: Gateways::default(),
             footprint: Footprint::default(),
             said_full_at: Duration::ZERO,
             started_at: now.steady,
@@ -223,7 +227,10 @@ impl Core {
         let out = &mut self.out;
         match input {
             Input::Message { from, message } => {
-                if let Some((from, body)) = self.bypasses.receive(from, message.0, out) {
+                self.gateways.heard(from, &message.0, out.now);
+                if let Some((from, body)) = self.bypasses.receive(from, message.0, out)
+                    && let Some((from, body)) = self.gateways.receive(from, body, out)
+                {
                     self.on_message(from, body);
                 }
             }
@@ -269,7 +276,7 @@ impl Core {
         effects.sort_by_key(|effect| {
             matches!(effect, Effect::Send { message: crate::Message(Body::Reply(_)), .. })
         });
-        let effects = effects.into_iter();
+        let effects = effects.into_iter().map(|effect| self.gateways.route(effect, &self.out));
         effects.map(|effect| self.bypasses.route(effect, self.out.now)).collect()
     }
 
@@ -323,6 +330,11 @@ impl Core {
         }
         self.membership.advance(&self.config, &mut self.client, &mut self.out);
         self.copies.advance(&mut self.client);
+        if self.gateways.advance(&mut self.out) {
+            for group in self.views.roster().shards().map(GroupId::Shard) {
+                self.send_again(group, false);
+            }
+        }
         let (groups, mut around) = self.split();
         for group in groups.values_mut().filter(|group| group.ended.is_none()) {
             group.advance(&mut around);
@@ -355,6 +367,7 @@ impl Core {
     fn follow_roster(&mut self) {
         let roster = self.views.roster();
         self.copies.roster_changed(roster);
+        self.gateways.follow(roster, &mut self.out);
         let Some(me) = self.incarnation() else { return };
         if roster.is_retired(me) {
             self.membership.is_removed |= roster.members[&me.node()].standing == Standing::Removed;
@@ -395,6 +408,7 @@ impl Core {
     fn link_broke(&mut self, node: NodeId) {
         self.groups.values_mut().for_each(|group| group.link_broke(node));
         self.client.link_broke(node);
+        self.gateways.link_broke(node);
         self.views.link_broke(node, &mut self.out);
     }
 
@@ -440,7 +454,7 @@ impl Core {
             Body::View(topic, message) => self.views.handle(from, topic, message, out),
             Body::Holder(message) => self.copies.handle(message, out),
             Body::Wanted(generation) => out.emit(Effect::Wanted(generation)),
-            Body::Bypass(_) | Body::Standby(_) => {}
+            Body::Bypass(_) | Body::Standby(_) | Body::Gateway(_) => {}
             Body::Roll(id, message) => self.on_roll(from, id, message),
         }
     }
@@ -463,13 +477,18 @@ impl Core {
         self.founding.is_founded = true;
         let found = self.client.routes.leads(group, leader, term);
         if found != Found::Nothing {
-            self.client.resend(group);
-            self.sizes.forget(group);
-            if group == GroupId::Root {
-                self.membership.beat_now();
-            }
-            self.views.leader_found(group, found == Found::NewLeader, &mut self.out);
+            self.send_again(group, found == Found::NewLeader);
         }
+    }
+
+    /// What was sent to the group's leader may have been lost.
+    fn send_again(&mut self, group: GroupId, is_new_leader: bool) {
+        self.client.resend(group);
+        self.sizes.forget(group);
+        if group == GroupId::Root {
+            self.membership.beat_now();
+        }
+        self.views.leader_found(group, is_new_leader, &mut self.out);
     }
 
     fn on_reply(&mut self, pending: Pending, reply: Reply) {

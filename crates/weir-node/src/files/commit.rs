@@ -1,5 +1,7 @@
 //! Ending a generation that grows here: its second copy and its commit, or its failure.
 
+use std::time::Instant;
+
 use weir_core::{Answer, Failure, Fate, GenId, PROGRESS_EVERY, Refusal, Request, ShardOp, Sum};
 use weir_data_io::{Catalog, WriteError};
 
@@ -30,16 +32,21 @@ impl Writer {
     pub async fn commit(&self, mtime_ns: Option<i64>) -> Result<Sum, Refusal> {
         let generation = self.id();
         let mut replaced = self.node.0.replacing.take(generation);
+        let began = Instant::now();
         loop {
             let (sum, second) = match self.seal().await {
                 Ok(sealed) => sealed,
                 Err(cause) => return Err(self.cannot_seal(cause).await),
             };
+            let sealed = Instant::now();
             if let Some(old) = replaced.take() {
                 self.node.outlast(&old, generation, &[generation.home, second]).await;
             }
             match self.log(ShardOp::Commit { generation, sum, second, mtime_ns }).await {
                 Ok(_) => {
+                    let (second_us, log_us) =
+                        ((sealed - began).as_micros(), sealed.elapsed().as_micros());
+                    tracing::debug!(shard = generation.shard().0, second_us, log_us, "committed");
                     let holders = vec![generation.home, second];
                     self.node.0.data.settle(generation, Fate::Committed { sum, holders });
                     return Ok(sum);

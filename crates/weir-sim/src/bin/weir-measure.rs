@@ -41,6 +41,9 @@ enum Command {
         nodes: u16,
         #[arg(long, default_value_t = 3)]
         scans: usize,
+        /// Seconds from the start of one scan to the next
+        #[arg(long, default_value_t = scans::SCAN_EVERY.as_secs())]
+        every_s: u64,
         /// How far apart a scan's closes are
         #[arg(long, default_value_t = 20)]
         spread_ms: u64,
@@ -99,7 +102,8 @@ fn main() -> Result<(), Violation> {
         Command::Directory { watchers, files, cost } => {
             directory::measure(0, watchers, files as usize, cost.into()).map(print)
         }
-        Command::Scans { nodes, scans, spread_ms, loss, seed, cost } => {
+        Command::Scans { nodes, scans, every_s, spread_ms, loss, seed, cost } => {
+            let scans = (scans, Duration::from_secs(every_s));
             let scans = scans::measure((seed, nodes, cost.into()), scans, ms(spread_ms), loss);
             scans.map(|scans| scans.into_iter().for_each(print))
         }

@@ -14,7 +14,7 @@ use crate::{Violation, ms};
 
 const WRITERS_PER_NODE: usize = 8;
 const WRITING_FOR: Duration = ms(8000);
-const SCAN_EVERY: Duration = ms(144_000);
+pub const SCAN_EVERY: Duration = ms(144_000);
 
 /// What loses power just before a scan's files are closed. None of its chunks is there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -51,7 +51,7 @@ struct Work {
 /// strikes the last scan.
 pub fn measure(
     setup_of: (u64, u16, Cost),
-    scans: usize,
+    (scans, every): (usize, Duration),
     spread: Duration,
     loss: Option<Loss>,
 ) -> Result<Vec<Scan>, Violation> {
@@ -65,7 +65,7 @@ pub fn measure(
         }
         let mut all = Vec::new();
         for nth in 1..=scans {
-            sim.sleep(SCAN_EVERY - WRITING_FOR).await;
+            sim.sleep(every.saturating_sub(WRITING_FOR)).await;
             let name = format!("scan-{:x}", sim.world().rng.u32(..));
             all.push(scan(&night, name, chunks, spread, loss.filter(|_| nth == scans)).await);
         }

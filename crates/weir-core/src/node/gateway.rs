@@ -1,0 +1,194 @@
+//! In a very large cluster, a few neighbours reach the shards' leaders through one of them.
+//!
+//! All nodes start and end a scan together, and a leader's time goes on packets, not on what is in
+//! them. A *gateway* puts its neighbours' requests into one packet, and is sent their replies in one.
+//! It is only ever a short cut: a request that is sent again goes directly, and a gateway that is
+//! slow to answer a ping is done without.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::message::{Body, Bypass, Gateway, ToLeader, ToView};
+use crate::outbox::Outbox;
+use crate::{Effect, GroupId, Message, NodeId, RequestId, Roster};
+
+/// How many nodes in a row share a gateway, and the most that a cluster has without any.
+const NEIGHBOURS: u16 = 16;
+const DIRECT_UP_TO: usize = 64;
+
+/// After it has passed something on to a leader, a gateway gathers what comes for this long.
+const GATHER_FOR: Duration = Duration::from_millis(5);
+
+/// A gateway that has been sent a request is pinged after this much silence, and then given up.
+const PING_AFTER: Duration = Duration::from_millis(80);
+const GIVE_UP_AFTER: Duration = Duration::from_millis(250);
+const GIVEN_UP_FOR: Duration = Duration::from_secs(30);
+
+/// Sizes get no answer, so they call for a ping only after this much silence.
+const SIZES_PING_AFTER: Duration = Duration::from_millis(500);
+
+/// This many packets for one group, each this soon after the last, are a program that waits for one
+/// answer after another. It would feel the longer way.
+const SERIES: (u32, Duration) = (24, Duration::from_millis(20));
+
+#[derive(Default)]
+pub(crate) struct Gateways {
+    /// This node's gateway, unless that is itself.
+    own: Option<NodeId>,
+    given_up_until: Duration,
+    heard_at: Duration,
+    /// Since when it should have said something, and whether it has been pinged for that.
+    doubted: Option<(Duration, bool)>,
+    sent: BTreeMap<GroupId, Sent>,
+    /// As a gateway: what waits for each leader, and when that one may next be sent anything.
+    gathered: BTreeMap<NodeId, (Vec<Body>, Duration)>,
+    /// As a leader: the gateway by which each node's last request came.
+    ways_back: BTreeMap<NodeId, NodeId>,
+}
+
+#[derive(Default)]
+struct Sent {
+    highest: Option<RequestId>,
+    at: Duration,
+    in_a_row: u32,
+}
+
+impl Gateways {
+    /// Takes the first live neighbour among those with the fewest seats, and makes the connection before it is needed.
+    pub fn follow(&mut self, roster: &Roster, out: &mut Outbox) {
+        let first = NodeId(out.me.0 / NEIGHBOURS * NEIGHBOURS);
+        let live = roster
+            .members
+            .range(first..=NodeId(first.0 + (NEIGHBOURS - 1)))
+            .filter(|(_, it)| it.is_live());
+        let seats = |node: &NodeId| roster.seats.values().filter(|it| it.contains(node)).count();
+        let best = live.map(|(&node, _)| node).min_by_key(seats);
+        let own = best.filter(|&node| node != out.me && roster.members.len() > DIRECT_UP_TO);
+        if std::mem::replace(&mut self.own, own) != own {
+            (self.given_up_until, self.doubted) = (Duration::ZERO, None);
+            own.into_iter().for_each(|own| out.send(own, Body::Bypass(Bypass::Ping)));
+        }
+    }
+
+    /// Readdresses a message that is about to leave, if it is to go by a gateway.
+    pub fn route(&mut self, effect: Effect, out: &Outbox) -> Effect {
+        let Effect::Send { to, message: Message(body) } = effect else { return effect };
+        let via = match &body {
+            Body::Leader(group @ GroupId::Shard(_), message) => {
+                self.way_up(to, *group, message, out.now)
+            }
+            // A leader that names itself as the parent sends the view next, and that must not overtake.
+            Body::View(_, ToView::Parent(parent)) if *parent == out.me => None,
+            Body::Reply(_) | Body::View(_, ToView::Parent(_)) => self.ways_back.get(&to).copied(),
+            _ => None,
+        };
+        let (to, body) = match via {
+            Some(via) => (via, Body::Gateway(Gateway::To(to, Box::new(body)))),
+            None => (to, body),
+        };
+        Effect::Send { to, message: Message(body) }
+    }
+
+    fn way_up(
+        &mut self,
+        leader: NodeId,
+        group: GroupId,
+        message: &ToLeader,
+        now: Duration,
+    ) -> Option<NodeId> {
+        let own = self.own.filter(|&own| own != leader && now >= self.given_up_until)?;
+        let is_answered = match message {
+            ToLeader::Ask(ask) if self.sent.entry(group).or_default().is_lone(ask.id, now) => true,
+            ToLeader::Watch { have: None, avoid: None, .. } => true,
+            ToLeader::Sizes(_) | ToLeader::Unwatch(_) => false,
+            _ => return None,
+        };
+        if is_answered || now > self.heard_at + SIZES_PING_AFTER {
+            self.doubted.get_or_insert((now, false));
+        }
+        Some(own)
+    }
+
+    /// Only an answer shows that the gateway hears this node.
+    pub fn heard(&mut self, node: NodeId, body: &Body, now: Duration) {
+        let is_answer =
+            matches!(body, Body::Bypass(Bypass::Pong) | Body::Gateway(Gateway::From(..)));
+        if is_answer && self.own == Some(node) {
+            (self.heard_at, self.doubted) = (now, None);
+        }
+    }
+
+    /// Gives a message's true sender and its content, unless it was only to be passed on.
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        body: Body,
+        out: &mut Outbox,
+    ) -> Option<(NodeId, Body)> {
+        let (sender, body, via) = match body {
+            Body::Gateway(Gateway::To(to, body)) => {
+                let is_for_leader = matches!(*body, Body::Leader(..));
+                let onward = Body::Gateway(Gateway::From(from, body));
+                match is_for_leader {
+                    true => self.gathered.entry(to).or_default().0.push(onward),
+                    false => out.send(to, onward),
+                }
+                return None;
+            }
+            Body::Gateway(Gateway::From(sender, body)) => (sender, *body, Some(from)),
+            body => (from, body, None),
+        };
+        if let Body::Leader(GroupId::Shard(_), ToLeader::Ask(_) | ToLeader::Watch { .. }) = body {
+            match via {
+                Some(via) => self.ways_back.insert(sender, via),
+                None => self.ways_back.remove(&sender),
+            };
+        }
+        Some((sender, body))
+    }
+
+    pub fn link_broke(&mut self, node: NodeId) {
+        self.ways_back.retain(|_, via| *via != node);
+        if self.own == Some(node) {
+            self.doubted = Some((Duration::ZERO, true));
+        }
+    }
+
+    /// Passes on what is due. True if it has given up its own gateway, and what went there may be lost.
+    pub fn advance(&mut self, out: &mut Outbox) -> bool {
+        self.gathered.retain(|&leader, (waiting, free_at)| {
+            if !waiting.is_empty() && out.is_due(*free_at) {
+                waiting.drain(..).for_each(|body| out.send(leader, body));
+                *free_at = out.now + GATHER_FOR;
+            }
+            out.now < *free_at
+        });
+        let (Some(own), Some((since, is_pinged))) = (self.own, &mut self.doubted) else {
+            return false;
+        };
+        if !*is_pinged && out.is_due(*since + PING_AFTER) {
+            // This node may have been held up itself.
+            (*since, *is_pinged) = (out.now - PING_AFTER, true);
+            out.send(own, Body::Bypass(Bypass::Ping));
+        }
+        let is_silent = *is_pinged && out.is_due(*since + GIVE_UP_AFTER);
+        if is_silent {
+            tracing::debug!("doing without the gateway, node {}", own.0);
+            (self.given_up_until, self.doubted) = (out.now + GIVEN_UP_FOR, None);
+        }
+        is_silent
+    }
+}
+
+impl Sent {
+    /// Counts a request, and says whether it is neither a repeat nor one of a series.
+    fn is_lone(&mut self, id: RequestId, now: Duration) -> bool {
+        let (most, gap) = SERIES;
+        if now > self.at {
+            self.in_a_row = if now < self.at + gap { self.in_a_row.saturating_add(1) } else { 1 };
+        }
+        let is_new = self.highest < Some(id);
+        (self.highest, self.at) = (self.highest.max(Some(id)), now);
+        is_new && self.in_a_row < most
+    }
+}
