@@ -26,8 +26,7 @@ would meet the end of a file that its node still shows as growing. It was not bu
 
 A new leader that greeted every member at once changed nothing (1.9 to 2.0 s), since the roster tells them as soon. It was not kept.
 
-A leader that limps, but is never silent for a second, stays the leader. Handing over whenever it is held up would also move a leader that is only busy, and
-each move loads every view again.
+A leader that limps, but is never silent for a second, stayed the leader then. [It now hands over](heartbeats.md#a-leader-that-limps).
 
 ## What was taken out
 
@@ -41,3 +40,33 @@ switches in one release build, on 8 cores of an idle machine, in turn, three run
 | The catalog's thread does not linger | 196, 197, 182 | 171, 183, 160 | 3,670, 3,300, 3,060 |
 
 Lingering may have been worth 8% of that p99, though not of the median (58 against 53 ms) or the firing. Both went in `02fbdbf`, whose parent has them.
+
+## Gateways
+
+On 500 real hosts that build took 0.22 s from a close to its end-of-file (p99), and 0.32 to 0.49 s to the firing. Seven cores in one process showed that the work
+itself is small: 1,600 commits cost the leader 18 ms, a follower 10 and a view 5. The rest is some 900 packets. So the idea that was turned down above was built after all,
+with a cure for the limping relay: a request that is sent again goes directly, and a gateway that does not answer a ping is done without. Such a fault costs its fifteen
+neighbours 0.25 s, once.
+
+Simulated as above, with 120 µs a packet, two scans each:
+
+| | Close to end-of-file, p99, ms | To the firing, ms | Longest wait for a create's log entry, ms |
+|---|---|---|---|
+| No gateways | 151, 123 | 239, 245 | 283, 380 |
+| Gateways that gather for 3 ms; a node's requests wait up to 15 | 67, 65 | 94, 96 | 166, 133 |
+| Requests wait up to 5 ms | 61, 66 | 89, 84 | 130, 184 |
+| Up to 8 | 65, 68 | 90, 89 | 133, 194 |
+| Up to 8, and gateways gather for 6 | 61, 59 | 93, 87 | 139, 206 |
+| Up to 8, and pushes every 5 ms, not 10 | 64, 80 | 94, 98 | 129, 146 |
+| Up to 8, and six children for each relay, not four | 69, 66 | 106, 90 | 125, 192 |
+
+Only the gateways matter. We kept 8 and 5 ms, since on 50 nodes 8 gave a p99 of 25 ms where 15 gave 28 and 5 gave 33. What is left is mostly the leader's 2 MB, half of it pushes.
+
+| Not built | Why |
+|---|---|
+| Requests go up the push tree | Up to four hops, through nodes that change with each directory |
+| The gateways are the push tree | Two hops, and no watch at the leader. But each would send the sizes of 50,000 growing files to 15 nodes: about 30 MB/s |
+| A reader is pushed only the names that it waits for | It saves each node 5 ms, and a view would no longer be whole |
+| Short scheduler slices for the catalog's thread | Beside four busy programs, a test program woke 0.1 to 3 ms late at the ninth decile, for 3.7, and later at p99 |
+
+A program that waits for one answer after another would feel the extra hop, so after 24 in a row its node goes directly.
