@@ -17,6 +17,7 @@ mod locks;
 mod log;
 mod names;
 mod node;
+mod random;
 mod rank;
 mod replacing;
 mod save;

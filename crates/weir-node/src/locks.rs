@@ -39,7 +39,7 @@ impl Node {
 
     async fn try_lock(self, span: LockSpan) -> Result<NodeLock, Refusal> {
         self.serving().await;
-        let (id, holder) = (crate::node::random(), self.incarnation());
+        let (id, holder) = (crate::random::random(), self.incarnation());
         let answer = self.call(Request::Shard(span.shard(), ShardOp::Lock { id, span })).await?;
         let Outcome::Locked(grant) = answer else {
             return Err(Refusal::Invalid(format!("the catalog gave {answer:?} for a lock")));

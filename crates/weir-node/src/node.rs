@@ -24,6 +24,7 @@ use crate::clock;
 use crate::first_use::FirstUses;
 use crate::links::Links;
 use crate::log::{Log, Owner};
+use crate::random::random;
 use crate::rank::ranks;
 use crate::replacing::Replacing;
 use crate::save::Saves;
@@ -352,9 +353,4 @@ fn config(cluster: &Cluster, spec: &NodeSpec, catalog_bytes: usize) -> Config {
         catalog_bytes,
         seed: random(),
     }
-}
-
-/// From the operating system, by way of the standard library's hash keys.
-pub(crate) fn random() -> u64 {
-    std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ())
 }

@@ -187,7 +187,7 @@ impl Draft {
     fn create(destination: PathBuf, generation: GenId) -> io::Result<Self> {
         let folder = drafts_of(&destination);
         let prefix = format!("{generation}.");
-        let path = folder.join(format!("{prefix}{:016x}", crate::node::random()));
+        let path = folder.join(format!("{prefix}{:016x}", crate::random::random()));
         create_dirs(folder.parent().unwrap_or(&folder))?;
         fs::create_dir_all(&folder)?;
         let draft = Self { file: File::create_new(&path)?, path, folder, destination };

@@ -11,7 +11,7 @@ use weir_core::Name;
 use weir_node::awaiting::Place;
 
 use crate::calls::access::Access;
-use crate::calls::ahead::{create, small_files};
+use crate::calls::ahead::{file, small_files};
 use crate::calls::call::Call;
 use crate::calls::caller::places;
 use crate::calls::lookup::found::Found;
@@ -37,7 +37,7 @@ pub(crate) async fn create(
 ) -> Result<(Found, Opened)> {
     let is_second_walk = call.take_second_walk().is_some();
     let ahead = match is_second_walk {
-        false => create::start_ahead(call, parent, &name, mode, access).await.transpose(),
+        false => file::start_ahead(call, parent, &name, mode, access).await.transpose(),
         true => None,
     };
     let started = match ahead {
@@ -46,7 +46,7 @@ pub(crate) async fn create(
             let place = places::new_place(call, parent, name.clone()).await?;
             match small_files::start_small(call, &place, mode, access).await? {
                 Some(hold) => Ok(hold),
-                None if create::is_crowded(call, parent, access) && !is_second_walk => {
+                None if file::is_crowded(call, parent, access) && !is_second_walk => {
                     let (path, want) = (place.path, Want::Create { mode });
                     return Err(call.second_walk(SecondWalk { path, want, fetched: None }));
                 }

@@ -2,9 +2,9 @@
 
 use core::sync::atomic::Ordering::Relaxed;
 
-use super::kernel;
+use super::kernel::{self, Part};
 use super::slots::Cursor;
-use super::transfer::{Claim, Outcome, Part, Transfer};
+use super::transfer::{Claim, Outcome, Transfer};
 use crate::log::{RUNS, Run};
 use crate::ring::Ring;
 

@@ -6,7 +6,6 @@ use core::mem::MaybeUninit;
 use core::sync::atomic::AtomicPtr;
 use core::sync::atomic::Ordering::Relaxed;
 
-use super::transfer::Part;
 use crate::Address;
 use crate::board::{WATCH, Watch};
 use crate::ring::{LEND, Order};
@@ -21,6 +20,14 @@ const F_SETSIG: usize = 10;
 const F_GETSIG: usize = 11;
 /// The signal that an open file would raise anyway, so naming it changes nothing for a program.
 const MARK: usize = 29;
+
+/// A `struct iovec`.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Part {
+    pub start: *mut u8,
+    pub len: usize,
+}
 
 /// The kernel's `struct statx`.
 #[repr(C)]

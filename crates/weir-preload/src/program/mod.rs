@@ -9,6 +9,7 @@ mod controls;
 mod edits;
 mod guarded;
 mod kernel;
+mod originals;
 mod polls;
 mod slots;
 mod stdio;
@@ -34,7 +35,7 @@ static START: extern "C" fn() = start;
 
 /// Runs when the library is loaded.
 extern "C" fn start() {
-    calls::find_originals();
+    originals::find_originals();
     // SAFETY: the name is a C string.
     let flag = unsafe { sys::dlsym(null_mut(), c"__libc_single_threaded".as_ptr()) };
     SINGLE_THREADED.store(flag.cast(), Relaxed);
@@ -46,7 +47,7 @@ extern "C" fn start() {
     };
     polls::set_mount(variable(c"WEIR_MOUNT").unwrap_or_default());
     DEVICE.store(variable(DEVICE_VARIABLE).and_then(parse).unwrap_or(0), Relaxed);
-    if device().is_some() && calls::is_last() {
+    if device().is_some() && originals::is_last() {
         stdio::divert();
     }
 }

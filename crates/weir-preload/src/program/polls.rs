@@ -5,9 +5,9 @@ use core::mem::MaybeUninit;
 use core::sync::atomic::Ordering::Relaxed;
 use core::sync::atomic::{AtomicU32, AtomicU64};
 
-use super::calls::is_last;
 use super::guarded::{Guarded, Lazy};
 use super::kernel;
+use super::originals::is_last;
 use crate::Address;
 use crate::board::{Board, Watch, digest};
 

@@ -135,7 +135,7 @@ impl Stream {
     fn look(self, call_bytes: u64, end: Option<u64>) -> Option<()> {
         let (device, habit) = (super::device()?, habit(self.fd));
         let file = kernel::identify(self.fd, c"").filter(|file| file.device() == device)?;
-        super::calls::is_last().then_some(())?;
+        super::originals::is_last().then_some(())?;
         let is_same = habit.inode.swap(file.inode as u32, Relaxed) == file.inode as u32;
         let looks = if is_same { habit.looks.load(Relaxed).saturating_add(1) } else { 1 };
         habit.looks.store(looks, Relaxed);

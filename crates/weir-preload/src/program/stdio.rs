@@ -8,10 +8,10 @@ use core::ffi::{c_int, c_void};
 use core::sync::atomic::AtomicPtr;
 use core::sync::atomic::Ordering::Relaxed;
 
-use super::calls::original::{file_read, file_seek, file_write};
-use super::kernel;
+use super::kernel::{self, Part};
+use super::originals::original::{file_read, file_seek, file_write};
 use super::slots::{self, Stream};
-use super::transfer::{Part, Transfer};
+use super::transfer::Transfer;
 use crate::sys;
 
 /// The entries of `_IO_file_jumps`.
@@ -68,7 +68,9 @@ unsafe fn transfer(
 unsafe extern "C" fn fill(file: *mut File, start: *mut u8, len: isize) -> isize {
     // SAFETY: stdio passes a stream that this thread may use, and a buffer of `len` bytes.
     unsafe {
-        transfer(file, false, Part { start, len: len as usize }, || file_read(file, start, len))
+        transfer(file, false, Part { start, len: len as usize }, || {
+            file_read(file.cast(), start, len)
+        })
     }
 }
 
@@ -79,7 +81,7 @@ unsafe extern "C" fn empty(file: *mut File, start: *mut u8, len: isize) -> isize
     unsafe {
         let moved = transfer(file, true, Part { start, len: len as usize }, || {
             was_theirs = true;
-            file_write(file, start, len)
+            file_write(file.cast(), start, len)
         });
         if was_theirs {
             return moved;
@@ -89,13 +91,13 @@ unsafe extern "C" fn empty(file: *mut File, start: *mut u8, len: isize) -> isize
         } else if (*file).offset >= 0 {
             (*file).offset += moved as i64;
         }
-        moved + file_write(file, start.offset(moved), len - moved)
+        moved + file_write(file.cast(), start.offset(moved), len - moved)
     }
 }
 
 unsafe extern "C" fn seek(file: *mut File, offset: i64, whence: c_int) -> i64 {
     // SAFETY: stdio passes a stream that this thread may use.
-    let (fd, moved) = unsafe { ((*file).fd, file_seek(file, offset, whence)) };
+    let (fd, moved) = unsafe { ((*file).fd, file_seek(file.cast(), offset, whence)) };
     slots::has_moved(fd, moved as u64);
     moved
 }

@@ -8,22 +8,14 @@ use core::ffi::c_int;
 use core::ops::Range;
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use super::calls::original::{pread, pwrite};
-use super::kernel;
+use super::kernel::{self, Part};
+use super::originals::original::{pread, pwrite};
 use super::slots::{self, Stream};
 use crate::ring::{Order, Ring};
 use crate::sys;
 
 /// A longer wait is handed to the mount, where `weir status` shows it and `wait_limit` ends it.
 const WAIT_NS: u64 = 20_000_000;
-
-/// A `struct iovec`.
-#[repr(C)]
-#[derive(Clone, Copy)]
-pub struct Part {
-    pub start: *mut u8,
-    pub len: usize,
-}
 
 #[derive(Clone, Copy)]
 pub struct Transfer {
@@ -51,7 +43,7 @@ impl Transfer {
     /// The parts must be valid for that call.
     pub unsafe fn run(self, ask_kernel: impl FnOnce() -> isize) -> isize {
         let mut claimed = None;
-        super::calls::test_cancel();
+        super::originals::test_cancel();
         // SAFETY: passed on to the caller.
         let outcome = slots::with_ring(self.stream.fd, |ring, cursor| unsafe {
             match (self.len()?, ring.is_log(), self.stream.writes) {

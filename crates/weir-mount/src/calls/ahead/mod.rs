@@ -14,7 +14,7 @@
 //! | CREATE | a file that grows before the log knows of it |
 //! | `stat` and `access` of those | what was last seen |
 
-pub mod create;
+pub mod file;
 pub mod grace;
 pub mod guesses;
 pub mod mkdir;

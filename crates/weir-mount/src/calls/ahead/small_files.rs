@@ -13,7 +13,7 @@ use weir_rules::FileCommit;
 use weir_tasks::{Start, Terms};
 
 use crate::calls::access::Access;
-use crate::calls::ahead::create;
+use crate::calls::ahead::file;
 use crate::calls::call::Call;
 use crate::calls::caller::places;
 use crate::calls::lookup::found::{self, Found};
@@ -49,14 +49,14 @@ pub(crate) async fn start_small(
     }
     start::check_growing(call, &place.path)?;
     let writer = node.begin(place.dir, terms.shape, task.rank).await;
-    let create = create::create_ahead(call, &writer, place, mode, Over::Nothing);
+    let create = file::create_ahead(call, &writer, place, mode, Over::Nothing);
     let hold =
         start::follow(call, writer.clone(), place.clone(), &create.entry(), terms, Start::Empty);
     let (pending, named) =
         (unlogged.add(&place.path, false, task.key), hold.growing().named.clone());
     let expects_rename = unlogged.has_just_renamed(task.key);
     let before = unlogged.keep_back(&pending, create, named.clone());
-    create::go_ahead(call, &hold, pending.clone(), async move {
+    file::go_ahead(call, &hold, pending.clone(), async move {
         pending.is_due(expects_rename).await;
         // In order, since the last file may tell others that the rest are there.
         if let Some(before) = before {

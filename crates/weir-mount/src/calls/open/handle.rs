@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use weir_core::{Generation, Name, Shape, State};
 use weir_node::ReadError;
+use weir_node::awaiting::Place;
 use weir_rules::{FileCommit, FileRule, Keep};
 
 use crate::calls::access::Access;
@@ -19,7 +20,6 @@ use crate::growing::events::FileEvent;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::handles::handle::{Content, Handle, OpenFile, Pace, Reader};
 use crate::ids::inode::{FileNode, Key, Role};
-use crate::place::Place;
 use crate::processes::second_walk::Want;
 use crate::waits::waiters::Awaited;
 

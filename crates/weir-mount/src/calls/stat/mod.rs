@@ -1,8 +1,8 @@
 //! The calls that show and change attributes.
 
 pub mod attributes;
-pub mod board;
 pub mod getattr;
+pub mod other_names;
+pub mod polling;
 pub mod queries;
 pub mod setattr;
-pub mod twins;

@@ -4,7 +4,7 @@ use weir_core::State;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{inputs, places, shortcuts};
-use crate::calls::stat::{board, getattr};
+use crate::calls::stat::{getattr, polling};
 use crate::error::{Error, Result};
 use crate::files::sizes::safe_size;
 use crate::handles::handle::Content;
@@ -46,7 +46,7 @@ pub(crate) async fn getxattr(call: &Call, node_id: u64, name: &[u8]) -> Result<V
             return Err(Error::plain(libc::ENODATA));
         }
         Inode::File(node) if name == weir_preload::board::WATCH.to_bytes() => {
-            let watch = board::watch(call, node).await.ok_or(Error::plain(libc::ENODATA))?;
+            let watch = polling::watch(call, node).await.ok_or(Error::plain(libc::ENODATA))?;
             return Ok(watch.to_bytes().into());
         }
         Inode::File(node) if name == b"user.weir.cut_short" => {

@@ -8,7 +8,7 @@ use weir_node::wall_ns;
 use crate::calls::call::Call;
 use crate::calls::caller::shortcuts;
 use crate::calls::stat::attributes::Attributes;
-use crate::calls::stat::{getattr, queries, twins};
+use crate::calls::stat::{getattr, other_names, queries};
 use crate::calls::write::bytes;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -90,7 +90,7 @@ async fn set_meta(call: &Call, named: &NamedFile, change: MetaChange) -> Result<
     call.await_logged(&named.path()).await?;
     let place = named.place();
     let mut entry = named.last_entry();
-    let _turn = twins::turn_to_set_meta(call, &place, &entry).await?;
+    let _turn = other_names::turn_to_set_meta(call, &place, &entry).await?;
     // A commit sets the time of the last write, so it must not overtake this.
     let mut hold = None;
     if let (Some(growing), Some(mtime_ns)) = (call.fs.growing_here(&entry), change.mtime_ns) {
@@ -110,7 +110,7 @@ async fn set_meta(call: &Call, named: &NamedFile, change: MetaChange) -> Result<
         if let Outcome::Entry(changed) = call.change(&place, set).await? {
             entry = changed;
         }
-        twins::set_twins_meta(call, &place, &entry, change).await?;
+        other_names::set_twins_meta(call, &place, &entry, change).await?;
     }
     named.saw(&entry);
     drop(hold);
