@@ -44,7 +44,8 @@ const SILENT_TICKS: u32 = (SILENT.as_millis() / TICK.as_millis()) as u32;
 const DEAD_TICKS: u32 = 50;
 /// An unused link is watched this long, so that a run of short files does not wake it for each.
 const DOZE_TICKS: u32 = 10;
-const IDLE_LIMIT: Duration = Duration::from_secs(60);
+/// Scans are minutes apart, and the next should meet no handshake.
+const IDLE_LIMIT: Duration = Duration::from_secs(300);
 /// A peer that lets this much of our messages pile up is cut off.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 
