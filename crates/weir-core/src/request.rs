@@ -499,6 +499,8 @@ pub struct Grant {
     pub at: u64,
     /// No other lock on the file has been held since this, unless both are shared.
     pub last_rival_at: u64,
+    /// A node has lately been refused a lock on the file, so this one should go as soon as it can.
+    pub is_contended: bool,
 }
 
 /// Where a generation is now.

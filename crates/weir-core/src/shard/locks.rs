@@ -9,43 +9,55 @@ use crate::{Answer, Grant, Incarnation, LockSpan, Outcome, Refusal};
 
 /// Files share this many records of their last unlock. A prime, since inodes come in strides.
 const RELEASE_SLOTS: u64 = 1021;
+/// These many take longer than a node that was refused rests before it asks again.
+const CONTENDED_GRANTS: u32 = 1024;
 
 /// By inode, and then by the holder's own number for the lock.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Locks(BTreeMap<(u64, u64), (Incarnation, LockSpan)>);
 
-/// The version at which a lock was last given up, by its inode's slot and whether it was shared.
+/// What has lately become of locks, by their inodes' slots.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Releases(BTreeMap<(u64, bool), u64>);
+pub(super) struct Releases(BTreeMap<u64, Slot>);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Slot {
+    /// The versions at which a lock of each kind was last given up.
+    shared_at: u64,
+    exclusive_at: u64,
+    /// How many more grants are to say that there has been a refusal.
+    contended_grants: u32,
+}
 
 impl Releases {
-    fn note(&mut self, span: LockSpan, version: u64) {
-        self.0.insert((span.inode % RELEASE_SLOTS, span.is_shared), version);
-    }
-
-    fn last_rival_of(&self, span: LockSpan) -> u64 {
-        let last = |is_shared| self.0.get(&(span.inode % RELEASE_SLOTS, is_shared)).copied();
-        last(false).max(last(!span.is_shared)).unwrap_or(0)
+    fn slot(&mut self, inode: u64) -> &mut Slot {
+        self.0.entry(inode % RELEASE_SLOTS).or_default()
     }
 }
 
 impl Shard {
     pub(super) fn lock(&mut self, by: Incarnation, id: u64, span: LockSpan, at: u64) -> Answer {
-        let mut last_rival_at = self.releases.last_rival_of(span);
+        let slot = self.releases.slot(span.inode);
+        let mut last_rival_at =
+            slot.exclusive_at.max(if span.is_shared { 0 } else { slot.shared_at });
         let held = self.locks.0.range((span.inode, 0)..=(span.inode, u64::MAX)).map(|(_, it)| it);
         for &(home, rival) in held.filter(|(_, held)| !(held.is_shared && span.is_shared)) {
             if home != by && rival.overlaps(&span) {
+                slot.contended_grants = CONTENDED_GRANTS;
                 return Err(Refusal::Busy { home });
             }
             last_rival_at = u64::MAX;
         }
         self.locks.0.insert((span.inode, id), (by, span));
-        Ok(Outcome::Locked(Grant { at, last_rival_at }))
+        let is_contended = slot.contended_grants > 0;
+        slot.contended_grants -= u32::from(is_contended);
+        Ok(Outcome::Locked(Grant { at, last_rival_at, is_contended }))
     }
 
     pub(super) fn unlock(&mut self, inode: u64, id: u64, version: u64) {
         if let Some((_, span)) = self.locks.0.remove(&(inode, id)) {
-            self.releases.note(span, version);
+            let Slot { shared_at, exclusive_at, .. } = self.releases.slot(inode);
+            *if span.is_shared { shared_at } else { exclusive_at } = version;
         }
     }
 

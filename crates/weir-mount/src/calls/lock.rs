@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio_util::task::AbortOnDropHandle;
-use weir_core::{DirId, GenId, Grant, LockSpan, Name, ShardId};
+use weir_core::{DirId, GenId, LockSpan, Name};
 use weir_node::NodeLock;
 use weir_node::awaiting::{Place, await_settled, wanting};
 
@@ -56,36 +56,55 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
         // As in Linux. Two holders that both upgrade would otherwise wait for each other.
         named.locks.unlock(lock);
     }
+    let (span, task) = (lock.span(named.inode), &call.process().task);
+    let taker = (task.key, call.process().pid);
     loop {
         if sleep {
-            let awaited = Awaited::Lock(lock.span(named.inode));
+            let awaited = Awaited::Lock(span);
             call.wait(&path, awaited, named.locks.until_free(&lock)).await?;
         } else if !named.locks.is_free(&lock).await {
             return Err(busy());
         }
-        let taken = claim(call, &path, lock.span(named.inode), sleep).await?.ok_or_else(busy)?;
-        call.check_locks(&path)?;
+        let kept = named.locks.kept.find(taker, span);
+        let is_kept = kept.is_some();
+        let taken = match kept {
+            Some(kept) => kept,
+            None => claim(call, &path, span, sleep).await?.ok_or_else(busy)?.into(),
+        };
+        call.admit(&path).await?;
         // HDF5 measures a file before it locks it, so that must not change while the call waits.
         let is_too_late = lock.is_flock && !sleep && taken.was_held();
-        let claim = guard(call, &handle.opener, named.dir(), path.clone(), taken);
+        let claim = guard(call, &handle.opener, named.dir(), path.clone(), taken.clone());
         let before = named.locks.owned_like(&lock);
         if !named.locks.try_set(lock, &Some(claim.clone())) {
             continue;
         }
         call.fs.locked_files.add(named, &claim);
         handle.opener.task.locks.took(&claim);
-        let (shard, grant) = (claim.taken.span().shard(), claim.taken.grant());
         drop(claim);
-        let renewal = renew_all(call, &handle, shard, grant).await;
+        let is_same_taker = named.locks.kept.note_taker(taker);
+        let is_news = match is_kept {
+            true => !is_same_taker,
+            false => task.locks.is_news(span.shard(), taken.grant()),
+        };
+        let renewal = renew_all(call, &handle, is_news).await;
         match renewal {
             Ok(Renewal::Moved) if is_too_late => {}
             Ok(Renewal::Current | Renewal::Moved) => {
+                if is_news {
+                    task.locks.caught_up(span.shard(), taken.grant());
+                }
+                if !is_kept {
+                    named.locks.kept.keep(taker, taken);
+                }
                 named.locks.vouch(&lock, || handle.vouch(call.process(), &lock));
                 return Ok(());
             }
             _ => {}
         }
         named.locks.restore(&lock, before);
+        named.locks.kept.forget();
+        drop(taken);
         let Renewal::Behind(place, growing) = renewal? else { return Err(busy()) };
         if is_too_late || !await_commit(call, &place, growing).await? {
             return Err(if sleep { Why::Busy.at(&place.path) } else { busy() });
@@ -133,7 +152,7 @@ fn guard(
     holder: &Arc<Process>,
     dir: DirId,
     path: Name,
-    taken: NodeLock,
+    taken: Arc<NodeLock>,
 ) -> Arc<Claim> {
     let (fs, holder, at, lost) = (call.fs.clone(), holder.clone(), path.clone(), taken.lost());
     let watch = tokio::spawn(async move {
@@ -160,7 +179,7 @@ pub(crate) async fn lock_directory(call: &Call, number: u64, operation: i32) -> 
     let span = LockSpan { inode, is_flock: true, first: 0, last: u64::MAX, is_shared };
     let taken = claim(call, path, span, operation & libc::LOCK_NB == 0).await?;
     let taken = taken.ok_or_else(|| Error::plain(libc::EAGAIN))?;
-    let claim = guard(call, process, listing.dir, path.clone(), taken);
+    let claim = guard(call, process, listing.dir, path.clone(), taken.into());
     process.task.locks.took(&claim);
     process.task.views.forget();
     call.sync_now(dirs_to_renew(call, &handles), path).await?;
@@ -181,19 +200,12 @@ fn dirs_to_renew(call: &Call, handles: &[Arc<Handle>]) -> Vec<DirId> {
 
 /// Brings up to date the locked file, and the others that the lock may guard.
 ///
-/// The kernel does not say which those are. So it is all of the task's, if the file has had a rival
-/// lock since they were last brought up to date.
-async fn renew_all(
-    call: &Call,
-    locked: &Arc<Handle>,
-    shard: ShardId,
-    grant: Grant,
-) -> Result<Renewal> {
-    let task = &call.process().task;
-    task.views.forget();
-    let is_news = task.locks.is_news(shard, grant);
+/// The kernel does not say which those are. So it is all of the task's if it `is_news`: if the file
+/// has had a rival lock since they were last brought up to date. Otherwise the views will do as they are.
+async fn renew_all(call: &Call, locked: &Arc<Handle>, is_news: bool) -> Result<Renewal> {
     let mut others = if is_news { locked.task_handles() } else { locked.neighbours() };
     if is_news {
+        call.process().task.views.forget();
         call.sync_now(dirs_to_renew(call, &others), &locked.file.named.path()).await?;
     }
     others.retain(|other| !Arc::ptr_eq(&other.file, &locked.file));
@@ -202,9 +214,6 @@ async fn renew_all(
         if let behind @ Renewal::Behind(..) = renew(call, &handle, false).await? {
             return Ok(behind);
         }
-    }
-    if is_news && !matches!(own, Renewal::Behind(..)) {
-        task.locks.caught_up(shard, grant);
     }
     Ok(own)
 }

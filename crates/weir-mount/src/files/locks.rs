@@ -12,6 +12,8 @@ use tokio_util::task::AbortOnDropHandle;
 use weir_core::{DirId, LockSpan, Name};
 use weir_node::NodeLock;
 
+use crate::files::kept_locks::KeptLocks;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Lock {
     pub is_flock: bool,
@@ -26,7 +28,7 @@ pub(crate) struct Lock {
 
 /// Keeps other nodes out while any part of a lock is left.
 pub(crate) struct Claim {
-    pub taken: NodeLock,
+    pub taken: Arc<NodeLock>,
     pub inode: u64,
     pub dir: DirId,
     pub path: Name,
@@ -68,6 +70,7 @@ impl Lock {
 #[derive(Default)]
 pub(crate) struct Locks {
     held: Mutex<Vec<Held>>,
+    pub kept: KeptLocks,
     /// The library's word that a lock is held, by owner. Each goes when its owner's locks change.
     vouchers: Mutex<Vec<(u64, Box<dyn Send>)>>,
     changed: Notify,

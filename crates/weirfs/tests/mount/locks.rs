@@ -195,3 +195,27 @@ fn a_lost_nodes_lock_is_freed_and_its_holder_changes_nothing_more() {
     }
     wait_logged(&cluster, "lost its lock on library/lock");
 }
+
+/// It takes its lock again at once, so a node that went on keeping that would never let it go.
+#[test]
+fn a_reader_that_keeps_coming_back_lets_writers_in_and_sees_what_they_wrote() {
+    let cluster = start();
+    cluster.task(0, "make", "mkdir t; printf 0 > t/data; touch t/lock").succeeds();
+    let read = r#"lock = open("t/lock", "r+")
+fcntl.lockf(lock, fcntl.LOCK_SH); data = os.open("t/data", os.O_RDONLY); seen = None
+while seen != b"5":
+    fcntl.lockf(lock, fcntl.LOCK_SH); before, seen = seen, os.pread(data, 1, 0)
+    assert seen == open("t/data", "rb").read()
+    fcntl.lockf(lock, fcntl.LOCK_UN); time.sleep(.002)
+    if seen != before: print(seen.decode())"#;
+    let mut reader = cluster.task(0, "r", &python(read));
+    for (number, node) in (1..).zip([1, 0, 2, 0, 1]) {
+        reader.wait_for_output(&format!("{}\n", number - 1));
+        let write = format!(
+            r#"lock = open("t/lock", "r+"); fcntl.lockf(lock, fcntl.LOCK_EX)
+with open("t/data", "r+") as data: data.write("{number}")"#
+        );
+        cluster.task(node, "w", &python(&write)).succeeds();
+    }
+    assert_eq!(reader.succeeds(), "0\n1\n2\n3\n4\n5\n");
+}
