@@ -153,7 +153,7 @@ impl Data {
         let progress = |file: &Decider| file.progress().filter(|_| file.is_growing());
         let mut all =
             Vec::from_iter(files.iter().filter_map(|it| Some((it.id, it.look(progress)?))));
-        let resting = self.0.resting_sizes.lock();
+        let resting = std::mem::take(&mut *self.0.resting_sizes.lock());
         all.extend(
             resting
                 .iter()

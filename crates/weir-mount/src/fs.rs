@@ -63,8 +63,9 @@ impl Fs {
         let runtime = tokio::runtime::Handle::current();
         let (eager, unlogged, events) =
             (Eager::new(runtime.clone()), Arc::default(), Arc::default());
+        let inodes = Inodes::new();
         Arc::new(Self {
-            growing_files: GrowingFiles::new(&node, &eager, &unlogged, &events),
+            growing_files: GrowingFiles::new(&node, &eager, &unlogged, &events, &inodes.named),
             node,
             runtime,
             eager,
@@ -72,7 +73,7 @@ impl Fs {
             events,
             sharing: Sharing::default(),
             callers: Arc::new(Callers::new(mountpoint)),
-            inodes: Inodes::new(),
+            inodes,
             handles: Table::default(),
             listings: Table::default(),
 

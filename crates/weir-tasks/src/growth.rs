@@ -84,7 +84,7 @@ pub struct Seen {
     pub is_wanted: bool,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Growth {
     terms: Terms,
     phase: Phase,

@@ -23,7 +23,7 @@ pub struct Files {
     pub tasks: Tasks,
     /// Those that have a writer here.
     pub growing: Mutex<HashMap<GenId, Arc<File>>>,
-    /// The sizes of the growing files whose writers rest.
+    /// The sizes of the growing files whose writers have come to rest since the last report.
     pub resting_sizes: Mutex<HashMap<GenId, u64>>,
     table: Table<File>,
     timers: Timers,

@@ -94,7 +94,7 @@ impl Mount {
 
     /// What `path` still needs in order to commit, if it is growing on this node.
     pub fn growing(&self, path: &[u8]) -> Option<String> {
-        let mut growing_files = self.fs.growing_files.all().into_iter();
+        let mut growing_files = self.fs.growing_files.within(path);
         growing_files.find(|growing| *growing.named.path() == *path).map(|growing| growing.needs())
     }
 }

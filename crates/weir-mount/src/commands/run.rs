@@ -100,10 +100,13 @@ impl Task {
             self.state.fail(&format!("could not have its folders saved: {refusal}"));
         }
         let misled = self.state.failure();
-        let growing_files =
-            self.state.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
-        let growing_files =
-            growing_files.into_iter().filter_map(|id| self.fs.growing_files.get(id));
+        self.state.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
+        self.fs.growing_files.clone().end_resting(self.state.clone()).await;
+        let growing_files = self
+            .state
+            .growing_files(usize::MAX)
+            .into_iter()
+            .filter_map(|id| self.fs.growing_files.get(id));
         let unfinished = self.settle(growing_files.collect()).await;
         if end == TaskEnd::Exited(0) && misled.is_none() {
             join_all(unfinished.iter().filter(|it| it.is_shared()).map(|it| self.share(it))).await;
@@ -135,7 +138,9 @@ impl Task {
 
     fn fail_if_no_retry(&self) -> bool {
         let has_committed = self.state.ledger.lock().report.committed_count > 0;
-        let has_written = has_committed || !self.state.growing_files(1).is_empty();
+        let has_written = has_committed
+            || !self.state.growing_files(1).is_empty()
+            || !self.state.resting_files().is_empty();
         let Some(path) = self.state.identity.false_sight(has_written) else { return false };
         self.state.fail(&format!(
             "passed for the retry of a failed task with the same command line, so it was not told \
@@ -240,5 +245,6 @@ impl Drop for Task {
         self.fs.callers.tasks.remove_if(&self.pid, |_, state| Arc::ptr_eq(state, &self.state));
         self.state.gatherer.get().inspect(|gatherer| gatherer.stop());
         self.state.conclude(|| Some("lost its `weir run`".into()));
+        self.fs.runtime.spawn(self.fs.growing_files.clone().end_resting(self.state.clone()));
     }
 }

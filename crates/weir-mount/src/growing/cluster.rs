@@ -21,7 +21,7 @@ impl GrowingFiles {
             let Some(table) = table.upgrade() else { return };
             match *effect {
                 Effect::Retired => {
-                    let all: Vec<_> = table.all();
+                    let all = table.all_awake();
                     let (me, cause) = (table.node.incarnation(), Refusal::Retired.to_string());
                     all.iter().filter(|it| Some(it.id.home) != me).for_each(|it| it.fail(&cause));
                 }

@@ -1,5 +1,6 @@
 //! One growing file. [`Growth`] judges it.
 
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::sync::{Arc, Weak};
@@ -8,19 +9,20 @@ use dashmap::DashMap;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
-use weir_core::{GenId, Refusal};
-use weir_node::{Node, Writer, wall_ns};
+use weir_core::{DirId, GenId, Meta, Name, Refusal};
+use weir_node::{Node, RestingWriter, Writer, wall_ns};
 use weir_rules::FileCommit;
 use weir_tasks::{Event, Growth, Phase, Seen, Start, Terms};
 
 use crate::eager::Eager;
 use crate::error::{Error, Result, Why};
-use crate::files::named::NamedFile;
+use crate::files::named::{Named, NamedFile};
 use crate::growing::events::Events;
 use crate::growing::unlogged::{Pending, Unlogged};
 use crate::processes::process::Process;
 use crate::shared_memory::slot::RingSlot;
 use crate::tasks::task::TaskState;
+use crate::weak::WeakMap;
 
 /// The files that grow here, until their end is logged, and what they need of the mount.
 pub(crate) struct GrowingFiles {
@@ -29,9 +31,32 @@ pub(crate) struct GrowingFiles {
     pub(super) eager: Eager,
     pub(super) unlogged: Arc<Unlogged>,
     pub(super) events: Arc<Events>,
-    pub(super) by_id: DashMap<GenId, Arc<GrowingFile>>,
+    pub(super) named: Arc<WeakMap<Named>>,
+    pub(super) by_id: DashMap<GenId, Slot>,
+    /// Those that may be laid to rest, and some that have ended.
+    pub(super) awake: parking_lot::Mutex<VecDeque<GenId>>,
+    pub(super) resting: AtomicU64,
+    pub(super) last_rested: parking_lot::Mutex<Option<Arc<Growth>>>,
     /// The safe bytes of files that were failed from outside, until those are logged.
     pub(super) unlogged_sizes: DashMap<GenId, u64>,
+}
+
+pub(super) enum Slot {
+    Awake(Arc<GrowingFile>),
+    Resting(Box<Resting>),
+}
+
+/// See [`super::resting`].
+pub(super) struct Resting {
+    pub path: Name,
+    pub dir: DirId,
+    pub inode: u64,
+    pub meta: Meta,
+    pub writer: RestingWriter,
+    /// Most have the same.
+    pub growth: Arc<Growth>,
+    pub mtime_ns: i64,
+    pub task: Arc<TaskState>,
 }
 
 pub(crate) struct GrowingFile {
@@ -91,7 +116,23 @@ impl GrowingFile {
         terms: Terms,
         start: Start,
     ) -> Hold {
-        let growing = Arc::new_cyclic(|this| Self {
+        let growing = Self::new(table, writer, named, State::new(Growth::new(terms, start)));
+        table.by_id.insert(growing.id, Slot::Awake(growing.clone()));
+        growing.update(|state| growing.watch_terms(state));
+        if table.node.incarnation() != Some(growing.id.home) {
+            growing.fail(&Refusal::Retired.to_string());
+        }
+        table.queue_for_rest(growing.id);
+        Hold(growing)
+    }
+
+    pub(super) fn new(
+        table: &Arc<GrowingFiles>,
+        writer: Writer,
+        named: Arc<NamedFile>,
+        state: State,
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
             id: writer.id(),
             writer,
             named,
@@ -103,26 +144,9 @@ impl GrowingFile {
             table: Arc::downgrade(table),
             this: this.clone(),
             is_decided: false.into(),
-            declared_bytes: terms.shape.declared_bytes.unwrap_or(u64::MAX).into(),
-            state: watch::Sender::new(State {
-                growth: Growth::new(terms, start),
-                seen: Seen::default(),
-                wanted_until: None,
-                flushed_handles: 0,
-                flushed_at: Instant::now(),
-                authors: Vec::new(),
-                suspects: Vec::new(),
-                tasks: Vec::new(),
-                borrowers: Vec::new(),
-                watcher: None,
-            }),
-        });
-        table.by_id.insert(growing.id, growing.clone());
-        growing.update(|state| growing.watch_terms(state));
-        if table.node.incarnation() != Some(growing.id.home) {
-            growing.fail(&Refusal::Retired.to_string());
-        }
-        Hold(growing)
+            declared_bytes: state.growth.terms().shape.declared_bytes.unwrap_or(u64::MAX).into(),
+            state: watch::Sender::new(state),
+        })
     }
 
     /// Changes the state. If that decides the file's end, it has the end logged.
@@ -287,6 +311,21 @@ impl Hold {
 }
 
 impl State {
+    pub fn new(growth: Growth) -> Self {
+        Self {
+            growth,
+            seen: Seen::default(),
+            wanted_until: None,
+            flushed_handles: 0,
+            flushed_at: Instant::now(),
+            authors: Vec::new(),
+            suspects: Vec::new(),
+            tasks: Vec::new(),
+            borrowers: Vec::new(),
+            watcher: None,
+        }
+    }
+
     pub fn tell(&mut self, event: Event) {
         self.growth.handle(event, self.seen);
     }

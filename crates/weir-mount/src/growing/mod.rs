@@ -11,6 +11,7 @@ pub mod death;
 pub mod events;
 pub mod file;
 pub mod kernel_size;
+pub mod resting;
 pub mod table;
 pub mod unlogged;
 

@@ -1,15 +1,29 @@
 //! All the files that grow here.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use dashmap::DashMap;
 use weir_core::GenId;
 use weir_node::Node;
 
 use crate::eager::Eager;
+use crate::files::named::Named;
 use crate::growing::events::Events;
-use crate::growing::file::{GrowingFile, GrowingFiles};
+use crate::growing::file::{GrowingFile, GrowingFiles, Slot};
 use crate::growing::unlogged::Unlogged;
+use crate::weak::WeakMap;
+
+/// What a node needs to keep track of a growing file, and what it has for that beside `--memory`.
+const AWAKE_BYTES: u64 = 8 << 10;
+const RESTING_BYTES: u64 = 3328;
+const SPARE_BYTES: u64 = 48 << 20;
+
+impl Slot {
+    fn awake(&self) -> Option<&Arc<GrowingFile>> {
+        if let Self::Awake(growing) = self { Some(growing) } else { None }
+    }
+}
 
 impl GrowingFiles {
     pub fn new(
@@ -17,6 +31,7 @@ impl GrowingFiles {
         eager: &Eager,
         unlogged: &Arc<Unlogged>,
         events: &Arc<Events>,
+        named: &Arc<WeakMap<Named>>,
     ) -> Arc<Self> {
         let files = Arc::new(Self {
             node: node.clone(),
@@ -24,32 +39,63 @@ impl GrowingFiles {
             eager: eager.clone(),
             unlogged: unlogged.clone(),
             events: events.clone(),
+            named: named.clone(),
             by_id: DashMap::new(),
+            awake: Default::default(),
+            resting: 0.into(),
+            last_rested: None.into(),
             unlogged_sizes: DashMap::new(),
         });
         files.follow_catalog();
         files
     }
 
-    pub fn get(&self, id: GenId) -> Option<Arc<GrowingFile>> {
-        self.by_id.get(&id).map(|growing| growing.clone())
+    /// Wakes it if it rests.
+    pub fn get(self: &Arc<Self>, id: GenId) -> Option<Arc<GrowingFile>> {
+        let awake = self.by_id.get(&id)?.awake().cloned();
+        awake.or_else(|| self.wake(id))
     }
 
     pub fn contains(&self, id: GenId) -> bool {
         self.by_id.contains_key(&id)
     }
 
-    pub fn count(&self) -> usize {
-        self.by_id.len()
+    /// How many there are, if this node's memory can keep track of no more.
+    pub fn crowd(&self) -> Option<u64> {
+        let (all, resting) = (self.by_id.len() as u64, self.resting.load(Relaxed));
+        let bytes = all.saturating_sub(resting) * AWAKE_BYTES + resting * RESTING_BYTES;
+        (bytes >= self.room_bytes()).then_some(all)
     }
 
-    pub fn all(&self) -> Vec<Arc<GrowingFile>> {
-        self.by_id.iter().map(|growing| growing.clone()).collect()
+    /// Beyond this many, those that can are laid to rest.
+    pub(super) fn most_awake(&self) -> usize {
+        (self.room_bytes() / AWAKE_BYTES / 16) as usize
+    }
+
+    fn room_bytes(&self) -> u64 {
+        self.node.net().settings().memory_bytes + SPARE_BYTES
+    }
+
+    pub(super) fn all_awake(&self) -> Vec<Arc<GrowingFile>> {
+        self.by_id.iter().filter_map(|slot| slot.awake().cloned()).collect()
+    }
+
+    /// Those at or below `top`. Each wakes only when its turn comes.
+    pub fn within(self: &Arc<Self>, top: &[u8]) -> impl Iterator<Item = Arc<GrowingFile>> {
+        let is_within = |slot: &Slot| match slot {
+            Slot::Awake(growing) => growing.named.path().is_within(top),
+            Slot::Resting(resting) => resting.path.is_within(top),
+        };
+        let ids = Vec::from_iter(self.by_id.iter().filter(|it| is_within(it)).map(|it| *it.key()));
+        ids.into_iter().filter_map(|id| self.get(id))
     }
 
     /// How much of a generation this node has shown to be safe, if the log may not know.
     pub fn safe_bytes(&self, id: GenId) -> Option<u64> {
-        let growing = self.by_id.get(&id).map(|growing| growing.writer.progress().safe_bytes);
+        let growing = self
+            .by_id
+            .get(&id)
+            .map(|slot| slot.awake().map_or(0, |it| it.writer.progress().safe_bytes));
         growing.or_else(|| Some(*self.unlogged_sizes.get(&id)?))
     }
 }

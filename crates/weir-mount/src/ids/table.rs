@@ -34,7 +34,7 @@ struct Slot {
 pub(crate) struct Inodes {
     slots: DashMap<u64, Slot>,
     keys: DashMap<Key, u64>,
-    named: WeakMap<Named>,
+    pub named: Arc<WeakMap<Named>>,
     next: AtomicU64,
     sweep_is_due: Notify,
     pub shortcuts: Shortcuts,
@@ -55,7 +55,7 @@ impl Inodes {
         Self {
             slots,
             keys: DashMap::new(),
-            named: WeakMap::default(),
+            named: Arc::default(),
             next: FIRST_ID.into(),
             sweep_is_due: Notify::new(),
             shortcuts: Shortcuts::default(),

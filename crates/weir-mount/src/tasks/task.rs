@@ -1,6 +1,6 @@
 //! One task, and what becomes of its files.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -74,9 +74,14 @@ pub(crate) struct TaskState {
     pub ledger: Mutex<Ledger>,
 }
 
+/// Completes "it …".
+type Mishap = Option<Arc<str>>;
+
 #[derive(Default)]
 pub(crate) struct Ledger {
     pub growing_files: HashMap<GenId, Arc<dyn Output>>,
+    /// Those that are not among them for now, since they rest.
+    resting: HashSet<GenId>,
     pub report: TaskReport,
     /// Each with its cause, and whether other tasks wrote it too.
     pub failures: Vec<(Arc<NamedFile>, GenId, Arc<str>, bool)>,
@@ -84,7 +89,8 @@ pub(crate) struct Ledger {
     borrowed: HashMap<GenId, Arc<dyn Output>>,
     /// Completes "it …".
     failure: Option<Arc<str>>,
-    ended: bool,
+    /// Set once it is over, with its mishap if it ended badly.
+    end: Option<Mishap>,
 }
 
 impl TaskState {
@@ -125,12 +131,34 @@ impl TaskState {
     /// Makes this one of the tasks that write `growing`. False if its end cannot be reported.
     pub fn adopt(&self, id: GenId, growing: Arc<dyn Output>) -> bool {
         let mut ledger = self.ledger.lock();
-        let is_running = self.remembers && !ledger.ended;
+        let is_running = self.remembers && ledger.end.is_none();
         ledger.growing_files.extend(is_running.then_some((id, growing)));
         is_running
     }
 
-    /// Some of the growing files that it writes.
+    /// Lets go of one of its files if `rests`, which is asked while it can tell that file nothing.
+    pub fn lay_to_rest(&self, id: GenId, rests: impl FnOnce() -> bool) {
+        let mut ledger = self.ledger.lock();
+        let is_well = ledger.end.is_none() && ledger.failure.is_none();
+        if is_well && ledger.growing_files.contains_key(&id) && rests() {
+            ledger.growing_files.remove(&id);
+            ledger.resting.insert(id);
+        }
+    }
+
+    /// Takes a resting file back. Gives the news that it has missed: the task's failure, and its end.
+    pub fn wake(&self, id: GenId, growing: Arc<dyn Output>) -> (Mishap, Option<Mishap>) {
+        let mut ledger = self.ledger.lock();
+        ledger.resting.remove(&id);
+        ledger.growing_files.insert(id, growing);
+        (ledger.failure.clone(), ledger.end.clone())
+    }
+
+    pub fn resting_files(&self) -> Vec<GenId> {
+        self.ledger.lock().resting.iter().copied().collect()
+    }
+
+    /// Some of the growing files that it writes, of those that are awake.
     pub fn growing_files(&self, most: usize) -> Vec<GenId> {
         self.ledger.lock().growing_files.keys().take(most).copied().collect()
     }
@@ -185,16 +213,17 @@ impl TaskState {
         }
     }
 
-    /// Tells the task's growing files that it is over. `mishap` says how, if badly.
-    pub fn conclude(&self, mishap: impl FnOnce() -> Option<String>) -> Vec<GenId> {
+    /// Tells the task's growing files that it is over, but for those that rest. `mishap` says how, if badly.
+    pub fn conclude(&self, mishap: impl FnOnce() -> Option<String>) {
         let mut ledger = self.ledger.lock();
-        let was_running = !std::mem::replace(&mut ledger.ended, true);
-        let growing_files = if was_running { ledger.growing_files.clone() } else { HashMap::new() };
-        drop(ledger);
-        if !growing_files.is_empty() {
-            let mishap = mishap();
-            growing_files.values().for_each(|growing| growing.task_ended(mishap.as_deref()));
+        if ledger.end.is_some() {
+            return;
         }
-        growing_files.into_keys().collect()
+        let has_files = !ledger.growing_files.is_empty() || !ledger.resting.is_empty();
+        let mishap: Mishap = has_files.then(mishap).flatten().map(Into::into);
+        ledger.end = Some(mishap.clone());
+        let growing_files = Vec::from_iter(ledger.growing_files.values().cloned());
+        drop(ledger);
+        growing_files.iter().for_each(|growing| growing.task_ended(mishap.as_deref()));
     }
 }

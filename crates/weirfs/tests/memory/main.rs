@@ -1,6 +1,7 @@
 //! Real clusters with far more data than memory. Every byte that is read is compared.
 
 mod catalog;
+mod closed;
 mod crowds;
 mod disks;
 mod limits;

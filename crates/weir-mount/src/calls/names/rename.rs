@@ -147,8 +147,7 @@ async fn must_grow_again(call: &Call, file: &Generation, from: &Place, terms: &T
 /// Files that grow below a renamed directory are judged by their new paths' rules. Their shapes
 /// are in the log and stay, so one whose declared size would change keeps its rule.
 fn follow_directory(call: &Call, from: &Name, to: &Name) {
-    let growing_files: Vec<_> = call.fs.growing_files.all();
-    for growing in growing_files {
+    for growing in call.fs.growing_files.within(from) {
         let place = growing.named.place();
         let Some(below) = place.path.strip_prefix(&*from.join(b"")) else { continue };
         let path = to.join(below);

@@ -16,10 +16,6 @@ use crate::handles::handle::{Content, OpenFile};
 use crate::place::Place;
 use crate::waits::waiters::Awaited;
 
-/// What a node needs to keep track of a growing file, and what it has for that beside `--memory`.
-const GROWING_FILE_BYTES: u64 = 8 << 10;
-const SPARE_BYTES: u64 = 48 << 20;
-
 /// What a new generation starts from.
 pub(crate) enum Origin<'a> {
     /// A name that must be new.
@@ -127,9 +123,7 @@ pub(crate) fn follow(
 
 /// Refuses a new file that this node's memory has no room to keep track of.
 pub(crate) fn check_growing(call: &Call, path: &Name) -> Result<()> {
-    let most = (call.fs.node.net().settings().memory_bytes + SPARE_BYTES) / GROWING_FILE_BYTES;
-    let has_room = (call.fs.growing_files.count() as u64) < most;
-    if has_room { Ok(()) } else { Err(Why::TooManyGrowing(most).at(path)) }
+    call.fs.growing_files.crowd().map_or(Ok(()), |count| Err(Why::TooManyGrowing(count).at(path)))
 }
 
 /// Starts scratch space for a file that was unlinked before its handle's first write.
