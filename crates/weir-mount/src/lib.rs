@@ -16,7 +16,7 @@
 //! | `processes`, `tasks` | Who is calling |
 //! | `files`, `listings` | A file through its renames, with its locks; open directories |
 //! | `waits` | The requests that are waiting |
-//! | `error`, `eager`, `weak` | Small things that stand alone |
+//! | `error`, `eager`, `weak_collections` | Small things that stand alone |
 
 mod calls;
 mod commands;
@@ -30,23 +30,16 @@ mod handles;
 mod ids;
 mod library;
 mod listings;
-
 mod processes;
 mod shared_memory;
 mod tasks;
 mod waits;
-mod weak;
+mod weak_collections;
 
 pub use commands::mount::{Mount, StepTotals};
 pub use commands::run::{Task, TaskEnd};
 pub use error::{Error, Logged};
 pub use fuse::session::Options;
 pub use growing::events::FileEvent;
-
 pub use tasks::task::TaskReport;
-
 pub use waits::waiters::{Awaited, Wait};
-
-// Former names, until their last users have been changed.
-#[allow(unused_imports)]
-use weir_node::awaiting as place;

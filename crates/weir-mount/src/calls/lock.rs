@@ -16,7 +16,7 @@ use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::caller::sharing;
 use crate::calls::open::opening::Opening;
-use crate::calls::write::settled::{self, BUSY_GRACE};
+use crate::calls::write::current_entry::{self, BUSY_GRACE};
 use crate::error::{Error, Result, Why};
 use crate::files::locks::{Claim, Lock};
 use crate::files::sizes::committed_bytes;
@@ -49,7 +49,7 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
     let path = named.path();
     if is_exclusive {
         // It would not keep out those who lock the file's other name.
-        settled::check_single(call, &named.place(), &named.last_entry()).await?;
+        current_entry::check_single(call, &named.place(), &named.last_entry()).await?;
     }
     let is_shared = |held: &(Lock, _)| held.0.exclusive == Some(false);
     if lock.is_flock && is_exclusive && named.locks.owned_like(&lock).iter().any(is_shared) {

@@ -5,15 +5,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
 use weir_core::{Ending, Launch, Outcome, Refusal, Request, RootOp, Started, TaskId};
+use weir_node::awaiting::WANTED_FOR;
+use weir_node::coverage::mark;
+use weir_tasks::by_folder;
 
 use crate::calls::names::saving;
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
-use crate::tasks::coverage::mark;
-use crate::tasks::failures::by_folder;
 use crate::tasks::identity::Identity;
 use crate::tasks::task::{ENDED_AT_ONCE, PATHS_REPORTED, TaskReport, TaskState};
-use crate::waits::wanting::WANTED_FOR;
 
 /// Each step of a chain of failures quotes the one before.
 const CAUSE_BYTES: usize = 400;

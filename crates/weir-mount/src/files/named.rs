@@ -12,7 +12,7 @@ use weir_node::awaiting::Place;
 use crate::files::locks::{Claim, Locks};
 use crate::files::sharers::Sharers;
 use crate::listings::stream::Stream;
-use crate::weak::Member;
+use crate::weak_collections::Member;
 
 const LOCKED_FILES_REMEMBERED: usize = 1024;
 

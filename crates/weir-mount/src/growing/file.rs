@@ -22,7 +22,7 @@ use crate::growing::unlogged::{Pending, Unlogged};
 use crate::processes::process::Process;
 use crate::shared_memory::slot::RingSlot;
 use crate::tasks::task::TaskState;
-use crate::weak::WeakMap;
+use crate::weak_collections::WeakMap;
 
 /// The files that grow here, until their end is logged, and what they need of the mount.
 pub(crate) struct GrowingFiles {

@@ -1,11 +1,11 @@
 //! A file that grows on this node, from its create to its commit or failure.
 //!
-//! Its [`writers`], their [`closing`], a writer's [`death`] and news from the [`cluster`] each tell
+//! Its [`writers`], their [`after_close`], a writer's [`death`] and news from the [`catalog_news`] each tell
 //! the [`file`] a fact. `weir_tasks::Growth` judges those, and once it has decided, [`commit`] logs
 //! the commit or the failure. Readers get end-of-file or `EIO` from that entry alone.
 
-pub mod closing;
-pub mod cluster;
+pub mod after_close;
+pub mod catalog_news;
 pub mod commit;
 pub mod death;
 pub mod events;

@@ -10,12 +10,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use dashmap::Entry::Occupied;
 use futures_util::future::join_all;
 use weir_core::{Author, Create, GenId, Over, Refusal};
+use weir_node::awaiting::Place;
 use weir_rules::FileCommit;
 use weir_tasks::{Event, Growth};
 
 use crate::files::named::Named;
 use crate::growing::file::{GrowingFile, GrowingFiles, Resting, Slot, State};
-use crate::place::Place;
 use crate::tasks::task::TaskState;
 
 /// At their task's end.

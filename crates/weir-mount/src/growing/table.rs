@@ -12,7 +12,7 @@ use crate::files::named::Named;
 use crate::growing::events::Events;
 use crate::growing::file::{GrowingFile, GrowingFiles, Slot};
 use crate::growing::unlogged::Unlogged;
-use crate::weak::WeakMap;
+use crate::weak_collections::WeakMap;
 
 /// What a node needs to keep track of a growing file, and what it has for that beside `--memory`.
 const AWAKE_BYTES: u64 = 8 << 10;

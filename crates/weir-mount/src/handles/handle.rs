@@ -20,7 +20,7 @@ use crate::handles::appends::KernelEnd;
 use crate::processes::process::Process;
 use crate::shared_memory::flow::Voucher;
 use crate::shared_memory::slot::RingSlot;
-use crate::weak::{Member, WeakMap};
+use crate::weak_collections::{Member, WeakMap};
 
 /// Taking a lock also shows a program what other nodes have done, such as asking for that lock.
 /// So one that it holds already is taken through the mount again after this long.

@@ -12,7 +12,7 @@ use weir_core::GenId;
 use crate::error::Why;
 use crate::growing::file::GrowingFile;
 use crate::handles::handle::{Content, Handle, OpenFile, Sharing};
-use crate::weak::push_pruning;
+use crate::weak_collections::push_pruning;
 
 /// A file is taken to be guarded by at most this many of its writers' latest locks.
 const GUARDS_REMEMBERED: usize = 16;

@@ -7,13 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use dashmap::DashMap;
 use tokio::sync::Notify;
 use weir_core::{DirId, Entry};
+use weir_node::awaiting::Place;
 
 use crate::error::{Error, Result};
 use crate::files::named::{Named, NamedFile};
 use crate::ids::inode::{Dir, Inode, Key, ROOT};
 use crate::ids::shortcuts::Shortcuts;
-use crate::place::Place;
-use crate::weak::WeakMap;
+use crate::weak_collections::WeakMap;
 
 /// An id is stale once this many others have been made since its last lookup.
 const FRESH_IDS: u64 = 4096;

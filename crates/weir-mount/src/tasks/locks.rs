@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use weir_core::{DirId, Grant, Name, ShardId};
 
 use crate::files::locks::Claim;
-use crate::weak::push_pruning;
+use crate::weak_collections::push_pruning;
 
 const DIRECTORIES_REMEMBERED: usize = 1 << 16;
 

@@ -9,7 +9,3 @@ pub mod task;
 pub mod totals;
 pub mod versions;
 pub mod views;
-
-// Former names, until their last users have been changed.
-#[allow(unused_imports)]
-pub(crate) use {weir_node::coverage, weir_tasks as failures};

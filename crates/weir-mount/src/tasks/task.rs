@@ -8,10 +8,10 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use weir_core::{GenId, Name};
+use weir_node::coverage::Reads;
+use weir_tasks::Failed;
 
 use crate::files::named::NamedFile;
-use crate::tasks::coverage::Reads;
-use crate::tasks::failures::Failed;
 use crate::tasks::guessed_dirs::GuessedDirs;
 use crate::tasks::identity::Identity;
 use crate::tasks::locks::TaskLocks;

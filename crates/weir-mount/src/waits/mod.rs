@@ -4,8 +4,6 @@ pub mod resumed;
 pub mod waiters;
 
 // Former names, until their last users have been changed.
-#[allow(unused_imports)]
-pub(crate) use weir_node::awaiting as wanting;
 #[allow(unused)]
 pub mod paths {
     pub use weir_node::awaiting::*;

@@ -14,7 +14,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::places;
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::names::make;
-use crate::calls::write::settled;
+use crate::calls::write::current_entry;
 use crate::calls::write::start::{self, Origin};
 use crate::error::{Error, Result, Why};
 use crate::files::sizes::committed_bytes;
@@ -29,7 +29,7 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
     let source = call.fs.inodes.get(node_id)?.named().cloned();
     let source = source.ok_or_else(|| Error::plain(libc::ENOENT))?;
     let from = source.place();
-    let (entry, held) = settled::held_entry(call, &from, true).await?;
+    let (entry, held) = current_entry::held_entry(call, &from, true).await?;
     let entry = entry.filter(|entry| entry.inode == source.inode);
     let entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
     let original = match &entry.kind {

@@ -12,7 +12,7 @@ use weir_node::awaiting::Place;
 use crate::calls::call::Call;
 use crate::calls::caller::{places, programs, retry};
 use crate::calls::names::{hard_links, saving};
-use crate::calls::write::settled;
+use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
 use crate::waits::waiters::Awaited;
@@ -47,7 +47,7 @@ pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
 pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     let (place, process) = (places::new_place(call, parent, name.clone()).await?, call.process());
     // Readers that have it open are owed the commit of a file that was closed before this.
-    let (entry, hold) = settled::held_entry(call, &place, false).await?;
+    let (entry, hold) = current_entry::held_entry(call, &place, false).await?;
     let is_own = entry.as_ref().is_some_and(|entry| process.task.identity.made.has(entry));
     let unlink = match is_own {
         true => ShardOp::Retract { dir: place.dir, name },

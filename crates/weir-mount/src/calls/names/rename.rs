@@ -3,21 +3,20 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Generation, Kind, Name, Over, Rename, Shape, ShardOp};
+use weir_node::awaiting::{Place, are_committed};
 use weir_rules::FileCommit;
 use weir_tasks::Terms;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{places, retry};
 use crate::calls::names::{make, remove, saving};
-use crate::calls::write::settled;
+use crate::calls::write::current_entry;
 use crate::calls::write::start::{self, Origin};
 use crate::error::{Error, Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::ids::inode::Key;
 use crate::ids::shortcuts::LONGEST_LIFE;
-use crate::place::Place;
-use crate::waits::paths::are_committed;
 
 pub(crate) async fn rename(
     call: &Call,
@@ -29,9 +28,9 @@ pub(crate) async fn rename(
     let from = places::new_place(call, from.0, from.1).await?;
     let to = places::new_place(call, to.0, to.1).await?;
     retry::roll_back_ends(call, &from, &to, no_replace).await?;
-    let (entry, hold) = settled::held_entry(call, &from, true).await?;
+    let (entry, hold) = current_entry::held_entry(call, &from, true).await?;
     let entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
-    let (replaced, replaced_hold) = settled::held_entry(call, &to, !no_replace).await?;
+    let (replaced, replaced_hold) = current_entry::held_entry(call, &to, !no_replace).await?;
     // As on another node. A wait would hold the kernel's lock on the directory, which the writer needs.
     if hold.as_ref().is_some_and(|hold| !may_change_rule(call, hold.growing(), &from.path)) {
         return Err(Why::OfOtherStep.at(&from.path));

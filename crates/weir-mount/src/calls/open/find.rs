@@ -8,7 +8,7 @@ use weir_rules::FileRule;
 use crate::calls::caller::{inputs, retry};
 use crate::calls::open::create;
 use crate::calls::open::opening::{Opened, Opening};
-use crate::calls::write::settled;
+use crate::calls::write::current_entry;
 use crate::error::{Error, Result};
 use crate::waits::waiters::Awaited;
 
@@ -41,10 +41,10 @@ impl Opening<'_> {
             let entry = match (self.access.will_write(), self.access.may_write()) {
                 (true, _) if self.is_listed(rule) => match call.entry_at(&place).await? {
                     Some(entry) if inputs::is_unfinished_input(call, path, &entry) => Some(entry),
-                    _ => settled::writable_entry(call, &place).await?,
+                    _ => current_entry::writable_entry(call, &place).await?,
                 },
-                (true, _) => settled::writable_entry(call, &place).await?,
-                (_, true) => settled::settled_entry(call, &place).await?,
+                (true, _) => current_entry::writable_entry(call, &place).await?,
+                (_, true) => current_entry::settled_entry(call, &place).await?,
                 _ => call.entry_at(&place).await?,
             };
             if let Some(entry) = entry {

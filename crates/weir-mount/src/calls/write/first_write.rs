@@ -7,7 +7,7 @@ use weir_node::awaiting::{Source, await_settled};
 
 use crate::calls::call::Call;
 use crate::calls::caller::{inputs, sharing};
-use crate::calls::write::settled;
+use crate::calls::write::current_entry;
 use crate::calls::write::start::{self, Origin};
 use crate::error::{Error, Result, Why};
 use crate::files::sizes::committed_bytes;
@@ -89,8 +89,9 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
     let named = &handle.file.named;
     loop {
         let place = named.place();
-        let entry =
-            settled::writable_entry(call, &place).await?.filter(|entry| entry.inode == named.inode);
+        let entry = current_entry::writable_entry(call, &place)
+            .await?
+            .filter(|entry| entry.inode == named.inode);
         let Some((entry, file)) = entry.as_ref().and_then(|entry| Some((entry, entry.file()?)))
         else {
             return Err(Why::Gone.at(&place.path));

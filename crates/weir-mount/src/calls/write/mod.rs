@@ -4,6 +4,6 @@
 pub mod bytes;
 pub mod close;
 pub mod copy;
+pub mod current_entry;
 pub mod first_write;
-pub mod settled;
 pub mod start;

@@ -2,6 +2,7 @@
 
 use weir_core::{Author, Entry, Generation, Name, Over};
 use weir_node::Writer;
+use weir_node::awaiting::Place;
 use weir_tasks::{Start, Terms};
 
 use crate::calls::call::Call;
@@ -13,7 +14,6 @@ use crate::fs::new_meta;
 use crate::growing::events::FileEvent;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::handles::handle::{Content, OpenFile};
-use crate::place::Place;
 use crate::waits::waiters::Awaited;
 
 /// What a new generation starts from.

@@ -5,12 +5,11 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use weir_core::{DirView, Effect, Name, Refusal, StepState};
 use weir_node::Node;
+use weir_node::awaiting::{WANTED_FOR, Walk, await_all, walk};
 use weir_rules::FileCommit;
 use weir_tasks::{Event, Terms};
 
 use crate::growing::file::{GrowingFile, GrowingFiles};
-use crate::waits::paths::{Walk, await_all, walk};
-use crate::waits::wanting::WANTED_FOR;
 
 impl GrowingFiles {
     /// Passes the catalog's news on to the files that grow here. They have no task each to wait for
