@@ -5,7 +5,7 @@ use crate::message::{Body, ToLeader};
 use crate::{GroupId, MIN_NODES, TICK};
 
 /// What a server keeps for each copy that it holds, here and in its store, beside the file's bytes.
-const COPY_BYTES: usize = 750;
+const COPY_BYTES: usize = 900;
 
 /// How many copies of a snapshot there can be while it is stored, sent or loaded.
 const SNAPSHOT_COPIES: usize = 3;
