@@ -24,7 +24,7 @@ struct Handle {
     turn: Mutex<()>,
 }
 
-/// What is left of a [`Writer`] that rests. Its size is reported for as long as this lives.
+/// What is left of a [`Writer`] that rests. Its size is reported once more.
 pub struct RestingWriter {
     blob: Arc<Blob>,
     second: RestingSecond,

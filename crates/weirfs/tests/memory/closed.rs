@@ -27,7 +27,7 @@ fn a_task_leaves_more_closed_than_a_node_could_keep_open() {
 
     cluster.kill(0);
     let check = format!(
-        "cd all; cat 1 2 4; stat -c %Y 4; ls | wc -l; seq 6 50 {FILES} | tee $SCRATCH/some | xargs cat | cmp - $SCRATCH/some"
+        "cd all; cat 1 2 4; stat -c %Y 4; ls | wc -l; seq 6 50 {FILES} | xargs cat | cmp - <(seq 6 50 {FILES})"
     );
     assert_eq!(cluster.task(1, "r", &check).succeeds(), format!("1\n0\n3\n4\n7\n{}\n", FILES - 2));
 }
