@@ -18,3 +18,20 @@ With 5,000 such names and then 5,000 more, the second lot costs 0 bytes each. Na
 each, which was not measured. A directory costs what it did. A condensed entry has no times, and a new inode number.
 
 The size is kept because `stat` must not give a wrong one.
+
+## Names that do not count up
+
+Real names carry times and hashes, and real sizes differ, so each freed file still cost a record, and a cluster still came to refuse creates. Nothing exact can keep any names in no memory.
+
+| Option | Why not |
+|---|---|
+| Keep them on disk | A lookup in a view, and a shard's decision, would have to wait for a disk |
+| A filter for each directory | A false hit fails a reader of a file that is still to come |
+| Forget at `weir reset` | A cluster that runs on without resets would still fill, and one with room would forget for nothing |
+| **Forget the oldest when a node has used three quarters of its limit** | Kept |
+
+The three faults at the top are met one by one. A rule that has not fired forgets nothing, so no name counts twice. A fired directory keeps its count, takes no new names, and answers a listed
+reader's listing with `ENODATA`, so it does not look whole. What is left is a reader of a forgotten name in a directory with no rule: it waits until the writer step ends. That is against the contract's
+"at once", where the other choice was `ENOSPC` for every writer.
+
+Twenty nights of 1,000 names of 240 random letters, on nodes whose catalog was two thirds full, are charged more than is left. None is refused.

@@ -101,8 +101,7 @@ and the reader's at 102 (`cargo nextest run --test memory ten_thousand --no-capt
 A freed file's name stays in the catalog, so `keep` rules do not stop that part from growing. A night of 80,000 names on three nodes of
 128 MiB peaks at 204, 204 and 202 MiB in its thirds, and spills only its results (`weir bench retention --memory 128MiB`).
 
-A file that is still growing takes about 5 KiB on its writer's node, open or closed. A node refuses a new file with `ENOSPC` once its growing files
-would fill `--memory` and 32 MiB more: at 32,768 files with 128 MiB, and 216,000 with 1 GiB. Under `"exit"`, a file grows until its task ends.
+A file that is still growing takes about 5 KiB on its writer's node, and [less once it is closed](closed-files.md).
 
 ## The charge for the catalog
 
