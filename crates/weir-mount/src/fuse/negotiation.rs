@@ -26,6 +26,7 @@ pub(crate) fn negotiate(config: &mut KernelConfig, memory_bytes: u64) -> io::Res
     let required = InitFlags::FUSE_ATOMIC_O_TRUNC
         | InitFlags::FUSE_POSIX_LOCKS
         | InitFlags::FUSE_FLOCK_LOCKS
+        | InitFlags::FUSE_DO_READDIRPLUS
         | InitFlags::FUSE_PARALLEL_DIROPS;
     let welcome = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
         | InitFlags::FUSE_HANDLE_KILLPRIV_V2

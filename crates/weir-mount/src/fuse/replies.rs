@@ -33,7 +33,7 @@ macro_rules! refusable {
     )*};
 }
 
-refusable!(ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyEmpty ReplyEntry ReplyIoctl ReplyLock ReplyOpen ReplyWrite ReplyXattr);
+refusable!(ReplyAttr ReplyCreate ReplyData ReplyDirectoryPlus ReplyEmpty ReplyEntry ReplyIoctl ReplyLock ReplyOpen ReplyWrite ReplyXattr);
 
 pub(crate) fn answer<T, R: Refusable>(
     call: &Call,

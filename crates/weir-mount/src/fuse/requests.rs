@@ -10,7 +10,7 @@ use fuser::{
     AccessFlags, CopyFileRangeFlags, Errno, FallocateFlags, FileHandle, FileType, Filesystem,
     FopenFlags, Generation, INodeNo, IoctlFlags, KernelConfig, LockOwner, LockType, Mode,
     OpenFlags, Owner, PollEvents, PollNotifier, RenameFlags, ReplyAttr, ReplyCopyFileRange,
-    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock,
+    ReplyCreate, ReplyData, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyIoctl, ReplyLock,
     ReplyLseek, ReplyOpen, ReplyPoll, ReplyStatfs, ReplyStatx, ReplyWrite, ReplyXattr, Request,
     RequestId, SecurityContext, SetAttr, StatxMask, Whence, WriteFlags, XattrFlags,
 };
@@ -23,6 +23,7 @@ use crate::calls::ahead::{guesses, mkdir, small_files};
 use crate::calls::caller::stale;
 use crate::calls::lookup::links;
 use crate::calls::names::{hard_links, listing, make, remove};
+use crate::calls::open::gathered::Offer;
 use crate::calls::open::steps;
 use crate::calls::read::request::ReadRequest;
 use crate::calls::stat::queries;
@@ -286,14 +287,21 @@ impl Filesystem for Edge {
         });
     }
 
-    fn readdir(
+    fn readdirplus(
         &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64,
-        mut reply: ReplyDirectory,
+        mut reply: ReplyDirectoryPlus,
     ) {
         serve!(self, request, |call| {
+            let offer = Offer::begin(&call, fh.0);
             let listed = listing::readdir(&call, fh.0, offset, |item, next| {
                 let name = OsStr::from_bytes(&item.name);
-                reply.add(INodeNo(item.inode), next, file_type(item.kind), name)
+                let is_full = offer.as_ref().and_then(|offer| offer.add(item, |attributes| {
+                    let attr = replies::file_attr(&call, attributes, None);
+                    reply.add(next, name, NO_CACHING, &attr, Generation(0))
+                }));
+                is_full.unwrap_or_else(|| {
+                    reply.add_without_attr(INodeNo(item.inode), next, file_type(item.kind), name)
+                })
             });
             let listed = listed.await;
             replies::answer(&call, reply, listed, |reply, ()| reply.ok());

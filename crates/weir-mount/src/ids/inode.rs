@@ -37,8 +37,8 @@ pub(crate) struct FileNode {
     /// Of a shared id, if it was committed or declared when the id was made.
     pub final_size: Option<u64>,
     pub opens: AtomicU64,
-    /// Set once its bytes have been offered to the page cache.
-    pub filled: tokio::sync::OnceCell<()>,
+    /// Set once its bytes have been offered to the page cache, to whether it took them.
+    pub filled: tokio::sync::OnceCell<bool>,
     /// What was last opened through it, while that is open.
     pub open: Mutex<Weak<OpenFile>>,
 }

@@ -16,8 +16,20 @@ pub(crate) struct Listing {
     pub path: Name,
     pub dots: [Item; 2],
     pub names: Names,
+    pub ahead: Mutex<Ahead>,
     /// Of the `flock` that is held through it.
     pub claim: Mutex<Option<Arc<Claim>>>,
+}
+
+/// The node ids of the files that go into the kernel's page cache before they are opened.
+#[derive(Default)]
+pub(crate) struct Ahead {
+    /// In the last answer.
+    pub offered: Vec<u64>,
+    /// In earlier ones, and not copied yet.
+    pub known: Vec<u64>,
+    pub files: usize,
+    pub copiers: usize,
 }
 
 pub(crate) enum Names {

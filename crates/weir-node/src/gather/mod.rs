@@ -142,6 +142,22 @@ impl Gatherer {
         }
     }
 
+    /// Whether there is any file that the task is expected to open, and has not.
+    pub fn expects_any(&self) -> bool {
+        !self.0.state.lock().plan.is_empty()
+    }
+
+    pub fn expects(&self, id: GenId) -> bool {
+        self.0.state.lock().plan.has(id)
+    }
+
+    /// Waits until such a file is here. None if it has not been asked for, or has been opened.
+    pub async fn arrived(&self, id: GenId) -> Option<()> {
+        let reader = self.0.state.lock().plan.reader(id).cloned()?;
+        reader.gathered().await;
+        Some(())
+    }
+
     /// Lets go of everything.
     pub fn stop(&self) {
         self.0.stopped.cancel();

@@ -81,6 +81,14 @@ impl Plan {
         self.files.contains_key(&id)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.files.is_empty()
+    }
+
+    pub fn reader(&self, id: GenId) -> Option<&Reader> {
+        Some(&self.files.get(&id)?.hold.as_ref()?.reader)
+    }
+
     pub fn add(&mut self, place: Place, dir: DirId, generation: Generation) {
         let (id, (asked_bytes, wanted_bytes, hold, watches)) = (generation.id, Default::default());
         let file = File { place, dir, generation, asked_bytes, wanted_bytes, hold, watches };

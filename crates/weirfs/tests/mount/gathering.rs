@@ -177,3 +177,23 @@ fn once_its_files_are_known_to_fit_a_directory_crosses_the_network_once() {
     });
     assert!(crossings[1] < 1.5 && crossings[0] > 1.5, "{crossings:?}");
 }
+
+/// The listing has told the kernel of the old files, and they may be in its page cache.
+#[test]
+fn files_that_are_replaced_after_they_were_listed_are_read_anew() {
+    let cluster = start_six();
+    let code = r#"
+        names = [f"sets/a/{name}" for name in os.listdir("sets/a") if name.isdigit()]
+        print(len(names)); input()"#;
+    let mut lister = cluster.task(5, "r", &python(code));
+    let writer = grow_set(&cluster, "a", "pass");
+    wait_until("the growing files", || received_bytes(&cluster, 5) >= ALL_BYTES);
+    finish(writer);
+    lister.wait_for_output(&format!("{FILES}\n"));
+    cluster.task(0, "w", "for f in sets/a/[0-9]*; do printf new > $f; done").succeeds();
+    let sizes = cluster.shell(5, "stat -c %s sets/a/[0-9]* | sort -u");
+    assert_eq!(sizes.succeeds(), "3\n");
+    let reader = cluster.task(5, "r", &read_set("a", ":", r#"b"new""#));
+    assert_eq!(reader.succeeds(), format!("{FILES}\n"));
+    finish(lister);
+}

@@ -75,6 +75,7 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
     let dot = |name: &str, inode| Item { name: name.into(), inode, kind: FileKind::Dir };
     let dots = [dot(".", dir.inode()), dot("..", dir.parent_inode)];
     Ok(call.fs.listings.insert(Arc::new(Listing {
+        ahead: Mutex::default(),
         dir: dir.id,
         path,
         dots,

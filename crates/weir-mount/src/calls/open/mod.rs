@@ -4,10 +4,11 @@
 //! 2. [`plan`] what the handle is to see, or wait for a commit.
 //! 3. Check that the kernel's [`node_id`] suits that, or have it walk the path again.
 //! 4. Make the [`handle`].
-//! 5. Give the kernel the bytes of a [`small`] file.
+//! 5. Give the kernel the bytes of a [`small`] file, unless it was [`gathered`] and has them already.
 
 pub mod create;
 pub mod find;
+pub mod gathered;
 pub mod handle;
 pub mod node_id;
 pub mod opening;

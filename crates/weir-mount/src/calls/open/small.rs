@@ -4,13 +4,16 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use weir_node::Reader;
+
 use crate::calls::call::Call;
 use crate::calls::open::opening::Opened;
+use crate::fs::Fs;
 use crate::ids::inode::{FileNode, Inode, Role};
 use crate::waits::waiters::Awaited;
 
 /// Above this, the extra copy costs more than the requests that it saves.
-const SMALL_BYTES: u64 = 256 << 10;
+pub(crate) const SMALL_BYTES: u64 = 256 << 10;
 
 impl FileNode {
     pub fn small_size(&self) -> Option<u64> {
@@ -26,18 +29,27 @@ impl FileNode {
 pub(crate) async fn fill_cache(call: &Call, node_id: u64, opened: &Opened) -> Option<()> {
     let Inode::File(node) = &*call.fs.inodes.get(node_id).ok()? else { return None };
     let size = node.small_size()?;
-    let store = async || {
-        let handle = call.fs.handles.get(opened.handle).ok();
-        let handle = handle.filter(|_| opened.keep_cache && !opened.direct)?;
-        let slices = handle.file.reader()?.reading.read_slices(0, size as usize).await.ok()?;
-        let (kernel, id) = (call.fs.kernel.get()?, fuser::INodeNo(node_id));
-        match &slices[..] {
-            [whole] => kernel.store(id, 0, whole),
-            parts => kernel.store(id, 0, &Vec::from_iter(parts.iter().map(|it| &**it)).concat()),
-        }
-        .ok()?;
-        Some(handle.opener.task.totals.bytes_read.fetch_add(size, Relaxed))
-    };
-    let filled = node.filled.get_or_init(async || _ = store().await);
-    call.wait(&node.named.path(), Awaited::Cluster, filled).await.ok().copied()
+    let handle = call.fs.handles.get(opened.handle).ok()?;
+    let reader = handle.file.reader().filter(|_| opened.keep_cache && !opened.direct);
+    let filled = node.filled.get_or_init(async || match &reader {
+        Some(reader) => store(&call.fs, node_id, &reader.reading, size).await.is_some(),
+        None => false,
+    });
+    let is_filled = *call.wait(&node.named.path(), Awaited::Cluster, filled).await.ok()?;
+    if is_filled && reader.is_some() && node.opens.load(Relaxed) == 1 {
+        handle.opener.task.totals.bytes_read.fetch_add(size, Relaxed);
+    }
+    Some(())
+}
+
+/// Only while [`FileNode::filled`] is being set.
+pub(crate) async fn store(fs: &Fs, node_id: u64, reading: &Reader, size: u64) -> Option<()> {
+    let slices = reading.read_slices(0, size as usize).await.ok()?;
+    let kernel = fs.kernel.get()?;
+    let id = fuser::INodeNo(node_id);
+    match &slices[..] {
+        [whole] => kernel.store(id, 0, whole),
+        parts => kernel.store(id, 0, &Vec::from_iter(parts.iter().map(|it| &**it)).concat()),
+    }
+    .ok()
 }
