@@ -23,7 +23,10 @@ const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/programs/sourc
 const PRELUDE: &str = r#"
 PATH=$BIN:$PATH
 py() { /usr/bin/python3 "$SOURCES/$1.py" "${@:2}"; }
-jvm() { java -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData -cp "$BIN" Read "$@"; }
+# With its timers, a blocked JVM on a busy host may never seem to be at rest.
+jvm() { java -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData -XX:+IgnoreUnrecognizedVMOptions \
+    -XX:+UnlockDiagnosticVMOptions -XX:GuaranteedSafepointInterval=0 -XX:AsyncDeflationInterval=0 \
+    -cp "$BIN" Read "$@"; }
 "#;
 
 /// Builds the programs in `sources`, and returns their folder.
