@@ -54,10 +54,18 @@ pub struct Open {
     /// The first want, which may be empty.
     pub first: Range<u64>,
     pub route: Route,
-    /// The sender would keep the second copy, as this incarnation.
-    pub offer: Option<(Incarnation, Used)>,
+    pub offer: Option<Offer>,
     /// Nobody reads it there yet, and bytes are welcome before they are final.
     pub gathers: bool,
+}
+
+/// The sender would keep the second copy.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub from: Incarnation,
+    pub used: Used,
+    /// A file that outgrows this is to go elsewhere.
+    pub most_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

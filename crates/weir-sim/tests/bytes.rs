@@ -324,6 +324,28 @@ fn what_has_been_gathered_stays_while_there_is_anything_to_spill() {
 }
 
 #[test]
+fn a_gatherer_keeps_the_second_copy_only_of_a_file_that_stays_within_its_offer() {
+    on_stage([ROOMY; 5], async |stage| {
+        for (mib, is_kept) in [(4, true), (40, false)] {
+            let (writer, before) = (stage.on(0), stage.received_mib(2));
+            let file = stage.create(&writer, Shape::default()).await;
+            let gathering = stage.on(2).open(&file, Some(Gather { bytes: 4 * MIB, offers: true }));
+            for offset in (0..mib).map(|mib| mib * MIB) {
+                stage.sim.sleep(ms(50)).await;
+                writer.write_at(file.id, offset..offset + MIB).await.unwrap();
+            }
+            writer.commit(file.id).await.unwrap();
+            let holders = locate(&writer, file.id).await.generation.holders;
+            assert_eq!(holders.iter().any(|holder| holder.node() == NodeId(2)), is_kept);
+            // The start of the larger one comes again, as a cache.
+            let expected_mib = if is_kept { 4..=4 } else { 5..=9 };
+            assert!(expected_mib.contains(&(stage.received_mib(2) - before)));
+            gathering.close();
+        }
+    });
+}
+
+#[test]
 fn a_read_that_has_half_its_bytes_keeps_them_while_memory_overflows() {
     let mut hardware = [ROOMY; 5];
     hardware[2].memory_bytes = 32 * MIB;

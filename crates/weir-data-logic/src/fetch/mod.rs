@@ -16,7 +16,7 @@ use self::pins::Pins;
 use self::search::{Fault, Next, Search};
 use crate::error::ReadError;
 use crate::host::{Context, Host, Link, SILENT, Timer};
-use crate::message::{Message, Open, Purpose, Route, ToFetcher, ToServer};
+use crate::message::{Message, Offer, Open, Purpose, Route, ToFetcher, ToServer};
 use crate::peers::scatter;
 use crate::ranges::Ranges;
 use crate::watch::Watch;
@@ -77,8 +77,8 @@ pub struct Needs<'a> {
     pub has_serves: bool,
     /// It is open only to be gathered.
     pub gathers: bool,
-    /// This node would keep the second copy.
-    pub offers: bool,
+    /// This node would keep the second copy, if the file stays within this size.
+    pub offered_bytes: Option<u64>,
     /// What to ask for along with the open.
     pub first: Range<u64>,
 }
@@ -242,9 +242,13 @@ impl<H: Host> Fetch<H> {
         let first = self.cache.lacks(0..needs.first.end.min(limit)).pop().unwrap_or_default();
         self.cache.asked.add(first.clone());
         self.last_holder = holder.or(self.last_holder);
-        let may_offer = needs.holders.is_none() && needs.offers;
+        let may_offer = needs.holders.is_none() && needs.offered_bytes.is_some();
         let me = cx.host.me().filter(|me| may_offer && cx.host.members().contains(me));
-        let offer = holder.and(me).map(|me| (me, cx.host.room().used()));
+        let offer = holder.and(me).zip(needs.offered_bytes).map(|(from, most_bytes)| Offer {
+            from,
+            used: cx.host.room().used(),
+            most_bytes,
+        });
         // A redirect would make the holder let go of a file that only this node has open.
         let (link, route) = match self.pins.take(node) {
             Some(pinned) => (pinned, Route::Direct),

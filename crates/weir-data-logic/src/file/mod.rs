@@ -367,7 +367,10 @@ impl<H: Host> File<H> {
             has_parked: !self.parked.is_empty(),
             has_serves: !self.serves.is_empty(),
             gathers,
-            offers: self.readers > 0 || self.gather.offers,
+            offered_bytes: match self.readers {
+                0 => self.gather.offers.then_some(self.gather.bytes),
+                _ => Some(u64::MAX),
+            },
         };
         Some(work(self.sources.fetch.as_mut()?, cx, &needs))
     }

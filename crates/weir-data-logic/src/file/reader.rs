@@ -14,7 +14,8 @@ use crate::reads::{Parked, ReadAhead, Request};
 pub struct Gather {
     /// How much, from the start.
     pub bytes: u64,
-    /// Whether this node offers to keep the second copy, and fills a cache only if that is refused.
+    /// Whether this node offers to keep the second copy, and fills a cache only if that is refused
+    /// or the file outgrows `bytes`.
     pub offers: bool,
 }
 

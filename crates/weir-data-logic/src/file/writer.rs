@@ -9,8 +9,8 @@ use super::File;
 use crate::error::WriteError;
 use crate::holding::{Copy, Role};
 use crate::host::{Blob, Context, Effect, Host, Link};
-use crate::message::MAX_FILE_BYTES;
-use crate::room::{Class, Used};
+use crate::message::{MAX_FILE_BYTES, Offer};
+use crate::room::Class;
 use crate::second::{RestingSecond, Second};
 use crate::serve::Serve;
 
@@ -216,15 +216,15 @@ impl<H: Host> File<H> {
         &mut self,
         cx: &mut Context<H>,
         link: &Arc<H::Link>,
-        offer: Option<(Incarnation, Used)>,
+        offer: Option<Offer>,
     ) -> bool {
         let is_deleted = self.sources.holding.is_deleted();
         let wants_second =
             |it: &&mut Box<Writer<H>>| !(it.is_abandoned || it.is_unsendable || is_deleted);
         let Some(writer) = self.writer.as_mut().filter(wants_second) else { return false };
-        if let Some((reader, used)) = offer {
-            cx.node.peers.lock().get_mut(link.peer()).has_used(used, cx.now);
-            writer.second.offered(cx, link, reader, writer.is_sealed);
+        if let Some(offer) = offer {
+            cx.node.peers.lock().get_mut(link.peer()).has_used(offer.used, cx.now);
+            writer.second.offered(cx, link, offer, writer.is_sealed);
         }
         writer.second.goes_to(link.peer())
     }
@@ -235,7 +235,12 @@ impl<H: Host> File<H> {
             Some(Writer { second, .. }) if self.sources.holding.is_deleted() => {
                 second.deleted(cx);
             }
-            Some(writer) => writer.second.tend(cx, self.series, writer.is_sealed),
+            Some(writer) => {
+                let left = writer.second.leave_outgrown(cx);
+                writer.second.tend(cx, self.series, writer.is_sealed);
+                // It asks again, and then fills a cache.
+                self.refuse_serves(cx, false, |serve, _| Some(serve.flow.link.peer()) == left);
+            }
             None => {}
         }
     }

@@ -29,6 +29,8 @@ pub struct Attempt<H: Host> {
     /// The latest state that it has confirmed having.
     pub confirmed: Option<Check>,
     pub has_reader: bool,
+    /// The largest file that its node has offered to keep.
+    pub most_bytes: u64,
     /// What was unsent at the last tick, and for how long that has grown.
     backlog: (u64, Duration),
     resumes: u32,
@@ -45,7 +47,7 @@ impl<H: Host> Attempt<H> {
         let (confirmed, has_reader, backlog, resumes, watch) = Default::default();
         let node = begin.to;
         let push = Some(Push::start(cx, link, blob, begin));
-        Self { node, push, confirmed, has_reader, backlog, resumes, watch }
+        Self { node, push, confirmed, has_reader, most_bytes: u64::MAX, backlog, resumes, watch }
     }
 
     /// Says why it must be given up, if it must. A broken link is only replaced.

@@ -19,7 +19,7 @@ use self::attempt::Attempt;
 use self::race::{BEHIND_AFTER, Cause, LARGE_BEHIND_AFTER, Race};
 use crate::closed::Margin;
 use crate::host::{Blob, Context, Effect, Host, Link, RETRY, Timer};
-use crate::message::{Begin, ToPusher};
+use crate::message::{Begin, Offer, ToPusher};
 use crate::push::{Check, Outcome, Push};
 use crate::room::{Class, Used};
 
@@ -170,6 +170,7 @@ impl<H: Host> Second<H> {
             return is_first || had_bytes < UNPLACED_BYTES && self.batched_bytes >= UNPLACED_BYTES;
         };
         let is_due = self.shape.streamed && second.has_reader || self.batched_bytes >= BATCH_BYTES;
+        let is_outgrown = range.end > second.most_bytes;
         self.batched_bytes *= u64::from(!is_due);
         for push in self.pushes() {
             push.wrote(range.clone(), is_rewrite);
@@ -177,7 +178,7 @@ impl<H: Host> Second<H> {
                 push.wake(cx);
             }
         }
-        false
+        is_outgrown
     }
 
     pub fn truncated(&mut self, cut: Option<u64>) {
@@ -283,13 +284,17 @@ impl<H: Host> Second<H> {
         &mut self,
         cx: &mut Context<H>,
         link: &Arc<H::Link>,
-        reader: Incarnation,
+        Offer { from: reader, most_bytes, .. }: Offer,
         is_sealed: bool,
     ) {
         // The reader has learnt of it from the catalog.
         self.is_logged = true;
         match self.attempts.first_mut() {
-            Some(second) if second.node == reader => return second.has_reader = true,
+            Some(second) if second.node == reader => {
+                second.most_bytes = second.most_bytes.max(most_bytes);
+                return second.has_reader = true;
+            }
+            _ if self.shape.declared_bytes.unwrap_or(self.blob.size()) > most_bytes => return,
             Some(second) if second.has_reader || self.race.is_some() => return,
             // Moving the copy saves sending the rest twice, but makes a close wait for the start again.
             Some(Attempt { push, .. })
@@ -311,8 +316,16 @@ impl<H: Host> Second<H> {
                 }
             }
             self.start(cx, link, reader, None);
-            self.attempts[0].has_reader = true;
+            (self.attempts[0].has_reader, self.attempts[0].most_bytes) = (true, most_bytes);
         }
+    }
+
+    /// Gives up a second that offered to keep only a smaller file, and returns it.
+    pub fn leave_outgrown(&mut self, cx: &mut Context<H>) -> Option<NodeId> {
+        let is_outgrown = |it: &&Attempt<H>| it.push.is_some() && self.blob.size() > it.most_bytes;
+        let node = self.attempts.first().filter(is_outgrown)?.node.node();
+        self.give_up(cx, 0, "offered to keep less");
+        Some(node)
     }
 
     pub fn hear(
