@@ -13,7 +13,7 @@ use crate::host::{Context, Host};
 /// A second is behind once it has kept a writer waiting, or its backlog has grown, for this long.
 pub const BEHIND_AFTER: Duration = Duration::from_millis(90);
 /// The same for a program that waits for a large file, since most of its wait will be the rival's.
-pub const LARGE_BEHIND_AFTER: Duration = Duration::from_millis(55);
+pub const LARGE_BEHIND_AFTER: Duration = Duration::from_millis(35);
 /// A commit waits this many times as long. At a scan's end every node is busy, and races would add to that.
 const COMMIT_PATIENCE: u32 = 16;
 const TRIAL_GAP: Duration = Duration::from_millis(400);
@@ -68,9 +68,10 @@ pub fn cause<H: Host>(
     let falling = (is_urgent || second.is_far_behind()).then(|| second.behind_for());
     let behind = falling.max(waited).unwrap_or_default().saturating_sub(slack);
     let (peer, patience) = (peers.get(second.node.node()), peers.trials.factor(cx.now));
+    let has_much_to_lose = is_urgent && (second.has_backlog() || limit == Some(LARGE_BEHIND_AFTER));
     if peer.is_slow(cx.now) {
         (second.has_stopped() || behind >= behind_after / 2).then_some(Cause::Slow)
-    } else if peer.was_lately_slow(cx.now) || patience == 1 && is_urgent && second.has_backlog() {
+    } else if peer.was_lately_slow(cx.now) || patience == 1 && has_much_to_lose {
         // It is likely to be slow, or a writer has much to lose and no trial has lately been in vain.
         (behind >= behind_after).then_some(Cause::Trial)
     } else if behind >= behind_after * patience && peers.next_trial_at <= cx.now {
