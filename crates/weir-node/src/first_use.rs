@@ -1,9 +1,9 @@
 //! Bringing a view up to date for a task's first use of a directory.
 //!
 //! The kernel lets one `mkdir` or create at a time into a directory. If each waited for a round trip,
-//! a thousand tasks would wait for a thousand. So once tasks are seen to queue, one round trip serves
-//! those that come just after it, if they had started before it. They still see all that was done
-//! by tasks that finished before they started.
+//! or one for each step of its path, a thousand tasks would wait for thousands. So in a crowd of
+//! tasks, a round trip serves all that had started before it. They still see all that was done by
+//! tasks that finished before they started.
 
 use std::time::{Duration, Instant};
 
@@ -13,34 +13,32 @@ use weir_core::{DirId, Topic};
 
 use crate::Node;
 
-/// This many round trips for one directory, each begun after the last had ended, are a queue.
-const QUEUE: u32 = 4;
-/// A queue is over when no task has come for this long.
-const PAUSE: Duration = Duration::from_millis(100);
-/// A round trip serves for this long, or for as long as it took.
-const SERVES_FOR: Duration = Duration::from_millis(50);
+/// This many first uses, each by another task than the last, are a crowd.
+const CROWD: u32 = 16;
+/// A crowd is over after this long with no first use. A round trip serves for as long, unless it was slow.
+const PAUSE: Duration = Duration::from_secs(1);
 const MOST_DIRECTORIES: usize = 1024;
 
 #[derive(Default)]
-pub(crate) struct FirstUses(Mutex<FxHashMap<DirId, RoundTrip>>);
+pub(crate) struct FirstUses(Mutex<Latest>);
 
-/// The latest for one directory.
-struct RoundTrip {
-    began: Instant,
-    ended: Instant,
-    /// When the last task went on.
-    used: Instant,
-    in_a_row: u32,
+#[derive(Default)]
+struct Latest {
+    /// When a first use last began or ended, and when its task had started.
+    used: Option<(Instant, Instant)>,
+    tasks: u32,
+    /// When each directory's latest round trip began and ended.
+    round_trips: FxHashMap<DirId, (Instant, Instant)>,
 }
 
 impl Node {
     /// Returns once the view of `dir` has everything that was logged before the call or, in a
-    /// queue of tasks, before `task_started`.
+    /// crowd of tasks, before `task_started`.
     pub async fn first_use(&self, dir: DirId, task_started: Instant) {
         let began = Instant::now();
         if !self.0.first_uses.share(dir, task_started, began) {
             self.sync(Topic::Dir(dir)).await;
-            self.0.first_uses.note(dir, began, Instant::now());
+            self.0.first_uses.note(dir, task_started, (began, Instant::now()));
         }
     }
 }
@@ -48,27 +46,28 @@ impl Node {
 impl FirstUses {
     /// Whether the latest round trip serves this task too.
     fn share(&self, dir: DirId, task_started: Instant, now: Instant) -> bool {
-        self.0.lock().get_mut(&dir).is_some_and(|last| {
-            let is_recent = now < last.ended + SERVES_FOR.max(last.ended - last.began);
-            let serves = last.in_a_row >= QUEUE && task_started < last.began && is_recent;
-            if serves {
-                last.used = now;
+        let latest = &mut *self.0.lock();
+        latest.tasks = match latest.used.replace((now, task_started)) {
+            Some((at, by)) if now < at + PAUSE => {
+                latest.tasks.saturating_add((by != task_started).into())
             }
-            serves
-        })
-    }
-
-    fn note(&self, dir: DirId, began: Instant, ended: Instant) {
-        let mut latest = self.0.lock();
-        let in_a_row = match latest.get(&dir) {
-            Some(last) if began < last.ended => last.in_a_row,
-            Some(last) if began < last.used + PAUSE => last.in_a_row.saturating_add(1),
             _ => 1,
         };
-        if latest.len() >= MOST_DIRECTORIES {
-            latest.clear();
+        // It must outlast the round trips for the other steps of a path.
+        let serves = |&(began, ended): &(Instant, Instant)| {
+            task_started < began && now < ended + PAUSE.max((ended - began) * 8)
+        };
+        latest.tasks >= CROWD && latest.round_trips.get(&dir).is_some_and(serves)
+    }
+
+    fn note(&self, dir: DirId, task_started: Instant, round_trip: (Instant, Instant)) {
+        let latest = &mut *self.0.lock();
+        latest.used = Some((round_trip.1, task_started));
+        if latest.round_trips.len() >= MOST_DIRECTORIES {
+            latest.round_trips.clear();
         }
-        latest.insert(dir, RoundTrip { began, ended, used: ended, in_a_row });
+        let known = latest.round_trips.entry(dir).or_insert(round_trip);
+        *known = round_trip.max(*known);
     }
 }
 
@@ -78,29 +77,32 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
-    /// Lets tasks in one at a time, and counts their round trips.
-    fn round_trips(tasks: u32, trip: Duration, gap: Duration, start_on_arrival: bool) -> u32 {
+    /// Lets 1,000 tasks in one at a time, each for three directories, and counts their round trips.
+    fn round_trips(trip: Duration, gap: Duration, start_on_arrival: bool) -> u32 {
         let (uses, start) = (FirstUses::default(), Instant::now());
-        let (mut now, mut trips) = (start, 0);
-        for _ in 0..tasks {
+        let (mut now, mut trips) = (start + MS, 0);
+        for task in 0..1000 {
             now += gap;
-            if !uses.share(DirId::ROOT, if start_on_arrival { now } else { start }, now) {
-                uses.note(DirId::ROOT, now, now + trip);
-                (now, trips) = (now + trip, trips + 1);
+            let started = if start_on_arrival { now } else { start + Duration::from_nanos(task) };
+            for dir in (0..3).map(|serial| DirId { serial, ..DirId::ROOT }) {
+                if !uses.share(dir, started, now) {
+                    uses.note(dir, started, (now, now + trip));
+                    (now, trips) = (now + trip, trips + 1);
+                }
             }
         }
         trips
     }
 
     #[test]
-    fn a_queue_of_tasks_needs_few_round_trips_however_slow_they_are() {
-        assert_eq!(round_trips(1000, MS * 5, MS / 2, false), QUEUE + 9);
-        assert_eq!(round_trips(1000, MS * 200, MS / 2, false), QUEUE + 2);
+    fn a_crowd_of_tasks_needs_few_round_trips_however_slow_they_are() {
+        assert_eq!(round_trips(MS * 5, MS / 2, false), 3 * (CROWD - 1));
+        assert_eq!(round_trips(MS * 600, MS / 2, false), 3 * (CROWD - 1));
     }
 
     #[test]
-    fn a_task_that_is_in_no_queue_or_started_later_has_its_own() {
-        assert_eq!(round_trips(100, MS * 5, PAUSE, false), 100);
-        assert_eq!(round_trips(100, MS * 5, MS / 2, true), 100);
+    fn a_task_that_is_in_no_crowd_or_started_later_has_its_own() {
+        assert_eq!(round_trips(MS * 5, PAUSE, false), 3000);
+        assert_eq!(round_trips(MS * 5, MS / 2, true), 3000);
     }
 }
