@@ -5,6 +5,8 @@
 #
 # Each of HOSTS nodes gets a network namespace, and a link of MBIT each way to one switch. Ingest
 # runs on the first half, as two tasks on each. CALIBRATORS is as many, unless it is set.
+# With CHUNKS, it is instead four paced scans of that many chunks. The last host only images them,
+# and each is four times its memory.
 # The machine's own network is not touched.
 set -euo pipefail
 if [[ ${1-} != --inside ]]; then
@@ -14,9 +16,15 @@ PATH=$(realpath "${2-target/release}"):$PATH
 hosts=${HOSTS-6} mbit=${MBIT-1000}
 half=$((hosts / 2))
 writers=$((half * 2)) imagers=$((hosts - half))
+readers=$imagers memory=$((1 << 30)) shape=(--chunk 4MB --pace 0)
+if [[ -n ${CHUNKS-} ]]; then
+    writers=$CHUNKS readers=$((readers - 1)) imagers=1 memory=$((1 << 28))
+    chunk=$((4 * memory / CHUNKS))
+    shape=(--chunk "$chunk" --pace $((chunk / 15)) --call 64KiB --gap 15 --scans 4 --scheduled --order each)
+fi
 calibrators=${CALIBRATORS-$writers}
-night=(--writers "$writers" --calibrators "$calibrators" --imagers "$imagers" --chunk 4MB
-    --pace 0 --calibrate-work 1 --image-work 1 "${@:3}")
+night=(--writers "$writers" --calibrators "$calibrators" --imagers "$imagers" "${shape[@]}"
+    --calibrate-work 1 --image-work 1 "${@:3}")
 folder=$(mktemp -d --tmpdir weir-capped.XXXXXX)
 export WEIR_CLUSTER=$folder/cluster
 holders=()
@@ -50,7 +58,7 @@ for ((host = 0; host < hosts; host++)); do
 done
 
 weir-telescope pipeline "${night[@]}" >"$folder/night.toml"
-weir init "${addresses[@]}" --pipeline "$folder/night.toml" --memory 1GiB --spill 1GiB >/dev/null
+weir init "${addresses[@]}" --pipeline "$folder/night.toml" --memory "$memory" --spill 4GiB >/dev/null
 for ((host = 0; host < hosts; host++)); do
     on $host weir node --name "h$host" 2>"$folder/h$host.log" &
 done
@@ -60,7 +68,7 @@ for _ in {1..100}; do
 done
 
 mkdir "$folder/logs"
-seed=$RANDOM start=$(($(date +%s) + 2)) tasks=()
+seed=$RANDOM start=$(($(date +%s) + 2 + writers / 50)) tasks=()
 # launch STEP TASKS FIRST_HOST HOSTS
 launch() {
     for ((task = 0; task < $2; task++)); do
@@ -72,8 +80,8 @@ launch() {
     done
 }
 launch ingest "$writers" 0 "$half"
-launch calibrate "$calibrators" "$half" "$imagers"
-launch image "$imagers" "$half" "$imagers"
+launch calibrate "$calibrators" "$half" "$readers"
+launch image "$imagers" $((hosts - imagers)) "$imagers"
 for task in "${tasks[@]}"; do wait "$task"; done
 
 weir-telescope summary "$folder/logs"
@@ -87,8 +95,13 @@ ports = [link["stats64"] for link in links if link["ifname"].startswith("port")]
 use = {way: [port[seen]["bytes"] / rate / seconds for port in ports] for way, seen in [("out", "rx"), ("in", "tx")]}
 for way, shares in use.items():
     print(f"{'use of each link, ' + way:33}" + " ".join(f"{share:.0%}" for share in shares))
-# A reader's host takes in its share of the raw bytes, and the calibrated ones that it images but did not write.
-needed = max(raw / ingest_hosts, raw * (2 - 1 / reader_hosts) / reader_hosts) / rate
-print(f"least time on these links        {needed:.3f} s, {needed / seconds:.0%} of the night")
+if reader_hosts == 1:
+    scans = night["scans"]
+    shares = [raw / len(scans) / rate / (scan["to_image_s"] - scan["to_firing_s"]) for scan in scans]
+    print("a scan's bytes, of the imager's link from the firing  " + " ".join(f"{share:.0%}" for share in shares))
+else:
+    # A reader's host takes in its share of the raw bytes, and the calibrated ones that it images but did not write.
+    needed = max(raw / ingest_hosts, raw * (2 - 1 / reader_hosts) / reader_hosts) / rate
+    print(f"least time on these links        {needed:.3f} s, {needed / seconds:.0%} of the night")
 print(f"bytes sent for each written      {sum(node['sent_bytes'] for node in status['nodes']) / raw / 2:.3f}")
 END
