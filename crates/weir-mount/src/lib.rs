@@ -10,11 +10,11 @@
 //! | `calls` | What each file call does, for whom, and when it waits |
 //! | `fs` | Holds all that follows, from one request to the next |
 //! | `ids` | The kernel's node ids |
-//! | `handles` | Open files |
+//! | `handles` | Open files and directories |
 //! | `growing` | Files that grow here, until they commit or fail |
 //! | `shared_memory` | The library's rings and board |
 //! | `processes`, `tasks` | Who is calling |
-//! | `files`, `listings` | A file through its renames, with its locks; open directories |
+//! | `files`, `listings` | A file through its renames, with its locks; what a listing gives |
 //! | `waits` | The requests that are waiting |
 //! | `error`, `eager`, `weak_collections` | Small things that stand alone |
 

@@ -15,7 +15,7 @@ use crate::calls::ahead::{file, small_files};
 use crate::calls::call::Call;
 use crate::calls::caller::places;
 use crate::calls::lookup::found::Found;
-use crate::calls::open::create::open_created;
+use crate::calls::open::new_file::open_created;
 use crate::calls::open::opening::Opened;
 use crate::calls::open::steps;
 use crate::calls::stat::attributes::Attributes;

@@ -1,6 +1,6 @@
 //! The kernel's protocol: [`requests`] in, [`replies`] out.
 
-pub mod edge;
+pub mod dispatch;
 pub mod negotiation;
 pub mod pruning;
 pub mod read_write;

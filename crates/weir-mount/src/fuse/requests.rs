@@ -1,4 +1,4 @@
-//! The kernel's side: starting a session, and turning answers into replies.
+//! Each kernel request, handed to its call.
 
 use std::ffi::OsStr;
 use std::io;
@@ -25,14 +25,14 @@ use crate::calls::lookup::links;
 use crate::calls::names::{hard_links, listing, make, remove};
 use crate::calls::open::gathered::Offer;
 use crate::calls::open::steps;
-use crate::calls::read::request::ReadRequest;
+use crate::calls::read::bookkeeping::ReadRequest;
 use crate::calls::stat::queries;
 use crate::calls::stat::setattr::{self, Changes};
 use crate::calls::write::{bytes, close};
 use crate::calls::{create, errno, lock, signals};
 use crate::error::Why;
 use crate::files::locks::Lock;
-use crate::fuse::edge::{Edge, serve};
+use crate::fuse::dispatch::{Edge, serve};
 use crate::fuse::negotiation::negotiate;
 use crate::fuse::replies::{self, NO_CACHING, Refusable, file_type, open_flags};
 use crate::library::rings;

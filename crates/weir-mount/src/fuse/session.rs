@@ -8,7 +8,7 @@ use std::sync::Arc;
 use fuser::{BackgroundSession, Config, MountOption, Session, SessionACL};
 
 use crate::fs::Fs;
-use crate::fuse::edge::Edge;
+use crate::fuse::dispatch::Edge;
 use crate::fuse::turns::Turns;
 
 #[derive(Clone, Debug)]

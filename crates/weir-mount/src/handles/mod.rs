@@ -1,6 +1,7 @@
-//! Open files.
+//! Open files and directories.
 
 pub mod appends;
 pub mod handle;
+pub mod listing;
 pub mod sharing;
 pub mod table;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use weir_core::Fate;
 use weir_node::{Parked, ReadError};
 
-use crate::calls::read::request::ReadRequest;
+use crate::calls::read::bookkeeping::ReadRequest;
 use crate::fs::Fs;
 use crate::handles::handle::{Content, Handle, Pace, Reader};
 use crate::shared_memory::flow::{Flow, Space};

@@ -16,7 +16,7 @@ use weir_preload::ring::Order;
 
 use crate::calls::call::Call;
 use crate::calls::errno;
-use crate::calls::read::request::ReadRequest;
+use crate::calls::read::bookkeeping::ReadRequest;
 use crate::error::Why;
 use crate::fs::Fs;
 use crate::handles::handle::Handle;

@@ -1,5 +1,4 @@
-//! Open directories.
+//! What a listing gives: its items, and their stream from a directory that has not fired.
 
 pub mod item;
-pub mod open;
 pub mod stream;

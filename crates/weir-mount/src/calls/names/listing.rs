@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use futures_util::TryFutureExt;
 use parking_lot::Mutex;
 use weir_core::{DirId, DirView, Name};
+use weir_node::awaiting::await_fired;
 use weir_rules::DirRule;
 
 use crate::calls::call::Call;
@@ -11,12 +13,11 @@ use crate::calls::caller::{inputs, places, programs, retry, shortcuts};
 use crate::calls::names::remove;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
+use crate::handles::listing::{Listing, Names, Snapshot};
 use crate::ids::inode::{Dir, Inode};
 use crate::listings::item::{FileKind, Item};
-use crate::listings::open::{Listing, Names, Snapshot};
 use crate::listings::stream::Stream;
 use crate::processes::second_walk::{SecondWalk, Want};
-use crate::waits::paths::await_fired;
 use crate::waits::waiters::Awaited;
 
 pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
@@ -62,7 +63,7 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
         (Some(_), _) if streams && !has_fired && !is_second_walk => return Err(again()),
         // Also for a streaming reader that opened ".", which the kernel does not look up.
         (Some(rule), _) => {
-            let fired = await_fired(node, dir.id, &path, rule);
+            let fired = await_fired(node, dir.id, &path, rule).err_into();
             let end =
                 match call.wait_within(&path, Awaited::Directory, rule.wait_limit, fired).await {
                     end @ (Ok(()) | Err(Error { why: Why::MemberFailed, .. })) => end,

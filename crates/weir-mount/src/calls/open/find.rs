@@ -6,7 +6,7 @@ use weir_process::syscall::{self, Syscall};
 use weir_rules::FileRule;
 
 use crate::calls::caller::{inputs, retry};
-use crate::calls::open::create;
+use crate::calls::open::new_file;
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::write::current_entry;
 use crate::error::{Error, Result};
@@ -73,7 +73,7 @@ impl Opening<'_> {
         match (syscall::current(call.tid).await, self.place_of(path).await?) {
             (Syscall::Open { flags, .. }, Some(place)) if flags & libc::O_CREAT != 0 => {
                 let mode = node.named.last_entry().meta.mode;
-                create::create_on(call, self.node_id, &place, mode, self.access).await
+                new_file::create_on(call, self.node_id, &place, mode, self.access).await
             }
             _ => Err(missing),
         }

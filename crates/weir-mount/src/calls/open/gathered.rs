@@ -16,9 +16,9 @@ use crate::calls::call::Call;
 use crate::calls::open::small::{self, SMALL_BYTES};
 use crate::calls::stat::attributes::Attributes;
 use crate::fs::Fs;
+use crate::handles::listing::Listing;
 use crate::ids::inode::{Inode, Key, Role};
 use crate::listings::item::Item;
-use crate::listings::open::Listing;
 
 /// The kernel is asked to forget any more node ids than this before they would be used.
 const MOST_FILES: usize = 4000;

@@ -6,10 +6,10 @@
 //! 4. Make the [`handle`].
 //! 5. Give the kernel the bytes of a [`small`] file, unless it was [`gathered`] and has them already.
 
-pub mod create;
 pub mod find;
 pub mod gathered;
 pub mod handle;
+pub mod new_file;
 pub mod node_id;
 pub mod opening;
 pub mod plan;

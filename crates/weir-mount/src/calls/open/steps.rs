@@ -7,7 +7,7 @@ use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::caller::retry;
 use crate::calls::open::opening::{Opened, Opening};
-use crate::calls::open::{create, small};
+use crate::calls::open::{new_file, small};
 use crate::error::{Error, Result};
 use crate::ids::inode::{Inode, OnStat, Placeholder};
 use crate::processes::second_walk::SecondWalk;
@@ -32,7 +32,7 @@ pub(crate) async fn open_node(
             return Err(Error::plain(libc::ENOENT));
         }
         let place = Place { dir, name: path.split().1.into(), path: path.clone() };
-        if let Some(opened) = create::create_in_open(call, node_id, place, mode, access).await? {
+        if let Some(opened) = new_file::create_in_open(call, node_id, place, mode, access).await? {
             return Ok(opened);
         }
     }

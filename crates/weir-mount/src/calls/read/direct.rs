@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 
-use crate::calls::read::request::ReadRequest;
+use crate::calls::read::bookkeeping::ReadRequest;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
 use crate::handles::handle::{Content, Handle, Pace, Reader};

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crate::calls::call::Call;
-use crate::calls::read::request::ReadRequest;
+use crate::calls::read::bookkeeping::ReadRequest;
 use crate::error::{Result, Why};
 use crate::handles::handle::{Content, Handle, Pace, Reader};
 use crate::waits::waiters::Awaited;
