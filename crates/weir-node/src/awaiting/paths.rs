@@ -124,18 +124,18 @@ async fn await_entry_from(node: &Node, path: &Name, sources: &[Source]) -> Resul
     }
 }
 
-/// Waits for the firing of the directory that holds `path`, at any depth, if that is a name such as
+/// Waits for the firing of the directory that holds `path`, at any depth, if it has a name such as
 /// `.git`, which no rule asks for and many programs look for.
 async fn fired_above_hidden(node: &Node, path: &Name) {
     let pipeline = node.pipeline();
-    if path.split().1.starts_with(b".") && pipeline.takes_any_name(path) {
-        let parent = |path: &Name| (!path.is_empty()).then(|| Name::from(path.split().0));
-        let mut above = std::iter::successors(parent(path), parent);
-        if let Some(dir) = above.find(|dir| pipeline.dir_rule(dir).is_some())
-            && await_all(node, &[dir]).await.is_ok()
-        {
-            return;
-        }
+    let parent = |path: &Name| (!path.is_empty()).then(|| Name::from(path.split().0));
+    let is_hidden = |path: &Name| path.split().1.starts_with(b".") && pipeline.takes_any_name(path);
+    let upwards = std::iter::successors(Some(path.clone()), parent);
+    let mut above = upwards.skip_while(|path| !is_hidden(path)).skip(1);
+    if let Some(dir) = above.find(|dir| pipeline.dir_rule(dir).is_some())
+        && await_all(node, &[dir]).await.is_ok()
+    {
+        return;
     }
     pending().await
 }

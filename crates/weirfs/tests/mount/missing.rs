@@ -304,7 +304,15 @@ fn a_directory_that_another_node_has_moved_is_found_during_renames() {
 #[test]
 fn a_look_for_a_hidden_name_ends_when_its_directory_fires() {
     let cluster = start();
-    let readers = waiting(&cluster, 1, ["test ! -e tree/set/.git", "test ! -e tree/set/a/.ignore"]);
+    let readers = waiting(
+        &cluster,
+        1,
+        [
+            "test ! -e tree/set/.git",
+            "test ! -e tree/set/a/.ignore",
+            "! cat tree/set/.git/info/exclude",
+        ],
+    );
     cluster.task(0, "w", "mkdir -p tree/set/a; touch tree/set/1").succeeds();
     drop(readers.map(Running::succeeds));
 }
