@@ -36,7 +36,7 @@ Four writers at 150 MiB/s, files of 143 MiB, links of 3 GiB/s, in virtual time. 
 In those runs every node also missed one frame in a hundred and paused for up to 30 ms, as one that spills does. With that noise,
 at least 7 of 120 seeds passed 250 ms for a second that limped, lost power or was cut off, and the worst was 0.34 s. With healthy rivals
 100 seeds stay under 250 ms for each of four troubles, and the tests hold 12 of each. For a slow network one seed in 100 takes
-275 ms, when several files close at once and their rivals share the home's link. Files that no writer waits for now race after those. **So a cluster that is spilling can miss the target.**
+275 ms, when several files close at once and their rivals share the home's link. Files that no writer waits for now race after those.
 
 The floor is 100 to 150 ms to notice, and then the time to send the whole file again: 1.2 s for 150 MB at 1 Gbit/s. Sending three copies
 all the time would remove that, at half again the traffic (reasoned, not built). A task's `close` does not wait for the copy, so there this
@@ -54,6 +54,30 @@ development build on a busy machine.
 A commit first counted as a waiting writer. On 500 hosts, with a scan gathered as second copies, 1.45 bytes were then sent for each one
 written. The likely cause is that every node is busy at a scan's end, and each home raced its small files. A commit now waits 0.8 s for a
 stopped second and 1.4 s for a slow one. That was tried in the simulator only.
+
+## Whose delay is it?
+
+A test of bytes sent failed on a crowded machine: the home's link thread had no core, nothing moved, and the home blamed its second.
+
+- A tick now counts only if the socket is waiting for the peer. One `poll` tells: bytes lie unread, or there is room for bytes that are queued.
+- **That was not enough.** With 16 such tests on two cores, 8 runs in 40 still failed, because the *peers* were starved too, and really did stall. So a home adds four times its own timers'
+  longest recent lateness to every limit. The same load then failed none in 40, though two of those tests were also changed so that no rival can start in their set-up.
+- A second that no program waits for is raced early only with 32 MiB unsent, where it had been 4.
+
+## Meeting 250 ms with the noise on
+
+The missed frames are back in the tests. Most of a bad wait is the rival's own time, which no rule shortens, so the gain had to come from noticing sooner. That is done only for files of 32 MiB or more,
+which have no time to spare. A small file keeps its 90 ms, and so its few false alarms.
+
+| The longest wait in a night, ms | Cut link | Slow network |
+|---|---|---|
+| Ticks of 50 ms; 100 seeds | 260 | 443 |
+| Ticks of 20 ms while a program waits, and a rival after three | 242 | 297 |
+| A second that wins a trial while it is far slower counts as slow; 200 seeds | | 272 |
+| A rival after two, and no queue for trials (kept); 200 seeds | 199 | 201 |
+
+Judging a trial at each short tick sent twice the bytes when the home's own network was the limit, since one frame decided it. Trials are judged in rounds of 40 ms.
+A second rival for one that pauses was not built: the pauses are independent, so it would start behind and fare no better.
 
 ## Repair
 
