@@ -198,7 +198,7 @@ impl Gatherer {
     fn ask(&self, id: GenId, extent: Extent, room: Option<OwnedSemaphorePermit>) -> Option<Reader> {
         let ask = self.0.state.lock().plan.ask(id, extent)?;
         let (node, shape) = (&self.0.node, ask.generation.shape);
-        // As a second copy it crosses the network once, but all of it comes, whether or not it fits.
+        // As a second copy it crosses the network once, but in vain if it turns out not to fit.
         // That of a streamed file is left to those who follow it.
         let expected_bytes = shape.declared_bytes.unwrap_or(node.0.gathering.expected_bytes());
         let offers = !shape.streamed && expected_bytes <= ask.bytes;

@@ -7,8 +7,6 @@ use tokio::sync::{OwnedSemaphorePermit as Permit, Semaphore};
 
 /// One file may be remembered for each of these bytes of the node's memory.
 const BYTES_PER_FILE: u64 = 32 << 10;
-/// What a growing file is expected to come to, until some have committed.
-const FIRST_GUESS_BYTES: u64 = 64 << 20;
 
 pub(crate) struct Room {
     total_bytes: u64,
@@ -27,10 +25,10 @@ impl Room {
         let total_bytes = memory_bytes / 16 * 7;
         let [kib, files] = [kib(total_bytes).into(), memory_bytes / BYTES_PER_FILE]
             .map(|count| Arc::new(Semaphore::new(count as usize)));
-        Self { total_bytes, kib, files, expected_bytes: FIRST_GUESS_BYTES.into() }
+        Self { total_bytes, kib, files, expected_bytes: 0.into() }
     }
 
-    /// The size of the largest file in the directory where one last committed.
+    /// The size of the largest file in the directory where one last committed, if any has.
     pub(super) fn expected_bytes(&self) -> u64 {
         self.expected_bytes.load(Relaxed)
     }

@@ -72,7 +72,7 @@ fn gathered_bytes_that_are_then_rewritten_or_cut_are_never_read() {
 #[test]
 fn the_loss_of_the_gathering_node_costs_the_writer_and_the_next_reader_nothing() {
     let cluster = start_six();
-    // The second directory comes as second copies, which are lost with the node.
+    // The directories come as second copies, which are lost with the node.
     for set in ["a", "b"] {
         let before = received_bytes(&cluster, 3);
         let mut reader = cluster.task(3, "r", &read_set(set, ":", AS_WRITTEN));
@@ -162,7 +162,7 @@ fn a_directory_of_several_times_the_readers_memory_crosses_about_once() {
 }
 
 #[test]
-fn once_its_files_are_known_to_fit_a_directory_crosses_the_network_once() {
+fn a_directory_that_fits_crosses_the_network_once() {
     let cluster = start_six();
     let all_received = || (0..6).map(|node| received_bytes(&cluster, node)).sum::<u64>();
     let crossings = ["a", "b"].map(|set| {
@@ -175,7 +175,7 @@ fn once_its_files_are_known_to_fit_a_directory_crosses_the_network_once() {
         assert_eq!(reader.succeeds(), format!("{FILES}\n"));
         (all_received() - before) as f64 / (ALL_BYTES * 10) as f64
     });
-    assert!(crossings[1] < 1.5 && crossings[0] > 1.5, "{crossings:?}");
+    assert!(crossings.iter().all(|&times| times < 1.5), "{crossings:?}");
 }
 
 /// The listing has told the kernel of the old files, and they may be in its page cache.
