@@ -77,3 +77,27 @@ It stays because without it the zarr store took 2.0 to 2.4 s in place of 1.0 to 
 
 For four pairs at 64 KiB through the mount alone, f69eea6 made 0.61 to 0.67 of the bare chain on that machine, against a goal of 0.8. Four threads made 1.60 to 1.97 GB/s,
 sixteen 1.45 to 1.88, and eight without `turns.rs` 1.20 to 1.92, where f69eea6 made 1.46 to 1.96. None was kept.
+
+## Copying on other cores
+
+A profile of 1,600 gathered files gave, in µs a file: the copy into the page cache 80, LOOKUP 42, OPEN without the copy 41, RELEASE 10, and dropping the pages 38 on another core. Half of each
+request is the wake-up of the reader's core. The reader spent 150 to 200 in `open` and 25 in its reads.
+
+| Option | Verdict |
+|---|---|
+| The listing gives the kernel the node ids, and three threads copy (80b8c63) | Kept |
+| The same with one thread | Worse than none: the reader catches it up, and waits |
+| Copy before the firing | The kernel takes pages only for a node id that it has looked up, and a growing file's id is not its committed one. A scan's files all commit within a moment of the firing |
+| Let the kernel remember the names, which would leave one request | Reasoned to reach about 3 times tmpfs. `stat` would then never come here, and a process that starts just after a rewrite on another node could be told the old size. `weir run` could clear them for its own tasks, but nothing can for others |
+| No OPEN | The kernel does without it only for a whole mount |
+| Passthrough to a memory file | It needs root |
+| The library opens the file by itself | Not built. Every call on its descriptor would have to be imitated |
+
+Shuffled, on four cores of an idle VM, three runs of four scans each, median ms of each run:
+
+| tmpfs | No copying ahead | Three threads | One thread |
+|---|---|---|---|
+| 52, 63, 67 | 294, 373, 360 | 234, 335, 315 | 411, 304, 423 |
+
+That is 10 to 20% sooner, and **still 4.5 to 5.3 times tmpfs, against a goal of 3**. I had expected a third. Single scans ranged from 225 to 416 ms, and the later ones gained least, probably
+because the copies, the dropping of pages and the pruning of node ids then share four cores with the reader. Every listing now uses READDIRPLUS, which took 16.0 ms to 17.0 for 8,000 names.

@@ -62,6 +62,25 @@ arrives first and drops the older request's. Now a seek counts as the first ques
 `weir run` is an ancestor, so a thread of it reads that line and a few words of memory when the server asks. Maps and executables need no such leave,
 so the server still reads and remembers those, once for all tasks.
 
+## Python's descriptors and gfortran's `INQUIRE`
+
+The `EINTR` above made `os.path.isfile(fd)` say no, with status 0. An error that `isfile` would not swallow does not exist, and failing every task that does not read afterwards would fail a plain `open` and `close`.
+What tells `open` from `os.stat` is its object: the top KiB of the stack points to a `_io.FileIO` that holds this very descriptor. Both a stripped, inlined Python and a plain build have it there. Without it, the call waits.
+
+gfortran's `INQUIRE` makes no system call, so it cannot be made to wait. But a program that does not import `_gfortran_st_inquire` or `FSEEK` cannot see the size at all. Only those get the stand-in now.
+One that asks `INQUIRE` only whether a file exists loses its overlap.
+
+## Which readers need `poll`
+
+Each of 122 ways of reading was run on a half-written file, and `/proc` showed whether it was blocked in a read or for a size.
+
+| Followed the file in f69eea6 | Ways | Now |
+|---|---|---|
+| Yes | 37 | Still do |
+| Yes | 14 | Do with `poll`: gfortran (2), `numpy.loadtxt`, `diff`, `zip`, `bzip2`, `pigz`, `zstd`, Java's `Files.copy`, anything after `test -e`, and four that go by `stat`'s size |
+| Yes | 7 | Wait: `cp` (3), `dd skip=`, h5py, and static C that is stripped or calls `fstat` itself |
+| No | 64 | Wait. Eight of them ended in an error then |
+
 ## Stopping at the size so far
 
 Now `stat` in a task waits for the final size unless its step polls, and what follows is deleted (it is in f69eea6). It missed a size that was passed between
