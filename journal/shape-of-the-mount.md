@@ -35,9 +35,9 @@ remembered failures in `weir-tasks`. The server's half of `weir run` and the gue
 ## A second newcomer
 
 With only the folders' names, both kinds of death were followed without a wrong turn. The create's path was right, but for a choice among three files named `create.rs`, and between
-`close.rs` and `closing.rs`. The `read` took one wrong turn, into `request.rs`.
+`close.rs` and `closing.rs`. The `read` took one wrong turn, into `request.rs`. Those files were renamed, and nobody has walked the paths since.
 
 ## Keeping it so
 
 `cargo modules dependencies --acyclic` looks for a circle among all items before it applies any filter (read in 0.27), so it cannot be asked about
-modules alone. `scripts/circles` reads the imports and gives them to Python's `graphlib`. It does not see a method that is called without an import.
+modules alone. `scripts/circles` reads the imports and gives them to Python's `graphlib`. `scripts/lint` runs it on every crate but the simulator and the fault load, which have a circle each. It does not see a method that is called without an import.
