@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
+
+use crate::records::Tls;
 
 /// What a connection is for. Lanes never share one, so heartbeats never queue behind data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,16 +30,8 @@ pub enum Lane {
 pub enum Conn {
     /// Only on [`Lane::Data`], with encryption turned off.
     Plain(TcpStream),
-    Tls(Box<TlsStream<BufReader<TcpStream>>>),
+    Tls(Box<Tls>),
 }
-
-/// Left to itself, TLS reads a few KiB at a time, and the calls cost more than the decryption.
-pub(crate) fn buffered(tcp: TcpStream) -> BufReader<TcpStream> {
-    BufReader::with_capacity(64 << 10, tcp)
-}
-
-/// How much TLS encrypts before it writes to the socket.
-const TLS_WRITE_BYTES: usize = 256 << 10;
 
 /// Catalog messages are resent, so a fresh connection beats waiting out TCP's back-off.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(3);
@@ -48,7 +41,7 @@ impl Conn {
     pub fn tcp(&self) -> &TcpStream {
         match self {
             Self::Plain(tcp) => tcp,
-            Self::Tls(tls) => tls.get_ref().0.get_ref(),
+            Self::Tls(tls) => &tls.tcp,
         }
     }
 
@@ -56,18 +49,10 @@ impl Conn {
     pub fn move_here(&mut self) -> io::Result<()> {
         let tcp = match self {
             Self::Plain(tcp) => tcp,
-            Self::Tls(tls) => tls.get_mut().0.get_mut(),
+            Self::Tls(tls) => &mut tls.tcp,
         };
         *tcp = TcpStream::from_std(SockRef::from(&*tcp).try_clone()?.into())?;
         Ok(())
-    }
-
-    pub(crate) fn encrypted(mut tls: TlsStream<BufReader<TcpStream>>) -> Self {
-        match &mut tls {
-            TlsStream::Client(tls) => tls.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BYTES)),
-            TlsStream::Server(tls) => tls.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BYTES)),
-        }
-        Self::Tls(Box::new(tls))
     }
 
     /// Makes the kernel give up on a peer that has vanished.

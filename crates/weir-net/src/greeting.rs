@@ -6,12 +6,11 @@
 use std::io::{self, ErrorKind};
 
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use weir_core::{NodeId, PROTOCOL_VERSION};
 
 use crate::frame::{read_body, undecodable};
+use crate::records::Tls;
 use crate::{Conn, Lane, encode_frame, read_frame};
 
 const LIMIT_BYTES: usize = 1024;
@@ -31,7 +30,7 @@ type Verdict = Result<(), String>;
 
 /// The dialler's side.
 pub(crate) async fn offer(
-    mut tls: TlsStream<BufReader<TcpStream>>,
+    mut tls: Tls,
     version: u32,
     hello: Hello,
 ) -> io::Result<Conn> {
@@ -52,7 +51,7 @@ pub(crate) async fn offer(
 
 /// The listener's side.
 pub(crate) async fn answer(
-    mut tls: TlsStream<BufReader<TcpStream>>,
+    mut tls: Tls,
     me: NodeId,
     encryption: bool,
 ) -> io::Result<(Hello, Conn)> {
@@ -95,10 +94,6 @@ fn refusal(cause: String) -> io::Error {
     io::Error::new(ErrorKind::PermissionDenied, cause)
 }
 
-fn unwrap_if(plain: bool, tls: TlsStream<BufReader<TcpStream>>) -> Conn {
-    match tls {
-        TlsStream::Client(tls) if plain => Conn::Plain(tls.into_inner().0.into_inner()),
-        TlsStream::Server(tls) if plain => Conn::Plain(tls.into_inner().0.into_inner()),
-        tls => Conn::encrypted(tls),
-    }
+fn unwrap_if(plain: bool, tls: Tls) -> Conn {
+    if plain { Conn::Plain(tls.tcp) } else { Conn::Tls(Box::new(tls)) }
 }

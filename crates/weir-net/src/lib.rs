@@ -7,6 +7,7 @@ mod frame;
 mod greeting;
 mod listen;
 mod mounts;
+mod records;
 mod secret;
 mod tls;
 

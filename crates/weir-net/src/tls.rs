@@ -3,23 +3,24 @@
 //! Both ends present it as a raw public key (RFC 7250) and accept no other. With no certificates
 //! there are no dates, so a wrong clock cannot keep a node out.
 
+use std::hash::Hasher;
 use std::io;
 use std::sync::Arc;
 
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs as backend};
-use rustls::pki_types::{
-    CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
+use rustls::client::Resumption;
+use rustls::client::danger::{
+    HandshakeSignatureValid, ServerIdentity, ServerVerifier, SignatureVerificationInput,
 };
-use rustls::server::AlwaysResolvesServerRawPublicKeys;
-use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::sign::{CertifiedKey, SigningKey};
-use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
-    SignatureScheme, SupportedCipherSuite,
+use rustls::crypto::{
+    Credentials, CryptoProvider, Identity, SignatureScheme, SigningKey, SingleCredential,
+    VerifiedIdentity, WebPkiSupportedAlgorithms,
 };
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use rustls::enums::CertificateType;
+use rustls::error::CertificateError;
+use rustls::pki_types::PrivatePkcs8KeyDer;
+use rustls::server::danger::{ClientIdentity, ClientVerifier};
+use rustls::{ClientConfig, DistinguishedName, Error, ServerConfig, Tls13CipherSuite};
+use rustls_aws_lc_rs as backend;
 
 use crate::secret::Secret;
 
@@ -30,60 +31,62 @@ const PKCS8_PREFIX: [u8; 16] =
 const WRONG_KEY: Error =
     Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
 
-pub(crate) fn endpoints(secret: &Secret) -> Result<(TlsConnector, TlsAcceptor), Error> {
+type Endpoints = (Arc<ClientConfig>, Arc<ServerConfig>);
+
+pub(crate) fn endpoints(secret: &Secret) -> Result<Endpoints, Error> {
     let (public, private) = key_pair(secret)?;
-    configure(CertifiedKey::new(vec![public.clone().into()], private), public, fastest_cipher())
+    configure((public.clone(), private), public, fastest_cipher())
 }
 
-fn key_pair(secret: &Secret) -> Result<(Vec<u8>, Arc<dyn SigningKey>), Error> {
+fn key_pair(secret: &Secret) -> Result<(Vec<u8>, Box<dyn SigningKey>), Error> {
     let private = [&PKCS8_PREFIX[..], &secret.derive("weir tls key")].concat();
-    let private = backend::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(private))?;
+    let private = PrivatePkcs8KeyDer::from(private).into();
+    let private = backend::DEFAULT_KEY_PROVIDER.load_private_key(private)?;
     Ok((private.public_key().ok_or(WRONG_KEY)?.to_vec(), private))
 }
 
 /// One cipher, from either of two libraries. aws-lc has wide AES-GCM only for AVX-512, and ring
 /// only for AVX2.
-fn fastest_cipher() -> SupportedCipherSuite {
+fn fastest_cipher() -> &'static Tls13CipherSuite {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") {
-        return rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
+        return rustls_ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
     }
     backend::cipher_suite::TLS13_AES_128_GCM_SHA256
 }
 
-/// Presents `key`, and accepts only `public`.
+/// Presents `presented`, and accepts only `public`.
 fn configure(
-    key: CertifiedKey,
+    (presented, private): (Vec<u8>, Box<dyn SigningKey>),
     public: Vec<u8>,
-    cipher: SupportedCipherSuite,
-) -> Result<(TlsConnector, TlsAcceptor), Error> {
+    cipher: &'static Tls13CipherSuite,
+) -> Result<Endpoints, Error> {
     let provider = Arc::new(CryptoProvider {
-        cipher_suites: vec![cipher],
-        kx_groups: vec![backend::kx_group::X25519],
-        ..backend::default_provider()
+        tls13_cipher_suites: vec![cipher].into(),
+        kx_groups: vec![backend::kx_group::X25519].into(),
+        ..backend::DEFAULT_TLS13_PROVIDER
     });
-    let key = Arc::new(key);
+    let identity = Arc::new(Identity::RawPublicKey(presented.into()));
+    let key = Arc::new(SingleCredential::from(Credentials::new_unchecked(identity, private)));
     let algorithms = provider.signature_verification_algorithms;
     let verifier = Arc::new(SameKey { public, algorithms });
 
-    let mut client = ClientConfig::builder_with_provider(provider.clone())
-        .with_protocol_versions(&[&rustls::version::TLS13])?
+    let mut client = ClientConfig::builder(provider.clone())
         .dangerous()
         .with_custom_certificate_verifier(verifier.clone())
-        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
+        .with_client_credential_resolver(key.clone())?;
     client.resumption = Resumption::disabled();
-    let mut server = ServerConfig::builder_with_provider(provider)
-        .with_protocol_versions(&[&rustls::version::TLS13])?
+    let mut server = ServerConfig::builder(provider)
         .with_client_cert_verifier(verifier)
-        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-    server.send_tls13_tickets = 0;
-    Ok((Arc::new(client).into(), Arc::new(server).into()))
+        .with_server_credential_resolver(key)?;
+    (server.send_tls13_tickets.default, server.send_tls13_tickets.max) = (0, 0);
+    Ok((Arc::new(client), Arc::new(server)))
 }
 
 /// Puts a failed handshake in words that an operator can act on.
 pub(crate) fn explain(error: io::Error) -> io::Error {
     let cause = match error.get_ref().and_then(|inner| inner.downcast_ref::<Error>()) {
-        Some(Error::InvalidCertificate(_) | Error::NoCertificatesPresented) => {
+        Some(Error::InvalidCertificate(_) | Error::PeerMisbehaved(rustls::error::PeerMisbehaved::NoCertificatesPresented)) => {
             "it does not hold this cluster's secret".into()
         }
         Some(Error::AlertReceived(_)) => "it has another secret than this cluster's".into(),
@@ -101,8 +104,13 @@ struct SameKey {
 }
 
 impl SameKey {
-    fn check(&self, presented: &CertificateDer<'_>) -> Result<(), Error> {
-        if **presented == *self.public { Ok(()) } else { Err(WRONG_KEY) }
+    fn check<'a>(&self, presented: &Identity<'a>) -> Result<VerifiedIdentity<'a>, Error> {
+        match presented {
+            Identity::RawPublicKey(key) if **key == *self.public => {
+                Ok(VerifiedIdentity::assertion(presented.clone()))
+            }
+            _ => Err(WRONG_KEY),
+        }
     }
 }
 
@@ -111,65 +119,57 @@ macro_rules! signature_methods {
     () => {
         fn verify_tls12_signature(
             &self,
-            _: &[u8],
-            _: &CertificateDer<'_>,
-            _: &DigitallySignedStruct,
+            _: &SignatureVerificationInput<'_>,
         ) -> Result<HandshakeSignatureValid, Error> {
             Err(WRONG_KEY)
         }
 
         fn verify_tls13_signature(
             &self,
-            message: &[u8],
-            _: &CertificateDer<'_>,
-            signature: &DigitallySignedStruct,
+            input: &SignatureVerificationInput<'_>,
         ) -> Result<HandshakeSignatureValid, Error> {
-            let key = SubjectPublicKeyInfoDer::from(&*self.public);
-            rustls::crypto::verify_tls13_signature_with_raw_key(
-                message,
-                &key,
-                signature,
-                &self.algorithms,
-            )
+            rustls::crypto::verify_tls13_signature(input, &self.algorithms)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
             vec![SignatureScheme::ED25519]
         }
 
-        fn requires_raw_public_keys(&self) -> bool {
-            true
+        fn supported_certificate_types(&self) -> &'static [CertificateType] {
+            &[CertificateType::RawPublicKey]
         }
     };
 }
 
-impl ServerCertVerifier for SameKey {
-    fn verify_server_cert(
+impl ServerVerifier for SameKey {
+    fn verify_identity<'a>(
         &self,
-        presented: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
-        _: &ServerName<'_>,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        self.check(presented).map(|()| ServerCertVerified::assertion())
+        server: &ServerIdentity<'a, '_>,
+    ) -> Result<VerifiedIdentity<'a>, Error> {
+        self.check(server.identity)
+    }
+
+    fn request_ocsp_response(&self) -> bool {
+        false
+    }
+
+    fn hash_config(&self, hasher: &mut dyn Hasher) {
+        hasher.write(&self.public);
     }
 
     signature_methods!();
 }
 
-impl ClientCertVerifier for SameKey {
-    fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        &[]
+impl ClientVerifier for SameKey {
+    fn root_hint_subjects(&self) -> Arc<[DistinguishedName]> {
+        Arc::default()
     }
 
-    fn verify_client_cert(
+    fn verify_identity<'a>(
         &self,
-        presented: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
-        _: UnixTime,
-    ) -> Result<ClientCertVerified, Error> {
-        self.check(presented).map(|()| ClientCertVerified::assertion())
+        client: &ClientIdentity<'a, '_>,
+    ) -> Result<VerifiedIdentity<'a>, Error> {
+        self.check(client.identity)
     }
 
     signature_methods!();
@@ -177,22 +177,32 @@ impl ClientCertVerifier for SameKey {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
     use super::*;
+    use crate::records::Tls;
+
+    async fn meet(caller: &Endpoints, server: &Endpoints) -> (io::Result<Tls>, io::Result<Tls>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let far = listener.accept().await.unwrap().0;
+        tokio::join!(Tls::connect(&caller.0, near), Tls::accept(&server.1, far))
+    }
 
     #[tokio::test]
     async fn nodes_with_different_processors_understand_each_other() {
-        use tokio::io::{AsyncReadExt, AsyncWriteExt};
-        let (public, private) = key_pair(&Secret::generate().unwrap()).unwrap();
+        let secret = Secret::generate().unwrap();
         let [caller, server] = [
-            rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+            rustls_ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
             backend::cipher_suite::TLS13_AES_128_GCM_SHA256,
         ]
         .map(|cipher| {
-            let key = CertifiedKey::new(vec![public.clone().into()], private.clone());
-            configure(key, public.clone(), cipher).unwrap()
+            let key = key_pair(&secret).unwrap();
+            let public = key.0.clone();
+            configure(key, public, cipher).unwrap()
         });
-        let ((near, far), name) = (tokio::io::duplex(1 << 16), "weir".try_into().unwrap());
-        let (near, far) = tokio::join!(caller.0.connect(name, near), server.1.accept(far));
+        let (near, far) = meet(&caller, &server).await;
         near.unwrap().write_u64(7).await.unwrap();
         assert_eq!(far.unwrap().read_u64().await.unwrap(), 7);
     }
@@ -200,18 +210,12 @@ mod tests {
     /// The public key is no secret: any caller is shown it.
     #[tokio::test]
     async fn a_caller_that_trusts_the_server_must_still_hold_the_secret() {
-        let secret = Secret::generate().unwrap();
-        let (ours, _) = key_pair(&secret).unwrap();
-        let (theirs, private) = key_pair(&Secret::generate().unwrap()).unwrap();
+        let (secret, other) = (Secret::generate().unwrap(), Secret::generate().unwrap());
+        let (ours, theirs) = (key_pair(&secret).unwrap().0, key_pair(&other).unwrap().0);
         for presented in [theirs, ours.clone()] {
-            let key = CertifiedKey::new(vec![presented.into()], private.clone());
-            let (caller, server) = (
-                configure(key, ours.clone(), fastest_cipher()).unwrap().0,
-                endpoints(&secret).unwrap().1,
-            );
-            let (near, far) = tokio::io::duplex(1 << 16);
-            let name = ServerName::try_from("weir").unwrap();
-            let (_, accepted) = tokio::join!(caller.connect(name, near), server.accept(far));
+            let key = (presented, key_pair(&other).unwrap().1);
+            let caller = configure(key, ours.clone(), fastest_cipher()).unwrap();
+            let (_, accepted) = meet(&caller, &endpoints(&secret).unwrap()).await;
             let refusal = explain(accepted.unwrap_err()).to_string();
             assert_eq!(refusal, "it does not hold this cluster's secret");
         }
