@@ -29,11 +29,7 @@ pub(crate) struct Hello {
 type Verdict = Result<(), String>;
 
 /// The dialler's side.
-pub(crate) async fn offer(
-    mut tls: Tls,
-    version: u32,
-    hello: Hello,
-) -> io::Result<Conn> {
+pub(crate) async fn offer(mut tls: Tls, version: u32, hello: Hello) -> io::Result<Conn> {
     let mut opening = version.to_le_bytes().to_vec();
     encode_frame(&mut opening, &hello)?;
     tls.write_all(&opening).await?;

@@ -1,6 +1,7 @@
-//! A TLS connection. rustls encrypts from the caller's bytes into the buffer that the socket is
-//! given, and decrypts in the buffer that the socket has filled.
+//! A TLS connection, through rustls's unbuffered interface. Its other one takes in 4 KiB at a time,
+//! and copies each record twice more.
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice};
@@ -9,7 +10,10 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use rustls::{ClientConfig, ClientSide, Connection, ServerConfig, ServerSide, SliceInput, Tcp};
+use rustls::client::UnbufferedClientConnection;
+use rustls::server::UnbufferedServerConnection;
+use rustls::unbuffered::{ConnectionState, UnbufferedStatus};
+use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -19,22 +23,31 @@ const MOST_HANDSHAKE_BYTES: usize = 64 << 10;
 const MOST_INPUT_BYTES: usize = 256 << 10;
 /// How much is encrypted before it is written to the socket.
 const OUTPUT_BYTES: usize = 256 << 10;
+/// Room for that much's records' headers and tags, or for a message of TLS's own.
+const SPARE_OUTPUT_BYTES: usize = 2 << 10;
 
 pub struct Tls {
     pub(crate) tcp: TcpStream,
     side: Side,
     input: Vec<u8>,
-    /// What has been decrypted and not taken, and what has arrived and not been decrypted.
-    plain: Range<usize>,
+    /// What has arrived and not been decrypted.
     sealed: Range<usize>,
+    /// The rest of a record that was longer than a read.
+    plain: VecDeque<u8>,
     is_ended: bool,
     output: Vec<u8>,
-    written: usize,
+    unwritten: Range<usize>,
 }
 
 enum Side {
-    Client(Connection<ClientSide, Tcp>),
-    Server(Connection<ServerSide, Tcp>),
+    Client(UnbufferedClientConnection),
+    Server(UnbufferedServerConnection),
+}
+
+enum Work<'a, 'b> {
+    Read(&'a mut ReadBuf<'b>),
+    Write(&'a [u8]),
+    Close,
 }
 
 macro_rules! either {
@@ -46,30 +59,35 @@ macro_rules! either {
     };
 }
 
-fn invalid(error: rustls::Error) -> io::Error {
+fn invalid(error: impl std::error::Error + Send + Sync + 'static) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, error)
 }
 
 impl Tls {
     pub(crate) async fn connect(config: &Arc<ClientConfig>, tcp: TcpStream) -> io::Result<Self> {
-        let (name, mut hello) = (tcp.peer_addr()?.ip().into(), Vec::new());
-        let client = config.connect(name).build(&mut hello).map_err(invalid)?;
-        Self::shake_hands(tcp, Side::Client(client), hello).await
+        let client = UnbufferedClientConnection::new(config.clone(), tcp.peer_addr()?.ip().into());
+        Self::shake_hands(tcp, Side::Client(client.map_err(invalid)?)).await
     }
 
     pub(crate) async fn accept(config: &Arc<ServerConfig>, tcp: TcpStream) -> io::Result<Self> {
-        let server = Connection::<ServerSide, Tcp>::new(config.clone()).map_err(invalid)?;
-        Self::shake_hands(tcp, Side::Server(server), Vec::new()).await
+        let server = UnbufferedServerConnection::new(config.clone());
+        Self::shake_hands(tcp, Side::Server(server.map_err(invalid)?)).await
     }
 
-    async fn shake_hands(tcp: TcpStream, side: Side, output: Vec<u8>) -> io::Result<Self> {
-        let (input, plain, sealed) = (vec![0; LEAST_INPUT_BYTES], 0..0, 0..0);
-        let mut tls = Self { tcp, side, input, plain, sealed, is_ended: false, output, written: 0 };
+    async fn shake_hands(tcp: TcpStream, side: Side) -> io::Result<Self> {
+        let (input, (sealed, plain, output, unwritten)) =
+            (vec![0; LEAST_INPUT_BYTES], Default::default());
+        let mut tls = Self { tcp, side, input, sealed, plain, is_ended: false, output, unwritten };
         loop {
-            let opened = tls.open_record();
-            // After an error, this is the alert that tells the peer why.
-            let flushed = poll_fn(|cx| tls.poll_drain(cx)).await;
-            opened.and(flushed)?;
+            let mut stepped = Ok(true);
+            while let Ok(true) = stepped {
+                stepped = tls.step(Work::Read(&mut ReadBuf::new(&mut [])));
+            }
+            if stepped.is_err() {
+                // This gives the alert that tells the peer why.
+                let _ = tls.step(Work::Read(&mut ReadBuf::new(&mut [])));
+            }
+            stepped.and(poll_fn(|cx| tls.poll_drain(cx)).await)?;
             if !tls.is_handshaking() {
                 return Ok(tls);
             } else if tls.is_ended {
@@ -83,25 +101,52 @@ impl Tls {
         either!(&self.side, connection => connection.is_handshaking())
     }
 
-    /// Decrypts the next record of the peer's bytes, if all of it has arrived.
-    fn open_record(&mut self) -> io::Result<()> {
-        let base = self.input.as_ptr().addr();
-        let mut input = SliceInput::new(&mut self.input[self.sealed.clone()]);
-        let opened = either!(&mut self.side, connection => {
-            let mut records = connection.read_tls(&mut input, &mut self.output);
-            let opened = records.next_payload().transpose();
-            let opened = opened.map(|payload| payload.map(|it| it.bytes().as_ptr_range()));
-            self.is_ended |= records.state().peer_has_closed();
-            opened
+    /// Has rustls do one thing. False once it has done `work`, or needs more input to.
+    fn step(&mut self, work: Work<'_, '_>) -> io::Result<bool> {
+        let Self { side, input, sealed, plain, output, unwritten, is_ended, .. } = self;
+        // A write must not decrypt anything, as nobody is there to take it.
+        let end = if matches!(work, Work::Read(_)) { sealed.end } else { sealed.start };
+        let mut room = |bytes| {
+            output.resize(output.len().max(unwritten.end + bytes + SPARE_OUTPUT_BYTES), 0);
+            unwritten.end
+        };
+        either!(side, connection => {
+            let UnbufferedStatus { discard, state } =
+                connection.process_tls_records(&mut input[sealed.start..end]);
+            sealed.start += discard;
+            match (state.map_err(invalid)?, work) {
+                (ConnectionState::ReadTraffic(mut traffic), Work::Read(out)) => {
+                    while let Some(record) = traffic.next_record() {
+                        let payload = record.map_err(invalid)?.payload;
+                        let (taken, rest) = payload.split_at(payload.len().min(out.remaining()));
+                        out.put_slice(taken);
+                        plain.extend(rest);
+                    }
+                }
+                (ConnectionState::EncodeTlsData(mut message), _) => {
+                    let at = room(0);
+                    unwritten.end += message.encode(&mut output[at..]).map_err(invalid)?;
+                }
+                (ConnectionState::TransmitTlsData(queued), _) => queued.done(),
+                (ConnectionState::WriteTraffic(mut traffic), Work::Write(bytes)) => {
+                    let at = room(bytes.len());
+                    unwritten.end += traffic.encrypt(bytes, &mut output[at..]).map_err(invalid)?;
+                    return Ok(false);
+                }
+                (ConnectionState::WriteTraffic(mut traffic), Work::Close) => {
+                    let at = room(0);
+                    unwritten.end += traffic.queue_close_notify(&mut output[at..]).map_err(invalid)?;
+                    return Ok(false);
+                }
+                (ConnectionState::PeerClosed, _) => *is_ended = true,
+                (_, Work::Write(_)) => return Err(ErrorKind::BrokenPipe.into()),
+                _ => return Ok(false),
+            }
         });
-        self.sealed.start += input.into_used();
-        if let Some(Range { start, end }) = opened.map_err(invalid)? {
-            self.plain = start.addr() - base..end.addr() - base;
-        }
-        Ok(())
+        Ok(true)
     }
 
-    /// Reads from the socket. Everything that was decrypted must have been taken.
+    /// Reads from the socket.
     fn poll_fill(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let most = if self.is_handshaking() { MOST_HANDSHAKE_BYTES } else { MOST_INPUT_BYTES };
         let was_full = self.sealed.end == self.input.len();
@@ -125,14 +170,14 @@ impl Tls {
     }
 
     fn poll_drain(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while self.written < self.output.len() {
-            match ready!(Pin::new(&mut self.tcp).poll_write(cx, &self.output[self.written..]))? {
+        while !self.unwritten.is_empty() {
+            let bytes = &self.output[self.unwritten.clone()];
+            match ready!(Pin::new(&mut self.tcp).poll_write(cx, bytes))? {
                 0 => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
-                count => self.written += count,
+                count => self.unwritten.start += count,
             }
         }
-        self.output.clear();
-        self.written = 0;
+        self.unwritten = 0..0;
         Poll::Ready(Ok(()))
     }
 }
@@ -145,14 +190,11 @@ impl AsyncRead for Tls {
     ) -> Poll<io::Result<()>> {
         let (tls, before) = (self.get_mut(), out.remaining());
         while out.remaining() > 0 {
-            let sealed_from = tls.sealed.start;
-            if tls.plain.is_empty() && !tls.sealed.is_empty() {
-                tls.open_record()?;
-            }
-            let count = tls.plain.len().min(out.remaining());
-            out.put_slice(&tls.input[tls.plain.start..][..count]);
-            tls.plain.start += count;
-            if count == 0 && tls.sealed.start == sealed_from {
+            if let (rest @ [_, ..], _) = tls.plain.as_slices() {
+                let count = rest.len().min(out.remaining());
+                out.put_slice(&rest[..count]);
+                tls.plain.drain(..count);
+            } else if !tls.step(Work::Read(out))? {
                 if out.remaining() < before || tls.is_ended {
                     break;
                 }
@@ -183,7 +225,7 @@ impl AsyncWrite for Tls {
             // A little more is taken where that saves the end of a part a call of its own.
             let room = OUTPUT_BYTES.saturating_sub(taken).next_multiple_of(16 << 10);
             let part = &part[..part.len().min(room)];
-            either!(&mut tls.side, it => it.write(part.into(), &mut tls.output)).map_err(invalid)?;
+            while !part.is_empty() && tls.step(Work::Write(part))? {}
             taken += part.len();
         }
         let _ = tls.poll_drain(cx)?;
@@ -200,7 +242,7 @@ impl AsyncWrite for Tls {
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let tls = self.get_mut();
-        either!(&mut tls.side, it => it.send_close_notify(&mut tls.output)).map_err(invalid)?;
+        while tls.step(Work::Close)? {}
         ready!(tls.poll_drain(cx))?;
         Pin::new(&mut tls.tcp).poll_shutdown(cx)
     }

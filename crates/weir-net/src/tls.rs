@@ -3,24 +3,22 @@
 //! Both ends present it as a raw public key (RFC 7250) and accept no other. With no certificates
 //! there are no dates, so a wrong clock cannot keep a node out.
 
-use std::hash::Hasher;
 use std::io;
 use std::sync::Arc;
 
-use rustls::client::Resumption;
-use rustls::client::danger::{
-    HandshakeSignatureValid, ServerIdentity, ServerVerifier, SignatureVerificationInput,
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs as backend};
+use rustls::pki_types::{
+    CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
 };
-use rustls::crypto::{
-    Credentials, CryptoProvider, Identity, SignatureScheme, SigningKey, SingleCredential,
-    VerifiedIdentity, WebPkiSupportedAlgorithms,
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::{CertifiedKey, SigningKey};
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme, SupportedCipherSuite,
 };
-use rustls::enums::CertificateType;
-use rustls::error::CertificateError;
-use rustls::pki_types::PrivatePkcs8KeyDer;
-use rustls::server::danger::{ClientIdentity, ClientVerifier};
-use rustls::{ClientConfig, DistinguishedName, Error, ServerConfig, Tls13CipherSuite};
-use rustls_aws_lc_rs as backend;
 
 use crate::secret::Secret;
 
@@ -35,58 +33,58 @@ type Endpoints = (Arc<ClientConfig>, Arc<ServerConfig>);
 
 pub(crate) fn endpoints(secret: &Secret) -> Result<Endpoints, Error> {
     let (public, private) = key_pair(secret)?;
-    configure((public.clone(), private), public, fastest_cipher())
+    configure(CertifiedKey::new(vec![public.clone().into()], private), public, fastest_cipher())
 }
 
-fn key_pair(secret: &Secret) -> Result<(Vec<u8>, Box<dyn SigningKey>), Error> {
+fn key_pair(secret: &Secret) -> Result<(Vec<u8>, Arc<dyn SigningKey>), Error> {
     let private = [&PKCS8_PREFIX[..], &secret.derive("weir tls key")].concat();
-    let private = PrivatePkcs8KeyDer::from(private).into();
-    let private = backend::DEFAULT_KEY_PROVIDER.load_private_key(private)?;
+    let private = backend::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(private))?;
     Ok((private.public_key().ok_or(WRONG_KEY)?.to_vec(), private))
 }
 
 /// One cipher, from either of two libraries. aws-lc has wide AES-GCM only for AVX-512, and ring
 /// only for AVX2.
-fn fastest_cipher() -> &'static Tls13CipherSuite {
+fn fastest_cipher() -> SupportedCipherSuite {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") {
-        return rustls_ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
+        return rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
     }
     backend::cipher_suite::TLS13_AES_128_GCM_SHA256
 }
 
-/// Presents `presented`, and accepts only `public`.
+/// Presents `key`, and accepts only `public`.
 fn configure(
-    (presented, private): (Vec<u8>, Box<dyn SigningKey>),
+    key: CertifiedKey,
     public: Vec<u8>,
-    cipher: &'static Tls13CipherSuite,
+    cipher: SupportedCipherSuite,
 ) -> Result<Endpoints, Error> {
     let provider = Arc::new(CryptoProvider {
-        tls13_cipher_suites: vec![cipher].into(),
-        kx_groups: vec![backend::kx_group::X25519].into(),
-        ..backend::DEFAULT_TLS13_PROVIDER
+        cipher_suites: vec![cipher],
+        kx_groups: vec![backend::kx_group::X25519],
+        ..backend::default_provider()
     });
-    let identity = Arc::new(Identity::RawPublicKey(presented.into()));
-    let key = Arc::new(SingleCredential::from(Credentials::new_unchecked(identity, private)));
+    let key = Arc::new(key);
     let algorithms = provider.signature_verification_algorithms;
     let verifier = Arc::new(SameKey { public, algorithms });
 
-    let mut client = ClientConfig::builder(provider.clone())
+    let mut client = ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
         .with_custom_certificate_verifier(verifier.clone())
-        .with_client_credential_resolver(key.clone())?;
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
     client.resumption = Resumption::disabled();
-    let mut server = ServerConfig::builder(provider)
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
-        .with_server_credential_resolver(key)?;
-    (server.send_tls13_tickets.default, server.send_tls13_tickets.max) = (0, 0);
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
+    server.send_tls13_tickets = 0;
     Ok((Arc::new(client), Arc::new(server)))
 }
 
 /// Puts a failed handshake in words that an operator can act on.
 pub(crate) fn explain(error: io::Error) -> io::Error {
     let cause = match error.get_ref().and_then(|inner| inner.downcast_ref::<Error>()) {
-        Some(Error::InvalidCertificate(_) | Error::PeerMisbehaved(rustls::error::PeerMisbehaved::NoCertificatesPresented)) => {
+        Some(Error::InvalidCertificate(_) | Error::NoCertificatesPresented) => {
             "it does not hold this cluster's secret".into()
         }
         Some(Error::AlertReceived(_)) => "it has another secret than this cluster's".into(),
@@ -104,13 +102,8 @@ struct SameKey {
 }
 
 impl SameKey {
-    fn check<'a>(&self, presented: &Identity<'a>) -> Result<VerifiedIdentity<'a>, Error> {
-        match presented {
-            Identity::RawPublicKey(key) if **key == *self.public => {
-                Ok(VerifiedIdentity::assertion(presented.clone()))
-            }
-            _ => Err(WRONG_KEY),
-        }
+    fn check(&self, presented: &CertificateDer<'_>) -> Result<(), Error> {
+        if **presented == *self.public { Ok(()) } else { Err(WRONG_KEY) }
     }
 }
 
@@ -119,57 +112,65 @@ macro_rules! signature_methods {
     () => {
         fn verify_tls12_signature(
             &self,
-            _: &SignatureVerificationInput<'_>,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
             Err(WRONG_KEY)
         }
 
         fn verify_tls13_signature(
             &self,
-            input: &SignatureVerificationInput<'_>,
+            message: &[u8],
+            _: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            rustls::crypto::verify_tls13_signature(input, &self.algorithms)
+            let key = SubjectPublicKeyInfoDer::from(&*self.public);
+            rustls::crypto::verify_tls13_signature_with_raw_key(
+                message,
+                &key,
+                signature,
+                &self.algorithms,
+            )
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
             vec![SignatureScheme::ED25519]
         }
 
-        fn supported_certificate_types(&self) -> &'static [CertificateType] {
-            &[CertificateType::RawPublicKey]
+        fn requires_raw_public_keys(&self) -> bool {
+            true
         }
     };
 }
 
-impl ServerVerifier for SameKey {
-    fn verify_identity<'a>(
+impl ServerCertVerifier for SameKey {
+    fn verify_server_cert(
         &self,
-        server: &ServerIdentity<'a, '_>,
-    ) -> Result<VerifiedIdentity<'a>, Error> {
-        self.check(server.identity)
-    }
-
-    fn request_ocsp_response(&self) -> bool {
-        false
-    }
-
-    fn hash_config(&self, hasher: &mut dyn Hasher) {
-        hasher.write(&self.public);
+        presented: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.check(presented).map(|()| ServerCertVerified::assertion())
     }
 
     signature_methods!();
 }
 
-impl ClientVerifier for SameKey {
-    fn root_hint_subjects(&self) -> Arc<[DistinguishedName]> {
-        Arc::default()
+impl ClientCertVerifier for SameKey {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
     }
 
-    fn verify_identity<'a>(
+    fn verify_client_cert(
         &self,
-        client: &ClientIdentity<'a, '_>,
-    ) -> Result<VerifiedIdentity<'a>, Error> {
-        self.check(client.identity)
+        presented: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.check(presented).map(|()| ClientCertVerified::assertion())
     }
 
     signature_methods!();
@@ -194,13 +195,13 @@ mod tests {
     async fn nodes_with_different_processors_understand_each_other() {
         let secret = Secret::generate().unwrap();
         let [caller, server] = [
-            rustls_ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+            rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
             backend::cipher_suite::TLS13_AES_128_GCM_SHA256,
         ]
         .map(|cipher| {
-            let key = key_pair(&secret).unwrap();
-            let public = key.0.clone();
-            configure(key, public, cipher).unwrap()
+            let (public, private) = key_pair(&secret).unwrap();
+            configure(CertifiedKey::new(vec![public.clone().into()], private), public, cipher)
+                .unwrap()
         });
         let (near, far) = meet(&caller, &server).await;
         near.unwrap().write_u64(7).await.unwrap();
@@ -213,7 +214,7 @@ mod tests {
         let (secret, other) = (Secret::generate().unwrap(), Secret::generate().unwrap());
         let (ours, theirs) = (key_pair(&secret).unwrap().0, key_pair(&other).unwrap().0);
         for presented in [theirs, ours.clone()] {
-            let key = (presented, key_pair(&other).unwrap().1);
+            let key = CertifiedKey::new(vec![presented.into()], key_pair(&other).unwrap().1);
             let caller = configure(key, ours.clone(), fastest_cipher()).unwrap();
             let (_, accepted) = meet(&caller, &endpoints(&secret).unwrap()).await;
             let refusal = explain(accepted.unwrap_err()).to_string();
