@@ -1,7 +1,6 @@
 //! A writer's handle on a generation whose home is this node.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Incarnation, Progress, Shape, Sum};
@@ -9,7 +8,6 @@ use weir_data_logic::RestingSecond;
 use weir_store::{Blob, Byte, Full, Held, MAX_CALL_BYTES, Slice, Slices};
 
 use crate::files::{Decider, File, Files};
-use crate::link::Streak;
 use crate::{ReadError, WriteError};
 
 /// A write of more than this is worth the wake-up of a thread that sends it beside the next one.
@@ -23,7 +21,7 @@ struct Handle {
     file: Arc<File>,
     blob: Arc<Blob>,
     /// Held through each change, so that the file's own lock is free while bytes are copied.
-    turn: Mutex<Streak>,
+    turn: Mutex<()>,
 }
 
 /// What is left of a [`Writer`] that rests. Its size is reported once more.
@@ -106,7 +104,7 @@ impl Writer {
             return Ok(());
         }
         let Handle { file, blob, turn, .. } = &*self.0;
-        let mut turn = turn.lock();
+        let turn = turn.lock();
         let is_rewrite = self.admit(offset, len)?;
         if len > MAX_CALL_BYTES || write(blob).is_err() {
             return Err(WriteError::Full);
@@ -114,12 +112,13 @@ impl Writer {
         let (mut state, mut cx) = (file.lock(), file.context());
         state.decider.wrote(&mut cx, offset..offset + len as u64, is_rewrite);
         let rest = file.perform(state, cx, None);
-        let may_wait = turn.may_wait(len, Instant::now()) && !{ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("WX").is_ok_and(|it| it.contains('o'))); *X };
         drop(turn);
-        rest.finish_by(|link| match len {
-            _ if may_wait => link.enqueue_soon(file.clone()),
-            ..=SEND_INLINE_BYTES => link.send_now(file.clone()),
-            _ => link.enqueue(file.clone()),
+        rest.finish_by(|link| {
+            if len <= SEND_INLINE_BYTES {
+                link.send_now(file.clone())
+            } else {
+                link.enqueue(file.clone())
+            }
         });
         Ok(())
     }
@@ -248,17 +247,10 @@ impl Writer {
         if self.0.blob.is_empty() {
             return Ok(());
         }
-        self.end_streak();
         let version = self.0.file.update(|file, cx| file.add_waiter(cx, None));
         match Waiter(&self.0.file, None).confirmation(version).await {
             Ok(_) | Err(WriteError::Deleted) => Ok(()),
             Err(error) => Err(error),
-        }
-    }
-
-    fn end_streak(&self) {
-        if self.0.turn.lock().end() {
-            self.0.file.look(|file| file.links().for_each(|link| link.hurry()));
         }
     }
 
@@ -280,7 +272,6 @@ impl Writer {
             file.tend(state, cx);
             (sum, version)
         };
-        self.end_streak();
         let second = Waiter(file, Some(sum)).confirmation(version).await?;
         Ok((sum, second))
     }

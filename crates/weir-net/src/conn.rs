@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
-
-use crate::records::Tls;
+use tokio_rustls::TlsStream;
 
 /// What a connection is for. Lanes never share one, so heartbeats never queue behind data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,8 +29,16 @@ pub enum Lane {
 pub enum Conn {
     /// Only on [`Lane::Data`], with encryption turned off.
     Plain(TcpStream),
-    Tls(Box<Tls>),
+    Tls(Box<TlsStream<BufReader<TcpStream>>>),
 }
+
+/// Left to itself, TLS reads a few KiB at a time, and the calls cost more than the decryption.
+pub(crate) fn buffered(tcp: TcpStream) -> BufReader<TcpStream> {
+    BufReader::with_capacity(64 << 10, tcp)
+}
+
+/// How much TLS encrypts before it writes to the socket.
+const TLS_WRITE_BYTES: usize = 256 << 10;
 
 /// Catalog messages are resent, so a fresh connection beats waiting out TCP's back-off.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(3);
@@ -41,7 +48,7 @@ impl Conn {
     pub fn tcp(&self) -> &TcpStream {
         match self {
             Self::Plain(tcp) => tcp,
-            Self::Tls(tls) => &tls.tcp,
+            Self::Tls(tls) => tls.get_ref().0.get_ref(),
         }
     }
 
@@ -49,10 +56,18 @@ impl Conn {
     pub fn move_here(&mut self) -> io::Result<()> {
         let tcp = match self {
             Self::Plain(tcp) => tcp,
-            Self::Tls(tls) => &mut tls.tcp,
+            Self::Tls(tls) => tls.get_mut().0.get_mut(),
         };
         *tcp = TcpStream::from_std(SockRef::from(&*tcp).try_clone()?.into())?;
         Ok(())
+    }
+
+    pub(crate) fn encrypted(mut tls: TlsStream<BufReader<TcpStream>>) -> Self {
+        match &mut tls {
+            TlsStream::Client(tls) => tls.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BYTES)),
+            TlsStream::Server(tls) => tls.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BYTES)),
+        }
+        Self::Tls(Box::new(tls))
     }
 
     /// Makes the kernel give up on a peer that has vanished.

@@ -10,10 +10,10 @@ use parking_lot::RwLock;
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 use weir_core::{NodeId, PROTOCOL_VERSION};
 
 use crate::greeting::{self, Hello};
-use crate::records::Tls;
 use crate::{Cluster, Conn, Lane, Settings, conn, tls};
 
 /// Time for one lost SYN. Past that the kernel backs off, and a new call gets through sooner.
@@ -28,8 +28,8 @@ pub struct Net(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub me: Option<NodeId>,
     pub settings: Settings,
-    pub acceptor: Arc<rustls::ServerConfig>,
-    connector: Arc<rustls::ClientConfig>,
+    pub acceptor: TlsAcceptor,
+    connector: TlsConnector,
     addresses: RwLock<HashMap<NodeId, String>>,
 }
 
@@ -93,8 +93,8 @@ impl Net {
         let plain = greeting::is_plain(lane, settings.encryption);
         let hello = Hello { from: *me, to: node, lane, plain };
         let greet = async {
-            let tls = Tls::connect(connector, tcp).await?;
-            let conn = greeting::offer(tls, version, hello).await?;
+            let tls = connector.connect(tcp.peer_addr()?.ip().into(), conn::buffered(tcp)).await?;
+            let conn = greeting::offer(tls.into(), version, hello).await?;
             conn.tune(lane, settings.timeout())?;
             Ok(conn)
         };

@@ -6,11 +6,12 @@
 use std::io::{self, ErrorKind};
 
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
 use weir_core::{NodeId, PROTOCOL_VERSION};
 
 use crate::frame::{read_body, undecodable};
-use crate::records::Tls;
 use crate::{Conn, Lane, encode_frame, read_frame};
 
 const LIMIT_BYTES: usize = 1024;
@@ -29,7 +30,11 @@ pub(crate) struct Hello {
 type Verdict = Result<(), String>;
 
 /// The dialler's side.
-pub(crate) async fn offer(mut tls: Tls, version: u32, hello: Hello) -> io::Result<Conn> {
+pub(crate) async fn offer(
+    mut tls: TlsStream<BufReader<TcpStream>>,
+    version: u32,
+    hello: Hello,
+) -> io::Result<Conn> {
     let mut opening = version.to_le_bytes().to_vec();
     encode_frame(&mut opening, &hello)?;
     tls.write_all(&opening).await?;
@@ -47,7 +52,7 @@ pub(crate) async fn offer(mut tls: Tls, version: u32, hello: Hello) -> io::Resul
 
 /// The listener's side.
 pub(crate) async fn answer(
-    mut tls: Tls,
+    mut tls: TlsStream<BufReader<TcpStream>>,
     me: NodeId,
     encryption: bool,
 ) -> io::Result<(Hello, Conn)> {
@@ -90,6 +95,10 @@ fn refusal(cause: String) -> io::Error {
     io::Error::new(ErrorKind::PermissionDenied, cause)
 }
 
-fn unwrap_if(plain: bool, tls: Tls) -> Conn {
-    if plain { Conn::Plain(tls.tcp) } else { Conn::Tls(Box::new(tls)) }
+fn unwrap_if(plain: bool, tls: TlsStream<BufReader<TcpStream>>) -> Conn {
+    match tls {
+        TlsStream::Client(tls) if plain => Conn::Plain(tls.into_inner().0.into_inner()),
+        TlsStream::Server(tls) if plain => Conn::Plain(tls.into_inner().0.into_inner()),
+        tls => Conn::encrypted(tls),
+    }
 }

@@ -7,7 +7,6 @@ mod frame;
 mod greeting;
 mod listen;
 mod mounts;
-mod records;
 mod secret;
 mod tls;
 

@@ -14,8 +14,7 @@ use weir_core::NodeId;
 
 use crate::dial::{HANDSHAKE_LIMIT, resolve, socket_for, within};
 use crate::greeting::{self, Hello};
-use crate::records::Tls;
-use crate::{Conn, Lane, Net, tls};
+use crate::{Conn, Lane, Net, conn, tls};
 
 const BACKLOG: u32 = 4096;
 /// Each may make TLS buffer 64 KiB.
@@ -92,8 +91,8 @@ impl Listener {
 }
 
 async fn greet(net: Net, me: NodeId, tcp: TcpStream) -> io::Result<(Hello, Conn)> {
-    let tls = Tls::accept(&net.0.acceptor, tcp).await?;
-    let (hello, conn) = greeting::answer(tls, me, net.settings().encryption).await?;
+    let tls = net.0.acceptor.accept(conn::buffered(tcp)).await?;
+    let (hello, conn) = greeting::answer(tls.into(), me, net.settings().encryption).await?;
     conn.tune(hello.lane, net.settings().timeout())?;
     Ok((hello, conn))
 }

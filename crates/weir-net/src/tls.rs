@@ -19,6 +19,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
     SignatureScheme, SupportedCipherSuite,
 };
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::secret::Secret;
 
@@ -29,9 +30,7 @@ const PKCS8_PREFIX: [u8; 16] =
 const WRONG_KEY: Error =
     Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
 
-type Endpoints = (Arc<ClientConfig>, Arc<ServerConfig>);
-
-pub(crate) fn endpoints(secret: &Secret) -> Result<Endpoints, Error> {
+pub(crate) fn endpoints(secret: &Secret) -> Result<(TlsConnector, TlsAcceptor), Error> {
     let (public, private) = key_pair(secret)?;
     configure(CertifiedKey::new(vec![public.clone().into()], private), public, fastest_cipher())
 }
@@ -57,7 +56,7 @@ fn configure(
     key: CertifiedKey,
     public: Vec<u8>,
     cipher: SupportedCipherSuite,
-) -> Result<Endpoints, Error> {
+) -> Result<(TlsConnector, TlsAcceptor), Error> {
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![cipher],
         kx_groups: vec![backend::kx_group::X25519],
@@ -78,7 +77,7 @@ fn configure(
         .with_client_cert_verifier(verifier)
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
     server.send_tls13_tickets = 0;
-    Ok((Arc::new(client), Arc::new(server)))
+    Ok((Arc::new(client).into(), Arc::new(server).into()))
 }
 
 /// Puts a failed handshake in words that an operator can act on.
@@ -178,32 +177,22 @@ impl ClientCertVerifier for SameKey {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::{TcpListener, TcpStream};
-
     use super::*;
-    use crate::records::Tls;
-
-    async fn meet(caller: &Endpoints, server: &Endpoints) -> (io::Result<Tls>, io::Result<Tls>) {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let far = listener.accept().await.unwrap().0;
-        tokio::join!(Tls::connect(&caller.0, near), Tls::accept(&server.1, far))
-    }
 
     #[tokio::test]
     async fn nodes_with_different_processors_understand_each_other() {
-        let secret = Secret::generate().unwrap();
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let (public, private) = key_pair(&Secret::generate().unwrap()).unwrap();
         let [caller, server] = [
             rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
             backend::cipher_suite::TLS13_AES_128_GCM_SHA256,
         ]
         .map(|cipher| {
-            let (public, private) = key_pair(&secret).unwrap();
-            configure(CertifiedKey::new(vec![public.clone().into()], private), public, cipher)
-                .unwrap()
+            let key = CertifiedKey::new(vec![public.clone().into()], private.clone());
+            configure(key, public.clone(), cipher).unwrap()
         });
-        let (near, far) = meet(&caller, &server).await;
+        let ((near, far), name) = (tokio::io::duplex(1 << 16), "weir".try_into().unwrap());
+        let (near, far) = tokio::join!(caller.0.connect(name, near), server.1.accept(far));
         near.unwrap().write_u64(7).await.unwrap();
         assert_eq!(far.unwrap().read_u64().await.unwrap(), 7);
     }
@@ -211,12 +200,18 @@ mod tests {
     /// The public key is no secret: any caller is shown it.
     #[tokio::test]
     async fn a_caller_that_trusts_the_server_must_still_hold_the_secret() {
-        let (secret, other) = (Secret::generate().unwrap(), Secret::generate().unwrap());
-        let (ours, theirs) = (key_pair(&secret).unwrap().0, key_pair(&other).unwrap().0);
+        let secret = Secret::generate().unwrap();
+        let (ours, _) = key_pair(&secret).unwrap();
+        let (theirs, private) = key_pair(&Secret::generate().unwrap()).unwrap();
         for presented in [theirs, ours.clone()] {
-            let key = CertifiedKey::new(vec![presented.into()], key_pair(&other).unwrap().1);
-            let caller = configure(key, ours.clone(), fastest_cipher()).unwrap();
-            let (_, accepted) = meet(&caller, &endpoints(&secret).unwrap()).await;
+            let key = CertifiedKey::new(vec![presented.into()], private.clone());
+            let (caller, server) = (
+                configure(key, ours.clone(), fastest_cipher()).unwrap().0,
+                endpoints(&secret).unwrap().1,
+            );
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let name = ServerName::try_from("weir").unwrap();
+            let (_, accepted) = tokio::join!(caller.connect(name, near), server.accept(far));
             let refusal = explain(accepted.unwrap_err()).to_string();
             assert_eq!(refusal, "it does not hold this cluster's secret");
         }

@@ -9,7 +9,6 @@ mod probe;
 mod receive;
 mod send;
 mod staging;
-mod streak;
 mod users;
 mod window;
 
@@ -32,7 +31,6 @@ pub use self::pool::Links;
 use self::probe::Probe;
 pub use self::send::Batch;
 use self::send::{Outgoing, Socket};
-pub use self::streak::Streak;
 pub use self::users::{Landing, Receiver, Sender, Users};
 use self::window::Window;
 use crate::wire::{Message, Remains};
@@ -79,10 +77,6 @@ struct Queue {
     ready: VecDeque<Arc<dyn Sender>>,
     /// Set while the sending task has nothing to do.
     sleeper: Option<Waker>,
-    /// A file has come in a [`Streak`] since that task last ran out of work.
-    has_streak: bool,
-    /// So it will look again soon without being woken.
-    will_look: bool,
     bound: HashSet<GenId>,
     calls: HashMap<u64, oneshot::Sender<Option<Remains>>>,
     dozing: bool,
@@ -281,26 +275,6 @@ impl Link {
         let mut queue = self.queue.lock();
         if !self.is_dead() {
             queue.ready.push_back(file);
-            Self::wake_sender(queue);
-        }
-    }
-
-    /// Gives `file` a turn to send within a millisecond or so.
-    pub fn enqueue_soon(&self, file: Arc<dyn Sender>) {
-        let mut queue = self.queue.lock();
-        if !self.is_dead() {
-            queue.ready.push_back(file);
-            queue.has_streak = true;
-            if !queue.will_look {
-                Self::wake_sender(queue);
-            }
-        }
-    }
-
-    /// Ends the wait of the files that are to have their turns soon.
-    pub fn hurry(&self) {
-        let queue = self.queue.lock();
-        if queue.will_look && !queue.ready.is_empty() {
             Self::wake_sender(queue);
         }
     }

@@ -13,14 +13,13 @@ use std::time::{Duration, Instant};
 use smallvec::SmallVec;
 use tokio::io::{AsyncWrite, WriteHalf};
 use tokio::net::tcp::OwnedWriteHalf;
-use tokio::time::Sleep;
 use weir_core::GenId;
 use weir_data_logic::message::Purpose;
 use weir_net::Conn;
 use weir_store::{Slice, Slices};
 
 use super::lend::{Piped, poll_head};
-use super::{Link, Sender, streak};
+use super::{Link, Sender};
 use crate::wire::{Bytes, Message};
 
 /// A batch is closed once it has this much. It pins that memory until the socket has taken it.
@@ -126,19 +125,14 @@ impl Link {
             let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
             let (batch, last_write) = (Batch::default(), Instant::now());
             *link.outgoing.lock() = Some(Outgoing { socket, batch, waker, last_write });
-            let mut alarm = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
-            while poll_fn(|cx| link.poll_batch(alarm.as_mut(), cx)).await.is_ok() {
+            while poll_fn(|cx| link.poll_batch(cx)).await.is_ok() {
                 tokio::task::yield_now().await;
             }
         });
     }
 
     /// Ready after each full batch, so that other links get their turn on this thread.
-    fn poll_batch(
-        self: &Arc<Self>,
-        mut alarm: Pin<&mut Sleep>,
-        cx: &mut Context<'_>,
-    ) -> Poll<io::Result<()>> {
+    fn poll_batch(self: &Arc<Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let mut outgoing = self.outgoing.lock();
         let Some(outgoing) = &mut *outgoing else { return Poll::Ready(Err(closed())) };
         loop {
@@ -147,7 +141,7 @@ impl Link {
                 if self.is_dead() {
                     return Poll::Ready(Err(closed()));
                 }
-                (queue.sleeper, queue.will_look) = (Some(cx.waker().clone()), false);
+                queue.sleeper = Some(cx.waker().clone());
             }
             if !self.sending.load(Relaxed) {
                 self.fill(&mut outgoing.batch);
@@ -155,7 +149,6 @@ impl Link {
                     if let Socket::Plain(tcp, _) = &outgoing.socket {
                         self.uncork(tcp.as_ref())?;
                     }
-                    self.set_alarm(alarm.as_mut(), cx);
                     return Poll::Pending;
                 }
             }
@@ -164,19 +157,6 @@ impl Link {
             outgoing.last_write = Instant::now();
             if was_full {
                 return Poll::Ready(Ok(()));
-            }
-        }
-    }
-
-    /// Has the task look again by the clock, if a streak has lately brought it work.
-    fn set_alarm(&self, mut alarm: Pin<&mut Sleep>, cx: &mut Context<'_>) {
-        let mut queue = self.queue.lock();
-        queue.will_look = std::mem::take(&mut queue.has_streak);
-        if queue.will_look {
-            drop(queue);
-            alarm.as_mut().reset(tokio::time::Instant::now() + streak::LOOK_AFTER);
-            if alarm.poll(cx).is_ready() {
-                cx.waker().wake_by_ref();
             }
         }
     }

@@ -22,7 +22,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(2, usize::from);
-        Self { allow_other: false, threads: cores.clamp(2, if { static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("WX").is_ok_and(|it| it.contains('t'))); *X } { 4 } else { 8 }) }
+        Self { allow_other: false, threads: cores.clamp(2, 8) }
     }
 }
 

@@ -69,7 +69,7 @@ impl Turns {
         if HAS_TURN.replace(true) {
             return None;
         }
-        let (mut state, is_small) = (self.state.lock(), bytes <= (if { static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("WX").is_ok_and(|it| it.contains('l'))); *X } { 128 << 10 } else { SMALL_BYTES }));
+        let (mut state, is_small) = (self.state.lock(), bytes <= SMALL_BYTES);
         state.listening = state.listening.saturating_sub(1);
         state.taken += 1;
         state.linger.end(Instant::now());

@@ -58,7 +58,7 @@ pub(crate) fn shift(mut crc: u32, mut bytes: u64) -> u32 {
 pub(crate) fn copy_with_crc(to: &mut [u8], from: &[impl Byte]) -> u32 {
     // A shorter run is likely to be sent or read by this very thread, from its cache.
     #[cfg(target_arch = "x86_64")]
-    if from.len() >= (if { static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("WX").is_ok_and(|it| it.contains('n'))); *X } { 32 << 10 } else { 128 << 10 })
+    if from.len() >= 128 << 10
         && let Some((middle, sum)) = streaming::copy_rows(to, from)
     {
         let head = copy_in_strides(&mut to[..middle.start], &from[..middle.start]);
