@@ -36,6 +36,8 @@ pub(crate) struct FileNode {
     pub role: Role,
     /// Of a shared id, if it was committed or declared when the id was made.
     pub final_size: Option<u64>,
+    /// It is private, and was given out under [`Key::LockedReaders`].
+    pub is_for_readers: bool,
     pub opens: AtomicU64,
     /// Set once its bytes have been offered to the page cache, to whether it took them.
     pub filled: tokio::sync::OnceCell<bool>,
@@ -85,6 +87,8 @@ pub(crate) enum Key {
     /// One task's handles that could write to this generation's file, and have not yet.
     Writable(GenId, u64),
     WritableByStep(GenId, Arc<str>),
+    /// One task's read-only handles on this generation, which its locks may move to another.
+    LockedReaders(GenId, u64),
     /// What is seen below this node id. The kernel lets a directory have one parent. Shown the same id
     /// below another, it moves it there, or gives the program `ESTALE` if it cannot at once.
     Below(u64, Box<Key>),
@@ -131,8 +135,8 @@ impl Dir {
 
 impl FileNode {
     pub fn new(named: Arc<NamedFile>, role: Role, final_size: Option<u64>) -> Self {
-        let (opens, filled, open) = Default::default();
-        Self { named, role, final_size, opens, filled, open }
+        let (is_for_readers, opens, filled, open) = Default::default();
+        Self { named, role, final_size, is_for_readers, opens, filled, open }
     }
 
     /// Which generation it stands for while nothing is open through it.

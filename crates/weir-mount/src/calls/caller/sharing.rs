@@ -10,7 +10,7 @@ use crate::files::locks::Claim;
 use crate::files::named::NamedFile;
 use crate::growing::file::GrowingFile;
 use crate::handles::handle::Handle;
-use crate::ids::inode::Key;
+use crate::ids::inode::{Inode, Key};
 
 /// A rule promises its listed readers committed bytes, whatever locks they hold.
 pub(crate) fn is_listed_for(call: &Call, named: &NamedFile) -> bool {
@@ -41,9 +41,22 @@ pub(crate) fn sees_size(call: &Call, growing: &GrowingFile) -> bool {
 
 /// Whether a read-only handle should have a node id of its own, so that a lock can move it.
 pub(crate) fn reads_under_lock(call: &Call, named: &NamedFile) -> bool {
-    let is_beside = |claim: &Claim| claim.is_record_in(named.dir());
-    (named.sharers.is_kept_under_lock() || call.process().task.locks.holds(is_beside))
+    (named.sharers.is_kept_under_lock() || holds_lock_beside(call, named))
         && !is_listed_for(call, named)
+}
+
+fn holds_lock_beside(call: &Call, named: &NamedFile) -> bool {
+    call.process().task.locks.holds(|claim| claim.is_record_in(named.dir()))
+}
+
+/// The node id for a caller whose `open` would otherwise have to walk the path again for one.
+pub(crate) fn readers_key(call: &Call, named: &NamedFile, generation: GenId) -> Option<Key> {
+    (holds_lock_beside(call, named) && !is_listed_for(call, named)).then_some(())?;
+    let key = Key::LockedReaders(generation, call.process().task.key);
+    let known = call.fs.inodes.id_of(&key).and_then(|id| call.fs.inodes.get(id).ok());
+    let has_moved = matches!(known.as_deref(), Some(Inode::File(node))
+        if node.open_file().is_some_and(|file| file.content().generation() != Some(generation)));
+    (!has_moved).then_some(key)
 }
 
 /// Whether the caller sees a growing file as on a disk: its task writes it, or holds a lock

@@ -13,7 +13,7 @@ use crate::calls::lookup::links;
 use crate::calls::stat::attributes::Attributes;
 use crate::files::named::NamedFile;
 use crate::files::sizes::UNKNOWN_SIZE;
-use crate::ids::inode::{Dir, Inode, Key, Role};
+use crate::ids::inode::{Dir, FileNode, Inode, Key, Role};
 use crate::processes::second_walk::Want;
 
 pub(crate) struct Found {
@@ -93,6 +93,13 @@ fn file_id(
             (Role::Private, None)
         }
         (_, _, Some(Want::Write)) => (Role::Private, Some(sharing::writers_key(call, &named, id))),
+        (_, State::Committed(_), None)
+            if let Some(key) = sharing::readers_key(call, &named, id) =>
+        {
+            let node =
+                || FileNode { is_for_readers: true, ..FileNode::new(named, Role::Private, None) };
+            return call.fs.inodes.look_up(Some(key), || Inode::File(node()));
+        }
         (_, State::Committed(_), None | Some(Want::Read)) => {
             (Role::Committed(id), Some(Key::Committed(id)))
         }

@@ -51,6 +51,11 @@ impl Opening<'_> {
                 is_sized && found.id == id && want == Want::Follow && !self.access.may_write()
             }
             (Role::Growing(_), _) => false,
+            (Role::Private, _) if node.is_for_readers && !self.is_second_walk => {
+                matches!(plan, Plan::Read(found, _) if found.state != State::Growing)
+                    && !self.access.may_write()
+                    && node.open_file().is_none_or(|file| file.content().generation() == generation)
+            }
             (Role::Private, _) => match node.open_file().map(|file| file.content().generation()) {
                 Some(_) if self.is_second_walk && !matches!(plan, Plan::Read(..)) => true,
                 Some(open) => open == generation && !matches!(plan, Plan::Empty),
