@@ -39,6 +39,46 @@ SST made 3.1 to 3.7 GB/s, with a fifth of the cores idle. So twice SST is about 
 In part. On fresh servers they lost to small pages and first touches, which a server that touched all of its memory at its start would avoid, at 3 CPU-s for each GB of it. But that build was also
 measured warm: writes gained nothing, and reads a tenth to a fifth, which agrees with the budget. The three faults that its entry lists remain, so it was not built again.
 
+## TLS without its copies
+
+Both providers that rustls ships [were tried before](the-cost-of-a-byte.md#another-library-for-aes). Family 25 does show VAES, so `ring` is what runs there. Its unbuffered interface was built twice.
+In 0.23 that still copies each record into a vector, both ways (cbea66e). Only the pre-release 0.24.0-dev.2 encrypts from the arena and decrypts in place (bf2f9af).
+
+| Four encrypted pairs, GB/s, in turn | tokio-rustls | Unbuffered |
+|---|---|---|
+| 0.23, 4 KiB | 2.17, 2.83, 2.86 | 3.06, 2.78, 2.74 |
+| 0.23, 64 KiB | 2.99, 3.37, 3.20 | 3.15, 3.38, 3.30 |
+| 0.23, 1 MiB | 2.90, 2.88, 3.11 | 2.89, 3.14, 3.19 |
+| 0.23, 64 KiB on 2 cores | 1.01, 1.03, 1.09 | 1.12, 1.20, 1.15 |
+| 0.23, a small record's p99, ms | 0.26, 0.37, 0.26 | 0.77, 0.30, 0.58 |
+| 0.24, 64 KiB, on another machine | 2.60, 2.87, 2.75 | 3.26, 3.37, 3.14 |
+| The same, in the profiled run | 3.22 | 3.37 |
+
+**tokio-rustls stays.** 0.23 gains 3%, or a tenth on 2 cores, for 250 lines of plumbing, and its slowest 1% was no better. 0.24 gains 5 to 19%, and made 0.85 to 1.0 times SST. That does not pay for a pre-release
+of the library that guards the cluster; it is worth taking once it is released. Its profile shows why it gains no more: the servers' copies fell only from 0.34 to 0.29.
+Those that went were of hot bytes, and the arena has still to be read from memory.
+
+## The mount alone
+
+The goal is 0.8 of the bare chain at 64 KiB, and three runs gave 0.68 to 0.71. Two thirds of its CPU time is the kernel's, outside any copy. A call on each side puts the program and a thread of the mount to sleep, so
+64 of the 99 sleeps for each MB are FUSE's own. The bare chain has those too, but it has a mount and one thread for each program, where a node's programs share one queue and eight threads. That it wakes more cheaply for that is reasoned.
+
+The fall from 0.3.0's best figures was looked for in counts of system calls, thread by thread. They are the same for both builds, but for one `pread` for each request, which [io_uring's rule](io-uring.md) has since added.
+0.3.0's own figures on this family ran from 0.61 to 0.90. No cause was found.
+
+| Option, in 1bd9466; files of 60 MB | GB/s |
+|---|---|
+| None | 1.29, 1.87, 1.56 |
+| A fast writer's calls are sent together each millisecond, with no wake-up for each (757760e). The rows below include it | 1.50, 1.68, 1.46 |
+| Calls of 64 KiB go to the arena past the caches | 1.35, 2.00, 1.54 |
+| Four threads | 1.55, 1.91, 1.37 |
+| Both | 1.69, 1.98, 1.64 |
+| Threads linger as they do for small calls | 1.34, 1.43, 1.32 |
+| The bare chain | 2.97, 2.71, 2.44 |
+
+The first was the best hope. It cut the sleeps from 99 to 83, and gained nothing, in this series or in one with files of 150 MB. Only two changes together gained in every run, and neither did alone.
+Half the threads would cost every other load, and would still miss the goal. None was kept.
+
 ## The paced night
 
 The night of 1.09 GB took 23 CPU-s, and the staged run 10. The goal of 1.2 times leaves weir 2 CPU-s more than that.

@@ -138,8 +138,8 @@ With AVX-512 hidden by `OPENSSL_ia32cap`, aws-lc made 3.2. So a processor that h
 **No gain has been seen in weir itself.** On a quiet VM of family 25, encrypted pairs made 2.2 to 3.0 GB/s at 2.3 to 2.8 CPU-s/GB afterwards, where an earlier series had
 2.1 to 2.9 at 2.4 to 2.7. The two were not run in turn, and whether that VM shows VAES was not checked.
 
-In a profile on family 26, the two ciphers were 7.8% of all CPU, and the servers' plain copies, most of them rustls's, 7.0%. rustls's unbuffered interface was read and not tried. In 0.23 it still
-hands each record's plaintext over in a new `Vec`, so it would save one copy of hot bytes at each end, at the price of driving the handshake by hand.
+In a profile on family 26, the two ciphers were 7.8% of all CPU, and the servers' plain copies, most of them rustls's, 7.0%. rustls's unbuffered interface
+[has since been tried](a-budget-for-each-byte.md#tls-without-its-copies).
 
 ## Reasoned at the time
 
