@@ -44,7 +44,8 @@ GROUPS = {
     "hdf5": [Program("hdf5_append", "n1"), Program("hdf5_read", "n2")],
     "mmap": [Program("mmap_write", "n1"), Program("mmap_read", "n2")],
     "zarr": [Program("zarr_write", "n1"), Program("zarr_read", "n2")],
-    "ms": [Program("ms_write", "n1"), *(Program(name, "n2") for name in ["ms_open", "ms_column", "ms_rows"])]
+    "ms": [Program("ms_write", "n1"), *(Program(name, "n2") for name in ["ms_open", "ms_column", "ms_rows"])],
+    "imaging": [Program("ms_write", "n1")]
     + [Program("aoflagger", "n3", "aoflagger -j 2 a.ms", "flags"), Program("wsclean", "n3", WSCLEAN, "image")],
     "untuned": [
         *(Program(name, "n1") for name in ["sqlite_bulk", "npz_write", "hdf5_groups", "fits_write"]),
