@@ -61,6 +61,11 @@ impl Node {
 
     /// The part under the mutex. Returns the core's next deadline.
     fn poll(&self, state: &mut State, now: Now, chores: &mut Chores) -> Duration {
+        let inputs = std::mem::take(&mut *self.0.shell.inbox.lock());
+        if !inputs.is_empty() {
+            state.observer.iter().for_each(|observer| observer.behind(true));
+        }
+        inputs.into_iter().for_each(|input| state.core.handle(now, input));
         for effect in state.core.poll(now) {
             match effect {
                 Effect::Answer { request, answer } => {

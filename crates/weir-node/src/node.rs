@@ -103,7 +103,7 @@ impl Node {
         store.set_ranks(ranks(&shell.known.read().roster.rules.pipeline));
 
         let to_core = shell.clone();
-        let tell = move |input| to_core.input(input);
+        let tell = move |input| to_core.input_later(input);
         let catalog = tasks.on_one_thread("catalog")?;
         let links = Links::new(net.clone(), Lane::Catalog, catalog.clone(), tell.clone());
         let standby = StandbyThread::start(shell.clone(), net.clone(), &tasks)?;

@@ -21,9 +21,12 @@ pub(crate) struct Shell {
     /// Asks the driver for a poll.
     pub poll_due: Notify,
     pub standby: Standby,
-    /// What goes in ahead of the core's next input or poll, in order. Whoever adds to it need neither
-    /// take the core's mutex nor wake a thread.
-    queued: Mutex<Vec<Input>>,
+    /// What has become of copies here, in order. It goes in ahead of the core's next input or poll,
+    /// so that whoever adds to it need neither take the core's mutex nor wake a thread.
+    copy_news: Mutex<Vec<Input>>,
+    /// What the links and the log have for the next poll. On a busy host each turn at the core's
+    /// mutex can take milliseconds, so the driver takes one for all of it.
+    pub inbox: Mutex<Vec<Input>>,
     /// As of the last poll. Only then is a new copy a reason for another.
     pub awaits_copies: AtomicBool,
     pub known: RwLock<Known>,
@@ -93,7 +96,8 @@ impl Shell {
                 tracked: FxHashMap::default(),
             }),
             poll_due: Notify::new(),
-            queued: Mutex::default(),
+            copy_news: Mutex::default(),
+            inbox: Mutex::default(),
             awaits_copies: false.into(),
             serving_until_ns: AtomicU64::new(0),
             roster_changes: watch::Sender::new(()),
@@ -105,8 +109,8 @@ impl Shell {
     /// The clock is read under the mutex, so that the core never sees it go back.
     pub fn with<R>(&self, work: impl FnOnce(&mut State, Now) -> R) -> R {
         let mut state = self.state.lock();
-        let (now, queued) = (clock::now(), std::mem::take(&mut *self.queued.lock()));
-        for input in queued {
+        let (now, copy_news) = (clock::now(), std::mem::take(&mut *self.copy_news.lock()));
+        for input in copy_news {
             match input {
                 Input::Holding { generation, sum } => state.core.holding(generation, sum),
                 input => state.core.handle(now, input),
@@ -131,7 +135,7 @@ impl Shell {
 
     /// Like [`Self::input`], for those who must not wait for the core's mutex.
     pub fn input_later(&self, input: Input) {
-        self.queued.lock().push(input);
+        self.inbox.lock().push(input);
         self.poll_due.notify_one();
     }
 
@@ -242,14 +246,15 @@ impl weir_data_io::Catalog for Shell {
     }
 
     fn holding(&self, generation: GenId, sum: Option<Sum>) {
-        self.queued.lock().push(Input::Holding { generation, sum });
+        self.copy_news.lock().push(Input::Holding { generation, sum });
         if self.awaits_copies.load(Ordering::Acquire) {
             self.poll_due.notify_one();
         }
     }
 
     fn dropped(&self, generation: GenId) {
-        self.input_later(Input::Dropped(generation));
+        self.copy_news.lock().push(Input::Dropped(generation));
+        self.poll_due.notify_one();
     }
 
     fn locate(&self, generation: GenId) -> BoxFuture<'_, Option<Generation>> {

@@ -164,6 +164,11 @@ impl Replica {
         self.leads() && self.seats_told_at.is_some_and(|index| self.applied() >= index)
     }
 
+    /// It then drops whatever is proposed.
+    pub fn is_handing_over(&self) -> bool {
+        self.raft.raft.lead_transferee.is_some()
+    }
+
     pub fn is_changing_seats(&self) -> bool {
         self.raft.raft.has_pending_conf()
     }
@@ -236,7 +241,7 @@ impl Replica {
 
     /// Does nothing while a hand-over is under way, or two heirs would campaign.
     pub fn hand_over(&mut self, to: Seat) {
-        if self.raft.raft.lead_transferee.is_none() {
+        if !self.is_handing_over() {
             self.raft.transfer_leader(to.0);
         }
     }
@@ -309,7 +314,7 @@ impl Replica {
     /// The messages to send now.
     pub fn take_outgoing(&mut self, out: &mut Outbox) -> Vec<RaftMessage> {
         let (mut outgoing, raft) = (std::mem::take(&mut self.outgoing), &self.raft);
-        if raft.raft.lead_transferee.is_some() {
+        if self.is_handing_over() {
             // Nothing more is logged until the heir has it all.
             self.spares.release(&mut outgoing);
             return outgoing;

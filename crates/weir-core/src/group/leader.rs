@@ -1,6 +1,6 @@
 //! What a group's leader does for one term: log changes, answer queries, publish, and its duties.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -99,6 +99,14 @@ impl Leader {
 
     pub fn leases(&self) -> Option<Arc<Mutex<Leases>>> {
         if let Role::Root(leases) = &self.role { Some(leases.clone()) } else { None }
+    }
+
+    /// Has those who wait for an answer look for the next leader at once.
+    pub fn step_down(self, out: &mut Outbox) {
+        let waiting: BTreeSet<NodeId> = self.in_progress.iter().map(|&(node, _)| node).collect();
+        for node in waiting {
+            out.send(node, Body::NotLeader { group: self.group, hint: None });
+        }
     }
 
     /// A new shard serves nobody until it has the rules.
@@ -273,7 +281,7 @@ impl Leader {
 
     fn propose(&mut self, replica: &mut Replica) -> bool {
         // What comes meanwhile shares the next entry, and so its messages and its disk write.
-        if replica.unapplied() >= MAX_UNAPPLIED {
+        if replica.unapplied() >= MAX_UNAPPLIED || replica.is_handing_over() {
             return false;
         }
         let commands = std::mem::take(&mut self.commands);

@@ -417,6 +417,7 @@ impl Group {
     fn follow_role(&mut self, around: &mut Around<'_>) {
         let term = self.replica.leads().then(|| self.replica.term());
         if self.leader.as_ref().map(|leader| leader.term) != term {
+            self.leader.take().into_iter().for_each(|old| old.step_down(around.out));
             self.leader = term.map(|term| Leader::new(self.id, term, &self.machine, around));
             self.replica.confirmed_reads.clear();
             // After a hand-over no link breaks, and their views would notice only from the silence.
