@@ -110,10 +110,14 @@ impl<H: Host> Second<H> {
         }
     }
 
-    /// None if bytes have been confirmed to anyone, or have had no chance to go to a second yet.
+    /// None if bytes have been confirmed to anyone, or have not gone to a second yet.
     pub fn rest(&mut self, cx: &mut Context<H>) -> Option<RestingSecond> {
-        let is_placed = self.attempts.len() == 1 || self.first_write.is_none();
-        let may_rest = is_placed && self.is_logged && self.wanted.is_none();
+        let is_sent = match &self.attempts[..] {
+            [] => self.first_write.is_none(),
+            [only] => only.push.as_ref().is_some_and(|push| push.flow.owed.first().is_none()),
+            _ => false,
+        };
+        let may_rest = is_sent && self.is_logged && self.wanted.is_none();
         let resting = RestingSecond { rank: self.rank, series: self.series, node: self.node() };
         (may_rest && self.shape == Shape::default()).then(|| {
             self.stop(cx);
