@@ -93,7 +93,7 @@ impl Identity {
         }
     }
 
-    /// A folder that it makes again tells it nothing false by having been absent.
+    /// For a name that it writes itself, or a folder that it goes on to find.
     pub fn forget_shown(&self, path: &Name) {
         self.shown.lock().remove(path);
     }

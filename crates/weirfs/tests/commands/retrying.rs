@@ -94,6 +94,18 @@ fn a_queues_failed_job_stays_failed_to_its_other_workers_until_one_does_it_again
 }
 
 #[test]
+fn a_worker_does_not_fail_for_a_folder_that_another_makes_again_before_it_can() {
+    let cluster = Cluster::start(WEIR, "");
+    worker(&cluster, "echo 1 > part1").succeeds();
+    worker(&cluster, "mkdir d; echo bad > d/2; exit 1").fails();
+    let mut slow = worker(&cluster, "test ! -d d; echo ready; read -r; test -d d; echo 3 > d/3");
+    slow.wait_for_output("ready");
+    worker(&cluster, "mkdir -p d; echo 4 > d/4").succeeds();
+    slow.send_line("");
+    slow.succeeds();
+}
+
+#[test]
 fn a_retry_starts_clean_after_its_node_was_lost_and_can_remove_what_it_cannot_see() {
     let cluster = Cluster::start(WEIR, "");
     let line = "rm -rf tree; mkdir -p tree/a/b; echo $$ > tree/a/b/$$; echo one >> log; \

@@ -63,7 +63,10 @@ pub(crate) async fn is_absent_dir(call: &Call, entry: Option<&Entry>, path: &Nam
     let Contents { has_others, hidden, is_own, .. } = contents(call, dir, path, false).await?;
     let is_absent = !has_others && !hidden.is_empty();
     call.identity().known_dirs.lock().extend((is_own && !is_absent).then_some(dir));
-    call.identity().note_shown(path, hidden.into_values().next().flatten().filter(|_| is_absent));
+    match is_absent {
+        true => call.identity().note_shown(path, hidden.into_values().next().flatten()),
+        false => call.identity().forget_shown(path),
+    }
     Ok(is_absent)
 }
 
@@ -198,6 +201,7 @@ async fn raw_entry(call: &Call, place: &Place) -> Result<Option<Entry>> {
 /// Notes whose failed file the caller is about to write again, if its step has failed tasks.
 pub(crate) fn will_write_over(call: &Call, place: &Place) {
     if call.identity().may_mend {
+        call.identity().forget_shown(&place.path);
         let failed = |view: &DirView| view.get(&place.name)?.file()?.current.failed_attempt();
         let attempt = call.fs.node.try_look(place.dir, failed).flatten();
         attempt.inspect(|&attempt| call.identity().mends(attempt));
