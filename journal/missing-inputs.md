@@ -47,7 +47,7 @@ listed as it is**, unless it has a directory rule. The same holds for files with
 
 A ruled name that is a symbolic link was final at once. Its writer could replace it, or reopen an unruled target that had committed because the reader wanted it.
 I first wrote a walk along the link to its target, with waits for a missing target, a growing one and a folder. It still missed `ln -sf`. A link now records the task that made it, and READLINK waits for
-that task's end. That is a third of the code, and covers all of them.
+that task's end. That is less code, and covers all of them.
 
 ## A follower whose file is moved aside
 

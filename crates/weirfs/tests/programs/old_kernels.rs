@@ -75,6 +75,18 @@ fn a_look_at_the_start_of_a_small_file_does_not_free_it() {
     cluster.task(2, "r", "cat a.once").fails_with("No data available");
 }
 
+#[test]
+fn a_task_has_read_a_file_through_though_another_read_it_at_the_same_time() {
+    let cluster = crate::cluster(PIPELINE).start();
+    cluster.task(0, "w", "head -c 1000000 /dev/zero > a.once").succeeds();
+    let mut reader = cluster.task(1, "r", "exec 3< a.once; echo; read -r; cat <&3 | wc -c");
+    reader.wait_for_output("\n");
+    cluster.task(1, "r", "cat a.once > /dev/null; exit 1").fails();
+    reader.send_line("");
+    assert_eq!(reader.succeeds(), "\n1000000\n");
+    cluster.task(2, "r", "cat a.once").fails_with("No data available");
+}
+
 /// Under Yama, an ordinary user's server cannot see the calls of a program outside `weir run`.
 #[test]
 fn an_unseen_write_that_sets_o_append_aside_never_appends() {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Name, State};
+use weir_rules::{FileRule, Keep};
 
 use crate::calls::caller::sharing;
 use crate::calls::open::handle;
@@ -30,7 +31,9 @@ impl Opening<'_> {
             Plan::Read(found, _) if found.state == State::Growing => (Some(found.id), Want::Follow),
             Plan::Read(found, _) if self.access.may_write() => (Some(found.id), Want::Write),
             Plan::Read(found, _)
-                if !self.is_second_walk && sharing::reads_under_lock(self.call, named) =>
+                if !self.is_second_walk
+                    && (sharing::reads_under_lock(self.call, named)
+                        || self.counts_pages(named)) =>
             {
                 (Some(found.id), Want::Follow)
             }
@@ -64,6 +67,14 @@ impl Opening<'_> {
             },
         };
         (!suits).then_some(want)
+    }
+
+    /// Whether `until-read` must go by the pages that the kernel asks for, so that they cannot be shared
+    /// with another task. Before Linux 6.6 a file can be mapped only if its reads pass through them.
+    fn counts_pages(&self, named: &NamedFile) -> bool {
+        let counts = |rule: &FileRule| rule.keep == Keep::UntilRead && self.is_listed(Some(rule));
+        !self.call.fs.maps_direct_files.load(Relaxed)
+            && self.call.fs.node.pipeline().file_rule(&named.path()).is_some_and(counts)
     }
 
     /// Has the kernel look the path up again, if it still will.
