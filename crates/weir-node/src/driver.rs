@@ -96,6 +96,7 @@ impl Node {
         shell.awaits_copies.store(state.core.awaits_copies(), Ordering::Release);
         let is_serving = state.core.is_serving(now);
         chores.roster_changed |= is_serving && !shell.is_serving();
+        chores.roster_changed |= shell.was_renewed.swap(false, Ordering::AcqRel);
         if chores.roster_changed {
             self.follow_roster(state, is_serving);
             state.watchers.roster_changed(&mut chores.woken);

@@ -32,6 +32,8 @@ pub(crate) struct Shell {
     pub known: RwLock<Known>,
     /// On the steady clock, or 0 while this node is not serving.
     pub serving_until_ns: AtomicU64,
+    /// The standby has moved that on since the last poll, perhaps just after it had passed.
+    pub was_renewed: AtomicBool,
     pub roster_changes: watch::Sender<()>,
     pub retirements: watch::Sender<u64>,
     pub on_effect: OnceLock<OnEffect>,
@@ -100,6 +102,7 @@ impl Shell {
             inbox: Mutex::default(),
             awaits_copies: false.into(),
             serving_until_ns: AtomicU64::new(0),
+            was_renewed: false.into(),
             roster_changes: watch::Sender::new(()),
             retirements: watch::Sender::new(0),
             on_effect: OnceLock::new(),

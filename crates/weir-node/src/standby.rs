@@ -57,6 +57,8 @@ impl StandbyThread {
                     let extend = |old_ns: u64| (old_ns > 0).then(|| old_ns.max(until_ns));
                     let serving = &self.shell.serving_until_ns;
                     if serving.fetch_update(Ordering::AcqRel, Ordering::Acquire, extend).is_ok() {
+                        self.shell.was_renewed.store(true, Ordering::Release);
+                        self.shell.poll_due.notify_one();
                         self.shell.roster_changes.send_replace(());
                     }
                 }

@@ -62,8 +62,7 @@ impl Node {
     pub fn try_look<R>(&self, dir: DirId, read: impl FnOnce(&DirView) -> R) -> Option<R> {
         let shell = &self.0.shell;
         let seen = shell.with(|state, now| {
-            let is_serving = state.core.is_serving(now);
-            state.core.directory(now, dir).filter(|_| is_serving).map(read)
+            state.core.directory(now, dir).filter(|_| shell.is_serving()).map(read)
         });
         if seen.is_none() {
             shell.poll_due.notify_one();
