@@ -10,9 +10,10 @@ was the task's first use of the directory, which waits for a round trip to the c
 | Any round trip that began after the task started serves it | Keeps the promise. But a task that has run for hours, and is told of a file by other means, would race with the push |
 | No round trip for the calls that make a name, since the log judges those | It must be known which call a LOOKUP belongs to, and the kernel does not always say |
 | The library asks with `stat` before `mkdir` | A reader's `stat` may wait, and the failure was without the library |
-| The first, but only once four round trips have followed each other, and only for 50 ms or as long as the last took (kept) | |
+| The first, but only once four round trips for one directory have followed each other, and only for 50 ms or as long as the last took | Passed the trial below, and failed the soak again. A call can need three round trips, one for each step of its path, and the first had expired when the last ended |
+| The first, but only in a crowd of 16 tasks on the node, and for a second or eight times as long as it took (kept) | |
 
-400 tasks, released together on one node of two cores, on a machine with a load of 180. The longest `mkdir`, in seconds, in two runs each:
+With the fourth: 400 tasks, released together on one node of two cores, on a machine with a load of 180. The longest `mkdir`, in seconds, in two runs each:
 
 | | Before | After |
 |---|---|---|
@@ -30,5 +31,11 @@ Two more causes had the same look:
   scan's name, under the same lock. When the catalog is late, its `open` now gets its placeholder from the view, and waits in the next request. Any other
   program's first look at a name still holds the lock while it waits.
 
-**Not explained.** In the soak, every call on that node was ten to thirty times slower than on the others for eight seconds, `fsync` included. It had just become the root's leader,
-but we found no work there that grows with the tasks. The queue turned that slowness into seconds.
+## The core's mutex
+
+Timers patched into the soak then showed that only 1 to 8 of a second's lookups still waited, but each for up to 1.1 s. The machine had eight runnable threads for each core, so a turn at
+the core's mutex took milliseconds, and the catalog's thread took one for every message. It now takes one for all that have come. In one run the longest such wait was then 0.6 s. That would
+also explain why the node in the first failure was slow in everything, just after it had become the root's leader; we could not check that.
+
+**What is left** is the kernel's: one call at a time in a directory, and one rename between directories at a time in the whole mount, each with a few wake-ups, and a rename with its
+log entries. At that load a queue drains at 15 to 100 calls a second, so hundreds of tasks on one node can still wait for over 5 s.
