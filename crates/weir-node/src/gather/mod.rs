@@ -36,6 +36,8 @@ const FILE_IN_FLIGHT_KIB: u32 = 8 << 10;
 const ARRIVAL_LIMIT: Duration = Duration::from_secs(10);
 /// Closing a handle sends a message, which would slow a task in its run through small files.
 const CLOSE_AFTER: Duration = Duration::from_secs(2);
+/// A larger one is closed at once, since its copies stay in memory, and are spilled, while it is open.
+const SMALL_BYTES: u64 = 1 << 20;
 /// A task that has opened this many of a directory's files is expected to open more.
 const OPENS_BEFORE_GUESSING: usize = 3;
 
@@ -113,9 +115,11 @@ impl Gatherer {
 
     /// The task has opened a file in `dir`. Call it once that handle exists.
     pub fn opened(&self, dir: DirId, id: GenId) {
+        let hold = self.0.state.lock().plan.opened(id);
+        let hold = hold.filter(|hold| hold.reader.safe_bytes() < SMALL_BYTES);
         let mut state = self.0.state.lock();
         let is_first_spent = state.spent.is_empty();
-        let hold = state.plan.opened(id).map(|hold| state.spent.push(hold.reader));
+        let hold = hold.map(|hold| state.spent.push(hold.reader));
         let has_more = state.plan.next().is_some();
         let due = state.guess.as_mut().filter(|guess| guess.dir == dir).and_then(|guess| {
             let opened = guess.opened.as_mut()?;
