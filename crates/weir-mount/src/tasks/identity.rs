@@ -93,9 +93,9 @@ impl Identity {
         }
     }
 
-    /// For a name that it writes itself, or a folder that it goes on to find.
+    /// For a name that it writes itself or a folder that it goes on to find, and the folders above.
     pub fn forget_shown(&self, path: &Name) {
-        self.shown.lock().remove(path);
+        self.shown.lock().retain(|shown, _| !path.is_within(shown));
     }
 
     /// A path that it was shown as a retry sees it, if it has proved to be none: it has written none
