@@ -87,6 +87,16 @@ pub(crate) async fn make_again(call: &Call, place: &Place) -> Result<Option<Entr
     }
 }
 
+/// A directory that `mkdir` has found in its way must not vanish if its maker then fails.
+pub(crate) async fn keep_in_sight(call: &Call, place: &Place) -> Result<()> {
+    if call.identity().is_same_command
+        && let Some(Entry { kind: Kind::Dir(dir), .. }) = raw_entry(call, place).await?
+    {
+        call.identity().known_dirs.lock().insert(dir);
+    }
+    Ok(())
+}
+
 /// Unless `is_top`, it stops once the directory is known not to be only a leftover.
 fn contents<'a>(
     call: &'a Call,

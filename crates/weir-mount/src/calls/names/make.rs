@@ -32,7 +32,10 @@ pub(crate) async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<En
     let made = call.fs.node.mkdir(place.dir, place.name.clone(), new_meta(mode), maker);
     match call.logged(&place.path, made).await? {
         Ok(entry) => saving::made(call, place, &entry).await.map(|()| entry),
-        Err(refusal) => Err(refused(call, place, refusal).await),
+        Err(refusal) => {
+            let error = refused(call, place, refusal).await;
+            retry::keep_in_sight(call, place).await.and(Err(error))
+        }
     }
 }
 
