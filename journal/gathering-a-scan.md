@@ -36,7 +36,7 @@ Commit `7fdad2d` has both, chosen by a variable. 50 hosts of two cores, one nigh
 We expected second copies to slow the writers, and they do not, since a task's `close` no longer waits for them. They delay the *commit*, by the time
 that one link needs for everybody's tails, but the imager needs those bytes anyway. Their real fault is that a second copy cannot stop half way:
 240 GB would land on the imager's disk. So both are kept. A file is offered for as a second copy if the largest of the last directory would fit in its share,
-and the first directory is guessed at 64 MiB a file. Better would be an offer with a limit, which the home drops when the file outgrows it. That was not built.
+and the first directory is guessed at 64 MiB a file. Better would be an offer with a limit, which the home drops when the file outgrows it. That was [built later](sending-each-byte-once.md).
 
 ## A scan that does not fit
 
@@ -89,6 +89,6 @@ The flat-out night of four chunks a scan now sends 1.85 bytes for each written, 
 **We guessed races for the second copy.** With trials off it sent 1.75, and with all races off 1.66, against 1.55 with both on: one run each on a
 very busy host, so races are not the cause.
 
-What is left is reasoned. Its imagers lag, so they are not yet waiting on a directory, and the strides that used to draw its copies to them are gone. And
+What follows was reasoned, and was [mostly wrong](sending-each-byte-once.md). Its imagers lag, so they are not yet waiting on a directory, and the strides that used to draw its copies to them are gone. And
 ingest, whose `close` no longer waits, runs so far ahead that its copies are placed before any reader has shown where it will be. `--will-read` is meant for
 the first, but the telescope does not use it. The second needs a home that may put off a copy until its reader is known, for as long as a commit can wait.
