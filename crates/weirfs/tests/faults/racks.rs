@@ -119,3 +119,29 @@ fn a_node_that_is_cut_from_a_leader_gets_through_and_status_names_the_link() {
     cluster.network().heal();
     cluster.wait_healthy();
 }
+
+/// Above 64 nodes, each 16 reach the shards through the first of them that has no seat.
+#[test]
+fn neighbours_go_on_when_their_gateway_is_paused_or_killed() {
+    let builder = Cluster::builder(WEIR, "").nodes(65).memory("32MiB").arg("--timeout=120s");
+    let cluster = builder.env("WEIR_LOG", "warn,weir_core::node::gateway=debug").start();
+    let seated = voters(&cluster.wait_healthy()).concat();
+    let unseated = |first: usize| (first..first + 16).filter(|node| !seated.contains(node));
+    let [paused, killed] = [16, 32].map(|first| Vec::from_iter(unseated(first)));
+    let exchange = |folder: &str, [writer, reader]: [usize; 2]| {
+        let files = "for n in $(seq 5); do seq $n 2000";
+        cluster
+            .task(writer, "w", &format!("mkdir {folder}; {files} > {folder}/$n; done"))
+            .succeeds();
+        cluster.task(reader, "r", &format!("{files} | cmp - {folder}/$n; done")).succeeds();
+    };
+    exchange("before", [paused[1], killed[1]]);
+    cluster.pause(paused[0]);
+    exchange("paused", [paused[2], killed[1]]);
+    cluster.resume(paused[0]);
+    cluster.kill(killed[0]);
+    exchange("killed", [killed[2], paused[3]]);
+    let given_up = format!("doing without the gateway, node {}\n", paused[0]);
+    weir_testkit::wait_until("its neighbours to say so", || cluster.logs().contains(&given_up));
+    cluster.assert_no_panic();
+}
