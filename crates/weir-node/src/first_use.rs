@@ -1,9 +1,9 @@
 //! Bringing a view up to date for a task's first use of a directory.
 //!
-//! The kernel lets one `mkdir` or create at a time into a directory. If each waited for a round trip,
-//! or one for each step of its path, a thousand tasks would wait for thousands. So in a crowd of
-//! tasks, a round trip serves all that had started before it. They still see all that was done by
-//! tasks that finished before they started.
+//! The kernel lets one `mkdir` at a time into a directory, also when the name exists. If each waited
+//! for a round trip, or one for each step of its path, a thousand tasks would wait for thousands. So
+//! in a crowd of tasks, those that had started before another's round trip may go by that to find a
+//! directory. For any other answer a task makes its own.
 
 use std::time::{Duration, Instant};
 
@@ -32,14 +32,17 @@ struct Latest {
 }
 
 impl Node {
-    /// Returns once the view of `dir` has everything that was logged before the call or, in a
-    /// crowd of tasks, before `task_started`.
+    /// Returns once the view of `dir` has everything that was logged before the call.
     pub async fn first_use(&self, dir: DirId, task_started: Instant) {
         let began = Instant::now();
-        if !self.0.first_uses.share(dir, task_started, began) {
-            self.sync(Topic::Dir(dir)).await;
-            self.0.first_uses.note(dir, task_started, (began, Instant::now()));
-        }
+        self.sync(Topic::Dir(dir)).await;
+        self.0.first_uses.note(dir, task_started, (began, Instant::now()));
+    }
+
+    /// Whether there is a crowd, and another of its tasks has brought the view of `dir` up to date
+    /// lately, and since `task_started`.
+    pub fn is_current_for_crowd(&self, dir: DirId, task_started: Instant) -> bool {
+        self.0.first_uses.share(dir, task_started, Instant::now())
     }
 }
 

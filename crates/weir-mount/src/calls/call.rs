@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, poll_immediate};
-use weir_core::{DirId, DirView, Entry, Name, Outcome, Request, ShardOp, Topic};
+use weir_core::{DirId, DirView, Entry, Kind, Name, Outcome, Request, ShardOp, Topic};
 use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, wanting, within};
 use weir_tasks::Terms;
 
@@ -150,6 +150,19 @@ impl Call {
             Box::pin(self.sync_now(Vec::new(), path)).await?;
         }
         Ok(seen)
+    }
+
+    /// The directory under `name` and its path, if the task is one of a crowd that has just seen
+    /// them. That is not its first use of `dir`.
+    pub fn seen_by_crowd(&self, dir: DirId, name: &Name) -> Option<(Name, Entry)> {
+        let (node, round) = (&self.fs.node, self.process().task.views.needs_sync(dir)?);
+        node.is_current_for_crowd(dir, round.began).then_some(())?;
+        let find = |view: &DirView| {
+            let entry = view.get(name).filter(|it| matches!(it.kind, Kind::Dir(_)))?;
+            // Whoever sees one end of a rename must see the other.
+            (view.info().crossed_at == 0).then(|| (view.info().path.join(name), entry))
+        };
+        node.try_look(dir, find)?
     }
 
     async fn sync(&self, dir: DirId, path: &Name) -> Result<()> {

@@ -341,3 +341,19 @@ fn a_reader_that_waits_on_its_node_does_not_hold_up_a_writer() {
     writer.succeeds();
     assert_eq!(image.succeeds(), "ready\na\n");
 }
+
+#[test]
+fn a_task_in_a_crowd_is_not_told_that_a_name_is_missing_on_anothers_word() {
+    let cluster = start();
+    let mut last = ready(&cluster, 0, "test ! -e raw/0/a.vis");
+    let mut crowd = Vec::from_iter((0..20).map(|_| ready(&cluster, 0, "test ! -e raw/0/a.vis")));
+    crowd.iter_mut().for_each(|task| task.send_line(""));
+    crowd.into_iter().for_each(|task| drop(task.succeeds()));
+    (1..3).for_each(|node| cluster.pause(node));
+    last.send_line("");
+    last.assert_blocked();
+    let printed = last.stdout();
+    (1..3).for_each(|node| cluster.resume(node));
+    assert_eq!(printed, "ready\n");
+    last.succeeds();
+}

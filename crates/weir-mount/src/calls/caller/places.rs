@@ -1,6 +1,6 @@
 //! From a node id and a name to a place in a directory.
 
-use weir_core::{DirId, Entry, Kind, Name, Refusal};
+use weir_core::{DirId, DirView, Entry, Kind, Name, Refusal};
 use weir_node::awaiting::{Place, Walk, walk};
 
 use crate::calls::call::Call;
@@ -17,11 +17,15 @@ pub(crate) async fn place_in(
     dir: DirId,
     name: Name,
 ) -> Result<(Place, Option<Entry>)> {
-    let seen = call.look(dir, &name, |view| {
+    call.admit(&name).await?;
+    let look = |view: &DirView| {
         view.info().exists.then(|| (view.info().path.join(&name), view.get(&name)))
-    });
-    // A directory that another node has removed may have been made again.
-    let (path, entry) = seen.await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
+    };
+    let (path, entry) = match call.seen_by_crowd(dir, &name) {
+        Some((path, entry)) => (path, Some(entry)),
+        // A directory that another node has removed may have been made again.
+        None => call.look(dir, &name, look).await?.ok_or_else(|| Error::plain(libc::ENOENT))?,
+    };
     let entry = match retry::is_absent_dir(call, entry.as_ref(), &path).await? {
         true => None,
         false => call.process().task.identity.sees(&path, entry),

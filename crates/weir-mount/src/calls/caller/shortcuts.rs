@@ -31,7 +31,10 @@ pub(crate) async fn reached(call: &Call, node_id: u64) -> Result<Arc<Inode>> {
             && !named.unlinked.load(Relaxed)
             && let Some(round) = task.views.needs_check(dir)
         {
-            if call.entry_of(&named).await?.is_none() {
+            let seen = call.seen_by_crowd(named.dir(), &named.place().name);
+            if seen.is_none_or(|(_, entry)| entry.inode != named.inode)
+                && call.entry_of(&named).await?.is_none()
+            {
                 return Err(walk_again(call, &named).await);
             }
             task.views.note_checked(dir, round);
