@@ -11,7 +11,8 @@ was the task's first use of the directory, which waits for a round trip to the c
 | No round trip for the calls that make a name, since the log judges those | It must be known which call a LOOKUP belongs to, and the kernel does not always say |
 | The library asks with `stat` before `mkdir` | A reader's `stat` may wait, and the failure was without the library |
 | The first, but only once four round trips for one directory have followed each other, and only for 50 ms or as long as the last took | Passed the trial below, and failed the soak again. A call can need three round trips, one for each step of its path, and the first had expired when the last ended |
-| The first, but only in a crowd of 16 tasks on the node, and for a second or eight times as long as it took (kept) | |
+| The first, but only in a crowd of 16 tasks on the node, and for a second or eight times as long as it took | A task that was told of a file by a barrier could be told that it is missing |
+| The same, but only to find a directory that the view has (kept) | Creates in a crowd wait for their own round trips again, unless they go ahead. The soak's figures below are from before this |
 
 With the fourth: 400 tasks, released together on one node of two cores, on a machine with a load of 180. The longest `mkdir`, in seconds, in two runs each:
 
