@@ -12,7 +12,7 @@
 //! | `file` | Passes each event to the part that it concerns, and keeps the parts in step |
 //! | `second` | The home: which node gets the second copy, and when another is raced against it |
 //! | `repair` | Both ends of replacing a lost copy |
-//! | `reads`, `serve` | Giving bytes to programs here, and to other nodes that fetch |
+//! | `waiting_reads`, `serve` | Giving bytes to programs here, and to other nodes that fetch |
 //! | `sources` | Whether bytes come from this node's copy or from a fetch |
 //! | `push` → `holding` | Sending a copy, and receiving and keeping it |
 //! | `fetch` | Filling a cache from a holder or a relay, and pinning the other holder |
@@ -35,13 +35,13 @@ mod node;
 mod peers;
 mod push;
 mod ranges;
-mod reads;
 mod repair;
 pub mod room;
 mod second;
 mod serve;
 mod sources;
 mod turns;
+mod waiting_reads;
 mod watch;
 
 pub use error::{ReadError, RepairError, WriteError};
@@ -50,5 +50,5 @@ pub use file::{File, Gather, Resting};
 pub use holding::Remains;
 pub use host::{Answer, Blob, Context, Effect, Host, Link, Moved, SILENT, Timer};
 pub use node::{Node, Settings};
-pub use reads::{ReadAhead, Request};
 pub use second::RestingSecond;
+pub use waiting_reads::{ReadAhead, Request};

@@ -8,14 +8,14 @@
 
 mod circles;
 mod failures;
-mod growth;
 mod policy;
 mod signals;
 mod terms;
+mod when_to_commit;
 
 pub use circles::{Blocked, Circle, Lack, Need, Output, circles};
 pub use failures::{Failed, by_folder};
-pub use growth::{Ending, Event, Growth, Phase, Seen, Start};
 pub use policy::Policy;
 pub use signals::{Pending, SignalSets};
 pub use terms::{Terms, expand};
+pub use when_to_commit::{Ending, Event, Growth, Phase, Seen, Start};

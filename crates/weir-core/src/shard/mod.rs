@@ -1,6 +1,6 @@
 //! One shard of the catalog: some directories, their files, and every decision about those.
 
-mod commit;
+mod commit_or_fail;
 mod duties;
 mod format_1;
 mod freeing;

@@ -3,19 +3,19 @@
 //! Programs are answered from here, so polling never reaches a leader. Each view is fed by a
 //! parent and feeds a few children, so a leader's work does not grow with the number of watchers.
 
+mod commit_or_fail_news;
 mod dir;
 mod feed;
-mod open_files;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::commit_or_fail_news::OpenFiles;
 pub use self::dir::DirView;
 pub(crate) use self::dir::contents;
 pub(crate) use self::feed::PULSE_EVERY;
 use self::feed::{Feed, STALE_AFTER};
-use self::open_files::OpenFiles;
 use crate::change::Change;
 use crate::client::Client;
 use crate::message::{Body, ToLeader, ToView, Update};

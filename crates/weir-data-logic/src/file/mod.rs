@@ -20,10 +20,10 @@ use crate::fetch::{Fetch, Needs};
 use crate::holding::{Copy, Holding, Remains, Role};
 use crate::host::{Blob, Bytes, Context, Effect, Host, Link, Timer};
 use crate::message::{Route, ToFetcher};
-use crate::reads::Parked;
 use crate::repair::{Repair, Sending};
 use crate::serve::{Askers, Serve, can_serve};
 use crate::sources::Sources;
+use crate::waiting_reads::Parked;
 
 /// Asked for along with an open, so that a small file takes one round trip.
 const FIRST_BYTES: u64 = 256 << 10;
@@ -143,7 +143,7 @@ impl<H: Host> File<H> {
 
     /// Ends a visit. Returns what the host is to do.
     pub fn effects(&mut self, mut cx: Context<H>) -> impl Iterator<Item = Effect<H>> + use<H> {
-        let awaited = self.is_read().then(|| crate::reads::awaited(&self.parked));
+        let awaited = self.is_read().then(|| crate::waiting_reads::awaited(&self.parked));
         self.sources.fetch.iter_mut().for_each(|fetch| fetch.cache.set_awaited(awaited.clone()));
         for timer in Timer::ALL {
             if cx.timers[timer as usize]

@@ -7,7 +7,7 @@ use crate::error::ReadError;
 use crate::fetch::Supply;
 use crate::host::{Answer, Blob, Context, Effect, Host};
 use crate::message::MAX_FILE_BYTES;
-use crate::reads::{Parked, ReadAhead, Request};
+use crate::waiting_reads::{Parked, ReadAhead, Request};
 
 /// Having a file sent here before anybody reads it, even while its bytes may still change.
 #[derive(Clone, Copy, Default)]

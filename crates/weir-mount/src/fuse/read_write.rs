@@ -10,7 +10,7 @@ use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::errno;
 use crate::calls::read::bookkeeping::ReadRequest;
-use crate::calls::read::{direct, waiting};
+use crate::calls::read::{checked, direct};
 use crate::calls::stat::setattr;
 use crate::calls::write::bytes::{self, WriteRequest};
 use crate::calls::write::close;
@@ -62,7 +62,7 @@ impl Edge {
                 ));
             }
             call.patience = read.patience(handle.file.reader().as_deref());
-            let bytes = waiting::read(&call, &handle, read).await;
+            let bytes = checked::read(&call, &handle, read).await;
             handle.answering(tid, read, bytes.as_ref().map_or(0, Vec::len));
             match bytes {
                 Ok(bytes) => reply.data(&bytes),

@@ -1,6 +1,6 @@
 //! Where a generation's bytes meet its record.
 
-mod commit;
+mod commit_or_fail;
 mod create;
 mod open;
 

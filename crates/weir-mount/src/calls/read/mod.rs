@@ -1,6 +1,6 @@
-//! READ. Most are answered in [`direct`], and the rest in [`waiting`].
+//! READ. Most are answered in [`direct`], and the rest in [`checked`].
 
 pub mod bookkeeping;
+pub mod checked;
 pub mod direct;
 pub mod recycle;
-pub mod waiting;
