@@ -22,6 +22,9 @@ With the fourth: 400 tasks, released together on one node of two cores, on a mac
 | Tasks with `--task` | 1.9, 2.5 | 0.68, 0.64 |
 | Writers that go ahead | 0.50, 0.41 | 0.38, 0.48 |
 
+With what was kept, at a load of 100, it was 0.3 to 0.4 s where it had been 0.9 to 1.5. But the queue then forms at the create that follows, whose
+longest went from 0.02 to 0.06 s up to 0.4 to 1.1.
+
 When the tasks are still being started on those two cores, it takes 1.1 to 2.2 s either way: each holder of the lock then waits for a processor. Nothing
 in a file system can take that lock away.
 
