@@ -17,6 +17,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [The Raft log: sync before acknowledging, or write behind](raft-log.md) | Write behind: e23daaf |
 | [Creates: wait for the log, or return under a lease](creates.md) | Creates under a lease: 8ccc029 |
 | [Writers that do not wait](writers-that-do-not-wait.md) | Always waiting, and never waiting: 6681936 |
+| [Queues at a directory](queues-at-a-directory.md) | A round trip that serves any first use: 1269609 |
 | [What a small file costs](small-files.md) | Commits that wait for a create: f69eea6 |
 | [Who leads a shard](who-leads-a-shard.md) | The lead follows the busiest writer: f69eea6 |
 | [The catalog at a scan's start and end](scans-on-500-nodes.md) |  |
@@ -35,6 +36,8 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [The data plane's decisions, apart from its I/O](decisions-without-io.md) | A model in the simulator: f69eea6 |
 | [Four ways in which bytes stopped moving](stalls-in-the-data-plane.md) | A full share for a step with no rule: 8bd7379 |
 | [Where the second copy goes](where-the-second-copy-goes.md) | Chosen at create: 845d3d3 |
+| [A second copy waits for the log, and keeps its turn](second-copies-in-order.md) |  |
+| [Sending each byte once, again](sending-each-byte-once.md) | A first directory as a cache: f921c99 |
 | [Racing a second holder that is slow](racing-a-slow-second.md) | A trial only after a close has waited: ac67f34 |
 | [Sharing a full network among steps](sharing-a-full-network.md) |  |
 | [Where a night's time goes](the-end-of-a-night.md) |  |
@@ -43,8 +46,10 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Spilling nothing while readers keep up, and what a disk allows](spilling-nothing.md) | Precedence for the first step: 0cd72da |
 | [Readers that fall behind: how spill shares the disk with the log](readers-that-fall-behind.md) | A queue with two depths: e7ab439 |
 | [Where a server's heap goes](heap.md) |  |
+| [Closed files that wait for their task](closed-files.md) |  |
 | [What survives the crash of every node](power-cuts.md) |  |
 | [The cost of a byte: copies, wake-ups and encryption](the-cost-of-a-byte.md) | Encrypted records of weir's own: bfb9304 |
+| [A budget for each byte](a-budget-for-each-byte.md) | Unbuffered rustls: cbea66e, and its 0.24: bf2f9af. Batched writes: 757760e |
 | [Small calls: busy-polling or a preloaded library](small-calls.md) | Busy-polling: 9e099a3 |
 | [Programs that seek](programs-that-seek.md) |  |
 | [Straight into the node's memory, or through rings](straight-into-memory.md) | Straight into memory: cd29d64 |
@@ -55,7 +60,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | Decision | The design that lost, and its commit |
 |---|---|
 | [Which node id a caller gets](node-ids.md) |  |
-| [The shape of the mount](shape-of-the-mount.md) |  |
+| [The shape of the mount](shape-of-the-mount.md) | Layers: f921c99 |
 | [How few requests a committed file needs](requests-for-a-committed-file.md) | Filling the page cache ahead: 3773812 |
 | [A deep path without a round trip for each name](paths.md) |  |
 | [Knowing what a caller is doing](callers-and-signals.md) | Restarting calls by `ptrace`: f69eea6 |
@@ -65,6 +70,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [When a task fails, and when its files commit](when-a-task-fails.md) |  |
 | [What is left of a failed task](remnants.md) |  |
 | [What a lock protects](locks.md) | Only exclusive locks between nodes: f69eea6 |
+| [Retrying a file that several tasks wrote](retrying-a-shared-file.md) |  |
 | [io_uring and the kernel's offset](io-uring.md) | Answering POLL: e49c5cb |
 | [What an open listing holds](open-listings.md) |  |
 | [Ordinary users on a distribution's kernel](old-kernels.md) |  |
@@ -95,3 +101,4 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [The road from `baseline`](from-the-baseline.md) |  |
 | [Reading the finished code against its promises](review.md) |  |
 | [Reading it against the sources of what it relies on](reading-the-sources.md) |  |
+| [Reading the sources again](reading-the-sources-again.md) |  |
