@@ -1,6 +1,6 @@
 #!/bin/bash
 # run.py, with libfuse's example file system beside tmpfs and weir. It passes each request straight on
-# to tmpfs, so it shows what FUSE itself costs. It needs libfuse3-dev. Arguments go to run.py.
+# to tmpfs, so it shows what FUSE itself costs. It needs fuse3 and libfuse3-dev. Arguments go to run.py.
 #
 # In "asked" the kernel asks about every name, as it must where the answer depends on the caller.
 # In "cached" it keeps names, attributes and pages for a day, as it may when there is one host.
@@ -9,7 +9,7 @@ set -euo pipefail
 scratch=$(mktemp -d -p /dev/shm)
 clean_up() {
     for name in asked cached; do
-        fusermount3 -uq "$scratch/$name" || true
+        fusermount3 -uz "$scratch/$name" || true
     done
     rm -rf "$scratch"
 }

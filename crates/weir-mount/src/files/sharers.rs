@@ -1,7 +1,7 @@
 //! How a file has been shared under locks on this node.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use weir_core::GenId;
@@ -13,7 +13,8 @@ pub(crate) struct Sharers {
     pub guards: Mutex<(Option<GenId>, Vec<u64>)>,
     pub has_had_record_lock: AtomicBool,
     pub has_had_exclusive_lock: AtomicBool,
-    pub changes: AtomicU64,
+    /// Locked while a node id's own share of them is read or counted, so that the two agree.
+    pub changes: Mutex<u64>,
 }
 
 impl Sharers {

@@ -30,7 +30,8 @@ impl OpenFile {
     }
 
     fn foreign_changes(&self) -> u64 {
-        self.named.sharers.changes.load(Relaxed).wrapping_sub(self.seen.own_changes.load(Relaxed))
+        let changes = self.named.sharers.changes.lock();
+        *changes - self.seen.own_changes.load(Relaxed)
     }
 
     /// A program reads it, or asks where it ends.
@@ -58,7 +59,7 @@ impl OpenFile {
 
     pub fn move_to(&self, content: Content) {
         if let Content::Reader(_) = content {
-            self.named.sharers.changes.fetch_add(1, Relaxed);
+            *self.named.sharers.changes.lock() += 1;
         }
         let generation = content.generation();
         let old = std::mem::replace(&mut *self.content.write(), content);
@@ -133,8 +134,10 @@ impl Handle {
     }
 
     pub fn note_change(&self, growing: &GrowingFile) {
+        let mut changes = self.file.named.sharers.changes.lock();
         self.file.seen.own_changes.fetch_add(1, Relaxed);
-        self.file.named.sharers.changes.fetch_add(1, Relaxed);
+        *changes += 1;
+        drop(changes);
         self.note_guards(growing);
     }
 

@@ -250,6 +250,21 @@ fn a_handle_that_read_an_older_generation_does_not_write_over_a_newer() {
 }
 
 #[test]
+fn pages_that_are_written_back_at_once_do_not_outdate_each_other() {
+    let cluster = start();
+    let code = r#"from concurrent.futures import ThreadPoolExecutor
+fd = os.open("a", os.O_RDWR | os.O_CREAT); os.ftruncate(fd, 8 << 20); m = mmap.mmap(fd, 0)
+def work(n):
+    for turn in range(10):
+        for at in range(n << 20, n + 1 << 20, 8192): m[at] = turn
+        m.flush(n << 20, 1 << 20)
+list(ThreadPoolExecutor(8).map(work, range(8)))"#;
+    cluster.task(0, "w", &python(code)).succeeds();
+    let sum = python(r#"print(sum(open("a", "rb").read()))"#);
+    assert_eq!(cluster.task(1, "look", &sum).succeeds(), format!("{}\n", 9 * 1024));
+}
+
+#[test]
 fn ranks_of_one_step_map_the_same_pages() {
     let code = r#"m = mmap.mmap(os.open(name, os.O_RDWR), 2); m[0]; meet("mapped")
 m[me] = 65 + me; meet("wrote"); m.flush(); m.close()"#;
