@@ -92,3 +92,17 @@ very busy host, so races are not the cause.
 What follows was reasoned, and was [mostly wrong](sending-each-byte-once.md). Its imagers lag, so they are not yet waiting on a directory, and the strides that used to draw its copies to them are gone. And
 ingest, whose `close` no longer waits, runs so far ahead that its copies are placed before any reader has shown where it will be. `--will-read` is meant for
 the first, but the telescope does not use it. The second needs a home that may put off a copy until its reader is known, for as long as a commit can wait.
+
+## Four times the imager's memory
+
+`HOSTS=10 CHUNKS=400 bench/capped-night.sh` at `cfe461b`, one night on a crowded machine: links of 1,000 Mbit/s, an imager with 256 MiB, and scans of 1.07 GB in 400 chunks.
+
+| Order | Firing to image, s | The scan's bytes, as a share of what the link carries in that time |
+|---|---|---|
+| Listed | 8.5 | 101% |
+| Sorted | 3.7 | 231% |
+| Shuffled | 8.7 | 98% |
+| Pool | 2.9 | 292% |
+
+The goal was 90%. A twelfth of a scan can be there at the firing, so 109% is the most that a cache allows. We expected that of every scan. The two faster ones must have had
+more on the node. The likely cause, which we did not trace, is that homes prefer a recent reader for second copies, which put them on the imager's disk.
