@@ -81,6 +81,21 @@ Each of 122 ways of reading was run on a half-written file, and `/proc` showed w
 | Yes | 7 | Wait: `cp` (3), `dd skip=`, h5py, and static C that is stripped or calls `fstat` itself |
 | No | 64 | Wait. Eight of them ended in an error then |
 
+## What pollers pay
+
+`weir bench stat` on an idle VM of 32 cores, three runs in turn. The second pair of rows has `--pollers 2400 --files 20 --seconds 8`, all on one node.
+
+| `stat` a second | f69eea6 | Now |
+|---|---|---|
+| 4 pollers, with the library | 12.9 to 14.7 M | 12.2 to 17.3 M |
+| 4 pollers, the mount alone | 17,400 to 21,300 | 17,000 to 21,800 |
+| 2,400, with the library | 72 to 79 M | **8 to 44 M** |
+| 2,400, the mount alone | 105,000 to 114,000 | **69,000 to 76,000** |
+
+With 2,400 and the library, sizes trail by 1.7 to 1.8 s at p99, where they trailed by 0.8 to 0.9. I had taken the level result for four as the answer, and was wrong.
+In a profile of 300 pollers on the mount alone, a fifth of the server's time went to reading each caller's name from `/proc`, to know an archiver. The name is kept for 300 µs, which serves four
+pollers and not a crowd. Two thirds of that is opening the file, so keeping it open should help. That is not built, and the library's loss is not explained.
+
 ## Stopping at the size so far
 
 Now `stat` in a task waits for the final size unless its step polls, and what follows is deleted (it is in f69eea6). It missed a size that was passed between
