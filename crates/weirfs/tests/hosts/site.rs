@@ -13,7 +13,7 @@ use crate::{REPOSITORY, WEIR};
 pub const LOGIN: &str = "login";
 
 const BOOT: &str = r#"
-    umount --all --lazy --no-canonicalize --types fuse,fuse.weir || true
+    umount --all --lazy --no-canonicalize --types "$(findmnt -no FSTYPE | grep ^fuse | paste -sd,),fuse" || true
     mkdir -p "disks/$1"
     mount --bind "disks/$1" /var/tmp
     mount --bind etc-hosts /etc/hosts
