@@ -277,6 +277,9 @@ async fn renew(call: &Call, handle: &Handle, is_locked: bool) -> Result<Renewal>
             }
         };
         file.move_to(content);
+        if !is_current && file.has_pages() {
+            call.fs.drop_pages(file.node_id).await;
+        }
         return Ok(if is_current { Renewal::Current } else { Renewal::Moved });
     }
 }

@@ -121,12 +121,30 @@ impl Handle {
         }
     }
 
-    /// It has begun to write `growing`. Its task's other handles move there, with all that track.
+    /// Whether `holds` of its file, or of the same file as another of its task's handles may write it.
+    pub fn any_in_task(&self, holds: impl Fn(&OpenFile) -> bool) -> bool {
+        let is_same =
+            |it: &&Arc<Self>| it.may_write && Arc::ptr_eq(&it.file.named, &self.file.named);
+        let openers = self.file.openers.lock().len();
+        holds(&self.file)
+            || openers > 1 && self.task_handles().iter().filter(is_same).any(|it| holds(&it.file))
+    }
+
+    /// It has begun to write `growing`. Its task's other handles move there, with all that track. But
+    /// one that has missed a generation stays behind, so that its write is refused until its next lock.
     pub fn joined(&self, growing: &Arc<GrowingFile>) {
         self.note_guards(growing);
         let Some(openers) = self.file.openers.sibling(growing.named.inode) else { return };
+        let before =
+            growing.named.last_entry().file().and_then(|it| Some(it.previous.as_ref()?.id));
+        let has_missed = |file: &OpenFile| {
+            file.has_read_older_than(growing.id)
+                && before.is_some_and(|id| file.has_read_older_than(id))
+        };
         for (file, task) in &*openers.lock() {
-            let moves = |file: &Arc<OpenFile>| *task == self.opener.task.key || file.is_tracking();
+            let moves = |file: &Arc<OpenFile>| {
+                *task == self.opener.task.key || file.is_tracking() && !has_missed(file)
+            };
             if let Some(file) = file.upgrade().filter(moves) {
                 file.move_to(Content::Growing(growing.clone()));
             }

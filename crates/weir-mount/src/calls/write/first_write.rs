@@ -13,7 +13,7 @@ use crate::error::{Error, Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::growing::file::Hold;
 use crate::growing::write_handle::WriteHandle;
-use crate::handles::handle::{Content, Handle};
+use crate::handles::handle::{Content, Handle, OpenFile};
 use crate::ids::inode::Key;
 use crate::waits::waiters::Awaited;
 
@@ -52,6 +52,11 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
     let _starting = call.wait(&path, Awaited::Room, file.named.starting.lock()).await?;
     if let Some(write_handle) = handle.write_handle.get() {
         return Ok(write_handle);
+    }
+    // It would write what it has worked out from a mapping of older bytes.
+    let appends = matches!(edit, Edit::Write { offset: None, .. });
+    if !appends && handle.any_in_task(OpenFile::has_outdated_pages) {
+        return Err(refuse_update(call, handle, Why::Outdated.at(&path)));
     }
     let joined = match file.content() {
         Content::Growing(growing) if growing.failure().is_some() => {
@@ -100,7 +105,7 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
             return Err(Why::Busy.at(&place.path));
         }
         let appends = matches!(edit, Edit::Write { offset: None, .. });
-        if !appends && handle.file.has_read_older_than(file.current.id) {
+        if !appends && handle.any_in_task(|open| open.has_read_older_than(file.current.id)) {
             return Err(Why::Outdated.at(&place.path));
         }
         if let Some(growing) = call.fs.growing_here(entry) {

@@ -249,6 +249,40 @@ fn a_handle_that_read_an_older_generation_does_not_write_over_a_newer() {
     }
 }
 
+/// LMDB holds only a shared lock, reads through a mapping, and writes through two descriptors.
+#[test]
+fn a_task_that_missed_another_nodes_update_never_writes_over_it() {
+    let cluster = start();
+    let (read, map) = ("os.pread(fd, 4, 0)", "m = mmap.mmap(fd, 4, prot=mmap.PROT_READ); m[0]");
+    let relock = r#"fcntl.lockf(lock, fcntl.LOCK_SH); assert m[:] == b"2222""#;
+    let reopen = r#"fd = os.open("a", os.O_WRONLY)"#;
+    let cases =
+        [(read, "pass", true), (map, "pass", true), (map, relock, false), (read, reopen, false)];
+    for (look, then, has_neighbour) in cases {
+        cluster.task(0, "make", "printf 1111 > a; touch lock").succeeds();
+        let code = format!(
+            r#"lock = open("lock", "r+"); fcntl.lockf(lock, fcntl.LOCK_SH)
+fd = os.open("a", os.O_RDWR); {look}; print(); input(); {then}
+print(errno_of(lambda: os.pwrite(fd, b"late", 0)))"#
+        );
+        let mut late = cluster.task(0, "late", &python(&code));
+        late.wait_for_output("\n");
+        cluster.task(1, "far", "printf 2222 1<> a").succeeds();
+        cluster.task(0, "look", "cat a").succeeds();
+        let line = "exec 3<> a; printf 2 >&3; echo wrote; read -r";
+        let mut neighbour = has_neighbour.then(|| cluster.task(0, "near", line));
+        neighbour.iter_mut().for_each(|it| drop(it.wait_for_output("wrote")));
+        late.send_line("");
+        let end = late.fails_with("has been written since");
+        assert_eq!(end.stdout.trim(), "ESTALE", "{look}; {then}: {end}");
+        if let Some(mut neighbour) = neighbour {
+            neighbour.send_line("");
+            neighbour.succeeds();
+        }
+        assert_eq!(cluster.task(2, "look", "cat a").succeeds(), "2222");
+    }
+}
+
 #[test]
 fn pages_that_are_written_back_at_once_do_not_outdate_each_other() {
     let cluster = start();
