@@ -251,7 +251,9 @@ impl Shard {
         if let Some(old) = self.vacancy(to_dir, &to, entry.file().is_some())? {
             replaced = self.to_keep(&old);
             if let Kind::File(file) = &mut entry.kind {
-                file.current.author.take_if(|author| !may_go_back(*author, Some(&old)));
+                file.current.author.take_if(|author| {
+                    !may_go_back(*author, Some(&old)) || is_anothers_work(*author, &old)
+                });
             }
             match (&entry.kind, &old.kind) {
                 _ if no_replace => return Err(Refusal::Exists),
@@ -412,6 +414,14 @@ fn may_go_back(author: Author, old: Option<&Entry>) -> bool {
     let is_nobodys = |it: &Generation| matches!(it.state, State::Failed(_)) && it.author.is_none();
     !matches!(author, Author::Task(_))
         || !old.and_then(Entry::file).is_some_and(|file| is_nobodys(&file.current))
+}
+
+/// Whether `old` grows with the bytes of a task other than `author`. That task succeeds once `old` is
+/// replaced, and the last committed version lacks what it wrote.
+fn is_anothers_work(author: Author, old: &Entry) -> bool {
+    let growing = old.file().map(|file| &file.current).filter(|it| it.state == State::Growing);
+    matches!(author, Author::Task(_))
+        && growing.is_some_and(|it| it.author != Some(author) || !it.joiners.is_empty())
 }
 
 /// A retry sees its task's failed file as it was before. So it may replace what it has not seen.

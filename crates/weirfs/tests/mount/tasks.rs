@@ -383,6 +383,20 @@ fn a_task_that_succeeds_commits_the_closed_file_that_it_joined_if_it_has_no_rule
 }
 
 #[test]
+fn a_retry_never_drops_what_another_task_wrote_in_a_file_that_it_renamed_over() {
+    let cluster = start();
+    cluster.shell(0, "echo 0 > book; touch lock").succeeds();
+    let mut first = named(&cluster, "a", "flock lock sh -c 'echo a >> book'; echo up; read -r");
+    first.wait_for_output("up");
+    let update = "flock lock sh -ec 'cat book > new; echo b >> new; mv new book'";
+    named(&cluster, "b", &format!("{update}; false")).fails();
+    first.send_line("");
+    first.succeeds();
+    named(&cluster, "b", update).fails_with(EIO);
+    assert_eq!(cluster.state(1, "book").as_deref(), Some("failed"));
+}
+
+#[test]
 fn the_retries_of_all_who_wrote_a_failed_file_start_clean_in_any_order() {
     let cluster = start();
     for (path, order) in [("1.exit", ["a", "b"]), ("2.exit", ["b", "a"])] {
