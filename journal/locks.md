@@ -90,6 +90,20 @@ SQLite calls `stat` on a database before it can lock it. A file that has had an 
 An `open` with `O_RDWR` used to wait for the commit, so two ranks deadlocked at their first barrier. It now never waits, except for a listed
 reader. A task of a writing step, or one that uses locks, sees the growing bytes. Any other may be gfortran, so its reads wait until it writes.
 
+## Moving a handle too far
+
+Four tasks on three nodes loaded keys into one LMDB database, and lost some with status 0 in 5 of 192 runs. LMDB holds only a shared lock, and its mutex is in a mapping, so across nodes it should have had an error.
+Reading the code gave three ways past the check that a handle has not read an older generation. Which of them LMDB took was not traced.
+
+- Another task's write on the node moved a tracking handle past a generation that it had never seen. It now stays behind.
+- A lock moved a handle and left its mapped pages old, and only their write-back was refused. The pages are now dropped, and its first write is refused too.
+- A second descriptor, which had read nothing, wrote. The check now covers the task's other read-write handles on the file.
+
+Then none of 192 runs lost a key, and 32 ended in an error where 23 had.
+
+The count of other writers' changes was the difference of two atomics. Pages written back on several threads could see one raised and not the other, and a lone task got `ESTALE`. No test had met it. A benchmark
+on an idle machine died with that message's beginning in two of three rounds, and eight threads that call `msync` failed 8 times of 8. The two are now under one mutex.
+
 ## Directories
 
 `flock DIR COMMAND` gave the lock to two nodes at once: FUSE has no hook for a directory's locks. Refusing it in the library would have broken tasks on one node, where it was right.

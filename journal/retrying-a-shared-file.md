@@ -18,3 +18,9 @@ These were reasoned:
 - **It has no rule, and is closed when A exits.** It commits then, as it would for a reader. B's retry starts from that, as on a disk.
 - **Otherwise** A's bytes are mixed with those of a task that failed. No version has the first without the second, so the two promises cannot both be kept. The file stays failed, which
   loses nothing silently. A joiner outside `weir run` counts as told 0 from the start.
+
+## The case that was missed
+
+The fault load lost an update under a lock. A wrote the file, and B read that under the lock and renamed its own version over it. A's generation counted as deleted, so A got 0. B's
+then failed, and a retry was shown the last committed version, which lacked A's line. Nobody had *joined* anything, so none of the cases above applied. The hole was older, but logging
+joiners let more retries reach it. A file that is renamed over another task's growing one now stays failed for every retry. Committing A's first would let them start clean, and was not built.
