@@ -52,6 +52,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [A budget for each byte](a-budget-for-each-byte.md) | Unbuffered rustls: cbea66e, and its 0.24: bf2f9af. Batched writes: 757760e |
 | [Small calls: busy-polling or a preloaded library](small-calls.md) | Busy-polling: 9e099a3 |
 | [Programs that seek](programs-that-seek.md) |  |
+| [The floor of FUSE](the-floor-of-fuse.md) |  |
 | [Straight into the node's memory, or through rings](straight-into-memory.md) | Straight into memory: cd29d64 |
 | [A library that does no harm](good-neighbour.md) |  |
 
@@ -62,6 +63,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Which node id a caller gets](node-ids.md) |  |
 | [The shape of the mount](shape-of-the-mount.md) | Layers: f921c99 |
 | [How few requests a committed file needs](requests-for-a-committed-file.md) | Filling the page cache ahead: 3773812 |
+| [Does lingering pay on a real night?](lingering.md) |  |
 | [A deep path without a round trip for each name](paths.md) |  |
 | [Knowing what a caller is doing](callers-and-signals.md) | Restarting calls by `ptrace`: f69eea6 |
 | [What size to tell a reader of a growing file](sizes-of-growing-files.md) | Failing tasks afterwards: f69eea6 |
