@@ -264,8 +264,71 @@ All ran on one machine of 32 cores, whose load average was 10 to 200, with disks
 | 0f68457 | 1333, racks | 15; 63; 53,689 | None |
 | 0f68457 | 1334, restarts, wide chains, no library | 15; 102; 60,013 | P38 |
 
-The last failure is open: as a chain of 2,000 tasks began, 138 calls took up to 5.6 s where 5 are allowed. Those that were looked at were `mkdir -p` on one node.
-No answer was wrong. The cause is not known, and the run was not repeated. The wider load has not been run on separate machines.
+In the last, as a chain of 2,000 tasks began, 138 calls took up to 5.6 s where 5 are allowed. The next check found why.
+
+## The sixth check
+
+### On separate machines
+
+The wider load had never left one machine, and nothing measured what a fault costs the nodes that it spares. All of this is of f921c99: no hosts were to be had later.
+
+| Question | Chosen | Not chosen, and why; all reasoned |
+|---|---|---|
+| Which load to time | A new one that keeps to the clock, with the same programs and record, so that one run gives both the figures and the verdict | The random night, which slows down when it is held up, and so hides the stall. The benchmark's night, which keeps no record to judge |
+| Who inflicts a fault | Each host, on its own server, at a time given to all | One host that logs in to the others, which needs a launcher and is late by its round trip |
+
+| Run | Result |
+|---|---|
+| 12 hosts, 34,746 tasks: a kill, a wipe, a pause, a limp, a slow disk, partitions whole, partial and one-way, a power cut of one host, a destroyed host | Seven `mkdir -p` of 5.0 to 5.5 s broke P38. P14 met no case, and P26 was not judged. The rest were kept |
+| Then a power cut of all 11 | 220 files that were 90 s old were whole. 160 that had just been rewritten, by truncation or rename, were new and whole. 40 with a rewrite under way were restored. 335 saved copies were unchanged. New files that were seconds old gave `EIO` |
+| 47 hosts, 45,762 tasks, 13 faults | Every promise was kept. [Scaling](../docs/scaling.md#a-night-with-faults-on-47-hosts) has the table |
+
+The check itself was wrong twice:
+
+- P26 was convicted 230 times. Each host saved to a folder of its own, and the audit looked for each copy on one host. It now looks on all, but that run could not be repeated.
+- P1 was convicted 14 times, all on one host, for reads of the right bytes that ended before their writes began. The clocks had been guessed to be within 50 ms, and not measured.
+  The record shows a spread of 55 ms or more, evenly over the hosts. The same records pass with 100 ms.
+
+A drill on 15 nodes of one machine paused each shard's leader in turn. A healthy writer's longest call, always `mkdir -p`, got worse:
+
+| Commit | First run, ms | Second run, both at once |
+|---|---|---|
+| f921c99 | 244, 29, 30, 920 | 264, 370, 56, 1,016 |
+| 073bde7 | 22, 1,156, 929, 1,317 | 33, 932, 897, 1,381 |
+
+The first runs met load averages of about 40 and 120. The cause is not known.
+
+### Other programs
+
+About 470 scripts with Ruby, PHP, Lua, Tcl, zsh, ksh, 7-Zip, bsdtar, ripgrep, fd, LMDB, gdbm, RRDtool and others were run on a disk and on weir.
+
+| With status 0 | Now |
+|---|---|
+| A waiting reader got `ESTALE` when 7-Zip replaced its archive, and went on | It goes on waiting |
+| A follower reached the end of a file that its writer had moved aside for another | `EIO` |
+| A ruled name was a link that its writer later replaced; `test -x` before the writer's `chmod` | They wait |
+| LMDB on three nodes lost entries, in 5 of 217 tries | None in 96, of which 11 gave errors |
+| A glob or `find` in a folder with no rule, or a file below a folder whose name only a file's rule matches, comes too early | Still so. The rules allow it |
+| `FIONREAD` on a growing stream gives 2 GiB, from the stand-in size | Still so. The kernel does not ask |
+| A waiting listing ends with `ENOENT` when the writer removes its directory and makes it again, and the task does not fail | Still so. The shell then fails, but a program that ignores it would not |
+
+Waiting for names under `**` made ripgrep and fd hang on `.git`, and the first fix missed paths below it. gdbmtool lost entries too, but does so on tmpfs: it exits 0 when it cannot take its lock.
+
+### The soaks
+
+All ran on one machine of 32 cores that was building and testing too, at load averages of 50 to 250. Resources were flat in each.
+"1334" is the run that had failed: four nodes, restarts, no library, and a wide chain every 150 scans.
+
+| Commit | Seed and options | Minutes; faults; tasks | Rounds that failed |
+|---|---|---|---|
+| cc8f02d | 1452, racks | 7; 24; 16,792 | None |
+| 8258044 | 1334, but five nodes and every 100 scans | 9; 63; 41,887 | None |
+| 8258044 | 1334 | 15; 90; 56,083 | P38, 5.5 s |
+| ffe105c | 1334 | 15; 84; 54,311 | P38 twice, 7.6 and 11.9 s |
+| ce08e33 | 1540, racks | 6; 24; 20,057 | P8: `mkdir -p` gave `EEXIST` for a folder that was then hidden. Mended in f2746df |
+| 8fde1d4 | 1334 | 15; 99; 57,931 | P38, 7.6 s. P44: a task was told 0 for a file that another had renamed over, and a retry then went back past both. Mended in 544846f |
+
+[Queues at a directory](queues-at-a-directory.md) has what was done about P38. It is not cured.
 
 ## Wrong guesses
 
