@@ -12,9 +12,9 @@
 //! | `file` | Passes each event to the part that it concerns, and keeps the parts in step |
 //! | `second` | The home: which node gets the second copy, and when another is raced against it |
 //! | `repair` | Both ends of replacing a lost copy |
-//! | `waiting_reads`, `serve` | Giving bytes to programs here, and to other nodes that fetch |
+//! | `waiting_reads`, `fetch_server` | Giving bytes to programs here, and to other nodes that fetch |
 //! | `sources` | Whether bytes come from this node's copy or from a fetch |
-//! | `push` → `holding` | Sending a copy, and receiving and keeping it |
+//! | `copy_sender` → `copy_holder` | Sending a copy, and receiving and keeping it |
 //! | `fetch` | Filling a cache from a holder or a relay, and pinning the other holder |
 //! | `flow`, `watch` | The ranges owed to one peer, and whether that peer is getting on |
 //! | `host` | What a file can look at, and what it can ask for |
@@ -23,31 +23,31 @@
 //! | `message`, `error`, `ranges` | Plain values |
 
 mod closed;
+mod copy_holder;
+mod copy_sender;
 mod error;
 pub mod eviction;
 mod fetch;
+mod fetch_server;
 mod file;
 mod flow;
-mod holding;
 mod host;
 pub mod message;
 mod node;
 mod peers;
-mod push;
 mod ranges;
 mod repair;
 pub mod room;
 mod second;
-mod serve;
 mod sources;
 mod turns;
 mod waiting_reads;
 mod watch;
 
+pub use copy_holder::Remains;
 pub use error::{ReadError, RepairError, WriteError};
 pub use fetch::Supply;
 pub use file::{File, Gather, Resting};
-pub use holding::Remains;
 pub use host::{Answer, Blob, Context, Effect, Host, Link, Moved, SILENT, Timer};
 pub use node::{Node, Settings};
 pub use second::RestingSecond;

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use weir_core::{Incarnation, Sum};
 
+use crate::copy_holder::Holding;
+use crate::copy_sender::{Check, Push};
 use crate::error::RepairError;
-use crate::holding::Holding;
 use crate::host::{Blob, Context, Host, Link, SILENT, Timer};
 use crate::message::{Begin, Message, ToFetcher, ToPusher, ToServer};
-use crate::push::{Check, Push};
 use crate::room::{Class, PIECE_BYTES};
 use crate::turns::{Turn, Turns};
 

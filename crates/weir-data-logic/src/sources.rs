@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use weir_core::{Fate, Sum};
 
+use crate::copy_holder::{Copy, Holding};
 use crate::error::ReadError;
 use crate::fetch::Fetch;
-use crate::holding::{Copy, Holding};
 use crate::host::{Context, Host};
 
 pub struct Sources<H: Host> {

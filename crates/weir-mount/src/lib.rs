@@ -40,6 +40,6 @@ pub use commands::mount::{Mount, StepTotals};
 pub use commands::run::{Task, TaskEnd};
 pub use error::{Error, Logged};
 pub use fuse::session::Options;
-pub use growing::events::FileEvent;
+pub use growing::night_record::FileEvent;
 pub use tasks::task::TaskReport;
 pub use waits::waiters::{Awaited, Wait};

@@ -1,12 +1,12 @@
 //! One server: the sockets, clocks and disks around [`weir_core::Core`], and the API above it.
 //!
 //! Any thread may give the core an input or read its views, under one mutex (`shell`). One task
-//! (`driver`) then polls it and carries out its effects in order.
+//! (`core_effects`) then polls it and carries out its effects in order.
 
 pub mod awaiting;
 mod clock;
+mod core_effects;
 pub mod coverage;
-mod driver;
 mod errands;
 mod files;
 mod first_use;

@@ -7,14 +7,14 @@
 //! - [`by_folder`] sums up a failed task's files for people.
 
 mod circles;
-mod failures;
+mod failure_messages;
 mod policy;
 mod signals;
 mod terms;
 mod when_to_commit;
 
 pub use circles::{Blocked, Circle, Lack, Need, Output, circles};
-pub use failures::{Failed, by_folder};
+pub use failure_messages::{Failed, by_folder};
 pub use policy::Policy;
 pub use signals::{Pending, SignalSets};
 pub use terms::{Terms, expand};

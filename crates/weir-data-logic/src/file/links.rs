@@ -7,12 +7,12 @@ use weir_core::NodeId;
 
 use super::File;
 use crate::error::RepairError;
+use crate::fetch_server::{RELAYED_BYTES, Serve, can_serve};
 use crate::host::{Context, Host, Link};
 use crate::message::{
     Begin, Message, Open, Purpose, Route, ToFetcher, ToPusher, ToReceiver, ToServer,
 };
 use crate::repair::Sending;
-use crate::serve::{RELAYED_BYTES, Serve, can_serve};
 
 impl<H: Host> File<H> {
     /// The file must be tended when one of these dies or falls silent, or its peer is retired.

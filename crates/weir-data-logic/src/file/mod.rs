@@ -16,12 +16,12 @@ use weir_core::{Fate, Generation, Incarnation, State, Sum};
 
 pub use self::reader::Gather;
 use self::writer::Writer;
+use crate::copy_holder::{Copy, Holding, Remains, Role};
 use crate::fetch::{Fetch, Needs};
-use crate::holding::{Copy, Holding, Remains, Role};
+use crate::fetch_server::{Askers, Serve, can_serve};
 use crate::host::{Blob, Bytes, Context, Effect, Host, Link, Timer};
 use crate::message::{Route, ToFetcher};
 use crate::repair::{Repair, Sending};
-use crate::serve::{Askers, Serve, can_serve};
 use crate::sources::Sources;
 use crate::waiting_reads::Parked;
 

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use weir_core::{Incarnation, Progress, Shape, Sum};
 
 use super::File;
+use crate::copy_holder::{Copy, Role};
 use crate::error::WriteError;
-use crate::holding::{Copy, Role};
+use crate::fetch_server::Serve;
 use crate::host::{Blob, Context, Effect, Host, Link};
 use crate::message::{MAX_FILE_BYTES, Offer};
 use crate::room::Class;
 use crate::second::{RestingSecond, Second};
-use crate::serve::Serve;
 
 pub struct Writer<H: Host> {
     pub second: Second<H>,

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use weir_core::Incarnation;
 
+use crate::copy_sender::{Check, Push};
 use crate::host::{Context, Host, Link, SILENT};
 use crate::message::Begin;
-use crate::push::{Check, Push};
 use crate::watch::{Tick, Watch};
 
 /// A second whose link keeps breaking is given up.

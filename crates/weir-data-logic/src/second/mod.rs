@@ -18,9 +18,9 @@ use weir_core::{Incarnation, NodeId, Shape, Sum};
 use self::attempt::Attempt;
 use self::race::{BEHIND_AFTER, Cause, LARGE_BEHIND_AFTER, Race};
 use crate::closed::Margin;
+use crate::copy_sender::{Check, Outcome, Push};
 use crate::host::{Blob, Context, Effect, Host, Link, RETRY, Timer};
 use crate::message::{Begin, Offer, ToPusher};
-use crate::push::{Check, Outcome, Push};
 use crate::room::{Class, Used};
 
 /// A file waits for a reader's node to offer itself for this long, or until it has this much.

@@ -20,7 +20,7 @@ use crate::calls::open::opening::Opened;
 use crate::calls::open::steps;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::write::close;
-use crate::calls::write::start::{self, Origin};
+use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
 use crate::files::sizes::UNKNOWN_SIZE;
 use crate::handles::handle::Content;
@@ -50,7 +50,7 @@ pub(crate) async fn create(
                     let (path, want) = (place.path, Want::Create { mode });
                     return Err(call.second_walk(SecondWalk { path, want, fetched: None }));
                 }
-                None => start::start(call, &place, &place, Origin::New { mode }).await,
+                None => new_generation::start(call, &place, &place, Origin::New { mode }).await,
             }
         }
     };

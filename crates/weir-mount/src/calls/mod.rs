@@ -13,7 +13,7 @@
 //! | [`write`] | `write`, `truncate`, `fsync`, `close` |
 //! | [`read`] | `read` |
 //! | [`caller`] | What this caller sees, which all of them ask |
-//! | [`errno`], [`signals`] | How an error reaches a program; how a signal ends a wait |
+//! | [`give_error`], [`signals`] | How an error reaches a program; how a signal ends a wait |
 //! | [`call`], [`access`] | The request itself; an `open`'s flags |
 
 pub mod access;
@@ -21,7 +21,7 @@ pub mod ahead;
 pub mod call;
 pub mod caller;
 pub mod create;
-pub mod errno;
+pub mod give_error;
 pub mod lock;
 pub mod lookup;
 pub mod names;

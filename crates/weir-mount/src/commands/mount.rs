@@ -13,7 +13,7 @@ use crate::error::Logged;
 use crate::fs::Fs;
 use crate::fuse::pruning::Pruning;
 use crate::fuse::session::{self, Options};
-use crate::growing::events::FileEvent;
+use crate::growing::night_record::FileEvent;
 use crate::waits::waiters::Wait;
 
 /// What one step's programs have moved through this mount.

@@ -8,7 +8,7 @@ use weir_process::uring::{Part, Suspicion};
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
-use crate::calls::errno;
+use crate::calls::give_error;
 use crate::calls::read::bookkeeping::ReadRequest;
 use crate::calls::read::{checked, direct};
 use crate::calls::stat::setattr;
@@ -44,7 +44,7 @@ impl Edge {
             return direct::read_direct(&self.fs, caller, &handle, &reader, read, move |bytes| {
                 match bytes {
                     Ok(bytes) => reply.data_vectored(bytes),
-                    Err(error) => reply.refuse(errno::report_read(&fs, tid, &error)),
+                    Err(error) => reply.refuse(give_error::report_read(&fs, tid, &error)),
                 }
             });
         }
@@ -55,7 +55,7 @@ impl Edge {
         }
         serve!(self, request, |mut call| {
             if let Err(why) = judge(&call, &handle, suspicion).await {
-                return reply.refuse(errno::report_read(
+                return reply.refuse(give_error::report_read(
                     &call.fs,
                     tid,
                     &why.at(&handle.file.named.path()),
@@ -66,7 +66,7 @@ impl Edge {
             handle.answering(tid, read, bytes.as_ref().map_or(0, Vec::len));
             match bytes {
                 Ok(bytes) => reply.data(&bytes),
-                Err(error) => reply.refuse(errno::report_read(&call.fs, tid, &error)),
+                Err(error) => reply.refuse(give_error::report_read(&call.fs, tid, &error)),
             }
         });
     }
@@ -105,7 +105,7 @@ impl Edge {
                 _ => judge(&call, &handle, suspicion).await,
             };
             if let Err(why) = judged {
-                return reply.refuse(errno::report(&call.fs, tid, &handle.refuse_write(why)));
+                return reply.refuse(give_error::report(&call.fs, tid, &handle.refuse_write(why)));
             }
             call.patience = if from_cache { Patience::Full } else { Patience::None };
             if is_off_end && negotiation::may_decline_to_append() {
@@ -113,7 +113,7 @@ impl Edge {
                     Some(true) => write.offset = Some(offset),
                     None if !appends::is_plausible(offset, least_end, handle.size()) => {
                         let refusal = handle.refuse_write(Why::Unsupported(appends::UNSEEN));
-                        return reply.refuse(errno::report(&call.fs, tid, &refusal));
+                        return reply.refuse(give_error::report(&call.fs, tid, &refusal));
                     }
                     _ => {}
                 }

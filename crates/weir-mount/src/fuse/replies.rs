@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use fuser::{Errno, FileAttr, FileType, FopenFlags, Generation, INodeNo, ReplyEmpty, ReplyEntry};
 
 use crate::calls::call::Call;
-use crate::calls::errno;
+use crate::calls::give_error;
 use crate::calls::lookup::found::Found;
 use crate::calls::open::opening::Opened;
 use crate::calls::stat::attributes::{Attributes, BLOCK_BYTES};
@@ -43,7 +43,7 @@ pub(crate) fn answer<T, R: Refusable>(
 ) {
     match result {
         Ok(value) => succeed(reply, value),
-        Err(error) => reply.refuse(errno::report(&call.fs, call.tid, &error)),
+        Err(error) => reply.refuse(give_error::report(&call.fs, call.tid, &error)),
     }
 }
 

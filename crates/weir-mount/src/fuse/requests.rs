@@ -29,7 +29,7 @@ use crate::calls::read::bookkeeping::ReadRequest;
 use crate::calls::stat::queries;
 use crate::calls::stat::setattr::{self, Changes};
 use crate::calls::write::{bytes, close};
-use crate::calls::{create, errno, lock, signals};
+use crate::calls::{create, give_error, lock, signals};
 use crate::error::Why;
 use crate::files::locks::Lock;
 use crate::fuse::dispatch::{Edge, serve};
@@ -87,7 +87,7 @@ impl Filesystem for Edge {
             // A cached read asks this before it gives end-of-file.
             if handle.file.is_left_behind() {
                 let error = Why::Outdated.at(&handle.file.named.path());
-                return reply.refuse(errno::report(&self.fs, request.pid(), &error));
+                return reply.refuse(give_error::report(&self.fs, request.pid(), &error));
             }
             handle.file.note_look(false);
         }

@@ -9,8 +9,8 @@ use weir_node::Node;
 use weir_tasks::{Ending, Event};
 
 use crate::error::describe_rule;
-use crate::growing::events::FileEvent;
 use crate::growing::file::{GrowingFile, GrowingFiles, State};
+use crate::growing::night_record::FileEvent;
 use crate::tasks::task::TaskState;
 
 impl GrowingFile {

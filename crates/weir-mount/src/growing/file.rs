@@ -17,7 +17,7 @@ use weir_tasks::{Event, Growth, Phase, Seen, Start, Terms};
 use crate::eager::Eager;
 use crate::error::{Error, Result, Why};
 use crate::files::named::{Named, NamedFile};
-use crate::growing::events::Events;
+use crate::growing::night_record::Events;
 use crate::growing::unlogged::{Pending, Unlogged};
 use crate::processes::process::Process;
 use crate::shared_memory::slot::RingSlot;

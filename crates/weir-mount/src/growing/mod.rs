@@ -7,10 +7,10 @@
 pub mod after_close;
 pub mod commit_or_fail;
 pub mod death;
-pub mod events;
 pub mod file;
 pub mod kernel_size;
 pub mod news_for_writers;
+pub mod night_record;
 pub mod resting;
 pub mod table;
 pub mod unlogged;

@@ -9,8 +9,8 @@ use weir_node::Node;
 
 use crate::eager::Eager;
 use crate::files::named::Named;
-use crate::growing::events::Events;
 use crate::growing::file::{GrowingFile, GrowingFiles, Slot};
+use crate::growing::night_record::Events;
 use crate::growing::unlogged::Unlogged;
 use crate::weak_collections::WeakMap;
 

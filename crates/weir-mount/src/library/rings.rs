@@ -15,7 +15,7 @@ use weir_preload::Memory;
 use weir_preload::ring::Order;
 
 use crate::calls::call::Call;
-use crate::calls::errno;
+use crate::calls::give_error;
 use crate::calls::read::bookkeeping::ReadRequest;
 use crate::error::Why;
 use crate::fs::Fs;
@@ -64,7 +64,7 @@ pub(crate) async fn lend_ring(
 ) -> Option<Order> {
     let (fs, process, tid, uid) = (&call.fs, call.process(), call.tid, call.uid);
     if order.kind == Order::INTERRUPTED {
-        errno::report_read(fs, tid, &Why::Interrupted.at(&handle.file.named.path()));
+        give_error::report_read(fs, tid, &Why::Interrupted.at(&handle.file.named.path()));
         return Some(order);
     }
     let (ring_bytes, most_rings) = limits(fs);

@@ -12,7 +12,7 @@ use crate::calls::access::Access;
 use crate::calls::ahead::{grace, mkdir};
 use crate::calls::call::Call;
 use crate::calls::caller::places;
-use crate::calls::write::start;
+use crate::calls::write::new_generation;
 use crate::error::{Result, Why};
 use crate::fs::new_meta;
 use crate::growing::file::Hold;
@@ -33,7 +33,7 @@ pub(crate) async fn start_ahead(
         grace::path_below(call, parent, name).filter(|path| may && grace::writes_ahead(call, path));
     let Some(path) = path else { return Ok(None) };
     call.admit(&path).await?;
-    start::check_growing(call, &path)?;
+    new_generation::check_growing(call, &path)?;
     let parent_id = places::dir_id(call, parent);
     let (dir, is_blind) =
         match grace::in_time(call, pin!(places::new_place(call, parent, name.clone()))).await {
@@ -62,9 +62,9 @@ pub(crate) async fn start_ahead(
     let is_rush = is_crowded(call, parent, access) | call.fs.unlogged.is_in_series();
     if !is_rush && let Some(logged) = grace::in_time(call, logged.as_mut()).await {
         let (place, entry) = logged?;
-        return Ok(Some(start::follow(call, writer, place, &entry, terms, Start::Empty)));
+        return Ok(Some(new_generation::follow(call, writer, place, &entry, terms, Start::Empty)));
     }
-    let hold = start::follow(call, writer, place, &expected, terms, Start::Empty);
+    let hold = new_generation::follow(call, writer, place, &expected, terms, Start::Empty);
     go_ahead(call, &hold, call.fs.unlogged.add(&path, false, task.key), logged);
     Ok(Some(hold))
 }

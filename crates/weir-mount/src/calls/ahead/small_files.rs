@@ -18,7 +18,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::places;
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::names::rename;
-use crate::calls::write::start;
+use crate::calls::write::new_generation;
 use crate::error::{Result, Why};
 use crate::growing::file::Hold;
 
@@ -47,11 +47,17 @@ pub(crate) async fn start_small(
     if !may {
         return Ok(None);
     }
-    start::check_growing(call, &place.path)?;
+    new_generation::check_growing(call, &place.path)?;
     let writer = node.begin(place.dir, terms.shape, task.rank).await;
     let create = file::create_ahead(call, &writer, place, mode, Over::Nothing);
-    let hold =
-        start::follow(call, writer.clone(), place.clone(), &create.entry(), terms, Start::Empty);
+    let hold = new_generation::follow(
+        call,
+        writer.clone(),
+        place.clone(),
+        &create.entry(),
+        terms,
+        Start::Empty,
+    );
     let (pending, named) =
         (unlogged.add(&place.path, false, task.key), hold.growing().named.clone());
     let expects_rename = unlogged.has_just_renamed(task.key);

@@ -3,7 +3,7 @@
 use weir_process::syscall::Raw;
 
 use crate::calls::call::Call;
-use crate::calls::errno;
+use crate::calls::give_error;
 use crate::error::{Result, Why};
 use crate::ids::inode::Inode;
 use crate::tasks::stale::StaleAnswers;
@@ -34,7 +34,7 @@ pub(crate) async fn check(call: &Call) {
         && let Some(stale) = task.stale.take(call.tid)
         && stale.call.zip(Box::pin(Raw::of(call.tid)).await).is_some_and(|(then, now)| then != now)
     {
-        errno::report(&call.fs, call.tid, &Why::Stale("it changed or moved").at(&stale.path));
+        give_error::report(&call.fs, call.tid, &Why::Stale("it changed or moved").at(&stale.path));
         task.fail(&stale.mishap());
     }
 }

@@ -15,7 +15,7 @@ use crate::calls::caller::places;
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::names::make;
 use crate::calls::write::current_entry;
-use crate::calls::write::start::{self, Origin};
+use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::ids::inode::ROOT;
@@ -53,7 +53,7 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
             Origin::Linked { of: original, bytes, mode }
         }
     };
-    let hold = start::start(call, &to, &from, origin).await?;
+    let hold = new_generation::start(call, &to, &from, origin).await?;
     let (twin, write_handle) = (hold.growing(), hold.write_handle(call.process()));
     let filled = async {
         if let Some(growing) = growing {

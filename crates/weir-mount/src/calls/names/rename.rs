@@ -11,7 +11,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::{places, retry};
 use crate::calls::names::{make, remove, saving};
 use crate::calls::write::current_entry;
-use crate::calls::write::start::{self, Origin};
+use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::growing::file::{GrowingFile, Hold};
@@ -53,7 +53,7 @@ pub(crate) async fn rename(
             _ => Over::Anything,
         };
         let origin = Origin::Moved { of, entry: &entry, over };
-        start::start(call, &to, &from, origin).await?.enlist(call.process());
+        new_generation::start(call, &to, &from, origin).await?.enlist(call.process());
     } else {
         move_entry(call, &from, &to, no_replace, hold.as_ref(), &mut terms).await?;
         call.fs.inodes.named(to.clone(), &entry);

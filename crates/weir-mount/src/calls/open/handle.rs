@@ -13,11 +13,11 @@ use crate::calls::call::Call;
 use crate::calls::caller::sharing;
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::plan::Plan;
-use crate::calls::write::start::{self, Origin};
+use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
-use crate::growing::events::FileEvent;
 use crate::growing::file::{GrowingFile, Hold};
+use crate::growing::night_record::FileEvent;
 use crate::handles::handle::{Content, Handle, OpenFile, Pace, Reader};
 use crate::ids::inode::{FileNode, Key, Role};
 use crate::processes::second_walk::Want;
@@ -73,7 +73,7 @@ impl Opening<'_> {
             Plan::Empty => {
                 let _starting =
                     call.wait(&place.path, Awaited::Room, named.starting.lock()).await?;
-                let hold = match start::start(call, place, place, Origin::Emptied).await {
+                let hold = match new_generation::start(call, place, place, Origin::Emptied).await {
                     Err(Error { why: Why::Busy, .. }) => return self.resync(place).await,
                     started => started?,
                 };

@@ -7,7 +7,7 @@ use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::open::handle;
 use crate::calls::open::opening::Opened;
-use crate::calls::write::start::{self, Origin};
+use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
 use crate::growing::file::Hold;
 use crate::handles::handle::Content;
@@ -64,7 +64,7 @@ pub(crate) async fn create_on(
     mode: u16,
     access: Access,
 ) -> Result<Option<Opened>> {
-    let hold = match start::start(call, place, place, Origin::New { mode }).await {
+    let hold = match new_generation::start(call, place, place, Origin::New { mode }).await {
         Err(Error { why: Why::Plain(libc::EEXIST), .. }) => {
             let synced = call.fs.node.sync(Topic::Dir(place.dir));
             return call.wait(&place.path, Awaited::Cluster, synced).await.map(|()| None);

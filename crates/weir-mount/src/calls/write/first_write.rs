@@ -8,7 +8,7 @@ use weir_node::awaiting::{Source, await_settled};
 use crate::calls::call::Call;
 use crate::calls::caller::{inputs, sharing};
 use crate::calls::write::current_entry;
-use crate::calls::write::start::{self, Origin};
+use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::growing::file::Hold;
@@ -67,7 +67,9 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
     };
     let hold = match joined {
         Some(hold) => hold,
-        None if file.named.unlinked.load(Relaxed) => start::start_unlinked(call, file).await?,
+        None if file.named.unlinked.load(Relaxed) => {
+            new_generation::start_unlinked(call, file).await?
+        }
         None => {
             growing_for(call, handle, edit).await.map_err(|it| refuse_update(call, handle, it))?
         }
@@ -130,7 +132,7 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
         if call.terms(&place.path).shape.declared_bytes.is_some_and(|most| end > most) {
             return Err(Why::TooBig.at(&place.path));
         }
-        match start::start(call, &place, &place, origin).await {
+        match new_generation::start(call, &place, &place, origin).await {
             Err(Error { why: Why::Busy | Why::Refused(weir_core::Refusal::Changed), .. }) => {
                 call.wait(&place.path, Awaited::Cluster, call.fs.node.sync(Topic::Dir(place.dir)))
                     .await?;

@@ -1,4 +1,4 @@
-//! The calls that write: a handle's [`first_write`] [`start`]s a generation, and its [`bytes`] follow
+//! The calls that write: a handle's [`first_write`] starts a [`new_generation`], and its [`bytes`] follow
 //! until its [`close`]. [`crate::growing`] then has the file commit or fail.
 
 pub mod bytes;
@@ -6,4 +6,4 @@ pub mod close;
 pub mod copy;
 pub mod current_entry;
 pub mod first_write;
-pub mod start;
+pub mod new_generation;

@@ -11,8 +11,8 @@ use crate::calls::write::copy::copy;
 use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::fs::new_meta;
-use crate::growing::events::FileEvent;
 use crate::growing::file::{GrowingFile, Hold};
+use crate::growing::night_record::FileEvent;
 use crate::handles::handle::{Content, OpenFile};
 use crate::waits::waiters::Awaited;
 
