@@ -33,7 +33,12 @@ const NOWHERE: &str = "/proc/weir-is-not-mounted";
 const DYING_LIMIT: Duration = Duration::from_secs(5);
 
 /// Calls `mount` so that what it mounts ends up at `path`, in place of what the last server left.
-pub fn take_over<T>(path: &Path, mut mount: impl FnMut(&Path) -> io::Result<T>) -> Result<T> {
+/// `shares_parent` says that other nodes mount beside it, though they may not have begun to.
+pub fn take_over<T>(
+    path: &Path,
+    shares_parent: bool,
+    mut mount: impl FnMut(&Path) -> io::Result<T>,
+) -> Result<T> {
     ensure!(
         !is_served(path)?,
         "another cluster or file system is mounted on {}; stop that, or choose a place with --mount or --mount-dir",
@@ -54,7 +59,7 @@ pub fn take_over<T>(path: &Path, mut mount: impl FnMut(&Path) -> io::Result<T>) 
             Err(error) => tracing::warn!("cannot put the mount in place in one step: {error}"),
         }
     }
-    let aside = put_parent_aside(path).unwrap_or_else(|| path.into());
+    let aside = (!shares_parent).then(|| put_parent_aside(path)).flatten().unwrap_or(path.into());
     let mounted = uncover(&aside).and_then(|()| mount_on_empty(&aside, &mut mount));
     put_back(parent_of(path))?;
     mounted

@@ -128,10 +128,12 @@ async fn serve(
         let started = for_commands.clone();
         tokio::spawn(async move { started.wait().await.answer(conn).await });
     };
+    let is_beside = |mount: &Path| mount != spec.mount && mount.parent() == spec.mount.parent();
+    let shares_parent = cluster.nodes.iter().any(|other| is_beside(&other.mount));
     let node = Node::start(cluster, spec.id, on_command).await?;
     let mount_options =
         || weir_mount::Options { allow_other: options.allow_other, ..Default::default() };
-    let mount = mountpoint::take_over(&spec.mount, |path| {
+    let mount = mountpoint::take_over(&spec.mount, shares_parent, |path| {
         Mount::start(node.clone(), path, &spec.mount, mount_options())
     })?;
     let recorder = record.clone();
