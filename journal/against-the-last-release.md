@@ -1,11 +1,73 @@
 # Against the last release
 
-Small files got faster, and writers stall less. **The flat-out night got slower, and every night sends more bytes.** [The likely causes](gathering-a-scan.md#what-it-cost-the-flat-out-night) are not proven.
+On the night of real scans the image comes about a third sooner and fewer bytes are sent, but the firing is later. Flat out, writers stall less.
+**The flat-out night is slower on fresh servers, its last image comes two to four times as late, and it and the paced night send more bytes.**
 
-All runs were on virtual machines with 32 AMD EPYC cores of family 25, old and new in turn, three times each. Figures are in the order of the runs.
+All runs were on virtual machines with 32 AMD EPYC cores, old and new in turn, three times each. Figures are in the order of the runs.
+
+## f69eea6 and 073bde7
+
+Both builds got the new telescope's programs, by `weir bench night --weir`. The new build had [two switches](requests-for-a-committed-file.md#the-same-at-1600-chunks) added, with nothing switched off.
+Real scans ran on all cores with `--scan-rounds 1 --scan-seconds 3`, and the rest with `--cores 8`. The cores waited for their host for 65, 23 and 47 s in the old runs, and for 23, 49 and 55 s in the new.
+The processor's family was not recorded. Bold is worse than the release.
+
+| Real scans | f69eea6 | 073bde7 |
+|---|---|---|
+| Last close to the firing, s: listed | 0.16, 0.09, 0.09 | **0.21, 0.21, 0.18** |
+| Sorted | 0.10, 0.06, 0.13 | **0.20, 0.16, 0.17** |
+| Shuffled | 0.14, 0.11, 0.18 | **0.24, 0.32, 0.26** |
+| Pool | 0.35, 0.25, 0.21 | 0.30, 0.23, 0.40 |
+| Last close to the image, s: listed | 2.42, 1.54, 1.98 | 1.43, 1.50, 1.27 |
+| Sorted | 1.98, 1.94, 2.14 | 1.32, 1.51, 1.28 |
+| Shuffled | 2.27, 2.08, 2.89 | 1.39, 1.58, 1.45 |
+| Pool | 0.64, 0.62, 0.47 | 0.46, 0.46, 0.59 |
+| Firing to image, times tmpfs: listed | 17, 16, 20 | 12, 13, 8.7 |
+| Sorted | 16, 22, 20 | 11, 16, 10 |
+| Shuffled | 21, 21, 28 | 10, 18, 14 |
+| Pool | 17, 22, 13 | 8.5, 14, 12 |
+| Close to EOF, p99, ms | 256, 356, 188 | 235, 226, 346 |
+| Longest create, s | 1.31, 1.10, 1.35 | 1.18, 1.35, 0.97 |
+| Bytes sent for each written | 1.14, 1.11, 1.07 | 1.01, 1.01, 1.01 |
+| CPU-s/GB | 234, 203, 222 | 208, 227, 211 |
+
+| | f69eea6, cold | 073bde7, cold | f69eea6, warm | 073bde7, warm |
+|---|---|---|---|---|
+| Flat out, GB/s | 0.87, 0.87, 0.89 | **0.63, 0.87, 0.78** | 0.89, 0.84, 0.90 | 1.00, 0.84, 0.91 |
+| CPU-s/GB | 8.1, 8.1, 7.9 | **11.4, 8.2, 9.2** | 7.8, 8.4, 7.7 | 7.0, 8.2, 7.7 |
+| Last close to last image, s | 0.47, 0.41, 0.52 | **1.85, 1.25, 1.55** | 0.48, 0.39, 0.52 | **1.20, 1.04, 1.28** |
+| Close to EOF, p99, s | 0.52, 0.49, 0.55 | **2.20, 1.27, 1.37** | 0.62, 0.59, 0.73 | **0.99, 1.04, 1.26** |
+| Longest writer stall, ms | 118, 140, 211 | 101, 38, 57 | 187, 239, 226 | 39, 31, 29 |
+| Bytes sent for each written | 1.01, 1.00, 1.00 | **1.16, 1.14, 1.18** | 1.00, 1.01, 1.01 | **1.14, 1.20, 1.17** |
+| Resident at the end, MiB | 684, 620, 678 | **1,081, 1,017, 1,089** | 997, 1,044, 1,030 | 1,077, 1,079, 1,077 |
+| Paced: last close to last image, s | 1.23, 1.44, 0.56 | 0.91, 1.16, 0.76 | 0.95, 1.04, 0.51 | 0.79, 1.30, 1.48 |
+| Times sooner than staged | 3.2, 2.7, 7.4 | 3.8, 3.8, 4.4 | 4.5, 4.1, 8.7 | 4.3, 3.2, 3.5 |
+| CPU, times staged | 2.2, 2.2, 2.0 | 2.5, 2.2, 2.3 | 2.1, 2.0, 1.7 | 2.3, 2.1, 1.8 |
+| Longest writer stall, ms | 27, 25, 23 | 21, 25, 26 | 38, 40, 30 | 21, 25, 22 |
+| Bytes sent for each written | 1.00, 1.00, 1.00 | **1.07, 1.08, 1.07** | 1.01, 1.00, 1.00 | **1.07, 1.07, 1.08** |
+
+[An earlier comparison](sending-each-byte-once.md) found the cold flat-out night level. Why it is not here is unknown.
+
+f69eea6 refuses the pipeline file of today's `small-files` and `latency`, so these have no old runs beside them. The next section has older ones.
+
+| 073bde7 | Under `weir run` | Through the mount |
+|---|---|---|
+| Small files a second (MooseFS made 1,300, 1,440, 1,220) | 3,860, 4,160, 3,000 | 3,830, 4,040, 4,220 |
+| A small record: p50; p99, µs | 124, 119, 145; 550, 306, 425 | 133, 139, 159; 403, 293, 432 |
+| Close to EOF at half of capacity, p99, ms | 8.6, 7.5, 12.8 | 7.8, 8.1, 11.9 |
+| That load, GB/s | 0.96, 1.01, 0.71 | 1.22, 1.05, 1.11 |
+
+### A scan after a pause
+
+The night of real scans was changed to have two scans, read shuffled, and run once with no gap and once with 144 s. The pause did not slow the second scan.
+
+| First scan; second, s | To the firing | To the image | Longest create |
+|---|---|---|---|
+| Back to back | 0.22; 0.34 | 1.42; 0.95 | 0.87; 1.09 |
+| 144 s apart | 0.21; 0.24 | 0.83; 0.74 | 0.83; 0.36 |
 
 ## f69eea6 and 56322f1
 
+This machine and the next were of family 25. [The likely causes](gathering-a-scan.md#what-it-cost-the-flat-out-night) of the slower flat-out night were not proven.
 Both builds got the new telescope's programs, by `weir bench night --weir`. Everything but the real scans ran with `--cores 8`.
 The machine's cores waited for their host for 2, 10 and 141 s in the old runs, and for 6, 80 and 263 s in the new. So only the first pair is a fair one for
 times, most of all in the real scans. The counts of bytes are steady.
@@ -39,8 +101,7 @@ times, most of all in the real scans. The counts of bytes are steady.
 
 ## f69eea6 and 0f68457
 
-A second machine, whose host was quiet. Missing names were back at 53, 54 and 77% of bare FUSE, after 580be27. The manual's figures for pairs, small files,
-`stat` and real programs are from these runs, and those for nights and latency from 56322f1.
+A second machine, whose host was quiet. Missing names were back at 53, 54 and 77% of bare FUSE, after 580be27.
 
 | Four pairs at 64 KiB, GB/s (CPU-s/GB) | f69eea6 | 0f68457 |
 |---|---|---|
@@ -48,7 +109,7 @@ A second machine, whose host was quiet. Missing names were back at 53, 54 and 77
 | Encrypted | 2.14 (3.0), 1.90 (3.3), 2.13 (3.1) | 2.71 (2.7), 2.14 (3.0), 1.72 (3.0) |
 
 `bench/programs/run.py` was started three times with a limit of 95 s. One run took 92 s, and the other two were cut off before they printed anything.
-So the manual has the fastest run only, and the old build was not run. [An earlier comparison](programs-that-seek.md#figures) has both.
+The old build was not run. [An earlier comparison](programs-that-seek.md#figures) has both.
 
 ## The figures published with 0.3.0
 

@@ -78,6 +78,18 @@ It stays because without it the zarr store took 2.0 to 2.4 s in place of 1.0 to 
 For four pairs at 64 KiB through the mount alone, f69eea6 made 0.61 to 0.67 of the bare chain on that machine, against a goal of 0.8. Four threads made 1.60 to 1.97 GB/s,
 sixteen 1.45 to 1.88, and eight without `turns.rs` 1.20 to 1.92, where f69eea6 made 1.46 to 1.96. None was kept.
 
+### The same at 1,600 chunks
+
+073bde7 with `--scan-rounds 1 --scan-seconds 3`, on all 32 cores of an idle machine, three runs in turn. Without `turns.rs`, no thread stands aside or lingers. Without `eager.rs`, every future is spawned.
+
+| | CPU-s/GB | Last close to image, s: listed | Sorted | Shuffled | With 8 threads |
+|---|---|---|---|---|---|
+| Both | 208, 227, 211 | 1.43, 1.50, 1.27 | 1.32, 1.51, 1.28 | 1.39, 1.58, 1.45 | 0.46, 0.46, 0.59 |
+| Without `turns.rs` | 210, 224, 226 | 1.37, 1.33, 1.43 | 1.35, 1.55, 1.32 | 1.44, 1.52, 1.58 | 0.46, 0.64, 0.64 |
+| Without `eager.rs` | 248, 228, 226 | 2.02, 1.66, 1.92 | 1.86, 1.67, 1.90 | 2.19, 1.86, 1.74 | 0.45, 0.66, 0.55 |
+
+`eager.rs` pays: without it, one thread's image comes about 30% later. **`turns.rs` does not pay on this night.** Every range overlaps, so it costs nothing here either, and zarr remains its only case.
+
 ## Copying on other cores
 
 A profile of 1,600 gathered files gave, in µs a file: the copy into the page cache 80, LOOKUP 42, OPEN without the copy 41, RELEASE 10, and dropping the pages 38 on another core. Half of each
