@@ -38,6 +38,8 @@ async fn broken_and_damaged_connections_only_prompt_a_reconnect() {
     let readings = [1, 2].map(|node| rig.follow(node, &writing));
     join_all(readings.iter().map(|reading| reading.ready())).await;
     let first = writing.second().unwrap();
+    // A rival could rightly overtake it while it reconnects. Were it given up, no sync would end.
+    rig.book.lock().has_no_rivals = true;
     let write = async {
         for step in 0..6 {
             pour(&writing, step * 4 * MIB, &bytes[..(step + 1) * 4 * MIB]).await;

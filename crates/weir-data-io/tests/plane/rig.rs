@@ -42,7 +42,7 @@ pub struct Book {
     pub members: Vec<Incarnation>,
     pub racks: Racks,
     /// No further node may be given a copy.
-    has_no_rivals: bool,
+    pub has_no_rivals: bool,
     pub retired: HashSet<Incarnation>,
     pub committed: HashMap<GenId, (Sum, Vec<Incarnation>)>,
     pub holdings: HashMap<(GenId, Incarnation), Option<Sum>>,

@@ -10,8 +10,10 @@ use crate::host::{Context, Host, Link, SILENT};
 use crate::message::Begin;
 use crate::watch::{Tick, Watch};
 
-/// A second whose link keeps breaking is given up.
+/// A second whose link keeps breaking, with nothing confirmed in between, is given up.
 const MAX_RESUMES: u32 = 8;
+/// Sooner if it cannot be dialled, but one failed dial may be only another broken connection.
+const MAX_SUSPECT_RESUMES: u32 = 4;
 /// It is raced after this long with nothing moving, if no program waits for it: sooner if it is far behind.
 const STUCK_FOR: Duration = Duration::from_millis(800);
 const FAR_STUCK_FOR: Duration = Duration::from_millis(250);
@@ -62,13 +64,18 @@ impl<H: Host> Attempt<H> {
         }
         if push.flow.link.is_dead() {
             self.resumes += 1;
-            if self.resumes > MAX_RESUMES || cx.host.is_suspect(self.node.node()) {
+            let is_suspect = cx.host.is_suspect(self.node.node());
+            if self.resumes > if is_suspect { MAX_SUSPECT_RESUMES } else { MAX_RESUMES } {
                 return Some("cannot be reached");
             }
             push.resume(cx, &cx.host.link_to(self.node.node()), begin());
             self.watch = Watch::default();
         }
         None
+    }
+
+    pub fn has_confirmed(&mut self, check: Check) {
+        (self.confirmed, self.resumes) = (Some(check), 0);
     }
 
     /// Has it confirm `check`, unless it has.

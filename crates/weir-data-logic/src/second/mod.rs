@@ -380,7 +380,7 @@ impl<H: Host> Second<H> {
         self.replaced.extract_if(.., is_covered).for_each(|(push, _)| push.end(cx, false));
         self.settled(cx, check.version);
         let attempt = &mut self.attempts[index];
-        attempt.confirmed = Some(check);
+        attempt.has_confirmed(check);
         attempt.push.take_if(|_| check.sum.is_some());
     }
 
