@@ -316,7 +316,7 @@ Waiting for names under `**` made ripgrep and fd hang on `.git`, and the first f
 
 ### The soaks
 
-All ran on one machine of 32 cores that was building and testing too, at load averages of 50 to 250. Resources were flat in each.
+All ran on one machine of 32 cores that was building and testing too, at load averages of 50 to 250. Resources were flat in all but the longest.
 "1334" is the run that had failed: four nodes, restarts, no library, and a wide chain every 150 scans.
 
 | Commit | Seed and options | Minutes; faults; tasks | Rounds that failed |
@@ -327,6 +327,12 @@ All ran on one machine of 32 cores that was building and testing too, at load av
 | ffe105c | 1334 | 15; 84; 54,311 | P38 twice, 7.6 and 11.9 s |
 | ce08e33 | 1540, racks | 6; 24; 20,057 | P8: `mkdir -p` gave `EEXIST` for a folder that was then hidden. Mended in f2746df |
 | 8fde1d4 | 1334 | 15; 99; 57,931 | P38, 7.6 s. P44: a task was told 0 for a file that another had renamed over, and a retry then went back past both. Mended in 544846f |
+| 8fde1d4 | 1550, racks, on 8 shared cores | 44 of 60, then stopped; 177; not counted | P38: seven `mkdir -p` of up to 6.6 s, with no wide chain. **Memory grew past P37** |
+| 544846f | 1334 | 20; 123; 75,183 | None. The longest stall was 3.4 s. Nothing had been done for P38 since it last failed |
+
+In the long soak, the two servers that lived longest stayed at 136 MiB for six minutes, since the store gives up room as the heap grows. They then rose to 160 when idle, and 168 at most,
+more slowly in the last ten minutes. Descriptors and disk stayed flat. At 32 minutes each had 60 to 62 MB resident in glibc's arenas, of which 34 to 38 was in use; a
+server that was a minute old had 39 and 27. So it is part fragmentation and part live data. What is kept was not found, and a limit on arenas was not tried. No shorter soak shows it.
 
 [Queues at a directory](queues-at-a-directory.md) has what was done about P38. It is not cured.
 
