@@ -329,6 +329,7 @@ All ran on one machine of 32 cores that was building and testing too, at load av
 | 8fde1d4 | 1334 | 15; 99; 57,931 | P38, 7.6 s. P44: a task was told 0 for a file that another had renamed over, and a retry then went back past both. Mended in 544846f |
 | 8fde1d4 | 1550, racks, on 8 shared cores | 44 of 60, then stopped; 177; not counted | P38: seven `mkdir -p` of up to 6.6 s, with no wide chain. **Memory grew past P37** |
 | 544846f | 1334 | 20; 123; 75,183 | None. The longest stall was 3.4 s. Nothing had been done for P38 since it last failed |
+| 59da160 | 1640, racks | 5; 21; 14,968 | P38: six calls of up to 5.9 s, with no wide chain. The four looked at were `mkdir -p` on a node that had limped in that round |
 
 In the long soak, the two servers that lived longest stayed at 136 MiB for six minutes, since the store gives up room as the heap grows. They then rose to 160 when idle, and 168 at most,
 more slowly in the last ten minutes. Descriptors and disk stayed flat. At 32 minutes each had 60 to 62 MB resident in glibc's arenas, of which 34 to 38 was in use; a
