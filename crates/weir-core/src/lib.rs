@@ -60,10 +60,10 @@ pub use task::*;
 pub use view::DirView;
 
 /// Nodes talk only to nodes with the same number.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 
 /// The format of the records in a [`LogWrite`]. Those of every earlier one can still be read.
-pub const LOG_FORMAT: u32 = 4;
+pub const LOG_FORMAT: u32 = 5;
 
 /// How many steps that no rule names and that have no task running are remembered.
 pub const MAX_IDLE_STEPS: usize = 10_000;
