@@ -21,7 +21,9 @@ pub struct Builder {
 }
 
 impl Builder {
+    /// `WEIR_TEST_PROGRAM` names another program than `weir`, such as an earlier release.
     pub(crate) fn new(weir: PathBuf, pipeline: &str) -> Builder {
+        let weir = std::env::var_os("WEIR_TEST_PROGRAM").map_or(weir, PathBuf::from);
         Builder {
             weir: std::path::absolute(weir).expect("a path to the weir program"),
             pipeline: pipeline.to_owned(),

@@ -28,6 +28,7 @@
 mod builder;
 mod cluster;
 mod faults;
+mod known;
 mod network;
 mod process;
 mod sandbox;
@@ -36,6 +37,7 @@ mod wait;
 
 pub use builder::Builder;
 pub use cluster::Cluster;
+pub use known::{known_bug, racing_bug};
 pub use network::Network;
 pub use process::{Finished, Running, signal};
 pub use rustix::process::Signal;
