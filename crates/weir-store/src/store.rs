@@ -17,6 +17,7 @@ use crate::blob::Shared;
 use crate::disk::about;
 use crate::held::{Held, WaitingRoom};
 use crate::spill::depth::SPILLERS;
+use crate::spill::savers::Savers;
 use crate::spill::victims::window_for;
 use crate::spill::{evictor, saved, writeback};
 use crate::{Blob, Class, MIN_MEMORY_BYTES, Stall};
@@ -28,6 +29,7 @@ pub struct Store(Arc<Owner>);
 struct Owner {
     shared: Arc<Shared>,
     waiting_room: Arc<WaitingRoom>,
+    savers: Savers,
     blobs: RwLock<HashMap<GenId, Arc<Blob>>>,
 }
 
@@ -74,7 +76,7 @@ impl Store {
         let copies = blobs.iter().filter_map(|blob| Some((blob.id(), blob.sum()?))).collect();
         let blobs = RwLock::new(blobs.into_iter().map(|blob| (blob.id(), blob)).collect());
         let waiting_room = Arc::new(WaitingRoom::new(&shared));
-        let store = Self(Arc::new(Owner { shared, waiting_room, blobs }));
+        let store = Self(Arc::new(Owner { shared, waiting_room, savers: Savers::new(), blobs }));
         evictor::start(&store.0.shared)?;
         writeback::start(&store.0.shared)?;
         Ok((store, copies))
@@ -174,7 +176,7 @@ impl Store {
     /// Puts a sealed copy on disk now, if it fits in the allowance and `spare_bytes` beyond.
     pub async fn save(&self, id: GenId, spare_bytes: u64) -> io::Result<()> {
         let Some(blob) = self.get(id) else { return Ok(()) };
-        blocking::unblock(move || writeback::write_now(&blob, spare_bytes)).await
+        self.0.savers.save(blob, spare_bytes).await
     }
 
     /// Saves every sealed copy for the next [`open`](Self::open), even beyond the allowance. After

@@ -314,6 +314,12 @@ impl Scratch {
         self.idle.lock().push(map);
         result
     }
+
+    /// Gives those that are not in use back to the kernel.
+    pub fn release_idle(&self) {
+        let idle = std::mem::take(&mut *self.idle.lock());
+        drop(idle);
+    }
 }
 
 /// Where holes cannot be punched, the space returns with the whole file.

@@ -5,14 +5,17 @@ use std::fs;
 /// Has glibc return large blocks and the ends of its heaps to the kernel. Call it first.
 ///
 /// Left alone, it raises both thresholds to the largest block that was ever freed, and then each
-/// thread's heap keeps its own peak, out of the reach of `malloc_trim`.
+/// thread's heap keeps its own peak, out of the reach of `malloc_trim`. It also makes up to eight
+/// heaps for each core, and each has gaps of its own.
 pub fn keep_heap_tight() {
     #[cfg(target_env = "gnu")]
-    for (threshold, bytes) in
-        [(libc::M_MMAP_THRESHOLD, LARGE_BLOCK_BYTES), (libc::M_TRIM_THRESHOLD, SPARE_END_BYTES)]
-    {
+    for (option, value) in [
+        (libc::M_MMAP_THRESHOLD, LARGE_BLOCK_BYTES),
+        (libc::M_TRIM_THRESHOLD, SPARE_END_BYTES),
+        (libc::M_ARENA_MAX, HEAPS),
+    ] {
         // SAFETY: it has no preconditions.
-        unsafe { libc::mallopt(threshold, bytes as i32) };
+        unsafe { libc::mallopt(option, value as i32) };
     }
 }
 
@@ -21,6 +24,8 @@ pub const LARGE_BLOCK_BYTES: usize = 128 << 10;
 /// TLS allocates and frees a few hundred KiB for each write, which must not go back each time.
 #[cfg(target_env = "gnu")]
 const SPARE_END_BYTES: usize = 1 << 20;
+#[cfg(target_env = "gnu")]
+const HEAPS: usize = 4;
 
 /// Returns the heap's free pages to the kernel. glibc keeps them, and for each thread apart.
 pub fn trim_heap() {

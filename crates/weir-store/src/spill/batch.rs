@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::blob::extents::{Extent, PIECE};
 use crate::disk::{Disk, MAX_BATCH_BYTES, Place, Scratch, is_aligned};
 use crate::memory::arena::Span;
-use crate::memory::budget::Claim;
+use crate::memory::budget::{Budget, Claim};
 use crate::{Blob, PAGE_BYTES, PIECE_BYTES, Slice, crc_join};
 
 /// A batch is closed after a whole piece, whose runs may each be padded to a page.
@@ -16,6 +16,13 @@ const SCRATCH_BYTES: usize = MAX_BATCH_BYTES + 3 * PIECE_BYTES;
 const MERGE_COUNT: usize = 7;
 /// Anything smaller is copied, which also keeps a batch under the kernel's 1,024 buffers a call.
 const MIN_DIRECT_BYTES: usize = 4 * PAGE_BYTES;
+
+pub static SCRATCH: Scratch = Scratch::new(SCRATCH_BYTES);
+
+/// How large a batch may be. Each that is under way may take as much again, outside the arena.
+pub fn most_bytes(budget: &Budget) -> usize {
+    (budget.memory_bytes / 32).min(MAX_BATCH_BYTES)
+}
 
 enum Source {
     Memory(Slice),
@@ -113,7 +120,6 @@ impl Batch {
 
     /// Writes it and frees its memory. After an error, everything is still in memory.
     pub fn write(self, disk: &Arc<Disk>) -> io::Result<()> {
-        static SCRATCH: Scratch = Scratch::new(SCRATCH_BYTES);
         if self.is_empty() {
             return Ok(());
         }

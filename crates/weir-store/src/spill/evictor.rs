@@ -11,7 +11,7 @@ use crate::blob::Shared;
 use crate::disk::MAX_BATCH_BYTES;
 use crate::memory::budget::RESERVED_PIECES;
 use crate::overhead::{self, Overhead};
-use crate::spill::batch::Batch;
+use crate::spill::batch::{self, Batch};
 use crate::spill::depth::{Depth, SPILLERS};
 use crate::spill::victims::{Victim, Victims};
 use crate::{Blob, Class, PIECE_BYTES};
@@ -200,7 +200,7 @@ impl Evictor {
     }
 
     fn batch_bytes(&self) -> usize {
-        (self.shared.budget.memory_bytes / 32).min(self.depth.batch_bytes())
+        batch::most_bytes(&self.shared.budget).min(self.depth.batch_bytes())
     }
 
     fn spill(&mut self) -> bool {

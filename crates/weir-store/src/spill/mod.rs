@@ -4,5 +4,6 @@ mod batch;
 pub mod depth;
 pub mod evictor;
 pub mod saved;
+pub mod savers;
 pub mod victims;
 pub mod writeback;

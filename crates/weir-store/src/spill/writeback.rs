@@ -10,8 +10,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use crate::blob::Shared;
-use crate::disk::MAX_BATCH_BYTES;
-use crate::spill::batch::Batch;
+use crate::spill::batch::{self, Batch};
 use crate::spill::saved;
 use crate::{Blob, PIECE_BYTES};
 
@@ -27,6 +26,7 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
         loop {
             thread::sleep(rest);
             let Some(shared) = shared.upgrade().filter(|it| !it.disk.is_closed()) else { return };
+            batch::SCRATCH.release_idle();
             let is_behind = write_due(&shared);
             if let Err(error) = &is_behind
                 && !has_warned
@@ -55,7 +55,7 @@ fn write_due(shared: &Shared) -> io::Result<bool> {
     written.map(|()| is_behind)
 }
 
-/// Puts one whole copy on disk and in the index, if it fits in the allowance and `spare_bytes` beyond.
+/// Puts one whole copy on disk, if it fits in the allowance and `spare_bytes` beyond.
 pub fn write_now(blob: &Arc<Blob>, spare_bytes: u64) -> io::Result<()> {
     let shared = &blob.shared;
     // A piece that is being spilled is left to that spill, which may fail.
@@ -63,11 +63,10 @@ pub fn write_now(blob: &Arc<Blob>, spare_bytes: u64) -> io::Result<()> {
         let was_spilling = is_spilling(blob);
         write(shared, [blob.clone()].into_iter(), spare_bytes, || true)?;
         if !was_spilling && !is_spilling(blob) {
-            break;
+            return Ok(());
         }
         thread::sleep(Duration::from_millis(1));
     }
-    saved::add(shared, std::slice::from_ref(blob))
 }
 
 fn is_on_disk(blob: &Blob) -> bool {
@@ -98,7 +97,7 @@ fn write(
         let limit_bytes = budget.spill_limit_bytes.load(Relaxed).saturating_add(spare_bytes);
         let room_bytes = limit_bytes.saturating_sub(used_bytes).min(disk.free_bytes()?);
         let mut batch = Batch::keeping_memory();
-        while !batch.is_full(MAX_BATCH_BYTES)
+        while !batch.is_full(batch::most_bytes(budget))
             && room_bytes > batch.disk_bytes() as u64
             && let Some((blob, start)) = pieces.next()
         {

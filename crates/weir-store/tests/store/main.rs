@@ -3,6 +3,7 @@
 mod model;
 mod pressure;
 mod restart;
+mod saving;
 mod sharing;
 
 use std::os::unix::fs::MetadataExt;
