@@ -162,11 +162,6 @@ pub fn members(folder: &str) -> Vec<String> {
     (0..count).map(|band| format!("{folder}/{band}.{}", extension(band))).collect()
 }
 
-/// Whether a file that the load creates has a rule with readers.
-pub fn has_readers(path: &str) -> bool {
-    !["/image/", "/draft/", "/tmp/"].iter().any(|folder| path.contains(folder))
-}
-
 /// The file that this one commits after, under [`Rule::After`].
 pub fn predecessor(path: &str) -> String {
     path.replace("1.after", "0.close")

@@ -14,7 +14,6 @@ use crate::error::ErrorLog;
 use crate::files::named::LockedFiles;
 use crate::growing::file::{GrowingFile, GrowingFiles};
 use crate::growing::night_record::Events;
-use crate::growing::unlogged::Unlogged;
 use crate::handles::handle::{Handle, Sharing};
 use crate::handles::listing::Listing;
 use crate::handles::table::Table;
@@ -36,7 +35,6 @@ pub(crate) struct Fs {
     pub sharing: Sharing,
     pub listings: Table<Listing>,
     pub growing_files: Arc<GrowingFiles>,
-    pub unlogged: Arc<Unlogged>,
     pub waiters: Arc<Waiters>,
     pub resumed: Resumed,
     pub errors: ErrorLog,
@@ -61,15 +59,13 @@ pub(crate) struct Fs {
 impl Fs {
     pub fn new(node: Node, mountpoint: &Path) -> Arc<Self> {
         let runtime = tokio::runtime::Handle::current();
-        let (eager, unlogged, events) =
-            (Eager::new(runtime.clone()), Arc::default(), Arc::default());
+        let (eager, events) = (Eager::new(runtime.clone()), Arc::default());
         let inodes = Inodes::new();
         Arc::new(Self {
-            growing_files: GrowingFiles::new(&node, &eager, &unlogged, &events, &inodes.named),
+            growing_files: GrowingFiles::new(&node, &eager, &events, &inodes.named),
             node,
             runtime,
             eager,
-            unlogged,
             events,
             sharing: Sharing::default(),
             callers: Arc::new(Callers::new(mountpoint)),

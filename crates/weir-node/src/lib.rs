@@ -9,7 +9,6 @@ mod core_effects;
 pub mod coverage;
 mod errands;
 mod files;
-mod first_use;
 mod gather;
 mod linger;
 mod links;

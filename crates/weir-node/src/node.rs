@@ -21,7 +21,6 @@ use weir_rules::Pipeline;
 use weir_store::{Store, Usage};
 
 use crate::clock;
-use crate::first_use::FirstUses;
 use crate::links::Links;
 use crate::log::{Log, Owner};
 use crate::random::random;
@@ -52,7 +51,6 @@ pub(crate) struct Parts {
     pub saves: Saves,
     pub gathering: crate::gather::Room,
     pub replacing: Replacing,
-    pub first_uses: FirstUses,
     /// The renames of directories that this node is finishing for others.
     pub adopted_moves: parking_lot::Mutex<rustc_hash::FxHashSet<(DirId, Name)>>,
     /// A file has started to grow.
@@ -115,7 +113,7 @@ impl Node {
         #[rustfmt::skip]
         let node = Self(Arc::new(Parts {
             shell, links, log, data, store, saves, adopted_moves, created, repairs_from, tasks, net, cluster,
-            spec, data_dir, replacing: Replacing::default(), first_uses: FirstUses::default(), gathering: crate::gather::Room::new(memory_bytes),
+            spec, data_dir, replacing: Replacing::default(), gathering: crate::gather::Room::new(memory_bytes),
         }));
 
         let served = node.clone();

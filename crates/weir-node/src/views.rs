@@ -102,20 +102,6 @@ impl Node {
         self.watch(dir, Interest::Name(Name::default()))
     }
 
-    /// A directory of the same shard as the one at `path` is, or will be when it is made.
-    pub fn likely_dir(&self, path: &[u8]) -> DirId {
-        let (mut dir, mut so_far, mut exists) = (DirId::ROOT, Name::default(), true);
-        for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
-            so_far = so_far.join(name);
-            let seen = exists.then(|| self.try_look(dir, |view| view.get(name))).flatten();
-            (dir, exists) = match seen.flatten().map(|entry| entry.kind) {
-                Some(Kind::Dir(child)) => (child, true),
-                _ => (self.0.shell.state.lock().core.new_dir(dir, &so_far).unwrap_or(dir), false),
-            };
-        }
-        dir
-    }
-
     /// For streamed listings. Call it before the first scan.
     pub fn changed_names(&self, dir: DirId) -> Changes {
         self.watch(dir, Interest::Names)

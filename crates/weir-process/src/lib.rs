@@ -62,12 +62,6 @@ pub fn program(tid: u32) -> String {
     proc_file(tid, "comm").unwrap_or_default().trim_end().into()
 }
 
-/// The arguments of the program that a thread runs, without its name.
-pub async fn arguments(tid: u32) -> Option<Vec<String>> {
-    let line = sight::aside(move || proc_file(tid, "cmdline")).await?;
-    Some(line.split_terminator('\0').skip(1).map(Into::into).collect())
-}
-
 /// Whether thread `tid` exists in process `pid`. Both numbers are reused over time.
 pub fn is_thread_of(tid: u32, pid: u32) -> bool {
     // SAFETY: signal 0 is never delivered, and the call takes no pointers.

@@ -35,10 +35,7 @@ pub enum Syscall {
     LinkAttribute {
         path_address: u64,
     },
-    Mkdir {
-        path_address: u64,
-    },
-    /// Any other call that makes or removes a name.
+    /// A call that makes or removes a name.
     Naming,
     /// The server may not look, or the arguments are out of sight.
     Unknown,
@@ -82,7 +79,7 @@ impl Raw {
         };
         match self.number {
             libc::SYS_openat => open,
-            libc::SYS_mkdirat => Syscall::Mkdir { path_address },
+            libc::SYS_mkdirat => Syscall::Naming,
             libc::SYS_lgetxattr => Syscall::LinkAttribute { path_address },
             libc::SYS_mknodat | libc::SYS_symlinkat | libc::SYS_linkat | libc::SYS_bind => {
                 Syscall::Naming
@@ -91,7 +88,7 @@ impl Raw {
             #[cfg(target_arch = "x86_64")]
             libc::SYS_open => open,
             #[cfg(target_arch = "x86_64")]
-            libc::SYS_mkdir => Syscall::Mkdir { path_address },
+            libc::SYS_mkdir => Syscall::Naming,
             #[cfg(target_arch = "x86_64")]
             libc::SYS_creat | libc::SYS_mknod | libc::SYS_symlink | libc::SYS_link => {
                 Syscall::Naming
@@ -149,7 +146,7 @@ mod tests {
         let parse = |line: &str| Raw::parse(line).map(Raw::meaning);
         let open = Syscall::Open { flags: 0x80042, path_address: 0x7f00 };
         assert_eq!(parse(&line(libc::SYS_openat)), Some(open));
-        assert_eq!(parse(&line(libc::SYS_mkdirat)), Some(Syscall::Mkdir { path_address: 0x7f00 }));
+        assert_eq!(parse(&line(libc::SYS_mkdirat)), Some(Syscall::Naming));
         assert_eq!(parse(&line(libc::SYS_unlinkat)), Some(Syscall::Naming));
         assert_eq!(parse(&line(libc::SYS_statx)), Some(Syscall::Look { path_address: 0x7f00 }));
         let statfs =

@@ -109,7 +109,6 @@ impl<'a> Attempt<'a> {
         let reader = history.task_of(handle);
         let is_logged = self.proved_ns != NEVER
             || (self.create.outcome == Some(Outcome::Done)
-                && !self.task.has_rival
                 && history.excused_from_ns(self.task) == NEVER);
         if is_logged && history.surely_precedes(self.task.exited_ns(), reader.launched_ns) {
             return true;

@@ -8,7 +8,7 @@ use nix::libc::{EDEADLK, EINTR, EIO, ENODATA, ETIMEDOUT};
 
 use super::Limits;
 use crate::record::{Event, Fault, Line, Op, Outcome};
-use crate::rules::{Step, has_readers};
+use crate::rules::Step;
 
 /// The time of something that has not happened.
 pub const NEVER: i64 = i64::MAX;
@@ -23,9 +23,6 @@ pub struct Task {
     pub shaken_ns: i64,
     /// When it had been given one that must. It commits nothing afterwards.
     pub condemned_ns: i64,
-    /// Whether it created a file that another node may have been writing. It may have gone ahead of
-    /// the log, and then the file never existed and the task fails, in place of an `EBUSY`.
-    pub has_rival: bool,
     /// When `weir run` was about to be told to stop it.
     pub stopped_ns: i64,
     /// When its program was about to be sent a SIGINT.
@@ -105,39 +102,7 @@ impl History {
         faults.sort_by_key(|line| line.at_ns);
         faults.into_iter().for_each(|line| history.add_fault(line));
         history.note_input_errors();
-        history.note_rivals();
         Ok(history)
-    }
-
-    fn note_rivals(&mut self) {
-        let mut creates: HashMap<_, Vec<_>> = HashMap::new();
-        for handle in self.handles.values().filter(|handle| has_readers(&handle.path)) {
-            if let Some(create) = handle.calls.first().filter(|call| call.op == Op::Create) {
-                creates.entry(&handle.path).or_default().push((handle.task, create));
-            }
-        }
-        let is_rival = |(task, create): (u64, &Call), (other, its_create): (u64, &Call)| {
-            let (task, other) = (&self.tasks[&task], &self.tasks[&other]);
-            // A file grows until its task ends, or the cluster has got over the loss of its node.
-            let is_lost = |trouble: &Trouble| {
-                trouble.fault != Fault::Harmless
-                    && trouble.node == other.node
-                    && self.may_precede(trouble.since_ns, other.exited_ns())
-            };
-            other.node != task.node
-                && create.errno().or(its_create.errno()).is_none()
-                && self.may_precede(its_create.began_ns, create.ended_ns)
-                && (self.may_precede(create.began_ns, other.exit.map_or(0, |(at_ns, _)| at_ns))
-                    || self.troubles_during(create.began_ns, create.ended_ns).any(is_lost))
-        };
-        let rivalled: Vec<_> = (creates.values())
-            .flat_map(|all| all.iter().filter(|&&it| all.iter().any(|&other| is_rival(it, other))))
-            .map(|&(task, create)| (task, create.began_ns))
-            .collect();
-        for (task, at_ns) in rivalled {
-            let task = self.tasks.get_mut(&task).expect("a launched task");
-            (task.has_rival, task.shaken_ns) = (true, task.shaken_ns.min(at_ns));
-        }
     }
 
     fn note_input_errors(&mut self) {
@@ -168,7 +133,6 @@ impl History {
                     launched_ns: at_ns,
                     shaken_ns,
                     condemned_ns,
-                    has_rival: false,
                     stopped_ns,
                     interrupted_ns,
                     quit,

@@ -180,14 +180,14 @@ fn a_blackout_excuses_only_the_loss_of_what_was_committed_lately() {
 }
 
 #[test]
-fn a_writer_may_fail_after_its_create_only_while_another_node_may_be_writing_the_file() {
+fn a_rival_on_another_node_does_not_excuse_a_failure_after_the_create() {
     let second_fails = |story: &mut Story| {
         story.writer(2, FILE, 100).call(2, Op::Write { offset: 100, length: 100 }, FAILED).broken()
     };
     let first = || Story::default().writer(1, FILE, 100).clone();
     let crashed = || first().fault(Fault::Crash, "n1").end(1, 1).clone();
-    assert_eq!(second_fails(&mut first()), []);
-    assert_eq!(second_fails(&mut crashed()), []);
+    assert_eq!(second_fails(&mut first()), [HealthyWritersSucceed]);
+    assert_eq!(second_fails(&mut crashed()), [HealthyWritersSucceed]);
     assert_eq!(second_fails(first().end(1, 137)), [HealthyWritersSucceed]);
     let heal = Event::Heal { node: "n1".to_owned() };
     assert_eq!(second_fails(crashed().note(heal).note(Event::Calm)), [HealthyWritersSucceed]);

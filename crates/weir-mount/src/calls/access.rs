@@ -37,9 +37,4 @@ impl Access {
     pub fn appends(self) -> bool {
         self.0 & libc::O_APPEND != 0
     }
-
-    /// Only the log can promise that a name is new.
-    pub fn may_go_ahead(self) -> bool {
-        self.0 & libc::O_EXCL == 0 && self.may_write()
-    }
 }

@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, poll_immediate};
-use weir_core::{DirId, DirView, Entry, Kind, Name, Outcome, Request, ShardOp, Topic};
+use weir_core::{DirId, DirView, Entry, Name, Outcome, Request, ShardOp, Topic};
 use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, wanting, within};
 use weir_tasks::Terms;
 
@@ -38,13 +37,6 @@ pub(crate) struct Call {
 impl Call {
     pub fn new(fs: Arc<Fs>, request: u64, tid: u32, uid: u32) -> Self {
         Self { fs, request, tid, uid, patience: Patience::None, process: OnceLock::new() }
-    }
-
-    /// For work on the caller's behalf that goes on after its request has been answered.
-    pub fn detached(&self) -> Self {
-        static NEXT_REQUEST: AtomicU64 = AtomicU64::new(u64::MAX);
-        let call = Self::new(self.fs.clone(), NEXT_REQUEST.fetch_sub(1, Relaxed), 0, self.uid);
-        Self { process: self.process().clone().into(), ..call }
     }
 
     pub fn process(&self) -> &Arc<Process> {
@@ -152,23 +144,10 @@ impl Call {
         Ok(seen)
     }
 
-    /// The directory under `name` and its path, if the task is one of a crowd that has just seen
-    /// them. That is not its first use of `dir`.
-    pub fn seen_by_crowd(&self, dir: DirId, name: &Name) -> Option<(Name, Entry)> {
-        let (node, round) = (&self.fs.node, self.process().task.views.needs_sync(dir)?);
-        node.is_current_for_crowd(dir, round.began).then_some(())?;
-        let find = |view: &DirView| {
-            let entry = view.get(name).filter(|it| matches!(it.kind, Kind::Dir(_)))?;
-            // Whoever sees one end of a rename must see the other.
-            (view.info().crossed_at == 0).then(|| (view.info().path.join(name), entry))
-        };
-        node.try_look(dir, find)?
-    }
-
     async fn sync(&self, dir: DirId, path: &Name) -> Result<()> {
         let views = &self.process().task.views;
         if let Some(round) = views.needs_sync(dir) {
-            self.wait(path, Awaited::Cluster, self.fs.node.first_use(dir, round.began)).await?;
+            self.wait(path, Awaited::Cluster, self.fs.node.sync(Topic::Dir(dir))).await?;
             views.note_synced(dir, round);
         }
         Ok(())
@@ -191,7 +170,6 @@ impl Call {
 
     /// What is at a place now, to the caller.
     pub async fn entry_at(&self, place: &Place) -> Result<Option<Entry>> {
-        self.await_logged(&place.path).await?;
         let entry = self.look(place.dir, &place.path, |view| view.get(&place.name)).await?;
         Ok(self.process().task.identity.sees(&place.path, entry))
     }
@@ -200,10 +178,6 @@ impl Call {
     pub async fn entry_of(&self, named: &NamedFile) -> Result<Option<Entry>> {
         if named.unlinked.load(Relaxed) {
             return Ok(None);
-        }
-        let last = named.last_entry();
-        if self.fs.growing_here(&last).is_some_and(|growing| growing.is_unlogged()) {
-            return Ok(Some(last));
         }
         let entry = self.entry_at(&named.place()).await?.filter(|entry| entry.inode == named.inode);
         Ok(entry.inspect(|entry| named.saw(entry)))
@@ -243,23 +217,6 @@ impl Call {
             _ => mode >> 6,
         };
         if wanted & !granted == 0 { Ok(()) } else { Err(Error::plain(libc::EACCES)) }
-    }
-
-    /// Waits until the log has `path`, if this node has gone ahead with it.
-    pub async fn await_logged(&self, path: &Name) -> Result<()> {
-        match self.fs.unlogged.get(path) {
-            Some(pending) => self.wait(path, Awaited::Cluster, pending.ended()).await,
-            None => Ok(()),
-        }
-    }
-
-    /// Runs a call that must come after all that its task has made.
-    pub async fn in_order<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
-        if !self.fs.unlogged.is_empty() {
-            let own = self.fs.unlogged.logged_for(self.process().task.key);
-            self.wait(&Name::default(), Awaited::Cluster, own).await?;
-        }
-        call.await
     }
 
     pub fn identity(&self) -> &Identity {

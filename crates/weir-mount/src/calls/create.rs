@@ -5,13 +5,10 @@
 //! file is made in its OPEN, which holds no lock. `O_EXCL` cannot go this way: the kernel would take the
 //! name to exist.
 
-use std::time::Duration;
-
 use weir_core::Name;
 use weir_node::awaiting::Place;
 
 use crate::calls::access::Access;
-use crate::calls::ahead::{file, small_files};
 use crate::calls::call::Call;
 use crate::calls::caller::places;
 use crate::calls::lookup::found::Found;
@@ -36,24 +33,12 @@ pub(crate) async fn create(
     access: Access,
 ) -> Result<(Found, Opened)> {
     let is_second_walk = call.take_second_walk().is_some();
-    let ahead = match is_second_walk {
-        false => file::start_ahead(call, parent, &name, mode, access).await.transpose(),
-        true => None,
-    };
-    let started = match ahead {
-        Some(started) => started,
-        None => {
-            let place = places::new_place(call, parent, name.clone()).await?;
-            match small_files::start_small(call, &place, mode, access).await? {
-                Some(hold) => Ok(hold),
-                None if file::is_crowded(call, parent, access) && !is_second_walk => {
-                    let (path, want) = (place.path, Want::Create { mode });
-                    return Err(call.second_walk(SecondWalk { path, want, fetched: None }));
-                }
-                None => new_generation::start(call, &place, &place, Origin::New { mode }).await,
-            }
-        }
-    };
+    let place = places::new_place(call, parent, name.clone()).await?;
+    if is_crowded(call, parent, access) && !is_second_walk {
+        let (path, want) = (place.path, Want::Create { mode });
+        return Err(call.second_walk(SecondWalk { path, want, fetched: None }));
+    }
+    let started = new_generation::start(call, &place, &place, Origin::New { mode }).await;
     let hold = match started {
         // Another node made it after the kernel had looked.
         Err(Error { why: Why::Plain(libc::EEXIST), .. }) if access.0 & libc::O_EXCL == 0 => {
@@ -73,7 +58,14 @@ pub(crate) async fn create(
     let make = || Inode::file(named.clone(), Role::Private, None);
     let node_id = call.fs.inodes.look_up(Some(Key::Writers(growing.id)), make);
     let opened = open_created(call, node_id, &hold, access)?;
-    Ok((Found { node_id, attributes, life: Duration::ZERO }, opened))
+    Ok((Found { node_id, attributes }, opened))
+}
+
+/// Whether this CREATE is better left to an OPEN.
+fn is_crowded(call: &Call, parent: u64, access: Access) -> bool {
+    let parent = call.fs.inodes.get(parent);
+    let is_crowded = matches!(parent.as_deref(), Ok(Inode::Dir(dir)) if dir.crowd.join(call.tid));
+    is_crowded && access.will_write() && access.0 & libc::O_EXCL == 0
 }
 
 /// Answers a CREATE with the file that has the name, when the kernel will not look again.
@@ -95,7 +87,7 @@ pub(crate) async fn open_instead(
         Content::Reader(reader) => reader.try_size().and_then(|it| it.ok()).unwrap_or(UNKNOWN_SIZE),
         Content::Unreadable(_) => 0,
     };
-    Ok((Found { node_id, attributes, life: Duration::ZERO }, opened))
+    Ok((Found { node_id, attributes }, opened))
 }
 
 /// Of a regular file.

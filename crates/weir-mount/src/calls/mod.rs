@@ -6,7 +6,6 @@
 //! |---|---|
 //! | [`create`], [`lock`] | `open` of a new name; `flock` and `fcntl` |
 //! | [`open`] | `open` |
-//! | [`ahead`] | The ways in which a writer need not wait for the log |
 //! | [`names`] | `mkdir`, `rename`, `unlink`, `link`, listings |
 //! | [`lookup`] | From a name to a node id |
 //! | [`stat`] | `stat`, `chmod`, extended attributes |
@@ -17,7 +16,6 @@
 //! | [`call`], [`access`] | The request itself; an `open`'s flags |
 
 pub mod access;
-pub mod ahead;
 pub mod call;
 pub mod caller;
 pub mod create;

@@ -88,8 +88,6 @@ impl Task {
     pub async fn end(self, end: TaskEnd) -> TaskReport {
         if end == TaskEnd::Exited(0) {
             self.state.stale.take_any().inspect(|stale| self.state.fail(&stale.mishap()));
-            self.fs.unlogged.logged_for(self.state.key).await;
-            self.state.guessed_dirs.fault_in_ending().inspect(|fault| self.state.fail(fault));
         }
         let is_no_retry = end == TaskEnd::Exited(0) && self.fail_if_no_retry();
         if end == TaskEnd::Exited(0)
@@ -206,7 +204,6 @@ impl Task {
             growing.want(tokio::time::Instant::now() + WANTED_FOR);
         }
         let share = Request::Shard(growing.id.shard(), weir_core::ShardOp::Share(growing.id));
-        growing.created().await;
         // Only a retired node is refused, and then the task's end is too.
         drop(self.fs.node.call(share).await);
         growing.conclude(&self.fs.node).await;

@@ -12,7 +12,7 @@ use crate::calls::stat::attributes::{Attributes, BLOCK_BYTES};
 use crate::error::Result;
 use crate::listings::item::FileKind;
 
-/// Answers depend on the caller, so the kernel may keep none of them, but see `shortcuts`.
+/// Answers depend on the caller, so the kernel may keep none of them.
 pub(crate) const NO_CACHING: &Duration = &Duration::ZERO;
 /// Except a committed generation's attributes. Each use of its path renews them, so this is only
 /// how long `fstat` may miss a `chmod` on another node.
@@ -98,7 +98,7 @@ pub(crate) fn entry(call: &Call, reply: ReplyEntry, found: Result<Found>) {
         let attr = file_attr(call, found.attributes, Some(found.node_id));
         let is_committed = found.node_id == found.attributes.inode;
         let life = if is_committed { COMMITTED_LIFE } else { NO_CACHING };
-        reply.entry_with_ttls(life, &found.life, &attr, Generation(0));
+        reply.entry_with_ttls(life, NO_CACHING, &attr, Generation(0));
     });
 }
 

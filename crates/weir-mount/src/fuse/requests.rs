@@ -19,15 +19,14 @@ use weir_node::wall_ns;
 use weir_preload::ring;
 
 use crate::calls::access::Access;
-use crate::calls::ahead::{guesses, mkdir, small_files};
 use crate::calls::caller::stale;
-use crate::calls::lookup::links;
-use crate::calls::names::{hard_links, listing, make, remove};
+use crate::calls::lookup::{links, name};
+use crate::calls::names::{hard_links, listing, make, remove, rename};
 use crate::calls::open::gathered::Offer;
 use crate::calls::open::steps;
 use crate::calls::read::bookkeeping::ReadRequest;
-use crate::calls::stat::queries;
 use crate::calls::stat::setattr::{self, Changes};
+use crate::calls::stat::{getattr, queries};
 use crate::calls::write::{bytes, close};
 use crate::calls::{create, give_error, lock, signals};
 use crate::error::Why;
@@ -74,7 +73,7 @@ impl Filesystem for Edge {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = named(name);
-        serve!(self, request, |call| replies::entry(&call, reply, stale::noted(&call, parent.0, guesses::lookup_ahead(&call, parent.0, name).await).await));
+        serve!(self, request, |call| replies::entry(&call, reply, stale::noted(&call, parent.0, name::lookup(&call, parent.0, name).await).await));
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
@@ -92,7 +91,7 @@ impl Filesystem for Edge {
             handle.file.note_look(false);
         }
         serve!(self, request, |call| {
-            let found = stale::noted(&call, ino.0, guesses::getattr_ahead(&call, ino.0, fh.is_some()).await).await;
+            let found = stale::noted(&call, ino.0, getattr::getattr(&call, ino.0, fh.is_some()).await).await;
             replies::answer(&call, reply, found, |reply, found| {
                 reply.attr(NO_CACHING, &replies::file_attr(&call, found, None));
             });
@@ -152,7 +151,7 @@ impl Filesystem for Edge {
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let (name, mode) = (named(name), mode.bits());
-        serve!(self, request, |call| replies::entry(&call, reply, mkdir::mkdir_ahead(&call, parent.0, name, mode).await));
+        serve!(self, request, |call| replies::entry(&call, reply, make::mkdir(&call, parent.0, name, mode).await));
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -162,7 +161,7 @@ impl Filesystem for Edge {
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = named(name);
-        serve!(self, request, |call| replies::done(&call, reply, call.in_order(remove::rmdir(&call, parent.0, name)).await));
+        serve!(self, request, |call| replies::done(&call, reply, remove::rmdir(&call, parent.0, name).await));
     }
 
     fn symlink(
@@ -182,7 +181,7 @@ impl Filesystem for Edge {
         }
         let (from, to) = ((from_dir.0, named(from)), (to_dir.0, named(to)));
         let no_replace = !flags.is_empty();
-        serve!(self, request, |call| replies::done(&call, reply, small_files::rename_ahead(&call, from, to, no_replace).await));
+        serve!(self, request, |call| replies::done(&call, reply, rename::rename(&call, from, to, no_replace).await));
     }
 
     fn link(&self, request: &Request, ino: INodeNo, dir: INodeNo, name: &OsStr, reply: ReplyEntry) {
@@ -281,7 +280,7 @@ impl Filesystem for Edge {
 
     fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         serve!(self, request, |call| {
-            replies::answer(&call, reply, stale::noted(&call, ino.0, call.in_order(listing::opendir(&call, ino.0)).await).await, |reply, handle| {
+            replies::answer(&call, reply, stale::noted(&call, ino.0, listing::opendir(&call, ino.0).await).await, |reply, handle| {
                 reply.opened(FileHandle(handle), FopenFlags::empty());
             });
         });
@@ -314,9 +313,9 @@ impl Filesystem for Edge {
         reply.ok();
     }
 
-    /// Other changes to names are logged before their calls return.
-    fn fsyncdir(&self, request: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        serve!(self, request, |call| replies::done(&call, reply, call.in_order(async { Ok(()) }).await));
+    /// Changes to names are logged before their calls return.
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.ok();
     }
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
@@ -351,7 +350,7 @@ impl Filesystem for Edge {
 
     fn access(&self, request: &Request, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
         let wanted = mask.bits() as u16 & 0o7;
-        serve!(self, request, |call| replies::done(&call, reply, stale::noted(&call, ino.0, guesses::access_ahead(&call, ino.0, wanted).await).await));
+        serve!(self, request, |call| replies::done(&call, reply, stale::noted(&call, ino.0, queries::access(&call, ino.0, wanted).await).await));
     }
 
     fn setxattr(
@@ -400,7 +399,7 @@ impl Filesystem for Edge {
         let is_dir = how.contains(IoctlFlags::FUSE_IOCTL_DIR);
         if let (true, weir_preload::LOCK_DIRECTORY, Ok(operation)) = (is_dir, command, input.try_into()) {
             return serve!(self, request, |call| {
-                let locked = call.in_order(lock::lock_directory(&call, fh.0, i32::from_ne_bytes(operation)));
+                let locked = lock::lock_directory(&call, fh.0, i32::from_ne_bytes(operation));
                 replies::answer(&call, reply, locked.await, |reply, ()| reply.ioctl(0, &[]));
             });
         }
@@ -441,7 +440,7 @@ impl Filesystem for Edge {
         last: u64, kind: LockType, pid: u32, sleep: bool, reply: ReplyEmpty,
     ) {
         let lock = new_lock(fh, owner, Some((first, last)), kind, pid);
-        serve!(self, request, |call| replies::done(&call, reply, call.in_order(lock::lock(&call, lock, sleep)).await));
+        serve!(self, request, |call| replies::done(&call, reply, lock::lock(&call, lock, sleep).await));
     }
 
     fn flock(
@@ -449,7 +448,7 @@ impl Filesystem for Edge {
         pid: u32, sleep: bool, reply: ReplyEmpty,
     ) {
         let lock = new_lock(fh, owner, None, kind, pid);
-        serve!(self, request, |call| replies::done(&call, reply, call.in_order(lock::lock(&call, lock, sleep)).await));
+        serve!(self, request, |call| replies::done(&call, reply, lock::lock(&call, lock, sleep).await));
     }
 }
 

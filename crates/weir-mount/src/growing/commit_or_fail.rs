@@ -15,7 +15,6 @@ use crate::tasks::task::TaskState;
 
 impl GrowingFile {
     pub async fn log(self: Arc<Self>, table: Arc<GrowingFiles>, decided: Ending) {
-        self.created().await;
         let task = self.first_task();
         let _turn = match (&task, &decided) {
             (Some(task), Ok(())) => task.turns_to_commit.acquire().await.ok(),
@@ -71,7 +70,6 @@ impl GrowingFile {
     /// retry, and has been told that its bytes are safe, so then nobody's may.
     pub async fn log_joiner(&self, node: &Node, joiner: Option<Attempt>) {
         let op = joiner.map_or(ShardOp::Share(self.id), |joiner| ShardOp::Join(self.id, joiner));
-        self.created().await;
         // Only a retired node is refused.
         drop(node.call(Request::Shard(self.id.shard(), op)).await);
     }

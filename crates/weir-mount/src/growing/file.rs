@@ -18,7 +18,6 @@ use crate::eager::Eager;
 use crate::error::{Error, Result, Why};
 use crate::files::named::{Named, NamedFile};
 use crate::growing::night_record::Events;
-use crate::growing::unlogged::{Pending, Unlogged};
 use crate::processes::process::Process;
 use crate::shared_memory::slot::RingSlot;
 use crate::tasks::task::TaskState;
@@ -29,7 +28,6 @@ pub(crate) struct GrowingFiles {
     pub(super) node: Node,
     pub(super) runtime: tokio::runtime::Handle,
     pub(super) eager: Eager,
-    pub(super) unlogged: Arc<Unlogged>,
     pub(super) events: Arc<Events>,
     pub(super) named: Arc<WeakMap<Named>>,
     pub(super) by_id: DashMap<GenId, Slot>,
@@ -71,8 +69,6 @@ pub(crate) struct GrowingFile {
     /// The end of the last zeros that were left as a hole when it was copied, or 0. They count as
     /// written, but a stream could not pass them.
     pub zeros_end: AtomicU64,
-    /// Set while it grows before its create is logged.
-    pub unlogged: parking_lot::Mutex<Option<Arc<Pending>>>,
     pub(super) table: Weak<GrowingFiles>,
     this: Weak<Self>,
     /// Copies of parts of `state`, for the write path.
@@ -140,7 +136,6 @@ impl GrowingFile {
             appending: tokio::sync::Mutex::default(),
             ring_slot: Default::default(),
             zeros_end: 0.into(),
-            unlogged: None.into(),
             table: Arc::downgrade(table),
             this: this.clone(),
             is_decided: false.into(),
@@ -207,18 +202,6 @@ impl GrowingFile {
 
     pub fn len(&self) -> u64 {
         self.ring_slot.offset().max(self.writer.progress().written_bytes)
-    }
-
-    pub fn is_unlogged(&self) -> bool {
-        self.unlogged.lock().is_some()
-    }
-
-    /// Returns once its create is logged, or it has failed for the refusal.
-    pub async fn created(&self) {
-        let pending = self.unlogged.lock().clone();
-        if let Some(pending) = pending {
-            pending.ended().await;
-        }
     }
 
     pub fn is_decided(&self) -> bool {

@@ -13,7 +13,5 @@ pub mod news_for_writers;
 pub mod night_record;
 pub mod resting;
 pub mod table;
-pub mod unlogged;
-
 pub mod write_handle;
 pub mod writers;

@@ -60,13 +60,9 @@ impl GrowingFile {
         }
     }
 
-    /// Waits while one of `paths` shows a failure that this file's own task is to make good: it is a
-    /// retry, or has gone ahead of the log with that name.
+    /// Waits while one of `paths` shows a failure that this file's own task is to make good, as a retry.
     async fn await_rewrites(&self, node: &Node, paths: &[Name]) {
-        let Some((task, table)) = self.await_first_task().await else { return };
-        if !paths.is_empty() {
-            table.unlogged.logged_for(task.key).await;
-        }
+        let Some(task) = self.await_first_task().await else { return };
         for path in paths.iter().filter(|_| task.identity.is_retry) {
             if let Ok(Walk::Found(place, _)) = walk(node, path, true).await {
                 let is_rewritten = |view: &DirView| {

@@ -124,8 +124,7 @@ impl GrowingFile {
             && suspects.is_empty()
             && borrowers.is_empty()
             && tasks.len() == 1;
-        let is_plain = !self.is_unlogged()
-            && !self.named.unlinked.load(Relaxed)
+        let is_plain = !self.named.unlinked.load(Relaxed)
             && self.named.sharers.guards.lock().0 != Some(self.id)
             && !self.named.sharers.is_kept_under_lock()
             && !self.ring_slot.is_attached()

@@ -11,7 +11,6 @@ use crate::eager::Eager;
 use crate::files::named::Named;
 use crate::growing::file::{GrowingFile, GrowingFiles, Slot};
 use crate::growing::night_record::Events;
-use crate::growing::unlogged::Unlogged;
 use crate::weak_collections::WeakMap;
 
 /// What a node needs to keep track of a growing file, and what it has for that beside `--memory`.
@@ -29,7 +28,6 @@ impl GrowingFiles {
     pub fn new(
         node: &Node,
         eager: &Eager,
-        unlogged: &Arc<Unlogged>,
         events: &Arc<Events>,
         named: &Arc<WeakMap<Named>>,
     ) -> Arc<Self> {
@@ -37,7 +35,6 @@ impl GrowingFiles {
             node: node.clone(),
             runtime: tokio::runtime::Handle::current(),
             eager: eager.clone(),
-            unlogged: unlogged.clone(),
             events: events.clone(),
             named: named.clone(),
             by_id: DashMap::new(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use weir_tasks::Event;
 
 use crate::files::named::NamedFile;
-use crate::growing::file::{GrowingFile, GrowingFiles, Hold, State};
+use crate::growing::file::{GrowingFile, Hold, State};
 use crate::processes::process::Process;
 use crate::tasks::task::{Output, TaskState};
 
@@ -25,9 +25,9 @@ impl GrowingFile {
         self.state.borrow().tasks.iter().any(|task| is_it(task))
     }
 
-    pub async fn await_first_task(&self) -> Option<(Arc<TaskState>, Arc<GrowingFiles>)> {
+    pub async fn await_first_task(&self) -> Option<Arc<TaskState>> {
         self.until(|state| !state.tasks.is_empty()).await;
-        self.first_task().zip(self.table.upgrade())
+        self.first_task()
     }
 
     pub fn first_task(&self) -> Option<Arc<TaskState>> {

@@ -17,5 +17,4 @@
 
 pub mod crowd;
 pub mod inode;
-pub mod shortcuts;
 pub mod table;

@@ -12,7 +12,6 @@ use weir_node::awaiting::Place;
 use crate::error::{Error, Result};
 use crate::files::named::{Named, NamedFile};
 use crate::ids::inode::{Dir, Inode, Key, ROOT};
-use crate::ids::shortcuts::Shortcuts;
 use crate::weak_collections::WeakMap;
 
 /// An id is stale once this many others have been made since its last lookup.
@@ -37,7 +36,6 @@ pub(crate) struct Inodes {
     pub named: Arc<WeakMap<Named>>,
     next: AtomicU64,
     sweep_is_due: Notify,
-    pub shortcuts: Shortcuts,
 }
 
 impl Inodes {
@@ -58,7 +56,6 @@ impl Inodes {
             named: Arc::default(),
             next: FIRST_ID.into(),
             sweep_is_due: Notify::new(),
-            shortcuts: Shortcuts::default(),
         }
     }
 
@@ -133,11 +130,8 @@ impl Inodes {
             slot.lookups = slot.lookups.saturating_sub(lookups);
             slot.lookups == 0
         });
-        let Some((_, Slot { inode, key, .. })) = unused else { return };
-        self.drop_key(key, id);
-        if let &Inode::Dir(Dir { id: dir, .. }) = &*inode {
-            drop(inode);
-            self.shortcuts.forget(dir);
+        if let Some((_, slot)) = unused {
+            self.drop_key(slot.key, id);
         }
     }
 

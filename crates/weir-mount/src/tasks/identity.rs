@@ -24,8 +24,6 @@ pub(crate) struct Identity {
     /// `None` outside `weir run`.
     pub attempt: Option<Attempt>,
     pub is_retry: bool,
-    /// Whether it is no retry, or counts as one only for having an id.
-    pub is_first_attempt: bool,
     /// Whether it is a retry with the same command line, which will make its directories again.
     pub is_same_command: bool,
     /// Whether other tasks have had its command line, so that it may as well be one more of those.
@@ -55,12 +53,11 @@ struct Outputs {
 
 impl Identity {
     pub fn of(started: Started, launch: &Launch) -> Self {
-        let Started { attempt, is_retry, step, is_same_command, has_peers, is_new_id } = started;
+        let Started { attempt, is_retry, step, is_same_command, has_peers, .. } = started;
         let may_mend = is_retry || step == StepState::Troubled;
         Self {
             attempt: Some(attempt),
             is_retry,
-            is_first_attempt: !is_retry || is_new_id,
             is_same_command,
             has_peers,
             has_id: launch.id.is_some(),

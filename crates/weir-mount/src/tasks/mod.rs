@@ -1,6 +1,5 @@
 //! Tasks: one `weir run` with its descendants, or one process outside any.
 
-pub mod guessed_dirs;
 pub mod identity;
 pub mod locks;
 pub mod made;

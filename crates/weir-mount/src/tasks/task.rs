@@ -12,7 +12,6 @@ use weir_node::coverage::Reads;
 use weir_tasks::Failed;
 
 use crate::files::named::NamedFile;
-use crate::tasks::guessed_dirs::GuessedDirs;
 use crate::tasks::identity::Identity;
 use crate::tasks::locks::TaskLocks;
 use crate::tasks::stale::StaleAnswers;
@@ -70,7 +69,6 @@ pub(crate) struct TaskState {
     /// False where many processes may hide behind it.
     remembers: bool,
     pub views: Views,
-    pub guessed_dirs: GuessedDirs,
     pub ledger: Mutex<Ledger>,
 }
 
@@ -102,8 +100,7 @@ impl TaskState {
         remembers: bool,
     ) -> Arc<Self> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
-        let (key, (gatherer, guessed_dirs, ledger)) =
-            (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
+        let (key, (gatherer, ledger)) = (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
         Arc::new(Self {
             key,
             step,
@@ -119,7 +116,6 @@ impl TaskState {
             turns_to_fail: Semaphore::new(ENDED_AT_ONCE),
             remembers,
             views: Views::new(remembers),
-            guessed_dirs,
             ledger,
         })
     }

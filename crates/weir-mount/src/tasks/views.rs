@@ -5,7 +5,6 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
 
 use parking_lot::Mutex;
 use weir_core::DirId;
@@ -25,24 +24,13 @@ pub(crate) struct Views {
 struct Known {
     round: Round,
     synced: HashSet<DirId>,
-    /// The directories whose names it has checked, after the kernel may have skipped them.
-    checked: HashSet<DirId>,
     /// The last [`weir_core::DirInfo::crossed_at`] that it has seen of each.
     crossings: HashMap<DirId, u64>,
 }
 
 /// Counts the times that all was forgotten. What began before that counts for nothing.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Round {
-    number: u64,
-    pub began: Instant,
-}
-
-impl Default for Round {
-    fn default() -> Self {
-        Self { number: 0, began: Instant::now() }
-    }
-}
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Round(u64);
 
 impl Views {
     pub fn new(remembers: bool) -> Self {
@@ -52,31 +40,17 @@ impl Views {
     /// If `dir` must be brought up to date, what to give [`Views::note_synced`] afterwards.
     pub fn needs_sync(&self, dir: DirId) -> Option<Round> {
         let known = self.known.lock();
-        let round = if self.is_forgetful { Round::default() } else { known.round };
-        (!known.synced.contains(&dir)).then_some(round)
+        (!known.synced.contains(&dir)).then_some(known.round)
     }
 
     pub fn note_synced(&self, dir: DirId, round: Round) {
-        self.remember(dir, round, |known| &mut known.synced);
-    }
-
-    pub fn needs_check(&self, dir: DirId) -> Option<Round> {
-        let known = self.known.lock();
-        (!known.checked.contains(&dir)).then_some(known.round)
-    }
-
-    pub fn note_checked(&self, dir: DirId, round: Round) {
-        self.remember(dir, round, |known| &mut known.checked);
-    }
-
-    fn remember(&self, dir: DirId, round: Round, set: fn(&mut Known) -> &mut HashSet<DirId>) {
         let mut known = self.known.lock();
-        let counts = known.round == round && !self.is_forgetful;
-        let dirs = set(&mut known);
-        if dirs.len() == DIRECTORIES_REMEMBERED {
-            dirs.clear();
+        if known.synced.len() == DIRECTORIES_REMEMBERED {
+            known.synced.clear();
         }
-        dirs.extend(counts.then_some(dir));
+        if known.round == round && !self.is_forgetful {
+            known.synced.insert(dir);
+        }
     }
 
     /// Its next look at any directory is a first one again.
@@ -106,8 +80,7 @@ impl Views {
 
 impl Known {
     fn forget(&mut self) {
-        self.round = Round { number: self.round.number + 1, began: Instant::now() };
+        self.round.0 += 1;
         self.synced.clear();
-        self.checked.clear();
     }
 }

@@ -1,7 +1,5 @@
 //! Starting a generation, having its name logged, and reporting how far it has grown.
 
-use std::time::{Duration, Instant};
-
 use tokio::sync::oneshot;
 use weir_core::{
     Answer, Author, Create, DirId, Entry, GenId, Input, Meta, Name, Over, PROGRESS_EVERY, Refusal,
@@ -12,9 +10,6 @@ use weir_data_io::Catalog;
 use super::Writer;
 use crate::Node;
 use crate::names::entry_of;
-
-/// How long a name may stay busy, with a writer that is closing or whose node has just died.
-const BUSY_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A create that is not answered yet. If its caller leaves, the file must not grow for ever.
 struct Creating {
@@ -44,7 +39,7 @@ impl Node {
     }
 
     /// Starts a generation in `dir`'s shard. [`Writer::log_create`] or [`Writer::discard`] must follow.
-    pub async fn begin(&self, dir: DirId, shape: Shape, rank: u8) -> Writer {
+    async fn begin(&self, dir: DirId, shape: Shape, rank: u8) -> Writer {
         let generation = self.0.shell.when_serving(|core| core.new_generation(dir)).await;
         Writer { node: self.clone(), writing: self.0.data.create(generation, shape, rank) }
     }
@@ -73,24 +68,15 @@ impl Node {
 
 impl Writer {
     /// Has its create logged. If that is refused, its bytes are discarded.
-    pub async fn log_create(&self, create: Create) -> Result<Entry, Refusal> {
-        // A writer that has gone ahead cannot be told to try again.
-        let patience = if create.inode.is_some() { BUSY_PATIENCE } else { Duration::ZERO };
-        let deadline = Instant::now() + patience;
+    async fn log_create(&self, create: Create) -> Result<Entry, Refusal> {
         let request = Request::Shard(create.dir.shard(), ShardOp::Create(create));
-        loop {
-            let (_, answer) = self.node.0.shell.submit(request.clone());
-            match (Creating { writer: self.clone(), answer: Some(answer) }).finish().await {
-                Err(Refusal::Busy { .. }) if Instant::now() < deadline => {
-                    tokio::time::sleep(BUSY_PATIENCE / 20).await;
-                }
-                answer => return answer.inspect_err(|_| self.discard()),
-            }
-        }
+        let (_, answer) = self.node.0.shell.submit(request);
+        let mut creating = Creating { writer: self.clone(), answer: Some(answer) };
+        creating.finish().await.inspect_err(|_| self.discard())
     }
 
     /// Frees its bytes once it is closed. The log must not know of it.
-    pub fn discard(&self) {
+    fn discard(&self) {
         self.node.0.data.discard(self.id());
     }
 }

@@ -1,6 +1,5 @@
 //! Real servers, mounts and sockets, broken under load. `docs/testing.md` maps tests to promises.
 
-mod ahead;
 mod changes;
 mod contract;
 mod crashes;
@@ -8,6 +7,7 @@ mod disks;
 mod freeing;
 mod full_disk;
 mod keeping;
+mod longest_call;
 mod network;
 mod peers;
 mod racks;

@@ -1,4 +1,4 @@
-//! Directories that are in heavy use, where the kernel remembers names and creates avoid its lock.
+//! Directories that are in heavy use, where creates avoid the kernel's lock.
 
 use crate::*;
 

@@ -5,5 +5,4 @@ pub mod places;
 pub mod programs;
 pub mod retry;
 pub mod sharing;
-pub mod shortcuts;
 pub mod stale;

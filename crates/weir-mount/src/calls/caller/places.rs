@@ -4,7 +4,7 @@ use weir_core::{DirId, DirView, Entry, Kind, Name, Refusal};
 use weir_node::awaiting::{Place, Walk, walk};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{retry, shortcuts};
+use crate::calls::caller::retry;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::fs::new_meta;
@@ -21,11 +21,9 @@ pub(crate) async fn place_in(
     let look = |view: &DirView| {
         view.info().exists.then(|| (view.info().path.join(&name), view.get(&name)))
     };
-    let (path, entry) = match call.seen_by_crowd(dir, &name) {
-        Some((path, entry)) => (path, Some(entry)),
-        // A directory that another node has removed may have been made again.
-        None => call.look(dir, &name, look).await?.ok_or_else(|| Error::plain(libc::ENOENT))?,
-    };
+    // A directory that another node has removed may have been made again.
+    let (path, entry) =
+        call.look(dir, &name, look).await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
     let entry = match retry::is_absent_dir(call, entry.as_ref(), &path).await? {
         true => None,
         false => call.process().task.identity.sees(&path, entry),
@@ -71,7 +69,7 @@ pub(crate) async fn existing_dir(call: &Call, path: &Name) -> Result<Option<DirI
 
 /// A name's place in a directory that is about to change.
 pub(crate) async fn new_place(call: &Call, parent: u64, name: Name) -> Result<Place> {
-    let dir = match &*shortcuts::reached(call, parent).await? {
+    let dir = match &*call.fs.inodes.get(parent)? {
         Inode::Dir(dir) => dir.id,
         Inode::Placeholder(placeholder) if placeholder.stat == OnStat::Exists => {
             call.wait(&name, Awaited::Cluster, make_real(call, &placeholder.path)).await??
@@ -100,17 +98,4 @@ async fn make_real(call: &Call, path: &Name) -> Result<DirId> {
 
 pub(crate) fn inode_number(call: &Call, node_id: u64) -> u64 {
     call.fs.inodes.get(node_id).ok().and_then(|inode| Some(inode.named()?.inode)).unwrap_or(ROOT)
-}
-
-pub(crate) fn dir_id(call: &Call, node_id: u64) -> Option<DirId> {
-    if let Inode::Dir(dir) = &*call.fs.inodes.get(node_id).ok()? { Some(dir.id) } else { None }
-}
-
-/// Of a directory, or of one that this node is making.
-pub(crate) fn dir_path(call: &Call, node_id: u64) -> Option<Name> {
-    match &*call.fs.inodes.get(node_id).ok()? {
-        Inode::Dir(dir) => Some(dir.path()),
-        Inode::Placeholder(dir) => call.fs.unlogged.get(&dir.path).map(|_| dir.path.clone()),
-        _ => None,
-    }
 }

@@ -103,15 +103,3 @@ async fn runs(call: &Call, programs: &[Known]) -> bool {
         None => false,
     }
 }
-
-/// Whether the caller is the program `mkdir`, and if so, whether it accepts a directory that exists.
-pub(crate) async fn mkdir_accepts_existing(call: &Call) -> Option<bool> {
-    (&*call.process().program() == "mkdir").then_some(())?;
-    let arguments = weir_process::arguments(call.tid).await.unwrap_or_default();
-    let is_parents = |it: &String| match it.strip_prefix("--") {
-        Some(long) => "parents".starts_with(long),
-        // The rest of a word after `m` is a mode.
-        None => it.starts_with('-') && it.chars().take_while(|&it| it != 'm').any(|it| it == 'p'),
-    };
-    Some(arguments.iter().take_while(|it| *it != "--").any(is_parents))
-}

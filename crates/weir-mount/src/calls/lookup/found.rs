@@ -1,7 +1,6 @@
 //! The node id for an entry.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use weir_core::{Entry, Generation, Kind, State};
 use weir_node::awaiting::Place;
@@ -19,8 +18,6 @@ use crate::processes::second_walk::Want;
 pub(crate) struct Found {
     pub node_id: u64,
     pub attributes: Attributes,
-    /// How long the kernel may remember the name.
-    pub life: Duration,
 }
 
 /// Counts a lookup of an entry in the directory with node id `parent`.
@@ -44,13 +41,9 @@ pub(crate) fn found(call: &Call, place: Place, entry: &Entry, parent: u64) -> Fo
     };
     let named = call.fs.inodes.named(place, entry);
     let mut attributes = Attributes::of(entry);
-    let mut life = Duration::ZERO;
     let node_id = match &entry.kind {
         &Kind::Dir(id) => {
             let private = want == Some(Want::List);
-            if !private {
-                life = call.fs.inodes.shortcuts.life(id, &named);
-            }
             let (parent_inode, key) =
                 (places::inode_number(call, parent), Key::of_dir(parent, entry));
             let dir =
@@ -68,7 +61,7 @@ pub(crate) fn found(call: &Call, place: Place, entry: &Entry, parent: u64) -> Fo
         }
         Kind::File(file) => file_id(call, named, &file.current, want, &mut attributes.size),
     };
-    Found { node_id, attributes, life }
+    Found { node_id, attributes }
 }
 
 /// Also sets the size that the kernel will go by until it asks again.
@@ -144,5 +137,5 @@ pub(crate) async fn id_for_follower(call: &Call, place: &Place, entry: &Entry) -
     let node_id = call.fs.inodes.look_up(None, || Inode::file(named, Role::Private, None));
     process.following.reserve(node_id);
     let attributes = Attributes { size: UNKNOWN_SIZE, ..Attributes::of(entry) };
-    Some(Found { node_id, attributes, life: Duration::ZERO })
+    Some(Found { node_id, attributes })
 }

@@ -1,12 +1,10 @@
 //! From a name to its entry, or to a placeholder.
 
-use std::time::Duration;
-
 use weir_core::Name;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{places, shortcuts};
+use crate::calls::caller::places;
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::placeholder;
 use crate::calls::stat::attributes::Attributes;
@@ -31,7 +29,7 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
     if name.len() > MAX_NAME_BYTES {
         return Err(Error::plain(libc::ENAMETOOLONG));
     }
-    let parent = shortcuts::reached(call, parent_id).await?;
+    let parent = call.fs.inodes.get(parent_id)?;
     let dir = match &*parent {
         Inode::Dir(dir) => Ok(dir.id),
         Inode::Placeholder(placeholder) => {
@@ -92,12 +90,7 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
 }
 
 /// Counts a lookup of a name that is yet to come.
-pub(crate) fn show(
-    call: &Call,
-    parent_id: u64,
-    placeholder: Placeholder,
-    is_second_walk: bool,
-) -> Found {
+fn show(call: &Call, parent_id: u64, placeholder: Placeholder, is_second_walk: bool) -> Found {
     let mut attributes = Attributes::of_placeholder(&placeholder);
     // It is to become the id of the file that comes.
     let following = &call.process().following;
@@ -114,5 +107,5 @@ pub(crate) fn show(
     if is_own_id {
         following.reserve(node_id);
     }
-    Found { node_id, attributes, life: Duration::ZERO }
+    Found { node_id, attributes }
 }

@@ -50,7 +50,7 @@ pub(crate) async fn placeholder(call: &Call, path: Name) -> Option<Placeholder> 
     let is_ruled_dir = || pipeline.dir_rule(&path).is_some_and(|rule| rule.is_reader(step));
     let name = path.split().1;
     let (is_dir, stat) = match syscall::current(call.tid).await {
-        Syscall::Mkdir { .. } | Syscall::Naming => return None,
+        Syscall::Naming => return None,
         Syscall::Open { flags, path_address } => {
             for_open(call, expected, name, flags, path_address).await?
         }

@@ -9,7 +9,7 @@ use weir_node::awaiting::await_fired;
 use weir_rules::DirRule;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{inputs, places, programs, retry, shortcuts};
+use crate::calls::caller::{inputs, places, programs, retry};
 use crate::calls::names::remove;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -21,7 +21,7 @@ use crate::processes::second_walk::{SecondWalk, Want};
 use crate::waits::waiters::Awaited;
 
 pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
-    let (node, inode) = (&call.fs.node, shortcuts::reached(call, node_id).await?);
+    let (node, inode) = (&call.fs.node, call.fs.inodes.get(node_id)?);
     let (dir, path) = match &*inode {
         Inode::Dir(dir) => (Some(dir), path_of(call, dir).await?),
         Inode::Placeholder(placeholder) => (None, placeholder.path.clone()),

@@ -24,7 +24,7 @@ pub(crate) async fn mkdir(call: &Call, parent: u64, name: Name, mode: u16) -> Re
     Ok(found::found(call, place, &entry, parent))
 }
 
-pub(crate) async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
+async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
     if let Some(entry) = retry::make_again(call, place).await? {
         return saving::made(call, place, &entry).await.map(|()| entry);
     }

@@ -35,8 +35,6 @@ pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
         removals.end_emptying(dir);
     }
     call.logged(&place.path, removals.all_logged()).await?;
-    let task = &call.process().task;
-    task.guessed_dirs.fault_in_removing(&place.path).inspect(|fault| task.fail(fault));
     retry::roll_back(call, &place).await?;
     let removed = call.fs.node.rmdir(place.dir, place.name.clone());
     let removed = call.logged(&place.path, removed).await?;

@@ -16,7 +16,6 @@ use crate::error::{Error, Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::ids::inode::Key;
-use crate::ids::shortcuts::LONGEST_LIFE;
 
 pub(crate) async fn rename(
     call: &Call,
@@ -37,7 +36,6 @@ pub(crate) async fn rename(
     }
     let tree = saving::will_move(call, &from.path, &to.path, &entry, replaced.as_ref()).await?;
     let mut terms = call.terms(&to.path);
-    call.process().task.guessed_dirs.note_file(&to.path, &terms);
     let current = entry.file().map(|file| &file.current);
     if let Some(of) = current.filter(|_| hold.is_none())
         && must_grow_again(call, of, &from, &terms).await
@@ -69,8 +67,6 @@ pub(crate) async fn rename(
         let moved = call.fs.inodes.id_of(&Key::of_dir(parents.0, &entry));
         moved.inspect(|&id| call.fs.inodes.rekey(id, Key::of_dir(parents.1, &entry)));
         follow_directory(call, &from.path, &to.path);
-        // Other nodes' kernels may remember the old name.
-        tokio::time::sleep(LONGEST_LIFE).await;
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use weir_rules::FileRule;
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
-use crate::calls::caller::{inputs, retry, sharing, shortcuts};
+use crate::calls::caller::{inputs, retry, sharing};
 use crate::calls::stat::attributes::Attributes;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -34,7 +34,7 @@ enum Need {
 
 /// `seeks` says that the kernel asks on behalf of a handle, as for `SEEK_END`.
 pub(crate) async fn getattr(call: &Call, node_id: u64, seeks: bool) -> Result<Attributes> {
-    match &*shortcuts::reached(call, node_id).await? {
+    match &*call.fs.inodes.get(node_id)? {
         Inode::Dir(dir) => stat_dir(call, dir).await,
         Inode::Special(named) => stat_named(call, named).await,
         Inode::Placeholder(placeholder) => match placeholder.stat {

@@ -3,7 +3,7 @@
 use weir_core::State;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{inputs, places, shortcuts};
+use crate::calls::caller::inputs;
 use crate::calls::stat::{getattr, polling};
 use crate::error::{Error, Result};
 use crate::files::sizes::safe_size;
@@ -11,7 +11,7 @@ use crate::handles::handle::Content;
 use crate::ids::inode::{FileNode, Inode, OnStat, Placeholder};
 
 pub(crate) async fn access(call: &Call, node_id: u64, wanted: u16) -> Result<()> {
-    match shortcuts::reached(call, node_id).await?.as_ref() {
+    match call.fs.inodes.get(node_id)?.as_ref() {
         Inode::Placeholder(_) => exists(call, node_id).await,
         Inode::File(node) => {
             getattr::await_mode(call, node, wanted).await?;
@@ -35,11 +35,7 @@ pub(crate) async fn exists(call: &Call, node_id: u64) -> Result<()> {
 
 /// weir's own attributes. Asking never waits for a commit.
 pub(crate) async fn getxattr(call: &Call, node_id: u64, name: &[u8]) -> Result<Vec<u8>> {
-    // The library asks this before a `stat`, which for a writer must not wait.
-    if places::dir_path(call, node_id).is_some() {
-        return Err(Error::plain(libc::ENODATA));
-    }
-    let inode = shortcuts::reached(call, node_id).await?;
+    let inode = call.fs.inodes.get(node_id)?;
     let (state, safe_bytes) = match &*inode {
         Inode::Placeholder(_) => {
             exists(call, node_id).await?;

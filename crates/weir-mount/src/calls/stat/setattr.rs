@@ -6,7 +6,6 @@ use weir_core::{Meta, MetaChange, Outcome, ShardOp};
 use weir_node::wall_ns;
 
 use crate::calls::call::Call;
-use crate::calls::caller::shortcuts;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{getattr, other_names, queries};
 use crate::calls::write::bytes;
@@ -32,7 +31,7 @@ pub(crate) async fn setattr(
     handle: Option<u64>,
     changes: Changes,
 ) -> Result<Attributes> {
-    let inode = shortcuts::reached(call, node_id).await?;
+    let inode = call.fs.inodes.get(node_id)?;
     queries::exists(call, node_id).await?;
     let (uid, gid) = call.fs.owner;
     let is_given_away = changes.uid.unwrap_or(uid) != uid || changes.gid.unwrap_or(gid) != gid;
@@ -87,7 +86,6 @@ pub(crate) async fn drop_set_ids(call: &Call, named: &NamedFile) -> Result<()> {
 }
 
 async fn set_meta(call: &Call, named: &NamedFile, change: MetaChange) -> Result<()> {
-    call.await_logged(&named.path()).await?;
     let place = named.place();
     let mut entry = named.last_entry();
     let _turn = other_names::turn_to_set_meta(call, &place, &entry).await?;

@@ -124,7 +124,6 @@ pub(crate) async fn fsync(call: &Call, handle: &Handle) -> Result<()> {
 async fn sync(call: &Call, growing: &GrowingFile) -> Result<()> {
     let path = growing.named.path();
     let mut synced = Ok(());
-    call.wait(&path, Awaited::Cluster, growing.created()).await?;
     call.drain(growing).await?;
     if growing.len() > 0 && growing.failure().is_none() && !growing.named.unlinked.load(Relaxed) {
         call.serving(&path).await?;

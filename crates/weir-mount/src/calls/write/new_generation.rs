@@ -86,7 +86,7 @@ pub(crate) async fn start(
     retry::will_write_over(call, place);
     let name = place.name.clone();
     let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank, author);
-    let created = call.in_order(call.logged(path, created)).await?;
+    let created = call.logged(path, created).await?;
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
     if let Some((reading, bytes)) = source {
@@ -100,7 +100,7 @@ pub(crate) async fn start(
 }
 
 /// Makes a new generation the caller's task's, to be judged by `terms`.
-pub(crate) fn follow(
+fn follow(
     call: &Call,
     writer: Writer,
     place: Place,
@@ -109,7 +109,6 @@ pub(crate) fn follow(
     start: Start,
 ) -> Hold {
     let (task, path) = (call.process().task.key, place.path.to_string());
-    call.process().task.guessed_dirs.note_file(&place.path, &terms);
     writer.set_series(task);
     call.fs.events.tell(FileEvent::Created { file: writer.id(), path, task });
     GrowingFile::spawn(
@@ -122,7 +121,7 @@ pub(crate) fn follow(
 }
 
 /// Refuses a new file that this node's memory has no room to keep track of.
-pub(crate) fn check_growing(call: &Call, path: &Name) -> Result<()> {
+fn check_growing(call: &Call, path: &Name) -> Result<()> {
     call.fs.growing_files.crowd().map_or(Ok(()), |count| Err(Why::TooManyGrowing(count).at(path)))
 }
 
