@@ -68,16 +68,11 @@ impl Trace {
 
     fn entry(self, name: &[u8]) -> Entry {
         let inode = self.seed ^ hash(name);
+        let id = GenId { home: Incarnation(0), serial: inode };
         let current = Generation {
-            id: GenId { home: Incarnation(0), serial: inode },
-            shape: Default::default(),
             state: State::Freed(Sum { bytes: self.bytes, crc: 0 }),
-            holders: Vec::new(),
-            read_by: Vec::new(),
             saved: true,
-            author: None,
-            twins: Vec::new(),
-            joiners: Vec::new(),
+            ..Generation::growing(id, Default::default(), None)
         };
         let meta = Meta { mode: self.mode, ..Meta::default() };
         Entry { inode, version: 0, meta, kind: Kind::File(File { current, previous: None }) }

@@ -79,6 +79,21 @@ pub struct Generation {
     /// The other tasks that have written to it. The commit forgets these.
     #[serde(default, deserialize_with = "crate::added")]
     pub joiners: Vec<Attempt>,
+    /// Set while it is kept only in case a later generation fails.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub former: Option<Box<Former>>,
+    /// The committed generations that a rename has brought to this name, beside
+    /// [`File::previous`]. They too are kept until a commit, and only a current one has any.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub brought: Vec<Generation>,
+}
+
+/// The name and attributes that a kept generation had while it was current.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Former {
+    /// Unknown if a rename took it from another shard.
+    pub place: Option<(DirId, Name)>,
+    pub meta: Meta,
 }
 
 /// Where a generation's bytes come from.
@@ -183,12 +198,19 @@ impl Entry {
         }
     }
 
-    /// The current generation, then the previous one.
+    /// The current generation, then the previous one, then those that a rename has brought.
     pub fn generations(&self) -> impl Iterator<Item = &Generation> {
-        self.file()
-            .into_iter()
-            .flat_map(|file| [Some(&file.current), file.previous.as_deref()])
-            .flatten()
+        self.file().into_iter().flat_map(|file| {
+            [&file.current].into_iter().chain(file.previous.as_deref()).chain(&file.current.brought)
+        })
+    }
+
+    /// What it was before the generation that failed, if it was anything.
+    pub fn rolled_back(self) -> Option<Self> {
+        let Kind::File(File { previous, .. }) = self.kind else { return None };
+        let mut current = *previous?;
+        let meta = current.former.take().map_or(self.meta, |former| former.meta);
+        Some(Self { meta, kind: Kind::File(File { current, previous: None }), ..self })
     }
 
     /// This entry's record of generation `id`.
@@ -229,8 +251,19 @@ impl Pack for Entry {
 
 impl Generation {
     pub(crate) fn growing(id: GenId, shape: Shape, author: Option<Author>) -> Self {
-        let (holders, read_by, twins, joiners, saved) = Default::default();
-        Self { id, shape, state: State::Growing, holders, read_by, saved, author, twins, joiners }
+        Self {
+            id,
+            shape,
+            state: State::Growing,
+            holders: Vec::new(),
+            read_by: Vec::new(),
+            saved: false,
+            author,
+            twins: Vec::new(),
+            joiners: Vec::new(),
+            former: None,
+            brought: Vec::new(),
+        }
     }
 
     /// The task that started it, if it has failed.

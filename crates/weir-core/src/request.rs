@@ -199,6 +199,13 @@ pub enum ShardOp {
     Join(GenId, Attempt),
     /// As `SetMeta`, for the other name of a hard link, wherever that is by now.
     SetTwinMeta(GenId, MetaChange),
+    /// Takes back a failed generation: its name is restored, or removed if it was new. Refused with
+    /// [`Refusal::Changed`] if something else is under the name by now.
+    Undo {
+        dir: DirId,
+        name: Name,
+        failed: GenId,
+    },
 }
 
 /// What a lock covers.
@@ -235,7 +242,7 @@ pub struct Create {
     pub meta: Meta,
     pub over: Over,
     /// A committed file that is removed in the same step, because this is its rename to a name
-    /// whose rule it has not met yet. It is kept until the commit, unless `over` names what to keep.
+    /// whose rule it has not met yet. It is kept until the commit, as is what it replaces.
     pub moved_from: Option<GenId>,
     #[serde(default, deserialize_with = "crate::added")]
     pub author: Option<Author>,

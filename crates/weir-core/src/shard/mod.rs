@@ -6,6 +6,7 @@ mod format_1;
 mod freeing;
 mod holders;
 mod index;
+mod kept;
 mod locks;
 mod moves;
 mod names;
@@ -37,7 +38,7 @@ pub use self::unsaved::{Action, ERRANDS_SHARD, Errand, ErrandId, Unsaved};
 use crate::change::{Change, most_single_changes};
 use crate::output::Output;
 use crate::{
-    Answer, DirId, DirInfo, Entries, Entry, File, Following, GenId, Generation, Incarnation, Kind,
+    Answer, DirId, DirInfo, Entries, Entry, Following, GenId, Generation, Incarnation, Kind,
     Located, Name, Outcome, Refusal, Rules, ShardId, ShardOp, ShardStats, State, Sum, Tally, Topic,
     Upkeep,
 };
@@ -198,6 +199,7 @@ impl Shard {
                 return self.set_meta(dir, name, change, output);
             }
             ShardOp::Restore { dir, name } => return self.restore(dir, name, output),
+            ShardOp::Undo { dir, name, failed } => self.undo(dir, name, failed, output)?,
             ShardOp::MakeDir { dir, path, made_at, maker } => {
                 self.make_dir(dir, DirInfo { made_at, maker, ..Dir::at(path).info })?
             }
@@ -357,11 +359,10 @@ impl Shard {
 
     /// Like `put`, and tells the holders of any generation that is now in no entry to drop it.
     fn replace(&mut self, dir: DirId, name: &Name, entry: Option<Entry>, output: &mut Output) {
-        let ids = |file: &File| [Some(file.current.id), file.previous.as_ref().map(|it| it.id)];
-        let staying = entry.as_ref().and_then(Entry::file).map(ids).unwrap_or_default();
+        let staying = Vec::from_iter(entry.iter().flat_map(Entry::generations).map(|it| it.id));
         let old = self.put(dir, name, entry, output);
         let generations = old.iter().flat_map(Entry::generations);
-        for gone in generations.filter(|old| !staying.contains(&Some(old.id))) {
+        for gone in generations.filter(|old| !staying.contains(&old.id)) {
             output.release(gone);
             if let (State::Committed(sum) | State::Freed(sum), true) =
                 (&gone.state, gone.shape.streamed)
@@ -378,12 +379,11 @@ impl Shard {
     fn edit(&mut self, id: GenId, output: &mut Output, change: impl FnOnce(&mut Generation)) {
         let Some((dir, name, mut entry)) = self.place(id) else { return };
         if let Kind::File(file) = &mut entry.kind {
-            change(
-                file.previous
-                    .as_deref_mut()
-                    .filter(|previous| previous.id == id)
-                    .unwrap_or(&mut file.current),
-            );
+            let kept = file.previous.as_deref_mut().into_iter().chain(&mut file.current.brought);
+            match kept.into_iter().find(|kept| kept.id == id) {
+                Some(kept) => change(kept),
+                None => change(&mut file.current),
+            }
         }
         self.replace(dir, &name, Some(entry), output);
     }

@@ -3,6 +3,7 @@
 use weir_rules::DirCommit;
 
 use super::index::Judged;
+use super::kept::Kept;
 use super::{Dir, Shard};
 use crate::change::Change;
 use crate::output::Output;
@@ -158,9 +159,10 @@ impl Shard {
         let old = self.vacancy(dir, &name, true)?;
         let old = old.as_ref();
         let over = old.and_then(Entry::file).map_or(over, |file| as_meant(over, author, file));
+        let renamer = moved_from.and(Some(sender)).filter(|_| self.keeps_all());
         match (over, old) {
             (Over::Nothing, Some(_)) => return Err(Refusal::Exists),
-            (_, Some(old)) => check_replaceable(old, None)?,
+            (_, Some(old)) => check_replaceable(old, renamer)?,
             (_, None) => {}
         }
         let old_file = old.and_then(Entry::file);
@@ -168,60 +170,45 @@ impl Shard {
         {
             return Err(Refusal::Changed);
         }
-        let (inode, meta, previous) = match (moved_from, old.zip(old_file)) {
+        let replaced = old.map(|old| self.kept_of(dir, &name, old)).unwrap_or_default();
+        let (inode, meta, kept) = match (moved_from, old.filter(|_| old_file.is_some())) {
             (Some(source), _) => {
-                let replaced = old.filter(|_| matches!(over, Over::Generation(_)));
-                let replaced = replaced.and_then(|old| self.to_keep(old));
-                let (inode, meta, kept) = self.take_source(source, dir, output)?;
-                if replaced.is_some() {
-                    kept.iter().for_each(|kept| output.release(kept));
-                }
-                (inode, meta, replaced.or(kept))
+                let (inode, meta, source) = self.take_source(source, dir, output)?;
+                let is_named = self.keeps_all() || matches!(over, Over::Generation(_));
+                let replaced = if is_named { replaced } else { Kept::default() };
+                (inode, meta, self.keep_both(source, replaced, output))
             }
-            (None, Some((old, file))) => {
-                let previous = match file.current.state {
-                    State::Committed(_) => Some(Box::new(file.current.clone())),
-                    _ => file.previous.clone(),
-                };
-                (old.inode, Meta { mode: old.meta.mode, ..meta }, previous)
-            }
-            (None, None) => (self.new_inode(output), meta, None),
+            (None, Some(old)) => (old.inode, Meta { mode: old.meta.mode, ..meta }, replaced),
+            (None, None) => (self.new_inode(output), meta, Kept::default()),
         };
         let author = author.filter(|author| may_go_back(*author, old));
-        let (inode, current) = (chosen.unwrap_or(inode), Generation::growing(id, shape, author));
-        self.enter(
-            dir,
-            &name,
-            Entry { inode, version: 0, meta, kind: Kind::File(File { current, previous }) },
-            output,
-        )
-    }
-
-    /// What is kept of an entry that a rename replaces, until the new file commits.
-    fn to_keep(&self, replaced: &Entry) -> Option<Box<Generation>> {
-        let committed = replaced.generations().find(|it| matches!(it.state, State::Committed(_)));
-        committed.filter(|_| self.following.edition > 0).cloned().map(Box::new)
+        let author = author.filter(|author| !old.is_some_and(|old| is_anothers_work(*author, old)));
+        let file = kept.behind(Generation::growing(id, shape, author));
+        let entry =
+            Entry { inode: chosen.unwrap_or(inode), version: 0, meta, kind: Kind::File(file) };
+        self.enter(dir, &name, entry, output)
     }
 
     /// Takes a committed file from its name, for a copy that has yet to meet a new name's rule.
-    /// Returns its inode and attributes, and the generation to keep until that copy commits.
+    /// Returns its inode and attributes, and what to keep until that copy commits.
     fn take_source(
         &mut self,
         id: GenId,
         to: DirId,
         output: &mut Output,
-    ) -> Result<(u64, Meta, Option<Box<Generation>>), Refusal> {
+    ) -> Result<(u64, Meta, Kept), Refusal> {
         let (dir, name, entry) = self.place(id).ok_or(Refusal::Changed)?;
-        let source = (entry.file().map(|file| &file.current))
+        (entry.file().map(|file| &file.current))
             .filter(|source| source.id == id && source.state.sum().is_some())
             .ok_or(Refusal::Changed)?;
-        // It has not met the rule whose `save_to` would publish it.
-        let kept = matches!(source.state, State::Committed(_))
-            .then(|| Box::new(Generation { read_by: Vec::new(), saved: true, ..source.clone() }));
-        let taken = (entry.inode, entry.meta, kept);
+        let mut kept = self.kept_of(dir, &name, &entry);
+        if let Some(source) = &mut kept.previous {
+            // It has not met the rule whose `save_to` would publish it.
+            (source.read_by, source.saved) = (Vec::new(), true);
+        }
         self.put(dir, &name, None, output);
         self.note_crossing(dir, to, output);
-        Ok(taken)
+        Ok((entry.inode, entry.meta, kept))
     }
 
     /// Lets whoever sees one end of a rename know that its view of the other may be behind.
@@ -247,9 +234,9 @@ impl Shard {
         if (from_dir, &from) == (to_dir, &to) {
             return if no_replace { Err(Refusal::Exists) } else { Ok(Outcome::Entry(entry)) };
         }
-        let mut replaced = None;
+        let mut replaced = Kept::default();
         if let Some(old) = self.vacancy(to_dir, &to, entry.file().is_some())? {
-            replaced = self.to_keep(&old);
+            replaced = self.kept_of(to_dir, &to, &old);
             if let Kind::File(file) = &mut entry.kind {
                 file.current.author.take_if(|author| {
                     !may_go_back(*author, Some(&old)) || is_anothers_work(*author, &old)
@@ -277,10 +264,9 @@ impl Shard {
         }
         self.put(from_dir, &from, None, output);
         self.note_crossing(from_dir, to_dir, output);
-        if let (Kind::File(file), Some(replaced)) = (&mut entry.kind, replaced)
-            && file.current.state.sum().is_none()
-        {
-            file.previous.replace(replaced).iter().for_each(|own| output.release(own));
+        if let Some(file) = entry.file().filter(|file| file.current.state.sum().is_none()) {
+            let kept = self.keep_both(self.kept_of(from_dir, &from, &entry), replaced, output);
+            entry.kind = Kind::File(kept.behind(file.current.clone()));
         }
         self.enter(to_dir, &to, moved(entry), output)
     }
@@ -312,21 +298,6 @@ impl Shard {
             Some((dir, name, _)) => self.set_meta(dir, name, change, output),
             None => Ok(Outcome::Done),
         }
-    }
-
-    pub(super) fn restore(&mut self, dir: DirId, name: Name, output: &mut Output) -> Answer {
-        let mut entry = self.entry(dir, &name)?;
-        let Kind::File(file) = &mut entry.kind else { return Err(Refusal::IsDir) };
-        match (&file.current.state, file.previous.take()) {
-            (State::Failed(_), Some(previous)) => {
-                file.current = Generation { saved: false, ..*previous }
-            }
-            (State::Failed(_), None) => {
-                return Err(Refusal::Invalid("it has no earlier generation".into()));
-            }
-            _ => return Err(Refusal::Invalid("it has not failed".into())),
-        }
-        self.enter(dir, &name, entry, output)
     }
 
     /// Whether `wanted` is `top`, or below it within this shard. Two nodes that each moved a directory
@@ -374,7 +345,12 @@ impl Shard {
     }
 
     /// What is under a name that is about to be given to a file, or to something else.
-    fn vacancy(&self, id: DirId, name: &Name, for_file: bool) -> Result<Option<Entry>, Refusal> {
+    pub(super) fn vacancy(
+        &self,
+        id: DirId,
+        name: &Name,
+        for_file: bool,
+    ) -> Result<Option<Entry>, Refusal> {
         if matches!(&name[..], b"" | b"." | b"..")
             || name.len() > MAX_NAME_BYTES
             || name.contains(&b'/')
@@ -397,12 +373,18 @@ impl Shard {
         Ok(old)
     }
 
-    fn enter(&mut self, dir: DirId, name: &Name, entry: Entry, output: &mut Output) -> Answer {
+    pub(super) fn enter(
+        &mut self,
+        dir: DirId,
+        name: &Name,
+        entry: Entry,
+        output: &mut Output,
+    ) -> Answer {
         self.replace(dir, name, Some(entry), output);
         self.entry(dir, name).map(Outcome::Entry)
     }
 
-    fn new_inode(&self, output: &Output) -> u64 {
+    pub(super) fn new_inode(&self, output: &Output) -> u64 {
         output.version << 16 | u64::from(self.id.0)
     }
 }

@@ -58,6 +58,7 @@ impl Repairs {
         let is_candidate = |id, worker: Incarnation| {
             shard.generation(id).is_some_and(|generation| {
                 !roster.is_retired(worker)
+                    && !shard.following.draining.contains(&worker)
                     && !generation.holders.iter().any(|holder| holder.node() == worker.node())
                     && (index.needy.contains(&id)
                         || shard.following.apart_from(worker, &generation).is_some())

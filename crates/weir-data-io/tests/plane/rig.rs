@@ -96,6 +96,8 @@ impl Catalog for View {
                 author: None,
                 twins: Vec::new(),
                 joiners: Vec::new(),
+                former: None,
+                brought: Vec::new(),
             }
         });
         Box::pin(async { found })

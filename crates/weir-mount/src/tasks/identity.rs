@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use weir_core::{
-    Attempt, Author, DirId, Ending, Entry, File, Kind, Launch, MAX_OUTPUTS, Name, Refusal, Started,
+    Attempt, Author, DirId, Ending, Entry, File, Launch, MAX_OUTPUTS, Name, Refusal, Started,
     State, StepState, digest,
 };
 use weir_node::Node;
@@ -151,10 +151,9 @@ impl Identity {
     /// `entry`, which is at `path`, as this task sees it.
     pub fn sees(&self, path: &Name, entry: Option<Entry>) -> Option<Entry> {
         match entry? {
-            Entry { kind: Kind::File(file), inode, version, meta } if self.has_failed(&file) => {
-                self.note_shown(path, self.failed_by(&file));
-                let kind = Kind::File(File { current: *file.previous?, previous: None });
-                Some(Entry { kind, inode, version, meta })
+            entry if let Some(failed) = entry.file().and_then(|file| self.failed_by(file)) => {
+                self.note_shown(path, Some(failed));
+                entry.rolled_back()
             }
             entry => Some(entry),
         }

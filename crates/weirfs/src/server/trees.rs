@@ -145,29 +145,29 @@ impl Server {
         let (added, left): (Vec<_>, Vec<_>) =
             new.into_iter().partition(|it| is_culprit(attempt(it)));
         tracing::info!("the operator restores {}", paths::show(top));
-        let restored = Restored {
-            files: rewritten.len() as u64,
-            removed: added.len() as u64,
-            left: left.len() as u64,
-        };
         // In this order, the command can be run again if it is cut short.
-        self.change_each(added, |dir, name| ShardOp::Unlink { dir, name }).await?;
+        let removed = self.undo_each(added).await?;
         for (Walked { dir, path, .. }, child) in folders.into_iter().rev() {
             if is_culprit(self.node.look(child, |view| view.info().maker).await) {
                 // One that holds something else stays.
                 drop(self.node.rmdir(dir, path.split().1.into()).await);
             }
         }
-        self.change_each(rewritten, |dir, name| ShardOp::Restore { dir, name }).await?;
-        Ok(restored)
+        Ok(Restored { files: self.undo_each(rewritten).await?, removed, left: left.len() as u64 })
     }
 
-    async fn change_each(&self, files: Vec<Walked>, op: fn(DirId, Name) -> ShardOp) -> Result<()> {
-        let change = |Walked { dir, path, .. }| async move {
-            let request = Request::Shard(dir.shard(), op(dir, path.split().1.into()));
-            self.node.call(request).await.map(drop).with_context(|| path.to_string())
+    /// Counts those that it undid. The others have been written again or deleted meanwhile.
+    async fn undo_each(&self, files: Vec<Walked>) -> Result<u64> {
+        let undo = |Walked { dir, path, entry }| async move {
+            let failed = entry.file().context("it is not a file")?.current.id;
+            let undo = ShardOp::Undo { dir, name: path.split().1.into(), failed };
+            match self.node.call(Request::Shard(dir.shard(), undo)).await {
+                Err(Refusal::Changed) => Ok(0),
+                undone => undone.map(|_| 1).with_context(|| path.to_string()),
+            }
         };
-        stream::iter(files).map(change).buffer_unordered(RESTORED_AT_ONCE).try_collect().await
+        let undone = stream::iter(files).map(undo).buffer_unordered(RESTORED_AT_ONCE);
+        undone.try_fold(0, |sum, count| async move { Ok(sum + count) }).await
     }
 
     /// Counts the names that it removed.

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Generation, Kind, Name, Over, Rename, Shape, ShardOp};
+use weir_core::{Generation, Kind, Name, Over, Rename, Shape};
 use weir_node::awaiting::{Place, are_committed};
 use weir_rules::FileCommit;
 use weir_tasks::Terms;
@@ -29,7 +29,7 @@ pub(crate) async fn rename(
     retry::roll_back_ends(call, &from, &to, no_replace).await?;
     let (entry, hold) = current_entry::held_entry(call, &from, true).await?;
     let entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
-    let (replaced, replaced_hold) = current_entry::held_entry(call, &to, !no_replace).await?;
+    let (replaced, _replaced_hold) = current_entry::held_entry(call, &to, !no_replace).await?;
     // As on another node. A wait would hold the kernel's lock on the directory, which the writer needs.
     if hold.as_ref().is_some_and(|hold| !may_change_rule(call, hold.growing(), &from.path)) {
         return Err(Why::OfOtherStep.at(&from.path));
@@ -40,16 +40,7 @@ pub(crate) async fn rename(
     if let Some(of) = current.filter(|_| hold.is_none())
         && must_grow_again(call, of, &from, &terms).await
     {
-        if replaced_hold.is_some() && !no_replace {
-            call.change(&to, ShardOp::Unlink { dir: to.dir, name: to.name.clone() }).await?;
-        }
-        // One of the two is kept until the copy commits. The task can make its own again.
-        let is_own = call.process().task.identity.made.has(&entry) && replaced_hold.is_none();
-        let over = match replaced.as_ref().and_then(|replaced| replaced.file()) {
-            _ if no_replace => Over::Nothing,
-            Some(old) if is_own => Over::Generation(old.current.id),
-            _ => Over::Anything,
-        };
+        let over = if no_replace { Over::Nothing } else { Over::Anything };
         let origin = Origin::Moved { of, entry: &entry, over };
         new_generation::start(call, &to, &from, origin).await?.enlist(call.process());
     } else {

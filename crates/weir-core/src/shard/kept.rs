@@ -1,0 +1,114 @@
+//! The committed generations that are kept behind one that has not committed, and going back to them.
+//!
+//! A rewrite keeps the version that it replaces. A rename keeps the versions at both of its ends: the
+//! target's is what a retry sees under the name, and the source's is *brought* along. All go with the
+//! next commit under that name, or with the name.
+
+use super::Shard;
+use crate::output::Output;
+use crate::{Answer, DirId, Entry, File, Former, GenId, Generation, Kind, Name, Refusal, State};
+
+#[derive(Default)]
+pub(super) struct Kept {
+    pub previous: Option<Box<Generation>>,
+    brought: Vec<Generation>,
+}
+
+impl Kept {
+    pub fn behind(self, current: Generation) -> File {
+        File { current: Generation { brought: self.brought, ..current }, previous: self.previous }
+    }
+}
+
+impl Shard {
+    /// Before edition 2, a rename kept one generation, and none kept its attributes.
+    pub(super) fn keeps_all(&self) -> bool {
+        self.following.edition >= 2
+    }
+
+    /// What is to be kept of the entry at `name`, which an unfinished generation is to succeed.
+    pub(super) fn kept_of(&self, dir: DirId, name: &Name, entry: &Entry) -> Kept {
+        let Some(File { mut current, previous }) = entry.file().cloned() else {
+            return Kept::default();
+        };
+        let brought = std::mem::take(&mut current.brought);
+        if !matches!(current.state, State::Committed(_)) {
+            return Kept { previous, brought };
+        }
+        let place = self.dir(dir).is_ok_and(|dir| dir.info.exists).then(|| (dir, name.clone()));
+        current.former = self.keeps_all().then(|| Box::new(Former { place, meta: entry.meta }));
+        Kept { previous: Some(Box::new(current)), brought }
+    }
+
+    /// What is kept after a rename of `source` over `target`.
+    pub(super) fn keep_both(&self, source: Kept, target: Kept, output: &mut Output) -> Kept {
+        let mut brought = Vec::from_iter(source.previous.map(|previous| *previous));
+        brought.extend(source.brought);
+        if brought.is_empty() {
+            // Otherwise these are overwritten by a file that is as safe, and a loop of renames
+            // would pile them up.
+            brought = target.brought;
+        }
+        let mut previous = target.previous.filter(|_| self.following.edition > 0);
+        if previous.is_none() && !brought.is_empty() {
+            previous = Some(Box::new(brought.remove(0)));
+        }
+        if !self.keeps_all() {
+            brought.drain(..).for_each(|source| output.release(&source));
+        }
+        // None of them has met the rule whose `save_to` would publish it.
+        brought.iter_mut().for_each(|generation| generation.saved = true);
+        Kept { previous, brought }
+    }
+
+    /// Puts the previous generation back in place of a failed one. A renamed file goes back to the
+    /// name that it came from, if that is free, and is otherwise kept on.
+    pub(super) fn restore(&mut self, dir: DirId, name: Name, output: &mut Output) -> Answer {
+        let failed = self.entry(dir, &name)?;
+        let current = &failed.file().ok_or(Refusal::IsDir)?.current;
+        if !matches!(current.state, State::Failed(_)) {
+            return Err(Refusal::Invalid("it has not failed".into()));
+        }
+        let mut brought = current.brought.clone();
+        let mut entry = (failed.rolled_back())
+            .ok_or_else(|| Refusal::Invalid("it has no earlier generation".into()))?;
+        let origin = brought.first().and_then(|source| self.way_back(source));
+        let source = origin.is_some().then(|| brought.remove(0));
+        if let Kind::File(File { current, .. }) = &mut entry.kind {
+            (current.saved, current.brought) = (false, brought);
+        }
+        let Some(((from_dir, from), source)) = origin.zip(source) else {
+            return self.enter(dir, &name, entry, output);
+        };
+        // `enter` would release the generation that is only moving.
+        let old = self.put(dir, &name, Some(entry), output).ok_or(Refusal::Leaving)?;
+        old.file().inspect(|failed| output.release(&failed.current));
+        let meta = source.former.as_ref().map_or(old.meta, |former| former.meta);
+        let current = Generation { former: None, saved: false, ..source };
+        let (inode, kind) = (self.new_inode(output), Kind::File(File { current, previous: None }));
+        self.put(from_dir, &from, Some(Entry { inode, version: 0, meta, kind }), output);
+        self.note_crossing(dir, from_dir, output);
+        self.entry(dir, &name).map(crate::Outcome::Entry)
+    }
+
+    fn way_back(&self, source: &Generation) -> Option<(DirId, Name)> {
+        let (dir, name) = source.former.as_ref()?.place.clone()?;
+        matches!(self.vacancy(dir, &name, true), Ok(None)).then_some((dir, name))
+    }
+
+    pub(super) fn undo(
+        &mut self,
+        dir: DirId,
+        name: Name,
+        failed: GenId,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        let entry = self.entry(dir, &name).map_err(|_| Refusal::Changed)?;
+        let file = entry.file().filter(|file| file.current.id == failed).ok_or(Refusal::Changed)?;
+        match (&file.current.state, &file.previous) {
+            (State::Failed(_), Some(_)) => self.restore(dir, name, output).map(drop),
+            (State::Failed(_), None) => self.unlink(dir, name, None, output),
+            _ => Err(Refusal::Changed),
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! The committed versions that are kept behind a rewrite or a rename, and going back to them.
+
+use crate::{attempt, cluster, holders};
+
+const RULES: &str =
+    "[[files]]\npath = 'raw-*'\ncommit = 'close'\n[[files]]\npath = 'done-*'\ncommit = 'exit'";
+
+/// `line` renames `from` over `to` on a node that is then lost.
+fn both_ends_outlive(line: &str, from: &str, to: &str) {
+    let cluster = cluster(4, RULES).start();
+    cluster.task(1, "make", &format!("echo source > {from}; echo target > {to}")).succeeds();
+    let mut task = cluster.task(0, "w", &format!("{line}; echo renamed; read -r"));
+    task.wait_for_output("renamed");
+    cluster.kill(0);
+    cluster.wait_state(1, to, "failed");
+    cluster.weir(&["salvage", "--restore", to]).succeeds();
+    assert_eq!(cluster.task(2, "r", &format!("cat {from} {to}")).succeeds(), "source\ntarget\n");
+    assert!(!holders(&cluster, from).is_empty());
+}
+
+#[test]
+fn an_edited_file_that_is_renamed_over_another_keeps_both() {
+    both_ends_outlive("echo more >> a; mv a b", "a", "b");
+}
+
+#[test]
+fn a_committed_file_that_is_renamed_to_a_later_rule_keeps_both() {
+    both_ends_outlive("mv raw-a done-a", "raw-a", "done-a");
+}
+
+#[test]
+fn a_restored_file_has_its_old_time() {
+    let cluster = cluster(3, "").start();
+    cluster.task(0, "make", "echo old > f; touch -d @1000000 f").succeeds();
+    attempt(&cluster, 0, "one", "echo half > f; exit 1").fails();
+    cluster.weir(&["salvage", "--restore", "f"]).succeeds();
+    assert_eq!(cluster.task(1, "r", "cat f; stat -c %Y f").succeeds(), "old\n1000000\n");
+}
+
+#[test]
+fn a_retry_sees_the_old_time_with_the_old_bytes() {
+    let cluster = cluster(3, "").start();
+    cluster.task(0, "make", "echo old > f; touch -d @1000000 f").succeeds();
+    attempt(&cluster, 0, "one", "echo half > f; exit 1").fails();
+    assert_eq!(attempt(&cluster, 0, "one", "cat f; stat -c %Y f").succeeds(), "old\n1000000\n");
+}
+
+#[test]
+fn a_rename_over_a_rewrite_keeps_the_version_behind_that() {
+    both_ends_outlive("echo half > done-a; mv raw-a done-a", "raw-a", "done-a");
+}

@@ -1,0 +1,27 @@
+//! When a copy may go: only once its user has removed the file, or its successor is as safe.
+
+mod kept;
+
+use serde_json::Value;
+use weir_testkit::{Builder, Cluster, Running};
+
+const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+
+fn cluster(nodes: usize, rules: &str) -> Builder {
+    Cluster::builder(WEIR, rules).nodes(nodes)
+}
+
+/// Like [`Cluster::task`], with `--task id`.
+fn attempt(cluster: &Cluster, node: usize, id: &str, line: &str) -> Running {
+    let line = format!("cd \"$WEIR_MOUNT\"; {line}");
+    let run = ["run", "--step", "w", "--node", cluster.name(node), "--task", id];
+    cluster.spawn_weir(&[&run[..], &["--", "bash", "-eo", "pipefail", "-c", &line]].concat())
+}
+
+/// The nodes that the catalog lists for a file.
+fn holders(cluster: &Cluster, path: &str) -> Vec<usize> {
+    let listed: Value =
+        serde_json::from_str(&cluster.weir(&["ls", "--json", path]).succeeds()).unwrap();
+    let names = listed[0]["nodes"].as_array().cloned().unwrap_or_default();
+    (0..cluster.node_count()).filter(|&node| names.contains(&cluster.name(node).into())).collect()
+}
