@@ -1,9 +1,6 @@
 //! Starting and stopping a server, and the parts of its API that need no logic of their own.
 
-use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -21,6 +18,7 @@ use weir_rules::Pipeline;
 use weir_store::{Store, Usage};
 
 use crate::clock;
+use crate::data_dir::DataDir;
 use crate::links::Links;
 use crate::log::{Log, Owner};
 use crate::random::random;
@@ -30,9 +28,6 @@ use crate::save::Saves;
 use crate::shell::Shell;
 use crate::standby::StandbyThread;
 use crate::tasks::Tasks;
-
-const CATALOG_DIR: &str = "catalog";
-const SPILL_DIR: &str = "spill";
 
 /// After saving, the whole cluster is about to stop. The first node to do so looks like a crash, and
 /// repairing it would only put third copies on disk.
@@ -61,8 +56,7 @@ pub(crate) struct Parts {
     net: Net,
     cluster: Cluster,
     spec: NodeSpec,
-    /// Locked against a second server.
-    data_dir: File,
+    data_dir: DataDir,
 }
 
 impl Node {
@@ -78,7 +72,7 @@ impl Node {
         let in_data_dir = |cause: io::Error| {
             io::Error::new(cause.kind(), format!("data_dir {:?}: {cause}", spec.data_dir))
         };
-        let data_dir = occupy(&spec.data_dir).map_err(in_data_dir)?;
+        let data_dir = DataDir::occupy(&spec.data_dir).map_err(in_data_dir)?;
         let net = Net::new(&cluster, Some(id))?;
         // The runtime's workers may all be waiting for the core, and the standby must be reached.
         let tasks = Tasks::new();
@@ -87,12 +81,11 @@ impl Node {
         let listener = port.runtime.spawn(async move { listening.listen().await }).await??;
 
         let owner = Owner { cluster: cluster.fingerprint(), node: id };
-        let log_dir = spec.data_dir.join(CATALOG_DIR);
+        let log_dir = data_dir.catalog();
         let records = Log::recover(&log_dir, owner).map_err(in_data_dir)?;
         let (memory_bytes, spill_bytes) = (net.settings().memory_bytes, net.settings().spill_bytes);
         let (store, copies) =
-            Store::open(&spec.data_dir.join(SPILL_DIR), memory_bytes, spill_bytes)
-                .map_err(in_data_dir)?;
+            Store::open(&data_dir.spill(), memory_bytes, spill_bytes).map_err(in_data_dir)?;
         store.cap_process();
         let disk = Recovered { logs: records.to_logs(), copies: copies.clone() };
         let core = Core::new(config(&cluster, &spec, catalog_bytes(&net)), disk, clock::now());
@@ -290,43 +283,6 @@ impl Node {
 
     pub(crate) fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
         self.0.tasks.spawn(work);
-    }
-}
-
-/// Deletes all that a stopped server keeps in `data_dir`. It gives [`io::ErrorKind::ResourceBusy`]
-/// while a server runs there, or another process is discarding it.
-pub fn discard(data_dir: &Path) -> io::Result<()> {
-    // Several may discard one folder at once, so this makes nothing, and minds nothing being gone.
-    let unless_gone = |done: io::Result<()>| match done {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        done => done,
-    };
-    let _lock = match lock(data_dir) {
-        Ok(dir) => dir,
-        Err(cause) => return unless_gone(Err(cause)),
-    };
-    let remove = |name| unless_gone(std::fs::remove_dir_all(data_dir.join(name)));
-    [CATALOG_DIR, SPILL_DIR].into_iter().try_for_each(remove)
-}
-
-/// Makes a server's folders, and locks them.
-fn occupy(data_dir: &Path) -> io::Result<File> {
-    for dir in [CATALOG_DIR, SPILL_DIR] {
-        DirBuilder::new().recursive(true).mode(0o700).create(data_dir.join(dir))?;
-    }
-    let dir = lock(data_dir)?;
-    dir.sync_all()?;
-    Ok(dir)
-}
-
-fn lock(data_dir: &Path) -> io::Result<File> {
-    let dir = File::open(data_dir)?;
-    match dir.try_lock() {
-        Ok(()) => Ok(dir),
-        Err(TryLockError::WouldBlock) => {
-            Err(io::Error::new(io::ErrorKind::ResourceBusy, "another server is using it"))
-        }
-        Err(TryLockError::Error(cause)) => Err(cause),
     }
 }
 

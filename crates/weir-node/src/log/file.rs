@@ -82,7 +82,9 @@ impl Place {
     }
 
     fn draft_with(&self, fill: impl FnOnce(&mut LogFile) -> io::Result<()>) -> io::Result<LogFile> {
-        let (file, salt) = (File::create(self.dir.join(DRAFT_NAME))?, crate::random::random());
+        let file =
+            weir_store::private().create(true).truncate(true).open(self.dir.join(DRAFT_NAME))?;
+        let salt = crate::random::random();
         file.write_all_at(&format::header(self.owner, salt), 0)?;
         let (end, (live_bytes, live_from)) = (HEADER_BYTES, Default::default());
         #[rustfmt::skip]

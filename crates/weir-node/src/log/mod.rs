@@ -47,8 +47,19 @@ struct Queue {
 }
 
 impl Log {
+    /// Refuses a log in `dir` that is not `owner`'s to read or to discard.
+    pub fn check_owner(dir: &Path, owner: Owner) -> io::Result<()> {
+        match Place::new(dir, owner).read(Some(format::HEADER_BYTES)) {
+            Err(Unreadable::Foreign(cause)) => {
+                Err(io::Error::other(format!("cannot use {}: {cause}", file::NAME)))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Reads the log in `dir`. A damaged one counts as none, and another's is an error.
     pub fn recover(dir: &Path, owner: Owner) -> io::Result<Records> {
+        Self::check_owner(dir, owner)?;
         let name = file::NAME;
         match Place::new(dir, owner).read(None) {
             Ok(records) => Ok(records),
@@ -61,13 +72,10 @@ impl Log {
             {
                 Err(io::Error::new(cause.kind(), format!("cannot read {name}: {cause}")))
             }
-            Err(Unreadable::Foreign(cause)) => {
-                Err(io::Error::other(format!("cannot use {name}: {cause}")))
-            }
             Err(cause) => {
                 tracing::error!(
                     "discarding {:?}, to catch up from other nodes: {cause}",
-                    dir.join(name)
+                    weir_store::shown(&dir.join(name))
                 );
                 Ok(Records::default())
             }

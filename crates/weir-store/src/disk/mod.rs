@@ -337,10 +337,13 @@ pub fn available_bytes(dir: &Path) -> io::Result<u64> {
     Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
 }
 
-/// Options for writing a file that only its owner can read.
+/// Only the owner can read such a file. The sticky bit has systemd's cleaning of `/var/tmp` spare it.
+pub const PRIVATE_MODE: u32 = 0o1600;
+
+/// Options for writing a file with [`PRIVATE_MODE`].
 pub fn private() -> OpenOptions {
     let mut options = OpenOptions::new();
-    options.write(true).mode(0o600);
+    options.write(true).mode(PRIVATE_MODE);
     options
 }
 
@@ -369,5 +372,13 @@ pub fn has_header(file: &File) -> io::Result<bool> {
 }
 
 pub fn about(path: &Path, error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("{path:?}: {error}"))
+    io::Error::new(error.kind(), format!("{:?}: {error}", shown(path)))
+}
+
+/// For messages: where a path is that goes through one of this process's descriptors.
+pub fn shown(path: &Path) -> PathBuf {
+    let link = path.ancestors().find(|link| link.parent() == Some("/proc/self/fd".as_ref()));
+    let real =
+        link.and_then(|link| Some(link.read_link().ok()?.join(path.strip_prefix(link).ok()?)));
+    real.unwrap_or_else(|| path.into())
 }
