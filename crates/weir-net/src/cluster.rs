@@ -5,7 +5,7 @@
 use std::collections::HashSet;
 use std::fs::{self, DirBuilder};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -13,11 +13,14 @@ use serde::{Deserialize, Serialize};
 use weir_core::NodeId;
 
 use crate::secret::Secret;
+use crate::trust;
 
 const FORMAT: u32 = 1;
 const CLUSTER_FILE: &str = "cluster.toml";
 const SECRET_FILE: &str = "secret";
 const RULES_FILE: &str = "pipeline.toml";
+/// Marks the files of a cluster that is half made, or half removed, as weir's to replace.
+const UNFINISHED_FILE: &str = ".weir-unfinished";
 
 #[derive(Clone, Debug)]
 pub struct Cluster {
@@ -77,7 +80,9 @@ pub enum ClusterError {
     Missing(PathBuf),
     #[error("there is already a cluster in {0:?}")]
     Exists(PathBuf),
-    #[error("a new cluster would overwrite {0:?}; give it a folder of its own with --cluster")]
+    #[error(
+        "a new cluster would overwrite {0:?}; give it a folder of its own with --cluster, or put back the cluster.toml that belongs here"
+    )]
     InTheWay(PathBuf),
     #[error("{path:?}: {cause}")]
     Io { path: PathBuf, cause: io::Error },
@@ -99,18 +104,29 @@ impl Cluster {
         dir.join(CLUSTER_FILE).exists()
     }
 
-    /// Refuses a folder in which somebody else's files have the names of a cluster's. The secret is
-    /// written first and removed last, so it marks even a half-made folder as weir's.
-    pub fn check_unclaimed(dir: &Path) -> Result<(), ClusterError> {
-        let secret = fs::read_to_string(dir.join(SECRET_FILE));
-        if secret.is_ok_and(|text| Secret::parse(&text).is_some()) {
-            return Ok(());
-        }
+    /// Has `write` put a cluster's files in `dir`, unless any that is there has the name of one. Only
+    /// what a call that was cut short has left may be replaced.
+    pub fn fill<E: From<ClusterError>>(
+        dir: &Path,
+        write: impl FnOnce() -> Result<(), E>,
+    ) -> Result<(), E> {
         let mut paths =
             [SECRET_FILE, RULES_FILE, CLUSTER_FILE].map(|name| dir.join(name)).into_iter();
-        paths
-            .find(|path| path.is_symlink() || path.exists())
-            .map_or(Ok(()), |path| Err(ClusterError::InTheWay(path)))
+        let is_unfinished = trust::read_own(&dir.join(UNFINISHED_FILE)).is_ok();
+        match paths.find(|path| path.symlink_metadata().is_ok()) {
+            Some(path) if !is_unfinished => Err(ClusterError::InTheWay(path).into()),
+            _ => unfinished_during(dir, write),
+        }
+    }
+
+    /// Makes `dir` a folder without a cluster.
+    pub fn remove(dir: &Path) -> Result<(), ClusterError> {
+        let remove = |name| match fs::remove_file(dir.join(name)) {
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(failed(dir)(cause)),
+            _ => Ok(()),
+        };
+        let names = [CLUSTER_FILE, RULES_FILE, SECRET_FILE];
+        unfinished_during(dir, || names.into_iter().try_for_each(remove))
     }
 
     /// Makes the folder, with a new secret. Relative paths in `nodes` start from it.
@@ -123,14 +139,15 @@ impl Cluster {
         if Self::exists(dir) {
             return Err(ClusterError::Exists(dir.into()));
         }
-        Self::check_unclaimed(dir)?;
         DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(failed(dir))?;
         let dir = fs::canonicalize(dir).map_err(failed(dir))?;
         let secret = Secret::generate().map_err(failed(&dir))?;
         let cluster = Self { dir, settings, nodes, rules, secret, next_id: NodeId(0) };
         cluster.check()?;
-        cluster.write(SECRET_FILE, &cluster.secret.to_text(), 0o600)?;
-        cluster.save()?;
+        Self::fill(&cluster.dir, || {
+            cluster.write(SECRET_FILE, &cluster.secret.to_text(), 0o600)?;
+            cluster.save()
+        })?;
         Self::load(&cluster.dir)
     }
 
@@ -146,8 +163,9 @@ impl Cluster {
         })?;
         let rules = read(&dir.join(RULES_FILE), |text| Ok(text.to_owned()))?;
         for node in &mut nodes {
-            node.mount = dir.join(&node.mount);
-            node.data_dir = dir.join(&node.data_dir);
+            // A slash at the end would follow the link that a stopped server leaves.
+            node.mount = dir.join(&node.mount).components().collect();
+            node.data_dir = dir.join(&node.data_dir).components().collect();
         }
         let cluster = Self { dir, settings, nodes, rules, secret, next_id };
         cluster.check()?;
@@ -241,12 +259,23 @@ impl Cluster {
     }
 }
 
+fn unfinished_during<E: From<ClusterError>>(
+    dir: &Path,
+    change: impl FnOnce() -> Result<(), E>,
+) -> Result<(), E> {
+    let mark = dir.join(UNFINISHED_FILE);
+    let made = fs::File::options().create(true).append(true).mode(0o600).open(&mark);
+    made.map_err(failed(&mark))?;
+    change()?;
+    Ok(fs::remove_file(&mark).map_err(failed(&mark))?)
+}
+
 fn failed(path: &Path) -> impl FnOnce(io::Error) -> ClusterError {
     move |cause| ClusterError::Io { path: path.into(), cause }
 }
 
 fn read<T>(path: &Path, parse: fn(&str) -> Result<T, String>) -> Result<T, ClusterError> {
-    let text = fs::read_to_string(path).map_err(failed(path))?;
+    let text = trust::read_own(path).map_err(failed(path))?;
     parse(&text).map_err(|cause| ClusterError::Invalid { path: path.into(), cause })
 }
 

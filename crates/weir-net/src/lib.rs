@@ -9,6 +9,7 @@ mod listen;
 mod mounts;
 mod secret;
 mod tls;
+pub mod trust;
 
 pub use cluster::{Cluster, ClusterError, NodeSpec, Settings};
 pub use conn::{Conn, Lane};

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::net::{TcpListener, TcpStream};
+use rustix::net::RecvFlags;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_core::NodeId;
@@ -21,6 +23,12 @@ const BACKLOG: u32 = 4096;
 const MAX_HANDSHAKES: usize = 256;
 /// When all places are taken, a handshake this old makes way, so idlers cannot keep nodes out.
 const HANDSHAKE_GRACE: Duration = Duration::from_secs(1);
+/// Callers that come without a word have places of their own, and make way at once.
+const MAX_SILENT: usize = 32;
+/// For so long, the kernel holds back a caller that has sent nothing.
+const SILENCE_SECONDS: libc::c_int = 1;
+/// Fewer than any TLS hello has.
+const LEAST_HELLO_BYTES: usize = 64;
 const REFUSALS_LOGGED_A_MINUTE: u32 = 20;
 
 pub struct Listener {
@@ -50,7 +58,25 @@ async fn bind(address: &str) -> io::Result<TcpListener> {
     }
     let socket = socket_for(local)?;
     socket.bind(local)?;
+    defer_accept(&socket)?;
     socket.listen(BACKLOG)
+}
+
+fn defer_accept(socket: &TcpSocket) -> io::Result<()> {
+    let (value, size) =
+        (std::ptr::from_ref(&SILENCE_SECONDS).cast(), size_of::<libc::c_int>() as _);
+    let (level, option) = (libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT);
+    // SAFETY: the socket is open, and the value is an int, as the option takes.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, value, size) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+fn has_spoken(tcp: &TcpStream) -> bool {
+    let mut start = [0; LEAST_HELLO_BYTES];
+    let peeked = rustix::net::recv(tcp, &mut start[..], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+    peeked.is_ok_and(|(bytes, _)| bytes == LEAST_HELLO_BYTES)
 }
 
 impl Listener {
@@ -63,9 +89,10 @@ impl Listener {
     pub async fn serve(self, handler: impl Fn(Lane, Option<NodeId>, Conn) + Send + Sync + 'static) {
         let handler = Arc::new(handler);
         let refusals = Arc::new(Refusals(Mutex::new((Instant::now(), 0))));
-        let mut handshakes = VecDeque::new();
+        let (mut handshakes, mut silent) = (VecDeque::new(), VecDeque::new());
         loop {
-            make_room(&mut handshakes).await;
+            make_room(&mut handshakes, MAX_HANDSHAKES, HANDSHAKE_GRACE).await;
+            make_room(&mut silent, MAX_SILENT, Duration::ZERO).await;
             let (tcp, caller) = match self.socket.accept().await {
                 Ok(accepted) => accepted,
                 Err(cause) => {
@@ -74,6 +101,7 @@ impl Listener {
                     continue;
                 }
             };
+            let places = if has_spoken(&tcp) { &mut handshakes } else { &mut silent };
             let greeted = within(HANDSHAKE_LIMIT, greet(self.net.clone(), self.me, tcp));
             let (handler, refusals) = (handler.clone(), refusals.clone());
             let task = tokio::spawn(async move {
@@ -85,7 +113,7 @@ impl Listener {
                     }
                 }
             });
-            handshakes.push_back((Instant::now(), task));
+            places.push_back((Instant::now(), task));
         }
     }
 }
@@ -102,13 +130,18 @@ fn hung_up(cause: &io::Error) -> bool {
     matches!(cause.kind(), UnexpectedEof | ConnectionReset | BrokenPipe)
 }
 
-async fn make_room(handshakes: &mut VecDeque<(Instant, JoinHandle<()>)>) {
+async fn make_room(
+    handshakes: &mut VecDeque<(Instant, JoinHandle<()>)>,
+    places: usize,
+    grace: Duration,
+) {
     handshakes.retain(|(_, task)| !task.is_finished());
-    if handshakes.len() >= MAX_HANDSHAKES
+    if handshakes.len() >= places
         && let Some((began, mut oldest)) = handshakes.pop_front()
-        && timeout_at(began + HANDSHAKE_GRACE, &mut oldest).await.is_err()
+        && (grace.is_zero() || timeout_at(began + grace, &mut oldest).await.is_err())
     {
         oldest.abort();
+        let _ = oldest.await;
     }
 }
 

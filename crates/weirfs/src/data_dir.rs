@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
-use weir_net::NodeSpec;
+use weir_net::{Cluster, NodeSpec};
 
-use crate::{folder, record_files, text};
+use crate::{private, record_files, text};
 
 const FILE_NAME: &str = "lock";
 const SERVED_NAME: &str = "discarded";
@@ -23,7 +23,7 @@ pub struct Lock {
 pub fn lock(data_dir: &Path) -> Result<Lock> {
     let shown = text::path(data_dir);
     let open = || {
-        folder::make_private(data_dir)?;
+        private::make(data_dir)?;
         anyhow::Ok(File::create(data_dir.join(FILE_NAME))?)
     };
     let file = open().with_context(|| format!("cannot use {shown} as the node's data_dir"))?;
@@ -42,8 +42,17 @@ pub fn holder(data_dir: &Path) -> Option<Pid> {
     fcntl_getlk(file, &Flock::from(FlockType::WriteLock)).ok()??.pid
 }
 
+/// Refuses a `data_dir` that another user owns, or in which another cluster or node keeps its files.
+pub fn check(cluster: &Cluster, node: &NodeSpec) -> Result<()> {
+    private::check(&node.data_dir)?;
+    weir_node::check_data_dir(cluster, node).with_context(|| {
+        format!("the data_dir of {}, {}, is left as it is", node.name, text::path(&node.data_dir))
+    })
+}
+
 /// Deletes all that a stopped server kept. Anything else in `data_dir` is not weir's to delete.
 pub async fn wipe(data_dir: &Path) -> Result<()> {
+    private::check(data_dir)?;
     // Another process that is wiping it lets go in a moment. A server does not.
     let deadline = Instant::now() + Duration::from_secs(2);
     while let Err(error) = weir_node::discard(data_dir) {
@@ -66,20 +75,21 @@ pub async fn wipe(data_dir: &Path) -> Result<()> {
 /// could otherwise win an election in the cluster that is founded next.
 pub fn condemn(cluster_dir: &Path, node: &NodeSpec) -> Result<()> {
     let path = sentence_path(cluster_dir, node);
-    folder::write(&path, &fastrand::u64(..).to_string())
+    private::write(&path, &fastrand::u64(..).to_string())
         .with_context(|| format!("cannot leave word for {} in {}", node.name, text::path(&path)))
 }
 
 /// Empties a node's `data_dir`, once for each time that it was condemned. The caller holds its lock.
-pub fn serve_sentence(cluster_dir: &Path, node: &NodeSpec) -> Result<()> {
+pub fn serve_sentence(cluster: &Cluster, node: &NodeSpec) -> Result<()> {
     let served = node.data_dir.join(SERVED_NAME);
-    let sentence = match std::fs::read_to_string(sentence_path(cluster_dir, node)) {
+    let sentence = match weir_net::trust::read_own(&sentence_path(&cluster.dir, node)) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
         sentence => sentence?,
     };
     if std::fs::read_to_string(&served).ok().as_ref() != Some(&sentence) {
+        check(cluster, node)?;
         weir_node::discard(&node.data_dir)?;
-        folder::write(&served, &sentence)?;
+        private::write(&served, &sentence)?;
     }
     Ok(())
 }

@@ -1,9 +1,7 @@
 //! Making and editing the cluster's folder.
 
-use std::fs::{DirBuilder, File};
-use std::io::Write;
+use std::fs::File;
 use std::net::IpAddr;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
@@ -14,7 +12,7 @@ use weir_net::{Cluster, NodeSpec, Settings};
 use weir_store::Limits;
 
 use crate::paths::Mounts;
-use crate::{host, rules, text};
+use crate::{host, private, rules, text};
 
 pub const LEAST_NODES: usize = 3;
 pub const MOST_NODES: usize = 4096;
@@ -104,6 +102,7 @@ impl Recipe {
     ) -> Result<Cluster> {
         Self::check_count(places.len())?;
         let dir = &std::path::absolute(dir)?;
+        private::check(dir)?;
         // Two clusters may be given the same scratch folder.
         let scratch = format!("weir-{:08x}", fastrand::u32(..));
         let home = site.as_ref().map_or(dir.clone(), |_| Path::new(LOCAL_DISK).join(&scratch));
@@ -268,49 +267,6 @@ pub fn host_in(address: &str) -> &str {
     address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']))
 }
 
-/// Whether `folder` is one that weir has named, in a place that other users can write to.
-pub fn is_scratch(folder: &Path) -> bool {
-    let number = folder.file_name().and_then(|name| name.to_str()?.strip_prefix("weir-"));
-    number.is_some_and(|number| number.len() == 8 && u32::from_str_radix(number, 16).is_ok())
-}
-
-/// Makes `dir` and its missing parents for their owner only.
-pub fn make_private(dir: &Path) -> Result<()> {
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
-    made.with_context(|| format!("cannot make the folder {}", text::path(dir)))?;
-    // Another user who saw its name on one host could have made it first on the next.
-    for scratch in dir.ancestors().filter(|folder| is_scratch(folder)) {
-        let is_ours = scratch.symlink_metadata()?.uid() == rustix::process::geteuid().as_raw();
-        ensure!(is_ours, "{} belongs to another user", text::path(scratch));
-    }
-    Ok(())
-}
-
-/// Lets all users pass through, but not list, the folders that weir has made above `mount`.
-pub fn open_way_to(mount: &Path, cluster_dir: &Path) -> Result<()> {
-    let is_ours =
-        |folder: &&Path| folder.starts_with(cluster_dir) || folder.ancestors().any(is_scratch);
-    for folder in mount.ancestors().skip(1).take_while(is_ours) {
-        make_private(folder)?;
-        let mode = folder.metadata()?.mode() | 0o011;
-        std::fs::set_permissions(folder, PermissionsExt::from_mode(mode))
-            .with_context(|| format!("cannot let other users through {}", text::path(folder)))?;
-    }
-    Ok(())
-}
-
-/// Replaces a file in one step, with one that only its owner can read.
-pub fn write(path: &Path, content: &str) -> Result<()> {
-    let write = || {
-        let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
-        file.write_all(content.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        anyhow::Ok(File::open(path.with_file_name("."))?.sync_all()?)
-    };
-    write().with_context(|| format!("cannot write {}", text::path(path)))
-}
-
 /// Names become parts of paths and of command lines.
 fn is_name(name: &str) -> bool {
     name.starts_with(|first: char| first.is_ascii_alphanumeric())
@@ -320,8 +276,8 @@ fn is_name(name: &str) -> bool {
 /// Keeps other commands from changing the cluster until it is dropped. A folder that is read-only
 /// cannot be changed, and needs no lock.
 pub fn lock(dir: &Path) -> Result<Option<File>> {
-    make_private(dir)?;
-    let file = File::options().create(true).append(true).open(dir.join("lock"));
+    private::make(dir)?;
+    let file = private::file().append(true).open(dir.join("lock"));
     Ok(file.ok().filter(|file| file.lock().is_ok()))
 }
 

@@ -19,6 +19,15 @@ pub fn die_before_servers() {
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
 }
 
+/// Makes `signal` do nothing to this process and its children.
+pub fn ignore(signal: i32) -> std::io::Result<()> {
+    // SAFETY: an ignored signal runs no code of ours.
+    match unsafe { libc::signal(signal, libc::SIG_IGN) } {
+        libc::SIG_ERR => Err(std::io::Error::last_os_error()),
+        _ => Ok(()),
+    }
+}
+
 /// Whether `address`, a `host:port`, is one of this host's own.
 pub fn owns(address: &str) -> bool {
     address

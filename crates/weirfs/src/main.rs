@@ -15,6 +15,7 @@ mod kernel;
 mod launch;
 mod mountpoint;
 mod paths;
+mod private;
 mod record_files;
 mod rules;
 mod server;

@@ -1,6 +1,8 @@
-//! From the paths that people type to paths inside the mount. No mount is touched: it may be dead.
+//! From the paths that people type to paths inside the mount. A mount may be dead, so it is touched
+//! only where nothing else can tell.
 
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -11,13 +13,47 @@ use crate::text;
 
 /// Takes a path through any node's mount, or one that starts from the top of the mount.
 pub fn inside(cluster: &Cluster, path: &Path) -> Result<Name> {
-    let absolute =
-        std::path::absolute(if path.as_os_str().is_empty() { Path::new(".") } else { path });
-    let absolute = absolute.ok().and_then(|absolute| without_dots(&absolute));
-    match absolute.and_then(|absolute| cluster.mount_of(&absolute)) {
+    let shown = text::path(path);
+    let mut absolute = match path.is_absolute() {
+        true => PathBuf::new(),
+        false => std::env::current_dir().with_context(|| {
+            format!("cannot tell where {shown} is, since the current directory is gone; `cd` again")
+        })?,
+    };
+    // Only the kernel knows where `..` leads after a name, which may be a link's.
+    let names: Vec<_> = path.components().collect();
+    let leading = names.iter().take_while(|name| !matches!(name, Component::Normal(_))).count();
+    let dots = names.iter().rposition(|name| *name == Component::ParentDir);
+    let (head, tail) = names.split_at(dots.map_or(0, |dots| dots + 1));
+    let has_inner_dots = head.len() > leading;
+    absolute.extend(head);
+    absolute = match has_inner_dots {
+        true => absolute.canonicalize().with_context(|| {
+            format!("cannot tell where `..` leads in {shown}; write the path without it")
+        })?,
+        false => without_dots(&absolute).unwrap_or_else(|| "/".into()),
+    };
+    absolute.extend(tail);
+    match cluster.mount_of(&absolute) {
         Some((_, relative)) => normalize(&relative),
-        None => normalize(path),
+        None => {
+            ensure!(!has_inner_dots, "{shown} leads out of the mount");
+            normalize(path)
+        }
     }
+}
+
+/// Refuses a current directory in a mount whose name has passed to another, as the kernel may not know.
+pub fn check_current_dir(cluster: &Cluster) -> Result<()> {
+    let Ok(name) = std::env::current_dir() else { return Ok(()) };
+    let identity = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
+    let is_named_so = || identity(&name).is_some_and(|it| Some(it) == identity(".".as_ref()));
+    ensure!(
+        cluster.mount_of(&name).is_none() || is_named_so(),
+        "the current directory is not {} any more; `cd` again",
+        text::path(&name)
+    );
+    Ok(())
 }
 
 /// A path from the top of the mount, in the form that rules are matched against.

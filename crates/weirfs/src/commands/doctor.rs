@@ -66,12 +66,13 @@ pub async fn run(dir: &Path, Args {}: Args) -> Result<()> {
                 &node.data_dir,
                 client.cluster.settings.spill_bytes.saturating_mul(here.len() as u64),
             );
-            let library = preload::install(&node.data_dir);
+            let library = preload::install(&client.cluster, node);
             let found = library
                 .as_ref()
                 .map_or_else(ToString::to_string, |path| text::path(path).to_string());
             let fix = "small calls are 20 times slower without it; it needs glibc, and a --data-dir \
-                       that is not noexec and has no space, `:` or `$` in its path";
+                       or home folder that no other user can change, is not noexec and has no space, \
+                       `:` or `$` in its path";
             findings.advise(library.is_ok(), "preloaded library", &found, fix);
         }
         check_peers(&mut findings, &client).await;

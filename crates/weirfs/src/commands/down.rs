@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, NodeState, Refused, Seen, Survey, Vitals};
+use crate::commands::steer;
 use crate::launch::local::{self, Process};
 use crate::launch::remote::Launcher;
 use crate::{data_dir, folder, text};
@@ -36,8 +37,10 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     // A paused server may hold the only copy of a file.
     processes.iter().for_each(|process| process.signal(Signal::CONT));
     let survey = finish_save_to(&client).await;
+    steer::remember_rules(&client.cluster, survey.overview.as_ref());
     let running: Vec<&NodeSpec> = survey.answering().map(|(node, _)| node).collect();
     let unheard = unheard(&survey, &here)?;
+    here.iter().try_for_each(|node| data_dir::check(&client.cluster, node))?;
     // A script that ends in this command must not delete its results because their disk was full.
     let discard = args.discard && survey.files().unsaved == 0 && !survey.may_hide_unsaved();
     if !args.discard {
@@ -57,7 +60,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     }
     let grace = if discard { Duration::from_secs(3) } else { SILENCE_PATIENCE };
     join_all(processes.iter().map(|process| process.end(grace))).await;
-    local::clear_here(&here, discard).await?;
+    local::clear_here(&client.cluster, &here, discard).await?;
     for (node, error) in &failures {
         eprintln!("weir: {} did not stop cleanly: {error:#}", node.name);
     }

@@ -6,14 +6,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tokio::time::{Instant, sleep};
 use weir_core::RootOp;
-use weir_net::NodeSpec;
+use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, NodeState, Seen, Survey};
 use crate::commands::up;
 use crate::folder::{self, LEAST_NODES, Place};
 use crate::launch::local::{self, Process};
 use crate::launch::ports::Ports;
-use crate::{host, launch, text};
+use crate::{data_dir, host, launch, text};
 
 #[derive(clap::Args)]
 pub struct AddArgs {
@@ -65,6 +65,9 @@ pub async fn add(dir: &Path, args: AddArgs) -> Result<()> {
 pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Result<()> {
     let client = Client::load(dir)?;
     let node = folder::node_named(&client.cluster, &name)?;
+    if host::owns(&node.address) {
+        data_dir::check(&client.cluster, node)?;
+    }
     client.serving_node().await?;
     let survey = Survey::take(&client).await;
     let staying = survey
@@ -90,19 +93,27 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
         Ok(work_left(seen).filter(|_| !force).or(copies_left(survey, seen, force)?))
     })
     .await?;
-    if seen.is_some_and(|seen| seen.member.is_some()) {
-        let remove = Ask::Change(RootOp::Remove { node: node.id });
-        // Asked through the node itself, this can take effect and be refused too.
-        if client.change(&remove).await.is_err() {
-            client.change(&remove).await?;
-        }
-    }
+    // No `weir up` may start it again until it is out of the folder.
+    let _lock = folder::lock(&client.cluster.dir)?;
+    remove(&client, node).await?;
     dismiss(&client, node).await?;
-    folder::edit(dir, |cluster| {
-        cluster.nodes.retain(|other| other.id != node.id);
-        Ok(())
-    })?;
+    // A server that was starting may have joined since.
+    remove(&client, node).await?;
+    let mut cluster = Cluster::load(dir)?;
+    cluster.nodes.retain(|other| other.id != node.id);
+    cluster.save()?;
     println!("{name} is drained and out of the cluster.");
+    Ok(())
+}
+
+/// Takes `node` off the roster, if it is there.
+async fn remove(client: &Client, node: &NodeSpec) -> Result<()> {
+    let overview = client.overview(client.serving_node().await?).await?;
+    let remove = Ask::Change(RootOp::Remove { node: node.id });
+    // Asked through the node itself, this can take effect and be refused too.
+    if overview.members.contains_key(&node.id) && client.change(&remove).await.is_err() {
+        client.change(&remove).await?;
+    }
     Ok(())
 }
 
@@ -179,7 +190,7 @@ async fn dismiss(client: &Client, node: &NodeSpec) -> Result<()> {
         process.end(Duration::from_secs(3)).await?;
     }
     if host::owns(&node.address) {
-        local::clear_here(&[node], true).await?;
+        local::clear_here(&client.cluster, &[node], true).await?;
     } else if stopped.is_err() {
         eprintln!(
             "weir: {} did not answer; stop it on its host, and delete {}",

@@ -19,6 +19,9 @@ pub struct Args {
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let client = Client::load(dir)?;
+    if args.paths.iter().any(|path| path.is_relative()) {
+        paths::check_current_dir(&client.cluster)?;
+    }
     let paths = args.paths.iter().map(|path| paths::inside(&client.cluster, path));
     let paths = paths.collect::<Result<Vec<_>>>()?;
     let (node, mut count) = (client.serving_node().await?, 0);

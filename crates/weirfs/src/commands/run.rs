@@ -116,7 +116,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         .args(&args.command[1..])
         .env("WEIR_MOUNT", &node.mount)
         .env("WEIR_CLUSTER", &cluster.dir);
-    preload::arrange(&mut command, Some(node).filter(|_| !args.no_preload));
+    preload::arrange(&mut command, &cluster, Some(node).filter(|_| !args.no_preload));
     let (ending, reaped) = match supervise(command) {
         Ok(Supervised { command: Ending::Exited(0), interrupted_by: Some(signal), reaped }) => {
             (Ending::Signalled(signal), reaped)

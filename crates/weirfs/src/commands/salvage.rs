@@ -53,8 +53,11 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
             eprintln!("{}", describe(&path, salvaged, bytes));
             return Ok(());
         }
-        let dest = if dest.is_dir() { dest.join(OsStr::from_bytes(path.split().1)) } else { dest };
+        let is_parent = dest.is_dir() && !path.is_empty();
+        let dest = if is_parent { dest.join(OsStr::from_bytes(path.split().1)) } else { dest };
         if is_folder {
+            let shown = text::path(&dest);
+            ensure!(!(is_parent && dest.is_symlink()), "{shown} is a link; name another place");
             return salvage.folder(&path, &dest).await;
         }
         let (mut conn, salvaged) = salvage.open(&path).await?;
@@ -115,6 +118,11 @@ impl Salvage<'_> {
                 for Listed { name, entry, .. } in page {
                     let (path, dest) = (dir.join(name), dest.join(paths::as_path(name)));
                     match &entry.kind {
+                        // What a link in DEST leads to is outside DEST.
+                        Kind::Dir(_) if dest.is_symlink() => {
+                            std::fs::remove_file(&dest)?;
+                            pending.push((path, dest));
+                        }
                         Kind::Dir(_) => pending.push((path, dest)),
                         Kind::Symlink(_) if dest.is_symlink() => {}
                         Kind::Symlink(link) => symlink(paths::as_path(&link.target), dest)?,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use tokio::time::{Instant, sleep};
 use weir_core::{RootOp, StepReport};
+use weir_net::Cluster;
 
 use crate::admin::{Ask, Client, Facts, Overview};
 use crate::{folder, paths, rules, text};
@@ -43,18 +44,28 @@ pub struct ResetArgs {
 
 pub async fn apply(dir: &Path, args: ApplyArgs) -> Result<()> {
     let rules = rules::for_servers(&args.file, &paths::Mounts::of(dir))?;
-    if !put_in_force(&Client::load(dir)?, rules.clone()).await? {
+    let client = Client::load(dir)?;
+    if !put_in_force(&client, rules).await? {
         println!("These rules are already in force.");
     }
-    let remember = |cluster: &mut weir_net::Cluster| {
-        cluster.rules = rules;
-        Ok(())
-    };
-    // The catalog has them now. The folder's copy only matters after `weir down --discard`.
-    if let Err(error) = folder::edit(dir, remember) {
+    // Whichever of two commands comes here last finds the rules that won.
+    let _lock = folder::lock(&client.cluster.dir)?;
+    let overview = async { client.overview(client.serving_node().await?).await };
+    remember_rules(&client.cluster, overview.await.ok().as_ref());
+    Ok(())
+}
+
+/// Copies the rules in force to the cluster's folder, whose lock the caller holds. That copy only
+/// matters after `weir down --discard`.
+pub fn remember_rules(cluster: &Cluster, overview: Option<&Overview>) {
+    let Some(overview) = overview.filter(|overview| overview.is_complete()) else { return };
+    let remembered = Cluster::load(&cluster.dir).and_then(|mut cluster| {
+        let before = std::mem::replace(&mut cluster.rules, overview.rules.text.to_string());
+        if before == cluster.rules { Ok(()) } else { cluster.save() }
+    });
+    if let Err(error) = remembered {
         eprintln!("weir: the cluster's folder keeps the old rules: {error:#}");
     }
-    Ok(())
 }
 
 /// Returns whether `rules` were new, once every shard goes by them.

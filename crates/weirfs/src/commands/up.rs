@@ -102,7 +102,7 @@ async fn forget_if_its_job_is_over(dir: &Path) -> Result<()> {
     if current.as_ref() == Some(&job) {
         return Ok(());
     }
-    if job.is_running().await || is_any_running(&Client::load(dir)?).await {
+    if !job.is_over().await? || is_any_running(&Client::load(dir)?).await {
         ensure!(
             current.is_none(),
             "the cluster in {} belongs to job {}; give this job its own with --cluster",
@@ -110,7 +110,7 @@ async fn forget_if_its_job_is_over(dir: &Path) -> Result<()> {
             job.id
         );
     } else {
-        remote::forget(dir);
+        remote::forget(dir)?;
         record_files::delete_all(dir);
     }
     Ok(())
@@ -123,7 +123,10 @@ async fn is_any_running(client: &Client) -> bool {
 async fn start_here(client: &Client, nodes: &[&NodeSpec], is_new: bool) -> Result<()> {
     let started = launch::start_here(client, nodes).await;
     if started.is_err() && is_new {
-        local::clear_here(nodes, true).await?;
+        // The cause of the failure comes first. What is not this cluster's stays.
+        if let Err(error) = local::clear_here(&client.cluster, nodes, true).await {
+            eprintln!("weir: {error:#}");
+        }
     }
     started
 }
@@ -148,7 +151,7 @@ async fn start_elsewhere(
     let started = started.await;
     if started.is_err() && is_new {
         launcher.clear(&client.cluster, nodes, true).await;
-        remote::forget(&client.cluster.dir);
+        remote::forget(&client.cluster.dir)?;
     }
     started
 }

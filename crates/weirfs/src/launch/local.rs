@@ -1,8 +1,7 @@
 //! Starting and ending server processes on this host.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -16,11 +15,12 @@ use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, Vitals};
 use crate::folder::log_path;
-use crate::{data_dir, mountpoint, text};
+use crate::{data_dir, mountpoint, private, text};
 
 /// Starts `node` unless it runs, and returns once its server answers. That needs no other node.
 /// A server that `is_kept` is left to the caller to end when its job does.
 pub async fn start(client: &Client, node: &NodeSpec, is_kept: bool) -> Result<()> {
+    data_dir::check(&client.cluster, node)?;
     let mut child = None;
     let mut pause = Duration::from_millis(5);
     loop {
@@ -44,8 +44,8 @@ pub async fn start(client: &Client, node: &NodeSpec, is_kept: bool) -> Result<()
 
 fn spawn(cluster: &Cluster, node: &NodeSpec, is_kept: bool) -> Result<Child> {
     let logs = cluster.dir.join("logs");
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(&logs);
-    let stderr = made.and_then(|()| File::create(log_path(cluster, node, "stderr")));
+    private::make(&logs)?;
+    let stderr = private::file().write(true).truncate(true).open(log_path(cluster, node, "stderr"));
     let stderr = stderr.with_context(|| format!("cannot write logs in {}", text::path(&logs)))?;
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("node").arg("--cluster").arg(&cluster.dir).arg(format!("--name={}", node.name));
@@ -110,8 +110,9 @@ impl Process {
 }
 
 /// Kills whichever of this host's `nodes` still run, and removes their mounts.
-pub async fn clear_here(nodes: &[&NodeSpec], discard: bool) -> Result<()> {
+pub async fn clear_here(cluster: &Cluster, nodes: &[&NodeSpec], discard: bool) -> Result<()> {
     let clear = async |node: &&NodeSpec| {
+        data_dir::check(cluster, node)?;
         if let Some(process) = Process::of(node) {
             process.end(Duration::ZERO).await?;
         }

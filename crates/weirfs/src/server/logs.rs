@@ -1,6 +1,5 @@
 //! The server's log: text or JSON, on standard error or in files of bounded size.
 
-use std::fs::OpenOptions;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
@@ -12,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
-use crate::text;
+use crate::{private, text};
 
 /// How many full log files are kept beside the current one.
 const OLD_FILES: usize = 3;
@@ -50,8 +49,8 @@ pub fn install(format: Format, file: Option<PathBuf>, limit_bytes: u64) -> Resul
 }
 
 fn rotating(file: PathBuf, limit_bytes: u64) -> Result<FileRotate<AppendCount>> {
-    let mut options = OpenOptions::new();
-    options.create(true).read(true).append(true);
+    let mut options = private::file();
+    options.read(true).append(true);
     options.open(&file).with_context(|| format!("cannot write the log {}", text::path(&file)))?;
     let limit = ContentLimit::BytesSurpassed((limit_bytes as usize / (OLD_FILES + 1)).max(1));
     Ok(FileRotate::new(file, AppendCount::new(OLD_FILES), limit, Compression::None, Some(options)))

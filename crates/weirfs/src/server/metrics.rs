@@ -1,60 +1,22 @@
 //! Prometheus metrics. They are gathered when asked for, so they cost the data path nothing.
 
 use std::fmt;
-use std::net::SocketAddr;
-use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
-use tiny_http::{Header, Response};
 use weir_core::Standing;
-use weir_net::{Cluster, NodeSpec};
 
 use super::Server;
 use crate::admin::{Overview, Traffic};
-use crate::{folder, text};
+use crate::text;
 
 /// How many members report on the whole cluster too. If all did, the catalog's load would grow
 /// with the square of the cluster.
 const REPORTERS: usize = 3;
-const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// In a cluster that is all on one host, each node takes the next port.
-pub fn bind(
-    mut address: SocketAddr,
-    cluster: &Cluster,
-    me: &NodeSpec,
-) -> Result<tiny_http::Server> {
-    let offset = if folder::is_local(cluster) { me.id.0 } else { 0 };
-    address.set_port(
-        address.port().checked_add(offset).context("--metrics leaves no port for this node")?,
-    );
-    tiny_http::Server::http(address)
-        .map_err(|error| anyhow!("cannot serve metrics on {address}: {error}"))
-}
-
-pub(super) fn serve(server: Arc<Server>, http: tiny_http::Server) {
-    std::thread::spawn(move || {
-        for request in http.incoming_requests() {
-            let response = match request.url().split('?').next() {
-                Some("/metrics") => {
-                    let header = Header::from_bytes("Content-Type", CONTENT_TYPE)
-                        .expect("the header is ASCII");
-                    Response::from_string(server.node.runtime().block_on(render(&server)))
-                        .with_header(header)
-                }
-                _ => Response::from_string("see /metrics\n").with_status_code(404),
-            };
-            // A scraper that has hung up will ask again.
-            let _ = request.respond(response);
-        }
-    });
-}
-
-async fn render(server: &Server) -> String {
+pub(super) async fn render(server: &Server) -> String {
     let mut families = Families::default();
     families.of_node(server);
     let me = server.node.incarnation();

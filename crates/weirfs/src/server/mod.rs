@@ -5,6 +5,7 @@ mod answers;
 mod circles;
 mod logs;
 mod metrics;
+mod metrics_port;
 mod options;
 pub mod record;
 mod tasks;
@@ -15,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use record::{Event, Record};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, OnceCell, SetOnce};
@@ -23,11 +24,12 @@ use weir_mount::Mount;
 use weir_net::{Cluster, NodeSpec};
 use weir_node::Node;
 
-use crate::{data_dir, folder, host, kernel, mountpoint, record_files, text};
+use crate::{data_dir, folder, host, kernel, mountpoint, private, record_files, text};
 
 pub use options::Options;
 const MOST_WORKERS: usize = 8;
 const MOUNT_IS_GONE: &str = "the mount was removed, so its server stops; `weir up` starts it again";
+const MOUNT_IS_CLOSED: &str = "its mount is closed, for it is stopping or a drain has begun; run `weir drain` again to finish that, or `kill` its server and run `weir up` to keep the node";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,6 +49,7 @@ pub struct Args {
 struct Server {
     node: Node,
     mount: Mount,
+    device: mountpoint::Device,
     record: Arc<Record>,
     circles: circles::Circles,
     running_tasks: AtomicU64,
@@ -54,23 +57,24 @@ struct Server {
     is_leaving: AtomicBool,
     /// How stopping went.
     stopped: OnceCell<Result<(), String>>,
-    /// A command has stopped the server and has been told how that went, or the mount is gone.
+    /// A command has stopped the server and has been told how that went.
     dismissed: Notify,
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<()> {
     weir_store::keep_heap_tight();
     kernel::check()?;
+    // A file above `ulimit -f` then gives an error, and does not end the server.
+    host::ignore(libc::SIGXFSZ)?;
     let mut cluster = Cluster::load(dir)?;
     cluster.settings.memory_bytes = folder::memory_here(&cluster);
     let spec = this_node(&cluster, args.name.as_deref())?.clone();
     let options = args.options.or_remembered(&cluster.dir)?;
     let _lock = data_dir::lock(&spec.data_dir)?;
-    data_dir::serve_sentence(&cluster.dir, &spec)
-        .context("cannot discard this node's old files")?;
+    data_dir::serve_sentence(&cluster, &spec).context("cannot discard this node's old files")?;
     let record_path = record_files::path(&cluster, &spec, args.log_file.is_some());
     if options.allow_other {
-        folder::open_way_to(&spec.mount, &cluster.dir)?;
+        private::open_way_to(&spec.mount, &cluster.dir)?;
     }
     logs::install(
         options.log_format.unwrap_or(logs::Format::Text),
@@ -114,8 +118,10 @@ async fn serve(
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut hangup = signal(SignalKind::hangup())?;
-    let metrics =
-        options.metrics.map(|address| metrics::bind(address, &cluster, &spec)).transpose()?;
+    let metrics = match options.metrics {
+        Some(address) => Some(metrics_port::bind(address, &cluster, &spec).await?),
+        None => None,
+    };
     let bind = |name| tasks::bind(&spec.data_dir, name).context("cannot make the control socket");
     if let Err(error) = weir_process::reports::listen() {
         tracing::info!("the kernel will not report processes' exits: {error}");
@@ -136,11 +142,13 @@ async fn serve(
     let mount = mountpoint::take_over(&spec.mount, shares_parent, |path| {
         Mount::start(node.clone(), path, &spec.mount, mount_options())
     })?;
+    let device = mountpoint::device(&spec.mount).context("cannot find the new mount")?;
     let recorder = record.clone();
     mount.on_file_event(move |event| recorder.add_file_event(event));
     let server = Arc::new(Server {
         node,
         mount,
+        device,
         record,
         circles: Default::default(),
         running_tasks: 0.into(),
@@ -154,7 +162,7 @@ async fn serve(
     let sampled = server.clone();
     tokio::spawn(async move { sampled.record.sample_waits(&sampled.mount).await });
     if let Some(metrics) = metrics {
-        metrics::serve(server.clone(), metrics);
+        tokio::spawn(metrics_port::serve(server.clone(), metrics));
     }
     let (version, mount) = (env!("CARGO_PKG_VERSION"), text::path(&spec.mount));
     tracing::info!(
@@ -199,31 +207,39 @@ impl Server {
         stopped.clone().map_err(anyhow::Error::msg)
     }
 
-    /// Without its mount, the server would show as healthy while tasks wrote to the bare folder.
+    /// Without its mount, the server would show as healthy while programs wrote to the bare folder.
+    /// One that is detached while in use stays connected, so it is looked for too.
     async fn mount_is_lost(&self) {
-        self.mount.disconnected().await;
+        let detached = async {
+            let changes = mountpoint::Changes::watch();
+            while self.mounted_at().await.is_some() {
+                changes.next().await;
+            }
+        };
+        tokio::select! {
+            () = self.mount.disconnected() => {}
+            () = detached => {}
+        }
         if self.is_leaving.load(Ordering::SeqCst) {
             std::future::pending().await
         }
         tracing::warn!("{MOUNT_IS_GONE}");
     }
 
-    /// A mount that is detached while in use stays connected, so it is looked for too.
+    async fn mounted_at(&self) -> Option<PathBuf> {
+        let (path, device) = (self.node.spec().mount.clone(), self.device);
+        tokio::task::spawn_blocking(move || mountpoint::find(&path, device)).await.ok()?
+    }
+
     async fn check_mount(&self) -> Result<()> {
-        let path = self.node.spec().mount.clone();
-        if !tokio::task::spawn_blocking(move || mountpoint::is_bare(&path)).await? {
-            return Ok(());
-        }
-        if !self.is_leaving.load(Ordering::SeqCst) {
-            tracing::warn!("{MOUNT_IS_GONE}");
-            self.dismissed.notify_one();
-        }
-        bail!(MOUNT_IS_GONE)
+        ensure!(!self.is_leaving.load(Ordering::SeqCst), MOUNT_IS_CLOSED);
+        ensure!(self.mounted_at().await.is_some(), MOUNT_IS_GONE);
+        Ok(())
     }
 
     async fn unmount(&self) -> Result<()> {
         self.is_leaving.store(true, Ordering::SeqCst);
-        let path = self.node.spec().mount.clone();
+        let path = self.mounted_at().await.unwrap_or_else(|| self.node.spec().mount.clone());
         tokio::task::spawn_blocking(move || mountpoint::remove(&path)).await?
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::logs::Format;
-use crate::{folder, text};
+use crate::{private, text};
 
 const FILE_NAME: &str = "servers.toml";
 
@@ -36,7 +36,7 @@ impl Options {
     /// These options, with those of the cluster in `dir` for whatever was not given.
     pub fn or_remembered(&self, dir: &Path) -> Result<Self> {
         let path = dir.join(FILE_NAME);
-        let read = || match std::fs::read_to_string(&path) {
+        let read = || match weir_net::trust::read_own(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(Self::default()),
             text => Ok(toml::from_str(&text?)?),
         };
@@ -54,7 +54,7 @@ impl Options {
         if merged == Self::default().or_remembered(dir)? {
             return Ok(());
         }
-        folder::write(&dir.join(FILE_NAME), &toml::to_string(&merged)?)
+        private::write(&dir.join(FILE_NAME), &toml::to_string(&merged)?)
     }
 }
 

@@ -114,7 +114,7 @@ async fn begin(
 ) -> Result<Task, String> {
     let spec = server.node.spec();
     let caller = socket.peer_cred().map_err(|error| error.to_string())?;
-    if ![0, rustix::process::geteuid().as_raw()].contains(&caller.uid()) {
+    if !weir_net::trust::is_trusted(caller.uid()) {
         return Err(format!("node {} belongs to another user", spec.name));
     }
     let pid = caller
@@ -148,12 +148,23 @@ async fn begin(
 fn similar_step(server: &Server, step: &str) -> Option<String> {
     let pipeline = server.node.pipeline();
     let names = pipeline.step_names();
-    let stem =
-        |name: &str| name.trim_end_matches(|letter: char| letter.is_ascii_digit()).to_owned();
-    let is_close = |name: &&&str| {
-        stem(name) != stem(step) && strsim::osa_distance(name, step) <= name.len() / 4
+    let similar = names.iter().find(|name| is_slip(&step.to_lowercase(), &name.to_lowercase()));
+    similar.filter(|_| !names.contains(step)).map(ToString::to_string)
+}
+
+/// Whether `typed` is `name` mistyped, cut short or spelt out. Steps that are numbered differ on purpose.
+fn is_slip(typed: &str, name: &str) -> bool {
+    let stem = |name: &str| name.trim_end_matches(|it: char| it.is_ascii_digit()).to_owned();
+    let abbreviates = |short: &str, long: &str| {
+        let mut letters = long.chars();
+        short.len() > 1
+            && short.chars().next() == long.chars().next()
+            && short.chars().all(|letter| letters.any(|other| other == letter))
     };
-    names.iter().find(is_close).filter(|_| !names.contains(step)).map(ToString::to_string)
+    abbreviates(typed, name)
+        || abbreviates(name, typed)
+        || typed == name
+        || stem(typed) != stem(name) && strsim::osa_distance(typed, name) <= name.len() / 3
 }
 
 fn report(report: TaskReport) -> Report {

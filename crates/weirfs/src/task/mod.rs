@@ -71,12 +71,16 @@ pub struct Report {
 }
 
 /// A short name for a node's socket. Socket addresses end at 108 bytes, and cluster folders can be
-/// deeper than that, so it goes through an open descriptor of the folder.
+/// deeper than that, so it goes through an open descriptor of the folder, which is no other user's.
 pub struct SocketPath(File);
 
 impl SocketPath {
     pub fn new(data_dir: &Path) -> io::Result<Self> {
-        File::open(data_dir).map(Self)
+        let refused = |cause| io::Error::new(io::ErrorKind::PermissionDenied, cause);
+        let folder = File::open(data_dir)?;
+        weir_net::trust::check_owner(&folder.metadata()?)?;
+        crate::private::check(data_dir).map_err(refused)?;
+        Ok(Self(folder))
     }
 
     /// Valid while `self` lives.

@@ -8,8 +8,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::fs::{Access, AtFlags, CWD, StatxFlags};
-use weir_net::NodeSpec;
+use weir_net::{Cluster, NodeSpec};
 use weir_preload::{DEVICE_VARIABLE, LIBRARY};
+
+use crate::private::{self, Exposure};
 
 const PREFIX: &str = "libweir-";
 /// The dynamic linker splits `LD_PRELOAD` at these, and has no way to escape them.
@@ -17,7 +19,7 @@ const SEPARATORS: &[u8] = b": ";
 
 /// Preloads the library for `node`'s mount, in place of any that an outer `weir run` did. Where
 /// that cannot be done, programs get the same answers from the mount.
-pub fn arrange(command: &mut Command, node: Option<&NodeSpec>) {
+pub fn arrange(command: &mut Command, cluster: &Cluster, node: Option<&NodeSpec>) {
     let inherited = std::env::var_os("LD_PRELOAD").unwrap_or_default();
     let mut libraries: Vec<OsString> =
         (inherited.as_bytes().split(|byte| SEPARATORS.contains(byte)))
@@ -26,7 +28,7 @@ pub fn arrange(command: &mut Command, node: Option<&NodeSpec>) {
             .map(Into::into)
             .collect();
     let device_variable = OsStr::from_bytes(DEVICE_VARIABLE.to_bytes());
-    match node.and_then(|node| install(&node.data_dir).ok().zip(device(&node.mount).ok())) {
+    match node.and_then(|node| install(cluster, node).ok().zip(device(&node.mount).ok())) {
         // It goes last, so that the user's own libraries still see every call.
         Some((library, device)) => {
             libraries.push(library.into());
@@ -46,19 +48,45 @@ pub fn arrange(command: &mut Command, node: Option<&NodeSpec>) {
     };
 }
 
+/// Puts the library where no other user can put another. A job that a task submits inherits its path,
+/// and may run on another host, or after the `data_dir` has gone.
+pub fn install(cluster: &Cluster, node: &NodeSpec) -> io::Result<PathBuf> {
+    let cache = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
+    let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache")));
+    let cache = cache.and_then(|cache| {
+        let home = || Ok::<_, io::Error>(cache.with_file_name("").canonicalize()?.join(".cache"));
+        Some(cache.canonicalize().or_else(|_| home()).ok()?.join("weir"))
+    });
+    let places = [
+        (node.data_dir.canonicalize().ok(), Exposure::Nothing),
+        (cache, Exposure::Nothing),
+        // weir never removes this one.
+        (Some(cluster.dir.clone()), Exposure::Make),
+    ];
+    let mut installed = Err(io::Error::other("other users could replace it"));
+    for (dir, allowed) in places {
+        if let Some(dir) = dir.filter(|dir| installed.is_err() && private::exposure(dir) <= allowed)
+        {
+            installed = install_in(&dir);
+        }
+    }
+    installed
+}
+
 /// A file outlives `weir run`, as its descendants may. Its name tells releases apart.
-pub fn install(data_dir: &Path) -> io::Result<PathBuf> {
+fn install_in(dir: &Path) -> io::Result<PathBuf> {
     let mut hash = DefaultHasher::new();
     hash.write(LIBRARY);
-    let path = data_dir.join(format!("{PREFIX}{:016x}.so", hash.finish()));
+    let path = dir.join(format!("{PREFIX}{:016x}.so", hash.finish()));
     let is_misread = |byte| SEPARATORS.contains(byte) || *byte == b'$';
     if LIBRARY.is_empty() || path.as_os_str().as_bytes().iter().any(is_misread) {
         return Err(io::ErrorKind::Unsupported.into());
     }
     // A power cut can leave the name without its bytes.
     if std::fs::read(&path).ok().as_deref() != Some(LIBRARY) {
+        private::make(dir).map_err(io::Error::other)?;
         let mode = std::os::unix::fs::PermissionsExt::from_mode(0o555);
-        let mut file = tempfile::Builder::new().permissions(mode).tempfile_in(data_dir)?;
+        let mut file = tempfile::Builder::new().permissions(mode).tempfile_in(dir)?;
         file.write_all(LIBRARY)?;
         file.persist(&path)?;
     }

@@ -6,7 +6,7 @@ use std::mem::MaybeUninit;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use nix::sys::signal::{SigSet, SigmaskHow, Signal, kill};
+use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::unistd::Pid;
 use rustix::process::{
@@ -16,9 +16,16 @@ use rustix::process::{
 use super::Ending;
 
 /// Signals that ask a program to stop. A task that was passed one has failed.
-const TERMINATING: [Signal; 4] = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGQUIT, Signal::SIGTERM];
-/// Signals that programs give a meaning of their own, such as a scheduler's warning.
-const OTHERS: [Signal; 4] = [Signal::SIGUSR1, Signal::SIGUSR2, Signal::SIGALRM, Signal::SIGWINCH];
+const TERMINATING: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM];
+/// Signals that are about this process itself: its faults, and job control. All others are passed on,
+/// since a scheduler's warning may be any of them.
+const OWN: [Signal; 12] = {
+    use Signal::*;
+    [
+        SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGPIPE, SIGSEGV, SIGSYS, SIGTRAP, SIGCONT, SIGTSTP,
+        SIGTTIN, SIGTTOU,
+    ]
+};
 const REAPED_REMEMBERED: usize = 1024;
 
 pub struct Supervised {
@@ -33,7 +40,8 @@ pub struct Supervised {
 pub fn supervise(mut command: Command) -> io::Result<Supervised> {
     set_child_subreaper(Some(getpid()))?;
     crate::host::die_before_servers();
-    let watched: SigSet = TERMINATING.into_iter().chain(OTHERS).chain([Signal::SIGCHLD]).collect();
+    let mut watched = SigSet::all();
+    OWN.into_iter().for_each(|signal| watched.remove(signal));
     // SAFETY: the default action runs no code of ours. Were SIGCHLD left ignored, as a launcher
     // may leave it, the kernel would throw the command's status away.
     unsafe { nix::sys::signal::signal(Signal::SIGCHLD, nix::sys::signal::SigHandler::SigDfl) }?;
@@ -63,8 +71,8 @@ fn relay(signals: &SignalFd, child: Pid) -> io::Result<Supervised> {
             Ok(None) | Err(nix::Error::EINTR) => continue,
             Err(error) => return Err(error.into()),
         };
-        let signal = Signal::try_from(info.ssi_signo as i32)?;
-        if signal == Signal::SIGCHLD {
+        let signal = info.ssi_signo as i32;
+        if signal == libc::SIGCHLD {
             match reap(child, &mut reaped) {
                 Some(command) => {
                     return Ok(Supervised { command, interrupted_by, reaped: reaped.into() });
@@ -73,14 +81,15 @@ fn relay(signals: &SignalFd, child: Pid) -> io::Result<Supervised> {
             }
         }
         if TERMINATING.contains(&signal) && !is_ignored(signal) {
-            interrupted_by.get_or_insert(signal as i32);
+            interrupted_by.get_or_insert(signal);
         }
         // A terminal's keys signal the whole foreground group, so the command has those already.
         let from_keys =
-            info.ssi_code == libc::SI_KERNEL && matches!(signal, Signal::SIGINT | Signal::SIGQUIT);
+            info.ssi_code == libc::SI_KERNEL && matches!(signal, libc::SIGINT | libc::SIGQUIT);
         if !from_keys {
             // This fails only for a command that has changed its user, which is then beyond reach.
-            let _ = kill(child, signal);
+            // SAFETY: it takes no pointer, and the child has not been collected.
+            unsafe { libc::kill(child.as_raw(), signal) };
         }
     }
 }
@@ -102,11 +111,11 @@ fn reap(child: Pid, reaped: &mut VecDeque<(u32, i32)>) -> Option<Ending> {
 }
 
 /// Whether whoever started this process, such as `nohup`, wanted `signal` to do nothing.
-fn is_ignored(signal: Signal) -> bool {
+fn is_ignored(signal: i32) -> bool {
     let mut action = MaybeUninit::<libc::sigaction>::zeroed();
     // SAFETY: with no new action this only fills in `action`, for which all zeros are valid too.
     unsafe {
-        libc::sigaction(signal as i32, std::ptr::null(), action.as_mut_ptr());
+        libc::sigaction(signal, std::ptr::null(), action.as_mut_ptr());
         action.assume_init().sa_sigaction == libc::SIG_IGN
     }
 }

@@ -11,16 +11,19 @@ use futures_util::future::try_join_all;
 use serde_json::Value;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{sleep, timeout};
-use weir_net::{Cluster, NodeSpec};
+use weir_net::{Cluster, NodeSpec, trust};
 
+use super::slurm::Job;
 use super::{Envelope, Facts, Nodes, Order, Reply, release};
 use crate::admin::{Ask, Client, Vitals};
 use crate::folder::{self, LEAST_NODES};
 use crate::launch::{self, local, ports};
-use crate::{data_dir, kernel, mountpoint, record_files, text};
+use crate::{data_dir, kernel, mountpoint, private, record_files, text};
 
 /// Slurm's default gives a job that has ended 30 s before it kills it.
 const LAST_SAVES: Duration = Duration::from_secs(20);
+/// How seldom Slurm is asked about a job that has outlived a SIGTERM. Every host asks.
+const SLOWEST_ASKING: Duration = Duration::from_secs(10);
 
 pub async fn run() -> Result<()> {
     let mut line = Vec::new();
@@ -51,21 +54,23 @@ async fn obey(envelope: Envelope<Value>, host: &str, stay: &mut Option<Stay>) ->
         Order::Describe { interface, data_dir } => {
             return Ok(serde_json::to_value(describe(interface.as_deref(), &data_dir)?)?);
         }
-        Order::Start { nodes, files, is_job } => {
+        Order::Start { nodes, files, job } => {
+            let is_job = job.is_some();
             deliver(&nodes, &files)?;
             let (cluster, here) = nodes.on(host)?;
-            if is_job {
+            if let Some(job) = job {
                 ignore_warnings()?;
-                let (client, job_ends) =
+                let (client, terminate) =
                     (Client::new(cluster.clone())?, signal(SignalKind::terminate())?);
-                *stay = Some(Stay { client, nodes: here.clone(), job_ends });
+                *stay = Some(Stay { client, nodes: here.clone(), job, terminate });
             }
             let client = Client::new(cluster)?;
             let started = try_join_all(here.iter().map(|node| local::start(&client, node, is_job)));
             timeout(launch::PATIENCE, started).await.map_err(|_| anyhow!(launch::SILENT))??;
         }
         Order::Clear { nodes, discard } => {
-            local::clear_here(&Vec::from_iter(&nodes.on(host)?.1), discard).await?;
+            let (cluster, here) = nodes.on(host)?;
+            local::clear_here(&cluster, &Vec::from_iter(&here), discard).await?;
         }
     }
     Ok(Value::Null)
@@ -73,12 +78,12 @@ async fn obey(envelope: Envelope<Value>, host: &str, stay: &mut Option<Stay>) ->
 
 /// Slurm sends a job's `--signal` to every process of every step. The servers inherit this.
 fn ignore_warnings() -> Result<()> {
-    use nix::sys::signal::Signal::{SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGXCPU};
-    for warning in [SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGXCPU] {
-        // SAFETY: an ignored signal runs no code of ours.
-        unsafe { nix::sys::signal::signal(warning, nix::sys::signal::SigHandler::SigIgn) }?;
-    }
-    Ok(())
+    use libc::{SIGALRM, SIGHUP, SIGINT, SIGIO, SIGPROF, SIGPWR, SIGQUIT};
+    use libc::{SIGUSR1, SIGUSR2, SIGVTALRM, SIGXCPU};
+    let usual = [SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGXCPU];
+    let rare =
+        [SIGIO, SIGPROF, SIGPWR, SIGVTALRM].into_iter().chain(libc::SIGRTMIN()..=libc::SIGRTMAX());
+    Ok(usual.into_iter().chain(rare).try_for_each(crate::host::ignore)?)
 }
 
 fn describe(interface: Option<&str>, data_dir: &Path) -> Result<Facts> {
@@ -124,18 +129,19 @@ fn deliver(nodes: &Nodes, files: &[(String, String)]) -> Result<()> {
             "its {} holds another cluster; run `weir down --discard` there, or choose a folder with --cluster",
             text::path(&nodes.dir)
         );
-        super::forget(&nodes.dir);
+        super::forget(&nodes.dir)?;
         record_files::delete_all(&nodes.dir);
     }
-    Cluster::check_unclaimed(&nodes.dir)?;
-    folder::make_private(&nodes.dir)?;
-    for (name, content) in files {
-        let path = nodes.dir.join(name);
-        if !fs::read_to_string(&path).is_ok_and(|held| held == *content) {
-            folder::write(&path, content)?;
-        }
-    }
-    Ok(())
+    private::make(&nodes.dir)?;
+    let is_held = |(name, content): &(String, String)| {
+        trust::read_own(&nodes.dir.join(name)).is_ok_and(|held| held == *content)
+    };
+    let write = || {
+        let mut lacking = files.iter().filter(|file| !is_held(file));
+        lacking.try_for_each(|(name, content)| private::write(&nodes.dir.join(name), content))
+    };
+    let is_ours = files.iter().any(|file| file.0 == "secret" && is_held(file));
+    if is_ours { write() } else { Cluster::fill(&nodes.dir, write) }
 }
 
 impl Nodes {
@@ -152,7 +158,8 @@ impl Nodes {
 struct Stay {
     client: Client,
     nodes: Vec<NodeSpec>,
-    job_ends: Signal,
+    job: Job,
+    terminate: Signal,
 }
 
 impl Stay {
@@ -164,12 +171,12 @@ impl Stay {
         };
         let has_job_ended = tokio::select! {
             () = discarded => false,
-            _ = self.job_ends.recv() => true,
+            () = job_ends(&self.job, &mut self.terminate) => true,
         };
         if has_job_ended {
             // The servers do not heed the job's SIGTERM, so that results can still be copied out.
             let _ = timeout(LAST_SAVES, self.finish_save_to()).await;
-            local::clear_here(&Vec::from_iter(&self.nodes), true).await?;
+            local::clear_here(&self.client.cluster, &Vec::from_iter(&self.nodes), true).await?;
         }
         self.nodes.iter().for_each(remove_folders);
         Ok(())
@@ -192,6 +199,16 @@ impl Stay {
     }
 }
 
+/// SIGTERM is also a warning, and the start of a preempted job's grace time. Only Slurm can tell.
+async fn job_ends(job: &Job, terminate: &mut Signal) {
+    terminate.recv().await;
+    let mut pause = Duration::from_millis(500);
+    while !job.is_over().await.unwrap_or(false) {
+        let _ = timeout(pause, terminate.recv()).await;
+        pause = (pause * 2).min(SLOWEST_ASKING);
+    }
+}
+
 /// Takes away the stopped mount's link, and the folders that weir made for the job.
 fn remove_folders(node: &NodeSpec) {
     if mountpoint::is_served(&node.mount).is_ok_and(|is_served| !is_served) {
@@ -201,7 +218,7 @@ fn remove_folders(node: &NodeSpec) {
         let made = path
             .ancestors()
             .skip(1)
-            .take_while(|folder| folder.ancestors().any(folder::is_scratch));
+            .take_while(|folder| folder.ancestors().any(private::is_scratch));
         made.for_each(|folder| _ = fs::remove_dir(folder));
     }
 }

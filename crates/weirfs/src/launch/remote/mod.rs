@@ -15,9 +15,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use weir_net::{Cluster, NodeSpec};
+use weir_net::{Cluster, NodeSpec, trust};
 
-use crate::{data_dir, folder, text};
+use crate::{data_dir, folder, private, text};
 
 const FILE_NAME: &str = "launch.toml";
 /// What a server needs of the cluster's folder. The file that makes it a cluster comes last.
@@ -57,7 +57,7 @@ enum Order {
     /// [`Facts`].
     Describe { interface: Option<String>, data_dir: PathBuf },
     /// `()`, once this host's servers answer.
-    Start { nodes: Nodes, files: Vec<(String, String)>, is_job: bool },
+    Start { nodes: Nodes, files: Vec<(String, String)>, job: Option<slurm::Job> },
     /// `()`, once they are gone with their mounts.
     Clear { nodes: Nodes, discard: bool },
 }
@@ -95,7 +95,7 @@ type Outcomes<T> = BTreeMap<String, Result<T>>;
 impl Launcher {
     pub fn load(dir: &Path) -> Result<Option<Self>> {
         let path = dir.join(FILE_NAME);
-        let read = || match std::fs::read_to_string(&path) {
+        let read = || match trust::read_own(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
             text => Ok(Some(toml::from_str(&text?)?)),
         };
@@ -103,19 +103,21 @@ impl Launcher {
     }
 
     fn save(&self, dir: &Path) -> Result<()> {
-        folder::write(&dir.join(FILE_NAME), &toml::to_string(self)?)
+        private::write(&dir.join(FILE_NAME), &toml::to_string(self)?)
     }
 
     /// Starts `nodes`, and names each that does not start.
     pub async fn start(&self, cluster: &Cluster, nodes: &[&NodeSpec]) -> Result<()> {
-        let read =
-            |name: String| Some((std::fs::read_to_string(cluster.dir.join(&name)).ok()?, name));
+        let read = |name: String| Some((trust::read_own(&cluster.dir.join(&name)).ok()?, name));
         let sentences = nodes.iter().map(|node| data_dir::sentence_name(node));
         let files = sentences.chain(DELIVERED.map(String::from)).filter_map(read);
         let order = Order::Start {
             nodes: self.nodes(cluster, nodes),
             files: files.map(|(content, name)| (name, content)).collect(),
-            is_job: matches!(self.by, Means::Slurm(_)),
+            job: match &self.by {
+                Means::Slurm(job) => Some(job.clone()),
+                Means::Ssh(_) => None,
+            },
         };
         let hosts = nodes.iter().map(|node| self.host_of(node)).collect();
         all_or_named(self.send::<()>(&hosts, &order).await?, "did not start").map(drop)
@@ -160,10 +162,12 @@ impl Launcher {
 }
 
 /// Makes `dir` a folder without a cluster. Its logs stay.
-pub fn forget(dir: &Path) {
-    for name in DELIVERED.iter().rev().chain([&FILE_NAME]) {
+pub fn forget(dir: &Path) -> Result<()> {
+    Cluster::remove(dir)?;
+    for name in DELIVERED.iter().chain([&FILE_NAME]) {
         let _ = std::fs::remove_file(dir.join(name));
     }
+    Ok(())
 }
 
 fn release() -> String {

@@ -6,7 +6,8 @@ use std::io::{Read, Seek, Write};
 use std::path::Path;
 use std::process::Stdio;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::future::try_join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -47,12 +48,39 @@ const KEPT_VARIABLES: [&str; 9] = [
     "SLURM_WORKING_CLUSTER",
 ];
 
+/// The states of a job that has given up its hosts, or is doing so. One that waits has been requeued.
+const OVER: [&str; 16] = [
+    "BOOT_FAIL",
+    "CANCELLED",
+    "COMPLETED",
+    "COMPLETING",
+    "DEADLINE",
+    "FAILED",
+    "NODE_FAIL",
+    "OUT_OF_MEMORY",
+    "PENDING",
+    "PREEMPTED",
+    "REQUEUED",
+    "REQUEUE_FED",
+    "REQUEUE_HOLD",
+    "REVOKED",
+    "SPECIAL_EXIT",
+    "TIMEOUT",
+];
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Job {
     pub id: u64,
     /// A job that is requeued keeps its id, but not its hosts.
     restarts: u32,
+}
+
+struct Part {
+    id: u64,
+    state: String,
+    /// In Slurm's short form.
+    hosts: String,
 }
 
 impl Job {
@@ -65,18 +93,66 @@ impl Job {
         })
     }
 
-    pub async fn is_running(&self) -> bool {
-        match Self::current() {
-            Some(current) if current.id == self.id => current == *self,
-            _ => output("squeue", &["--noheader", "--states=R,S", &format!("--jobs={}", self.id)])
-                .await
-                .is_ok_and(|listed| !listed.is_empty()),
+    /// It takes Slurm's word to say so: a job that is stopped or suspended still has its files.
+    pub async fn is_over(&self) -> Result<bool> {
+        if Self::current().is_some_and(|now| now.id == self.id && now.restarts > self.restarts) {
+            return Ok(true);
         }
+        let parts = self.parts().await;
+        let parts =
+            parts.with_context(|| format!("cannot tell whether job {} is over", self.id))?;
+        Ok(parts.iter().filter(|part| part.id == self.id).all(|part| OVER.contains(&&*part.state)))
+    }
+
+    /// The job as Slurm has it now. A heterogeneous one has several parts, and a forgotten one none.
+    async fn parts(&self) -> Result<Vec<Part>> {
+        let format = "--Format=JobID:|,HetJobID:|,State:|,NodeList:|";
+        let jobs = format!("--jobs={}", self.id);
+        let arguments = ["--noheader", "--all", "--states=all", format, &jobs];
+        let listed = match output("squeue", &arguments).await {
+            Err(error) if error.to_string().contains("Invalid job id") => String::new(),
+            listed => listed?,
+        };
+        let mut parts = Vec::new();
+        for line in listed.lines() {
+            let [id, leader, state, hosts, ..] = Vec::from_iter(line.split('|').map(str::trim))[..]
+            else {
+                bail!("squeue printed {}", text::safe(line));
+            };
+            // The other tasks of an array are listed under its first one's id too.
+            if [id, leader].contains(&&*self.id.to_string()) {
+                parts.push(Part { id: id.parse()?, state: state.into(), hosts: hosts.into() });
+            }
+        }
+        parts.sort_by_key(|part| part.id);
+        Ok(parts)
+    }
+
+    /// Slurm refuses a whole step for one host that is not its part's, so each part gets its own.
+    pub(super) async fn send<T: DeserializeOwned>(
+        &self,
+        program: &Path,
+        hosts: &BTreeSet<String>,
+        order: &Order,
+    ) -> Result<Outcomes<T>> {
+        let mut shares = Vec::new();
+        for part in self.parts().await? {
+            let own = expand(&part.hosts).await?.into_iter().filter(|host| hosts.contains(host));
+            shares.push((part.id, BTreeSet::from_iter(own)));
+        }
+        let shares = shares.iter().filter(|(_, hosts)| !hosts.is_empty());
+        let steps = shares.map(|(id, hosts)| Self::step(*id, program, hosts, order));
+        let mut outcomes = Outcomes::from_iter(try_join_all(steps).await?.into_iter().flatten());
+        for host in hosts {
+            let lost = || Err(anyhow!("job {} does not have that host any more", self.id));
+            outcomes.entry(host.clone()).or_insert_with(lost);
+        }
+        Ok(outcomes)
     }
 
     /// The step stays for as long as any of its tasks does.
-    pub(super) async fn send<T: DeserializeOwned>(
-        &self,
+    async fn step<T: DeserializeOwned>(
+        id: u64,
         program: &Path,
         hosts: &BTreeSet<String>,
         order: &Order,
@@ -91,7 +167,7 @@ impl Job {
                 srun.env_remove(&name);
             }
         }
-        srun.args(STEP_OPTIONS).arg(format!("--jobid={}", self.id));
+        srun.args(STEP_OPTIONS).arg(format!("--jobid={id}"));
         srun.args(["--nodes", "--ntasks"].map(|option| format!("{option}={}", hosts.len())));
         srun.arg("--nodelist").arg(Vec::from_iter(hosts.iter().map(String::as_str)).join(","));
         srun.arg(program).arg("on-host");
@@ -133,8 +209,21 @@ fn cause(said: &str, host: &str) -> Option<anyhow::Error> {
 
 /// The hosts of the job that this process is in.
 pub(super) async fn hosts() -> Result<Vec<String>> {
-    let list = env::var("SLURM_JOB_NODELIST").context("SLURM_JOB_NODELIST is not set")?;
-    Ok(output("scontrol", &["show", "hostnames", &list]).await?.lines().map(Into::into).collect())
+    let part = |index| env::var(format!("SLURM_JOB_NODELIST_HET_GROUP_{index}")).ok();
+    let mut lists: Vec<_> = (0..).map_while(part).collect();
+    if lists.is_empty() {
+        lists.push(env::var("SLURM_JOB_NODELIST").context("SLURM_JOB_NODELIST is not set")?);
+    }
+    let mut seen = BTreeSet::new();
+    let hosts = expand(&lists.join(",")).await?.into_iter();
+    Ok(hosts.filter(|host| seen.insert(host.clone())).collect())
+}
+
+async fn expand(list: &str) -> Result<Vec<String>> {
+    if list.is_empty() {
+        return Ok(Vec::new());
+    }
+    Ok(output("scontrol", &["show", "hostnames", list]).await?.lines().map(Into::into).collect())
 }
 
 /// The switches or the block above this task's host. Without a topology there are none.
@@ -147,7 +236,14 @@ pub(super) fn rack() -> Option<String> {
 }
 
 async fn output(program: &str, arguments: &[&str]) -> Result<String> {
-    let output = Command::new(program).args(arguments).output().await;
+    let mut command = Command::new(program);
+    // These would hide jobs.
+    for (name, _) in
+        env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"SQUEUE_"))
+    {
+        command.env_remove(name);
+    }
+    let output = command.args(arguments).kill_on_drop(true).output().await;
     let output = output.with_context(|| format!("cannot run {program}"))?;
     ensure!(output.status.success(), "{program}: {}", text::safe(output.stderr.trim_ascii()));
     Ok(String::from_utf8(output.stdout)?)

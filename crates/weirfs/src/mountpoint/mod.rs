@@ -4,9 +4,11 @@
 //! server's mount stays and gives errors, and a stopped server leaves a link that leads nowhere.
 //! The folder beneath a mount admits nobody.
 
+mod table;
+
 use std::ffi::{CString, OsStr};
 use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
@@ -17,15 +19,16 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::wait::{WaitStatus, waitpid};
 use nix::unistd::{ForkResult, fork};
-use procfs::process::Process;
-use rustix::fs::{AtFlags, CWD, RenameFlags, StatxAttributes, StatxFlags, renameat_with, statx};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use rustix::mount::{
     MountFlags, MountPropagationFlags, UnmountFlags, mount_change, unmount as unmount_at,
 };
 use rustix::thread::UnshareFlags;
 
-use crate::text;
+use self::table::is_mounted;
+pub use self::table::{Changes, Device, device, find};
+use crate::{private, text};
 
 /// Nobody can make this, not even root with `mkdir -p`.
 const NOWHERE: &str = "/proc/weir-is-not-mounted";
@@ -50,7 +53,7 @@ pub fn take_over<T>(
     clear(&staging)?;
     let has_place = is_mounted(path)? || leads_nowhere(path);
     // An administrator may have provided the folder, in one that the user cannot change.
-    if has_place && crate::folder::make_private(&staging).is_ok() {
+    if has_place && private::make(&staging).is_ok() {
         let mounted = mount_on_empty(&staging, &mut mount)?;
         let swapped = exchange(&staging, path);
         clear(&staging)?;
@@ -108,16 +111,6 @@ pub fn is_served(path: &Path) -> Result<bool> {
     let ((tell, told), path) = (mpsc::channel(), path.to_owned());
     std::thread::spawn(move || tell.send(rustix::fs::statfs(path).map(drop)));
     Ok(!matches!(told.recv_timeout(DYING_LIMIT), Ok(Err(Errno::NOTCONN | Errno::CONNABORTED))))
-}
-
-/// Whether `path` is certainly no mount. It is cheap enough to ask for every task.
-pub fn is_bare(path: &Path) -> bool {
-    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
-    match statx(CWD, path, flags, StatxFlags::empty()) {
-        Ok(found) => (found.stx_attributes_mask & !found.stx_attributes)
-            .contains(StatxAttributes::MOUNT_ROOT),
-        Err(error) => error == Errno::NOENT,
-    }
 }
 
 /// Unmounts `path`, whether its server is alive, paused or dead, and leaves the link in its place.
@@ -232,7 +225,7 @@ fn staging_path(path: &Path) -> PathBuf {
 fn mount_on_empty<T>(path: &Path, mount: impl FnOnce(&Path) -> io::Result<T>) -> Result<T> {
     let shown = text::path(path);
     ensure!(!path.is_symlink(), "{shown} is a symbolic link; mount on the folder that it leads to");
-    crate::folder::make_private(path)?;
+    private::make(path)?;
     if path.metadata()?.permissions().mode() & 0o777 == 0 {
         fs::set_permissions(path, Permissions::from_mode(0o700))?;
     }
@@ -253,29 +246,6 @@ fn mount_on_empty<T>(path: &Path, mount: impl FnOnce(&Path) -> io::Result<T>) ->
     // An administrator's folder keeps its mode.
     let _ = folder.set_permissions(Permissions::from_mode(0o000));
     Ok(mounted)
-}
-
-/// Asks the kernel's table and never the mount itself, which may hang.
-fn is_mounted(path: &Path) -> Result<bool> {
-    let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(false) };
-    let path = match parent.canonicalize() {
-        Ok(parent) => parent.join(name),
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
-        Err(error) => {
-            return Err(error).with_context(|| format!("cannot reach {}", text::path(parent)));
-        }
-    };
-    let listed = as_the_kernel_lists(&path);
-    let mounts = Process::myself()?.mountinfo()?;
-    Ok(mounts.iter().any(|mount| mount.mount_point == listed && mount.fs_type.starts_with("fuse")))
-}
-
-fn as_the_kernel_lists(path: &Path) -> PathBuf {
-    let escape = |letter| match letter {
-        ' ' | '\t' | '\n' | '\\' => format!("\\{:03o}", letter as u8),
-        _ => letter.to_string(),
-    };
-    path.to_string_lossy().chars().map(escape).collect::<String>().into()
 }
 
 fn unmount(path: &Path) -> Result<()> {
