@@ -162,6 +162,11 @@ impl Data {
         all
     }
 
+    /// Those that have found no room for a second copy since the last call.
+    pub fn take_unplaced(&self) -> Vec<GenId> {
+        self.0.host.node.take_unplaced()
+    }
+
     pub fn stats(&self) -> Stats {
         Stats {
             sent_bytes: self.0.host.links.sent_bytes.load(Relaxed),

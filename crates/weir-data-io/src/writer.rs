@@ -1,11 +1,12 @@
 //! A writer's handle on a generation whose home is this node.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Incarnation, Progress, Shape, Sum};
 use weir_data_logic::RestingSecond;
-use weir_store::{Blob, Byte, Full, Held, MAX_CALL_BYTES, Slice, Slices};
+use weir_store::{Blob, Byte, Class, Full, Held, MAX_CALL_BYTES, Slice, Slices};
 
 use crate::files::{Decider, File, Files};
 use crate::{ReadError, WriteError};
@@ -22,6 +23,8 @@ struct Handle {
     blob: Arc<Blob>,
     /// Held through each change, so that the file's own lock is free while bytes are copied.
     turn: Mutex<()>,
+    /// A write that finds no room is refused.
+    is_impatient: AtomicBool,
 }
 
 /// What is left of a [`Writer`] that rests. Its size is reported once more.
@@ -37,7 +40,12 @@ impl RestingWriter {
         let (file, ()) =
             files.visit(id, |state, _| state.decider.wake_writer(blob.clone(), self.second));
         files.growing.lock().insert(id, file.clone());
-        Writer(Arc::new(Handle { file, blob, turn: Mutex::default() }))
+        Writer::of(file, blob)
+    }
+
+    /// Its size, less its holes.
+    pub fn stored_bytes(&self) -> u64 {
+        self.blob.stored_bytes()
     }
 }
 
@@ -60,7 +68,33 @@ impl Writer {
     pub(crate) fn create(files: &Arc<Files>, id: GenId, shape: Shape, rank: u8) -> Self {
         let (file, blob) = files.visit(id, |state, cx| state.decider.create(cx, shape, rank));
         files.growing.lock().insert(id, file.clone());
-        Self(Arc::new(Handle { file, blob, turn: Mutex::default() }))
+        Self::of(file, blob)
+    }
+
+    fn of(file: Arc<File>, blob: Arc<Blob>) -> Self {
+        Self(Arc::new(Handle { file, blob, turn: Mutex::default(), is_impatient: false.into() }))
+    }
+
+    /// Its size, less its holes.
+    pub fn stored_bytes(&self) -> u64 {
+        self.0.blob.stored_bytes()
+    }
+
+    pub fn rank(&self) -> u8 {
+        if let Class::Home { rank } = self.0.blob.class() { rank } else { 0 }
+    }
+
+    /// Gives it the share of room of a later step.
+    pub fn raise_rank(&self, rank: u8) {
+        if rank > self.rank() {
+            self.0.file.update(|file, cx| file.raise_rank(cx, rank));
+        }
+    }
+
+    /// Its stalled writes, and any that stall later, get [`WriteError::Crowded`].
+    pub fn stop_waiting_for_room(&self) {
+        self.0.is_impatient.store(true, Relaxed);
+        self.0.file.update(|_, _| ());
     }
 
     pub fn id(&self) -> GenId {
@@ -170,12 +204,16 @@ impl Writer {
         }
     }
 
-    /// Waits until there is room for a write, or the file has been abandoned.
+    /// Waits until there is room for a write, or the file has been abandoned or has a later rank.
     async fn room(&self, offset: u64, len: usize) -> Result<(), WriteError> {
-        let is_over = |file: &Decider| (!file.is_growing()).then_some(());
+        let rank = self.rank();
+        let is_over = |file: &Decider| match self.0.is_impatient.load(Relaxed) {
+            true => Some(Err(WriteError::Crowded)),
+            false => (!file.is_growing() || self.rank() != rank).then_some(Ok(())),
+        };
         tokio::select! {
             room = self.0.blob.room(offset, len) => room.map_err(|_| WriteError::Damaged),
-            () = self.0.file.wait(is_over) => Ok(()),
+            outcome = self.0.file.wait(is_over) => outcome,
         }
     }
 

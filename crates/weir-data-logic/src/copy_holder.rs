@@ -228,7 +228,8 @@ impl<H: Host> Holding<H> {
             ToReceiver::Begin(_) | ToReceiver::Check { .. } => return declined,
             ToReceiver::Cut(len) if is_current => self.cut(cx, len),
             ToReceiver::Release { retain } if is_current => self.release(cx, retain),
-            ToReceiver::Cut(_) | ToReceiver::Release { .. } => {}
+            ToReceiver::Rank(rank) if is_current => self.raise_rank(cx, rank),
+            ToReceiver::Cut(_) | ToReceiver::Release { .. } | ToReceiver::Rank(_) => {}
         }
         None
     }
@@ -264,6 +265,7 @@ impl<H: Host> Holding<H> {
             }
             Some((receiving, blob)) if begin.resumes == Some(receiving.session) => {
                 *receiving = Receiving { synced: receiving.synced.take(), ..fresh };
+                blob.set_class(class);
                 return kept(blob.prefix());
             }
             _ => {}
@@ -306,6 +308,16 @@ impl<H: Host> Holding<H> {
             self.missed(cx, piece_start..len);
         } else {
             self.decline(cx, true);
+        }
+    }
+
+    fn raise_rank(&mut self, cx: &mut Context<H>, rank: u8) {
+        let Some((receiving, blob)) = self.receiving_mut() else { return };
+        receiving.class = Class::Second { rank };
+        blob.set_class(receiving.class);
+        // It waits behind those of its old rank. If there is still no room, it misses a frame again.
+        if receiving.paused_since.is_some() {
+            self.found_room(cx);
         }
     }
 

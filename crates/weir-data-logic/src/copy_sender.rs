@@ -104,6 +104,10 @@ impl<H: Host> Push<H> {
         self.say(cx, ToReceiver::Release { retain });
     }
 
+    pub fn raise_rank(&self, cx: &mut Context<H>, rank: u8) {
+        self.say(cx, ToReceiver::Rank(rank));
+    }
+
     fn say(&self, cx: &mut Context<H>, message: ToReceiver) {
         cx.send(&self.flow.link, Message::ToReceiver(self.flow.token, message));
     }

@@ -68,6 +68,7 @@ pub trait Blob {
     /// False if the new end falls inside spilled bytes.
     fn resize(&self, len: u64) -> bool;
     fn seal(&self) -> Sum;
+    fn set_class(&self, class: Class);
     /// Tells a cache whether anybody has it open, and what they wait for.
     fn set_awaited(&self, awaited: Option<Awaited>);
 }

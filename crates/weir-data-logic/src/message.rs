@@ -110,6 +110,8 @@ pub enum ToReceiver {
     Begin(Begin),
     /// Drop the bytes from here on.
     Cut(u64),
+    /// The file has been given this later rank.
+    Rank(u8),
     /// Confirm all that came before. With a sum, that is the whole file.
     Check {
         token: u64,

@@ -1,5 +1,6 @@
 //! What all the files on one node share.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -36,6 +37,8 @@ pub struct Node {
     pub lingering: AtomicU64,
     pub(crate) peers: Mutex<Peers>,
     pub(crate) closed: Closed,
+    /// Files that have lately found no room for a second copy.
+    pub(crate) unplaced: Mutex<BTreeSet<GenId>>,
     /// Reads whose bytes are being fetched, and those that asked before their bytes were written.
     pub(crate) reads: Turns,
     pub(crate) early_reads: Turns,
@@ -58,6 +61,7 @@ impl Node {
             lingering: 0.into(),
             peers: Mutex::default(),
             closed: Closed::default(),
+            unplaced: Mutex::default(),
             reads: Turns::default(),
             early_reads: Turns::default(),
             locked: Turns::default(),
@@ -86,6 +90,11 @@ impl Node {
     /// Whether a file that is closed here waits for room on another node.
     pub fn second_lacks_room(&self, now: Duration) -> bool {
         self.peers.lock().second_refused_at.is_some_and(|at| now < at + LACKING_FOR)
+    }
+
+    /// The files that have found no room for a second copy since the last call.
+    pub fn take_unplaced(&self) -> Vec<GenId> {
+        std::mem::take(&mut *self.unplaced.lock()).into_iter().collect()
     }
 
     /// Whether this node is refusing repairs for want of room.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// The grid on which blobs are cut, spilled and dropped.
 pub const PIECE_BYTES: usize = 512 << 10;
 /// Later steps than this share its rank.
-pub const MAX_RANK: u8 = 7;
+pub const MAX_RANK: u8 = 13;
 
 /// Why a node holds a blob. A rank is its writer's depth in the pipeline, from 0 for the first step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub struct Used(pub u8);
 /// How deep a pipeline is. Each rank leaves room for those after it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Ranks {
-    /// The last that a rule names as a writer.
+    /// The last of a step that a rule names as a writer, or of a ruled directory.
     pub last_writer: u8,
     /// Whether a step comes after that. It may have to write a result before it can free its input.
     pub has_later: bool,
@@ -70,11 +70,16 @@ impl Room {
         capacity - self.repair_reserve() - results - gap * u64::from(last.saturating_sub(rank))
     }
 
+    /// How full the node may get by what is written on it at this rank.
+    pub fn writers_share(&self, rank: u8) -> u64 {
+        self.share(rank) - self.margin()
+    }
+
     /// How much more `class` may keep.
     pub fn bytes_for(&self, class: Class) -> u64 {
         let left = |limit: u64| limit.saturating_sub(self.kept_bytes);
         match class {
-            Class::Home { rank } => left(self.share(rank) - self.margin()),
+            Class::Home { rank } => left(self.writers_share(rank)),
             Class::Second { rank } => left(self.share(rank)),
             Class::Repair => {
                 let reserve = self.repair_reserve();

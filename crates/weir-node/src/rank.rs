@@ -1,13 +1,15 @@
 //! A step's place in the pipeline. When memory is short, later steps get it first, since they free
 //! what earlier ones wrote.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use weir_rules::{FileRule, Keep, Pipeline};
+use weir_rules::{DirRule, FileRule, Keep, Pipeline};
 use weir_store::Ranks;
 
 /// Stands for the writers of a rule that names none. No step has this name.
 const ANYONE: &str = "";
+/// Each rank makes all shares lie closer together.
+const MAX_FOR_OLDEST: u8 = 3;
 
 /// Each step that writes, with each step that must get on before its files can go.
 fn feeds(pipeline: &Pipeline) -> BTreeSet<(&str, &str)> {
@@ -26,24 +28,58 @@ fn feeds(pipeline: &Pipeline) -> BTreeSet<(&str, &str)> {
         .collect()
 }
 
-/// The longest chain of steps that feeds `step`. A cycle stops at the number of steps.
+/// How many ranks the oldest unfired directory has, below its reader's: one for its files, and one
+/// for each of the steps before, whose files they are made from.
+fn ranks_for_oldest(writer: u8) -> u8 {
+    writer.saturating_add(1).min(MAX_FOR_OLDEST)
+}
+
+fn reads_directory(pipeline: &Pipeline, step: &str) -> bool {
+    pipeline.directories.iter().any(|rule| rule.is_reader(step))
+}
+
+/// By the longest chain of steps that feeds `step`. A cycle stops at the number of steps.
 pub fn rank(pipeline: &Pipeline, step: &str) -> u8 {
-    let feeds = feeds(pipeline);
-    let upstream = |layer: &BTreeSet<&str>| {
-        let feeding = feeds.iter().filter(|(_, later)| layer.contains(later));
-        Some(feeding.map(|(writer, _)| *writer).collect::<BTreeSet<_>>())
-            .filter(|up| !up.is_empty())
-    };
-    let most = pipeline.step_names().len().min(u8::MAX.into());
-    std::iter::successors(Some(BTreeSet::from([step])), upstream).skip(1).take(most).count() as u8
+    let (feeds, mut ranks) = (feeds(pipeline), BTreeMap::<&str, u8>::new());
+    for _ in 0..pipeline.step_names().len().min(u8::MAX.into()) {
+        let before = ranks.clone();
+        for &(writer, later) in &feeds {
+            let writer = before.get(writer).copied().unwrap_or(0);
+            let between = ranks_for_oldest(writer) * u8::from(reads_directory(pipeline, later));
+            let rank = ranks.entry(later).or_default();
+            *rank = writer.saturating_add(between + 1).max(*rank);
+        }
+        if ranks == before {
+            break;
+        }
+    }
+    ranks.get(step).copied().unwrap_or(0)
+}
+
+/// The rank of a file that the oldest unfired directory of `rule` needs, if its step's is `own`.
+pub(crate) fn rank_for_oldest(
+    pipeline: &Pipeline,
+    rule: &DirRule,
+    own: u8,
+    is_member: bool,
+) -> Option<u8> {
+    let members = rule.readers.iter().map(|step| rank(pipeline, step)).min()?.checked_sub(1)?;
+    let writer = (0..members).rfind(|&it| it.saturating_add(ranks_for_oldest(it)) <= members)?;
+    match is_member {
+        true => Some(members),
+        false => (own < writer).then(|| (members - (writer - own)).max(writer + 1)),
+    }
 }
 
 pub(crate) fn ranks(pipeline: &Pipeline) -> Ranks {
     let writers: BTreeSet<_> = pipeline.files.iter().flat_map(|rule| &rule.writer).collect();
-    let last_writer = writers.into_iter().map(|step| rank(pipeline, step)).max().unwrap_or(0);
-    let has_later =
-        pipeline.step_names().into_iter().any(|step| rank(pipeline, step) > last_writer);
-    Ranks { last_writer, has_later }
+    let steps = pipeline.step_names().into_iter().map(|step| (step, rank(pipeline, step)));
+    let steps = Vec::from_iter(steps);
+    let oldest = steps.iter().filter(|(step, _)| reads_directory(pipeline, step));
+    let writers = writers.into_iter().map(|step| rank(pipeline, step));
+    let last_writer =
+        writers.chain(oldest.map(|(_, rank)| rank.saturating_sub(1))).max().unwrap_or(0);
+    Ranks { last_writer, has_later: steps.iter().any(|(_, rank)| *rank > last_writer) }
 }
 
 #[cfg(test)]
@@ -64,6 +100,19 @@ mod tests {
             { path = "b/*", writer = "calibrate", readers = ["image"] },
         ]"#;
         assert_eq!(ranks(text), ([0, 1, 2, 0], 1, true));
+    }
+
+    #[test]
+    fn the_oldest_directory_and_its_inputs_come_between_its_writer_and_its_reader() {
+        let text = r#"
+            files = [{ path = "a/*/*", writer = "ingest", readers = ["calibrate"] }]
+            directories = [{ path = "b/*", writer = "calibrate", readers = ["image"], commit = { files = 2 } }]
+        "#;
+        assert_eq!(ranks(text), ([0, 1, 4, 0], 3, true));
+        let pipeline = Pipeline::parse("pipeline.toml", text).unwrap();
+        let raised =
+            |own, is_member| rank_for_oldest(&pipeline, &pipeline.directories[0], own, is_member);
+        assert_eq!([raised(0, false), raised(1, true), raised(1, false)], [Some(2), Some(3), None]);
     }
 
     #[test]

@@ -125,6 +125,11 @@ impl Store {
         self.0.shared.budget.room()
     }
 
+    /// The calls that are waiting, oldest first.
+    pub fn stalls(&self) -> Vec<Stall> {
+        self.0.shared.budget.stalls()
+    }
+
     /// Counts `bytes` of other memory against the cap, if they can be spared now.
     pub fn lend(&self, bytes: usize) -> Option<crate::Loan> {
         crate::Loan::take(&self.0.shared, bytes)

@@ -88,6 +88,10 @@ impl<H: Host> File<H> {
         self.writer.as_mut().is_none_or(|writer| is_hopeless(writer) || writer.second.close(cx))
     }
 
+    pub fn raise_rank(&mut self, cx: &mut Context<H>, rank: u8) {
+        self.writer.iter_mut().for_each(|writer| writer.second.raise_rank(cx, rank));
+    }
+
     pub fn shape(&self) -> Option<Shape> {
         Some(self.writer.as_ref()?.second.shape)
     }

@@ -39,6 +39,8 @@ pub struct Second<H: Host> {
     pub blob: Arc<H::Blob>,
     pub shape: Shape,
     pub rank: u8,
+    /// A later step waits for it, so it may pass the earlier files of its series.
+    is_raised: bool,
     /// The run of files that it belongs to, such as its writer's.
     pub series: Option<u64>,
     /// Until the catalog knows of it, a node that took a copy could be told to drop that.
@@ -88,6 +90,7 @@ impl<H: Host> Second<H> {
             blob,
             shape,
             rank,
+            is_raised: false,
             series: None,
             is_logged: false,
             closed_bytes: None,
@@ -211,6 +214,16 @@ impl<H: Host> Second<H> {
             self.lead(cx);
         }
         margin != Margin::None
+    }
+
+    /// Gives it a larger share of room, here and on the nodes that are getting it.
+    pub fn raise_rank(&mut self, cx: &mut Context<H>, rank: u8) {
+        if rank > self.rank {
+            (self.rank, self.is_raised, self.retry_at) = (rank, true, Duration::ZERO);
+            self.avoided.clear();
+            self.blob.set_class(Class::Home { rank });
+            self.pushes().for_each(|push| push.raise_rank(cx, rank));
+        }
     }
 
     /// Keeps later files of its series from taking the room that it needs.
@@ -444,6 +457,9 @@ impl<H: Host> Second<H> {
             self.start_rival(cx, cause);
         }
         let lacks_room = cx.now < self.retry_at && self.attempts.iter().all(Attempt::is_full);
+        if lacks_room {
+            cx.node.unplaced.lock().insert(cx.id);
+        }
         if lacks_room && self.closed_bytes.is_some() {
             self.lead(cx);
         }
@@ -483,7 +499,12 @@ impl<H: Host> Second<H> {
             || age >= Some(UNPLACED_FOR)
             || self.batched_bytes >= UNPLACED_BYTES;
         let is_held_back = || self.series.is_some_and(|it| cx.node.closed.holds_back(it, cx.id));
-        if is_due && self.retry_at <= cx.now && !is_held_back() {
+        if !is_due || cx.now < self.retry_at {
+            return;
+        }
+        if !self.is_raised && is_held_back() {
+            cx.node.unplaced.lock().insert(cx.id);
+        } else {
             self.start_chosen(cx, expected, None);
         }
     }

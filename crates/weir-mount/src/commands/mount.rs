@@ -14,6 +14,7 @@ use crate::fs::Fs;
 use crate::fuse::pruning::Pruning;
 use crate::fuse::session::{self, Options};
 use crate::growing::night_record::FileEvent;
+use crate::growing::room::{self, Refusals};
 use crate::waits::waiters::Wait;
 
 /// What one step's programs have moved through this mount.
@@ -29,6 +30,7 @@ pub struct StepTotals {
 /// A node's mount. Dropping it unmounts the path that it was started on.
 pub struct Mount {
     pub(crate) fs: Arc<Fs>,
+    refusals: Arc<Refusals>,
     _pruning: Pruning,
     _session: fuser::BackgroundSession,
 }
@@ -41,7 +43,9 @@ impl Mount {
         fs.node.observe(fs.polled.clone());
         let session = session::mount(fs.clone(), at, &options)?;
         let pruning = Pruning::start(fs.clone(), session.notifier());
-        Ok(Mount { fs, _pruning: pruning, _session: session })
+        let refusals = Arc::<Refusals>::default();
+        fs.runtime.spawn(room::watch(Arc::downgrade(&fs.growing_files), refusals.clone()));
+        Ok(Mount { fs, refusals, _pruning: pruning, _session: session })
     }
 
     /// Returns once the mount has been unmounted or aborted, by anyone.
@@ -76,6 +80,11 @@ impl Mount {
             Wait { path, step, task: process.task.key, pid, awaited, waited: since.elapsed() }
         };
         waiting.collect::<Vec<_>>().into_iter().map(describe).collect()
+    }
+
+    /// Why a writer was lately refused room that could never come.
+    pub fn problem(&self) -> Option<String> {
+        self.refusals.problem()
     }
 
     /// The recent errors that programs on this node got for `path`, oldest first.

@@ -12,6 +12,7 @@ pub mod kernel_size;
 pub mod news_for_writers;
 pub mod night_record;
 pub mod resting;
+pub mod room;
 pub mod table;
 pub mod write_handle;
 pub mod writers;

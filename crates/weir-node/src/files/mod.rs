@@ -3,6 +3,7 @@
 mod commit_or_fail;
 mod create;
 mod open;
+mod room;
 
 use std::ops::Deref;
 
@@ -27,6 +28,10 @@ impl Writer {
 }
 
 impl RestingWriter {
+    pub fn stored_bytes(&self) -> u64 {
+        self.0.stored_bytes()
+    }
+
     pub fn wake(&self, node: &Node) -> Writer {
         Writer { node: node.clone(), writing: self.0.wake() }
     }

@@ -104,7 +104,7 @@ impl Pattern {
     }
 
     /// What each wildcard matched in `path`, in order. Empty if `path` does not match.
-    pub(crate) fn captures<'p>(&self, path: &'p [u8]) -> Vec<&'p [u8]> {
+    pub fn captures<'p>(&self, path: &'p [u8]) -> Vec<&'p [u8]> {
         let Some(regex) = &self.0.groups else {
             return Vec::new();
         };

@@ -54,7 +54,7 @@ pub struct Store {
 }
 
 pub struct Blob {
-    pub class: Class,
+    pub class: Cell<Class>,
     id: GenId,
     serial: u64,
     store: Rc<Store>,
@@ -96,7 +96,14 @@ impl Store {
     pub fn create(self: &Rc<Self>, id: GenId, class: Class) -> Arc<Blob> {
         self.serials.set(self.serials.get() + 1);
         let (state, pin) = Default::default();
-        Arc::new(Blob { class, id, serial: self.serials.get(), store: self.clone(), state, pin })
+        Arc::new(Blob {
+            class: class.into(),
+            id,
+            serial: self.serials.get(),
+            store: self.clone(),
+            state,
+            pin,
+        })
     }
 
     /// A whole copy that was found on disk.
@@ -119,14 +126,14 @@ impl Store {
         while self.memory_bytes.get() + bytes > limit_bytes {
             let may_spill = self.spilled_bytes.get() + PIECE <= hardware.spill_bytes;
             let blobs = Vec::from_iter(self.resident.borrow().values().filter_map(Weak::upgrade));
-            let can_go = |blob: &&Arc<Blob>| match blob.class {
+            let can_go = |blob: &&Arc<Blob>| match blob.class.get() {
                 Class::Cache => Rc::strong_count(&blob.pin) == 1,
                 _ => may_spill,
             };
             let victims =
                 blobs.iter().filter(can_go).filter_map(|blob| Some((blob.first_to_go()?, blob)));
             // As in the real store: spare caches, then what must be spilled, then wanted caches.
-            let stage = |blob: &Blob, (outlook, ..): Order| match blob.class {
+            let stage = |blob: &Blob, (outlook, ..): Order| match blob.class.get() {
                 Class::Cache => 2 * u8::from(outlook >= Outlook::Unread),
                 _ => 1,
             };
@@ -155,7 +162,7 @@ impl Blob {
             (&self.store, std::mem::replace(&mut self.state.borrow_mut().counted, counted));
         store.memory_bytes.set(store.memory_bytes.get() + counted.0 - before.0);
         store.spilled_bytes.set(store.spilled_bytes.get() + counted.1 - before.1);
-        if self.class != Class::Cache {
+        if self.class.get() != Class::Cache {
             store
                 .kept_bytes
                 .set(store.kept_bytes.get() + counted.0 + counted.1 - before.0 - before.1);
@@ -191,7 +198,7 @@ impl Blob {
     }
 
     fn evict(&self, start: u64) {
-        self.change(|state| match self.class {
+        self.change(|state| match self.class.get() {
             Class::Cache => state.content.remove(start..start + PIECE),
             _ => _ = state.spilled.insert(start),
         });
@@ -199,7 +206,7 @@ impl Blob {
 
     /// Returns false if there is no room.
     pub fn write(self: &Arc<Self>, part: &Part) -> bool {
-        let has_room = self.store.make_room(self.class, part.count());
+        let has_room = self.store.make_room(self.class.get(), part.count());
         if has_room {
             self.change(|state| {
                 state.content.put(part);
@@ -222,7 +229,7 @@ impl Blob {
     /// As far as the first absent byte, from disk if need be.
     pub fn load(&self, range: Range<u64>) -> Bytes {
         let State { content, is_sealed, readers, .. } = &mut *self.state.borrow_mut();
-        let holes_are_zeros = *is_sealed || matches!(self.class, Class::Home { .. });
+        let holes_are_zeros = *is_sealed || matches!(self.class.get(), Class::Home { .. });
         let end = if holes_are_zeros { content.len } else { content.run_end(range.start) };
         let range = range.start..range.end.min(end).max(range.start);
         readers.advance(&range, self.store.now_ms.get());
@@ -276,6 +283,10 @@ impl weir_data_logic::Blob for Blob {
         state.is_sealed = true;
         self.store.news.borrow_mut().push(News::Sealed(self.id, state.content.sum()));
         state.content.sum()
+    }
+
+    fn set_class(&self, class: Class) {
+        self.class.set(class);
     }
 
     fn set_awaited(&self, awaited: Option<Awaited>) {

@@ -106,6 +106,11 @@ impl Blob {
         self.state.lock().len
     }
 
+    /// Its size, less its holes.
+    pub fn stored_bytes(&self) -> u64 {
+        self.state.lock().extents.pieces().iter().flatten().map(|it| u64::from(it.len)).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
@@ -251,6 +256,10 @@ impl weir_data_logic::Blob for Blob {
 
     fn seal(&self) -> Sum {
         self.seal()
+    }
+
+    fn set_class(&self, class: Class) {
+        self.state.lock().class = class;
     }
 
     fn set_awaited(&self, awaited: Option<Awaited>) {

@@ -70,6 +70,7 @@ impl Server {
             problems: spill_problem
                 .into_iter()
                 .chain(self.node.problems())
+                .chain(self.mount.problem())
                 .chain(self.circles.problems())
                 .collect(),
             cannot_save: self.node.cannot_save(),

@@ -1,0 +1,147 @@
+//! Which files are short of room, and which of them the oldest unfired directories need.
+//!
+//! A directory is read, and its files freed, only once it is complete. Quick writers would fill
+//! their step's share with later directories, so the oldest one has [ranks](crate::rank) of its own.
+
+use weir_core::{DirId, DirView, GenId, Kind, Name, State};
+use weir_rules::{DirRule, Keep, Pipeline};
+use weir_store::{Class, Shortage};
+
+use crate::Node;
+use crate::rank::rank_for_oldest;
+
+/// Once readers are done with this many later directories, an unfired one is not holding them up.
+const PASSED_BY: usize = 4;
+/// How many of a directory's names tell whether its readers are done with it.
+const SAMPLE: usize = 16;
+/// How many `keep` rules are followed from a file.
+const MAX_HOPS: usize = 8;
+
+/// Of the directories that share a rule and a parent, the first made that has files and has not fired.
+pub struct Oldest {
+    pub dir: DirId,
+    pub path: Name,
+    rule: DirRule,
+    /// An older one has yet to be read, and will then make room.
+    pub follows_unread: bool,
+}
+
+enum Stage {
+    Empty,
+    Filling,
+    Unread,
+    Read,
+}
+
+impl Stage {
+    fn of(view: &DirView) -> Self {
+        let state =
+            |(_, entry): (Name, weir_core::Entry)| Some(entry.file()?.current.state.clone());
+        let states = Vec::from_iter(view.entries().take(SAMPLE).filter_map(state));
+        match (view.info().fired, states.is_empty()) {
+            (false, true) => Self::Empty,
+            (false, false) => Self::Filling,
+            (true, false) if !states.iter().any(|it| matches!(it, State::Freed(_))) => Self::Unread,
+            (true, _) => Self::Read,
+        }
+    }
+}
+
+impl Oldest {
+    /// The rank of a file that it needs, and whose step has `rank`.
+    pub fn rank_for(&self, pipeline: &Pipeline, path: &Name, rank: u8) -> Option<u8> {
+        let is_member = path.split().0 == &self.path[..];
+        (is_member || self.is_made_from(pipeline, path))
+            .then(|| rank_for_oldest(pipeline, &self.rule, rank, is_member))?
+    }
+
+    /// By the file's `keep` rule, or else because its wildcards begin as this directory's do.
+    fn is_made_from(&self, pipeline: &Pipeline, path: &Name) -> bool {
+        let freed_by = |path: &Name| {
+            let rule = pipeline.file_rule(path)?;
+            let Keep::Until(later) = &rule.keep else { return None };
+            Some(Name::from(&later.expand(&rule.path, path)[..]))
+        };
+        let mut chain = std::iter::successors(Some(path.clone()), freed_by).take(MAX_HOPS);
+        match chain.find(|path| self.rule.path.matches(path.split().0)) {
+            Some(member) => member.split().0 == &self.path[..],
+            None => pipeline.file_rule(path).is_some_and(|rule| {
+                rule.path.captures(path).starts_with(&self.rule.path.captures(&self.path))
+            }),
+        }
+    }
+}
+
+impl Node {
+    /// The files growing here whose writes wait for files to be freed.
+    pub fn stalled_for_room(&self) -> Vec<GenId> {
+        let stalls = self.0.store.stalls().into_iter();
+        let stalls = stalls.filter(|it| it.lacks == Shortage::Room);
+        stalls.filter(|it| matches!(it.class, Class::Home { .. })).map(|it| it.generation).collect()
+    }
+
+    /// Those that have found no room for a second copy since the last call.
+    pub fn take_unplaced(&self) -> Vec<GenId> {
+        self.0.data.take_unplaced()
+    }
+
+    pub fn room(&self) -> weir_store::Room {
+        self.0.store.room()
+    }
+
+    /// One for each directory rule and parent, as far as this node's views know.
+    pub async fn oldest_unfired(&self, pipeline: &Pipeline) -> Vec<Oldest> {
+        let rules = Vec::from_iter(pipeline.directories.iter().filter(|it| !it.readers.is_empty()));
+        let leads_to_any = |path: &[u8]| rules.iter().any(|rule| rule.path.can_match_below(path));
+        let mut parents =
+            Vec::from_iter((!rules.is_empty()).then(|| (DirId::ROOT, Name::default())));
+        let mut found = Vec::new();
+        while let Some((parent, above)) = parents.pop() {
+            let mut dirs = Vec::new();
+            for (name, entry) in self.look(parent, DirView::snapshot).await.entries() {
+                if let Kind::Dir(dir) = entry.kind {
+                    dirs.push((entry.inode, dir, above.join(&name)));
+                }
+            }
+            // A shard's inodes count up.
+            dirs.sort_unstable_by_key(|(inode, ..)| std::cmp::Reverse(*inode));
+            for &rule in &rules {
+                let is_ruled =
+                    |path| pipeline.dir_rule(path).is_some_and(|it| std::ptr::eq(it, rule));
+                let ruled = dirs.iter().filter(|(.., path)| is_ruled(path));
+                let ruled = ruled.map(|(_, dir, path)| (*dir, path.clone())).collect();
+                found.extend(self.oldest_among(ruled, rule).await);
+            }
+            let deeper = dirs.into_iter().filter(|(.., path)| leads_to_any(path));
+            parents.extend(deeper.map(|(_, dir, path)| (dir, path)));
+        }
+        found
+    }
+
+    async fn oldest_among(
+        &self,
+        newest_first: Vec<(DirId, Name)>,
+        rule: &DirRule,
+    ) -> Option<Oldest> {
+        let (mut oldest, mut follows_unread, mut read) = (None, false, 0);
+        for (dir, path) in newest_first {
+            match self.look(dir, Stage::of).await {
+                Stage::Empty => {}
+                Stage::Filling => (oldest, follows_unread) = (Some((dir, path)), false),
+                Stage::Unread => follows_unread = true,
+                Stage::Read => read += 1,
+            }
+            if read == PASSED_BY {
+                break;
+            }
+        }
+        oldest.map(|(dir, path)| Oldest { dir, path, rule: rule.clone(), follows_unread })
+    }
+
+    /// What this node stores of a directory's files.
+    pub async fn stored_bytes_of(&self, dir: DirId) -> u64 {
+        let view = self.look(dir, DirView::snapshot).await;
+        let blobs = view.entries().filter_map(|(_, it)| self.0.store.get(it.file()?.current.id));
+        blobs.map(|blob| blob.stored_bytes()).sum()
+    }
+}

@@ -1,0 +1,97 @@
+//! Memory and spill are full, and only a later step can make room.
+
+use super::*;
+
+const SCANS: usize = 40;
+
+/// Three series of 512 KiB chunks. A scan is imaged when it is whole, which frees it.
+fn night(raw_keep: &str) -> String {
+    format!(
+        r#"
+        files = [
+            {{ path = "raw/*/*", writer = "ingest", readers = ["calibrate"], commit = "close", keep = {raw_keep} }},
+            {{ path = "cal/*/*", writer = "calibrate", readers = ["image"], commit = "close", keep = {{ until = "{{1}}.sum" }} }},
+            {{ path = "*.sum", writer = "image", commit = "close" }},
+        ]
+        directories = [{{ path = "cal/*", writer = "calibrate", readers = ["image"], commit = {{ files = 3 }} }}]
+        "#
+    )
+}
+
+/// Series 0 of step `late` starts once the others have filled the cluster with later scans.
+fn drains_after_late_start(raw_keep: &str, late: &str) {
+    let cluster = small(&night(raw_keep), "0").start();
+    let each_scan = |action: &str| format!("for s in $(seq {SCANS}); do {action}; done");
+    let start = |step, k: usize| match step {
+        "ingest" => {
+            let write = format!("mkdir -p raw/$s; head -c 512K /dev/zero > raw/$s/{k}");
+            cluster.task(k, step, &each_scan(&write))
+        }
+        _ => {
+            let copy = format!("exec < raw/$s/{k}; mkdir -p cal/$s; cat > cal/$s/{k}");
+            let run = format!("$WEIR run --step calibrate --node n{} -- sh -ec \"{copy}\"", k + 1);
+            cluster.shell(k, &each_scan(&run))
+        }
+    };
+    let image = "ls cal/$s > /dev/null; n=$(cat cal/$s/* | wc -c); echo $n > $s.sum";
+    let mut tasks = vec![cluster.task(1, "image", &each_scan(image))];
+    let all = (0..3).flat_map(|k| [("ingest", k), ("calibrate", k)]);
+    tasks.extend(all.filter(|&it| it != (late, 0)).map(|(step, k)| start(step, k)));
+    wait_until_full(&cluster);
+    tasks.push(start(late, 0));
+    tasks.into_iter().for_each(|task| drop(task.succeeds()));
+    assert_eq!(cluster.shell(0, "cat *.sum").succeeds(), "1572864\n".repeat(SCANS));
+}
+
+#[test]
+fn a_late_calibrator_gets_room_for_the_oldest_scan() {
+    drains_after_late_start(r#"{ until = "cal/{1}/{2}" }"#, "calibrate");
+}
+
+#[test]
+fn a_late_input_of_the_oldest_scan_gets_room() {
+    drains_after_late_start(r#"{ until = "cal/{1}/{2}" }"#, "ingest");
+}
+
+#[test]
+fn so_does_one_whose_keep_rule_does_not_name_its_scan() {
+    drains_after_late_start(r#""until-read""#, "ingest");
+}
+
+fn until_read(commit: &str) -> String {
+    format!(
+        r#"files = [{{ path = "raw*", writer = "ingest", readers = ["sum"], commit = "{commit}", keep = "until-read" }}]"#
+    )
+}
+
+#[test]
+fn a_task_whose_uncommitted_files_fill_its_node_is_refused() {
+    let cluster = small(&until_read("exit"), "0").start();
+    let reader = cluster.task(1, "sum", "cksum raw1");
+    let writer =
+        cluster.task(0, "ingest", "for n in {1..20}; do head -c 4M /dev/zero > raw$n; done");
+    writer.fails_with("No space left on device");
+    reader.fails_with("Input/output error");
+    let status = cluster.weir(&["status"]).stdout;
+    assert!(status.contains("got ENOSPC") && status.contains("commit = \"close\""), "{status}");
+}
+
+#[test]
+fn a_directory_that_can_never_fit_is_refused() {
+    let cluster = small(&night(r#""until-read""#), "0").start();
+    let write = "mkdir -p cal/1; for k in 0 1 2; do head -c 10M /dev/zero > cal/1/$k; done";
+    cluster.task(0, "calibrate", write).fails_with("No space left on device");
+    let status = cluster.weir(&["status"]).stdout;
+    assert!(status.contains("read only when complete"), "{status}");
+}
+
+#[test]
+fn a_stalled_append_to_a_shared_log_lets_the_step_that_makes_room_through() {
+    let cluster = small(&until_read("close"), "0").memory("64MiB").start();
+    let write = "head -c 44M /dev/zero > raw; head -c 12M /dev/zero >> log";
+    let ingest = cluster.task(0, "ingest", write);
+    wait_until_full(&cluster);
+    cluster.task(0, "sum", "cat raw > /dev/null; echo done >> log").succeeds();
+    ingest.succeeds();
+    assert_eq!(cluster.shell(1, "cat log | wc -c").succeeds(), format!("{}\n", (12 << 20) + 5));
+}
