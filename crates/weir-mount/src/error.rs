@@ -108,6 +108,19 @@ pub(crate) enum Why {
     Refused(Refusal),
 }
 
+/// What an error means for the task that is given it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Harm {
+    /// A disk might have said the same, or the file that it concerns has failed for it.
+    None,
+    /// Another writer is in the way. Programs expect that of `open`, and of no other call.
+    Rival,
+    /// No disk would refuse this change, so a script may not notice that it is missing.
+    LostChange,
+    /// It stands in for another task's bytes or names. Too many programs take it for their end.
+    LostInput,
+}
+
 impl Error {
     /// The errno that a program gets for this.
     pub fn errno(&self) -> i32 {
@@ -128,6 +141,44 @@ impl Why {
         match self {
             Self::Plain(_) | Self::Interrupted => self.at(path),
             _ => Self::Output(self.into()).at(path),
+        }
+    }
+
+    pub(crate) fn harm(&self) -> Harm {
+        match self {
+            Self::Plain(_)
+            | Self::Output(_)
+            | Self::Unmet(NeverWritten(_) | LeftOut | NoSuchPart(_))
+            | Self::Unsupported(_)
+            | Self::Crowded
+            | Self::TooManyGrowing(_)
+            | Self::Refused(Refusal::CatalogFull | Refusal::CrossShard | Refusal::Invalid(_)) => {
+                Harm::None
+            }
+            Self::Busy | Self::OfOtherStep | Self::Refused(Refusal::Changed) => Harm::Rival,
+            Self::Linked
+            | Self::Unsaved
+            | Self::Rewrite
+            | Self::Complete
+            | Self::TooBig
+            | Self::Refused(Refusal::Fired) => Harm::LostChange,
+            Self::Interrupted
+            | Self::Failed(_)
+            | Self::Freed
+            | Self::Gone
+            | Self::Displaced(_)
+            | Self::Lost
+            | Self::Damaged
+            | Self::Deadlock(_)
+            | Self::Unmet(_)
+            | Self::MemberFailed
+            | Self::Remnant
+            | Self::LockLost(_)
+            | Self::Outdated
+            | Self::Unidentified
+            | Self::SizeUnknown
+            | Self::Stale(_)
+            | Self::Refused(_) => Harm::LostInput,
         }
     }
 

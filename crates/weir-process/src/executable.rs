@@ -43,11 +43,6 @@ pub async fn is_in_function(file: PathBuf, offset: u64, name: &'static str) -> b
     find(file, name, find_function).await.is_some_and(|code| code.contains(&offset))
 }
 
-/// Whether `file` calls a function of that name in another library, or cannot be looked into.
-pub async fn may_import(file: PathBuf, name: &'static str) -> bool {
-    find(file, name, find_no_import).await.is_none()
-}
-
 async fn find(
     file: PathBuf,
     what: &'static str,
@@ -91,14 +86,6 @@ fn find_function(file: File, name: &str) -> Option<Range<u64>> {
     let start = symbol.address().checked_sub(section.address())?;
     let start = start.checked_add(section.file_range()?.0)?;
     Some(start..start.checked_add(symbol.size())?)
-}
-
-/// An empty range if the file surely has no such import.
-fn find_no_import(file: File, name: &str) -> Option<Range<u64>> {
-    let bytes = ReadCache::new(file);
-    let elf = object::File::parse(&bytes).ok()?;
-    let mut imports = elf.dynamic_symbols().filter(ObjectSymbol::is_undefined);
-    imports.all(|symbol| symbol.name() != Ok(name)).then_some(0..0)
 }
 
 #[cfg(test)]

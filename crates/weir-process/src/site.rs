@@ -21,8 +21,6 @@ pub struct Site {
     pub file: PathBuf,
     /// The return address, as an offset in that.
     pub offset: u64,
-    /// All the files that the process runs code from, `file` among them.
-    pub code: Vec<PathBuf>,
     tid: u32,
     /// The words near the top of the stack that may point to objects on the heap.
     objects: Vec<u64>,
@@ -59,7 +57,6 @@ pub async fn of_fstat(tid: u32) -> Option<Site> {
             descriptor: call.arguments[0],
             file: code_file(map)?,
             offset: address - map.address.0 + map.offset,
-            code: maps.iter().filter_map(code_file).collect(),
             tid,
             objects: BTreeSet::from_iter(objects).into_iter().collect(),
         })

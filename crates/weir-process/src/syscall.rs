@@ -105,7 +105,21 @@ impl Raw {
 
 /// What the thread, which is waiting for a LOOKUP, is doing.
 pub async fn current(tid: u32) -> Syscall {
-    Raw::of(tid).await.map_or(Syscall::Unknown, Raw::meaning)
+    match Raw::of(tid).await {
+        Some(call) if call.number == libc::SYS_openat2 => {
+            as_openat(tid, call).await.map_or(Syscall::Unknown, Raw::meaning)
+        }
+        call => call.map_or(Syscall::Unknown, Raw::meaning),
+    }
+}
+
+/// `openat2` has its flags in memory: those of `openat`, a mode, and limits on the walk.
+async fn as_openat(tid: u32, mut call: Raw) -> Option<Raw> {
+    let how = sight::memory(tid, call.arguments[2], 24).await?;
+    let [flags, _, resolve] = how.as_chunks().0.first_chunk()?.map(u64::from_ne_bytes);
+    let follows = resolve & libc::RESOLVE_NO_SYMLINKS == 0;
+    call.arguments[2] = if follows { flags } else { flags | libc::O_NOFOLLOW as u64 };
+    Some(Raw { number: libc::SYS_openat, ..call })
 }
 
 /// Whether the thread, which is waiting for a READLINK, may want the link itself and not what it leads to.
@@ -129,11 +143,6 @@ pub async fn path(tid: u32, path_address: u64) -> Option<Vec<u8>> {
     let mut path = sight::memory(tid, path_address, libc::PATH_MAX as usize).await?;
     path.truncate(path.iter().position(|&byte| byte == 0).unwrap_or(path.len()));
     Some(path)
-}
-
-/// Its last name, which is empty after a trailing slash.
-pub async fn last_name(tid: u32, path_address: u64) -> Option<Vec<u8>> {
-    path(tid, path_address).await?.rsplit(|&byte| byte == b'/').next().map(<[u8]>::to_vec)
 }
 
 #[cfg(test)]

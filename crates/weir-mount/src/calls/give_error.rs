@@ -5,20 +5,27 @@ use std::time::SystemTime;
 use weir_tasks::Pending;
 
 use crate::calls::signals;
-use crate::error::{Error, Logged, Why, describe_rule};
+use crate::error::{Error, Harm, Logged, Why, describe_rule};
 use crate::fs::Fs;
 
-/// Every error leaves through here or [`report_read`], before thread `tid` gets it. It is
+/// Every error leaves through here or its two siblings, before thread `tid` gets it. It is
 /// logged, and fails the caller's task if it must. Returns its errno.
 pub(crate) fn report(fs: &Fs, tid: u32, error: &Error) -> i32 {
-    give(fs, tid, error, false)
+    give(fs, tid, error, error.why.harm())
 }
 
 pub(crate) fn report_read(fs: &Fs, tid: u32, error: &Error) -> i32 {
-    give(fs, tid, error, true)
+    // The kernel may turn any error into a short count.
+    let is_output = matches!(error.why, Why::Output(_));
+    give(fs, tid, error, if is_output { Harm::None } else { Harm::LostInput })
 }
 
-fn give(fs: &Fs, tid: u32, error: &Error, is_read: bool) -> i32 {
+pub(crate) fn report_open(fs: &Fs, tid: u32, error: &Error) -> i32 {
+    let harm = error.why.harm();
+    give(fs, tid, error, if harm == Harm::Rival { Harm::None } else { harm })
+}
+
+fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {
     let (_runtime, errno, path) = (fs.runtime.enter(), error.errno(), &error.path);
     match error.why {
         Why::Plain(_) => return errno,
@@ -35,12 +42,13 @@ fn give(fs: &Fs, tid: u32, error: &Error, is_read: bool) -> i32 {
         step: process.task.step.clone(),
         pid: process.pid,
     });
-    let is_output = matches!(error.why, Why::Output(_));
-    // No disk would refuse these, so a script may not notice that its change is missing.
-    // Outside `weir run` there is no step to say that it does.
-    let is_unexpected = process.task.step.is_some()
-        && matches!(error.why, Why::Linked | Why::Refused(weir_core::Refusal::Fired));
-    if !is_output && fs.policy(&process.task).fails_on(errno, is_read || is_unexpected) {
+    let fails = match harm {
+        Harm::None => false,
+        // Outside `weir run` there is no step to say that its programs notice these.
+        Harm::Rival | Harm::LostChange => process.task.step.is_some(),
+        Harm::LostInput => true,
+    };
+    if fails && !fs.policy(&process.task).handles_errors {
         process.task.failed_input.get_or_init(|| path.clone());
         process.task.fail(&format!("was given an error for {path} ({error})"));
     }

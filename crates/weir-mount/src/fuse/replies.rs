@@ -47,6 +47,19 @@ pub(crate) fn answer<T, R: Refusable>(
     }
 }
 
+/// As [`answer`], for an `open`.
+pub(crate) fn opened<T, R: Refusable>(
+    call: &Call,
+    reply: R,
+    result: Result<T>,
+    succeed: impl FnOnce(R, T),
+) {
+    match result {
+        Ok(value) => succeed(reply, value),
+        Err(error) => reply.refuse(give_error::report_open(&call.fs, call.tid, &error)),
+    }
+}
+
 /// A LOOKUP's answer has no room for an inode number apart from the node id. Where they
 /// differ, the kernel may not keep the answer, so programs never see it.
 pub(crate) fn file_attr(call: &Call, attributes: Attributes, node_id: Option<u64>) -> FileAttr {

@@ -201,7 +201,7 @@ impl Filesystem for Edge {
                 // The file is empty, and its first write tries again.
                 drop(setattr::drop_set_ids(&call, &handle.file.named).await);
             }
-            replies::answer(&call, reply, opened, |reply, opened| {
+            replies::opened(&call, reply, opened, |reply, opened| {
                 reply.opened(FileHandle(opened.handle), open_flags(&opened));
             });
         });
@@ -214,7 +214,7 @@ impl Filesystem for Edge {
         let name = named(name);
         serve!(self, request, |call| {
             let created = create::create(&call, parent.0, name, mode.bits(), Access(flags.0)).await;
-            replies::answer(&call, reply, created, |reply, (found, opened)| {
+            replies::opened(&call, reply, created, |reply, (found, opened)| {
                 let attr = replies::file_attr(&call, found.attributes, Some(found.node_id));
                 let (handle, flags) = (FileHandle(opened.handle), open_flags(&opened));
                 reply.created(NO_CACHING, &attr, Generation(0), handle, flags);

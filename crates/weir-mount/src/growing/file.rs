@@ -320,10 +320,14 @@ impl State {
 
 impl GrowingFile {
     /// A refused write fails the file: its writer may not notice, and close it as if it were whole.
+    /// If it is too late for that, the error fails the task.
     pub fn refuse(&self, why: Why) -> Error {
         let why = self.failure().unwrap_or(why);
         self.fail(&format!("a write was refused: {why}"));
-        why.at_output(&self.named.path())
+        match self.failure() {
+            Some(_) => why.at_output(&self.named.path()),
+            None => why.at(&self.named.path()),
+        }
     }
 
     /// Refuses a change, reaching to `end`, to a file whose end has been decided.

@@ -165,12 +165,9 @@ impl TaskState {
     }
 
     /// Fails the task, whatever its status: it commits nothing more. `cause` completes "it …".
-    ///
-    /// Outside `weir run` only the files that it is writing now fail. A shell or a notebook has no
-    /// step to say that it handles errors, and could never write again.
     pub fn fail(&self, cause: &str) {
         let mut ledger = self.ledger.lock();
-        if self.step.is_some() {
+        if self.remembers {
             ledger.failure.get_or_insert_with(|| cause.into());
         }
         let growing_files: Vec<_> =

@@ -82,7 +82,7 @@ fn others_wait_for_the_commit_but_can_list() {
     waiting.iter_mut().for_each(|(reader, _)| reader.assert_blocked());
     cluster.wait_safe_bytes(2, "a.stream", 5);
     for node in [0, 2] {
-        assert_eq!(cluster.shell(node, "stat -c %s a.*").succeeds(), "5\n0\n");
+        assert_eq!(cluster.shell(node, "stat -c %s a.*").succeeds(), "5\n5\n");
         assert_eq!(cluster.state(node, "a.whole").unwrap(), "growing");
     }
     writers.into_iter().for_each(finish);

@@ -144,8 +144,7 @@ fn a_renamed_file_is_judged_by_its_new_name() {
     let mut readers =
         ["a.whole", "b.exit", "c.stream"].map(|path| cluster.task(1, "r", &format!("cat {path}")));
     let line = "echo a > t; mv t a.whole; echo b > t; mv t b.exit
-        exec 3> t; echo c >&3; mv t c.stream; echo moved; read; echo d >&3
-        echo too long for ten > t; ! mv t t.ten; test -e t";
+        exec 3> t; echo c >&3; mv t c.stream; echo moved; read; echo d >&3";
     let mut writer = cluster.task(0, "w", line);
     writer.wait_for_output("moved");
     readers[1].assert_blocked();
@@ -154,6 +153,8 @@ fn a_renamed_file_is_judged_by_its_new_name() {
     assert_eq!(first.succeeds(), "a\n");
     finish(writer);
     assert_eq!((second.succeeds(), third.succeeds()), ("b\n".into(), "c\nd\n".into()));
+    let line = "echo too long for ten > t; mv t t.ten || test ! -e t || echo stays";
+    assert_eq!(cluster.task(0, "w", line).fails_with("File too large").stdout, "stays\n");
 }
 
 #[test]

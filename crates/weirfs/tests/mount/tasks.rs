@@ -86,12 +86,14 @@ fn a_descriptor_that_a_failed_task_inherited_commits_nothing() {
 }
 
 #[test]
-fn outside_a_task_an_error_fails_only_what_is_being_written() {
+fn outside_a_task_an_error_fails_all_that_its_process_writes_from_then_on() {
     let cluster = start();
     kill(half_written(&cluster, 0, "a.whole"));
-    cluster.shell(1, "exec 3> during; read -r < a.whole || echo > after; exec 3>&-").wait();
+    let line = "exec 3> during; read -r < a.whole || : > after || true; (echo > other)";
+    cluster.shell(1, line).wait();
     cluster.wait_state(2, "during", "failed");
-    cluster.wait_state(2, "after", "committed");
+    cluster.wait_state(2, "after", "failed");
+    cluster.wait_state(2, "other", "committed");
 }
 
 #[test]

@@ -194,18 +194,17 @@ fn a_waiting_seek_to_the_end_is_not_overtaken_by_a_stand_in() {
 }
 
 #[test]
-fn gfortran_streams_in_a_step_that_polls() {
+fn gfortran_waits_for_the_size_even_in_a_step_that_polls() {
     let cluster = crate::cluster(PIPELINE).start();
     let write = "exec 3> a.in; seq 100000 >&3; echo; read -r; kill -KILL $$";
     let mut writer = cluster.task(0, "w", write);
     writer.wait_for_output("\n");
     let mut reader = cluster.task(1, "monitor", &format!("{PRELUDE} fortran read-text a.in > sum"));
-    wait_until("it to wait for more bytes", || {
-        cluster.weir(&["why", "a.in"]).stdout.contains("for more bytes")
+    wait_until("it to wait for the commit", || {
+        cluster.weir(&["why", "a.in"]).stdout.contains("for the commit")
     });
     reader.assert_blocked();
     writer.send_line("");
-    // Its formatted `read` takes the error for the end, and it exits 0.
     reader.fails();
     cluster.wait_state(2, "sum", "failed");
 }

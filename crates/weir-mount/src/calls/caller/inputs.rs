@@ -8,6 +8,7 @@ use weir_core::{
 };
 use weir_node::Node;
 use weir_node::awaiting::{Place, await_settled, gone_quiet};
+use weir_process::syscall::{self, Syscall};
 use weir_rules::FileRule;
 
 use crate::calls::call::Call;
@@ -20,13 +21,14 @@ use crate::waits::waiters::Awaited;
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
-/// Waits for a missing name in a call other than `open`. False if a directory on the way has come as
-/// a link.
+/// Waits for a missing name. False if a directory on the way has come as a link.
 pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
+    // Only a look may be for an optional file.
+    let is_open = matches!(syscall::current(call.tid).await, Syscall::Open { .. });
     let (place, _) = tokio::select! {
         biased;
         found = retry::await_entry(call, path) => found?,
-        why = gone_quiet(&call.fs.node, path) => return Err(why.at(path).into()),
+        why = gone_quiet(&call.fs.node, path), if !is_open => return Err(why.at(path).into()),
     };
     // To a retry, what its earlier attempt left is absent.
     let (place, entry) = places::place_in(call, place.dir, place.name).await?;

@@ -2,8 +2,6 @@
 //!
 //! A name alone may make a caller wait. To be spared a wait it must also hold the text beside it.
 
-use std::path::PathBuf;
-
 use weir_process::{executable, site};
 
 use crate::calls::call::Call;
@@ -22,8 +20,6 @@ const RUNTIMES: &[Known] =
 const RENAMERS: &[Known] = &[(&["rm", "mv"], "GNU coreutils")];
 /// It calls `stat` on its way to an extended attribute.
 const GETFATTR: &[Known] = &[(&["getfattr"], "--only-values")];
-/// gfortran's `INQUIRE` and `FSEEK` go by what its `OPEN` was told.
-const FORTRAN_SIZES: [&str; 2] = ["_gfortran_st_inquire", "_gfortran_fseek_sub"];
 /// It lists a directory only to remove it.
 const REMOVER: &[Known] = &[(&["rm"], "GNU coreutils")];
 /// It calls `stat` on the file that it is to replace, and opens any that it is to read.
@@ -57,21 +53,10 @@ pub(crate) async fn first_answer(call: &Call) -> FirstAnswer {
     } else if let Some((_, text)) = RUNTIMES.iter().find(|(starts, _)| is_among(starts)) {
         // They have not opened their standard streams.
         site.descriptor > 2 && executable::holds_text(file(), text).await
-    } else if is_among(&["libgfortran"]) {
-        !may_use_fortran_size(&site.code).await
     } else {
         executable::is_in_function(file(), site.offset, "_IO_file_doallocate").await
     };
     if is_opening { FirstAnswer::StandIn } else { FirstAnswer::RealSize }
-}
-
-async fn may_use_fortran_size(code: &[PathBuf]) -> bool {
-    for (file, function) in code.iter().flat_map(|file| FORTRAN_SIZES.map(|it| (file, it))) {
-        if executable::may_import(file.clone(), function).await {
-            return true;
-        }
-    }
-    false
 }
 
 /// Whether the caller's `stat` must wait for the commit, even where others poll.

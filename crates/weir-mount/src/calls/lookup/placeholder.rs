@@ -3,6 +3,7 @@
 //! | The caller is in | It is shown | And waits in |
 //! |---|---|---|
 //! | `open` | a file | OPEN |
+//! | `open`, where the name may as well be a folder's | a symbolic link | READLINK |
 //! | a call that makes or removes the name | nothing | |
 //! | any other call | a symbolic link | READLINK, or whatever asks about the link itself |
 //! | any of these, for a name below | a directory | |
@@ -52,14 +53,17 @@ pub(crate) async fn placeholder(call: &Call, path: Name) -> Option<Placeholder> 
     let (is_dir, stat) = match syscall::current(call.tid).await {
         Syscall::Naming => return None,
         Syscall::Open { flags, path_address } => {
-            for_open(call, expected, name, flags, path_address).await?
+            for_open(call, expected, &path, flags, path_address).await?
         }
-        Syscall::Look { path_address } => for_look(call, expected, name, path_address).await?,
+        Syscall::Look { path_address } => for_look(call, expected, &path, path_address).await?,
         Syscall::LinkAttribute { path_address } => {
-            let (is_dir, stat) = for_look(call, expected, name, path_address).await?;
+            let (is_dir, stat) = for_look(call, expected, &path, path_address).await?;
             (is_dir, if stat == OnStat::Link { OnStat::Waits } else { stat })
         }
         // The caller may be about to make this name, so go by what its step writes.
+        Syscall::Unknown if expected.file && expected.dir && expected.is_awaited => {
+            (false, OnStat::Link)
+        }
         Syscall::Unknown if expected.file => {
             let stat = if expected.is_awaited { OnStat::Waits } else { OnStat::Missing };
             (!expected.is_own).then_some((false, stat))?
@@ -77,7 +81,7 @@ pub(crate) async fn placeholder(call: &Call, path: Name) -> Option<Placeholder> 
 async fn for_open(
     call: &Call,
     expected: Expected,
-    name: &[u8],
+    path: &Name,
     flags: i32,
     path_address: u64,
 ) -> Option<(bool, OnStat)> {
@@ -91,15 +95,18 @@ async fn for_open(
         return None;
     }
     let is_last = match expected.file || creates {
-        true => match syscall::last_name(call.tid, path_address).await {
-            Some(last) => last == name,
+        true => match syscall::path(call.tid, path_address).await {
+            Some(passed) => ends_at(&passed, path),
             None => (!expected.dir).then_some(true)?,
         },
         false => false,
     };
     if is_last && flags & libc::O_DIRECTORY == 0 {
         let is_input = expected.file && (reads || expected.is_awaited && expected.has_writer);
-        return is_input.then_some((false, OnStat::Missing));
+        // A link on the way may have led here, and then more names may follow.
+        let may_be_dir = expected.dir && !creates && flags & libc::O_NOFOLLOW == 0;
+        return is_input
+            .then_some((false, if may_be_dir { OnStat::Link } else { OnStat::Missing }));
     }
     match expected.dir {
         true => Some((true, OnStat::Missing)),
@@ -112,7 +119,7 @@ async fn for_open(
 async fn for_look(
     call: &Call,
     expected: Expected,
-    name: &[u8],
+    path: &Name,
     path_address: u64,
 ) -> Option<(bool, OnStat)> {
     let checks = || CHECKING_PROGRAMS.contains(&&*call.process().program());
@@ -121,10 +128,33 @@ async fn for_look(
     if !waits && !leads_on || programs::changes_names(call).await {
         return None;
     }
-    let is_last = !expected.dir || syscall::last_name(call.tid, path_address).await? == name;
+    let is_last = !expected.dir || ends_at(&syscall::path(call.tid, path_address).await?, path);
     match (is_last, waits) {
         (true, _) => waits.then_some((false, OnStat::Link)),
         (false, true) => Some((true, OnStat::Waits)),
         (false, false) => Some((true, OnStat::Missing)),
+    }
+}
+
+/// Whether a walk along the `passed` path is at its last name when it comes to `path`.
+fn ends_at(passed: &[u8], path: &[u8]) -> bool {
+    let backwards = |path| <[u8]>::rsplit(path, |&byte| byte == b'/');
+    let (mut passed, mut path) = (backwards(passed), backwards(path));
+    let name = path.next();
+    let is_same = passed.next() == name;
+    let earlier = passed.filter(|it| !matches!(*it, b"" | b".")).take_while(|it| *it != b"..");
+    let is_repeated = earlier.clone().any(|it| Some(it) == name);
+    is_same && (!is_repeated || earlier.zip(path).all(|(one, other)| one == other))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_that_comes_twice_is_told_apart_by_those_before_it() {
+        let ends = |passed: &str, path: &str| ends_at(passed.as_bytes(), path.as_bytes());
+        assert!(ends("/mnt/c/0/0", "c/0/0") && ends("0/./0", "c/0/0") && ends("link/1", "c/1"));
+        assert!(!ends("/mnt/c/0/0", "c/0") && !ends("0/0", "c/0") && !ends("c/0/", "c/0"));
     }
 }

@@ -10,6 +10,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
 use crate::calls::caller::{inputs, retry, sharing};
 use crate::calls::stat::attributes::Attributes;
+use crate::calls::stat::so_far;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::files::sizes::{UNKNOWN_SIZE, size_shown};
@@ -26,7 +27,8 @@ const COMMIT_LAG: std::time::Duration = std::time::Duration::from_millis(500);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Need {
     Final,
-    /// The bytes that are safe to read, or the size that its rule declares.
+    /// The size that its rule declares. Or else, if the rule's `poll` names the caller's step, the bytes
+    /// that are safe to read, and for any other those that are written.
     SoFar,
     /// It does not look at the size.
     Nothing,
@@ -170,6 +172,12 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
     let pipeline = call.fs.node.pipeline();
     let rule = pipeline.file_rule(&place.path);
     let need = match entry.generation(id).filter(|found| found.state.sum().is_none()) {
+        // SQLite looks for a journal under a shared lock, while its writer polls for an exclusive one.
+        Some(Generation { state: State::Growing, .. })
+            if place.name.ends_with(b"-journal") && may_be_in_the_way(call, &place, id, rule) =>
+        {
+            Need::SoFar
+        }
         Some(unfinished) => size_need(call, unfinished, rule).await,
         None => Need::Nothing,
     };
@@ -186,6 +194,17 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
     }
     if waits || growing.is_some() {
         (entry, safe_bytes) = measure(call, named, id).await?;
+    }
+    if need == Need::SoFar
+        && !is_named_in_poll(call, rule)
+        && let Some(found) = entry.generation(id)
+        && found.state == State::Growing
+        && found.shape.declared_bytes.is_none()
+    {
+        match Box::pin(so_far::written_bytes(call, &place, found)).await? {
+            Some(written_bytes) => safe_bytes = safe_bytes.max(written_bytes),
+            None => (entry, safe_bytes) = measure(call, named, id).await?,
+        }
     }
     let size = match entry.generation(id) {
         found if waits && found.is_none_or(|found| found.state == State::Growing) => {
@@ -212,7 +231,11 @@ pub(crate) fn polls(call: &Call, unfinished: &Generation, rule: Option<&FileRule
         _ if unfinished.state == State::Growing => false,
         _ => rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)),
     };
-    is_writing_step || rule.is_some_and(|rule| rule.is_polled_by(step))
+    is_writing_step || is_named_in_poll(call, rule)
+}
+
+pub(crate) fn is_named_in_poll(call: &Call, rule: Option<&FileRule>) -> bool {
+    rule.is_some_and(|rule| call.is_step(|step| rule.is_polled_by(step)))
 }
 
 async fn size_need(call: &Call, unfinished: &Generation, rule: Option<&FileRule>) -> Need {
@@ -229,13 +252,16 @@ async fn size_need(call: &Call, unfinished: &Generation, rule: Option<&FileRule>
     }
 }
 
+/// Whether the caller holds a lock that another node's writer of generation `id` may be waiting for.
+fn may_be_in_the_way(call: &Call, place: &Place, id: GenId, rule: Option<&FileRule>) -> bool {
+    !rule.is_some_and(|rule| call.is_step(|step| rule.is_reader(step)))
+        && call.process().task.locks.holds(|claim| claim.is_record_in(place.dir))
+        && call.fs.node.incarnation() != Some(id.home)
+}
+
 /// Waits until generation `id` has committed or failed, or has lost its name.
 async fn await_size(call: &Call, place: &Place, id: GenId, rule: Option<&FileRule>) -> Result<()> {
-    let is_listed = rule.is_some_and(|rule| call.is_step(|step| rule.is_reader(step)));
-    // SQLite looks for a journal under a shared lock, while its writer polls for an exclusive one.
-    let gives_way = !is_listed
-        && call.process().task.locks.holds(|claim| claim.is_record_in(place.dir))
-        && call.fs.node.incarnation() != Some(id.home);
+    let gives_way = may_be_in_the_way(call, place, id, rule);
     let settled = async {
         tokio::select! {
             entry = await_settled(&call.fs.node, place, id) => Ok(entry),

@@ -6,3 +6,4 @@ pub mod other_names;
 pub mod polling;
 pub mod queries;
 pub mod setattr;
+pub mod so_far;

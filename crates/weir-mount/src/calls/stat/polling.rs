@@ -25,6 +25,7 @@ pub(crate) async fn watch(call: &Call, node: &FileNode) -> Option<Watch> {
         dir = step.await.ok()??;
     }
     let pipeline = fs.node.pipeline();
+    let rule = pipeline.file_rule(&place.path);
     let watch = call.look(dir, &place.path, |view| {
         let entry = view.get(&place.name).filter(|entry| entry.inode == node.named.inode)?;
         let current = &entry.file()?.current;
@@ -32,7 +33,10 @@ pub(crate) async fn watch(call: &Call, node: &FileNode) -> Option<Watch> {
             // What is shown of a file that grows here depends on more than the view.
             _ if fs.growing_files.contains(current.id) => return None,
             State::Growing if current.id.home.node() == fs.node.spec().id => return None,
-            State::Growing if !getattr::polls(call, current, pipeline.file_rule(&place.path)) => {
+            State::Growing
+                if !getattr::is_named_in_poll(call, rule)
+                    || !getattr::polls(call, current, rule) =>
+            {
                 return None;
             }
             State::Growing => current.shape.declared_bytes.is_none().then_some(current.id),

@@ -1,0 +1,55 @@
+//! The size of a growing file for those who see it as on a disk: programs outside `weir run`, and
+//! the other tasks of the step that writes it.
+
+use std::time::Duration;
+
+use weir_core::{Generation, State};
+use weir_node::awaiting::Place;
+
+use crate::calls::call::Call;
+use crate::error::Result;
+use crate::waits::waiters::Awaited;
+
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// How much its writer has written. That may trail, but is 0 only if its home says so: a clean-up
+/// deletes what looks empty. `None` if it has stopped growing at `place`.
+pub(crate) async fn written_bytes(
+    call: &Call,
+    place: &Place,
+    growing: &Generation,
+) -> Result<Option<u64>> {
+    let node = &call.fs.node;
+    if let Some(here) = call.fs.growing_files.get(growing.id) {
+        if here.writer.progress().written_bytes == 0 {
+            call.drain(&here).await?;
+        }
+        return Ok(Some(here.writer.progress().written_bytes));
+    }
+    let in_view = async {
+        loop {
+            let seen = node.look(place.dir, |view| {
+                let grows = view.get(&place.name)?.generation(growing.id)?.state == State::Growing;
+                grows.then(|| view.progress(growing.id).written_bytes)
+            });
+            match seen.await {
+                Some(0) => tokio::time::sleep(LOOK_EVERY).await,
+                known => return known,
+            }
+        }
+    };
+    // Any other answer is left to the view, so that the size does not seem to shrink afterwards.
+    let is_empty = async {
+        while node.salvage(growing).surviving_bytes().await != Ok(0) {
+            tokio::time::sleep(10 * LOOK_EVERY).await;
+        }
+    };
+    let known = async {
+        tokio::select! {
+            biased;
+            known = in_view => known,
+            () = is_empty => Some(0),
+        }
+    };
+    call.wait(&place.path, Awaited::Cluster, known).await
+}

@@ -1,0 +1,31 @@
+//! A listed reader is not told that an input is missing while it can still come.
+
+use crate::*;
+
+const PIPELINE: &str = r#"
+files = [
+    { path = "store/**", writer = "w", readers = ["r"] },
+    { path = "raw/*/*", writer = "w", readers = ["r"] },
+]
+"#;
+
+#[test]
+fn a_folder_is_not_taken_for_the_file_that_has_its_name() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "w", "mkdir store raw; ln -s store/link/0 latest").succeeds();
+    let openat2 = r#"import ctypes
+fd = ctypes.CDLL(None).syscall(437, -100, b"store/new/1", bytes(24), ctypes.c_size_t(24))
+print(os.read(fd, 9).decode(), end="")"#;
+    let lines = [
+        "read -r a < store/c/0/0; echo $a",
+        "read -r a < latest/0; echo $a",
+        "test -e raw/0/0; cat raw/0/0",
+        &python(openat2),
+    ];
+    let mut readers = lines.map(|line| cluster.task(1, "r", line));
+    readers.iter_mut().for_each(Running::assert_blocked);
+    let write = "mkdir -p store/{c/0,link/0,new} raw/0
+        echo 7 | tee store/{c/0/0,link/0/0,new/1} raw/0/0";
+    cluster.task(0, "w", write).succeeds();
+    assert_eq!(readers.map(Running::succeeds), ["7\n"; 4]);
+}
