@@ -23,6 +23,7 @@ pub(crate) enum Change {
     /// All of a directory's entries, in place of those that it had.
     Entries(Entries),
     SucceededAt(Arc<str>, Option<u64>),
+    Nights(Arc<str>, crate::night::Nights),
 }
 
 impl Change {

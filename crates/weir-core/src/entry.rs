@@ -79,6 +79,13 @@ pub struct Generation {
     /// The other tasks that have written to it. The commit forgets these.
     #[serde(default, deserialize_with = "crate::added")]
     pub joiners: Vec<Attempt>,
+    /// What the commit keeps of the task that started it.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub signature: Option<crate::Signature>,
+    /// What was committed at the path that its `keep = { until = … }` names before it got its own
+    /// name. Those cannot have been made from it.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub outdated: Vec<GenId>,
     /// Set while it is kept only in case a later generation fails.
     #[serde(default, deserialize_with = "crate::added")]
     pub former: Option<Box<Former>>,
@@ -179,6 +186,8 @@ pub struct DirInfo {
     /// Set once it has forgotten the names of freed files, to how many of them its rule counts.
     #[serde(default, deserialize_with = "crate::added")]
     pub forgotten: Option<u64>,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub work: crate::Work,
 }
 
 /// Files by state. A freed file counts as committed.
@@ -263,6 +272,8 @@ impl Generation {
             joiners: Vec::new(),
             former: None,
             brought: Vec::new(),
+            signature: None,
+            outdated: Vec::new(),
         }
     }
 

@@ -27,6 +27,7 @@ mod ids;
 mod io;
 mod lost_majority;
 mod message;
+mod night;
 mod node;
 mod outbox;
 mod output;
@@ -50,6 +51,7 @@ pub use entry::*;
 pub use ids::*;
 pub use io::*;
 pub use message::Message;
+pub use night::{Note, Work};
 pub use node::{Core, Footprint};
 pub use racks::Racks;
 pub use request::*;
@@ -64,6 +66,10 @@ pub const PROTOCOL_VERSION: u32 = 5;
 
 /// The format of the records in a [`LogWrite`]. Those of every earlier one can still be read.
 pub const LOG_FORMAT: u32 = 5;
+
+/// See [`Membership::Join`]. From 1 on, resets reach the roster, a task from before one counts for
+/// nothing, and a repeat is known by the files' signatures too.
+const ROOT_EDITION: u32 = 1;
 
 /// How many steps that no rule names and that have no task running are remembered.
 pub const MAX_IDLE_STEPS: usize = 10_000;

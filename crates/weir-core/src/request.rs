@@ -199,6 +199,10 @@ pub enum ShardOp {
     Join(GenId, Attempt),
     /// As `SetMeta`, for the other name of a hard link, wherever that is by now.
     SetTwinMeta(GenId, MetaChange),
+    /// Comes before a change in or below this directory.
+    Note(DirId, crate::Note),
+    /// Adds to this generation's [`Generation::outdated`].
+    Outdate(GenId, Vec<GenId>),
     /// Takes back a failed generation: its name is restored, or removed if it was new. Refused with
     /// [`Refusal::Changed`] if something else is under the name by now.
     Undo {
@@ -384,6 +388,18 @@ pub enum RootOp {
         shard: Option<ShardId>,
         moved: Vec<(GenId, ShardId)>,
     },
+    /// This task is about to change a file that the attempt with this number committed, under the same
+    /// key. Unless it then shows itself to be another task, it is that one's repeat.
+    Repeat {
+        task: TaskId,
+        earlier: u64,
+    },
+    /// The files that a task left growing ([`Ending::is_provisional`]) have committed, or one has failed.
+    Settle {
+        task: TaskId,
+        succeeded: bool,
+        ending: Ending,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -397,6 +413,9 @@ pub enum Membership {
         after: Option<Incarnation>,
         host: crate::Host,
         at_ns: i64,
+        /// Which rules the root's later entries go by, so that the earlier ones replay as they ran.
+        #[serde(default, deserialize_with = "crate::added")]
+        edition: u32,
     },
     Retire {
         incarnation: Incarnation,
@@ -436,8 +455,8 @@ pub enum Query {
     FailedTasks { after: u64 },
     /// Answered with [`Outcome::Unsaved`].
     Unsaved { shard: ShardId, top: Name },
-    /// Refused with [`Refusal::Busy`] while the task with this [`Attempt::number`] runs, and with its
-    /// cause while it has failed and is to be run again.
+    /// Refused with [`Refusal::Busy`] while the task with this [`Attempt::number`] or its retry runs,
+    /// and with its cause if it has failed and no retry has succeeded.
     Attempt(u64),
     /// Answered with [`Outcome::Errands`].
     Errands,

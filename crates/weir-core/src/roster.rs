@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
 
 use crate::change::Change;
-use crate::{DirInfo, GroupId, Incarnation, NodeId, ShardId};
+use crate::night::Nights;
+use crate::{GroupId, Incarnation, NodeId, ShardId};
 
 /// With more nodes than this, a leader's time goes on packets, and fewer are worth a short wait.
 pub(crate) const SMALL_CLUSTER: usize = 32;
@@ -26,6 +27,8 @@ pub struct Roster {
     /// success new, since the others' still count towards it.
     #[serde(default, deserialize_with = "crate::added")]
     pub(crate) succeeded_at: BTreeMap<Arc<str>, u64>,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub(crate) nights: BTreeMap<Arc<str>, Nights>,
     /// How far a node's view has come.
     #[serde(skip)]
     pub version: u64,
@@ -162,12 +165,6 @@ impl Roster {
         self.steps.get(name).copied().unwrap_or_default()
     }
 
-    /// Whether `step` has succeeded, and did so after `dir` was made.
-    pub fn has_succeeded_since(&self, step: &str, dir: &DirInfo) -> bool {
-        self.step(step) == StepState::Succeeded
-            && dir.made_at < self.succeeded_at.get(step).copied().unwrap_or(1)
-    }
-
     pub(crate) fn apply(&mut self, change: &Change) {
         match change {
             Change::Member(member) => {
@@ -180,6 +177,7 @@ impl Roster {
             Change::Step(name, state) => drop(self.steps.insert(name.clone(), *state)),
             Change::SucceededAt(name, None) => _ = self.succeeded_at.remove(name),
             Change::SucceededAt(name, Some(at)) => _ = self.succeeded_at.insert(name.clone(), *at),
+            Change::Nights(name, nights) => _ = self.nights.insert(name.clone(), nights.clone()),
             Change::Entry(..) | Change::Entries(_) | Change::Info(_) | Change::Progress(..) => {}
         }
     }
@@ -192,6 +190,8 @@ impl Roster {
         changes
             .extend(self.seats.iter().map(|(group, nodes)| Change::Seats(*group, nodes.clone())));
         changes.extend(self.steps.iter().map(|(name, state)| Change::Step(name.clone(), *state)));
+        changes
+            .extend(self.nights.iter().map(|(name, it)| Change::Nights(name.clone(), it.clone())));
         let successes = self.succeeded_at.iter();
         changes.extend(successes.map(|(name, at)| Change::SucceededAt(name.clone(), Some(*at))));
         changes

@@ -36,6 +36,43 @@ pub struct Launch {
     /// From `weir run --wait-for-retries`.
     #[serde(default)]
     pub waits_for_retries: bool,
+    #[serde(default)]
+    pub setting: Setting,
+}
+
+/// What a task was given besides its command line.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Setting {
+    /// The [`digest`] of its working directory, from the top of the mount if it is in one.
+    pub place: u64,
+    /// That directory, if so.
+    pub in_mount: Option<Name>,
+    /// Those of its launchers' variables that are not in [`Launch::rank`].
+    pub launcher: Vec<(String, Name)>,
+    /// A word `NAME=DIGEST` for each of its other variables, whose values may be secret.
+    pub variables: String,
+    pub input: Stdin,
+    /// The file in a mount that its standard output went to, and whether it was appended to.
+    pub output: Option<(Name, bool)>,
+}
+
+/// Where a task's standard input came from.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Stdin {
+    /// Nothing was there to be read.
+    #[default]
+    Empty,
+    File(Name),
+    /// It had bytes that cannot be read again.
+    Spent,
+}
+
+/// What a committed file keeps of the task that wrote it, so that a repeat knows it for its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature {
+    /// Enough of [`Attempt::key`] to spare most other tasks a question to the root group.
+    key: u32,
+    pub number: u64,
 }
 
 /// One run of a task.
@@ -86,6 +123,18 @@ pub struct Ending {
     /// Whether it was taken for a retry, and has shown itself to be another task.
     #[serde(default)]
     pub has_peers: bool,
+    /// The numbers of the attempts whose committed files it wrote again, by their [`Signature`]s.
+    #[serde(default)]
+    pub rewrote: Vec<u64>,
+    /// If it wrote nothing, those whose files it looked at.
+    #[serde(default)]
+    pub saw: Vec<u64>,
+    /// Whether it leaves files growing. [`RootOp::Settle`](crate::RootOp::Settle) must follow.
+    #[serde(default)]
+    pub is_provisional: bool,
+    /// Whether it is known to have read nothing from its standard input.
+    #[serde(default)]
+    pub has_left_input: bool,
 }
 
 /// A task that failed or was lost, and whose place no repeat has taken.
@@ -129,14 +178,28 @@ impl Launch {
             Some(id) => (digest(!of_step, [&id[..]]), Some(of_step)),
             None => {
                 let of_command = digest(of_step, command.iter().map(|word| &word[..]));
-                let key = digest(of_command, rank.iter().map(|(_, value)| &value[..]));
+                // Slurm gives rank 0 to a job's script too, and a login has none.
+                let last = rank.iter().rposition(|(_, value)| &value[..] != b"0");
+                let values = rank[..last.map_or(0, |last| last + 1)].iter();
+                let key = digest(of_command, values.map(|(_, value)| &value[..]));
                 (key, (!rank.is_empty()).then_some(of_command))
             }
         };
         if bytes_of(&command) > MAX_COMMAND_BYTES {
             command.clear();
         }
-        Self { key, family, id, rank, command, dir, waits_for_retries: false }
+        let setting = Setting::default();
+        Self { key, family, id, rank, command, dir, waits_for_retries: false, setting }
+    }
+
+    /// Whether nothing says that `other` was given other work. Only an id makes that sure.
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
+        let (ours, theirs) = (&self.setting, &other.setting);
+        let agrees = |(name, value)| theirs.variable(name).is_none_or(|other| other == value);
+        self.key == other.key
+            && (self.id.is_some()
+                || [ours.place, theirs.place].contains(&0)
+                || ours.place == theirs.place && ours.variables().all(agrees))
     }
 
     /// Whether this could be `other` under another command line.
@@ -145,7 +208,33 @@ impl Launch {
     }
 }
 
+impl Setting {
+    /// Their names, and the digests of their values.
+    pub fn variables(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.variables.split(' ').filter_map(|word| word.split_once('='))
+    }
+
+    pub fn variable(&self, name: &str) -> Option<&str> {
+        self.variables().find(|variable| variable.0 == name).map(|(_, digest)| digest)
+    }
+}
+
+impl Signature {
+    /// Whether it may be that of an earlier run of the task that `later` is a run of.
+    pub fn may_precede(self, later: Attempt) -> bool {
+        self.key == later.signature().key && self.number < later.number
+    }
+}
+
 impl Attempt {
+    pub fn is_of(self, step: &str) -> bool {
+        self.step == digest(0, [step.as_bytes()])
+    }
+
+    pub fn signature(self) -> Signature {
+        Signature { key: self.key as u32, number: self.number }
+    }
+
     /// Whether `self` is an earlier run of the task that `later` is a run of.
     pub fn precedes(self, later: Self) -> bool {
         self.key == later.key && self.number < later.number
@@ -155,9 +244,13 @@ impl Attempt {
 impl FailedTask {
     /// About what it takes in memory.
     pub(crate) fn heap_bytes(&self) -> usize {
-        let Launch { id, command, dir, .. } = &self.launch;
+        let Launch { id, command, dir, setting, .. } = &self.launch;
         let names = id.iter().chain([dir]).chain(&self.input);
-        RECORD_BYTES + bytes_of(command) + 32 * command.len() + bytes_of(names)
+        RECORD_BYTES
+            + bytes_of(command)
+            + 32 * command.len()
+            + bytes_of(names)
+            + setting.variables.len()
     }
 }
 

@@ -84,6 +84,7 @@ impl Membership {
                     after: self.last,
                     host,
                     at_ns: out.wall_ns,
+                    edition: crate::ROOT_EDITION,
                 };
                 client.ask_unless_asking(Asker::Join, Request::Root(RootOp::Membership(join)));
             }

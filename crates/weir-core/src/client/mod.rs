@@ -42,6 +42,8 @@ pub(crate) enum Asker {
     Disown(GenId),
     /// The root's leader, that tells the shards what a task of a dead node had read.
     Marks(crate::TaskId),
+    /// A shard's leader that is about to act on this view.
+    Proof(crate::Topic),
     /// A shard's leader that finishes a rename into another shard.
     Transfer(ShardId, u64),
     /// A shard's leader that checks which of its forwards are still needed.

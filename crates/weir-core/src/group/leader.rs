@@ -43,7 +43,7 @@ enum Read {
 enum Role {
     /// The standby renews leases too.
     Root(Arc<Mutex<Leases>>),
-    Shard(Duties),
+    Shard(Box<Duties>),
 }
 
 pub(super) struct Leader {
@@ -76,7 +76,7 @@ impl Leader {
             State::Root(root) => {
                 Role::Root(Arc::new(Leases::new(root, term, around.config, around.out).into()))
             }
-            State::Shard(_) => Role::Shard(Duties::default()),
+            State::Shard(_) => Role::Shard(Box::default()),
         };
         around.out.send(around.out.me, Body::Leads { group, term });
         Self {
@@ -233,7 +233,7 @@ impl Leader {
                 leases.lock().advance(root, around.config, around.out)
             }
             (Role::Shard(duties), State::Shard(shard)) if may_open => {
-                duties.advance(shard, changed, around.views, around.out)
+                duties.advance(shard, changed, around.views, around.client, around.out)
             }
             _ => Vec::new(),
         };

@@ -510,6 +510,7 @@ impl Core {
                 self.views.answer_at(Topic::Roster, version, id, answer, out)
             }
             (Asker::Shell, _) => out.emit(Effect::Answer { request: id, answer }),
+            (Asker::Proof(topic), _) => self.views.proved(topic, answer.is_ok().then_some(version)),
             (Asker::Join, _) => {
                 if answer.is_ok() && !self.groups.contains_key(&GroupId::Root) {
                     out.write(no_seat(GroupId::Root));

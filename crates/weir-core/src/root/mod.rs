@@ -5,6 +5,7 @@ mod marks;
 mod node_death;
 mod steps;
 mod successes;
+mod unmended;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::leases::Leases;
 use self::steps::Steps;
 use crate::change::Change;
+use crate::night::ALL_STEPS;
 use crate::output::Output;
 use crate::{
     Answer, Attempt, Config, FailedTask, GroupId, Host, Incarnation, MIN_NODES, Member, Membership,
@@ -74,6 +76,20 @@ impl Root {
                 self.publish_step(step, output);
                 return Ok(outcome);
             }
+            RootOp::Repeat { task, earlier } => {
+                self.steps
+                    .repeat(task, earlier)
+                    .into_iter()
+                    .for_each(|it| self.publish_step(it, output));
+                return Ok(outcome);
+            }
+            RootOp::Settle { task, succeeded, mut ending } => {
+                let read = std::mem::take(&mut ending.read);
+                let step = self.steps.settle(task, succeeded, ending).ok_or(Refusal::Changed)?;
+                self.marks.add(task, step.clone(), read);
+                self.publish_step(step, output);
+                return Ok(outcome);
+            }
             RootOp::Marked { task, shard, moved } => {
                 self.marks.done(task, shard, moved);
                 return Ok(outcome);
@@ -88,7 +104,7 @@ impl Root {
                 self.steps.finish(step.clone(), succeeded);
                 self.change(Change::SucceededAt(step, succeeded.then_some(output.version)), output);
             }
-            RootOp::Reset { steps } => self.steps.reset(&steps, output.version),
+            RootOp::Reset { steps } => self.reset(&steps, output),
             RootOp::WriteOff { tasks } => self.steps.write_off(tasks),
             RootOp::Drain { node } => self.drain(node, output)?,
             RootOp::Remove { node } => {
@@ -101,7 +117,8 @@ impl Root {
                 }
                 self.set_member(Member { standing: Standing::Removed, ..member }, output);
             }
-            RootOp::Membership(Membership::Join { node, nonce, after, host, at_ns }) => {
+            RootOp::Membership(Membership::Join { node, nonce, after, host, at_ns, edition }) => {
+                self.steps.edition = self.steps.edition.max(edition);
                 outcome = Outcome::Joined(self.join(node, nonce, after, host, at_ns, output)?);
             }
             RootOp::Membership(Membership::Retire { incarnation, at_ns }) => {
@@ -121,6 +138,22 @@ impl Root {
         }
         self.publish_steps(output);
         Ok(outcome)
+    }
+
+    fn reset(&mut self, steps: &[Arc<str>], output: &mut Output) {
+        let pipeline = self.roster.rules.pipeline.clone();
+        let writers = pipeline.directories.iter().filter_map(|rule| rule.writer.as_deref());
+        let writers =
+            writers.filter(|&step| steps.is_empty() || steps.iter().any(|it| **it == *step));
+        let mut names = Vec::from_iter(std::collections::BTreeSet::from_iter(writers));
+        // Last, since it is where the others' nights began.
+        names.extend(steps.is_empty().then_some(ALL_STEPS));
+        names.retain(|_| self.steps.edition > 0);
+        for name in names {
+            let nights = self.roster.next_night(name, output.version);
+            self.change(Change::Nights(name.into(), nights), output);
+        }
+        self.steps.reset(steps, output.version);
     }
 
     fn publish_steps(&mut self, output: &mut Output) {

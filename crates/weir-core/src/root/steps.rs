@@ -3,19 +3,23 @@
 //! A task that was logged without a [`Launch`], as in log formats 1 to 3, has no identity. It is only
 //! counted, and any task that starts after its failure is taken for its retry.
 
+mod provisional;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
 
-use super::successes::Successes;
+use self::provisional::Pledge;
+use super::successes::{Successes, signed};
+use super::unmended::Unmended;
 use crate::{
     Attempt, Ending, FailedTask, Launch, MAX_IDLE_STEPS, Member, Prospect, Refusal, StepReport,
     StepState, TaskId,
 };
 
-/// For the records of failed tasks: about 12,000. Any more are only counted.
+/// For the records of failed tasks: some thousands. Any more are only counted.
 const FAILURE_BYTES: usize = 8 << 20;
 const PAGE_BYTES: usize = 256 << 10;
 
@@ -26,6 +30,16 @@ pub(super) struct Steps {
     /// The number of each running task's attempt, and how it was started.
     #[serde(default, deserialize_with = "crate::added")]
     launches: BTreeMap<TaskId, (u64, Launch)>,
+    /// See [`ROOT_EDITION`](crate::ROOT_EDITION).
+    #[serde(default, deserialize_with = "crate::added")]
+    pub edition: u32,
+    /// The success that each of these running tasks has put in doubt, and whether it stood till then.
+    #[serde(default, deserialize_with = "crate::added")]
+    repeats: BTreeMap<TaskId, (u64, bool)>,
+    #[serde(default, deserialize_with = "crate::added")]
+    pledges: BTreeMap<TaskId, Pledge>,
+    #[serde(default, deserialize_with = "crate::added")]
+    unmended: Unmended,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -48,6 +62,9 @@ struct Step {
     /// The key of the last task without an id that succeeded.
     #[serde(default, deserialize_with = "crate::added")]
     last_success: Option<u64>,
+    /// Tasks that exited 0 and are not counted, since they may be repeats that found nothing to do.
+    #[serde(default, deserialize_with = "crate::added")]
+    doubtful: u64,
 }
 
 /// Oldest first.
@@ -75,6 +92,7 @@ impl Steps {
         step.finished.take_if(|succeeded| !*succeeded);
         let Some(launch) = launch else { return false };
         let is_retry = step.take_place(&launch);
+        self.pledges.retain(|_, pledge| launch.id.is_none() || pledge.launch.key != launch.key);
         self.launches.insert(task, (version, launch));
         is_retry
     }
@@ -109,26 +127,48 @@ impl Steps {
         let name = self.running.remove(&task).ok_or(Refusal::Retired)?;
         let step = self.steps.entry(name.clone()).or_default();
         step.running -= 1;
-        let Some((number, launch)) = self.launches.remove(&task) else {
+        let Some((number, mut launch)) = self.launches.remove(&task) else {
             step.succeeded += u64::from(succeeded);
             step.count_unlisted(u64::from(!succeeded));
             return Ok(name);
         };
+        if ending.has_left_input {
+            launch.setting.input = crate::Stdin::Empty;
+        }
         let follows_a_peer = step.follows_a_peer((number, &launch), &ending);
-        if number > step.reset_at {
+        let (key, is_tonights) = (launch.key, number > step.reset_at);
+        let (doubted, mut success) = (self.repeats.remove(&task), None);
+        if is_tonights {
+            // What it changed was another task's, as when a queue's worker removes an earlier one's file.
+            if let Some((success, true)) = doubted.filter(|_| succeeded) {
+                step.set_outcome(success, true);
+            }
             // A script may give each task a step of its own, and those steps are many.
             let room = match tasks_of(&name, pipeline) {
                 None if !pipeline.step_names().contains(&*name) => 0,
                 tasks => step.successes.room(tasks, step.succeeded),
             };
-            step.count((number, &launch), succeeded, &ending, room, version);
+            let spare = (self.edition > 0).then(|| step.successes.spare_room());
+            success = step.count((number, &launch), succeeded, &ending, (room, spare), version);
+            self.pledges.retain(|_, pledge| Some(pledge.success) != success);
         }
-        if !succeeded {
+        if succeeded && is_tonights {
+            let is_listed = |number| step.failures.tasks.iter().any(|it| it.number == number);
+            self.unmended.mend(step.reset_at, |failed, failed_key| {
+                (failed_key == key || ending.mended.contains(&failed)) && !is_listed(failed)
+            });
+        } else if !succeeded && self.edition > 0 {
+            self.unmended.add(number, key);
+        }
+        if succeeded && ending.is_provisional {
+            let (step, success) = (name.clone(), success.unwrap_or(version));
+            self.pledges.insert(task, Pledge { step, number, launch, success });
+        } else if !succeeded && (is_tonights || self.edition == 0) {
             let Ending { cause, input, at_ns, has_peers, .. } = ending;
             let running = self.launches.values().map(|(_, other)| other);
             let mut others = running.chain(step.failures.tasks.iter().map(|other| &other.launch));
             let has_peers = launch.id.is_none()
-                && (has_peers || follows_a_peer || others.any(|other| other.key == launch.key));
+                && (has_peers || follows_a_peer || others.any(|other| other.is_like(&launch)));
             let (step, node, prospect) = (name.clone(), task.node.node(), Prospect::Awaited);
             self.record(FailedTask {
                 step,
@@ -194,6 +234,12 @@ impl Steps {
             let ending = Ending { cause, at_ns: member.since_ns, ..Ending::default() };
             drop(self.end(task, false, ending, pipeline, version));
         }
+        let lost = self.pledges.keys().filter(|task| task.node.node() == node && task.node < floor);
+        for task in lost.copied().collect::<Vec<_>>() {
+            let cause =
+                format!("its node {} was lost before its files committed", member.host.name);
+            self.settle(task, false, Ending { cause, at_ns: member.since_ns, ..Ending::default() });
+        }
     }
 
     /// The steps that no rule names and that have no task running.
@@ -211,6 +257,7 @@ impl Steps {
 
     pub fn forget(&mut self, name: &str) {
         self.steps.remove(name);
+        self.pledges.retain(|_, pledge| *pledge.step != *name);
     }
 
     pub fn state(&self, name: &str, pipeline: &Pipeline) -> StepState {
@@ -250,17 +297,31 @@ impl Steps {
 
     /// See [`Query::Attempt`](crate::Query::Attempt).
     pub fn check_over(&self, attempt: u64) -> Result<(), crate::Refusal> {
-        if let Some((task, _)) = self.launches.iter().find(|(_, launch)| launch.0 == attempt) {
-            return Err(crate::Refusal::Busy { home: task.node });
+        let key = self.unmended.key_of(attempt);
+        let is_at_it = |(number, launch): &(u64, Launch)| {
+            *number == attempt || *number > attempt && Some(launch.key) == key
+        };
+        if let Some((task, _)) = self.launches.iter().find(|(_, launch)| is_at_it(launch)) {
+            return Err(Refusal::Busy { home: task.node });
         }
         let mut failures = self.steps.values().flat_map(|step| &step.failures.tasks);
-        let failed = failures.find(|it| it.number == attempt && it.prospect == Prospect::Awaited);
-        failed.map_or(Ok(()), |failed| Err(crate::Refusal::Invalid(failed.cause.clone())))
+        match failures.find(|it| it.number == attempt) {
+            Some(failed) => Err(Refusal::Invalid(failed.cause.clone())),
+            None if key.is_some() => Err(Refusal::Invalid("no retry of it has succeeded".into())),
+            None => Ok(()),
+        }
     }
 
     pub fn heap_bytes(&self) -> usize {
         self.steps.values().map(|step| step.successes.heap_bytes() + step.failures.heap_bytes).sum()
     }
+}
+
+/// The marks by which a task that has ended so would be another's repeat, its paths' first.
+fn marks_of(launch: &Launch, ending: &Ending) -> impl Iterator<Item = u64> {
+    let (key, paths) = (launch.key, if launch.id.is_some() { &[0] } else { &ending.outputs[..] });
+    let signatures = ending.rewrote.iter().map(move |&earlier| signed(key, earlier));
+    paths.iter().map(move |path| key ^ path).chain(signatures)
 }
 
 fn tasks_of(name: &str, pipeline: &Pipeline) -> Option<u64> {
@@ -273,9 +334,11 @@ impl Step {
     fn take_place(&mut self, launch: &Launch) -> bool {
         let failures = &mut self.failures;
         let alike = failures.tasks.iter_mut().filter(|failed| failed.launch.key == launch.key);
-        match alike.min_by_key(|failed| failed.prospect != Prospect::Awaited) {
+        let order =
+            |it: &FailedTask| (!launch.is_like(&it.launch), it.prospect != Prospect::Awaited);
+        match alike.min_by_key(|failed| order(failed)) {
             // Only what it writes will show whose retry it is.
-            Some(failed) if failed.has_peers => {
+            Some(failed) if failed.has_peers || !launch.is_like(&failed.launch) => {
                 if failed.prospect == Prospect::Awaited {
                     failed.prospect = Prospect::MaybeRetried;
                 }
@@ -300,46 +363,67 @@ impl Step {
     /// Whether a task with this one's key has ended, and this one is no repeat of it.
     fn follows_a_peer(&self, (number, launch): (u64, &Launch), ending: &Ending) -> bool {
         let key = launch.key;
-        let marks = ending.outputs.iter().map(|path| key ^ path);
+        let marks = marks_of(launch, ending);
         self.last_success == Some(key)
             && self.successes.repeated_by(Attempt { key, number, step: 0 }, marks).is_none()
     }
 
-    /// Brings `succeeded` up to date. A new success may leave `room` marks.
+    /// Brings `succeeded` up to date, and returns what stands for the task among the successes. A new
+    /// one may leave `room` marks, or `spare`, which edition 0 lacks.
     fn count(
         &mut self,
         (number, launch): (u64, &Launch),
         succeeded: bool,
         ending: &Ending,
-        room: usize,
+        (room, spare): (usize, Option<usize>),
         version: u64,
-    ) {
+    ) -> Option<u64> {
         let (key, has_id) = (launch.key, launch.id.is_some());
-        let paths = if has_id { &[0] } else { &ending.outputs[..] };
-        let marks = || paths.iter().map(|path| key ^ path);
-        let repeated = self.successes.repeated_by(Attempt { key, number, step: 0 }, marks());
-        match repeated {
-            _ if has_id && self.successes.has_id(key) => {}
-            Some(task) => {
-                self.succeeded -= u64::from(self.successes.replace(task, succeeded));
-                self.succeeded += u64::from(succeeded);
+        let (attempt, room) =
+            (Attempt { key, number, step: 0 }, if room > 0 { room } else { spare.unwrap_or(0) });
+        let repeated = self.successes.repeated_by(attempt, marks_of(launch, ending));
+        let seen = ending.saw.iter().map(|&earlier| signed(key, earlier));
+        let mut seen = seen.filter_map(|mark| self.successes.task_of(mark));
+        // Two that wrote under one command line are workers of a queue, and this is one more.
+        let is_idle_repeat =
+            seen.next().is_some_and(|first| first < number && seen.all(|other| other == first));
+        let success = match repeated {
+            _ if has_id && self.successes.has_id(key) => None,
+            Some(success) => {
+                self.set_outcome(success, succeeded);
+                Some(success)
+            }
+            None if succeeded && is_idle_repeat => {
+                self.doubtful += 1;
+                None
             }
             None if succeeded => {
                 self.succeeded += 1;
-                self.successes.add(marks().take(room), version);
+                Some(version)
             }
-            None => {}
+            None => None,
+        };
+        if let Some(success) = success.filter(|_| repeated.is_none() || spare.is_some()) {
+            let is_signed = spare.is_some() && !has_id && !ending.outputs.is_empty();
+            let signature = is_signed.then(|| signed(key, number));
+            let paths = marks_of(launch, ending).take(ending.outputs.len().max(1));
+            self.successes.add(signature.into_iter().chain(paths).take(room), success);
         }
         if succeeded && !has_id {
             self.last_success = Some(key);
         }
         self.failures.remove(|failed| {
             let has_mended = ending.mended.contains(&failed.number);
+            let was_revoked = self.successes.task_of(signed(key, failed.number));
             match failed.launch.key == key {
-                true => has_mended || has_id && succeeded,
+                true => {
+                    has_mended
+                        || succeeded && (has_id || was_revoked.is_some() && was_revoked == success)
+                }
                 false => has_mended && succeeded && launch.may_be(&failed.launch),
             }
         });
+        success
     }
 
     fn count_unlisted(&mut self, failures: u64) {
@@ -357,6 +441,9 @@ impl Step {
             (Some(false), _) => StepState::Failed,
             (None, Some(tasks)) if self.succeeded >= tasks => StepState::Succeeded,
             (None, Some(tasks)) if self.running == 0 && ended() >= tasks => StepState::Failed,
+            (None, Some(tasks)) if self.running == 0 && self.succeeded + self.doubtful >= tasks => {
+                StepState::Troubled
+            }
             _ if self.unreplaced > 0 || except(Prospect::WrittenOff).next().is_some() => {
                 StepState::Troubled
             }

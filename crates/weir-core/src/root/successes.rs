@@ -14,7 +14,7 @@ const SPARE_MARKS: usize = 1 << 14;
 const MARK_BYTES: usize = 28;
 
 /// A task with an id leaves its key as a mark. Any other leaves one for each of some of its files,
-/// made of its key and the path.
+/// made of its key and the path, and one for its files' signature: see [`signed`].
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Successes {
     /// Each with the version at which its task first succeeded, which stands for that task.
@@ -23,7 +23,17 @@ pub(super) struct Successes {
     undone: BTreeSet<u64>,
 }
 
+/// The mark of the files that the attempt with this key and number committed.
+pub(super) fn signed(key: u64, number: u64) -> u64 {
+    crate::digest(key, [&number.to_le_bytes()[..]])
+}
+
 impl Successes {
+    /// How many more marks it may leave. `weir apply` may yet raise `tasks`, or give the step some.
+    pub fn spare_room(&self) -> usize {
+        usize::from((self.marks.len() as u64) < SHARED_MARKS) * 2
+    }
+
     /// How many marks the next task to succeed may leave.
     pub fn room(&self, tasks: Option<u64>, succeeded: u64) -> usize {
         match tasks {
@@ -37,6 +47,10 @@ impl Successes {
 
     pub fn add(&mut self, marks: impl Iterator<Item = u64>, version: u64) {
         marks.for_each(|mark| _ = self.marks.entry(mark).or_insert(version));
+    }
+
+    pub fn task_of(&self, mark: u64) -> Option<u64> {
+        self.marks.get(&mark).copied()
     }
 
     pub fn has_id(&self, key: u64) -> bool {

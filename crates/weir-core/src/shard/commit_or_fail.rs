@@ -44,6 +44,9 @@ impl Shard {
                 return self.accept((dir, name), file.clone(), failed, output);
             }
             file.current.joiners = Vec::new();
+            if let (Some(Author::Task(task)), 2..) = (file.current.author, self.following.edition) {
+                file.current.signature = Some(task.signature());
+            }
             file.current.author.take_if(|author| matches!(author, Author::Task(_)));
         }
         self.replace(dir, &name, Some(entry), output);
@@ -55,11 +58,12 @@ impl Shard {
     fn accept(
         &mut self,
         from: (DirId, Name),
-        remains: File,
+        mut remains: File,
         failed: GenId,
         output: &mut Output,
     ) -> Result<(), Refusal> {
         let (dir, name, entry) = self.place(failed).ok_or(Refusal::Changed)?;
+        remains.current.outdated = entry.generations().flat_map(|it| it.outdated.clone()).collect();
         self.put(from.0, &from.1, None, output);
         self.replace(dir, &name, Some(Entry { kind: Kind::File(remains), ..entry }), output);
         Ok(())

@@ -1,11 +1,10 @@
 //! A shard leader's duties: follow the roster, keep sizes, and act on what happens in other groups.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use weir_rules::DirCommit;
 
+use super::prompts::Prompts;
 use super::repairs::Repairs;
 use super::{Dir, Shard};
 use crate::change::Change;
@@ -39,9 +38,7 @@ pub(crate) struct Duties {
     is_stale: bool,
     views_seen: u64,
     next_look: Duration,
-    /// What has been proposed lately, and need not be again yet.
-    freeing: BTreeSet<GenId>,
-    firing: BTreeSet<DirId>,
+    prompts: Prompts,
     tidied_at: Duration,
     condensed_at: Duration,
     /// The latest rename of a directory that was half done at the last tick.
@@ -137,8 +134,7 @@ impl Duties {
                 });
             }
             self.followed = 0;
-            self.freeing.clear();
-            self.firing.clear();
+            self.prompts.propose_again();
         }
     }
 
@@ -147,6 +143,7 @@ impl Duties {
         shard: &Shard,
         changed: bool,
         views: &mut Views,
+        client: &mut Client,
         out: &mut Outbox,
     ) -> Vec<Request> {
         let mut work = Vec::new();
@@ -181,59 +178,12 @@ impl Duties {
         if self.is_stale && !is_idle && out.is_due(self.next_look) {
             self.is_stale = false;
             self.repairs.hand_out(shard, views.roster(), out);
-            work.extend(self.free(shard, views, out));
-            work.extend(self.fire(shard, views, out));
+            work.extend(self.prompts.look(shard, views, client, out));
             let items = index.kept as usize
                 + index.unfired.len()
                 + (index.needy.len() + index.together.len()).min(1000);
             self.next_look = out.now + REST + REST_PER_ITEM * items as u32;
         }
         work.into_iter().map(|work| Request::Shard(shard.id, ShardOp::Upkeep(work))).collect()
-    }
-
-    /// Frees the files whose `keep = { until = … }` has come.
-    fn free(&mut self, shard: &Shard, views: &mut Views, out: &mut Outbox) -> Option<Upkeep> {
-        let mut generations = Vec::new();
-        for (dir, waiting) in &shard.index.kept_until {
-            let Some(view) = views.resolve(dir, out) else { continue };
-            let has_come = |name: &[u8]| {
-                view.get(name).and_then(|entry| entry.file()?.current.state.sum()).is_some()
-            };
-            generations.extend(
-                waiting
-                    .iter()
-                    .filter(|(name, id)| has_come(name) && self.freeing.insert(*id))
-                    .map(|&(_, id)| id),
-            );
-        }
-        (!generations.is_empty())
-            .then_some(Upkeep::Free { generations, rules_version: shard.rules.version })
-    }
-
-    /// Fires the directories whose `exit` or `after` rule is met.
-    fn fire(&mut self, shard: &Shard, views: &mut Views, out: &mut Outbox) -> Vec<Upkeep> {
-        let mut fired = Vec::new();
-        for &dir in &shard.index.unfired {
-            let Some(info) =
-                shard.dirs.get(&dir).map(|dir| &dir.info).filter(|info| info.tally.is_quiet())
-            else {
-                continue;
-            };
-            let Some(rule) = shard.rules.pipeline.dir_rule(&info.path) else { continue };
-            let is_met = match &rule.commit {
-                DirCommit::Files { .. } => false,
-                DirCommit::Exit => rule
-                    .writer
-                    .as_ref()
-                    .is_some_and(|step| views.roster().has_succeeded_since(step, info)),
-                DirCommit::After(paths) => paths.iter().all(|path| {
-                    views.is_complete(&path.expand(&rule.path, &info.path)[..].into(), out)
-                }),
-            };
-            if is_met && self.firing.insert(dir) {
-                fired.push(Upkeep::Fire { dir, rules_version: shard.rules.version });
-            }
-        }
-        fired
     }
 }

@@ -36,8 +36,9 @@ fn pack<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Entries, D::Error>
 impl From<UnpackedShard> for Shard {
     fn from(old: UnpackedShard) -> Self {
         let UnpackedShard { id, dirs, following, rules, dropped_at, reformed_ns } = old;
-        let dir =
-            |(id, UnpackedDir { info, version, entries })| (id, Dir { info, version, entries });
+        let dir = |(id, UnpackedDir { info, version, entries })| {
+            (id, Dir { info, version, entries, ..Dir::default() })
+        };
         let dirs = dirs.into_iter().map(dir).collect();
         Self { dirs, following, rules, dropped_at, reformed_ns, ..Self::new(id) }
     }

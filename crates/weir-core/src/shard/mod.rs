@@ -11,7 +11,9 @@ mod locks;
 mod moves;
 mod names;
 mod node_death;
+mod notes;
 mod places;
+mod prompts;
 mod repairs;
 mod size;
 mod transfers;
@@ -91,6 +93,8 @@ struct Dir {
     info: DirInfo,
     version: u64,
     entries: Entries,
+    #[serde(default, deserialize_with = "crate::added")]
+    vacancies: notes::Vacancies,
 }
 
 impl Dir {
@@ -250,6 +254,10 @@ impl Shard {
             ShardOp::Share(generation) => self.share(generation, output),
             ShardOp::Join(generation, joiner) => self.join(generation, joiner, output),
             ShardOp::SetTwinMeta(twin, change) => return self.set_twin_meta(twin, change, output),
+            ShardOp::Note(dir, note) => self.note(dir, note),
+            ShardOp::Outdate(generation, earlier) => {
+                self.edit(generation, output, |generation| generation.outdated.extend(earlier))
+            }
             ShardOp::MarkRead { generations, step } => {
                 self.mark_read(&generations, &step, output);
                 return Ok(self.all_but_moved(generations.into_iter()));
@@ -345,6 +353,9 @@ impl Shard {
         self.places.update(id, name, old.as_ref(), entry.as_deref());
         self.index.account(&judged, old.as_ref(), false, &mut dir.info.tally);
         self.index.account(&judged, entry.as_deref(), true, &mut dir.info.tally);
+        if judged.is_member && old.is_some() != entry.is_some() && self.following.edition > 1 {
+            dir.note_member(name, entry.is_some());
+        }
         if !dir.info.exists {
             // Nobody has a view of the files without a name.
             return old;
@@ -455,6 +466,7 @@ impl Shard {
             return Err(Refusal::Fired);
         }
         info.expected_files = Some(files);
+        self.dirs.entry(id).and_modify(Dir::excuse_missing);
         self.touched.push(id);
         Ok(())
     }

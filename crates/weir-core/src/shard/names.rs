@@ -57,6 +57,16 @@ impl Shard {
             return Ok(());
         }
         let (entries, first_change) = (self.dir(id)?.entries.clone(), output.changes.len());
+        let old = self.dir(id)?.info.clone();
+        let [rule, new_rule] = [&old.path, &path].map(|path| self.rules.pipeline.dir_rule(path));
+        let rule = rule.filter(|_| rule == new_rule && self.following.edition > 1);
+        let expected_files = rule.and(old.expected_files);
+        // Its step's success is not to be had again.
+        let stays_fired = old.fired && rule.is_some_and(|rule| rule.commit == DirCommit::Exit);
+        let vacancies = self.dirs.get_mut(&id).map(|dir| std::mem::take(&mut dir.vacancies));
+        let vacancies = vacancies.filter(|_| stays_fired).unwrap_or_default();
+        let work =
+            crate::Work { missing: if stays_fired { old.work.missing } else { 0 }, ..old.work };
         for (name, _) in entries.iter() {
             self.put(id, &name, None, output);
             output.changes.truncate(first_change);
@@ -71,6 +81,10 @@ impl Shard {
         for (name, entry) in entries.iter() {
             self.put(id, &name, Some(moved(entry)), output);
             output.changes.truncate(first_change);
+        }
+        if let Some(dir) = self.dirs.get_mut(&id) {
+            (dir.info.expected_files, dir.info.fired) = (expected_files, stays_fired);
+            (dir.info.work, dir.vacancies) = (work, vacancies);
         }
         self.publish_whole(id, first_change, output);
         self.touched.push(id);
@@ -326,7 +340,10 @@ impl Shard {
             _ => return Ok(()),
         };
         let pipeline = &self.rules.pipeline;
-        let dir = self.dirs.get(dir).filter(|dir| dir.info.fired && !dir.entries.contains(name));
+        let dir = self
+            .dirs
+            .get(dir)
+            .filter(|dir| dir.info.fired && !dir.entries.contains(name) && !dir.has_had(name));
         let rule = dir.and_then(|dir| pipeline.dir_rule(&dir.info.path));
         let Some((dir, rule)) = dir.zip(rule.filter(|rule| rule.counts(name))) else {
             return Ok(());
@@ -366,6 +383,7 @@ impl Shard {
         let adds_file = for_file && old.as_ref().and_then(Entry::file).is_none();
         if adds_file
             && dir.info.fired
+            && !dir.has_had(name)
             && Judged::new(&self.rules.pipeline, &self.following, &dir.info, name).is_member
         {
             return Err(Refusal::Fired);

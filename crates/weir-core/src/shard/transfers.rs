@@ -163,6 +163,7 @@ impl Shard {
             | ShardOp::Twin { generation, .. }
             | ShardOp::Share(generation)
             | ShardOp::Join(generation, _)
+            | ShardOp::Outdate(generation, _)
             | ShardOp::SetTwinMeta(generation, _)
             | ShardOp::Upkeep(Upkeep::Disown(generation)) => {
                 self.check_here(*generation)?;

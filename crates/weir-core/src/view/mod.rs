@@ -6,6 +6,7 @@
 mod commit_or_fail_news;
 mod dir;
 mod feed;
+mod proof;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,13 +17,14 @@ pub use self::dir::DirView;
 pub(crate) use self::dir::contents;
 pub(crate) use self::feed::PULSE_EVERY;
 use self::feed::{Feed, STALE_AFTER};
+pub(crate) use self::proof::{Moment, Proof};
 use crate::change::Change;
 use crate::client::Client;
 use crate::message::{Body, ToLeader, ToView, Update};
 use crate::outbox::Outbox;
 use crate::{
-    Answer, DirId, Effect, Entry, Fate, GenId, GroupId, Kind, Located, Name, NodeId, Progress,
-    Racks, RequestId, Roster, Topic,
+    Answer, DirId, Effect, Entry, Fate, GenId, GroupId, Located, Name, NodeId, Progress, Racks,
+    RequestId, Roster, Topic,
 };
 
 /// A view that nobody uses is dropped after this long.
@@ -49,6 +51,7 @@ pub(crate) struct Views {
     old_sizes: VecDeque<(DirId, GenId, Progress)>,
     /// Counts the updates that changed more than sizes.
     changes: u64,
+    moment: Moment,
 }
 
 struct View {
@@ -57,6 +60,7 @@ struct View {
     dir: DirView,
     used_at: Duration,
     pins: usize,
+    syncs: proof::Syncs,
     /// Answers that are held back until the view has reached a version.
     held: Vec<(u64, RequestId, Answer)>,
 }
@@ -72,6 +76,7 @@ impl Views {
             open_files: OpenFiles::default(),
             old_sizes: VecDeque::new(),
             changes: 0,
+            moment: Moment::default(),
         };
         all.view(Topic::Roster, out).pins = 1;
         all
@@ -107,6 +112,7 @@ impl Views {
                 dir: DirView::default(),
                 used_at: out.now,
                 pins: 0,
+                syncs: Default::default(),
                 held: Vec::new(),
             }
         });
@@ -117,26 +123,6 @@ impl Views {
     pub fn directory(&mut self, dir: DirId, out: &Outbox) -> Option<&DirView> {
         let view = self.view(Topic::Dir(dir), out);
         view.feed.is_fresh(out).then_some(&view.dir)
-    }
-
-    /// The directory at `path`, if it exists and the views on the way are loaded.
-    pub fn resolve(&mut self, path: &[u8], out: &Outbox) -> Option<&DirView> {
-        let mut dir = DirId::ROOT;
-        for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
-            let Kind::Dir(child) = self.directory(dir, out)?.get(name)?.kind else { return None };
-            dir = child;
-        }
-        self.directory(dir, out)
-    }
-
-    /// Whether `path` is known to be a committed file or a fired directory.
-    pub fn is_complete(&mut self, path: &Name, out: &Outbox) -> bool {
-        let (dir, name) = path.split();
-        match self.resolve(dir, out).and_then(|view| view.get(name)).map(|entry| entry.kind) {
-            Some(Kind::File(file)) => file.current.state.sum().is_some(),
-            Some(Kind::Dir(dir)) => self.directory(dir, out).is_some_and(|view| view.info().fired),
-            Some(Kind::Symlink(_) | Kind::Pipe) | None => false,
-        }
     }
 
     pub fn pin(&mut self, dir: DirId, out: &Outbox) {

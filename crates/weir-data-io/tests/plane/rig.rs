@@ -96,6 +96,8 @@ impl Catalog for View {
                 author: None,
                 twins: Vec::new(),
                 joiners: Vec::new(),
+                signature: None,
+                outdated: Vec::new(),
                 former: None,
                 brought: Vec::new(),
             }

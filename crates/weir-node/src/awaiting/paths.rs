@@ -202,7 +202,7 @@ pub async fn await_fired(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -
     let source = Source { writer: rule.writer.clone(), limit: rule.wait_limit };
     let verdict = |info: &DirInfo| match info {
         _ if !info.exists => Some(Err(Why::Gone.at(path))),
-        _ if info.tally.failed > 0 => Some(Err(Why::MemberFailed.at(path))),
+        _ if info.is_broken() => Some(Err(Why::MemberFailed.at(path))),
         _ => info.fired.then_some(Ok(())),
     };
     let why = tokio::select! {
@@ -229,9 +229,12 @@ async fn cannot_fire(node: &Node, dir: DirId, path: &Name, rule: &DirRule, sourc
         DirCommit::Exit => loop {
             let why = source.given_up(node, true).await;
             let Why::NeverWritten(step) = why else { break why };
-            let (mut changes, info) =
-                (node.roster_changes(), node.look(dir, |view| view.info().clone()).await);
-            match node.roster(|all| (all.step(&step), all.has_succeeded_since(&step, &info))) {
+            node.sync(Topic::Dir(dir)).await;
+            let mut changes = node.roster_changes();
+            let state = |view: &DirView| (view.info().clone(), view.entries().next().is_none());
+            let (info, is_empty) = node.look(dir, state).await;
+            match node.roster(|all| (all.step(&step), all.has_succeeded_for(rule, &info, is_empty)))
+            {
                 (StepState::Succeeded, false) => break Why::MadeLate(step),
                 (StepState::Succeeded, true) if changes.changed().await.is_err() => pending().await,
                 _ => {}

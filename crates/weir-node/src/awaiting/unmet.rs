@@ -39,8 +39,9 @@ pub enum Why {
     #[error("its rule has not fired, and its writer step {0:?} has succeeded")]
     NeverFired(String),
     #[error(
-        "its writer step {0:?} had succeeded before it was made; \
-         `weir reset` starts another night, and `weir finish` ends the step anew"
+        "its writer step {0:?} had succeeded before it was made, or has written nothing in it since \
+         the last `weir reset`; that command starts another night, `weir finish` ends the step anew, \
+         and `weir expect` fires the directory as it is"
     )]
     MadeLate(String),
     #[error("its writer step {0:?} has failed")]
@@ -49,7 +50,7 @@ pub enum Why {
     StepTroubled(String),
     #[error("the wait reached its wait_limit of {0:?}")]
     WaitLimit(Duration),
-    #[error("a file in it has failed")]
+    #[error("a file in it has failed, or its writer has removed one since it fired")]
     MemberFailed,
     #[error("it waits for {0}, and {1}")]
     Prerequisite(Name, Box<Why>),

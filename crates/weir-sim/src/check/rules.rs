@@ -113,6 +113,14 @@ impl Ledger {
             .filter(move |((_, name), _)| is_member(&path, name))
     }
 
+    /// Whether a name may have been made before its directory fired, been removed, and been made again.
+    pub(super) fn may_have_returned(&self, dir: DirId, name: &Name) -> bool {
+        let fired = self.dirs.get(&dir).and_then(|dir| dir.fired);
+        let asks = self.slots.get(&(dir, name.clone())).into_iter().flat_map(|it| &it.asks);
+        let asks = Vec::from_iter(asks.filter(|ticket| !self.asks[ticket.0].is_refused));
+        asks.len() >= 3 && Some(*asks[0]) < fired
+    }
+
     /// Judges a directory that has been seen fired.
     pub(super) fn check_firing(&mut self, dir: DirId) {
         let (path, next) = (self.path(dir), self.next());

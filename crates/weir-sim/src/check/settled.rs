@@ -151,7 +151,8 @@ impl World {
         let is_met = match area(path).0 {
             b"raw" => committed >= info.expected_files.unwrap_or(RAW_FILES),
             b"mid" => has_come("raw", b"0.vis"),
-            b"end" => step == Some(StepState::Succeeded),
+            // No task has made it, so an empty one may be another night's.
+            b"end" => step == Some(StepState::Succeeded) && committed > 0,
             _ => false,
         };
         require(info.tally.committed == committed, || format!("{path} is miscounted"))?;

@@ -46,7 +46,11 @@ impl World {
         for (name, entry) in &entries {
             let Some(file) = entry.file().map(|file| &file.current) else { continue };
             let old = sight.files.get(name);
-            if old.is_none() && sight.has_fired && rules::is_member(&view.info().path, name) {
+            if old.is_none()
+                && sight.has_fired
+                && rules::is_member(&view.info().path, name)
+                && !ledger.may_have_returned(dir, name)
+            {
                 ledger.forgot("firing", format!("{} came after the firing", at(name)));
             }
             if old.is_some_and(|old| old.id == file.id && age(&old.state) > age(&file.state)) {

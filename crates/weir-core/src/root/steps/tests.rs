@@ -26,7 +26,11 @@ fn ranked(rank: &str) -> Launch {
 impl Night {
     fn of(tasks: u64) -> Self {
         let pipeline = Pipeline::parse("p.toml", &format!("steps.s.tasks = {tasks}")).unwrap();
-        Self { steps: Steps::default(), pipeline, version: 1 }
+        Self {
+            steps: Steps { edition: crate::ROOT_EDITION, ..Steps::default() },
+            pipeline,
+            version: 1,
+        }
     }
 
     fn start(&mut self, launch: Launch) -> TaskId {

@@ -1,0 +1,92 @@
+//! Which night a directory belongs to, and so which of a step's successes may fire it.
+//!
+//! A step's night runs from one `weir reset` to the next. All times are versions of the root group.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use weir_rules::DirRule;
+
+use crate::{Attempt, DirInfo, Name, Roster, StepState};
+
+/// Stands for every step. No step has this name.
+pub(crate) const ALL_STEPS: &str = "";
+
+/// What the roster knows of a step's nights.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Nights {
+    pub began: u64,
+    /// The last night that ended in success, and when that came. A reset may overtake the firing.
+    pub last_success: Option<(Range<u64>, u64)>,
+}
+
+/// What has been done in and below a directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Work {
+    /// When a task of its rule's writer started that has added a name. It is renewed once a night.
+    pub written_at: u64,
+    /// Likewise, when anyone else added one.
+    pub filled_at: u64,
+    /// The last task that has changed it as a repeat of its maker.
+    pub heir: Option<Attempt>,
+    /// How many members its writer has removed since it fired, and has yet to put back.
+    pub missing: u64,
+}
+
+/// What a directory is told ahead of a change.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Note {
+    WrittenAt(u64),
+    FilledAt(u64),
+    Heir(Attempt),
+    /// A task of its rule's writer is about to remove this member.
+    Vacating(Name),
+}
+
+impl DirInfo {
+    /// The task that answers for what is in it.
+    pub fn last_maker(&self) -> Option<Attempt> {
+        self.work.heir.or(self.maker)
+    }
+
+    /// Whether a member has failed, or has been taken away to be written again.
+    pub fn is_broken(&self) -> bool {
+        self.tally.failed > 0 || self.work.missing > 0
+    }
+}
+
+impl Roster {
+    /// When `step` was last reset.
+    pub fn night_began(&self, step: &str) -> u64 {
+        let nights = [step, ALL_STEPS].into_iter().filter_map(|step| self.nights.get(step));
+        nights.map(|nights| nights.began).max().unwrap_or(0)
+    }
+
+    /// Whether `rule`'s writer has succeeded since `dir` was made, in the night that `dir` belongs to.
+    pub fn has_succeeded_for(&self, rule: &DirRule, dir: &DirInfo, is_empty: bool) -> bool {
+        let Some(step) = rule.writer.as_deref() else { return false };
+        let made = dir.maker.filter(|maker| maker.is_of(step)).map_or(0, |maker| maker.number);
+        let worked_at = match dir.work.written_at.max(made) {
+            0 if !is_empty || dir.work.filled_at > 0 => dir.work.filled_at.max(dir.made_at),
+            // It may have been made ahead for another night, unless the rule has no other directory.
+            0 if rule.path.wildcards() > 0 => return false,
+            0 => u64::MAX,
+            at => at,
+        };
+        let is_tonights = self.step(step) == StepState::Succeeded
+            && dir.made_at < self.succeeded_at.get(step).copied().unwrap_or(1)
+            && worked_at >= self.night_began(step);
+        let earlier = self.nights.get(step).and_then(|nights| nights.last_success.as_ref());
+        is_tonights
+            || earlier.is_some_and(|(night, at)| night.contains(&worked_at) && dir.made_at < *at)
+    }
+
+    /// What `step`'s nights are after a reset at `version`.
+    pub(crate) fn next_night(&self, step: &str, version: u64) -> Nights {
+        let success =
+            self.succeeded_at.get(step).filter(|_| self.step(step) == StepState::Succeeded);
+        let success = success.map(|&at| (self.night_began(step)..version, at));
+        let earlier = || self.nights.get(step)?.last_success.clone();
+        Nights { began: version, last_success: success.or_else(earlier) }
+    }
+}

@@ -1,0 +1,124 @@
+//! Finding the files to free and the directories to fire, for what has happened in other groups.
+//!
+//! The views say which may be due. Each is then looked at again under a [`Proof`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_rules::DirCommit;
+
+use super::Shard;
+use crate::client::Client;
+use crate::outbox::Outbox;
+use crate::view::{Moment, Proof, Views};
+use crate::{DirId, Entry, GenId, Name, Upkeep};
+
+#[derive(Default)]
+pub(super) struct Prompts {
+    /// What seems due, since when, and for which path. That of a directory is its own.
+    files: BTreeMap<GenId, (Moment, Name)>,
+    dirs: BTreeMap<DirId, (Moment, Name)>,
+    rules_version: u64,
+    /// What has been proposed lately, and need not be again yet.
+    freeing: BTreeSet<GenId>,
+    firing: BTreeSet<DirId>,
+}
+
+impl Prompts {
+    pub fn propose_again(&mut self) {
+        self.freeing.clear();
+        self.firing.clear();
+    }
+
+    pub fn look(
+        &mut self,
+        shard: &Shard,
+        views: &mut Views,
+        client: &mut Client,
+        out: &Outbox,
+    ) -> Vec<Upkeep> {
+        let rules_version = shard.rules.version;
+        if self.rules_version != rules_version {
+            *self = Self { rules_version, ..Self::default() };
+        }
+        let now = views.moment();
+        let mut prove = |since, is_due: &dyn Fn(&mut Proof<'_>) -> bool| {
+            let mut proof = Proof::new(views, client, out, since);
+            is_due(&mut proof).then(|| proof.holds())
+        };
+        let since = |earlier: Option<(Moment, Name)>, path: &Name| {
+            earlier.filter(|earlier| earlier.1 == *path).map_or(now, |earlier| earlier.0)
+        };
+
+        let (mut earlier, mut generations) = (std::mem::take(&mut self.files), Vec::new());
+        for (dir, waiting) in &shard.index.kept_until {
+            let seeming = std::cell::RefCell::new(Vec::new());
+            prove(None, &|proof| {
+                let Some(view) = proof.resolve(dir) else { return false };
+                let unproposed = waiting.iter().filter(|(_, id)| !self.freeing.contains(id));
+                seeming.replace(
+                    unproposed.filter(|(name, id)| frees(shard, view.get(name), *id)).collect(),
+                );
+                true
+            });
+            for (name, id) in seeming.into_inner() {
+                let path = dir.join(name);
+                let since = since(earlier.remove(id), &path);
+                match prove(Some(since), &|proof| frees(shard, proof.entry(dir, name), *id)) {
+                    Some(true) => generations.push(*id),
+                    _ => _ = self.files.insert(*id, (since, path)),
+                }
+            }
+        }
+        self.freeing.extend(&generations);
+        let mut work = Vec::new();
+        work.extend(
+            (!generations.is_empty()).then_some(Upkeep::Free { generations, rules_version }),
+        );
+
+        let mut earlier = std::mem::take(&mut self.dirs);
+        for &dir in &shard.index.unfired {
+            let is_due = |proof: &mut Proof<'_>| fires(shard, dir, proof);
+            if self.firing.contains(&dir) || prove(None, &is_due).is_none() {
+                continue;
+            }
+            let path = &shard.dirs[&dir].info.path;
+            let since = since(earlier.remove(&dir), path);
+            if prove(Some(since), &is_due) == Some(true) {
+                self.firing.insert(dir);
+                work.push(Upkeep::Fire { dir, rules_version });
+            } else {
+                self.dirs.insert(dir, (since, path.clone()));
+            }
+        }
+        work
+    }
+}
+
+/// Whether `awaited`, which is at the path that `kept` is kept until, lets it go.
+fn frees(shard: &Shard, awaited: Option<Entry>, kept: GenId) -> bool {
+    let Some((entry, file)) = awaited.as_ref().and_then(|it| Some((it, it.file()?))) else {
+        return false;
+    };
+    // A condensed entry has lost its generation's id.
+    let is_outdated = |outdated: &[GenId]| {
+        outdated.contains(&file.current.id) || entry.is_condensed() && !outdated.is_empty()
+    };
+    file.current.state.sum().is_some()
+        && shard.generation(kept).is_some_and(|kept| !is_outdated(&kept.outdated))
+}
+
+/// Whether a directory's `exit` or `after` rule is met.
+fn fires(shard: &Shard, dir: DirId, proof: &mut Proof<'_>) -> bool {
+    let Some(dir) = shard.dirs.get(&dir).filter(|dir| dir.info.tally.is_quiet()) else {
+        return false;
+    };
+    shard.rules.pipeline.dir_rule(&dir.info.path).is_some_and(|rule| match &rule.commit {
+        DirCommit::Files { .. } => false,
+        DirCommit::Exit => {
+            proof.roster().has_succeeded_for(rule, &dir.info, dir.entries.is_empty())
+        }
+        DirCommit::After(paths) => paths
+            .iter()
+            .all(|path| proof.is_complete(&path.expand(&rule.path, &dir.info.path)[..].into())),
+    })
+}
