@@ -6,12 +6,12 @@ use core::ffi::{c_char, c_int};
 use core::sync::atomic::AtomicBool;
 use core::sync::atomic::Ordering::Relaxed;
 
-use super::controls;
 use super::kernel::{self, AT_FDCWD, Part};
 use super::originals::{is_last, original};
 use super::polls::{Question, STAT, STATX};
 use super::slots::{self, Stream};
 use super::transfer::Transfer;
+use super::{claims, controls, is_mounts};
 use crate::sys;
 
 macro_rules! transfers {
@@ -130,11 +130,6 @@ macro_rules! maps {
 
 maps!(mmap mmap64);
 
-fn is_mounts(fd: c_int) -> bool {
-    super::device()
-        .is_some_and(|ours| kernel::identify(fd, c"").is_some_and(|it| it.device() == ours))
-}
-
 /// Python asks this of every file that it opens, and the kernel would ask the server.
 #[cfg_attr(preloaded, unsafe(no_mangle))]
 pub unsafe extern "C" fn isatty(fd: c_int) -> c_int {
@@ -228,6 +223,29 @@ pub unsafe extern "C" fn exit(status: c_int) -> ! {
         original::exit(status);
         core::hint::unreachable_unchecked()
     }
+}
+
+macro_rules! departures {
+    ($($name:ident $original:ident ($($argument:ident: $type:ty),*);)*) => {$(
+        /// It ends the process's other threads, and runs no handler.
+        #[cfg_attr(preloaded, unsafe(no_mangle))]
+        #[allow(non_snake_case)]
+        pub unsafe extern "C" fn $name($($argument: $type),*) -> c_int {
+            claims::settle();
+            // SAFETY: passed on to the caller.
+            unsafe { original::$original($($argument),*) }
+        }
+    )*};
+}
+
+departures! {
+    _exit exit_now(status: c_int);
+    _Exit exit_now(status: c_int);
+    execv execv(path: usize, arguments: usize);
+    execvp execvp(name: usize, arguments: usize);
+    execve execve(path: usize, arguments: usize, variables: usize);
+    execvpe execvpe(name: usize, arguments: usize, variables: usize);
+    fexecve fexecve(fd: c_int, arguments: usize, variables: usize);
 }
 
 /// gfortran closes its files after `error stop`, which would commit them. Left open, they are

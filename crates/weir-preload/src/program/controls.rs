@@ -2,7 +2,7 @@
 
 use core::ffi::c_int;
 
-use super::{kernel, slots};
+use super::{is_mounts, kernel, slots};
 use crate::sys;
 
 const LOCK_UN: c_int = 8;
@@ -54,6 +54,14 @@ pub unsafe fn run(
     // A ring knows nothing of `O_APPEND`, and the server cannot tell the two kinds of record lock apart.
     if matches!(command, F_SETFL | F_OFD_SETLK | F_OFD_SETLKW) {
         slots::with_ring(fd, |_, _| None::<()>);
+    }
+    // An append's position follows from the kernel's size, which any ring on the file makes false.
+    if command == F_SETFL
+        && argument & kernel::O_APPEND != 0
+        && is_mounts(fd)
+        && (kernel::is_marked(fd) || kernel::is_write_only(fd))
+    {
+        kernel::refresh_size(fd);
     }
     result
 }

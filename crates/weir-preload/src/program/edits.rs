@@ -27,6 +27,12 @@ impl Transfer {
         (cursor.may_write && len as u64 <= ring.capacity() / 2).then_some(())?;
         self.await_bound(ring, position, len).ok()?;
         let offset = self.place(ring, cursor, len, claimed)?;
+        // Whoever shares the open file may have turned `O_APPEND` on, out of the library's sight.
+        if offset != log.size.load(Relaxed) && kernel::appends(self.stream.fd) {
+            claimed.take().map(|(_, len)| kernel::move_offset(self.stream.fd, -(len as isize)));
+            kernel::refresh_size(self.stream.fd);
+            return None;
+        }
         let end = offset + len as u64;
         log.admits(offset..end).then_some(())?;
         // SAFETY: each piece is memory of the caller's.

@@ -1,5 +1,5 @@
 //! What the library asks the kernel. None of it reaches a server, except [`order_ring`],
-//! [`read_at`], [`refresh_size`], [`lock_directory`] and [`watch`].
+//! [`read_at`], [`write_at`], [`refresh_size`], [`lock_directory`] and [`watch`].
 
 use core::ffi::{CStr, c_int, c_void};
 use core::mem::MaybeUninit;
@@ -15,6 +15,7 @@ pub const AT_FDCWD: c_int = -100;
 const AT_EMPTY_PATH: usize = 0x1000;
 const AT_STATX_DONT_SYNC: usize = 0x4000;
 const ACCESS_MODE: usize = 0o3;
+pub const O_APPEND: usize = 0o2000;
 const F_GETFL: usize = 3;
 const F_SETSIG: usize = 10;
 const F_GETSIG: usize = 11;
@@ -93,7 +94,7 @@ fn fcntl(fd: c_int, command: usize, value: usize) -> Option<usize> {
 /// Whether a ring may read the file, and whether it may write it. `None` if the kernel would do
 /// something for a call that a ring would not.
 pub fn plain_access(fd: c_int) -> Option<(bool, bool)> {
-    const APPEND_SYNC: usize = 0o2000 | 0o10000;
+    const APPEND_SYNC: usize = O_APPEND | 0o10000;
     const ASYNC: usize = 0o20000;
     const RLIMIT_FSIZE: usize = 1;
     let mut limit = [0u64; 2];
@@ -102,6 +103,28 @@ pub fn plain_access(fd: c_int) -> Option<(bool, bool)> {
     let flags = fcntl(fd, F_GETFL, 0).filter(|flags| flags & ASYNC == 0)?;
     let may_write = flags & APPEND_SYNC == 0 && limit[0] == u64::MAX;
     Some((matches!(flags & ACCESS_MODE, 0 | 2), may_write && matches!(flags & ACCESS_MODE, 1 | 2)))
+}
+
+pub fn appends(fd: c_int) -> bool {
+    fcntl(fd, F_GETFL, 0).is_none_or(|flags| flags & O_APPEND != 0)
+}
+
+pub fn is_write_only(fd: c_int) -> bool {
+    fcntl(fd, F_GETFL, 0).is_some_and(|flags| flags & ACCESS_MODE == 1)
+}
+
+pub fn pid() -> u32 {
+    // SAFETY: the call takes nothing.
+    unsafe { call(sys::GETPID, []) }.unwrap_or(0) as u32
+}
+
+/// `pwrite`, except that a thread cannot be cancelled in it.
+///
+/// # Safety
+/// The bytes must be the caller's to read.
+pub unsafe fn write_at(fd: c_int, start: *mut u8, len: usize, offset: i64) -> isize {
+    // SAFETY: passed on to the caller.
+    unsafe { sys::syscall(sys::PWRITE, fd as isize, start, len, offset) as isize }
 }
 
 pub fn is_read_only(fd: c_int) -> bool {

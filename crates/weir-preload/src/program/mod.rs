@@ -5,6 +5,7 @@
 //! passes the call on.
 
 mod calls;
+mod claims;
 mod controls;
 mod edits;
 mod guarded;
@@ -15,7 +16,7 @@ mod slots;
 mod stdio;
 mod transfer;
 
-use core::ffi::CStr;
+use core::ffi::{CStr, c_int};
 use core::ptr::null_mut;
 use core::sync::atomic::Ordering::Relaxed;
 use core::sync::atomic::{AtomicPtr, AtomicU8, AtomicU64};
@@ -59,6 +60,10 @@ fn variable(name: &CStr) -> Option<&'static [u8]> {
 
 fn device() -> Option<u64> {
     Some(DEVICE.load(Relaxed)).filter(|&device| device != 0)
+}
+
+fn is_mounts(fd: c_int) -> bool {
+    device().is_some_and(|ours| kernel::identify(fd, c"").is_some_and(|it| it.device() == ours))
 }
 
 fn has_one_thread() -> bool {

@@ -8,8 +8,9 @@ use core::ffi::c_int;
 use core::ops::Range;
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
 
+use super::claims;
 use super::kernel::{self, Part};
-use super::originals::original::{pread, pwrite};
+use super::originals::original::pread;
 use super::slots::{self, Stream};
 use crate::ring::{Order, Ring};
 use crate::sys;
@@ -42,17 +43,28 @@ impl Transfer {
     /// # Safety
     /// The parts must be valid for that call.
     pub unsafe fn run(self, ask_kernel: impl FnOnce() -> isize) -> isize {
-        let mut claimed = None;
+        let (mut claimed, mut is_counted) = (None, false);
         super::originals::test_cancel();
         // SAFETY: passed on to the caller.
         let outcome = slots::with_ring(self.stream.fd, |ring, cursor| unsafe {
             match (self.len()?, ring.is_log(), self.stream.writes) {
-                (len, true, true) => self.write_log(ring, cursor, len, &mut claimed),
+                (len, true, true) => {
+                    is_counted = self.offset.is_none() && claims::begin(self.stream.fd);
+                    (is_counted || self.offset.is_some()).then_some(())?;
+                    self.write_log(ring, cursor, len, &mut claimed)
+                }
                 (len, true, false) => self.read_log(ring, cursor, len, &mut claimed),
                 (len, false, false) => self.read_in_order(ring, len, &mut claimed),
                 (_, false, true) => None,
             }
         });
+        let finished = claimed.filter(|_| outcome.is_none()).map(|(offset, len)| {
+            // SAFETY: passed on to the caller.
+            unsafe { self.finish_claimed(offset, len) }
+        });
+        if is_counted {
+            claims::end();
+        }
         match outcome {
             Some(Outcome::Done(len)) => return len as isize,
             Some(Outcome::Passed) => return ask_kernel(),
@@ -65,11 +77,7 @@ impl Transfer {
             }
             None => {}
         }
-        let result = match claimed {
-            // SAFETY: passed on to the caller.
-            Some((offset, len)) => unsafe { self.finish_claimed(offset, len) },
-            None => ask_kernel(),
-        };
+        let result = finished.unwrap_or_else(ask_kernel);
         if result > 0 {
             let end = self.offset.map(|offset| offset as u64 + result as u64);
             self.stream.count(result as usize, end);
@@ -176,7 +184,7 @@ impl Transfer {
     /// Has the mount serve a range that is already claimed, and gives back what it leaves over.
     unsafe fn finish_claimed(self, offset: u64, len: usize) -> isize {
         let (fd, mut done) = (self.stream.fd, 0);
-        let call = if self.stream.writes { pwrite } else { pread };
+        let call = if self.stream.writes { kernel::write_at } else { pread };
         // SAFETY: passed on to the caller.
         while let Some((at, piece)) = unsafe { self.pieces(done..len) }.next() {
             // SAFETY: the piece is memory of the caller's.

@@ -1,0 +1,70 @@
+//! Writes that have moved their file's offset, and have not handed over their bytes yet.
+//!
+//! A thread that is ended just then leaves a gap, which reads as zeros once another program has
+//! written on from that offset. So a process that leaves in good order waits for them.
+
+use core::ffi::c_int;
+use core::sync::atomic::Ordering::{Relaxed, SeqCst};
+use core::sync::atomic::{AtomicBool, AtomicI32, AtomicU32};
+
+use super::guarded::Lazy;
+use super::kernel;
+use crate::ring::Order;
+use crate::sys;
+
+/// A write that takes longer is stalled, or is what the caller's signal handler has interrupted.
+const PATIENCE_NS: u64 = 5_000_000_000;
+const LOOK_EVERY_NS: u64 = 100_000;
+
+struct Claims {
+    /// A child of `vfork` has this memory too, and its end is not theirs.
+    pid: AtomicU32,
+    count: AtomicU32,
+    last_fd: AtomicI32,
+    is_leaving: AtomicBool,
+}
+
+static CLAIMS: Lazy<Claims> = Lazy::new();
+
+/// Counts a write until [`end`]. False if the process is leaving, and the kernel is to make it.
+pub fn begin(fd: c_int) -> bool {
+    let Some(claims) = CLAIMS.get_or_make() else { return false };
+    if claims.pid.load(Relaxed) == 0 {
+        claims.pid.store(kernel::pid(), SeqCst);
+    }
+    claims.last_fd.store(fd, Relaxed);
+    claims.count.fetch_add(1, SeqCst);
+    let is_leaving = claims.is_leaving.load(SeqCst);
+    if is_leaving {
+        end();
+    }
+    !is_leaving
+}
+
+pub fn end() {
+    // A handler may have forked meanwhile, which starts the child's count afresh.
+    let fewer = |count: u32| count.checked_sub(1);
+    CLAIMS.get().map(|claims| claims.count.try_update(SeqCst, SeqCst, fewer));
+}
+
+/// Comes before whatever ends the process's threads. If a write does not finish, its task fails.
+pub extern "C" fn settle() {
+    let Some(claims) = CLAIMS.get().filter(|it| it.pid.load(SeqCst) == kernel::pid()) else {
+        return;
+    };
+    claims.is_leaving.store(true, SeqCst);
+    let until_ns = sys::steady_ns() + if super::has_one_thread() { 0 } else { PATIENCE_NS };
+    while let count @ 1.. = claims.count.load(SeqCst) {
+        if sys::steady_ns() >= until_ns {
+            let order = Order { kind: Order::INTERRUPTED, ..Order::default() };
+            kernel::order_ring(claims.last_fd.load(Relaxed), order);
+            return;
+        }
+        let _ = sys::futex_wait(&claims.count, count, sys::steady_ns() + LOOK_EVERY_NS);
+    }
+}
+
+#[cfg(preloaded)]
+#[used]
+#[unsafe(link_section = ".fini_array")]
+static AT_EXIT: extern "C" fn() = settle;
