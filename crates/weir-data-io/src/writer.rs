@@ -219,9 +219,21 @@ impl Writer {
 
     /// Cuts the file, or extends it with a hole.
     pub async fn truncate(&self, len: u64) -> Result<(), WriteError> {
+        self.resize(len, true).await
+    }
+
+    /// As [`truncate`](Self::truncate), unless the file is that long already.
+    pub async fn extend(&self, len: u64) -> Result<(), WriteError> {
+        self.resize(len, false).await
+    }
+
+    async fn resize(&self, len: u64, may_cut: bool) -> Result<(), WriteError> {
         let Handle { file, blob, turn, .. } = &*self.0;
         let attempt = || {
             let turn = turn.lock();
+            if !may_cut && len <= blob.len() {
+                return Ok(());
+            }
             let is_cut = file.look(|file| file.admit(len..blob.len(), len))?;
             blob.try_truncate(len).map_err(|_| WriteError::Full)?;
             let mut state = file.lock();
