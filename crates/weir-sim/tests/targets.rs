@@ -70,4 +70,5 @@ fn gateways_spare_a_leader_the_packets_of_a_scans_end() {
     let scans = scans::measure((0, 150, cost), (2, ms(20_000)), ms(20), None).unwrap();
 
     assert!(scans.iter().all(|scan| scan.end_median < ms(110)), "{scans:?}");
+    assert!(scans.iter().all(|scan| scan.end_p99 < ms(120)), "{scans:?}");
 }

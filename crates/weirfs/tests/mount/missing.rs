@@ -205,7 +205,8 @@ fn a_follower_fails_if_its_file_is_moved_aside_for_another() {
         "seq 9 > a.stream; echo; read -r; mv a.stream old; echo moved; read -r; seq 3 > a.stream";
     let mut writer = cluster.task(0, "w", line);
     writer.wait_for_output("\n");
-    let follow = "exec 3< a.stream; echo open; read -r; cat <&3";
+    // It exits 0, so `weir run` has to fail it, and to give the cause.
+    let follow = "exec 3< a.stream; echo open; read -r; cat <&3 || true";
     let mut followers = [0, 1].map(|node| cluster.task(node, "r", follow));
     followers.iter_mut().for_each(|follower| drop(follower.wait_for_output("open")));
     writer.send_line("");
@@ -214,7 +215,8 @@ fn a_follower_fails_if_its_file_is_moved_aside_for_another() {
     assert_waiting(&cluster, &mut followers);
     finish(writer);
     for follower in followers {
-        follower.fails_with(EIO);
+        let told = follower.fails_with("moved to old");
+        assert!(told.stderr.contains(EIO), "{told}");
     }
     wait_logged(&cluster, "moved to old");
 }
