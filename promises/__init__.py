@@ -1,0 +1,1 @@
+"""An outside check of weir's promises."""

@@ -1,0 +1,46 @@
+"""Judges a record by every rule."""
+
+from promises.judge.changes import Changes
+from promises.judge.commands import Commands
+from promises.judge.endings import Endings
+from promises.judge.health import Health
+from promises.judge.history import JUDGED_APART
+from promises.judge.nights import Nights
+from promises.judge.reads import Reads
+from promises.judge.verdict import Verdict
+
+
+class Checker(Reads, Endings, Commands, Health, Changes, Nights):
+    def judge(self) -> Verdict:
+        for task in self.tasks:
+            if task["step"] == "saved":
+                continue
+            if task["step"] == "salvaged":
+                self.salvaged(task)
+                continue
+            self.ending(task)
+            self.stalls(task)
+            if task.keys() & JUDGED_APART:
+                continue
+            for each in self.reads(task):
+                self.read(task, each)
+            for each in task["ops"]:
+                if each["op"] == "poll" and "seen" in each:
+                    self.poll(task, each)
+                if each["op"] == "list" and "err" in each:
+                    self.listing(task, each)
+        for judge in (
+            self.one_writer,
+            self.saved,
+            self.ledgers,
+            self.moves,
+            self.races,
+            self.cases,
+            self.command_line,
+            self.statuses,
+            self.liveness,
+        ):
+            judge()
+        self.verdict.tasks, self.verdict.calls = len(self.tasks), sum("t0" in each for task in self.tasks for each in task["ops"])
+        self.verdict.faults.update(fault["kind"] for fault in self.faults)
+        return self.verdict

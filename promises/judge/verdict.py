@@ -1,0 +1,82 @@
+"""The rules' names, and the tally of a record's checks."""
+
+from collections import Counter, defaultdict
+
+PROMISES = {
+    "bytes": "a read gives only bytes already written, at their offsets, from one generation",
+    "eof": "end-of-file, and a short read, come only after the commit and at the full size",
+    "early": "only a streaming reader gets bytes before the commit",
+    "durable": "a commit is never revoked or lost, and a reader's error has a cause",
+    "fresh": "a task sees what earlier tasks did, and a running one trails little",
+    "writer": "a task on a sound node meets no error, and `weir run` gives its status",
+    "taint": "a task that was given an error has failed, and commits nothing more",
+    "signal": "a timer interrupts no call, bar a wait for a lock",
+    "busy": "one node at a time writes a file",
+    "ahead": "of writers that race for one name, none is told 0 for what the log refused",
+    "claim": "only one task is told that it made a folder, or the others fail",
+    "clean": "a failed file gives EIO, except to its task's retry, which sees it as it was before",
+    "remade": "a listed reader's listing outlasts a folder that is made again, or its task fails",
+    "size": "a size is final unless the task polls, never shrinks or runs ahead, and user.weir.state is true",
+    "listing": "a ruled directory's listing ends only once its rule is met",
+    "step": "a step ends only when its tasks have",
+    "wait": "`weir wait` tells the truth",
+    "keep": "a file is freed only as its keep rule says",
+    "retry": "a task that weir counts as lost frees no input, so it can be run again",
+    "save": "a save_to copy is a whole commit, never goes back, and comes",
+    "fsync": "`weir salvage` finds what was synced",
+    "lock": "locks exclude each other",
+    "append": "an append under a lock is never lost, and the next holder sees it",
+    "move": "a rename of a directory, or between two, is atomic",
+    "restore": "a committed version outlasts an edit or a rename that fails, with its bytes and its time",
+    "failed": "a failed file never looks empty, and takes no patch",
+    "why": "`weir why` and the log tell of a failed file",
+    "update": "of tasks that write their own parts of one file, none that got 0 loses its part",
+    "refused": "a refused write, or a hole in a stream, fails the file; other holes read as zeros",
+    "empty": "nobody is told that a growing file with bytes is empty",
+    "dirlock": "a lock on a directory holds between nodes, or is refused",
+    "exit": "the status of `weir run` agrees with the commit, if it is cancelled or a child outlives the command",
+    "inputs": "a listed reader waits for an input whose folders are yet to be made",
+    "freed": "`keep` frees a file within 5 s of its rule, and not for a part of it read or for last night's output",
+    "night": "a directory fires on its own night's success, for which a task's latest attempt counts once",
+    "product": "after `weir wait --saved`, a saved folder is the present version and nothing else",
+    "lost": "a task whose node was lost changes nothing more",
+    "mass": "each of 10,000 files that were open on a lost node gives EIO",
+    "stall": "a call waits no longer than the fault allows",
+    "crowd": "nor does one of hundreds in one folder",
+    "room": "no node stays full, with its writers stalled, while the load fills under half of the cluster",
+    "told": "a blocked reader hears of its writer's lost node in time",
+    "status": "`weir status` answers in time, and is not healthy without a node",
+    "memory": "a server stays within --memory plus 96 MiB",
+    "live": "every task ends, commands succeed, and the cluster heals",
+}
+
+
+class Verdict:
+    def __init__(self) -> None:
+        self.tasks = self.calls = 0
+        self.checked: Counter[str] = Counter()
+        self.faults: Counter[str] = Counter()
+        self.notes: Counter[str] = Counter()
+        self.violations: list[tuple[str, str]] = []
+        self.stalls: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
+
+    def summary(self) -> str:
+        broken = ", ".join(f"{promise} {count}" for promise, count in Counter(each[0] for each in self.violations).items())
+        return (
+            f"{sum(self.faults.values())} faults, {self.tasks} tasks, {self.calls} operations, {sum(self.checked.values())} checks, "
+            f"{len(self.violations)} violations" + (f" ({broken})" if broken else "")
+        )
+
+    def report(self, most: int = 6) -> None:
+        for promise, text in PROMISES.items():
+            found = [each for each in self.violations if each[0] == promise]
+            print(f"{promise:8} {self.checked[promise]:7} checked {len(found):5} broken   {text}")
+            for _, why in found[:most]:
+                print(f"    {why}")
+        print("fault                count   longest call in seconds on other nodes: writer, reader; until a lost writer's follower is told")
+        for kind in sorted(self.stalls):
+            print(
+                f"{kind:20} {self.faults[kind]:5}   {self.stalls[kind]['writer']:5.1f} {self.stalls[kind]['reader']:5.1f} {self.stalls[kind]['told']:5.1f}"
+            )
+        for note, count in sorted(self.notes.items()):
+            print(f"note: {note}: {count}")

@@ -1,0 +1,1 @@
+"""The load: what tasks do while nodes fail."""

@@ -1,0 +1,65 @@
+"""The pipeline file that the load runs under, and the sizes that go with it."""
+
+KIB, MIB = 1 << 10, 1 << 20
+FIXED_BYTES = 2 * MIB
+CASE_BYTES = 64 * KIB
+SCAN_FILES = 4
+STEP_TASKS = 3
+MEMORY = 64 * MIB
+LEAST_SHARE = 0.5  # docs/memory.md gives the first step 54% of a node.
+HANDLE_ERRORS = ("audit", "watch", "witness")
+# name: (commit, more keys). Those with a keep rule have only `cal` as their reader.
+RAW = {
+    "close": ('"close"', 'readers = ["cal"]\nstream = true\nkeep = "until-read"'),
+    "bytes": (f"{{ bytes = {FIXED_BYTES} }}", 'readers = ["cal"]\nstream = true\nkeep = { until = "cal/{1}/bytes.vis" }'),
+    "exit": ('"exit"', 'readers = ["cal", "late"]\nstream = ["cal"]'),
+    "closes": ("{ closes = 2 }", 'readers = ["cal", "late"]\nstream = ["cal"]'),
+    "after": ('{ after = ["raw/{1}/done"] }', 'readers = ["cal", "late"]\nstream = ["cal"]'),
+    "scattered": ('"close"', 'readers = ["cal", "late"]'),
+    "renamed": ('"exit"', 'readers = ["cal", "late"]'),
+}
+
+
+def pipeline(saved: str, step: int | None = None) -> str:
+    def rule(table: str, path: str, commit: str, more: str = "") -> str:
+        return f'[[{table}]]\npath = "{path}"\ncommit = {commit}\n{more}\n\n'
+
+    save, count = f'save_to = "{saved}"', f'{{ files = {SCAN_FILES}, matching = "*.vis" }}'
+    text = "".join(
+        rule("files", f"raw/*/{name}.vis", commit, f'writer = "ingest"\npoll = ["watch"]\n{more}') for name, (commit, more) in RAW.items()
+    )
+    text += rule("files", "cal/*/*.vis", '"exit"', 'writer = "cal"\nreaders = ["img", "qa"]\nstream = ["qa"]')
+    text += rule("directories", "cal/*s", count, 'writer = "cal"\nreaders = ["img"]\nstream = true')
+    text += rule("directories", "cal/*", count, 'writer = "cal"\nreaders = ["img"]')
+    text += rule("files", "img/*/out.fits", '"exit"', f'writer = "img"\nreaders = ["pub"]\n{save}')
+    text += rule("files", "qa/*/*.txt", '"close"', 'writer = "qa"')
+    text += rule("directories", "img/*", '{ after = ["img/{1}/out.fits"] }', 'writer = "img"\nreaders = ["pub"]')
+    text += rule("files", "reg/*/x", '"exit"', save)
+    text += rule("files", "move/*/last/*", '"close"', save)
+    text += rule("files", "qa/*/*.late", '"close"')
+    text += rule("files", "{ledger,reg}/*c/*", '"close"')
+    recorded = 'writer = "rec"\nreaders = ["use"]'
+    text += rule("files", "race/*/*/*.close", '"close"', recorded) + rule("files", "race/*/*/*.exit", '"exit"', recorded)
+    text += rule("files", "race/*/*/*.stream", '"close"', f"{recorded}\nstream = true")
+    text += rule("files", "swap/*/*.exit", '"exit"')
+    made = 'writer = "maker"\nreaders = ["lister"]'
+    text += rule("files", "again/*/*/*", '"close"', made)
+    text += rule("directories", "again/*/*s", "{ files = 2 }", f"{made}\nstream = true") + rule(
+        "directories", "again/*/*", "{ files = 2 }", made
+    )
+    text += rule("files", "out/*c/*", '"close"', save) + rule("files", "out/*/*", '"exit"', save)
+    text += rule("files", "case/*/*.exit", '"exit"') + rule("files", "case/*/*.close", '"close"')
+    text += rule("files", "case/*/*.stream", '"close"', 'readers = ["follower"]\nstream = true')
+    text += rule("files", "case/*/*.bytes", f"{{ bytes = {CASE_BYTES} }}")
+    text += rule("files", "case/*/*.once", '"close"', 'readers = ["skimmer"]\nkeep = "until-read"')
+    text += rule("files", "case/*/*.raw", '"close"', 'keep = { until = "case/{1}/{2}.close" }')
+    text += rule("files", "store/*/**", '"exit"', 'writer = "storer"\nreaders = ["follower"]')
+    text += rule("files", "product/exit/**", '"exit"', save) + rule("files", "product/close/**", '"close"', save)
+    text += rule("files", "night/*/*", '"exit"', 'writer = "nightly"') + rule("directories", "night/*", '"exit"', 'writer = "nightly"')
+    text += f"[steps.nightly]\ntasks = {STEP_TASKS}\n\n"
+    text += "".join(f"[steps.{name}]\nhandles_errors = true\n\n" for name in HANDLE_ERRORS)
+    if step:
+        parties = f'writer = "s{step}"\nreaders = ["gather"]'
+        text += rule("files", f"step/{step}/*.dat", '"exit"', parties) + rule("directories", f"step/{step}", '"exit"', parties)
+        text += f"[steps.s{step}]\ntasks = {STEP_TASKS}\n"
+    return text

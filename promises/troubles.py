@@ -1,0 +1,132 @@
+"""Faults of servers that go on running, and of commands that meet each other, each as a method `fault_KIND`."""
+
+import os
+import resource
+import signal
+import subprocess
+import time
+
+from promises.cluster import Node
+from promises.faults import Faults
+from promises.load.nights import Hoard, Lost
+from promises.load.round import Round
+from promises.nemesis import RETIRING, TOLD_OF_CRASH
+from promises.record import now
+
+
+class Troubles(Faults):
+    def limited(self, nodes: list[Node], kind: int, most: int, seconds: float) -> None:
+        for node in nodes:
+            node.limit(kind, most)
+        time.sleep(seconds)
+        for node in nodes:
+            node.limit(kind, None)
+            if node.ended(0):
+                self.world.note("died", t=now(), what=f"{node.name}'s server, in {self.episode['kind']}")
+                self.episode["several"] = True
+                self.cluster.start(node)
+
+    def fault_short_of_descriptors(self) -> None:
+        [node] = self.choose()
+        self.hurt([node], stall=RETIRING)
+        self.limited([node], resource.RLIMIT_NOFILE, 3, 6)
+
+    def fault_refusing_disk(self) -> None:
+        """No write to a file succeeds, as on a full disk."""
+        [node] = self.choose()
+        self.hurt([node], stall=RETIRING)
+        self.limited([node], resource.RLIMIT_FSIZE, 0, 8)
+
+    def fault_refusing_disks_then_kill_all(self) -> None:
+        """What was on the disks must still be there."""
+        self.await_old_files()
+        self.episode["t0"] = now()
+        self.hurt(self.cluster.nodes)
+        for node in self.cluster.nodes:
+            node.limit(resource.RLIMIT_FSIZE, 0)
+        time.sleep(5)
+        self.fault_kill_all()
+
+    def fault_damaged_disk(self) -> None:
+        """Readers get the other copy. The disk is then replaced, so that the next fault finds two sound copies."""
+        [node] = self.choose()
+        node.damage_spill(self.rng)
+        Round(self.world, f"damaged/{now()}").audit(self.world.archive)
+        self.crash(node, Node.wipe)
+
+    def fault_old_disk_after_absence(self) -> None:
+        """One node misses some changes, and after `weir down` another has an old disk."""
+        absent, old = self.choose(2)
+        self.hurt([absent])
+        self.cluster.kill(absent)
+        self.sleep(3, 5)
+        self.await_status(lambda status: not status["files"]["under_replicated"], "repaired", within=30)
+        self.fault_down_up(old.restore_disk if os.path.exists(old.old_disk) else old.wipe, must=False)
+
+    def fault_refused_link(self) -> None:
+        """A firewall rejects what one node sends to another, which makes that look dead."""
+        first, second = self.choose(2)
+        self.hurt([first, second], stall=RETIRING)
+        second.deafen([first], "meta l4proto tcp reject with tcp reset")
+        self.sleep(5, 8)
+        self.cluster.mend()
+
+    def fault_read_only_target(self) -> None:
+        """The save_to folder takes no changes for a while, so that they pile up."""
+        self.choose()
+        subprocess.run(["mount", "--bind", "-o", "ro", self.world.saved, self.world.saved], check=True)
+        self.sleep(8, 10)
+        subprocess.run(["umount", "--lazy", self.world.saved], check=True)
+
+    def fault_down_in_term(self) -> None:
+        """`weir down` meets servers that are saving their files after SIGTERM."""
+        self.choose()
+        for node in self.cluster.nodes:
+            node.signal(signal.SIGTERM)
+        self.fault_down_up(must=False)
+
+    def fault_two_drains(self) -> None:
+        nodes = self.choose(2)
+        for _ in nodes:
+            self.grow()
+        self.hurt(nodes, unmounts=True)
+        for thread in [self.world.thread(self.command, "drain", node.name) for node in nodes]:
+            thread.join()
+        self.cluster.nodes = self.others(*nodes)
+
+    def fault_interrupted_drain(self) -> None:
+        [node] = self.choose()
+        self.grow()
+        self.hurt([node], "slowed", refuses=node.name)
+        if self.cluster.command("drain", node.name, timeout=self.rng.uniform(0.1, 1))[0] == 0:
+            self.cluster.nodes = self.others(node)
+        else:
+            self.drain(node)
+
+    def fault_pause_past_a_retry(self) -> None:
+        node, other = self.choose(2)
+        case = Lost(self.world, f"lost/{now()}")
+        case.begin(node, self.rng.choice([10, 20]))
+        time.sleep(1)
+        self.hurt([node])
+        node.signal(signal.SIGSTOP)
+        time.sleep(13)
+        case.run_again(other)
+        node.signal(signal.SIGCONT)
+        self.episode["lifted"] = now()
+        case.end()
+
+    def fault_kill_with_open_files(self) -> None:
+        node, other = self.choose(2)
+        case = Hoard(self.world, f"hoard/{now()}")
+        if ready := case.begin(node):
+            self.hurt([node], told=TOLD_OF_CRASH)
+            self.cluster.kill(node)
+            self.episode["struck"] = now()
+            self.sleep(1, 2)
+            self.cluster.start(node)
+        self.episode["lifted"] = now()
+        case.end(other, ready)
+
+
+KINDS = [name.removeprefix("fault_") for name in [*vars(Faults), *vars(Troubles)] if name.startswith("fault_")]
