@@ -50,7 +50,7 @@ pub enum Ask {
     /// `()`, once it has come. `pid` is a process of the server's host, whose task is waiting.
     Wait { path: Name, saved: bool, pid: Option<u32> },
     /// [`Salvaged`], then pieces of the file as `ByteBuf`, and an empty one at the end.
-    Salvage { path: Name, partial: bool },
+    Salvage { path: Name, version: Version },
     /// [`Restored`], once the last committed generations are back in place of failed ones.
     Restore(Name),
     /// This many MiB as `ByteBuf` pieces, to time the network.
@@ -204,6 +204,18 @@ pub struct Notes {
     pub needs: Option<String>,
 }
 
+/// Which bytes of a file that has not committed are wanted.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Version {
+    /// The last committed version, if it has one.
+    Previous,
+    /// The attempt. A committed file that was renamed to here counts as part of that, and is given if
+    /// less survives of the rest.
+    Attempt,
+    /// That file.
+    Renamed,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Salvaged {
     /// The file is committed, so this is all of it.
@@ -212,6 +224,8 @@ pub enum Salvaged {
     Previous,
     /// The start of a failed generation.
     Part { cause: String },
+    /// The committed file that a rename has brought to this name.
+    Renamed,
 }
 
 /// Counts of failed files.

@@ -1,17 +1,20 @@
 //! `weir down`. Every node saves before any stops, so a full disk is found while nothing is lost.
 
+mod outcome;
+
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use rustix::process::Signal;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_net::{Cluster, NodeSpec};
 
+use self::outcome::{Account, Stopping};
 use crate::admin::{Ask, Client, NodeState, Refused, Seen, Survey, Vitals};
 use crate::commands::steer;
-use crate::launch::local::{self, Process};
+use crate::launch::local::{self, Found, Process};
 use crate::launch::remote::Launcher;
 use crate::{data_dir, folder, text};
 
@@ -19,8 +22,11 @@ use crate::{data_dir, folder, text};
 const SAVE_PATIENCE: Duration = Duration::from_secs(600);
 /// The same, when copies are known to be failing or to have no source.
 const FAILING_SAVE_PATIENCE: Duration = Duration::from_secs(5);
-/// How long a server that does not answer has to save its files. It may only be overloaded.
-const SILENCE_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a server is given to save its files and stop, and to discard them.
+const STOP_LIMIT: Duration = Duration::from_secs(1800);
+const DISCARD_LIMIT: Duration = Duration::from_secs(60);
+/// How long one that has done so is given to end.
+const GRACE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,9 +39,10 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let _lock = folder::lock(&Cluster::load(dir)?.dir)?;
     let client = Client::load(dir)?;
     let here = folder::nodes_here(&client.cluster);
-    let processes: Vec<Process> = here.iter().filter_map(|node| Process::of(node)).collect();
+    let processes =
+        Vec::from_iter(here.iter().filter_map(|&node| Some((node, Process::of(node)?))));
     // A paused server may hold the only copy of a file.
-    processes.iter().for_each(|process| process.signal(Signal::CONT));
+    processes.iter().for_each(|(_, process)| process.signal(Signal::CONT));
     let survey = finish_save_to(&client).await;
     steer::remember_rules(&client.cluster, survey.overview.as_ref());
     let running: Vec<&NodeSpec> = survey.answering().map(|(node, _)| node).collect();
@@ -43,6 +50,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     here.iter().try_for_each(|node| data_dir::check(&client.cluster, node))?;
     // A script that ends in this command must not delete its results because their disk was full.
     let discard = args.discard && survey.files().unsaved == 0 && !survey.may_hide_unsaved();
+    let mut account = Account::of(&survey, &[]);
     if !args.discard {
         let failures = tell(&client, &running, &Ask::Persist).await;
         if let Some((node, error)) = failures.iter().find(|(_, error)| error.is::<Refused>()) {
@@ -52,20 +60,39 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
                 node.name
             );
         }
+        let has_saved = |id: &_| failures.iter().all(|(failed, _)| failed.id != *id);
+        let saved = Vec::from_iter(running.iter().map(|node| node.id).filter(has_saved));
+        account = Account::take(&client, &survey, &saved).await;
     }
     let failures = tell(&client, &running, &Ask::Stop { discard }).await;
+    let has_failed = |node: &NodeSpec| failures.iter().any(|(failed, _)| failed.id == node.id);
     if !discard && !unheard.is_empty() {
         eprintln!("Waiting for {} to obey SIGTERM", text::count(unheard.len(), "silent server"));
-        unheard.iter().for_each(|process| process.signal(Signal::TERM));
     }
-    let grace = if discard { Duration::from_secs(3) } else { SILENCE_PATIENCE };
-    join_all(processes.iter().map(|process| process.end(grace))).await;
-    local::clear_here(&client.cluster, &here, discard).await?;
+    let done = processes.iter().filter(|(node, _)| running.contains(node) && !has_failed(node));
+    join_all(done.map(|(_, process)| process.end(GRACE))).await;
+    let mut found = clear_dead(&client.cluster, &survey, &here, discard).await?;
+    let stopped_elsewhere = found.iter().filter(|(_, found)| *found != Found::NoServer).count();
+    let clear = async |&node| {
+        anyhow::Ok((node, local::clear_here(&client.cluster, &[node], discard).await?))
+    };
+    found.extend(join_all(here.iter().map(clear)).await.into_iter().collect::<Result<Vec<_>>>()?);
     for (node, error) in &failures {
         eprintln!("weir: {} did not stop cleanly: {error:#}", node.name);
     }
-    let is_whole = summarize(&survey, running.len() + unheard.len(), &failures, discard);
-    let cleared = [clear_dead(&client.cluster, &survey, &here, discard).await?, here].concat();
+    let saving = found.iter().filter(|(_, found)| *found == Found::StillSaving);
+    let saving = Vec::from_iter(saving.map(|(node, _)| &node.name));
+    ensure!(
+        saving.is_empty(),
+        "{} may still be saving, and were left running; run this again, or give their files up with `kill -9`",
+        text::some_of(saving)
+    );
+    tell_unsaved(&survey);
+    let absent = survey.nodes.iter().filter(|node| node.vitals.is_err() || has_failed(&node.spec));
+    let absent = absent.map(|node| &node.spec).collect();
+    let stopped = running.len() + unheard.len() + stopped_elsewhere;
+    let is_whole = account.tell(Stopping { stopped, absent, discard });
+    let cleared = Vec::from_iter(found.into_iter().map(|(node, _)| node));
     let elsewhere =
         || survey.nodes.iter().filter(|node| cleared.iter().all(|gone| gone.id != node.spec.id));
     let stopped: Vec<_> = elsewhere()
@@ -73,9 +100,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         .map(|node| &node.spec.name)
         .collect();
     if discard {
-        let is_wiped = |node: &&Seen| {
-            node.vitals.is_ok() && failures.iter().all(|(failed, _)| failed.id != node.spec.id)
-        };
+        let is_wiped = |node: &&Seen| node.vitals.is_ok() && !has_failed(&node.spec);
         for node in elsewhere().filter(|node| !is_wiped(node)) {
             data_dir::condemn(&client.cluster.dir, &node.spec)?;
         }
@@ -86,10 +111,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
             text::some_of(stopped)
         );
     }
-    let is_left = |node: &&Seen| {
-        node.state == NodeState::Unreachable
-            || failures.iter().any(|(failed, _)| failed.id == node.spec.id)
-    };
+    let is_left = |node: &&Seen| node.state == NodeState::Unreachable || has_failed(&node.spec);
     let left: Vec<_> = elsewhere().filter(is_left).map(|node| &node.spec.name).collect();
     ensure!(
         left.is_empty(),
@@ -126,13 +148,14 @@ fn unheard(survey: &Survey, here: &[&NodeSpec]) -> Result<Vec<Process>> {
     Ok(running.into_iter().map(|(_, process)| process).collect())
 }
 
-/// Removes what dead servers have left on hosts that ssh or Slurm can reach, and returns their nodes.
+/// Clears up after the servers that refuse connections, on hosts that ssh or Slurm can reach. One
+/// that is saving does so, and so does a firewall.
 async fn clear_dead<'s>(
     cluster: &Cluster,
     survey: &'s Survey,
     here: &[&NodeSpec],
     discard: bool,
-) -> Result<Vec<&'s NodeSpec>> {
+) -> Result<Vec<(&'s NodeSpec, Found)>> {
     let Some(launcher) = Launcher::load(&cluster.dir)? else { return Ok(Vec::new()) };
     // A silent server may hold files that nobody else has.
     let is_dead = |node: &&Seen| node.state == NodeState::Down || discard && node.vitals.is_err();
@@ -181,19 +204,17 @@ async fn tell<'n>(
     ask: &Ask,
 ) -> Vec<(&'n NodeSpec, anyhow::Error)> {
     let tell = async |node: &&'n NodeSpec| {
-        let answer = client.while_alive(node.id, client.ask::<()>(node.id, ask)).await;
+        let is_discard = matches!(ask, Ask::Stop { discard: true });
+        let limit = if is_discard { DISCARD_LIMIT } else { STOP_LIMIT };
+        let answer = client.while_alive(node.id, client.ask::<()>(node.id, ask));
+        let late = |_| Err(anyhow!("its disk has not answered within {}", text::span(limit)));
+        let answer = timeout(limit, answer).await.unwrap_or_else(late);
         answer.err().map(|error| (*node, error))
     };
     join_all(nodes.iter().map(tell)).await.into_iter().flatten().collect()
 }
 
-/// Returns false if a committed file may be gone that was not meant to go.
-fn summarize(
-    survey: &Survey,
-    running: usize,
-    failures: &[(&NodeSpec, anyhow::Error)],
-    discard: bool,
-) -> bool {
+fn tell_unsaved(survey: &Survey) {
     let files = survey.files();
     if files.unsaved > 0 {
         let unsaved = text::count(files.unsaved, "file");
@@ -203,43 +224,4 @@ fn summarize(
     } else if survey.may_hide_unsaved() {
         eprintln!("weir: part of the catalog did not answer, so save_to may lack some files");
     }
-    let stopped = if running == 0 {
-        "No node was running".into()
-    } else {
-        format!("Stopped {}", text::count(running, "node"))
-    };
-    if discard {
-        println!("{stopped}. All files are discarded.");
-        return true;
-    }
-    let silent = survey.nodes.iter().filter(|node| node.vitals.is_err()).map(|node| &node.spec);
-    let absent: Vec<_> =
-        silent.chain(failures.iter().map(|(node, _)| *node)).map(|node| &node.name).collect();
-    let was_clean = running == 0 && survey.nodes.iter().all(|node| node.state == NodeState::Down);
-    let is_doubtful = absent.len() > 1 && !was_clean;
-    if is_doubtful {
-        eprintln!(
-            "weir: {} confirmed no save, so files that only they held in memory may be lost",
-            text::some_of(absent)
-        );
-    }
-    if let Some(overview) = survey.overview.as_ref().filter(|_| files.lost > 0) {
-        let (lost, paths) =
-            (text::count(files.lost, "committed file"), text::some_of(overview.lost_paths()));
-        eprintln!("weir: no running node held {lost}: {paths}");
-    }
-    if files.growing > 0 {
-        eprintln!(
-            "weir: {} had not been committed, and will have failed",
-            text::count(files.growing, "growing file")
-        );
-    }
-    match survey.overview.as_ref().filter(|overview| overview.is_complete()) {
-        Some(_) => println!(
-            "{stopped}. {} will be back after `weir up`.",
-            text::count(files.committed - files.lost, "committed file")
-        ),
-        None => println!("{stopped}."),
-    }
-    !is_doubtful && files.lost == 0
 }

@@ -12,7 +12,7 @@ use serde_bytes::ByteBuf;
 use weir_core::{Kind, Name, NodeId};
 use weir_net::Conn;
 
-use crate::admin::{Ask, Client, Facts, Listed, Refused, Restored, Salvaged, next_frame};
+use crate::admin::{Ask, Client, Facts, Listed, Refused, Restored, Salvaged, Version, next_frame};
 use crate::{paths, text};
 
 #[derive(clap::Args)]
@@ -25,8 +25,11 @@ pub struct Args {
     /// Of a failed rewrite, copy the failed attempt and not the last committed version
     #[arg(long)]
     partial: bool,
+    /// Copy the committed file that a failed task had renamed over this one
+    #[arg(long, conflicts_with = "partial")]
+    renamed: bool,
     /// Put the last committed version back in place of a failed rewrite
-    #[arg(long, conflicts_with_all = ["dest", "partial"])]
+    #[arg(long, conflicts_with_all = ["dest", "partial", "renamed"])]
     restore: bool,
     /// Replace DEST if it holds something
     #[arg(long)]
@@ -42,7 +45,12 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         let restored = client.while_alive(node, client.ask(node, &ask)).await;
         return tell_restored(&shown, restored.with_context(|| format!("cannot restore {shown}"))?);
     };
-    let salvage = Salvage { client: &client, node, partial: args.partial, force: args.force };
+    let version = match (args.partial, args.renamed) {
+        (true, _) => Version::Attempt,
+        (_, true) => Version::Renamed,
+        _ => Version::Previous,
+    };
+    let salvage = Salvage { client: &client, node, version, force: args.force };
     let copy = async {
         let is_folder =
             matches!(client.ask(node, &Ask::Inspect(path.clone())).await?, Facts::Dir(_));
@@ -92,13 +100,13 @@ fn tell_restored(path: &str, Restored { files, removed, left }: Restored) -> Res
 struct Salvage<'a> {
     client: &'a Client,
     node: NodeId,
-    partial: bool,
+    version: Version,
     force: bool,
 }
 
 impl Salvage<'_> {
     async fn open(&self, path: &Name) -> Result<(Conn, Salvaged)> {
-        let ask = Ask::Salvage { path: path.clone(), partial: self.partial };
+        let ask = Ask::Salvage { path: path.clone(), version: self.version };
         let mut conn = self.client.open(self.node, &ask).await?;
         let salvaged = next_frame(&mut conn).await?;
         Ok((conn, salvaged))
@@ -132,7 +140,7 @@ impl Salvage<'_> {
                                 receive_file(&mut conn, &dest, self.force).await?;
                                 match salvaged {
                                     Salvaged::Whole => whole += 1,
-                                    Salvaged::Previous => previous += 1,
+                                    Salvaged::Previous | Salvaged::Renamed => previous += 1,
                                     Salvaged::Part { .. } => parts += 1,
                                 }
                             }
@@ -201,6 +209,11 @@ fn describe(path: &Name, salvaged: Salvaged, bytes: u64) -> String {
             "Copied the last committed version of {path}, {bytes}. If its rewrite failed, --partial copies that, \
              and --restore puts this version back."
         ),
+        Salvaged::Renamed => {
+            format!(
+                "Copied the file that was renamed to {path}, as it was last committed, {bytes}."
+            )
+        }
         Salvaged::Part { cause } => {
             format!(
                 "Copied the {bytes} that survive of {path}. The copy is incomplete: {}.",

@@ -10,12 +10,16 @@ use anyhow::{Context, Result, anyhow, bail};
 use futures_util::future::join_all;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, Vitals};
 use crate::folder::log_path;
 use crate::{data_dir, mountpoint, private, text};
+
+/// How long a server that does not answer is waited for. It may be saving, or only overloaded.
+const SAVE_PATIENCE: Duration = Duration::from_secs(45);
 
 /// Starts `node` unless it runs, and returns once its server answers. That needs no other node.
 /// A server that `is_kept` is left to the caller to end when its job does.
@@ -90,6 +94,12 @@ impl Process {
         let _ = pidfd_send_signal(&self.0, signal);
     }
 
+    /// Has it save its files and end, and says whether it has in time.
+    async fn stop(&self) -> bool {
+        [Signal::CONT, Signal::TERM].into_iter().for_each(|signal| self.signal(signal));
+        timeout(SAVE_PATIENCE, self.ended()).await.is_ok()
+    }
+
     /// Gives it `grace` to end by itself, and then kills it.
     pub async fn end(&self, grace: Duration) -> Result<()> {
         if timeout(grace, self.ended()).await.is_err() {
@@ -109,18 +119,33 @@ impl Process {
     }
 }
 
-/// Kills whichever of this host's `nodes` still run, and removes their mounts.
-pub async fn clear_here(cluster: &Cluster, nodes: &[&NodeSpec], discard: bool) -> Result<()> {
+/// What clearing a host has found there.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Found {
+    NoServer,
+    Stopped,
+    /// It has been left running.
+    StillSaving,
+}
+
+/// Ends whichever of this host's `nodes` still run, and removes their mounts. A server that holds its
+/// lock may hold files, so it is killed only to `discard` them.
+pub async fn clear_here(cluster: &Cluster, nodes: &[&NodeSpec], discard: bool) -> Result<Found> {
     let clear = async |node: &&NodeSpec| {
         data_dir::check(cluster, node)?;
-        if let Some(process) = Process::of(node) {
-            process.end(Duration::ZERO).await?;
+        let process = Process::of(node);
+        match &process {
+            Some(process) if discard => process.end(Duration::ZERO).await?,
+            Some(process) if !process.stop().await => return Ok(Found::StillSaving),
+            _ => {}
         }
         if !mountpoint::is_served(&node.mount)? {
             mountpoint::remove(&node.mount)?;
         }
         if discard { data_dir::wipe(&node.data_dir).await } else { Ok(()) }
-            .context(node.name.clone())
+            .context(node.name.clone())?;
+        Ok(if process.is_some() { Found::Stopped } else { Found::NoServer })
     };
-    join_all(nodes.iter().map(clear)).await.into_iter().collect()
+    let found = join_all(nodes.iter().map(clear)).await.into_iter();
+    Ok(found.collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or(Found::NoServer))
 }

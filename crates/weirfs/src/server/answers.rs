@@ -15,7 +15,7 @@ use weir_net::{Conn, read_frame, write_frame};
 use weir_rules::DirCommit;
 
 use super::{Server, record};
-use crate::admin::{Ask, FRAME_BYTES, Facts, Listed, Salvaged};
+use crate::admin::{Ask, FRAME_BYTES, Facts, Listed, Salvaged, Version};
 use crate::{paths, record_files, text};
 
 const PAGE_ENTRIES: usize = 1024;
@@ -61,7 +61,7 @@ impl Server {
             Ask::Notes(path) => return reply.send(&self.notes(&path)).await,
             Ask::Inspect(path) => return reply.send(&self.inspect(&path).await).await,
             Ask::List(path) => return self.list(&path, reply).await,
-            Ask::Salvage { path, partial } => return self.salvage(&path, partial, reply).await,
+            Ask::Salvage { path, version } => return self.salvage(&path, version, reply).await,
             Ask::Compile(rules) => return compile(rules, reply).await,
             Ask::Ballast { mib } => return send_ballast(mib, reply).await,
             Ask::Record => return self.send_record(reply).await,
@@ -197,9 +197,20 @@ impl Server {
         Ok(tokio::time::timeout(CLAIM_WAIT, claimed).await.unwrap_or(file))
     }
 
-    async fn salvage(&self, path: &Name, partial: bool, reply: &mut Reply) -> Result<()> {
+    async fn salvage(&self, path: &Name, version: Version, reply: &mut Reply) -> Result<()> {
         let File { current, previous } = self.wreck(path).await?;
-        let (generation, salvaged) = match (&current.state, previous.filter(|_| !partial)) {
+        let renamed = current.brought.first().cloned();
+        let wants_renamed = match (version, renamed.as_ref().and_then(|it| it.state.sum())) {
+            (Version::Attempt, Some(sum)) if current.state.sum().is_none() => {
+                self.node.salvage(&current).surviving_bytes().await.unwrap_or(0) < sum.bytes
+            }
+            _ => version == Version::Renamed,
+        };
+        let previous = previous.filter(|_| version == Version::Previous);
+        let (generation, salvaged) = match (&current.state, previous) {
+            _ if wants_renamed => {
+                (renamed.context("no renamed file is kept there")?, Salvaged::Renamed)
+            }
             (State::Committed(_), _) => (current, Salvaged::Whole),
             (State::Freed(_), _) => bail!("its keep rule has freed it"),
             (_, Some(previous)) => (*previous, Salvaged::Previous),

@@ -13,6 +13,8 @@ fn both_ends_outlive(line: &str, from: &str, to: &str) {
     task.wait_for_output("renamed");
     cluster.kill(0);
     cluster.wait_state(1, to, "failed");
+    assert_eq!(cluster.weir(&["salvage", "--renamed", to, "-"]).succeeds(), "source\n");
+    assert!(cluster.weir(&["salvage", "--partial", to, "-"]).succeeds().starts_with("source\n"));
     cluster.weir(&["salvage", "--restore", to]).succeeds();
     assert_eq!(cluster.task(2, "r", &format!("cat {from} {to}")).succeeds(), "source\ntarget\n");
     assert!(!holders(&cluster, from).is_empty());

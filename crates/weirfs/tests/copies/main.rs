@@ -1,6 +1,7 @@
 //! When a copy may go: only once its user has removed the file, or its successor is as safe.
 
 mod kept;
+mod stopping;
 
 use serde_json::Value;
 use weir_testkit::{Builder, Cluster, Running};

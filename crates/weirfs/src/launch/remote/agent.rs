@@ -70,7 +70,8 @@ async fn obey(envelope: Envelope<Value>, host: &str, stay: &mut Option<Stay>) ->
         }
         Order::Clear { nodes, discard } => {
             let (cluster, here) = nodes.on(host)?;
-            local::clear_here(&cluster, &Vec::from_iter(&here), discard).await?;
+            let found = local::clear_here(&cluster, &Vec::from_iter(&here), discard).await?;
+            return Ok(serde_json::to_value(found)?);
         }
     }
     Ok(Value::Null)

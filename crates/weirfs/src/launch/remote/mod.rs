@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use weir_net::{Cluster, NodeSpec, trust};
 
+use crate::launch::local::Found;
 use crate::{data_dir, folder, private, text};
 
 const FILE_NAME: &str = "launch.toml";
@@ -123,19 +124,18 @@ impl Launcher {
         all_or_named(self.send::<()>(&hosts, &order).await?, "did not start").map(drop)
     }
 
-    /// Kills what is left of `nodes` and removes their mounts. Returns those for which that worked.
+    /// Ends what is left of `nodes` and removes their mounts. Returns what was found on the hosts that answered.
     pub async fn clear<'n>(
         &self,
         cluster: &Cluster,
         nodes: &[&'n NodeSpec],
         discard: bool,
-    ) -> Vec<&'n NodeSpec> {
+    ) -> Vec<(&'n NodeSpec, Found)> {
         let order = Order::Clear { nodes: self.nodes(cluster, nodes), discard };
         let hosts = nodes.iter().map(|node| self.host_of(node)).collect();
-        let outcomes = self.send::<()>(&hosts, &order).await.unwrap_or_default();
-        let is_clear =
-            |node: &&NodeSpec| outcomes.get(&self.host_of(node)).is_some_and(Result::is_ok);
-        nodes.iter().copied().filter(is_clear).collect()
+        let outcomes = self.send::<Found>(&hosts, &order).await.unwrap_or_default();
+        let found = |&node| Some((node, *outcomes.get(&self.host_of(node))?.as_ref().ok()?));
+        nodes.iter().filter_map(found).collect()
     }
 
     /// A node that `weir add` made is reached at its address.
