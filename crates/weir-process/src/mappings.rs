@@ -1,5 +1,7 @@
 //! Whether a process has a file mapped, which keeps it open past its last `close`.
 
+use procfs::process::{Stat, StatFlags};
+
 use super::sight::aside;
 
 /// Whether the thread's process may have a shared mapping of a file of this name.
@@ -15,4 +17,11 @@ pub async fn may_share(tid: u32, name: Vec<u8>) -> bool {
         Some(shared.any(|line| memchr::memmem::find(line, &start).is_some()))
     };
     aside(look).await.unwrap_or(true)
+}
+
+/// Whether a process on its way out, whose own mappings are gone, may have had its parent's.
+pub async fn may_have_inherited(pid: u32, name: Vec<u8>) -> bool {
+    let Ok(stat) = super::parsed::<Stat>(&format!("/proc/{pid}/stat")) else { return false };
+    StatFlags::from_bits_truncate(stat.flags).contains(StatFlags::PF_FORKNOEXEC)
+        && may_share(stat.ppid as u32, name).await
 }

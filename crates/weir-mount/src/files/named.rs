@@ -15,6 +15,9 @@ use crate::listings::stream::Stream;
 use crate::weak_collections::Member;
 
 const LOCKED_FILES_REMEMBERED: usize = 1024;
+/// The bytes that its file format sets aside for them.
+const SQLITE_LOCKS: std::ops::Range<u64> = 1 << 30..(1 << 30) + 512;
+const CASACORE_LOCK_FILE: &[u8] = b"table.lock";
 
 /// One file, directory or symbolic link, through all its renames, generations and node ids.
 pub(crate) type NamedFile = Member<Named>;
@@ -80,6 +83,9 @@ impl LockedFiles {
         let was_known = sharers.is_kept_under_lock();
         sharers.has_had_record_lock.fetch_or(!claim.is_flock, Relaxed);
         sharers.has_had_exclusive_lock.fetch_or(claim.is_exclusive, Relaxed);
+        let is_database = SQLITE_LOCKS.contains(&claim.taken.span().first)
+            || claim.path.split().1 == CASACORE_LOCK_FILE;
+        sharers.is_database.fetch_or(is_database && !claim.is_flock, Relaxed);
         if !was_known && sharers.is_kept_under_lock() {
             links.truncate(LOCKED_FILES_REMEMBERED - 1);
             links.push_front(named.clone());

@@ -13,6 +13,8 @@ pub(crate) struct Sharers {
     pub guards: Mutex<(Option<GenId>, Vec<u64>)>,
     pub has_had_record_lock: AtomicBool,
     pub has_had_exclusive_lock: AtomicBool,
+    /// It has been locked as SQLite locks a database, or casacore a table.
+    pub is_database: AtomicBool,
     /// Locked while a node id's own share of them is read or counted, so that the two agree.
     pub changes: Mutex<u64>,
 }

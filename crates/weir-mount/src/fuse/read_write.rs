@@ -1,6 +1,7 @@
 //! READ and WRITE. Each is answered on the spot if it can be, and otherwise becomes a call.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 
 use fuser::{Errno, FileHandle, OpenFlags, ReplyData, ReplyWrite, Request, WriteFlags};
 use weir_process::syscall;
@@ -37,6 +38,9 @@ impl Edge {
         let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let tid = request.pid();
         handle.file.note_look(read.for_cache);
+        if read.for_cache {
+            self.note_page_request(&handle, tid);
+        }
         let suspicion = read.part(tid).and_then(|part| self.suspect(&handle, part, flags));
         if let (None, Some(reader)) = (suspicion, handle.direct_reader(&self.fs, read)) {
             let fs = self.fs.clone();
@@ -84,6 +88,9 @@ impl Edge {
         let from_cache = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         // The kernel's idea of where the file ends may be out of date.
         let appends = !from_cache && Access(flags.0).appends();
+        if !from_cache {
+            handle.appends.store(appends, Relaxed);
+        }
         let mut write = WriteRequest { offset: (!appends).then_some(offset), from_cache };
         let (len, is_off_end) = (bytes.len() as u32, appends && offset != handle.size());
         let least_end = handle.file.kernel_end.wrote(offset, len, appends);
@@ -131,6 +138,16 @@ impl Edge {
             }
             replies::answer(&call, reply, written, |reply, ()| reply.written(len));
         });
+    }
+
+    fn note_page_request(&self, handle: &Handle, tid: u32) {
+        let _runtime = self.fs.runtime.enter();
+        if !handle.file.is_left_behind() {
+            handle.file.note_refill();
+        }
+        if handle.may_write && tid != 0 && tid != handle.opener.pid {
+            handle.note_user(&self.fs.callers.process(tid));
+        }
     }
 
     fn suspect(&self, handle: &Handle, part: Part, flags: OpenFlags) -> Option<(Part, Suspicion)> {

@@ -17,6 +17,14 @@ impl KernelEnd {
         Self(known_size.into())
     }
 
+    /// The kernel has set the size. With `may_shrink` false, only if that is further.
+    pub fn resized(&self, size: u64, may_shrink: bool) {
+        match may_shrink {
+            true => self.0.store(size, Relaxed),
+            false => _ = self.0.fetch_max(size, Relaxed),
+        }
+    }
+
     /// Notes where the kernel has put a write, and returns the size from before.
     pub fn wrote(&self, offset: u64, len: u32, appends: bool) -> u64 {
         let end = offset.saturating_add(len.into());

@@ -1,5 +1,6 @@
 //! One `open`, and what it sees.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
@@ -12,9 +13,9 @@ use weir_preload::steady_ns;
 use weir_process::uring::Uring;
 
 use crate::error::Why;
-use crate::files::locks::Lock;
+use crate::files::locks::{Lock, Locks};
 use crate::files::named::NamedFile;
-use crate::growing::file::GrowingFile;
+use crate::growing::file::{GrowingFile, Hold};
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::appends::KernelEnd;
 use crate::processes::process::Process;
@@ -32,6 +33,9 @@ pub(crate) struct Handle {
     pub opener: Arc<Process>,
     pub may_read: bool,
     pub may_write: bool,
+    /// It had `O_APPEND` when it last wrote, or else when it was opened.
+    pub appends: AtomicBool,
+    pub mapping: Mutex<Mapping>,
     /// All of its task's.
     pub siblings: Arc<Member<Siblings>>,
     pub uring: Uring,
@@ -39,16 +43,38 @@ pub(crate) struct Handle {
     pub write_handle: OnceLock<WriteHandle>,
 }
 
+/// A handle's part in the pages that are written back.
+#[derive(Default)]
+pub(crate) struct Mapping {
+    pub(super) is_released: bool,
+    pub(super) is_written_back: bool,
+    /// A page does not say which of its bytes were written, so it cannot meet a `bytes` rule before
+    /// the mapping is closed.
+    pub(super) hold: Option<Hold>,
+    /// The processes other than its opener that have asked for a page, or synced.
+    pub(super) users: Vec<Arc<Process>>,
+}
+
 /// Finds the other handles of a task, and of a file, for [`super::sharing`].
 #[derive(Default)]
 pub(crate) struct Sharing {
     pub(super) by_task: WeakMap<Siblings>,
     by_inode: WeakMap<Openers>,
+    /// The `flock`s on directories, by inode.
+    pub directory_locks: WeakMap<Locks>,
 }
 
 pub(super) type Siblings = Mutex<Vec<Weak<Handle>>>;
-/// What is open of one file for writing or under locks, each with its task's key.
-type Openers = Mutex<Vec<(Weak<OpenFile>, u64)>>;
+
+/// What is open of one file.
+#[derive(Default)]
+pub(crate) struct Openers {
+    /// For writing or under locks, each with its task's key.
+    pub(super) tasks: Mutex<Vec<(Weak<OpenFile>, u64)>>,
+    /// What has been on a generation that grows here.
+    pub(super) followers: RwLock<Vec<Weak<OpenFile>>>,
+    pub(super) left_behind: Mutex<Vec<Weak<Handle>>>,
+}
 
 /// What the handles on one private node id see. A first write moves them all to the new generation.
 pub(crate) struct OpenFile {
@@ -58,6 +84,7 @@ pub(crate) struct OpenFile {
     pub seen: Seen,
     pub kernel_end: KernelEnd,
     pub openers: Arc<Member<Openers>>,
+    pub(super) handles: Mutex<Vec<Weak<Handle>>>,
 }
 
 #[derive(Clone)]
@@ -112,6 +139,8 @@ impl Handle {
             opener,
             may_read: false,
             may_write,
+            appends: false.into(),
+            mapping: Mutex::default(),
             uring: Default::default(),
             write_handle: OnceLock::new(),
         }
@@ -129,14 +158,17 @@ impl OpenFile {
             Content::Reader(reader) => reader.try_size().and_then(Result::ok),
             _ => None,
         };
-        Arc::new(Self {
-            openers: sharing.by_inode.get_or(named.inode, Mutex::default),
+        let file = Arc::new(Self {
+            openers: sharing.by_inode.get_or(named.inode, Openers::default),
+            handles: Mutex::default(),
             named,
             node_id,
             kernel_end: KernelEnd::new(known_size.unwrap_or(0)),
             content: content.into(),
             seen: Default::default(),
-        })
+        });
+        file.follow();
+        file
     }
 
     pub fn reader(&self) -> Option<Arc<Reader>> {
@@ -221,6 +253,11 @@ pub(crate) struct Seen {
     pub is_left_behind: AtomicBool,
     /// Its part of [`Sharers::changes`].
     pub own_changes: AtomicU64,
-    /// The other part, when the kernel first cached a page.
-    pub cached_at: OnceLock<u64>,
+    /// The other part, when the kernel cached the oldest page that it may have.
+    pub cached_at: Mutex<Option<u64>>,
+    /// The kernel's pages and size may be out of date anywhere.
+    pub is_misled: AtomicBool,
+    /// Bytes that are being written past the page cache. A page that was read just before they arrived
+    /// must not be written back over them.
+    pub passing: tokio::sync::RwLock<Option<Range<u64>>>,
 }

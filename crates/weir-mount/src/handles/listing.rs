@@ -7,9 +7,10 @@ use parking_lot::Mutex;
 use weir_core::{DirId, DirView, Name};
 
 use crate::error::Result;
-use crate::files::locks::Claim;
+use crate::files::locks::{Lock, Locks};
 use crate::listings::item::Item;
 use crate::listings::stream::Stream;
+use crate::weak_collections::Member;
 
 pub(crate) struct Listing {
     pub dir: DirId,
@@ -17,8 +18,19 @@ pub(crate) struct Listing {
     pub dots: [Item; 2],
     pub names: Names,
     pub ahead: Mutex<Ahead>,
-    /// Of the `flock` that is held through it.
-    pub claim: Mutex<Option<Arc<Claim>>>,
+    pub claim: Mutex<Option<Flock>>,
+}
+
+/// The `flock` that is held through an open directory.
+pub(crate) struct Flock {
+    pub locks: Arc<Member<Locks>>,
+    pub lock: Lock,
+}
+
+impl Drop for Flock {
+    fn drop(&mut self) {
+        self.locks.unlock(self.lock);
+    }
 }
 
 /// The node ids of the files that go into the kernel's page cache before they are opened.

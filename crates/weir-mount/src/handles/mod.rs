@@ -3,5 +3,7 @@
 pub mod appends;
 pub mod handle;
 pub mod listing;
+pub mod mappers;
+pub mod pages;
 pub mod sharing;
 pub mod table;

@@ -4,12 +4,11 @@
 //! once that is committed. A program that takes a lock expects to see what the last holder wrote,
 //! so its handles *track* their files: they move to each new generation.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
 
 use weir_core::GenId;
 
-use crate::error::Why;
 use crate::growing::file::GrowingFile;
 use crate::handles::handle::{Content, Handle, OpenFile, Sharing};
 use crate::weak_collections::push_pruning;
@@ -29,35 +28,13 @@ impl OpenFile {
         self.seen.is_tracking.load(Relaxed)
     }
 
-    fn foreign_changes(&self) -> u64 {
-        let changes = self.named.sharers.changes.lock();
-        *changes - self.seen.own_changes.load(Relaxed)
-    }
-
-    /// A program reads it, or asks where it ends.
-    pub fn note_look(&self, for_cache: bool) {
-        self.seen.has_read.store(true, Relaxed);
-        if for_cache {
-            self.seen.cached_at.get_or_init(|| self.foreign_changes());
-        }
-    }
-
     /// Whether a write to `current` could undo an update that its program has not seen.
     pub fn has_read_older_than(&self, current: GenId) -> bool {
         self.seen.has_read.load(Relaxed)
             && self.content().generation().is_some_and(|id| id != current)
     }
 
-    pub fn has_pages(&self) -> bool {
-        self.seen.cached_at.get().is_some()
-    }
-
-    /// The kernel keeps pages for each node id apart, and writes them back whole.
-    pub fn has_outdated_pages(&self) -> bool {
-        self.seen.cached_at.get().is_some_and(|&changes| changes != self.foreign_changes())
-    }
-
-    pub fn move_to(&self, content: Content) {
+    pub fn move_to(self: &Arc<Self>, content: Content) {
         if let Content::Reader(_) = content {
             *self.named.sharers.changes.lock() += 1;
         }
@@ -65,13 +42,9 @@ impl OpenFile {
         let old = std::mem::replace(&mut *self.content.write(), content);
         if !matches!(&old, Content::Growing(growing) if Some(growing.id) == generation) {
             old.ring_slot().inspect(|slot| slot.close());
+            self.seen.is_misled.fetch_or(old.generation() != generation, SeqCst);
+            self.follow();
         }
-    }
-
-    /// Makes its reads fail from now on.
-    pub fn leave_behind(&self) {
-        self.seen.is_left_behind.store(true, Relaxed);
-        self.move_to(Content::Unreadable(Why::Outdated));
     }
 
     pub fn is_left_behind(&self) -> bool {
@@ -91,7 +64,7 @@ impl Handle {
     }
 
     pub fn note_sharer(&self) {
-        let (file, mut open) = (Arc::downgrade(&self.file), self.file.openers.lock());
+        let (file, mut open) = (Arc::downgrade(&self.file), self.file.openers.tasks.lock());
         let task = self.opener.task.key;
         if !open.iter().any(|known| known.0.ptr_eq(&file) && known.1 == task) {
             push_pruning(&mut open, (file, task), |it| it.0.strong_count() > 0);
@@ -125,7 +98,7 @@ impl Handle {
     pub fn any_in_task(&self, holds: impl Fn(&OpenFile) -> bool) -> bool {
         let is_same =
             |it: &&Arc<Self>| it.may_write && Arc::ptr_eq(&it.file.named, &self.file.named);
-        let openers = self.file.openers.lock().len();
+        let openers = self.file.openers.tasks.lock().len();
         holds(&self.file)
             || openers > 1 && self.task_handles().iter().filter(is_same).any(|it| holds(&it.file))
     }
@@ -141,7 +114,7 @@ impl Handle {
             file.has_read_older_than(growing.id)
                 && before.is_some_and(|id| file.has_read_older_than(id))
         };
-        for (file, task) in &*openers.lock() {
+        for (file, task) in &*openers.tasks.lock() {
             let moves = |file: &Arc<OpenFile>| {
                 *task == self.opener.task.key || file.is_tracking() && !has_missed(file)
             };

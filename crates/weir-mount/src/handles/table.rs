@@ -31,6 +31,10 @@ impl<T> Table<T> {
         self.open.get(&number).map(|value| value.clone()).ok_or_else(|| Error::plain(libc::EBADF))
     }
 
+    pub fn matching(&self, suits: impl Fn(&T) -> bool) -> Vec<Arc<T>> {
+        self.open.iter().filter(|value| suits(value)).map(|value| value.clone()).collect()
+    }
+
     pub fn remove(&self, number: u64) -> Option<Arc<T>> {
         self.open.remove(&number).map(|(_, value)| value)
     }

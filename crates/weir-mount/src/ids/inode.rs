@@ -87,6 +87,8 @@ pub(crate) enum Key {
     /// One task's handles that could write to this generation's file, and have not yet.
     Writable(GenId, u64),
     WritableByStep(GenId, Arc<str>),
+    /// All who have opened this generation only to append, and have not yet.
+    Appenders(GenId),
     /// One task's read-only handles on this generation, which its locks may move to another.
     LockedReaders(GenId, u64),
     /// What is seen below this node id. The kernel lets a directory have one parent. Shown the same id

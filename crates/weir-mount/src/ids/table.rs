@@ -38,6 +38,18 @@ pub(crate) struct Inodes {
     sweep_is_due: Notify,
 }
 
+pub(crate) struct Pinned<'a> {
+    inodes: &'a Inodes,
+    id: u64,
+    pub inode: Arc<Inode>,
+}
+
+impl Drop for Pinned<'_> {
+    fn drop(&mut self) {
+        self.inodes.forget(self.id, 1);
+    }
+}
+
 impl Inodes {
     pub fn new() -> Self {
         let root = Dir {
@@ -108,6 +120,10 @@ impl Inodes {
 
     /// Makes `id` the answer to lookups of `key`, in place of its old key.
     pub fn rekey(&self, id: u64, key: Key) {
+        // The kernel would keep the attributes of an id that is an inode number.
+        if id < FIRST_ID {
+            return;
+        }
         let Some(old) = self.slots.get_mut(&id).map(|mut slot| slot.key.replace(key.clone()))
         else {
             return;
@@ -123,6 +139,22 @@ impl Inodes {
             slot.key.take()
         });
         self.drop_key(key, id);
+    }
+
+    /// As [`Inodes::replace`], unless a request is using the id, or `make` gives nothing.
+    pub fn replace_if_idle(&self, id: u64, make: impl FnOnce(&Inode) -> Option<Inode>) -> bool {
+        let replaced = self.slots.get_mut(&id).and_then(|mut slot| {
+            slot.inode = Arc::new(make(Arc::get_mut(&mut slot.inode)?)?);
+            Some(slot.key.take())
+        });
+        replaced.map(|key| self.drop_key(key, id)).is_some()
+    }
+
+    /// Keeps an id from being given to anything else, even if the kernel forgets it.
+    pub fn pin(&self, id: u64) -> Option<Pinned<'_>> {
+        let mut slot = self.slots.get_mut(&id)?;
+        slot.lookups += 1;
+        Some(Pinned { inodes: self, id, inode: slot.inode.clone() })
     }
 
     pub fn forget(&self, id: u64, lookups: u64) {
@@ -153,6 +185,20 @@ impl Inodes {
 mod tests {
     use super::*;
     use crate::ids::inode::{OnStat, Placeholder};
+
+    #[test]
+    fn a_pinned_id_outlasts_the_kernels_lookups() {
+        let inodes = Inodes::new();
+        let stat = OnStat::Missing;
+        let make = || Inode::Placeholder(Placeholder { path: "a".into(), is_dir: false, stat });
+        let id = inodes.look_up(None, make);
+        let pinned = inodes.pin(id);
+        inodes.forget(id, 1);
+        assert!(inodes.get(id).is_ok());
+        assert!(!inodes.replace_if_idle(id, |_| Some(make())));
+        drop(pinned);
+        assert!(inodes.get(id).is_err());
+    }
 
     #[test]
     fn only_ids_that_were_not_looked_up_lately_are_stale() {

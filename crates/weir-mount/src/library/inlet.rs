@@ -67,8 +67,17 @@ impl Inlet {
             }
             Content::Unreadable(_) => false,
         };
-        // The kernel keeps its cached pages in step only with the calls that it sees.
-        is_steady && fs.node.is_serving() && !handle.file.has_pages()
+        // The kernel's pages and sizes keep in step only with the calls that the mount sees. An
+        // append's position follows from the size, and so does where `sendfile` stops.
+        let is_alone = match &content {
+            Content::Growing(growing) => {
+                let trusts_size = |it: &Arc<Handle>| it.appends.load(Relaxed) || !it.may_write;
+                handle.file.if_alone(growing.id).is_some()
+                    && !(handle.may_write && handle.file.handles().iter().any(trusts_size))
+            }
+            _ => !handle.file.has_pages(),
+        };
+        is_steady && is_alone && fs.node.is_serving()
     }
 
     pub fn open(

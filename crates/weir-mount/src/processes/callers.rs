@@ -70,6 +70,12 @@ impl Callers {
         (process.pid == tid || weir_process::is_thread_of(tid, process.pid)).then_some(process)
     }
 
+    /// The processes outside `weir run` that have used the mount, and are still there.
+    pub fn outsiders(&self) -> Vec<Arc<Process>> {
+        let outsiders = self.threads.iter().filter(|process| process.task.step.is_none());
+        outsiders.map(|process| process.clone()).collect()
+    }
+
     fn forget(&self, tid: u32, process: &Arc<Process>) {
         self.threads.remove_if(&tid, |_, known| Arc::ptr_eq(known, process));
     }

@@ -27,7 +27,7 @@ impl SecondWalk {
     /// One for a file holds for any path, since the file may have been renamed before its OPEN.
     pub fn leads_to(&self, path: &Name) -> bool {
         match self.want {
-            Want::Follow | Want::Write | Want::Rewrite => true,
+            Want::Follow | Want::Write | Want::Append | Want::Rewrite => true,
             Want::Read => self.path == *path || self.fetched.is_some(),
             Want::List | Want::Create { .. } => self.path == *path,
         }
@@ -40,6 +40,8 @@ pub(crate) enum Want {
     Read,
     Follow,
     Write,
+    /// As `Write`, for a handle that cannot read.
+    Append,
     /// A new id, with the size that a writer sees.
     Rewrite,
     List,

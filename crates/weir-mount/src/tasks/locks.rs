@@ -1,12 +1,12 @@
 //! The locks that a task holds.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
-use weir_core::{DirId, Grant, Name, ShardId};
+use weir_core::{DirId, Name};
 
 use crate::files::locks::Claim;
 use crate::weak_collections::push_pruning;
@@ -21,8 +21,6 @@ pub(crate) struct TaskLocks {
     /// Oldest first.
     pub claims: Mutex<Vec<Weak<Claim>>>,
     pub locked_dirs: Mutex<HashSet<DirId>>,
-    /// Its open files show all that was done under locks given up before these versions.
-    caught_up_at: Mutex<HashMap<ShardId, u64>>,
     /// The file whose lock it has lost.
     pub lost: OnceLock<Name>,
 }
@@ -36,15 +34,6 @@ impl TaskLocks {
             dirs.clear();
         }
         dirs.insert(claim.dir);
-    }
-
-    /// Whether an earlier holder may have written something that its open files do not show.
-    pub fn is_news(&self, shard: ShardId, grant: Grant) -> bool {
-        grant.last_rival_at > self.caught_up_at.lock().get(&shard).copied().unwrap_or(0)
-    }
-
-    pub fn caught_up(&self, shard: ShardId, grant: Grant) {
-        self.caught_up_at.lock().insert(shard, grant.at);
     }
 
     /// The latest `most` of the locks that it holds.

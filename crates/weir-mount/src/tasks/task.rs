@@ -177,6 +177,10 @@ impl TaskState {
         growing_files.iter().for_each(|growing| growing.fail(&cause));
     }
 
+    pub fn is_over(&self) -> bool {
+        self.ledger.lock().end.is_some()
+    }
+
     /// Why it has failed, if [`TaskState::fail`] has been called.
     pub fn failure(&self) -> Option<Arc<str>> {
         self.ledger.lock().failure.clone()

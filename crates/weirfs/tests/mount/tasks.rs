@@ -387,15 +387,25 @@ fn a_task_that_succeeds_commits_the_closed_file_that_it_joined_if_it_has_no_rule
 #[test]
 fn a_retry_never_drops_what_another_task_wrote_in_a_file_that_it_renamed_over() {
     let cluster = start();
-    cluster.shell(0, "echo 0 > book; touch lock").succeeds();
-    let mut first = named(&cluster, "a", "flock lock sh -c 'echo a >> book'; echo up; read -r");
-    first.wait_for_output("up");
-    let update = "flock lock sh -ec 'cat book > new; echo b >> new; mv new book'";
-    named(&cluster, "b", &format!("{update}; false")).fails();
-    first.send_line("");
-    first.succeeds();
-    named(&cluster, "b", update).fails_with(EIO);
-    assert_eq!(cluster.state(1, "book").as_deref(), Some("failed"));
+    for book in ["book.exit", "book"] {
+        cluster.shell(0, &format!("echo 0 > {book}; touch lock")).succeeds();
+        let add = format!("flock lock sh -c 'echo a >> {book}'; echo up; read -r");
+        let mut first = named(&cluster, "a", &add);
+        first.wait_for_output("up");
+        let update = format!("flock lock sh -ec 'cat {book} > new; echo b >> new; mv new {book}'");
+        named(&cluster, "b", &format!("{update}; false")).fails();
+        first.send_line("");
+        first.succeeds();
+        // With no rule, the first update was committed when the next holder opened it.
+        if book == "book" {
+            named(&cluster, "b", &update).succeeds();
+            assert_eq!(cluster.task(1, "r", "cat book").succeeds(), "0\na\nb\n");
+        } else {
+            named(&cluster, "b", &update).fails_with(EIO);
+            assert_eq!(cluster.state(1, book).as_deref(), Some("failed"));
+            cluster.shell(0, "rm -f new").succeeds();
+        }
+    }
 }
 
 #[test]

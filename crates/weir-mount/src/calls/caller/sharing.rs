@@ -6,11 +6,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use weir_core::GenId;
 
 use crate::calls::call::Call;
-use crate::files::locks::Claim;
 use crate::files::named::NamedFile;
 use crate::growing::file::GrowingFile;
 use crate::handles::handle::Handle;
 use crate::ids::inode::{Inode, Key};
+use crate::tasks::task::TaskState;
 
 /// A rule promises its listed readers committed bytes, whatever locks they hold.
 pub(crate) fn is_listed_for(call: &Call, named: &NamedFile) -> bool {
@@ -22,6 +22,7 @@ pub(crate) fn is_listed_for(call: &Call, named: &NamedFile) -> bool {
 pub(crate) fn note_handle(call: &Call, handle: &Arc<Handle>) {
     let locks = &call.process().task.locks;
     handle.note_sibling();
+    handle.note_open();
     if !handle.may_write {
         return;
     }
@@ -35,7 +36,7 @@ pub(crate) fn note_handle(call: &Call, handle: &Arc<Handle>) {
 /// Whether `stat` tells the caller a growing file's real size. A database must be looked at
 /// before it can be locked, and commits only when nobody uses it.
 pub(crate) fn sees_size(call: &Call, growing: &GrowingFile) -> bool {
-    let is_database = growing.named.sharers.has_had_record_lock.load(Relaxed);
+    let is_database = growing.named.sharers.is_database.load(Relaxed);
     shares(call, growing) || is_database && !is_listed_for(call, &growing.named)
 }
 
@@ -63,11 +64,15 @@ pub(crate) fn readers_key(call: &Call, named: &NamedFile, generation: GenId) -> 
 /// under which it was written.
 pub(crate) fn shares(call: &Call, growing: &GrowingFile) -> bool {
     let (process, named) = (call.process(), &growing.named);
-    let guards = |claim: &Claim| {
-        claim.inode == named.inode || named.sharers.is_guarded_by(growing.id, claim.inode)
-    };
     growing.is_written_by(process)
-        || process.task.locks.holds(guards) && !is_listed_for(call, named)
+        || guards(&process.task, named, growing.id) && !is_listed_for(call, named)
+}
+
+/// Whether a task holds a lock on a file, or one under which this generation was written here.
+pub(crate) fn guards(task: &TaskState, named: &NamedFile, generation: GenId) -> bool {
+    task.locks.holds(|claim| {
+        claim.inode == named.inode || named.sharers.is_guarded_by(generation, claim.inode)
+    })
 }
 
 /// Whether the caller is likely to update this file under locks.
@@ -85,4 +90,14 @@ pub(crate) fn writers_key(call: &Call, named: &NamedFile, generation: GenId) -> 
         Some(step) => Key::WritableByStep(generation, step.clone()),
         None => Key::Writable(generation, task.key),
     }
+}
+
+/// The node id for a handle that can only append to a committed generation. The kernel cuts a large
+/// write into pieces, and keeps them together only against writers with the same id.
+pub(crate) fn appenders_key(call: &Call, generation: GenId) -> Key {
+    let writers = call.fs.inodes.id_of(&Key::Writers(generation));
+    let writers = writers.and_then(|id| call.fs.inodes.get(id).ok());
+    let are_appending = matches!(writers.as_deref(), Some(Inode::File(node))
+        if node.open_file().is_some_and(|file| file.handles().iter().all(|it| !it.may_read)));
+    if are_appending { Key::Writers(generation) } else { Key::Appenders(generation) }
 }

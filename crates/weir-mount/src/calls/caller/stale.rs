@@ -18,7 +18,7 @@ pub(crate) async fn noted<T>(call: &Call, node_id: u64, answer: Result<T>) -> Re
 
 async fn note(call: &Call, node_id: u64) {
     let task = &call.process().task;
-    if task.step.is_some() && call.fs.policy(task).fails_on(libc::ESTALE, true) {
+    if task.step.is_some() && !call.fs.policy(task).handles_errors {
         let path = call.fs.inodes.get(node_id).ok().and_then(|inode| match &*inode {
             Inode::Placeholder(placeholder) => Some(placeholder.path.clone()),
             inode => inode.named().map(|named| named.path()),

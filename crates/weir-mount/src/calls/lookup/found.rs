@@ -1,6 +1,7 @@
 //! The node id for an entry.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Entry, Generation, Kind, State};
 use weir_node::awaiting::Place;
@@ -12,6 +13,7 @@ use crate::calls::lookup::links;
 use crate::calls::stat::attributes::Attributes;
 use crate::files::named::NamedFile;
 use crate::files::sizes::UNKNOWN_SIZE;
+use crate::growing::file::GrowingFile;
 use crate::ids::inode::{Dir, FileNode, Inode, Key, Role};
 use crate::processes::second_walk::Want;
 
@@ -74,18 +76,26 @@ fn file_id(
 ) -> u64 {
     let id = current.id;
     let growing = call.fs.growing_files.get(id);
-    let is_writing = matches!(want, Some(Want::Write | Want::Rewrite));
+    let joins = |growing: &GrowingFile| match want {
+        Some(Want::Write | Want::Append | Want::Rewrite) => true,
+        // A reader's second walk is its last, and it must not end among the writers.
+        Some(_) => sharing::shares(call, growing),
+        None => sharing::sees_size(call, growing),
+    };
     let (role, key) = match (growing, &current.state, want) {
-        (Some(growing), ..) if is_writing || sharing::sees_size(call, &growing) => {
+        (Some(growing), ..) if joins(&growing) => {
             *size = growing.size_for_kernel();
-            (Role::Private, (want != Some(Want::Rewrite)).then_some(Key::Writers(id)))
+            let has_own = want == Some(Want::Rewrite)
+                || want == Some(Want::Follow) && growing.ring_slot.has_misled.load(Relaxed);
+            (Role::Private, (!has_own).then_some(Key::Writers(id)))
         }
         (_, _, Some(Want::Rewrite)) => (Role::Private, None),
-        (_, State::Growing, Some(Want::Write)) => {
+        (_, State::Growing, Some(Want::Write | Want::Append)) => {
             *size = UNKNOWN_SIZE;
             (Role::Private, None)
         }
         (_, _, Some(Want::Write)) => (Role::Private, Some(sharing::writers_key(call, &named, id))),
+        (_, _, Some(Want::Append)) => (Role::Private, Some(sharing::appenders_key(call, id))),
         (_, State::Committed(_), None)
             if let Some(key) = sharing::readers_key(call, &named, id) =>
         {

@@ -60,7 +60,7 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         (Some(second_walk), _) => {
             let placeholder = match second_walk.want {
                 Want::Create { .. } => None,
-                Want::Write | Want::Rewrite
+                Want::Write | Want::Append | Want::Rewrite
                     if syscall::current(call.tid).await == Syscall::Unknown =>
                 {
                     None
@@ -77,7 +77,7 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
                 {
                     call.second_walk(SecondWalk { path, want: Want::Follow, fetched: None })
                 }
-                Want::Write | Want::Rewrite if is_beside => {
+                Want::Write | Want::Append | Want::Rewrite if is_beside => {
                     call.second_walk(SecondWalk { path, ..second_walk })
                 }
                 _ => call.second_walk_anywhere(Want::Read),

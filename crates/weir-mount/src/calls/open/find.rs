@@ -38,6 +38,9 @@ impl Opening<'_> {
             if let Some(node) = self.node {
                 drop(call.wait(path, Awaited::Room, node.named.starting.lock()).await?);
             }
+            if !self.is_listed(rule) {
+                current_entry::hand_over(call, call.process(), &place).await?;
+            }
             let entry = match (self.access.will_write(), self.access.may_write()) {
                 (true, _) if self.is_listed(rule) => match call.entry_at(&place).await? {
                     Some(entry) if inputs::is_unfinished_input(call, path, &entry) => Some(entry),

@@ -101,7 +101,9 @@ fn copy_all(fs: &Fs, listing: &Listing, gatherer: &Gatherer) {
 }
 
 async fn copy(fs: &Fs, node_id: u64, gatherer: &Gatherer) -> Option<()> {
-    let Inode::File(node) = &*fs.inodes.get(node_id).ok()? else { return None };
+    // Were the kernel to forget the id, the file's next generation could have it by the store.
+    let pinned = fs.inodes.pin(node_id)?;
+    let Inode::File(node) = &*pinned.inode else { return None };
     let (id, size, entry) = (node.generation()?, node.small_size()?, node.named.last_entry());
     gatherer.arrived(id).await?;
     let reading = fs.node.open(node.named.dir(), entry.generation(id)?).ok()?;

@@ -240,8 +240,7 @@ impl Opening<'_> {
             node.attach(&self.call.fs, self.node_id, named, Content::Reader(Arc::new(reader)));
         // Such a handle has no ring, and a failed read has failed its task.
         let task = &self.call.process().task;
-        let flushes =
-            direct || task.step.is_none() || !self.call.fs.policy(task).fails_on(libc::EIO, true);
+        let flushes = direct || task.step.is_none() || self.call.fs.policy(task).handles_errors;
         let handle = new_handle(self.call, file, None, self.access);
         Opened { handle, direct, keep_cache, flushes }
     }
@@ -263,8 +262,13 @@ pub(crate) fn new_handle(
     let handle = Arc::new(Handle {
         write_handle,
         may_read: access.reads(),
+        appends: access.appends().into(),
         ..Handle::new(&call.fs.sharing, file, opener, access.may_write())
     });
     sharing::note_handle(call, &handle);
+    if let Some(hold) = writes.filter(|_| access.truncates()) {
+        handle.file.kernel_end.resized(0, true);
+        handle.note_change(hold.growing());
+    }
     call.fs.handles.insert(handle)
 }

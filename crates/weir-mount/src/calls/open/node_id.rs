@@ -16,6 +16,7 @@ use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::plan::Plan;
 use crate::error::{Error, Why};
 use crate::files::named::NamedFile;
+use crate::growing::file::GrowingFile;
 use crate::handles::handle::{Content, Pace};
 use crate::ids::inode::Role;
 use crate::processes::second_walk::{SecondWalk, Want};
@@ -25,11 +26,15 @@ impl Opening<'_> {
     pub fn other_id_for(&self, plan: &Plan, named: &Arc<NamedFile>) -> Option<Want> {
         let (generation, want) = match plan {
             Plan::Join(growing) if self.access.truncates() => (Some(growing.id), Want::Rewrite),
+            Plan::Join(growing) if self.needs_true_size(growing) => (None, Want::Follow),
             Plan::Join(growing) => (Some(growing.id), Want::Write),
             Plan::Empty => (None, Want::Rewrite),
             Plan::Unreadable(_) => (None, Want::Write),
             Plan::Read(found, _) if found.state == State::Growing => (Some(found.id), Want::Follow),
-            Plan::Read(found, _) if self.access.may_write() => (Some(found.id), Want::Write),
+            Plan::Read(found, _) if self.access.may_write() => {
+                let only_appends = self.access.appends() && !self.access.reads();
+                (Some(found.id), if only_appends { Want::Append } else { Want::Write })
+            }
             Plan::Read(found, _)
                 if !self.is_second_walk
                     && (sharing::reads_under_lock(self.call, named)
@@ -54,6 +59,7 @@ impl Opening<'_> {
                 is_sized && found.id == id && want == Want::Follow && !self.access.may_write()
             }
             (Role::Growing(_), _) => false,
+            (_, Plan::Join(_)) if want == Want::Follow && !self.is_second_walk => false,
             (Role::Private, _) if node.is_for_readers && !self.is_second_walk => {
                 matches!(plan, Plan::Read(found, _) if found.state != State::Growing)
                     && !self.access.may_write()
@@ -61,12 +67,20 @@ impl Opening<'_> {
             }
             (Role::Private, _) => match node.open_file().map(|file| file.content().generation()) {
                 Some(_) if self.is_second_walk && !matches!(plan, Plan::Read(..)) => true,
+                // That is the writers' id, and would take a reader along to their next generation.
+                Some(_) if !self.is_second_walk && matches!(plan, Plan::Read(..)) => false,
                 Some(open) => open == generation && !matches!(plan, Plan::Empty),
                 // A first id may be shared, and be taken while an empty generation is logged.
                 None => self.is_second_walk || matches!(plan, Plan::Join(_)),
             },
         };
         (!suits).then_some(want)
+    }
+
+    /// Whether it must not have the writers' id, to which a ring has given a false size. The kernel pads
+    /// the last page with zeros, and a write can keep it from learning where the file ends.
+    fn needs_true_size(&self, growing: &GrowingFile) -> bool {
+        !self.access.may_write() && growing.ring_slot.has_misled.load(Relaxed)
     }
 
     /// Whether `until-read` must go by the pages that the kernel asks for, so that they cannot be shared

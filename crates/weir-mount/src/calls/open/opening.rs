@@ -43,14 +43,12 @@ impl FileNode {
     ) -> Arc<OpenFile> {
         let mut open = self.open.lock();
         if let Some(file) = open.upgrade().filter(|_| self.role == Role::Private) {
-            let mut shared = file.content.write();
             // Only a write from here takes open handles to another generation.
             let is_newer =
                 matches!(content, Content::Growing(_)) && Arc::ptr_eq(&file.named, named);
-            if is_newer && shared.generation() != content.generation() {
-                *shared = content;
+            if is_newer && file.content().generation() != content.generation() {
+                file.move_to(content);
             }
-            drop(shared);
             return file;
         }
         let file = OpenFile::new(&fs.sharing, named.clone(), id, content);

@@ -8,14 +8,31 @@ use crate::calls::call::Call;
 use crate::calls::caller::retry;
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{new_file, small};
+use crate::calls::pages;
 use crate::error::{Error, Result};
 use crate::ids::inode::{Inode, OnStat, Placeholder};
-use crate::processes::second_walk::SecondWalk;
+use crate::processes::second_walk::{SecondWalk, Want};
 
 pub(crate) async fn open(call: &Call, node_id: u64, access: Access) -> Result<Opened> {
+    if access.may_write() && has_walked_in_vain(call, node_id) {
+        let step = &call.process().task.step;
+        pages::make_private(call, node_id, |handle| handle.opener.task.step == *step).await;
+    }
     let opened = open_node(call, node_id, access, false).await?;
+    if let Ok(handle) = call.fs.handles.get(opened.handle) {
+        pages::opened(&call.fs, &handle.file, access.truncates()).await;
+    }
     small::fill_cache(call, node_id, &opened).await;
     Ok(opened)
+}
+
+/// Whether the kernel is back with a readers' node id. It looks nothing up for a path in `/dev/fd`.
+fn has_walked_in_vain(call: &Call, node_id: u64) -> bool {
+    let wants_own = |(tid, second_walk): &(u32, SecondWalk)| {
+        *tid == call.tid && matches!(second_walk.want, Want::Write | Want::Append | Want::Rewrite)
+    };
+    call.process().second_walks.lock().iter().any(wants_own)
+        && call.fs.inodes.get(node_id).is_ok_and(|inode| inode.committed().is_some())
 }
 
 pub(crate) async fn open_node(

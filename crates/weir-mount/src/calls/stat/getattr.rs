@@ -78,12 +78,7 @@ async fn stat_open(call: &Call, file: &OpenFile, seeks: bool) -> Result<Attribut
             return Ok(stat_named(call, &file.named).await?.of_growing(&growing));
         }
         Content::Reader(reader) => size_for_reader(call, file, &reader, seeks).await?,
-        Content::Unreadable(why) => {
-            let (path, entry) = (file.named.path(), file.named.last_entry());
-            let pipeline = call.fs.node.pipeline();
-            let polls = |file: &File| polls(call, &file.current, pipeline.file_rule(&path));
-            entry.file().is_some_and(polls).then_some(0).ok_or(why.at(&path))?
-        }
+        Content::Unreadable(why) => return Err(why.at(&file.named.path())),
     };
     Ok(Attributes { size, ..stat_named(call, &file.named).await? })
 }
@@ -288,6 +283,8 @@ fn size_of_failed(
     let is_writer =
         call.is_step(|step| rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)));
     let is_reader = call.is_step(|step| rule.is_some_and(|rule| rule.is_reader(step)));
+    // What looks empty is deleted, or is written from the start over the last committed version.
+    let size = size.max(1);
     match need {
         Need::Nothing => Some(size),
         Need::SoFar => (is_writer || !is_reader && !is_forgotten).then_some(size),

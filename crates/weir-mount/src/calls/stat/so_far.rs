@@ -13,7 +13,8 @@ use crate::waits::waiters::Awaited;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// How much its writer has written. That may trail, but is 0 only if its home says so: a clean-up
-/// deletes what looks empty. `None` if it has stopped growing at `place`.
+/// deletes what looks empty. Nor does it trail for a lock's holder, who must see all that earlier ones
+/// did. `None` if it has stopped growing at `place`.
 pub(crate) async fn written_bytes(
     call: &Call,
     place: &Place,
@@ -26,6 +27,7 @@ pub(crate) async fn written_bytes(
         }
         return Ok(Some(here.writer.progress().written_bytes));
     }
+    let is_exact = call.process().task.locks.holds(|_| true);
     let in_view = async {
         loop {
             let seen = node.look(place.dir, |view| {
@@ -33,22 +35,25 @@ pub(crate) async fn written_bytes(
                 grows.then(|| view.progress(growing.id).written_bytes)
             });
             match seen.await {
-                Some(0) => tokio::time::sleep(LOOK_EVERY).await,
+                Some(bytes) if bytes == 0 || is_exact => tokio::time::sleep(LOOK_EVERY).await,
                 known => return known,
             }
         }
     };
     // Any other answer is left to the view, so that the size does not seem to shrink afterwards.
-    let is_empty = async {
-        while node.salvage(growing).surviving_bytes().await != Ok(0) {
-            tokio::time::sleep(10 * LOOK_EVERY).await;
+    let at_home = async {
+        loop {
+            match node.salvage(growing).surviving_bytes().await {
+                Ok(bytes) if bytes == 0 || is_exact => return bytes,
+                _ => tokio::time::sleep(10 * LOOK_EVERY).await,
+            }
         }
     };
     let known = async {
         tokio::select! {
             biased;
             known = in_view => known,
-            () = is_empty => Some(0),
+            bytes = at_home => Some(bytes),
         }
     };
     call.wait(&place.path, Awaited::Cluster, known).await

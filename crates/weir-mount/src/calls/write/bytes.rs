@@ -1,13 +1,16 @@
 //! WRITE, `truncate` and `fallocate`.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_node::{Held, WriteError};
 use weir_process::exit::Exit;
 
 use crate::calls::call::Call;
+use crate::calls::pages;
 use crate::calls::write::first_write::{self, Edit};
 use crate::error::{Error, Result, Why};
+use crate::files::sizes::committed_bytes;
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
 use crate::growing::write_handle::WriteHandle;
@@ -46,6 +49,7 @@ pub(crate) fn try_write(
     {
         return false;
     }
+    let Some(_alone) = handle.file.if_alone(growing.id) else { return false };
     let appending = write.offset.is_none().then(|| growing.appending.try_lock());
     if matches!(appending, Some(Err(_))) {
         return false;
@@ -108,27 +112,64 @@ pub(crate) async fn write(
     growing.check_offset(write.offset).map_err(|why| growing.refuse(why))?;
     if write.from_cache {
         write_handle.mapped.store(true, Relaxed);
-    } else {
-        write_handle.sign(call.process(), call.tid);
+        handle.file.enlist_mappers(growing);
+        let offset = write.offset.unwrap_or_default();
+        call.wait(&path, Awaited::Room, write_back(&handle.file, growing, offset, bytes)).await??;
+        // A dying process gives up its mappings after its last `close`, so this is the only sign.
+        if let exit @ Exit::With(_) = handle.opener.life.now() {
+            growing.judge(&handle.opener, exit);
+        }
+        handle.wrote(growing, bytes.len());
+        pages::changed_in_kernel(&call.fs, &handle.file, growing, Some(offset..offset + len)).await;
+        return Ok(());
     }
+    write_handle.sign(call.process(), call.tid);
+    let passing = &handle.file.seen.passing;
     let written = async {
         let _appending = match write.offset {
             None => Some(growing.appending.lock().await),
             Some(_) => None,
         };
         let offset = write.offset.unwrap_or_else(|| growing.len());
-        growing.check_open(offset.saturating_add(len))?;
-        growing.writer.write_held(offset, bytes).await.map_err(|error| growing.refuse(error.into()))
+        let at = offset..offset.saturating_add(len);
+        growing.check_open(at.end)?;
+        *passing.write().await = Some(at.clone());
+        let written = growing.writer.write_held(offset, bytes).await;
+        written.map(|()| at).map_err(|error| growing.refuse(error.into()))
     };
-    call.wait(&path, Awaited::Room, written).await??;
-    // A dying process gives up its mappings after its last `close`, so this is the only sign.
-    if write.from_cache
-        && let exit @ Exit::With(_) = handle.opener.life.now()
-    {
-        growing.judge(&handle.opener, exit);
+    let written = call.wait(&path, Awaited::Room, written).await.flatten();
+    if let Ok(at) = &written {
+        handle.wrote(growing, bytes.len());
+        Box::pin(pages::written(&call.fs, &handle.file, growing, at.clone())).await;
     }
-    handle.wrote(growing, bytes.len());
-    Ok(())
+    if passing.read().await.is_some() {
+        *passing.write().await = None;
+    }
+    written.map(drop)
+}
+
+/// Writes the kernel's pages, except for any bytes that are passing them by.
+async fn write_back(
+    file: &OpenFile,
+    growing: &GrowingFile,
+    offset: u64,
+    bytes: &Held,
+) -> Result<()> {
+    let (passing, end) = (file.seen.passing.read().await, offset + bytes.len() as u64);
+    growing.check_open(end)?;
+    let written = async {
+        let Some(skipped) = passing.as_ref().filter(|it| it.start < end && offset < it.end) else {
+            return growing.writer.write_held(offset, bytes).await;
+        };
+        let bytes = bytes.with(<[u8]>::to_vec).await.map_err(|_| WriteError::Damaged)?;
+        let parts = [offset..skipped.start, skipped.end..end];
+        for Range { start, end } in parts.into_iter().filter(|part| !part.is_empty()) {
+            let part = &bytes[(start - offset) as usize..(end - offset) as usize];
+            growing.writer.write(start, part).await?;
+        }
+        Ok(())
+    };
+    written.await.map_err(|error| growing.refuse(error.into()))
 }
 
 /// Returns the new size.
@@ -148,18 +189,21 @@ pub(crate) async fn truncate(
     let is_second_walk =
         call.take_second_walk().is_some_and(|second_walk| second_walk.path == path);
     // The kernel is about to cut this node id's pages and size, which readers may be using.
-    let is_readers =
-        matches!(node.open_file().map(|file| file.content()), Some(Content::Reader(_)));
+    let open = node.open_file();
+    let is_readers = open.as_ref().is_some_and(|file| match file.content() {
+        Content::Reader(_) => true,
+        Content::Growing(growing) => growing.is_decided(),
+        Content::Unreadable(_) => false,
+    });
     if node.role != Role::Private || is_readers && !is_second_walk {
         return Err(call.second_walk(SecondWalk { path, want: Want::Rewrite, fetched: None }));
     }
     call.permit(node.named.last_entry().meta.mode, 0o2)?;
-    let file = OpenFile::new(
-        &call.fs.sharing,
-        node.named.clone(),
-        node_id,
-        Content::Unreadable(Why::Gone),
-    );
+    // Whatever is open through the id must go with it to a new generation.
+    let file = open.unwrap_or_else(|| {
+        let nothing = Content::Unreadable(Why::Gone);
+        OpenFile::new(&call.fs.sharing, node.named.clone(), node_id, nothing)
+    });
     let handle = Handle::new(&call.fs.sharing, file, call.process().clone(), true);
     let resized = resize(call, &handle, size).await;
     if let Some(write_handle) = handle.write_handle.get() {
@@ -169,23 +213,62 @@ pub(crate) async fn truncate(
 }
 
 async fn resize(call: &Call, handle: &Handle, size: u64) -> Result<()> {
+    let is_first = handle.write_handle.get().is_none();
     let write_handle = first_write::write_handle(call, handle, Edit::Resize(size)).await?;
     let growing = &write_handle.growing;
     call.drain(growing).await?;
+    handle.file.kernel_end.resized(size, true);
     // Many programs finish by cutting a file to the size that it has.
     if size == growing.len() && growing.failure().is_none() {
+        // It may have been cut as it was copied.
+        if is_first {
+            handle.note_change(growing);
+            pages::changed_in_kernel(&call.fs, &handle.file, growing, Some(0..0)).await;
+        }
         return Ok(());
     }
+    set_size(call, handle, write_handle, size, growing.writer.truncate(size)).await
+}
+
+async fn set_size(
+    call: &Call,
+    handle: &Handle,
+    write_handle: &WriteHandle,
+    size: u64,
+    change: impl Future<Output = std::result::Result<(), WriteError>>,
+) -> Result<()> {
+    let growing = &write_handle.growing;
     write_handle.sign(call.process(), call.tid);
     growing.check_open(size)?;
-    let resized =
-        call.wait(&growing.named.path(), Awaited::Room, growing.writer.truncate(size)).await?;
-    resized.map_err(|error: WriteError| growing.refuse(error.into()))?;
+    let changed = call.wait(&growing.named.path(), Awaited::Room, change).await?;
+    changed.map_err(|error| growing.refuse(error.into()))?;
     handle.wrote(growing, 0);
+    pages::changed_in_kernel(&call.fs, &handle.file, growing, None).await;
     Ok(())
 }
 
 /// No room is set aside: writes stall instead of failing when there is none.
 pub(crate) async fn fallocate(call: &Call, handle: &Handle, end: u64) -> Result<()> {
-    if end > handle.size() { resize(call, handle, end).await } else { Ok(()) }
+    // The handle may be on an older generation, whose size says nothing.
+    if handle.write_handle.get().is_none() {
+        let entry = call.entry_of(&handle.file.named).await?;
+        let size = match entry.as_ref().and_then(|entry| Some(&entry.file()?.current)) {
+            Some(current) if let Some(growing) = call.fs.growing_files.get(current.id) => {
+                Some(growing.len())
+            }
+            Some(current) => committed_bytes(current).ok(),
+            None => Some(handle.size()),
+        };
+        if size >= Some(end) {
+            return Ok(());
+        }
+    }
+    let write_handle = first_write::write_handle(call, handle, Edit::Extend(end)).await?;
+    let growing = &write_handle.growing;
+    call.drain(growing).await?;
+    if end > growing.len() {
+        set_size(call, handle, write_handle, end, growing.writer.extend(end)).await?;
+    }
+    handle.file.kernel_end.resized(end, false);
+    Ok(())
 }

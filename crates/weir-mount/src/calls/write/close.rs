@@ -1,6 +1,7 @@
 //! FLUSH, which comes with every `close` and with a process's death; RELEASE, which comes after the
 //! last; and `fsync`.
 
+use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -72,6 +73,9 @@ async fn close(
 ) -> Result<()> {
     let (growing, process) = (&write_handle.growing, call.process());
     let exit = process.life.of_thread(call.tid);
+    if handle.is_written_back() && !growing.has_author(process) {
+        judge_mapper(call, handle, growing, exit).await;
+    }
     // A child that only inherited the descriptor matters if its copy turns out to be the last.
     let mut finished = Ok(());
     if growing.has_author(process) {
@@ -97,7 +101,28 @@ async fn close(
     finished
 }
 
+/// For a process that closes a handle whose pages have been written back, and that may have inherited
+/// the mapping. It is known to have used that if it has asked for a page or synced.
+async fn judge_mapper(call: &Call, handle: &Handle, growing: &Arc<GrowingFile>, exit: Exit) {
+    let (process, name) = (call.process(), growing.named.place().name.to_vec());
+    let is_user = handle.has_user(process);
+    match exit {
+        Exit::Running if is_user && !mappings::may_share(call.tid, name.clone()).await => {
+            handle.forget_user(process);
+        }
+        Exit::Running => {}
+        _ if is_user => growing.judge(process, exit),
+        // That is how a pool sends its workers away, whether or not they know of the mapping.
+        Exit::With(status) if status.success() || status.signal() == Some(libc::SIGTERM) => {}
+        _ if mappings::may_have_inherited(process.pid, name).await => growing.judge(process, exit),
+        _ => {}
+    }
+}
+
 pub(crate) async fn fsync(call: &Call, handle: &Handle) -> Result<()> {
+    if handle.may_write && handle.file.has_pages() {
+        handle.note_user(call.process());
+    }
     match handle.file.content() {
         Content::Growing(growing) => {
             growing.writer.hurry_to_disk();
@@ -141,6 +166,7 @@ pub(crate) fn release(fs: &Arc<Fs>, number: u64) {
     {
         coverage.committed(size);
     }
+    let _hold = handle.end_mapping();
     let Some(write_handle) = handle.write_handle.get() else {
         return recycle::recycle_pages(fs, &handle);
     };

@@ -47,3 +47,18 @@ pub(crate) async fn copy(
     }
     Ok(())
 }
+
+/// As [`copy`], of all of a file that has grown here.
+pub(crate) async fn copy_growing(
+    from: &GrowingFile,
+    to: &GrowingFile,
+) -> std::result::Result<(), Why> {
+    for offset in (0..from.len()).step_by(ZEROS.len()) {
+        let block = from.writer.read(offset, ZEROS.len()).await?;
+        if block != ZEROS {
+            to.writer.write(offset, &block).await?;
+        }
+        tokio::task::consume_budget().await;
+    }
+    Ok(to.writer.truncate(from.len()).await?)
+}

@@ -1,13 +1,15 @@
 //! What has a name, for a caller that is about to change it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use weir_core::{Entry, Kind, Outcome, Query, Request, State};
-use weir_node::awaiting::{Place, await_settled, wanting_to_write};
+use weir_node::awaiting::{Place, WANTED_FOR, await_settled, wanting_to_write};
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
 use crate::growing::file::Hold;
+use crate::processes::process::Process;
 use crate::waits::waiters::Awaited;
 
 /// A commit is logged just after `close` returns, so a file that looks busy gets this long.
@@ -28,6 +30,22 @@ pub(crate) async fn settled_entry(call: &Call, place: &Place) -> Result<Option<E
             return Ok(entry);
         }
     }
+}
+
+/// Commits another task's closed file with no rule, before a lock's next holder uses it. That update
+/// is finished, and must not depend on how this one ends.
+pub(crate) async fn hand_over(call: &Call, to: &Arc<Process>, place: &Place) -> Result<()> {
+    if !to.task.locks.holds(|_| true) || call.fs.node.pipeline().file_rule(&place.path).is_some() {
+        return Ok(());
+    }
+    let growing = call.entry_at(place).await?.and_then(|entry| call.fs.growing_here(&entry));
+    let Some(growing) = growing.filter(|growing| !growing.is_written_by(to)) else { return Ok(()) };
+    call.wait(&place.path, Awaited::Cluster, growing.await_release()).await?;
+    if !growing.is_open() {
+        growing.want(tokio::time::Instant::now() + WANTED_FOR);
+        call.wait(&place.path, Awaited::Cluster, growing.catch_up()).await?;
+    }
+    Ok(())
 }
 
 /// As [`free_entry`], for a caller that will write.

@@ -20,8 +20,13 @@ use crate::waits::waiters::Awaited;
 /// What a first write is about to do, which decides what it needs of the old bytes.
 #[derive(Clone, Copy)]
 pub(crate) enum Edit {
-    Write { offset: Option<u64>, len: u64 },
+    Write {
+        offset: Option<u64>,
+        len: u64,
+    },
     Resize(u64),
+    /// To at least this size.
+    Extend(u64),
 }
 
 pub(crate) async fn write_handle<'a>(
@@ -49,6 +54,7 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
         let settled = async { Ok(await_settled(node, &place, growing.current.id).await) };
         call.wait_within(&path, Awaited::Commit, Source::of(node, &path).limit, settled).await?;
     }
+    current_entry::hand_over(call, &handle.opener, &file.named.place()).await?;
     let _starting = call.wait(&path, Awaited::Room, file.named.starting.lock()).await?;
     if let Some(write_handle) = handle.write_handle.get() {
         return Ok(write_handle);
@@ -66,9 +72,14 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
         _ => None,
     };
     let hold = match joined {
-        Some(hold) => hold,
+        Some(hold) => {
+            if let Some(entry) = call.entry_of(&file.named).await? {
+                current_entry::check_single(call, &file.named.place(), &entry).await?;
+            }
+            hold
+        }
         None if file.named.unlinked.load(Relaxed) => {
-            new_generation::start_unlinked(call, file).await?
+            new_generation::start_unlinked(call, file, matches!(edit, Edit::Resize(0))).await?
         }
         None => {
             growing_for(call, handle, edit).await.map_err(|it| refuse_update(call, handle, it))?
@@ -83,9 +94,7 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
 /// stdio and mappings hide the error.
 pub(crate) fn refuse_update(call: &Call, handle: &Handle, error: Error) -> Error {
     let task = &handle.opener.task;
-    if matches!(error.why, Why::Busy | Why::Outdated)
-        && call.fs.policy(task).fails_on(error.errno(), true)
-    {
+    if matches!(error.why, Why::Busy | Why::Outdated) && !call.fs.policy(task).handles_errors {
         task.fail(&format!("could not write {} ({error})", error.path));
     }
     error
@@ -119,10 +128,12 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
         let of = &file.current;
         let (origin, end) = match (edit, committed_bytes(of)) {
             (Edit::Resize(0), _) => (Origin::Emptied, 0),
-            (Edit::Write { offset: Some(0), len }, Err(_)) => (Origin::Emptied, len),
             (_, Err(why)) => return Err(why.at(&place.path)),
             (Edit::Resize(size), Ok(old)) => {
                 (Origin::Copy { of, bytes: size.min(old), appends: false }, size)
+            }
+            (Edit::Extend(size), Ok(bytes)) => {
+                (Origin::Copy { of, bytes, appends: false }, size.max(bytes))
             }
             (Edit::Write { offset, len }, Ok(bytes)) => {
                 let offset = offset.unwrap_or(bytes);

@@ -7,7 +7,7 @@ use weir_tasks::{Start, Terms};
 
 use crate::calls::call::Call;
 use crate::calls::caller::retry;
-use crate::calls::write::copy::copy;
+use crate::calls::write::copy::{copy, copy_growing};
 use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::fs::new_meta;
@@ -125,8 +125,9 @@ fn check_growing(call: &Call, path: &Name) -> Result<()> {
     call.fs.growing_files.crowd().map_or(Ok(()), |count| Err(Why::TooManyGrowing(count).at(path)))
 }
 
-/// Starts scratch space for a file that was unlinked before its handle's first write.
-pub(crate) async fn start_unlinked(call: &Call, file: &OpenFile) -> Result<Hold> {
+/// Starts scratch space for a file that was unlinked before its handle's first write. Unless
+/// that `empties` it, it has the bytes that the handle shows.
+pub(crate) async fn start_unlinked(call: &Call, file: &OpenFile, empties: bool) -> Result<Hold> {
     let (place, rank) = (file.named.place(), call.process().task.rank);
     let writer = call.fs.node.create_deleted(place.dir, rank).await;
     let hold = GrowingFile::spawn(
@@ -136,10 +137,16 @@ pub(crate) async fn start_unlinked(call: &Call, file: &OpenFile) -> Result<Hold>
         Terms::scratch(),
         Start::Empty,
     );
-    if let Content::Reader(old) = file.content() {
-        let copied = async { copy(&old.reading, hold.growing(), old.size().await?, true).await };
-        let copied = call.wait(&place.path, Awaited::Copy, copied).await?;
-        copied.map_err(|why| why.at(&place.path))?;
-    }
-    Ok(hold)
+    let copied = async {
+        match file.content() {
+            _ if empties => Ok(()),
+            Content::Reader(old) => {
+                copy(&old.reading, hold.growing(), old.size().await?, true).await
+            }
+            Content::Growing(old) => copy_growing(&old, hold.growing()).await,
+            Content::Unreadable(why) => Err(why),
+        }
+    };
+    let copied = call.wait(&place.path, Awaited::Copy, copied).await?;
+    copied.map(|()| hold).map_err(|why| why.at(&place.path))
 }

@@ -312,8 +312,8 @@ m[me] = 65 + me; meet("wrote"); m.flush(); m.close()"#;
 #[test]
 fn a_read_only_handle_never_gives_old_bytes_under_a_lock() {
     let cluster = start();
-    // The first is opened before this node has seen a lock on the file, so it cannot move.
-    for (text, read) in [("second", "ESTALE"), ("third", "third")] {
+    // The first is opened before this node has seen a lock on the file, so it has the readers' node id.
+    for text in ["second", "third"] {
         cluster.task(1, "make", "test -e a || printf first > a").succeeds();
         let code = r#"fd = os.open("a", os.O_RDONLY); os.pread(fd, 2, 0); print(); input()
 fcntl.flock(fd, fcntl.LOCK_EX); print(errno_of(lambda: os.pread(fd, 2, 0)) or os.read(fd, 9).decode())"#;
@@ -321,7 +321,7 @@ fcntl.flock(fd, fcntl.LOCK_EX); print(errno_of(lambda: os.pread(fd, 2, 0)) or os
         reader.wait_for_output("\n");
         cluster.task(1, "next", &format!("flock a printf {text} > a")).succeeds();
         reader.send_line("");
-        assert_eq!(reader.wait().stdout.trim(), read);
+        assert_eq!(reader.succeeds().trim(), text);
     }
 }
 
@@ -347,8 +347,10 @@ else:
             writer.succeeds();
             reader.send_line("");
             let end = reader.wait();
-            assert_eq!(end.stdout, "ESTALE new ESTALE new\n", "{name}: {end}");
-            assert!(!end.status.success(), "{name}: {end}");
+            // Only the writer's node knows which files were written under the lock.
+            let seen = if node == 0 { "new new new new\n" } else { "ESTALE new new new\n" };
+            assert_eq!(end.stdout, seen, "{name}: {end}");
+            assert_eq!(end.status.success(), node == 0, "{name}: {end}");
         }
     });
 }

@@ -1,0 +1,168 @@
+//! What a lock does for its holder's views and open files.
+
+use std::sync::Arc;
+
+use weir_core::{DirId, GenId};
+use weir_node::awaiting::Place;
+
+use crate::calls::access::Access;
+use crate::calls::call::Call;
+use crate::calls::caller::sharing;
+use crate::calls::open::opening::Opening;
+use crate::calls::pages;
+use crate::error::{Result, Why};
+use crate::files::sizes::committed_bytes;
+use crate::handles::handle::{Content, Handle, OpenFile, Pace};
+use crate::ids::inode::{Inode, Role};
+use crate::processes::process::Process;
+use crate::waits::waiters::Awaited;
+
+/// What a lock has done for an open file.
+pub(crate) enum Renewal {
+    Current,
+    Moved,
+    /// It must wait for this generation's commit.
+    Behind(Place, GenId),
+}
+
+pub(crate) fn dirs_to_renew(call: &Call, handles: &[Arc<Handle>]) -> Vec<DirId> {
+    let named = handles.iter().map(|handle| &handle.file.named);
+    named.filter(|named| !sharing::is_listed_for(call, named)).map(|named| named.dir()).collect()
+}
+
+/// Has the lock's holder look at each directory afresh. Outside `weir run` nothing says which
+/// processes those are: `flock 9` leaves the lock to its shell.
+pub(crate) fn forget_views(call: &Call, opener: &Process) {
+    call.process().task.views.forget();
+    match opener.task.step {
+        Some(_) => opener.task.views.forget(),
+        None => call.fs.callers.outsiders().iter().for_each(|it| it.task.views.forget()),
+    }
+}
+
+/// Brings up to date the locked file, and the others that the lock may guard.
+///
+/// The kernel does not say which those are. So it is all of the task's if it `is_news`. It is not for a
+/// lock that this node has kept since the same process had it, and then the views will do as they are.
+pub(crate) async fn renew_all(
+    call: &Call,
+    locked: &Arc<Handle>,
+    is_exclusive: bool,
+    is_news: bool,
+) -> Result<Renewal> {
+    let mut others = if is_news { locked.task_handles() } else { locked.neighbours() };
+    if is_news {
+        forget_views(call, &locked.opener);
+        call.sync_now(dirs_to_renew(call, &others), &locked.file.named.path()).await?;
+    }
+    others.retain(|other| !Arc::ptr_eq(&other.file, &locked.file));
+    let own = renew(call, locked, true, is_exclusive).await?;
+    for handle in others {
+        if let behind @ Renewal::Behind(..) = renew(call, &handle, false, is_exclusive).await? {
+            return Ok(behind);
+        }
+    }
+    Ok(own)
+}
+
+/// Brings a handle up to date, and what the kernel has of it.
+pub(crate) async fn renew(
+    call: &Call,
+    handle: &Arc<Handle>,
+    is_locked: bool,
+    is_exclusive: bool,
+) -> Result<Renewal> {
+    let (file, path) = (&handle.file, handle.file.named.path());
+    let is_listed = sharing::is_listed_for(call, &file.named);
+    if is_listed && !(is_locked && handle.may_write) {
+        return Ok(Renewal::Current);
+    }
+    if !is_listed {
+        call.wait(&path, Awaited::Room, pages::collect(&call.fs, file)).await?;
+    }
+    let is_private = matches!(call.fs.inodes.get(file.node_id).as_deref(),
+        Ok(Inode::File(node)) if node.role == Role::Private);
+    if !is_private && !leaves_shared_id(call, handle, is_locked).await? {
+        return Ok(Renewal::Current);
+    }
+    if !is_listed {
+        handle.track();
+    }
+    let renewal = move_on(call, file, is_locked, is_listed).await?;
+    call.wait(&path, Awaited::Room, pages::locked(&call.fs, file, is_exclusive)).await?;
+    Ok(renewal)
+}
+
+/// A shared node id's pages and size are those of one generation. A handle that is out of date on
+/// one takes the id for itself if it can, and is otherwise of no more use.
+async fn leaves_shared_id(call: &Call, handle: &Arc<Handle>, is_locked: bool) -> Result<bool> {
+    let (file, named) = (&handle.file, &handle.file.named);
+    if !file.is_left_behind() {
+        let entry = call.entry_of(named).await?;
+        let current = entry.as_ref().and_then(|entry| Some(entry.file()?.current.id));
+        let Some(current) = current.filter(|&id| file.content().generation() != Some(id)) else {
+            return Ok(false);
+        };
+        // A reader whose locks have nothing to do with this file must not be given two generations.
+        if sharing::guards(&handle.opener.task, named, current)
+            && pages::make_private(call, file.node_id, |_| true).await
+        {
+            return Ok(true);
+        }
+        handle.leave_behind();
+        call.fs.drop_pages(file.node_id).await;
+    }
+    // Another reader could fill the pages again.
+    if is_locked { Err(Why::Outdated.at(&named.path())) } else { Ok(false) }
+}
+
+/// Moves what is open to its name's current generation.
+async fn move_on(
+    call: &Call,
+    file: &Arc<OpenFile>,
+    is_locked: bool,
+    is_listed: bool,
+) -> Result<Renewal> {
+    let named = &file.named;
+    if matches!(file.content(), Content::Growing(growing) if !growing.is_decided() && !is_locked) {
+        return Ok(Renewal::Current);
+    }
+    let place = named.place();
+    let _starting = call.wait(&place.path, Awaited::Room, named.starting.lock()).await?;
+    loop {
+        let entry = call.entry_of(named).await?;
+        let Some(current) = entry.as_ref().and_then(|entry| Some(&entry.file()?.current)) else {
+            return Ok(Renewal::Current);
+        };
+        let is_current = file.content().generation() == Some(current.id);
+        let growing = call.fs.growing_files.get(current.id);
+        let growing = growing.filter(|growing| !is_listed || growing.is_written_by(call.process()));
+        let content = match (growing, committed_bytes(current)) {
+            (Some(growing), _) => Content::Growing(growing),
+            // It may have grown here, and have been committed since the look.
+            (None, Err(Why::Busy)) if call.entry_of(named).await? != entry => continue,
+            (None, Err(Why::Busy)) if !(is_current && is_listed) => {
+                return Ok(Renewal::Behind(place, current.id));
+            }
+            _ if is_current => return Ok(Renewal::Current),
+            (None, Err(why)) => Content::Unreadable(why),
+            (None, Ok(size)) => {
+                let mut opening = Opening {
+                    call,
+                    access: Access(libc::O_RDWR),
+                    node_id: file.node_id,
+                    node: None,
+                    is_second_walk: true,
+                    in_create: false,
+                    fetched: None,
+                };
+                let Some(reading) = opening.fetch(&place, current).await? else { continue };
+                let (pipeline, shape) = (call.fs.node.pipeline(), (current.shape, Some(size)));
+                let rule = pipeline.file_rule(&place.path);
+                Content::Reader(Arc::new(opening.reader(reading, shape, Pace::FullCount, rule)))
+            }
+        };
+        file.move_to(content);
+        return Ok(if is_current { Renewal::Current } else { Renewal::Moved });
+    }
+}

@@ -1,0 +1,82 @@
+//! Who has written through a shared mapping. The kernel writes a node id's pages back through any of
+//! its handles, and in nobody's name.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use crate::growing::file::{GrowingFile, Hold};
+use crate::handles::handle::{Handle, Mapping, OpenFile};
+use crate::processes::process::Process;
+use crate::weak_collections::push_pruning;
+
+impl OpenFile {
+    pub fn handles(&self) -> Vec<Arc<Handle>> {
+        let mut handles = Vec::from_iter(self.handles.lock().iter().filter_map(Weak::upgrade));
+        handles.retain(|handle| !handle.mapping.lock().is_released);
+        handles
+    }
+
+    /// Those through which a program could change its pages.
+    pub fn mappable_handles(&self) -> Vec<Arc<Handle>> {
+        self.handles().into_iter().filter(|handle| handle.may_read && handle.may_write).collect()
+    }
+
+    /// Makes writers of all who may have changed a page that is being written back.
+    pub fn enlist_mappers(&self, growing: &Arc<GrowingFile>) {
+        for handle in self.mappable_handles() {
+            let mut mapping = handle.mapping.lock();
+            let is_leftover = handle.write_handle.get().is_none() && handle.opener.task.is_over();
+            if mapping.is_released || mapping.is_written_back || is_leftover {
+                continue;
+            }
+            let Some(hold) = growing.hold() else { return };
+            let write_handle =
+                handle.write_handle.get_or_init(|| hold.write_handle(&handle.opener));
+            write_handle.mapped.store(true, Relaxed);
+            mapping.is_written_back = true;
+            mapping.hold = Some(hold).filter(|_| growing.declared_bytes() != u64::MAX);
+        }
+    }
+}
+
+impl Handle {
+    pub fn note_open(self: &Arc<Self>) {
+        let mut handles = self.file.handles.lock();
+        push_pruning(&mut handles, Arc::downgrade(self), |it| it.strong_count() > 0);
+    }
+
+    pub fn note_user(&self, process: &Arc<Process>) {
+        let users = &mut self.mapping.lock().users;
+        if !users.iter().chain([&self.opener]).any(|known| Arc::ptr_eq(known, process)) {
+            let may_matter = |it: &Arc<Process>| it.life.status().is_none_or(|it| !it.success());
+            push_pruning(users, process.clone(), may_matter);
+        }
+    }
+
+    pub fn has_user(&self, process: &Arc<Process>) -> bool {
+        self.mapping.lock().users.iter().any(|user| Arc::ptr_eq(user, process))
+    }
+
+    pub fn forget_user(&self, process: &Arc<Process>) {
+        self.mapping.lock().users.retain(|user| !Arc::ptr_eq(user, process));
+    }
+
+    pub fn is_written_back(&self) -> bool {
+        self.mapping.lock().is_written_back
+    }
+
+    /// For its RELEASE, after which it becomes no writer. What is returned keeps its file from being
+    /// judged.
+    pub fn end_mapping(&self) -> Option<Hold> {
+        let ended = Mapping { is_released: true, ..Mapping::default() };
+        let Mapping { is_written_back, hold, users, .. } =
+            std::mem::replace(&mut *self.mapping.lock(), ended);
+        if let Some(write_handle) = self.write_handle.get().filter(|_| is_written_back) {
+            for user in users {
+                let status = user.life.status().map(weir_process::exit::Exit::With);
+                status.inspect(|&exit| write_handle.growing.judge(&user, exit));
+            }
+        }
+        hold
+    }
+}

@@ -1,0 +1,123 @@
+//! What the kernel has of an open file. It keeps pages and a size for each node id apart, and hears
+//! nothing of what is written through another.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, Weak};
+
+use weir_core::GenId;
+
+use crate::handles::handle::{Content, Handle, OpenFile};
+use crate::weak_collections::push_pruning;
+
+impl OpenFile {
+    pub(super) fn foreign_changes(&self) -> u64 {
+        let changes = self.named.sharers.changes.lock();
+        *changes - self.seen.own_changes.load(Relaxed)
+    }
+
+    /// A program reads it, or asks where it ends.
+    pub fn note_look(&self, for_cache: bool) {
+        self.seen.has_read.store(true, Relaxed);
+        if for_cache && !self.has_pages() {
+            let _no_unseen_write = self.openers.followers.write();
+            self.seen.cached_at.lock().get_or_insert_with(|| self.foreign_changes());
+        }
+    }
+
+    pub fn has_pages(&self) -> bool {
+        self.seen.cached_at.lock().is_some()
+    }
+
+    /// The kernel writes pages back whole, which would undo what has changed since it read them.
+    pub fn has_outdated_pages(&self) -> bool {
+        let cached_at = *self.seen.cached_at.lock();
+        cached_at.is_some_and(|changes| changes != self.foreign_changes())
+    }
+
+    /// Its pages are up to date once `drop_all` has run.
+    pub async fn renew_pages<T>(&self, drop_all: impl Future<Output = T>) -> T {
+        let changes = self.foreign_changes();
+        let dropped = drop_all.await;
+        if let Some(cached_at) = &mut *self.seen.cached_at.lock() {
+            *cached_at = changes.max(*cached_at);
+        }
+        dropped
+    }
+
+    /// Whether the kernel's pages and size may be another generation's. The caller is to mend that.
+    pub fn take_misled(&self) -> bool {
+        self.seen.is_misled.swap(false, SeqCst)
+    }
+
+    /// Counts it among those that must hear of changes, if it is on a growing file.
+    pub(super) fn follow(self: &Arc<Self>) {
+        let Content::Growing(growing) = self.content() else { return };
+        let (this, mut followers) = (Arc::downgrade(self), self.openers.followers.write());
+        if !followers.iter().any(|known| known.ptr_eq(&this)) {
+            push_pruning(&mut followers, this, |it| it.strong_count() > 0);
+        }
+        if self.peers_among(&followers, growing.id).next().is_some() {
+            self.seen.is_misled.store(true, SeqCst);
+            growing.ring_slot.close();
+        }
+    }
+
+    fn peers_among(
+        &self,
+        followers: &[Weak<Self>],
+        generation: GenId,
+    ) -> impl Iterator<Item = Arc<Self>> {
+        let others = followers.iter().filter(|it| !std::ptr::eq(it.as_ptr(), self));
+        let is_on_it = move |it: &Arc<Self>| it.content.read().generation() == Some(generation);
+        others.filter_map(Weak::upgrade).filter(is_on_it)
+    }
+
+    /// What is open of a growing generation under other node ids.
+    pub fn peers(&self, generation: GenId) -> Vec<Arc<Self>> {
+        self.peers_among(&self.openers.followers.read(), generation).collect()
+    }
+
+    /// Given only if the kernel need not be told of a change. That stays so while it is kept.
+    pub fn if_alone(&self, generation: GenId) -> Option<impl Sized> {
+        let followers = self.openers.followers.read();
+        let is_alone = !self.has_pages()
+            && !self.seen.is_misled.load(SeqCst)
+            && self.peers_among(&followers, generation).next().is_none();
+        is_alone.then_some(followers)
+    }
+
+    /// Its file's other node ids whose pages a program may have changed.
+    pub fn mapped_elsewhere(&self) -> Vec<u64> {
+        let open = Vec::from_iter(self.openers.tasks.lock().iter().filter_map(|it| it.0.upgrade()));
+        let may_be_dirty = |it: &&Arc<Self>| it.has_pages() && !it.mappable_handles().is_empty();
+        let mut ids = Vec::from_iter(open.iter().filter(may_be_dirty).map(|it| it.node_id));
+        ids.retain(|&id| id != self.node_id);
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+
+    /// Old pages are on their way into a node id. A handle that a lock has left behind on it could
+    /// read them without asking, so its task has failed.
+    pub fn note_refill(&self) {
+        let is_here = |it: &Arc<Handle>| it.file.node_id == self.node_id;
+        let behind = self.openers.left_behind.lock().clone();
+        for handle in behind.iter().filter_map(Weak::upgrade).filter(is_here) {
+            let path = self.named.path();
+            handle.opener.task.fail(&format!(
+                "may have read old bytes of {path}, which has been written since it was opened; \
+                 open it again after taking the lock"
+            ));
+        }
+    }
+}
+
+impl Handle {
+    /// Makes its reads fail from now on.
+    pub fn leave_behind(self: &Arc<Self>) {
+        self.file.seen.is_left_behind.store(true, Relaxed);
+        self.file.move_to(Content::Unreadable(crate::error::Why::Outdated));
+        let mut behind = self.file.openers.left_behind.lock();
+        push_pruning(&mut behind, Arc::downgrade(self), |it| it.strong_count() > 0);
+    }
+}

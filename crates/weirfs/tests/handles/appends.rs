@@ -1,0 +1,82 @@
+//! Where appends go, and the position after them.
+
+use super::*;
+
+#[test]
+fn the_position_after_an_append_under_a_lock_is_the_end() {
+    let cluster = start();
+    let append = "flock(f, LOCK_EX); f.write(b'12345'); end = f.tell(); f.close()";
+    for (node, mode) in [(0, "ab"), (1, "ab"), (0, "a+b")] {
+        make(&cluster, "printf 0123456789 > records");
+        let mut tasks = [(node, "a"), (0, "b")].map(|(at, step)| Python::start(&cluster, at, step));
+        tasks.iter_mut().for_each(|it| _ = it.run(&format!("f = open('records', '{mode}', 0)")));
+        for (mut task, end) in tasks.into_iter().zip(["15", "20"]) {
+            assert_eq!(task.run(append).ask("end"), end, "{node}, {mode}");
+            task.exit().succeeds();
+        }
+    }
+}
+
+#[test]
+fn the_position_after_an_append_beside_a_run_of_writes_is_the_end() {
+    let cluster = start();
+    let mut task = Python::start(&cluster, 0, "w");
+    task.run("run = os.open('log', O_WRONLY | O_CREAT); end = os.open('log', O_WRONLY | O_APPEND)");
+    task.run("for _ in range(500): os.write(run, b'x' * 100)\nos.write(end, b'y')");
+    assert_eq!(task.ask("os.lseek(end, 0, os.SEEK_CUR)"), "50001");
+    task.exit().succeeds();
+}
+
+#[test]
+fn large_appends_by_two_steps_stay_whole() {
+    let cluster = start();
+    make(&cluster, ": > records");
+    let mut tasks = ["a", "b"].map(|step| {
+        let mut task = Python::start(&cluster, 0, step);
+        task.run(&format!("fd = os.open('records', O_WRONLY | O_APPEND); it = b'{step}' * 2**21"));
+        task
+    });
+    tasks.iter_mut().for_each(|task| task.send("for _ in range(8): os.write(fd, it)"));
+    tasks.iter_mut().for_each(|task| assert_eq!(task.answer(), "None"));
+    drop(tasks.map(|task| task.exit().succeeds()));
+    let records = std::fs::read(cluster.path(2, "records")).unwrap();
+    assert_eq!(records.len(), 16 << 21);
+    assert!(records.chunks(1 << 21).all(|it| it.iter().all(|&byte| byte == it[0])), "mixed");
+}
+
+#[test]
+fn appending_can_be_turned_on_through_another_descriptor() {
+    let cluster = start();
+    let number = if cfg!(target_arch = "x86_64") { 72 } else { 25 };
+    let raw = format!("import ctypes; ctypes.CDLL(None).syscall({number}, twin, 4, O_APPEND)");
+    for turn_on in ["fcntl(twin, F_SETFL, O_APPEND)", &raw] {
+        let mut task = Python::start(&cluster, 0, "w");
+        task.run(&format!(
+            "fd = os.open('f', O_RDWR | O_CREAT | O_TRUNC); twin = os.dup(fd)
+for _ in range(500): os.write(fd, b'x' * 100)
+os.lseek(fd, 0, 0); {turn_on}; os.write(fd, b'END')"
+        ));
+        assert_eq!(task.ask("os.lseek(fd, 0, os.SEEK_CUR)"), "50003");
+        task.exit().succeeds();
+        assert_eq!(look(&cluster, "tr -s x < f"), "xEND");
+    }
+}
+
+#[test]
+fn a_thread_that_is_ended_in_a_write_leaves_no_gap() {
+    let source = r#"#include <pthread.h>
+#include <unistd.h>
+static volatile int lines;
+static void *chatter(void *unused) { while (write(1, "a line of a log\n", 16) > 0) lines++; return 0; }
+int main(int count, char **words) {
+    pthread_t thread;
+    pthread_create(&thread, 0, chatter, 0);
+    while (lines < 300) usleep(100);
+    if (*words[1] == '1') _exit(0);
+    if (*words[1] == '2') execvp("true", words);
+}"#;
+    let cluster = start();
+    let program = compile(&cluster, source);
+    make(&cluster, &format!("for n in {{1..60}}; do {{ {program} $((n % 3)); echo; }} > $n; done"));
+    assert_eq!(look(&cluster, r"cat * | tr -cd '\0' | wc -c"), "0\n");
+}

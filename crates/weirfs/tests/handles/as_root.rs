@@ -1,0 +1,66 @@
+//! Tests that cut links, or take a capability away.
+
+use super::*;
+
+/// Node `near` has a view of `count` that lags, and takes a lock that other nodes can grant.
+/// Both run `add` in a folder, and `near` has read `count` before the other's update.
+fn add_behind_a_cut_link(run: impl Fn(&Cluster, usize, &str) -> weir_testkit::Running, add: &str) {
+    let cluster = Cluster::builder(WEIR, PIPELINE).nodes(5).separate_networks().start();
+    let status = cluster.status();
+    let [root, far] = [0, 1].map(|group| {
+        let leader = &status.more["catalog"]["groups"][group]["nodes"][0];
+        (0..5).position(|node| leader == cluster.name(node)).expect("a leader")
+    });
+    let mut others = (0..5).filter(|node| ![root, far].contains(node));
+    let (near, other) = (others.next().unwrap(), others.next().unwrap());
+    // Folders at the top are spread over the shards, so some have another leader than the top.
+    let folders = ["a", "b", "c", "d", "e", "f"];
+    make(&cluster, "for f in {a..f}; do mkdir $f; : > $f/lock; echo 41 > $f.close; done");
+    let line = |folder| add.replace("COUNT", &format!("../{folder}.close"));
+    let mut slow = folders.map(|folder| {
+        let first = format!("cd {folder}; read -r n < ../{folder}.close; ls; read -r");
+        run(&cluster, near, &format!("{first}; {}", line(folder)))
+    });
+    slow.iter_mut().for_each(|it| drop(it.wait_for_output("lock")));
+    cluster.network().drop_packets(&[far], &[near]);
+    let fast = folders.map(|it| run(&cluster, other, &format!("cd {it}; {}", line(it))));
+    drop(fast.map(weir_testkit::Running::succeeds));
+    slow.iter_mut().for_each(|it| it.send_line(""));
+    drop(slow.map(weir_testkit::Running::succeeds));
+    cluster.network().heal();
+    assert_eq!(cluster.task(other, "look", "cat *.close").succeeds(), "43\n".repeat(6));
+}
+
+#[test]
+fn a_lock_that_a_child_takes_renews_its_shells_views() {
+    let add = "{ flock 9; read -r n < COUNT; echo $((n + 1)) > COUNT; } 9< lock";
+    add_behind_a_cut_link(Cluster::shell, add);
+}
+
+#[test]
+fn a_lock_on_a_new_file_renews_its_tasks_views() {
+    let add = "{ flock 9; read -r n < COUNT; echo $((n + 1)) > COUNT; rm new; } 9<> new";
+    add_behind_a_cut_link(|cluster, node, line| cluster.task(node, "add", line), add);
+}
+
+#[test]
+fn a_hidden_program_that_declines_to_append_is_not_appended() {
+    let source = r#"#define _GNU_SOURCE
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/uio.h>
+#include <unistd.h>
+int main(void) {
+    int fd = open("f", O_WRONLY | O_CREAT | O_APPEND, 0644), declines = 0x20;
+    struct iovec patch = {"XX", 2};
+    prctl(PR_SET_DUMPABLE, 0);
+    if (write(fd, "aaaa", 4) != 4 || ftruncate(fd, 12)) return 1;
+    return pwritev2(fd, &patch, 1, 6, declines) == 2 && lseek(fd, 0, SEEK_END) != 12;
+}"#;
+    let cluster = start();
+    let (program, blind) = (compile(&cluster, source), "setpriv --bounding-set=-sys_ptrace");
+    cluster.kill(0);
+    cluster.shell(1, &format!("cd /; {blind} \"$WEIR\" up")).succeeds();
+    cluster.restart();
+    cluster.shell(0, &format!("{blind} {program}")).succeeds();
+}

@@ -1,0 +1,40 @@
+//! A failed file is replaced only by one who empties it.
+
+use super::*;
+
+fn fail_an_update(cluster: &Cluster) {
+    make(cluster, "printf committed > f");
+    cluster.task(0, "add", "printf more >> f; exit 1").fails();
+}
+
+#[test]
+fn a_failed_file_has_no_size_even_to_its_own_step() {
+    let cluster = start();
+    fail_an_update(&cluster);
+    assert_eq!(cluster.shell(1, "find f -empty").succeeds(), "");
+    let mut next = Python::start(&cluster, 1, "add");
+    assert_ne!(next.ask("os.stat('f').st_size"), "0");
+    assert_eq!(next.ask("os.fstat(os.open('f', O_RDWR | O_CREAT)).st_size"), "EIO");
+    next.exit().fails();
+}
+
+#[test]
+fn a_patch_at_the_start_does_not_replace_a_failed_file() {
+    let cluster = start();
+    fail_an_update(&cluster);
+    cluster.task(0, "patch", "printf HEAD | dd of=f conv=notrunc").fails_with(EIO);
+    cluster.weir(&["salvage", "--restore", "f"]).succeeds();
+    assert_eq!(look(&cluster, "cat f"), "committed");
+}
+
+#[test]
+fn truncation_to_nothing_replaces_a_failed_file() {
+    let cluster = start();
+    for how in ["O_RDWR); os.ftruncate(fd, 0)", "O_WRONLY | O_TRUNC)"] {
+        fail_an_update(&cluster);
+        let mut next = Python::start(&cluster, 1, "again");
+        next.run(&format!("fd = os.open('f', {how}; os.write(fd, b'new')"));
+        next.exit().succeeds();
+        assert_eq!(look(&cluster, "cat f"), "new");
+    }
+}

@@ -1,0 +1,107 @@
+//! What a lock shows its holder, and keeps from everyone else.
+
+use super::*;
+
+const UPDATE: &str = "with open('f', 'r+b', 0) as f: flock(f, LOCK_EX); f.write(b'new and long')";
+
+fn update(cluster: &Cluster, node: usize) {
+    let mut task = Python::start(cluster, node, "update");
+    task.run(UPDATE);
+    task.exit().succeeds();
+}
+
+#[test]
+fn a_files_first_lock_moves_a_handle_that_only_reads() {
+    for node in [0, 1] {
+        let cluster = start();
+        make(&cluster, "printf old > f");
+        let mut reader = Python::start(&cluster, 0, "report");
+        assert_eq!(reader.run("fd = os.open('f', O_RDONLY)").ask("os.pread(fd, 99, 0)"), "old");
+        update(&cluster, node);
+        assert_eq!(reader.run("flock(fd, LOCK_SH)").ask("os.pread(fd, 99, 0)"), "new and long");
+        reader.exit().succeeds();
+    }
+}
+
+#[test]
+fn pages_that_another_reader_has_filled_are_not_taken_for_new_under_a_lock() {
+    let cluster = start();
+    for (node, locked) in [(1, "fd"), (2, "lock")] {
+        make(&cluster, "printf old > f; touch lock");
+        let [mut locker, mut other] = ["a", "b"].map(|step| Python::start(&cluster, node, step));
+        locker.run("fd = os.open('f', O_RDONLY); lock = open('lock')");
+        other.run("fd = os.open('f', O_RDONLY)");
+        update(&cluster, 0);
+        let answer = locker.ask(&format!("flock({locked}, LOCK_EX)"));
+        assert_eq!(answer, if locked == "fd" { "ESTALE" } else { "None" });
+        assert_eq!(other.ask("os.pread(fd, 99, 0)"), "old");
+        locker.ask("os.pread(fd, 3, 0)");
+        locker.exit().fails();
+        other.exit().succeeds();
+    }
+}
+
+#[test]
+fn a_reader_with_no_lock_does_not_follow_the_next_holder() {
+    let cluster = start();
+    // The second range is SQLite's.
+    for (name, range) in [("a", "0, 0"), ("b", "1, 2**30"), ("c.close", "1, 2**30")] {
+        make(&cluster, &format!("printf 0000 > {name}"));
+        let [mut first, mut second, mut reader] =
+            ["update", "update", "report"].map(|step| Python::start(&cluster, 0, step));
+        let (open, lock) =
+            (format!("fd = os.open('{name}', O_RDWR)"), format!("lockf(fd, LOCK_EX, {range})"));
+        first.run(&open).run(&lock).run("os.pwrite(fd, b'1111', 0)");
+        second.run(&open);
+        reader.run("pass").send(&format!("fd = os.open('{name}', O_RDONLY)"));
+        reader.assert_blocked();
+        first.exit().succeeds();
+        assert_eq!(reader.answer(), "None");
+        second.run(&lock).run("os.pwrite(fd, b'22', 0)");
+        assert_eq!(reader.ask("os.read(fd, 99)"), "1111", "{name}");
+        second.kill();
+        reader.exit().succeeds();
+    }
+}
+
+#[test]
+fn the_next_holders_death_leaves_a_closed_update_committed() {
+    let cluster = start();
+    let own_lock = ("fd = os.open('f', O_RDWR)", "flock(fd, LOCK_EX); os.read(fd, 99)");
+    let lock_file = (
+        "lock = open('lock')",
+        "flock(lock, LOCK_EX); get('f'); fd = os.open('f', O_WRONLY | O_APPEND)",
+    );
+    for ((open, lock), exits_first) in [(own_lock, true), (lock_file, false)] {
+        make(&cluster, "printf old > f; touch lock");
+        let [mut first, mut second] = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
+        first.run(open);
+        second.run(open);
+        first.run(lock).run("os.write(fd, b'+first'); os.close(fd); lock = None");
+        second.run(lock).run("os.write(fd, b'+second')");
+        if exits_first {
+            first.exit().succeeds();
+            second.kill();
+        } else {
+            second.kill();
+            first.exit().succeeds();
+        }
+        cluster.wait_state(0, "f", "failed");
+        cluster.weir(&["salvage", "--restore", "f"]).succeeds();
+        assert_eq!(look(&cluster, "cat f"), "old+first");
+    }
+}
+
+#[test]
+fn a_streamed_directorys_lock_has_one_holder_on_a_node() {
+    let cluster = Cluster::builder(WEIR, PIPELINE).env("WEIR_NO_PRELOAD", "0").start();
+    make(&cluster, "mkdir scan; echo 1 > scan/a");
+    let [mut first, mut second] = [(); 2].map(|()| Python::start(&cluster, 1, "work"));
+    first.run("fd = os.open('scan', O_RDONLY); flock(fd, LOCK_EX)");
+    let answer = second.run("fd = os.open('scan', O_RDONLY)").ask("flock(fd, LOCK_SH | LOCK_NB)");
+    assert_eq!(answer, "EAGAIN");
+    second.send("flock(fd, LOCK_EX)");
+    second.assert_blocked();
+    first.run("os.close(fd)");
+    assert_eq!(second.answer(), "None");
+}

@@ -1,0 +1,162 @@
+//! Shared mappings, beside writes, locks and deaths.
+
+use super::*;
+
+const MAP: &str = "f = open('f', 'r+b', 0); m = mmap.mmap(f.fileno(), 0)";
+
+/// These are LMDB's calls.
+#[test]
+fn a_mapping_shows_what_its_task_writes_through_another_descriptor() {
+    let cluster = start();
+    for (node, name) in [(0, "near"), (1, "far")] {
+        let mut maker = Python::start(&cluster, 0, "make");
+        maker.run(&format!("f = open('{name}', 'wb', 0); f.write(b'%8d' % 0)"));
+        let mut adder = Python::start(&cluster, node, "add");
+        adder.run(&format!("first = os.open('{name}', O_RDWR)"));
+        maker.exit().succeeds();
+        adder.run(&format!(
+            "os.pread(first, 8, 0); view = mmap.mmap(first, 8, prot=mmap.PROT_READ)
+second = os.open('{name}', O_WRONLY)
+for _ in range(10): os.pwrite(second, b'%8d' % (int(view[:]) + 1), 0)"
+        ));
+        adder.exit().succeeds();
+        assert_eq!(look(&cluster, &format!("cat {name}")).trim(), "10");
+    }
+}
+
+#[test]
+fn a_read_only_mapping_shows_each_update_under_a_lock() {
+    let cluster = start();
+    make(&cluster, "printf 0 > f; flock f true");
+    let [mut writer, mut reader] = ["w", "r"].map(|step| Python::start(&cluster, 0, step));
+    reader.run("f = open('f'); flock(f, LOCK_SH); m = mmap.mmap(f.fileno(), 0, prot=1); m[0]");
+    writer.run(MAP);
+    let writes = ["os.pwrite(f.fileno(), b'#', 0)", "m[:] = b'#'"];
+    for (value, write) in ["1", "2", "3", "4"].into_iter().zip(writes.iter().cycle()) {
+        reader.run("flock(f, LOCK_UN)");
+        writer.run("flock(f, LOCK_EX)").run(&write.replace('#', value)).run("flock(f, LOCK_UN)");
+        assert_eq!(reader.run("flock(f, LOCK_SH)").ask("m[:]"), value);
+    }
+    drop([writer, reader].map(|task| task.exit().succeeds()));
+}
+
+#[test]
+fn two_steps_that_map_a_file_take_turns_under_a_lock() {
+    let cluster = start();
+    make(&cluster, "printf A > f");
+    let mut tasks = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
+    tasks.iter_mut().for_each(|task| _ = task.run(MAP).run("m[0]"));
+    for turn in 0..6 {
+        tasks[turn % 2].run("flock(f, LOCK_EX); m[0] += 1; flock(f, LOCK_UN)");
+    }
+    drop(tasks.map(|task| task.exit().succeeds()));
+    assert_eq!(look(&cluster, "cat f"), "G");
+}
+
+#[test]
+fn a_read_only_sqlite_connection_with_a_mapping_sees_each_transaction() {
+    let cluster = start();
+    let connect = "import sqlite3; db = sqlite3.connect('db', isolation_level=None)";
+    let mut maker = Python::start(&cluster, 0, "make");
+    maker.run(connect).run("db.execute('create table t as select 0 as x')");
+    maker.exit().succeeds();
+    let [mut writer, mut reader] = ["w", "r"].map(|step| Python::start(&cluster, 0, step));
+    reader.run("import sqlite3; db = sqlite3.connect('file:db?mode=ro', uri=True)");
+    reader.run("db.execute('pragma mmap_size = 1000000').fetchall()");
+    writer.run(connect);
+    for value in ["1", "2", "3"] {
+        writer.run("db.execute('update t set x = x + 1')");
+        assert_eq!(reader.ask("db.execute('select x from t').fetchall()[0][0]"), value);
+    }
+    drop([writer, reader].map(|task| task.exit().succeeds()));
+}
+
+#[test]
+fn a_lock_returns_although_a_changed_page_is_out_of_date() {
+    let cluster = start();
+    make(&cluster, "head -c 8192 /dev/zero > f");
+    let [mut mapper, mut other] = ["map", "empty"].map(|step| Python::start(&cluster, 0, step));
+    mapper.run(MAP).run("m[0] = 65");
+    other.run("put('f', b'')");
+    mapper.ask("flock(f, LOCK_EX)");
+    mapper.exit().fails();
+    other.exit().succeeds();
+    assert_eq!(look(&cluster, "cat f"), "");
+}
+
+#[test]
+fn a_retry_does_not_drop_what_another_task_wrote_through_the_same_pages() {
+    let cluster = start();
+    make(&cluster, "head -c 8192 /dev/zero | tr '\\0' . > f");
+    let task = |id| Python::with(&cluster, 0, "fill", &["--task", id]);
+    let (mut first, mut second) = (task("A"), task("B"));
+    let second_half = format!("{MAP}; m[4096:] = b'B' * 4096; m.flush()");
+    first.run(MAP);
+    second.run(&second_half);
+    first.run("m[:4096] = b'A' * 4096; m.flush(); m.close(); f.close()");
+    first.exit().succeeds();
+    second.kill();
+    let mut retry = task("B");
+    assert_eq!(retry.ask("get('f')"), "EIO");
+    cluster.task(2, "look", "cat f").fails_with(EIO);
+}
+
+#[test]
+fn a_forked_worker_that_is_killed_with_a_mapping_fails_the_file() {
+    let cluster = start();
+    let cases = [
+        ("pass", "m[0] = 1; m.flush()", 9, "failed"),
+        ("pass", "m[0] = 1; m.flush()", 15, "failed"),
+        ("m[:] = m[:]", "m[0] = 1", 9, "failed"),
+        ("m[0] = 1", "pass", 15, "committed"),
+    ];
+    for (number, (parent, worker, signal, state)) in cases.into_iter().enumerate() {
+        let (mut task, name) = (Python::start(&cluster, 0, "fill"), format!("{number}.close"));
+        task.ask(&format!(
+            "f = open('{name}', 'w+b'); f.truncate(16384); m = mmap.mmap(f.fileno(), 0); {parent}
+if not os.fork(): {worker}; os.kill(os.getpid(), {signal})
+os.wait(); m.close(); f.close()"
+        ));
+        assert_eq!(task.exit().status.success(), state == "committed", "{name}");
+        cluster.wait_state(1, &name, state);
+    }
+}
+
+#[test]
+fn written_back_pages_meet_a_bytes_rule_only_at_a_close() {
+    let cluster = start();
+    for (name, state) in [("killed.bytes", "failed"), ("closed.bytes", "committed")] {
+        let mut task = Python::start(&cluster, 0, "w");
+        task.run(&format!("f = open('{name}', 'w+b'); f.truncate(65536)"));
+        task.run("m = mmap.mmap(f.fileno(), 0); m[::2] = b'a' * 32768; m.flush()");
+        match state {
+            "failed" => task.kill(),
+            _ => _ = task.run("m[1::2] = b'b' * 32768; m.close(); f.close()"),
+        }
+        cluster.wait_state(1, name, state);
+    }
+}
+
+#[test]
+fn a_write_beside_a_busy_mapping_of_its_page_stays() {
+    let source = r#"#include <fcntl.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <unistd.h>
+static volatile long *words, is_over;
+static void *count(void *unused) { while (!is_over) ++*words; return 0; }
+int main(int count_of, char **names) {
+    int fd = open(names[1], O_RDWR | O_CREAT, 0644), lost = ftruncate(fd, 4096);
+    pthread_t thread;
+    words = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    pthread_create(&thread, 0, count, 0);
+    for (long at = 1; at < 512; at++) lost |= pwrite(fd, &at, 8, 8 * at) != 8;
+    is_over = 1;
+    pthread_join(thread, 0);
+    for (long at = 1, word; at < 512; at++) lost |= pread(fd, &word, 8, 8 * at) != 8 || word != at;
+    return lost;
+}"#;
+    let cluster = start();
+    let program = compile(&cluster, source);
+    make(&cluster, &format!("for name in {{1..10}}; do {program} $name; done"));
+}

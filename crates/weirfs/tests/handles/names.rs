@@ -1,0 +1,45 @@
+//! Handles on files that are linked, unlinked, or opened by another way.
+
+use super::*;
+
+#[test]
+fn a_write_to_an_unlinked_file_keeps_its_other_bytes() {
+    let cluster = start();
+    let mut task = Python::start(&cluster, 0, "w");
+    task.run("put('f', b'a' * 10); fd = os.open('f', O_RDWR); os.unlink('f')");
+    assert_eq!(task.run("os.pwrite(fd, b'EDIT', 4)").ask("os.pread(fd, 99, 0)"), "aaaaEDITaa");
+    task.exit().succeeds();
+}
+
+#[test]
+fn a_growing_file_with_two_names_is_not_changed_in_place() {
+    let cluster = start();
+    let mut task = Python::start(&cluster, 0, "w");
+    task.run("put('a', b'old'); os.link('a', 'b')");
+    assert_eq!(task.ask("os.write(os.open('a', O_RDWR), b'new')"), "EPERM");
+    task.exit().fails();
+}
+
+#[test]
+fn a_fresh_open_sees_a_truncation_beside_an_old_handle() {
+    let cluster = start();
+    let mut task = Python::start(&cluster, 0, "w");
+    for name in ["a.close", "b.close", "c.close"] {
+        task.run(&format!("os.open('{name}', O_RDONLY | O_CREAT)"));
+        cluster.wait_state(0, name, "committed");
+        task.run(&format!("os.truncate('{name}', 5000)"));
+        assert_eq!(task.ask(&format!("len(get('{name}'))")), "5000");
+    }
+    task.exit().succeeds();
+}
+
+#[test]
+fn a_file_that_is_open_to_read_can_be_written_through_dev_fd() {
+    let cluster = start();
+    for (how, left) in [(">>", "one\ntwo\n"), (">", "two\n"), ("1<>", "two\n")] {
+        make(&cluster, "echo one > f");
+        let line = format!("exec 3< f; echo two {how} /dev/fd/3; cat f");
+        assert_eq!(cluster.task(0, "w", &line).succeeds(), left);
+        assert_eq!(cluster.task(0, "look", "cat f").succeeds(), left);
+    }
+}

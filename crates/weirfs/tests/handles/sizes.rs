@@ -1,0 +1,79 @@
+//! Calls that go by a file's size.
+
+use super::*;
+
+#[test]
+fn fallocate_never_cuts_off_another_tasks_block() {
+    let cluster = start();
+    for node in [0, 1] {
+        make(&cluster, ": > cube");
+        let mut tasks = [(node, "b"), (0, "a")].map(|(at, step)| Python::start(&cluster, at, step));
+        tasks.iter_mut().for_each(|task| _ = task.run("fd = os.open('cube', O_WRONLY)"));
+        for (mut task, (at, byte)) in tasks.into_iter().zip([(4096, 'B'), (0, 'A')]) {
+            task.run(&format!("os.posix_fallocate(fd, {at}, 4096)"));
+            task.run(&format!("os.pwrite(fd, b'{byte}' * 4096, {at})"));
+            task.exit().succeeds();
+        }
+        assert_eq!(look(&cluster, "tr -s AB < cube"), "AB");
+    }
+}
+
+#[test]
+fn fallocate_extends_a_file_that_another_task_has_cut() {
+    let cluster = start();
+    make(&cluster, "printf 12345678 > f");
+    let mut task = Python::start(&cluster, 0, "a");
+    task.run("fd = os.open('f', O_WRONLY)");
+    make(&cluster, "printf 1 > f");
+    task.run("os.posix_fallocate(fd, 0, 4)");
+    task.exit().succeeds();
+    assert_eq!(look(&cluster, "cat f"), "1\0\0\0");
+}
+
+#[test]
+fn a_locks_holder_is_not_told_the_size_so_far() {
+    let cluster = start();
+    make(&cluster, "printf 41 > count; : > lock");
+    let add = "lock = open('lock'); flock(lock, LOCK_EX)
+n = int(get('count')) if os.stat('count').st_size else 0
+put('count', b'%d' % (n + 1)); lock.close()";
+    let mut tasks = [0, 1].map(|node| Python::start(&cluster, node, "add"));
+    tasks.iter_mut().for_each(|task| _ = task.run(add));
+    drop(tasks.map(|task| task.exit().succeeds()));
+    assert_eq!(look(&cluster, "cat count"), "43");
+}
+
+#[test]
+fn a_record_lock_does_not_show_other_steps_the_size_so_far() {
+    let cluster = start();
+    let [mut writer, mut other] = ["w", "pack"].map(|step| Python::start(&cluster, 0, step));
+    writer.run("f = open('f', 'wb', 0); lockf(f, LOCK_EX); lockf(f, LOCK_UN); f.write(b'half')");
+    other.run("pass").send("os.stat('f').st_size");
+    other.assert_blocked();
+    writer.run("f.write(b'rest')");
+    writer.exit().succeeds();
+    assert_eq!(other.answer(), "8");
+}
+
+#[test]
+fn sendfile_gives_what_was_written_through_another_descriptor() {
+    let cluster = start();
+    make(&cluster, "printf old > f");
+    let mut task = Python::start(&cluster, 0, "w");
+    assert_eq!(task.run("fd = os.open('f', O_RDWR)").ask("send(fd)"), "old");
+    let changes = [
+        ("other = os.open('f', O_WRONLY | O_TRUNC)", ""),
+        ("os.write(other, b'new and long')", "new and long"),
+        ("os.write(other, b'er')", "new and longer"),
+        ("os.pwrite(other, b'NEW', 0)", "NEW and longer"),
+        ("os.ftruncate(other, 3)", "NEW"),
+        ("os.ftruncate(other, 4)", "NEW\0"),
+        ("for _ in range(500): os.write(other, b'x')\nos.pwrite(other, b'-' * 14, 0)", "-"),
+    ];
+    for (change, start) in changes {
+        let sent = task.run(change).ask("send(fd)");
+        assert!(sent.starts_with(start), "{change}: {sent:?}");
+        assert_eq!(sent, task.ask("os.pread(fd, 9999, 0)"), "{change}");
+    }
+    task.exit().succeeds();
+}
