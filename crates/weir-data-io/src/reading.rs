@@ -14,7 +14,7 @@ use weir_store::{MAX_CALL_BYTES, Slices};
 use crate::ReadError;
 use crate::catalog::Source;
 use crate::files::{File, Files, deliver};
-use crate::salvage::Salvage;
+use crate::salvage::{Salvage, ask};
 
 const READY_LIMIT: Duration = Duration::from_secs(1);
 
@@ -205,6 +205,20 @@ impl Reading {
     pub async fn surviving_bytes(&self) -> Result<u64, ReadError> {
         let Handle { file, salvage, .. } = &*self.0;
         salvage.as_ref().ok_or(ReadError::Lost)?.surviving_bytes(&file.files, file.id).await
+    }
+
+    /// Where a committed file's hole at `offset` ends. That is `offset` if no holder tells at once.
+    pub async fn hole_end(&self, offset: u64) -> u64 {
+        let Some(Fate::Committed { sum, holders }) = self.try_fate() else { return offset };
+        for holder in holders {
+            let answer = ask(&self.0.file.files, holder.node(), self.id(), offset, 0);
+            if let Ok(Some(remains)) = timeout(READY_LIMIT, answer).await
+                && (remains.extent_bytes, remains.recency) == (sum.bytes, u64::MAX)
+            {
+                return remains.hole_end;
+            }
+        }
+        offset
     }
 
     /// None while the file grows.

@@ -83,7 +83,8 @@ pub async fn remains(files: &Arc<Files>, id: GenId, offset: u64, len: u32) -> Op
         let found = copy_out(&blob, run.start, (run.end - run.start) as usize).await.ok()?;
         bytes[(run.start - offset) as usize..][..found.len()].copy_from_slice(&found);
     }
-    Some(Remains { recency, is_on_disk: blob.is_saved(), extent_bytes, bytes })
+    let hole_end = blob.hole_end(offset);
+    Some(Remains { recency, is_on_disk: blob.is_saved(), extent_bytes, bytes, hole_end })
 }
 
 /// Up to `len` bytes, as far as the blob has them.

@@ -61,6 +61,8 @@ pub struct Remains {
     pub extent_bytes: u64,
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
+    /// Where the hole at the offset that was asked for ends. Without one, it is that offset.
+    pub hole_end: u64,
 }
 
 impl Bytes {

@@ -91,7 +91,7 @@ impl Writer {
         }
     }
 
-    /// Its stalled writes, and any that stall later, get [`WriteError::Crowded`].
+    /// Its stalled writes, and any that stall later, get [`WriteError::NoRoom`].
     pub fn stop_waiting_for_room(&self) {
         self.0.is_impatient.store(true, Relaxed);
         self.0.file.update(|_, _| ());
@@ -120,7 +120,25 @@ impl Writer {
 
     /// Writes all of `bytes` or none. After [`WriteError::Full`], use [`write`](Self::write).
     pub fn try_write(&self, offset: u64, bytes: &[impl Byte]) -> Result<(), WriteError> {
+        if offset != self.0.blob.prefix() && (1..=MAX_CALL_BYTES).contains(&bytes.len()) {
+            self.fill_gaps(offset, bytes.len());
+        }
         self.change(offset, bytes.len(), |blob| blob.write(offset, bytes))
+    }
+
+    /// Only where a hole is as good as zeros: readers and `bytes` rules wait for it to be written.
+    fn fill_gaps(&self, offset: u64, len: usize) {
+        let Handle { file, blob, turn, .. } = &*self.0;
+        let turn = turn.lock();
+        let may_fill = self.shape() == Shape::default() && self.admit(offset, len) == Ok(false);
+        let gaps = if may_fill { blob.fill_gaps(&(offset..offset + len as u64)) } else { return };
+        if !gaps.is_empty() {
+            let (mut state, mut cx) = (file.lock(), file.context());
+            gaps.into_iter().for_each(|gap| state.decider.wrote(&mut cx, gap, false));
+            let rest = file.perform(state, cx, None);
+            drop(turn);
+            rest.finish(file);
+        }
     }
 
     /// Appends bytes of another file, without a copy. After [`WriteError::Full`], write them.
@@ -208,7 +226,7 @@ impl Writer {
     async fn room(&self, offset: u64, len: usize) -> Result<(), WriteError> {
         let rank = self.rank();
         let is_over = |file: &Decider| match self.0.is_impatient.load(Relaxed) {
-            true => Some(Err(WriteError::Crowded)),
+            true => Some(Err(WriteError::NoRoom)),
             false => (!file.is_growing() || self.rank() != rank).then_some(Ok(())),
         };
         tokio::select! {
@@ -277,9 +295,14 @@ impl Writer {
     }
 
     /// Follows a rename. A file that has been streamed stays so, since readers may have its bytes.
-    pub fn reshape(&self, shape: Shape) -> Result<(), WriteError> {
-        let Handle { file, turn, .. } = &*self.0;
+    /// One whose holes have been filled cannot tell which of its bytes are final, or all written.
+    pub fn reshape(&self, mut shape: Shape) -> Result<(), WriteError> {
+        let Handle { file, blob, turn, .. } = &*self.0;
         let turn = turn.lock();
+        if blob.is_filled() && shape.declared_bytes.is_some() {
+            return Err(WriteError::Scattered);
+        }
+        shape.streamed &= !blob.is_filled();
         let (mut state, mut cx) = (file.lock(), file.context());
         let result = state.decider.reshape(&mut cx, shape);
         drop(turn);

@@ -32,8 +32,12 @@ pub enum WriteError {
     Full,
     #[error("this node has no room for it, and nowhere for it to wait")]
     Crowded,
+    #[error("this node has no room for it, and it cannot wait for any")]
+    NoRoom,
     #[error("the bytes of a streamed file are final once written")]
     Rewrite,
+    #[error("it was written in too many small parts for a `bytes` rule to tell when it is whole")]
+    Scattered,
     #[error("it would be longer than its rule allows")]
     TooBig,
     #[error("its rule has been met, so it takes no more writes")]

@@ -58,6 +58,8 @@ pub(crate) enum Why {
          and its disk is full or failing, so the write has nowhere to wait"
     )]
     Crowded,
+    #[error("this node has no room for it, and it cannot wait for any; `weir status` says why")]
+    NoRoom,
     #[error(
         "the caller is left of a task that has failed or has lost its server; run the task again"
     )]
@@ -151,6 +153,7 @@ impl Why {
             | Self::Unmet(NeverWritten(_) | LeftOut | NoSuchPart(_))
             | Self::Unsupported(_)
             | Self::Crowded
+            | Self::NoRoom
             | Self::TooManyGrowing(_)
             | Self::Refused(Refusal::CatalogFull | Refusal::CrossShard | Refusal::Invalid(_)) => {
                 Harm::None
@@ -197,9 +200,10 @@ impl Why {
             Self::Linked | Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,
             Self::SizeUnknown => libc::ESPIPE,
-            Self::Crowded | Self::TooManyGrowing(_) | Self::Refused(Refusal::CatalogFull) => {
-                libc::ENOSPC
-            }
+            Self::Crowded
+            | Self::NoRoom
+            | Self::TooManyGrowing(_)
+            | Self::Refused(Refusal::CatalogFull) => libc::ENOSPC,
             Self::Refused(Refusal::Fired) => libc::EPERM,
             Self::Refused(Refusal::CrossShard) => libc::EXDEV,
             Self::Refused(Refusal::Changed) => libc::EBUSY,
@@ -263,7 +267,11 @@ impl From<WriteError> for Why {
         match error {
             WriteError::Full => Self::Plain(libc::ENOSPC),
             WriteError::Crowded => Self::Crowded,
+            WriteError::NoRoom => Self::NoRoom,
             WriteError::Rewrite => Self::Rewrite,
+            WriteError::Scattered => Self::Unsupported(
+                "way to give a `bytes` rule to a file that has been written in thousands of scattered parts",
+            ),
             WriteError::TooBig => Self::TooBig,
             WriteError::Sealed => Self::Complete,
             WriteError::Abandoned => Self::Refused(Refusal::Retired),

@@ -114,5 +114,5 @@ pub fn can_record_more(budget: &Budget) -> bool {
 }
 
 fn record_bytes(budget: &Budget) -> usize {
-    (budget.slots.load(Relaxed) * RECORD_BYTES).saturating_sub(FREE_RECORD_BYTES)
+    (budget.records.load(Relaxed) * RECORD_BYTES).saturating_sub(FREE_RECORD_BYTES)
 }

@@ -1,7 +1,7 @@
 //! One request from a program: who makes it, how it waits, and how it looks at the catalog.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
+use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -49,12 +49,15 @@ impl Call {
     }
 
     /// Awaits `future` where `weir status` can see it and a signal can end it.
-    pub async fn wait<T>(
+    ///
+    /// Each of these boxes its future at once. An `async fn` would make room for it several times
+    /// over, in every request that might come to wait.
+    pub fn wait<T>(
         &self,
         path: &Name,
         awaited: Awaited,
         future: impl Future<Output = T>,
-    ) -> Result<T> {
+    ) -> impl Future<Output = Result<T>> {
         let patience = match (self.patience, awaited) {
             // Cutting a copy short would fail its file.
             (Patience::Full, _) | (_, Awaited::Copy) => Patience::Full,
@@ -62,12 +65,16 @@ impl Call {
             (_, Awaited::Cluster | Awaited::Room) => Patience::Brief,
             (patience, _) => patience,
         };
-        self.wait_with(patience, path, awaited, future).await
+        self.wait_with(patience, path, awaited, Box::pin(future))
     }
 
     /// Awaits the catalog's answer to a change, which runs to its end even if its caller is killed.
-    pub async fn logged<T>(&self, path: &Name, change: impl Future<Output = T>) -> Result<T> {
-        self.wait_with(Patience::Change, path, Awaited::Cluster, change).await
+    pub fn logged<T>(
+        &self,
+        path: &Name,
+        change: impl Future<Output = T>,
+    ) -> impl Future<Output = Result<T>> {
+        self.wait_with(Patience::Change, path, Awaited::Cluster, Box::pin(change))
     }
 
     async fn wait_with<T>(
@@ -75,7 +82,7 @@ impl Call {
         patience: Patience,
         path: &Name,
         awaited: Awaited,
-        future: impl Future<Output = T>,
+        mut future: Pin<Box<impl Future<Output = T>>>,
     ) -> Result<T> {
         struct Leave<'a>(&'a Call);
         impl Drop for Leave<'_> {
@@ -83,7 +90,6 @@ impl Call {
                 self.0.fs.waiters.waiting.remove(&self.0.request);
             }
         }
-        let mut future = pin!(future);
         if let Some(value) = poll_immediate(&mut future).await {
             return Ok(value);
         }
@@ -237,7 +243,17 @@ impl Call {
     }
 
     /// As [`Call::wait`], for no longer than a rule's `wait_limit`.
-    pub async fn wait_within<T>(
+    pub fn wait_within<T>(
+        &self,
+        path: &Name,
+        awaited: Awaited,
+        limit: Option<Duration>,
+        future: impl Future<Output = Result<T>>,
+    ) -> impl Future<Output = Result<T>> {
+        self.wait_limited(path, awaited, limit, Box::pin(future))
+    }
+
+    async fn wait_limited<T>(
         &self,
         path: &Name,
         awaited: Awaited,

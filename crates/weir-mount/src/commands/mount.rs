@@ -82,6 +82,11 @@ impl Mount {
         waiting.collect::<Vec<_>>().into_iter().map(describe).collect()
     }
 
+    /// `weir run` has passed `signal` on to process `pid`.
+    pub fn signal_sent(&self, pid: u32, signal: i32) {
+        crate::calls::signals::sent(&self.fs, pid, signal);
+    }
+
     /// Why a writer was lately refused room that could never come.
     pub fn problem(&self) -> Option<String> {
         self.refusals.problem()

@@ -33,9 +33,10 @@ pub(crate) fn negotiate(config: &mut KernelConfig, memory_bytes: u64) -> io::Res
         | InitFlags::FUSE_CACHE_SYMLINKS;
     (config.add_capabilities(required | welcome & config.capabilities()))
         .map_err(|missing| io::Error::other(format!("this kernel's FUSE lacks {missing:?}")))?;
-    // Asynchronous reads cannot be interrupted.
-    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
-    // Blocked read-ahead counts against this, and RELEASEs would queue up behind it.
+    // Asynchronous reads cannot be interrupted. Those that wait for a writer would also fill the
+    // queue that every cached read and RELEASE goes through.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO | InitFlags::FUSE_ASYNC_READ);
+    // Stalled write-back counts against this, and RELEASEs would queue up behind it.
     let _ = config.set_max_background(u16::MAX);
     // Each thread, and each write that waits, holds this much outside the arena.
     let _ = config.set_max_write(MAX_WRITE_BYTES / if memory_bytes < 64 << 20 { 4 } else { 1 });

@@ -13,10 +13,15 @@ use crate::growing::file::{GrowingFile, GrowingFiles, Slot};
 use crate::growing::night_record::Events;
 use crate::weak_collections::WeakMap;
 
-/// What a node needs to keep track of a growing file, and what it has for that beside `--memory`.
+/// What a node needs to keep track of a growing file.
 const AWAKE_BYTES: u64 = 8 << 10;
-const RESTING_BYTES: u64 = 3328;
+const RESTING_BYTES: u64 = 2 << 10;
+/// What it has for that beside the half of `--memory` that its store can give up.
 const SPARE_BYTES: u64 = 48 << 20;
+/// A small store leaves the heap more of the allowance, as its buffers are small too.
+const LEAST_BYTES: u64 = 80 << 20;
+/// The catalog takes from the same room once it has this much, which covers these files' own names.
+const CATALOG_BYTES: u64 = 24 << 20;
 
 impl Slot {
     fn awake(&self) -> Option<&Arc<GrowingFile>> {
@@ -61,7 +66,10 @@ impl GrowingFiles {
     pub fn crowd(&self) -> Option<u64> {
         let (all, resting) = (self.by_id.len() as u64, self.resting.load(Relaxed));
         let bytes = all.saturating_sub(resting) * AWAKE_BYTES + resting * RESTING_BYTES;
-        (bytes >= self.room_bytes()).then_some(all)
+        // The catalog has a limit of its own, so it never leaves less than this.
+        (bytes >= CATALOG_BYTES).then_some(())?;
+        let catalog_bytes = (self.node.footprint().bytes() as u64).saturating_sub(CATALOG_BYTES);
+        (bytes + catalog_bytes >= self.room_bytes()).then_some(all)
     }
 
     /// Beyond this many, those that can are laid to rest.
@@ -70,7 +78,7 @@ impl GrowingFiles {
     }
 
     fn room_bytes(&self) -> u64 {
-        self.node.net().settings().memory_bytes + SPARE_BYTES
+        (self.node.net().settings().memory_bytes / 2 + SPARE_BYTES).max(LEAST_BYTES)
     }
 
     pub(super) fn all_awake(&self) -> Vec<Arc<GrowingFile>> {

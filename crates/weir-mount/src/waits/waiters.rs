@@ -70,7 +70,8 @@ pub(crate) struct Waiter {
 #[derive(Default)]
 pub(crate) struct Waiters {
     pub waiting: DashMap<u64, Waiter>,
-    pub signalled: dashmap::DashSet<u64>,
+    /// Those whose callers have had a signal, each with the later ones that went to other threads.
+    pub signalled: DashMap<u64, u64>,
 }
 
 impl Patience {

@@ -1,6 +1,7 @@
 //! One copy of one generation.
 
 pub mod extents;
+mod gaps;
 mod lifetimes;
 mod read;
 mod shared;
@@ -23,7 +24,7 @@ pub(crate) use self::shared::Shared;
 pub use self::write::Buffer;
 use crate::blob::extents::{Extents, PIECE};
 use crate::memory::free_list::Pool;
-use crate::{Class, MAX_CALL_BYTES};
+use crate::{Class, MAX_CALL_BYTES, PAGE_BYTES};
 
 /// A sparse file whose bytes are in memory or spilled.
 pub struct Blob {
@@ -48,6 +49,10 @@ pub(crate) struct State {
     pub readers: Readers,
     /// What it has taken from the reserve for repair.
     repair_bytes: u64,
+    /// Its part of the budget's padding.
+    padding_bytes: u16,
+    /// Some of its holes have been [filled](Blob::fill_gaps).
+    is_filled: bool,
     /// Whether it is in the store's set of blobs with bytes in memory.
     pub is_resident: bool,
     /// Whether the index on disk names it.
@@ -73,6 +78,8 @@ impl Blob {
             spares: Vec::new(),
             readers: Readers::default(),
             repair_bytes: 0,
+            padding_bytes: 0,
+            is_filled: false,
             is_resident: false,
             is_saved: false,
             due_on_disk: None,
@@ -109,6 +116,12 @@ impl Blob {
     /// Its size, less its holes.
     pub fn stored_bytes(&self) -> u64 {
         self.state.lock().extents.pieces().iter().flatten().map(|it| u64::from(it.len)).sum()
+    }
+
+    /// Where its first written byte from `offset` on is, or else its end.
+    pub fn hole_end(&self, offset: u64) -> u64 {
+        let state = self.state.lock();
+        state.extents.within(offset..u64::MAX).next().map_or(state.len, |it| it.start).max(offset)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -213,6 +226,17 @@ impl Blob {
         }
     }
 
+    /// Counts what its last page will waste on disk, while that is only in memory. Tiny files share
+    /// pages, which are half full at worst.
+    pub(crate) fn set_padding(&self, state: &mut State, is_on_disk: bool) {
+        let waste = (state.len.next_multiple_of(PAGE_BYTES as u64) - state.len).min(state.len);
+        let new = if is_on_disk || state.class == Class::Cache { 0 } else { waste };
+        let old = std::mem::replace(&mut state.padding_bytes, new as u16);
+        if new != u64::from(old) {
+            self.shared.budget.padding_bytes.fetch_add(new.wrapping_sub(old.into()), Relaxed);
+        }
+    }
+
     fn list_as_resident(&self, state: &mut State) {
         if !std::mem::replace(&mut state.is_resident, true) {
             self.shared.resident.lock().insert(self.serial, self.this.clone());
@@ -299,6 +323,7 @@ impl Drop for Blob {
         if state.crc.is_none() {
             self.shared.unsealed.fetch_sub(1, Relaxed);
         }
+        self.shared.budget.padding_bytes.fetch_sub(state.padding_bytes.into(), Relaxed);
         self.shared.budget.repair_bytes.fetch_sub(state.repair_bytes, Relaxed);
     }
 }

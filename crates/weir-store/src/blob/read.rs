@@ -13,7 +13,7 @@ use crate::blob::extents::{Extent, Load, PIECE};
 use crate::blob::unread::FILES_AHEAD;
 use crate::memory::arena::Blank;
 use crate::memory::budget::Claim;
-use crate::{Class, Damaged, MAX_CALL_BYTES, OnDisk, PIECE_BYTES, Shortage, Slice};
+use crate::{Class, Damaged, MAX_CALL_BYTES, OnDisk, PAGE_BYTES, PIECE_BYTES, Shortage, Slice};
 
 /// Consecutive bytes of a blob.
 pub type Slices = SmallVec<[Slice; 4]>;
@@ -113,9 +113,19 @@ impl Blob {
         if missing.is_empty() {
             return Ok(());
         }
-        let lens: SmallVec<[usize; 4]> = missing.iter().map(|extent| extent.len as usize).collect();
-        for (extent, blank) in missing.drain(..).zip(self.shared.arena.take(&lens, claim)?) {
-            self.start_load(extent, blank, claim == Claim::Load);
+        // Tiny extents share a block. With one each, a call could need more than the reserve for reads.
+        let is_tiny = |extent: &Extent| (extent.len as usize) < PAGE_BYTES;
+        let shares = |a: &&mut Extent, b: &&mut Extent| {
+            is_tiny(a) && is_tiny(b) && a.start / PIECE == b.start / PIECE
+        };
+        let bytes = |group: &[&mut Extent]| group.iter().map(|it| it.len as usize).sum();
+        let lens: SmallVec<[usize; 4]> = missing.chunk_by(shares).map(bytes).collect();
+        let blanks = self.shared.arena.take(&lens, claim)?;
+        for (group, mut blank) in missing.chunk_by_mut(shares).zip(blanks) {
+            for extent in group {
+                let part = blank.split_to(extent.len as usize);
+                self.start_load(extent, part, claim == Claim::Load);
+            }
         }
         Ok(())
     }

@@ -79,7 +79,11 @@ impl Blob {
     pub fn write(&self, offset: u64, bytes: &[impl Byte]) -> Result<(), Full> {
         let range = offset..offset + bytes.len() as u64;
         let mut state = self.state.lock();
-        if bytes.is_empty() || self.rewrite_in_place(&mut state, offset, bytes) {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        self.may_change(&state, &range).map_err(|_| Full)?;
+        if self.rewrite_in_place(&mut state, offset, bytes) {
             return Ok(());
         }
         state.can_replace(&range)?;
@@ -202,6 +206,16 @@ impl Blob {
         Ok(())
     }
 
+    /// Whether there is room for the spilled extents that a write touches. They come back whole, into
+    /// memory that is kept for reads, and cannot be dropped once they have changed.
+    fn may_change(&self, state: &State, range: &Range<u64>) -> Result<(), Shortage> {
+        let spilled = state.extents.within(range.clone()).filter(|it| it.disk.is_some());
+        match spilled.map(|it| it.len as usize).sum::<usize>().min(MAX_CALL_BYTES) {
+            0 => Ok(()),
+            bytes => self.shared.budget.admit_loaded(state.class, bytes),
+        }
+    }
+
     /// Overwrites bytes where they lie, if they are all in memory and nobody is reading them.
     fn rewrite_in_place(&self, state: &mut State, offset: u64, bytes: &[impl Byte]) -> bool {
         let range = offset..offset + bytes.len() as u64;
@@ -227,12 +241,13 @@ impl Blob {
     }
 
     /// Makes the spares cover `range`. Only a call whose turn it is may pass those that wait.
-    fn set_aside(
+    pub(super) fn set_aside(
         &self,
         state: &mut State,
         range: Range<u64>,
         in_turn: bool,
     ) -> Result<(), Shortage> {
+        self.may_change(state, &range)?;
         let mut starts = SmallVec::<[u64; 4]>::new();
         let mut lens = SmallVec::<[usize; 4]>::new();
         let mut next = range.start;
@@ -297,7 +312,10 @@ impl Blob {
             self.unseal(state);
             self.list_as_resident(state);
             state.extents.put(Extent::in_memory(range.start, span, crc));
-            state.len = state.len.max(range.end);
+            if range.end >= state.len {
+                state.len = range.end;
+                self.set_padding(state, false);
+            }
             if range.contains(&state.prefix) {
                 state.prefix = state.extents.run_end(range.end, state.len);
             }

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use memmap2::MmapMut;
@@ -203,8 +203,7 @@ impl Segment {
     /// Takes charge of whole pages, which count against the allowance until the slot goes.
     pub fn slot(self: &Arc<Self>, pages: Range<u64>) -> Arc<Slot> {
         self.disk.budget.spilled_bytes.fetch_add(pages.end - pages.start, Relaxed);
-        self.disk.budget.slots.fetch_add(1, Relaxed);
-        Arc::new(Slot { segment: self.clone(), pages, is_indexed: false.into() })
+        Arc::new(Slot { segment: self.clone(), pages, is_indexed: false.into(), records: 0.into() })
     }
 
     /// Fills `range`, or leaves it a hole.
@@ -249,11 +248,21 @@ pub struct Slot {
     pub pages: Range<u64>,
     /// Whether an index has named any of it.
     pub is_indexed: AtomicBool,
+    records: AtomicU32,
+}
+
+impl Slot {
+    /// The place of one more extent.
+    pub fn place(self: &Arc<Self>, skip: u32) -> Place {
+        self.records.fetch_add(1, Relaxed);
+        self.segment.disk.budget.records.fetch_add(1, Relaxed);
+        Place { slot: self.clone(), skip }
+    }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.segment.disk.budget.slots.fetch_sub(1, Relaxed);
+        self.segment.disk.budget.records.fetch_sub(*self.records.get_mut() as usize, Relaxed);
         let (segment, pages) = (self.segment.clone(), self.pages.clone());
         self.segment.disk.release(|released| match self.is_indexed.load(Relaxed) {
             true => released.ranges.push((segment, pages)),

@@ -93,8 +93,10 @@ pub struct Budget {
     pub memory_bytes: usize,
     pub kept_memory_bytes: AtomicU64,
     pub spilled_bytes: AtomicU64,
-    /// How many separate places on disk those bytes are in.
-    pub slots: AtomicUsize,
+    /// How much small files that are only in memory may grow, when they take whole pages on disk.
+    pub padding_bytes: AtomicU64,
+    /// How many extents those bytes are in.
+    pub records: AtomicUsize,
     /// What may be spilled in all: the allowance, or less while the disk is full or failing.
     pub spill_limit_bytes: AtomicU64,
     pub repair_bytes: AtomicU64,
@@ -119,11 +121,11 @@ impl Budget {
 
     pub fn room(&self) -> Room {
         let spill_bytes = self.spill_limit_bytes.load(Relaxed);
+        let padded_bytes = self.spilled_bytes.load(Relaxed) + self.padding_bytes.load(Relaxed);
         Room {
             memory_bytes: (self.memory_bytes - RESERVED_PIECES * PIECE_BYTES) as u64,
             spill_bytes,
-            kept_bytes: self.kept_memory_bytes.load(Relaxed)
-                + self.spilled_bytes.load(Relaxed).min(spill_bytes),
+            kept_bytes: self.kept_memory_bytes.load(Relaxed) + padded_bytes.min(spill_bytes),
             repair_bytes: self.repair_bytes.load(Relaxed),
             ranks: Ranks {
                 last_writer: self.last_writer.load(Relaxed),
@@ -142,6 +144,13 @@ impl Budget {
             Claim::Write(class) if self.room_bytes(class) < bytes as u64 => Err(Shortage::Room),
             _ => Ok(()),
         }
+    }
+
+    /// Whether `bytes` that are in memory as a cache may come to be kept.
+    pub fn admit_loaded(&self, class: Class, bytes: usize) -> Result<(), Shortage> {
+        self.admit(Claim::Write(class), bytes)?;
+        let fits = self.kept_memory_bytes.load(Relaxed) + bytes as u64 <= self.room().memory_bytes;
+        fits.then_some(()).ok_or(Shortage::Memory)
     }
 
     pub fn taken(&self, claim: Claim, bytes: usize, free: &FreeList) {

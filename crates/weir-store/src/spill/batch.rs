@@ -131,10 +131,7 @@ impl Batch {
                 let end = (run.at + run.len()).next_multiple_of(PAGE_BYTES);
                 slot = Some(segment.slot(start + run.at as u64..start + end as u64));
             }
-            run.finish(
-                slot.clone().map(|slot| Place { slot, skip: skip as u32 }),
-                self.keeps_memory,
-            );
+            run.finish(slot.as_ref().map(|slot| slot.place(skip as u32)), self.keeps_memory);
         }
         written.map(drop)
     }
@@ -197,6 +194,9 @@ impl Run {
         }
         let Some(place) = place.filter(|_| unchanged_bytes as usize == self.len()) else { return };
         state.has_spilled = true;
+        if self.range.end >= state.len {
+            self.blob.set_padding(&mut state, true);
+        }
         if keeps_memory {
             for extent in state.extents.within_mut(self.range.clone()) {
                 let skip = place.skip + (extent.start - self.range.start) as u32;

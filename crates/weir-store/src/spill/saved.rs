@@ -210,7 +210,7 @@ fn rebuild(
         let (segment, _) = segments.get(&number).filter(|(_, len)| pages.end <= *len)?;
         let slot = slots.entry((number, pages.start)).or_insert_with(|| segment.slot(pages));
         slot.is_indexed.store(true, Relaxed);
-        let place = Place { slot: slot.clone(), skip: skip as u32 };
+        let place = slot.place(skip as u32);
         state.extents.put(Extent::on_disk(start, len, crc, place));
     }
     (state.len, state.prefix) = (sum.bytes, state.extents.run_end(0, sum.bytes));

@@ -4,6 +4,7 @@ mod model;
 mod pressure;
 mod restart;
 mod saving;
+mod scattered;
 mod sharing;
 
 use std::os::unix::fs::MetadataExt;

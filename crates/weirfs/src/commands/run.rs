@@ -8,6 +8,7 @@ use std::process::{Command, ExitCode};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustix::net::SendFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_net::{Cluster, NodeSpec};
@@ -117,7 +118,12 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         .env("WEIR_MOUNT", &node.mount)
         .env("WEIR_CLUSTER", &cluster.dir);
     preload::arrange(&mut command, &cluster, Some(node).filter(|_| !args.no_preload));
-    let (ending, reaped) = match supervise(command) {
+    // A server that is not listening must not hold the next signal up.
+    let passed = |passed| {
+        let (socket, line) = (server.socket.get_ref(), to_line(&passed).unwrap_or_default());
+        _ = rustix::net::send(socket, &line, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+    };
+    let (ending, reaped) = match supervise(command, passed) {
         Ok(Supervised { command: Ending::Exited(0), interrupted_by: Some(signal), reaped }) => {
             (Ending::Signalled(signal), reaped)
         }

@@ -17,7 +17,9 @@ use weir_mount::{Task, TaskEnd, TaskReport};
 use weir_rules::Pattern;
 
 use super::Server;
-use crate::task::{Begin, Begun, Ended, Ending, FirstLine, Report, SocketPath, WillRead, to_line};
+use crate::task::{
+    Begin, Begun, Ended, Ending, FirstLine, LaterLine, Report, SocketPath, WillRead, to_line,
+};
 use crate::text;
 
 const LINE_BYTES: u64 = 64 << 10;
@@ -80,7 +82,12 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
         let is_late = task.started.step == StepState::Succeeded;
         let begun = Begun { similar_step: similar_step(server, &step), is_late };
         send(&mut socket, &Ok::<_, String>(begun)).await?;
-        let Ended { ending, reaped } = receive(&mut socket).await?;
+        let Ended { ending, reaped } = loop {
+            match receive(&mut socket).await? {
+                LaterLine::Passed(passed) => server.mount.signal_sent(passed.pid, passed.signal),
+                LaterLine::Ended(ended) => break ended,
+            }
+        };
         reaped.into_iter().for_each(|(pid, status)| weir_process::reports::reaped(pid, status));
         io::Result::Ok(ending)
     };

@@ -44,7 +44,21 @@ pub struct Begun {
     pub is_late: bool,
 }
 
-/// The second line from `weir run`. The server answers with a [`Report`].
+#[derive(Deserialize)]
+#[serde(untagged)]
+pub enum LaterLine {
+    Passed(Passed),
+    Ended(Ended),
+}
+
+/// `weir run` has passed a signal on to its command. There is no answer.
+#[derive(Serialize, Deserialize)]
+pub struct Passed {
+    pub pid: u32,
+    pub signal: i32,
+}
+
+/// The last line from `weir run`. The server answers with a [`Report`].
 #[derive(Serialize, Deserialize)]
 pub struct Ended {
     pub ending: Ending,

@@ -13,7 +13,7 @@ use rustix::process::{
     WaitOptions, getpid, getppid, set_child_subreaper, set_parent_process_death_signal, wait,
 };
 
-use super::Ending;
+use super::{Ending, Passed};
 
 /// Signals that ask a program to stop. A task that was passed one has failed.
 const TERMINATING: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM];
@@ -37,7 +37,7 @@ pub struct Supervised {
 }
 
 /// Starts `command` and returns when it has ended. The process must have only one thread.
-pub fn supervise(mut command: Command) -> io::Result<Supervised> {
+pub fn supervise(mut command: Command, passed: impl Fn(Passed)) -> io::Result<Supervised> {
     set_child_subreaper(Some(getpid()))?;
     crate::host::die_before_servers();
     let mut watched = SigSet::all();
@@ -58,12 +58,13 @@ pub fn supervise(mut command: Command) -> io::Result<Supervised> {
     };
     // SAFETY: `prepare` makes three system calls, and neither allocates nor locks.
     let child = unsafe { command.pre_exec(prepare) }.spawn();
-    let supervised = child.and_then(|child| relay(&signals, Pid::from_raw(child.id() as i32)));
+    let supervised =
+        child.and_then(|child| relay(&signals, Pid::from_raw(child.id() as i32), passed));
     inherited.thread_set_mask()?;
     supervised
 }
 
-fn relay(signals: &SignalFd, child: Pid) -> io::Result<Supervised> {
+fn relay(signals: &SignalFd, child: Pid, passed: impl Fn(Passed)) -> io::Result<Supervised> {
     let (mut interrupted_by, mut reaped) = (None, VecDeque::new());
     loop {
         let info = match signals.read_signal() {
@@ -91,6 +92,7 @@ fn relay(signals: &SignalFd, child: Pid) -> io::Result<Supervised> {
             // SAFETY: it takes no pointer, and the child has not been collected.
             unsafe { libc::kill(child.as_raw(), signal) };
         }
+        passed(Passed { pid: child.as_raw().cast_unsigned(), signal });
     }
 }
 

@@ -14,7 +14,6 @@
 use std::collections::{HashMap, HashSet};
 
 use futures_util::TryFutureExt;
-use futures_util::future::BoxFuture;
 use weir_core::{Attempt, DirId, DirView, Entry, File, Kind, Name, ShardOp, State, StepState};
 use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, Walk, walk};
 
@@ -26,9 +25,7 @@ use crate::waits::waiters::Awaited;
 /// A directory's names, as a retry finds them.
 #[derive(Default)]
 struct Contents {
-    /// The files that are absent to it, and the directories that hold only such files or nothing.
-    leftovers: Vec<(Name, Option<DirId>)>,
-    /// Those among them that listings leave out: all but directories with no file below them.
+    /// What listings leave out: the files that are absent to it, and directories with only such files.
     /// Each has the attempt that left it.
     hidden: HashMap<Name, Option<Attempt>>,
     has_others: bool,
@@ -60,7 +57,8 @@ pub(crate) async fn is_absent_dir(call: &Call, entry: Option<&Entry>, path: &Nam
     if programs::is_remover(call).await {
         return Ok(false);
     }
-    let Contents { has_others, hidden, is_own, .. } = contents(call, dir, path, false).await?;
+    let Contents { has_others, hidden, is_own, .. } =
+        Box::pin(contents(call, dir, path, false)).await?;
     let is_absent = !has_others && !hidden.is_empty();
     call.identity().known_dirs.lock().extend((is_own && !is_absent).then_some(dir));
     match is_absent {
@@ -97,49 +95,54 @@ pub(crate) async fn keep_in_sight(call: &Call, place: &Place) -> Result<()> {
     Ok(())
 }
 
-/// Unless `is_top`, it stops once the directory is known not to be only a leftover.
-fn contents<'a>(
-    call: &'a Call,
+/// A directory's own files, and its subdirectories, which it does not look into.
+async fn one_level(
+    call: &Call,
     dir: DirId,
-    path: &'a Name,
+    path: &Name,
     is_top: bool,
-) -> BoxFuture<'a, Result<Contents>> {
-    Box::pin(async move {
-        let view = call.look(dir, path, DirView::snapshot).await?;
-        let is_own = call.identity().follows(view.info().maker)
-            && call.fs.node.pipeline().dir_rule(path).is_none();
-        let mut found = Contents { is_own, ..Contents::default() };
-        if !is_top && !is_own {
-            return Ok(Contents { has_others: true, ..found });
-        }
-        let mut subdirs = Vec::new();
-        for (name, entry) in view.entries() {
-            match entry.kind {
-                Kind::File(file)
-                    if file.previous.is_none() && call.identity().has_failed(&file) =>
-                {
-                    found.hidden.insert(name.clone(), call.identity().failed_by(&file));
-                    found.leftovers.push((name, None));
-                }
-                Kind::Dir(child) => subdirs.push((name, child)),
-                _ => found.has_others = true,
+) -> Result<(Contents, Vec<(Name, DirId)>)> {
+    let view = call.look(dir, path, DirView::snapshot).await?;
+    let is_own = call.identity().follows(view.info().maker)
+        && call.fs.node.pipeline().dir_rule(path).is_none();
+    let (mut found, mut subdirs) = (Contents { is_own, ..Contents::default() }, Vec::new());
+    if !is_top && !is_own {
+        return Ok((Contents { has_others: true, ..found }, subdirs));
+    }
+    for (name, entry) in view.entries() {
+        match entry.kind {
+            Kind::File(file) if file.previous.is_none() && call.identity().has_failed(&file) => {
+                found.hidden.insert(name, call.identity().failed_by(&file));
             }
+            Kind::Dir(child) => subdirs.push((name, child)),
+            _ => found.has_others = true,
         }
-        for (name, child) in subdirs {
-            if !is_top && found.has_others {
-                break;
-            }
-            let below = contents(call, child, &path.join(&name), false).await?;
-            found.has_others |= below.has_others;
-            if !below.has_others {
-                let is_known = call.identity().known_dirs.lock().contains(&child);
-                let failed = below.hidden.into_values().next().filter(|_| !is_known);
-                found.hidden.extend(failed.map(|failed| (name.clone(), failed)));
-                found.leftovers.push((name, Some(child)));
-            }
+    }
+    Ok((found, subdirs))
+}
+
+/// Unless `is_top`, it stops once the directory is known not to be only a leftover.
+async fn contents(call: &Call, dir: DirId, path: &Name, is_top: bool) -> Result<Contents> {
+    let (mut found, subdirs) = one_level(call, dir, path, is_top).await?;
+    'subdirs: for (name, child) in subdirs {
+        if !is_top && found.has_others {
+            break;
         }
-        Ok(found)
-    })
+        // Each says whether the caller knows of a directory above it, which is then not hidden.
+        let (mut unseen, mut failed) = (vec![(child, path.join(&name), false)], None);
+        while let Some((dir, path, is_known)) = unseen.pop() {
+            let (below, deeper) = one_level(call, dir, &path, false).await?;
+            if below.has_others {
+                found.has_others = true;
+                continue 'subdirs;
+            }
+            let is_known = is_known || call.identity().known_dirs.lock().contains(&dir);
+            failed = failed.or(below.hidden.into_values().next().filter(|_| !is_known));
+            unseen.extend(deeper.into_iter().map(|(name, dir)| (dir, path.join(&name), is_known)));
+        }
+        found.hidden.extend(failed.map(|failed| (name, failed)));
+    }
+    Ok(found)
 }
 
 /// Makes what is at `place` what the caller sees there, for a change that cannot simply write
@@ -148,9 +151,15 @@ pub(crate) async fn roll_back(call: &Call, place: &Place) -> Result<()> {
     if !call.identity().is_retry {
         return Ok(());
     }
+    match raw_entry(call, place).await?.map(|entry| entry.kind) {
+        Some(Kind::Dir(child)) => Box::pin(remove_leftovers(call, child, &place.path)).await,
+        _ => roll_back_file(call, place).await,
+    }
+}
+
+async fn roll_back_file(call: &Call, place: &Place) -> Result<()> {
     let (dir, name) = (place.dir, place.name.clone());
     let change = match raw_entry(call, place).await?.map(|entry| entry.kind) {
-        Some(Kind::Dir(child)) => return remove_leftovers(call, child, &place.path).await,
         Some(Kind::File(file)) if call.identity().has_failed(&file) => match file.previous {
             Some(_) => ShardOp::Restore { dir, name },
             None => ShardOp::Unlink { dir, name },
@@ -184,18 +193,28 @@ pub(crate) async fn roll_back_ends(
     if is_in_the_way { roll_back(call, to).await } else { Ok(()) }
 }
 
-fn remove_leftovers<'a>(call: &'a Call, dir: DirId, path: &'a Name) -> BoxFuture<'a, Result<()>> {
-    Box::pin(async move {
-        let contents = contents(call, dir, path, true).await?;
-        for (name, child) in contents.leftovers.into_iter().filter(|_| !contents.has_others) {
-            let place = Place { dir, path: path.join(&name), name };
-            roll_back(call, &place).await?;
-            if child.is_some() {
-                remove_dir(call, &place).await?;
-            }
+/// Empties a directory, if all that is below it is absent to the caller.
+async fn remove_leftovers(call: &Call, top: DirId, path: &Name) -> Result<()> {
+    let (mut unseen, mut files, mut dirs) = (vec![(top, path.clone())], Vec::new(), Vec::new());
+    while let Some((dir, path)) = unseen.pop() {
+        let (found, subdirs) = one_level(call, dir, &path, dir == top).await?;
+        if found.has_others {
+            return Ok(());
         }
-        Ok(())
-    })
+        let place = |name: Name| Place { dir, path: path.join(&name), name };
+        files.extend(found.hidden.into_keys().map(place));
+        for (name, child) in subdirs {
+            unseen.push((child, path.join(&name)));
+            dirs.push(place(name));
+        }
+    }
+    for place in &files {
+        roll_back_file(call, place).await?;
+    }
+    for place in dirs.iter().rev() {
+        remove_dir(call, place).await?;
+    }
+    Ok(())
 }
 
 async fn remove_dir(call: &Call, place: &Place) -> Result<()> {

@@ -50,6 +50,16 @@ impl ReadRequest {
             && self.len > rustix::param::page_size()
             && matches!(reader.try_size(), Some(Ok(size)) if reach >= size)
     }
+
+    /// Read-ahead past what has been written would keep a program from the pages that have. It is
+    /// refused too.
+    pub fn outruns_writer(self, reader: &Reader) -> bool {
+        self.for_cache
+            && self.len > rustix::param::page_size()
+            && reader.pace != Pace::AfterCommit
+            && reader.try_size().is_none()
+            && self.offset + self.len as u64 > reader.reading.safe_bytes()
+    }
 }
 
 impl Handle {

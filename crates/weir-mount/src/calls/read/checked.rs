@@ -38,7 +38,7 @@ pub(crate) async fn read(call: &Call, handle: &Handle, read: ReadRequest) -> Res
         if read.is_misled(&reader) {
             return Err(Why::SizeUnknown);
         }
-        if read.would_count_wrongly(&reader) {
+        if read.would_count_wrongly(&reader) || read.outruns_writer(&reader) {
             return Err(Why::Plain(libc::EINVAL));
         }
         if reader.pace == Pace::AfterCommit {
