@@ -86,6 +86,9 @@ pub struct Generation {
     /// name. Those cannot have been made from it.
     #[serde(default, deserialize_with = "crate::added")]
     pub outdated: Vec<GenId>,
+    /// Set while it is owed to `save_to` under a path that it has left.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub owed_at: Option<Box<OwedAt>>,
     /// Set while it is kept only in case a later generation fails.
     #[serde(default, deserialize_with = "crate::added")]
     pub former: Option<Box<Former>>,
@@ -101,6 +104,17 @@ pub struct Former {
     /// Unknown if a rename took it from another shard.
     pub place: Option<(DirId, Name)>,
     pub meta: Meta,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwedAt {
+    pub path: Name,
+    /// The [`DirInfo::number`] of the directory that it was in.
+    pub number: u64,
+    /// That directory's version when it left.
+    pub left_at: u64,
+    /// Something newer has been saved there, so it is to be saved aside.
+    pub is_overtaken: bool,
 }
 
 /// Where a generation's bytes come from.
@@ -188,6 +202,9 @@ pub struct DirInfo {
     pub forgotten: Option<u64>,
     #[serde(default, deserialize_with = "crate::added")]
     pub work: crate::Work,
+    /// Of two directories that have had one saved path, the later has the greater.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub number: u64,
 }
 
 /// Files by state. A freed file counts as committed.
@@ -274,6 +291,7 @@ impl Generation {
             brought: Vec::new(),
             signature: None,
             outdated: Vec::new(),
+            owed_at: None,
         }
     }
 

@@ -5,6 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::shard::{
+    Debts, NewFolder, OwedFile, Rank, SavingOp, SavingQuery, Seen, take_number,
+};
 use crate::{
     Attempt, Author, DirId, DirInfo, Ending, Entry, Errand, ErrandId, FailedTask, Failure, GenId,
     Generation, GroupId, Incarnation, Launch, Meta, Name, NodeId, Shape, ShardId, Started,
@@ -106,8 +109,7 @@ pub enum ShardOp {
         generations: Vec<GenId>,
         step: Arc<str>,
     },
-    /// This generation's `save_to` copy is in place, under this path. If the file has been
-    /// renamed since, it is saved again.
+    /// In logs of edition 1: this generation's `save_to` copy is in place, under this path.
     MarkSaved {
         generation: GenId,
         path: Name,
@@ -140,6 +142,9 @@ pub enum ShardOp {
         dir: DirId,
         path: Name,
         version: u64,
+        /// See [`DirInfo::number`].
+        #[serde(default, deserialize_with = "crate::added")]
+        number: u64,
     },
     /// All below this name have been given their paths, by a walk that began at `version` of `dir`.
     EndMove {
@@ -177,7 +182,7 @@ pub enum ShardOp {
         twin: GenId,
         is_linked: bool,
     },
-    /// For the [`ERRANDS_SHARD`](crate::ERRANDS_SHARD), as is the next.
+    /// In logs of edition 1, as is the next.
     AddErrands(Vec<Errand>),
     ErrandsDone(Vec<ErrandId>),
     /// The second step of a rename between shards. Answered with [`Outcome::Arrived`].
@@ -210,6 +215,8 @@ pub enum ShardOp {
         name: Name,
         failed: GenId,
     },
+    /// What is owed to `save_to`, or has been saved.
+    Saving(SavingOp),
 }
 
 /// What a lock covers.
@@ -453,15 +460,11 @@ pub enum Query {
     Paths { dir: DirId, name: Option<Name> },
     /// Answered with [`Outcome::FailedTasks`]: the next few whose numbers are above this.
     FailedTasks { after: u64 },
-    /// Answered with [`Outcome::Unsaved`].
-    Unsaved { shard: ShardId, top: Name },
+    /// About what a shard owes to `save_to`.
+    Saving(ShardId, SavingQuery),
     /// Refused with [`Refusal::Busy`] while the task with this [`Attempt::number`] or its retry runs,
     /// and with its cause if it has failed and no retry has succeeded.
     Attempt(u64),
-    /// Answered with [`Outcome::Errands`].
-    Errands,
-    /// Refused with [`Refusal::Changed`] while an errand must be run before this file is saved.
-    MaySave { path: Name, generation: GenId },
     /// Answered with [`Outcome::Absent`]. The number is for the asker's `ForgetForwards`.
     Absent(ShardId, Vec<GenId>, u64),
 }
@@ -500,6 +503,9 @@ pub enum Outcome {
     Paths {
         version: u64,
         children: Vec<(DirId, Name)>,
+        /// Its own [`DirInfo::number`], if they need one.
+        #[serde(default)]
+        number: Option<u64>,
     },
     Started(Started),
     FailedTasks(Vec<FailedTask>),
@@ -509,7 +515,7 @@ pub enum Outcome {
         subdirs: Option<Vec<(Name, DirId)>>,
     },
     Unsaved(Unsaved),
-    Errands(Vec<(ErrandId, Errand)>),
+    Debts(Box<Debts>),
     /// Done, but for these generations, which are to be asked for again in these shards.
     Elsewhere(Vec<(GenId, ShardId)>),
     /// Those of the generations that a shard knows nothing of.
@@ -518,6 +524,7 @@ pub enum Outcome {
     Leaving(Box<Transfer>),
     Arrived(Box<Answer>),
     Locked(Grant),
+    Numbers(Vec<u64>),
 }
 
 /// When a lock was granted, in versions of its shard.
@@ -639,11 +646,8 @@ impl Request {
                 Query::Stats(shard)
                 | Query::Audit(shard, _)
                 | Query::Absent(shard, ..)
-                | Query::Unsaved { shard, .. },
+                | Query::Saving(shard, _),
             ) => GroupId::Shard(*shard),
-            Self::Query(Query::Errands | Query::MaySave { .. }) => {
-                GroupId::Shard(crate::ERRANDS_SHARD)
-            }
             Self::Root(_)
             | Self::Query(
                 Query::Steps | Query::Attempt(_) | Query::FailedTasks { .. } | Query::RootSettled,

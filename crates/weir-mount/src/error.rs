@@ -85,10 +85,6 @@ pub(crate) enum Why {
     #[error("another step is writing it; `weir wait` waits for its commit")]
     OfOtherStep,
     #[error(
-        "it is not saved yet, and no rule saves its new name; `weir wait --saved` waits for that"
-    )]
-    Unsaved,
-    #[error(
         "bytes of a streamed file are final once written; \
          with `stream = false` a program may go back and rewrite them"
     )]
@@ -160,7 +156,6 @@ impl Why {
             }
             Self::Busy | Self::OfOtherStep | Self::Refused(Refusal::Changed) => Harm::Rival,
             Self::Linked
-            | Self::Unsaved
             | Self::Rewrite
             | Self::Complete
             | Self::TooBig
@@ -196,7 +191,7 @@ impl Why {
             Self::Stale(_) | Self::Outdated => libc::ESTALE,
             Self::Remnant => libc::ENOTCONN,
             Self::Deadlock(_) => libc::EDEADLK,
-            Self::Busy | Self::OfOtherStep | Self::Unsaved => libc::EBUSY,
+            Self::Busy | Self::OfOtherStep => libc::EBUSY,
             Self::Linked | Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,
             Self::SizeUnknown => libc::ESPIPE,

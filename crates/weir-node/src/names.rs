@@ -32,8 +32,10 @@ impl Node {
             let path = node.path_of(parent, &name).await;
             let child = node.0.shell.when_serving(|core| core.new_dir(parent, &path)).await;
             let made_at = node.made_at(&path).await;
-            node.alter(child, ShardOp::MakeDir { dir: child, path, made_at, maker }).await?;
+            node.alter(child, ShardOp::MakeDir { dir: child, path: path.clone(), made_at, maker })
+                .await?;
             let link = ShardOp::LinkDir { dir: parent, name, meta, child };
+            let link = node.with_number(link, child, path, maker).await?;
             let linked = node.alter(parent, link).await;
             if linked.as_ref().is_err_and(|refusal| *refusal != Refusal::Retired) {
                 // No name leads to it, so the loser of a race need not wait for its removal.

@@ -44,6 +44,7 @@ impl Node {
 
     /// Removes all that is below `dir`, and counts the names. What is not saved yet still is.
     pub async fn clear(&self, dir: DirId) -> Result<u64, Refusal> {
+        self.finish_moves().await?;
         let count = self.clear_below(dir, &Semaphore::new(AT_ONCE)).await?;
         self.sync(Topic::Dir(dir)).await;
         Ok(count)

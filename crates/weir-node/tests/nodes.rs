@@ -197,7 +197,7 @@ async fn a_late_walk_does_not_bring_back_a_directorys_earlier_path() {
     let paths = Request::Query(Query::Paths { dir: DirId::ROOT, name: None });
     let Ok(Outcome::Paths { version, .. }) = nodes[0].call(paths).await else { panic!() };
     nodes[1].rename(renaming(DirId::ROOT, "first", DirId::ROOT, "second")).await.unwrap();
-    let late = ShardOp::SetPath { dir, path: "first".into(), version };
+    let late = ShardOp::SetPath { dir, path: "first".into(), version, number: 0 };
     nodes[0].call(Request::Shard(dir.shard(), late)).await.unwrap();
     nodes[0].sync(Topic::Dir(dir)).await;
     assert_eq!(nodes[0].look(dir, |view| view.info().path.clone()).await, "second".into());

@@ -102,6 +102,33 @@ impl Pipeline {
         self.files.iter().find(|rule| rule.path.matches(path))
     }
 
+    /// The folder that `path` is saved to.
+    pub fn save_to(&self, path: &[u8]) -> Option<&str> {
+        self.saving_rule(path)?.save_to.as_deref()
+    }
+
+    /// The rule that says whether `path` is saved: its own, or with none, that of the nearest folder
+    /// above it that a file rule matches.
+    pub fn saving_rule(&self, path: &[u8]) -> Option<&FileRule> {
+        if self.files.iter().all(|rule| rule.save_to.is_none()) {
+            return None;
+        }
+        let above = (0..path.len()).rev().filter(|&end| path[end] == b'/');
+        let mut paths = [path.len()].into_iter().chain(above).map(|end| &path[..end]);
+        paths.find_map(|path| self.file_rule(path).filter(|_| !path.is_empty()))
+    }
+
+    /// Whether `path`, or something below it, may be saved.
+    pub fn saves_within(&self, path: &[u8]) -> bool {
+        self.save_to(path).is_some()
+            || self.files.iter().any(|it| it.save_to.is_some() && it.path.can_match_below(path))
+    }
+
+    /// The folders that anything is saved to.
+    pub fn targets(&self) -> std::collections::BTreeSet<&str> {
+        self.files.iter().filter_map(|rule| rule.save_to.as_deref()).collect()
+    }
+
     /// The first directory rule that matches `path`.
     pub fn dir_rule(&self, path: &[u8]) -> Option<&DirRule> {
         self.directories.iter().find(|rule| rule.path.matches(path))

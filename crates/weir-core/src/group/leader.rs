@@ -126,7 +126,13 @@ impl Leader {
             (ToLeader::WhoLeads, ..) => {
                 out.send(from, Body::Leads { group: self.group, term: self.term })
             }
-            (ToLeader::Ask(ask), ..) => self.admit(from, ask, out),
+            (ToLeader::Ask(ask), ..) => {
+                if matches!(ask.request, Request::Query(Query::Saving(_, crate::SavingQuery::Call)))
+                {
+                    out.emit(crate::Effect::RunErrands);
+                }
+                self.admit(from, ask, out)
+            }
             (ToLeader::Full, ..) => self.full_until = out.now + FULL_FOR,
             (ToLeader::NearlyFull, Role::Shard(duties), _) => duties.is_short_of_room = true,
             (ToLeader::Watch { topic, have, avoid }, ..) if topic.group() == self.group => {
@@ -380,15 +386,9 @@ impl Leader {
             (Request::Query(Query::Absent(_, ids, _)), State::Shard(shard), _) => {
                 Ok(Outcome::Absent(shard.absent(ids)))
             }
-            (Request::Query(Query::Unsaved { top, .. }), State::Shard(shard), _) => {
-                Ok(Outcome::Unsaved(shard.unsaved(top)))
+            (Request::Query(Query::Saving(_, query)), State::Shard(shard), _) => {
+                Ok(shard.answer_saver(query))
             }
-            (Request::Query(Query::Errands), State::Shard(shard), _) => Ok(shard.errands.next()),
-            (Request::Query(Query::MaySave { path, generation }), State::Shard(shard), _) => shard
-                .errands
-                .allow(path, *generation)
-                .then_some(Outcome::Done)
-                .ok_or(Refusal::Changed),
             (Request::Query(Query::Paths { dir, name }), State::Shard(shard), _) => {
                 Ok(shard.paths(*dir, name.as_ref()))
             }

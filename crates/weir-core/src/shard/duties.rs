@@ -6,13 +6,14 @@ use rustc_hash::FxHashMap;
 
 use super::prompts::Prompts;
 use super::repairs::Repairs;
-use super::{Dir, Shard};
+use super::{Dir, ERRANDS_SHARD, Shard};
 use crate::change::Change;
 use crate::client::{Asker, Client};
 use crate::outbox::Outbox;
 use crate::view::Views;
 use crate::{
-    DirId, Effect, Entry, Following, GenId, Progress, Query, Request, ShardOp, State, TICK, Upkeep,
+    DirId, Effect, Entry, Following, GenId, Progress, Query, Request, SavingQuery, ShardOp, State,
+    TICK, Upkeep,
 };
 
 /// The least rest between two looks for work, and the rest for each thing looked at. So the looks
@@ -37,6 +38,8 @@ pub(crate) struct Duties {
     /// Whether something has changed since the last look for work.
     is_stale: bool,
     views_seen: u64,
+    /// The version of the rules when the saver was last called.
+    rules_told: u64,
     next_look: Duration,
     prompts: Prompts,
     tidied_at: Duration,
@@ -118,8 +121,12 @@ impl Duties {
             client.ask_unless_asking(Asker::Transfer(shard.id, transfer.id), arrive);
         }
         self.last_transfer = shard.transfers.open().map(|open| open.id).max().unwrap_or(0);
-        if shard.errands.len() > 0 {
-            out.emit(Effect::RunErrands);
+        // New rules may name a folder that the saver has yet to look for.
+        let has_news = shard.id == ERRANDS_SHARD && self.rules_told != shard.rules.version;
+        if has_news && !shard.rules.pipeline.targets().is_empty() || shard.needs_saver() {
+            self.rules_told = shard.rules.version;
+            let call = Query::Saving(ERRANDS_SHARD, SavingQuery::Call);
+            client.ask_unless_asking(Asker::Transfer(shard.id, 0), Request::Query(call));
         }
         if out.every(TICK * 10, &mut self.tidied_at) {
             for (to, (ids, up_to)) in shard.transfers.next_forwards(&mut self.forwards_cursor) {
@@ -172,7 +179,6 @@ impl Duties {
             changed || std::mem::replace(&mut self.views_seen, views.changes()) != views.changes();
         let is_idle = index.needy.is_empty()
             && index.together.is_empty()
-            && index.unsaved.is_empty()
             && index.kept_until.is_empty()
             && index.unfired.is_empty();
         if self.is_stale && !is_idle && out.is_due(self.next_look) {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_rules::{DirCommit, FileRule, Keep, Pipeline};
 
 use crate::{
-    DirId, DirInfo, Entry, FileCounts, Following, GenId, Generation, Incarnation, Name, State,
-    Tally,
+    DirId, DirInfo, Entry, FileCounts, Following, GenId, Generation, Incarnation, Name, OwedAt,
+    State, Tally,
 };
 
 /// What a generation costs in one of the sets, and in `kept_until`.
@@ -22,7 +22,8 @@ pub(super) struct Index {
     pub copies: BTreeMap<Incarnation, u64>,
     pub lost: BTreeSet<GenId>,
     pub failed: BTreeSet<GenId>,
-    pub unsaved: BTreeSet<GenId>,
+    /// What is owed to `save_to`, in the order in which the saver is given it.
+    pub unsaved: BTreeSet<Owing>,
     /// Freed and not condensed, in the order of their last change.
     pub lately_freed: BTreeSet<(u64, GenId)>,
     /// Files under `keep = { until = … }`, by the directory and the name that they wait for.
@@ -33,7 +34,41 @@ pub(super) struct Index {
     /// How many files are in `kept_until`.
     pub kept: u64,
     freed: u64,
+    /// How many of the lost have been deleted.
+    lost_nameless: u64,
     committed_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Owing {
+    pub is_lost: bool,
+    /// See [`target_key`].
+    pub target: u64,
+    number: u64,
+    /// The greatest if it is still at its path.
+    pub left_at: u64,
+    pub id: GenId,
+}
+
+/// Where a generation is yet to be saved. The fields are as in [`OwedFile`](crate::OwedFile).
+pub(super) struct Debt<'a> {
+    pub save_to: &'a str,
+    pub path: Name,
+    pub number: u64,
+    pub left_at: Option<u64>,
+    pub is_overtaken: bool,
+}
+
+impl Owing {
+    /// It sorts before all others with these two.
+    pub fn first(is_lost: bool, target: u64) -> Self {
+        let id = GenId { home: Incarnation(0), serial: 0 };
+        Self { is_lost, target, number: 0, left_at: 0, id }
+    }
+}
+
+pub(super) fn target_key(save_to: &str) -> u64 {
+    crate::digest(0, [save_to.as_bytes()])
 }
 
 /// A name, with what the rules say about it.
@@ -44,6 +79,8 @@ pub(super) struct Judged<'a> {
     pub is_member: bool,
     /// False for a deleted file that is kept until it is saved.
     has_name: bool,
+    number: u64,
+    pipeline: &'a Pipeline,
     following: &'a Following,
 }
 
@@ -56,12 +93,33 @@ impl<'a> Judged<'a> {
     ) -> Self {
         let path = info.path.join(name);
         let is_member = pipeline.dir_rule(&info.path).is_some_and(|rule| rule.counts(name));
-        Self { rule: pipeline.file_rule(&path), path, is_member, has_name: info.exists, following }
+        let (rule, has_name, number) = (pipeline.file_rule(&path), info.exists, info.number);
+        Self { rule, path, is_member, has_name, number, pipeline, following }
+    }
+
+    /// A path that it has left comes before the one that it has.
+    pub fn debt(&self, generation: &Generation) -> Option<Debt<'a>> {
+        if !matches!(generation.state, State::Committed(_)) {
+            return None;
+        }
+        if let Some(OwedAt { path, number, left_at, is_overtaken }) =
+            generation.owed_at.as_deref().cloned()
+            && let Some(save_to) = self.pipeline.save_to(&path)
+        {
+            return Some(Debt { save_to, path, number, left_at: Some(left_at), is_overtaken });
+        }
+        let save_to = match self.rule {
+            _ if generation.saved => None,
+            Some(rule) => rule.save_to.as_deref(),
+            None => self.pipeline.save_to(&self.path).filter(|_| self.following.edition >= 2),
+        }?;
+        let (path, left_at) = (self.path.clone(), (!self.has_name).then_some(0));
+        Some(Debt { save_to, path, number: self.number, left_at, is_overtaken: false })
     }
 
     /// The path whose commit frees `generation`, once nothing else holds it back.
     pub fn awaited_by(&self, generation: &Generation) -> Option<Name> {
-        let rule = self.rule.filter(|rule| generation.saved || rule.save_to.is_none())?;
+        let rule = self.rule.filter(|_| self.debt(generation).is_none())?;
         match (&rule.keep, &generation.state) {
             (Keep::Until(template), State::Committed(_)) => {
                 Some(template.expand(&rule.path, &self.path)[..].into())
@@ -130,8 +188,20 @@ impl Index {
                     self.copies.remove(&holder);
                 }
             }
-            if !generation.saved && judged.rule.is_some_and(|rule| rule.save_to.is_some()) {
-                mark(&mut self.unsaved, generation.id, add);
+        }
+        let (id, is_lost) = (generation.id, generation.is_lost());
+        // Nobody waits for one that has been overtaken, though it is saved if it comes back.
+        if let Some(debt) = judged.debt(generation).filter(|it| !(is_lost && it.is_overtaken)) {
+            let (target, left_at) = (target_key(debt.save_to), debt.left_at.unwrap_or(u64::MAX));
+            mark(
+                &mut self.unsaved,
+                Owing { is_lost, target, number: debt.number, left_at, id },
+                add,
+            );
+            if is_lost && !judged.has_name {
+                mark(&mut self.lost, id, add);
+                self.lost_nameless =
+                    self.lost_nameless.wrapping_add_signed(if add { 1 } else { -1 });
             }
         }
     }
@@ -177,15 +247,16 @@ impl Index {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        let sets = [&self.needy, &self.together, &self.lost, &self.failed, &self.unsaved];
+        let sets = [&self.needy, &self.together, &self.lost, &self.failed];
         (sets.map(BTreeSet::len).iter().sum::<usize>() + self.lately_freed.len()) * MARK_BYTES
+            + self.unsaved.len() * 3 * MARK_BYTES
             + self.kept as usize * KEPT_BYTES
     }
 
     pub fn counts(&self) -> FileCounts {
         FileCounts {
             growing: self.tally.growing,
-            committed: self.tally.committed - self.freed,
+            committed: self.tally.committed - self.freed + self.lost_nameless,
             failed: self.tally.failed,
             freed: self.freed,
             under_replicated: (self.needy.len() + self.lost.len()) as u64,

@@ -1,7 +1,9 @@
 //! One shard of the catalog: some directories, their files, and every decision about those.
 
 mod commit_or_fail;
+mod debts;
 mod duties;
+mod errands;
 mod format_1;
 mod freeing;
 mod holders;
@@ -25,7 +27,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_rules::{DirCommit, Keep};
 
+use self::debts::Saving;
+pub use self::debts::{
+    Debts, ERRANDS_SHARD, OwedFile, Rank, SavingOp, SavingQuery, Unsaved, take_number,
+};
 pub(crate) use self::duties::Duties;
+use self::errands::Errands;
+pub use self::errands::{Action, Errand, ErrandId, NewFolder, Seen};
 pub(crate) use self::format_1::UnpackedShard;
 use self::index::{Index, Judged};
 pub(crate) use self::locks::Locks;
@@ -35,8 +43,6 @@ pub use self::moves::finish_move;
 use self::places::Places;
 pub use self::transfers::Transfer;
 use self::transfers::Transfers;
-use self::unsaved::Errands;
-pub use self::unsaved::{Action, ERRANDS_SHARD, Errand, ErrandId, Unsaved};
 use crate::change::{Change, most_single_changes};
 use crate::output::Output;
 use crate::{
@@ -73,6 +79,8 @@ pub(crate) struct Shard {
     pub transfers: Transfers,
     #[serde(default, deserialize_with = "crate::added")]
     releases: Releases,
+    #[serde(default, deserialize_with = "crate::added")]
+    saving: Saving,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -125,6 +133,7 @@ impl Shard {
             errands: Errands::default(),
             transfers: Transfers::default(),
             releases: Releases::default(),
+            saving: Saving::default(),
             has_met_transfer: false,
         }
     }
@@ -236,8 +245,11 @@ impl Shard {
             ShardOp::ForgetForwards { generations, up_to } => {
                 self.transfers.forget(&generations, up_to)
             }
-            ShardOp::FormerSetPath { dir, path } => self.set_path(dir, path, output)?,
-            ShardOp::SetPath { dir, path, version } => self.give_path(dir, path, version, output),
+            ShardOp::FormerSetPath { dir, path } => self.set_path(dir, path, 0, output)?,
+            ShardOp::SetPath { dir, path, version, number } => {
+                self.give_path(dir, path, version, number, output)
+            }
+            ShardOp::Saving(op) => return self.apply_saving(sender, op, output),
             ShardOp::EndMove { dir, name, version } => self.end_move((dir, name), version),
             ShardOp::Lock { id, span } => return self.lock(member?, id, span, output.version),
             ShardOp::Unlock { inode, id } => self.unlock(inode, id, output.version),
@@ -329,7 +341,7 @@ impl Shard {
         let judged = Judged::new(&self.rules.pipeline, &self.following, &dir.info, name);
         if let (Some(Entry { kind: Kind::File(file), .. }), Some(rule)) = (&mut entry, judged.rule)
             && matches!(rule.keep, Keep::UntilRead)
-            && (file.current.saved || rule.save_to.is_none())
+            && judged.debt(&file.current).is_none()
             && !rule.readers.is_empty()
             && rule
                 .readers
@@ -374,6 +386,9 @@ impl Shard {
         let old = self.put(dir, name, entry, output);
         let generations = old.iter().flat_map(Entry::generations);
         for gone in generations.filter(|old| !staying.contains(&old.id)) {
+            if old.as_ref().is_some_and(|old| self.keep_if_owed(dir, old, gone, output)) {
+                continue;
+            }
             output.release(gone);
             if let (State::Committed(sum) | State::Freed(sum), true) =
                 (&gone.state, gone.shape.streamed)
@@ -542,7 +557,7 @@ impl Shard {
             ids.iter().take(NAMED_IN_STATS).filter_map(|&id| self.path_of(id)).collect()
         };
         let mut files = self.index.counts();
-        files.unsaved += (self.moves.open.len() + self.errands.len()) as u64;
+        files.unsaved += self.other_debts() as u64;
         ShardStats {
             files,
             lost_paths: paths(&self.index.lost),

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::Shard;
+use super::{Shard, take_number};
 use crate::output::Output;
 use crate::{Answer, DirId, Entry, Kind, Name, Outcome, Query, Refusal, Request, ShardOp};
 
@@ -37,13 +37,22 @@ impl Shard {
                 None => children.extend(parent.entries.iter().filter_map(child)),
             }
         }
-        Outcome::Paths { version: self.version(dir), children }
+        let number = self.dir(dir).ok().map(|dir| dir.info.number);
+        let number = number.filter(|_| children.iter().any(|(_, path)| self.saves_within(path)));
+        Outcome::Paths { version: self.version(dir), children, number }
     }
 
     /// A directory that has been removed meanwhile needs no path.
-    pub(super) fn give_path(&mut self, dir: DirId, path: Name, version: u64, output: &mut Output) {
+    pub(super) fn give_path(
+        &mut self,
+        dir: DirId,
+        path: Name,
+        version: u64,
+        number: u64,
+        output: &mut Output,
+    ) {
         let is_news = self.moves.placed_at.get(&dir).is_none_or(|&last| last < version);
-        if is_news && self.set_path(dir, path, output).is_ok() {
+        if is_news && self.set_path(dir, path, number, output).is_ok() {
             self.moves.placed_at.insert(dir, version);
         }
     }
@@ -63,16 +72,22 @@ pub async fn finish_move<F: Future<Output = Answer>>(
     call: impl Fn(Request) -> F,
 ) -> Result<BTreeSet<DirId>, Refusal> {
     let (mut pending, mut met) = (vec![(dir, Some(name.clone()))], BTreeSet::new());
-    let mut began_at = None;
+    let (mut began_at, mut taken) = (None, None);
     while let Some((dir, name)) = pending.pop() {
-        let Outcome::Paths { version, children } =
+        let Outcome::Paths { version, children, number: parents } =
             call(Request::Query(Query::Paths { dir, name })).await?
         else {
             return Err(Refusal::Invalid("the catalog gave no paths".into()));
         };
         began_at.get_or_insert(version);
+        if parents.is_some() && taken.is_none() {
+            taken = Some(take_number(&call).await?);
+        }
+        // Another walk may have given their parent a greater one.
+        let number = parents.max(taken).unwrap_or_default();
         for (dir, path) in children {
-            call(Request::Shard(dir.shard(), ShardOp::SetPath { dir, path, version })).await?;
+            call(Request::Shard(dir.shard(), ShardOp::SetPath { dir, path, version, number }))
+                .await?;
             pending.extend(met.insert(dir).then_some((dir, None)));
         }
     }

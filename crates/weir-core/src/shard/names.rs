@@ -51,6 +51,7 @@ impl Shard {
         &mut self,
         id: DirId,
         path: Name,
+        number: u64,
         output: &mut Output,
     ) -> Result<(), Refusal> {
         if self.dir(id)?.info.path == path {
@@ -77,9 +78,15 @@ impl Shard {
             let forgotten = dir.info.forgotten.and(Some(0));
             dir.info =
                 DirInfo { removed_at, made_at, maker, crossed_at, forgotten, ..Dir::at(path).info };
+            dir.info.number = number;
         }
+        let (new, version) = (self.dir(id)?.info.clone(), output.version);
+        self.owe_moved_dir(id, entries.is_empty(), version);
         for (name, entry) in entries.iter() {
-            self.put(id, &name, Some(moved(entry)), output);
+            self.owe_link(&new, &name, &entry, version);
+            let entry = moved(self.leaving(&old, &name, entry, version));
+            let entry = self.arriving(id, &name, entry, version);
+            self.put(id, &name, Some(entry), output);
             output.changes.truncate(first_change);
         }
         if let Some(dir) = self.dirs.get_mut(&id) {
@@ -215,6 +222,7 @@ impl Shard {
         (entry.file().map(|file| &file.current))
             .filter(|source| source.id == id && source.state.sum().is_some())
             .ok_or(Refusal::Changed)?;
+        let entry = self.entry_leaving(dir, &name, entry, output.version);
         let mut kept = self.kept_of(dir, &name, &entry);
         if let Some(source) = &mut kept.previous {
             // It has not met the rule whose `save_to` would publish it.
@@ -276,13 +284,15 @@ impl Shard {
             }
             _ => {}
         }
+        let mut entry = self.entry_leaving(from_dir, &from, entry, output.version);
         self.put(from_dir, &from, None, output);
         self.note_crossing(from_dir, to_dir, output);
         if let Some(file) = entry.file().filter(|file| file.current.state.sum().is_none()) {
             let kept = self.keep_both(self.kept_of(from_dir, &from, &entry), replaced, output);
             entry.kind = Kind::File(kept.behind(file.current.clone()));
         }
-        self.enter(to_dir, &to, moved(entry), output)
+        let entry = self.arriving(to_dir, &to, moved(entry), output.version);
+        self.enter(to_dir, &to, entry, output)
     }
 
     pub(super) fn set_meta(
@@ -293,12 +303,16 @@ impl Shard {
         output: &mut Output,
     ) -> Answer {
         let mut entry = self.entry(dir, &name)?;
+        let old = entry.meta;
         entry.meta = Meta {
             mode: change.mode.unwrap_or(entry.meta.mode),
             atime_ns: change.atime_ns.unwrap_or(entry.meta.atime_ns),
             mtime_ns: change.mtime_ns.unwrap_or(entry.meta.mtime_ns),
             ctime_ns: change.ctime_ns,
         };
+        if (old.mode, old.mtime_ns) != (entry.meta.mode, entry.meta.mtime_ns) {
+            self.owe_again(&mut entry);
+        }
         self.enter(dir, &name, entry, output)
     }
 

@@ -25,7 +25,7 @@ impl Shard {
             return Ok(());
         }
         let new_rules = following.rules_version != self.rules.version;
-        let mut is_judged_anew = false;
+        let (mut is_judged_anew, old_rules) = (false, self.rules.pipeline.clone());
         if new_rules {
             let rules = Rules::try_from((following.rules_version, following.rules.clone()));
             let old = std::mem::replace(&mut self.rules, rules.map_err(Refusal::Invalid)?);
@@ -33,14 +33,14 @@ impl Shard {
             self.touched.extend(self.dirs.keys());
         }
         let old = std::mem::replace(&mut self.following, following);
-        if is_judged_anew {
+        if is_judged_anew || old.edition != self.following.edition {
             self.reindex();
         } else if old.draining != self.following.draining || old.racks != self.following.racks {
             let entries = self.dirs.values().flat_map(|dir| dir.entries.whole().values());
             self.index.judge_holders_anew(&self.following, entries);
         }
         if new_rules {
-            self.drop_all_settled(output);
+            self.follow_targets(&old_rules, output);
         }
         if old.floors != self.following.floors {
             self.retire(output);

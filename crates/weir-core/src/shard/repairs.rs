@@ -1,5 +1,4 @@
-//! Hands out copying work: second copies to restore or to move to another rack, and
-//! `save_to` copies to make.
+//! Hands out copying work: second copies to restore or to move to another rack.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -8,7 +7,7 @@ use std::time::Duration;
 use super::Shard;
 use crate::message::{Body, ToHolder};
 use crate::outbox::Outbox;
-use crate::{FetchJob, GenId, Incarnation, NodeId, Roster, SaveJob};
+use crate::{FetchJob, GenId, Incarnation, NodeId, Roster};
 
 /// How many of one shard's jobs of a kind a node is given at once.
 const JOBS_PER_NODE: usize = 16;
@@ -28,7 +27,6 @@ const REST_FOR: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(crate) struct Repairs {
     copies: Jobs,
-    saves: Jobs,
 }
 
 #[derive(Default)]
@@ -84,21 +82,6 @@ impl Repairs {
             {
                 let job = FetchJob { generation, sum, from: holders(generation) };
                 out.send(worker.node(), Body::Holder(ToHolder::Repair(job)));
-            }
-        }
-
-        let is_holder = |id, worker| holders(id).contains(&worker);
-        for (generation, worker) in
-            self.saves.due(&index.unsaved, MAX_JOBS, share, is_holder, holders, out)
-        {
-            if let Some(path) = shard.path_of(generation)
-                && let Some(save_to) =
-                    shard.rules.pipeline.file_rule(&path).and_then(|rule| rule.save_to.clone())
-                && let Some(sum) =
-                    shard.generation(generation).and_then(|generation| generation.state.sum())
-            {
-                let job = SaveJob { generation, sum, path, save_to };
-                out.send(worker.node(), Body::Holder(ToHolder::Save(job)));
             }
         }
     }

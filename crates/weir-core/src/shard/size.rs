@@ -19,7 +19,11 @@ impl Shard {
     pub fn heap_bytes(&self) -> usize {
         let derived_bytes =
             self.places.heap_bytes() + self.index.heap_bytes() + self.transfers.heap_bytes();
-        self.dirs.len() * DIR_BYTES + self.content_bytes + derived_bytes
+        self.dirs.len() * DIR_BYTES
+            + self.content_bytes
+            + derived_bytes
+            + self.errands.heap_bytes()
+            + self.saving.heap_bytes()
     }
 
     pub fn snapshot_bytes(&self) -> usize {

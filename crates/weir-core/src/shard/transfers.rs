@@ -176,6 +176,7 @@ impl Shard {
         } else if target.shard() == self.id {
             return Ok(None);
         }
+        let entry = self.entry(source.0, &source.1)?;
         let transfer = Transfer {
             from: self.id,
             to: target.shard(),
@@ -183,7 +184,7 @@ impl Shard {
             oldest_open: self.transfers.open().map(|open| open.id).fold(output.version, u64::min),
             sender: sender.ok_or(Refusal::Retired)?,
             op: op.clone(),
-            entry: self.entry(source.0, &source.1)?,
+            entry: self.entry_leaving(source.0, &source.1, entry, output.version),
         };
         self.transfers.leaving.insert(source, transfer.clone());
         Ok(Some(Outcome::Leaving(Box::new(transfer))))

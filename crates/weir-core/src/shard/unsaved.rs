@@ -1,131 +1,99 @@
-//! What is still owed to `save_to` beside the files that have names.
+//! The files that a shard owes to `save_to`, with or without holders, through renames and deletions.
 //!
-//! A committed file that is deleted before it is saved moves to a directory that no name leads to,
-//! under its whole path. So it is repaired, claimed and saved like any other, and goes once saved.
-//!
-//! Links, empty folders and changes to what has been saved are *errands*. One shard holds them all,
-//! since a folder's files may be in any, and its leader runs them in order.
+//! A generation that leaves a saved path before it is saved remembers that path, unless its new name
+//! is saved too. If it loses its name it moves to a directory that no name leads to. There it is
+//! repaired and claimed like any other, and it goes once saved.
 
-use std::collections::BTreeMap;
-
-use serde::{Deserialize, Serialize};
+use weir_rules::Pipeline;
 
 use super::Shard;
+use super::errands::{Action, Errand};
+use super::index::{Debt, Judged};
 use crate::output::Output;
-use crate::{DirId, Entry, File, GenId, Incarnation, Kind, Name, Outcome, Refusal, ShardId, State};
-
-/// The shard that holds the errands.
-pub const ERRANDS_SHARD: ShardId = ShardId(0);
-const MAX_ERRANDS: usize = 1 << 16;
-const MAX_LISTED: usize = 1 << 15;
-/// How many errands are given out at a time.
-const BATCH: usize = 256;
-
-/// Something to do at `path` in a `save_to` folder.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Errand {
-    pub path: Name,
-    pub save_to: String,
-    pub action: Action,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Action {
-    MakeFolder,
-    MakeLink {
-        target: Name,
-    },
-    /// Removes the copy of a file that its writer has deleted or renamed, if that is what is there.
-    WithdrawFile {
-        bytes: u64,
-        mtime_ns: i64,
-    },
-    /// Likewise, if it is empty.
-    WithdrawFolder,
-    WithdrawLink {
-        target: Name,
-    },
-    /// One task has made this folder afresh, so an earlier version of it is set aside.
-    ReplaceFolder {
-        /// What is there is an earlier version if it has one of these paths. The empty one is itself.
-        if_it_has: Vec<Name>,
-        /// The files of earlier versions that are to be saved first, in order.
-        earlier: Vec<GenId>,
-        /// Names the place where it is set aside. It is the same in all errands for one new version.
-        at_ns: i64,
-        /// What the new version may have had saved already.
-        stays: Vec<Name>,
-        /// One file is no new version of a folder. So only its namesake is set aside, and the rest
-        /// follows if a second file comes.
-        is_alone: bool,
-    },
-}
-
-/// By the version that logged each, and its place in that request.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Errands(BTreeMap<ErrandId, Errand>);
-
-pub type ErrandId = (u64, u32);
-
-/// What a shard has yet to save at or below a path.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Unsaved {
-    /// The first many.
-    pub files: Vec<(GenId, Name)>,
-    /// Errands, and renames that may bring more.
-    pub others: u64,
-    /// A file whose holders were lost before they had saved it.
-    pub lost: Option<Name>,
-}
-
-impl Errands {
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn add(&mut self, errands: Vec<Errand>, version: u64) -> Result<(), Refusal> {
-        if self.0.len() >= MAX_ERRANDS {
-            return Err(Refusal::Invalid(format!("{MAX_ERRANDS} names are waiting to be saved")));
-        }
-        self.0.extend((0..).map(|nth| (version, nth)).zip(errands));
-        Ok(())
-    }
-
-    pub fn done(&mut self, ids: &[ErrandId]) {
-        ids.iter().for_each(|id| drop(self.0.remove(id)));
-    }
-
-    /// The first few for each `save_to` folder, so that one which is out of reach delays no other.
-    pub fn next(&self) -> Outcome {
-        let mut counts = BTreeMap::<&str, usize>::new();
-        let next = self.0.iter().filter(|(_, errand)| {
-            let count = counts.entry(&errand.save_to).or_default();
-            *count += 1;
-            *count <= BATCH
-        });
-        Outcome::Errands(next.map(|(&id, errand)| (id, errand.clone())).collect())
-    }
-
-    /// Whether a file may be saved at `path` now, or must wait for an errand.
-    pub fn allow(&self, path: &Name, id: GenId) -> bool {
-        let mut covering = self.0.values().filter(|errand| path.is_within(&errand.path));
-        let first = covering.find(|errand| errand.action != Action::MakeFolder);
-        first.is_none_or(|errand| match &errand.action {
-            Action::ReplaceFolder { earlier, .. } => earlier.binary_search(&id).is_ok(),
-            _ => false,
-        })
-    }
-}
+use crate::{
+    DirId, DirInfo, Entry, File, GenId, Generation, Incarnation, Kind, Name, OwedAt, State,
+};
 
 impl Shard {
+    /// Before edition 2, holders saved their own files, and one without holders was not owed.
+    pub(super) fn keeps_debts(&self) -> bool {
+        self.following.edition >= 2
+    }
+
+    pub(super) fn save_to(&self, path: &[u8]) -> Option<&str> {
+        self.rules.pipeline.save_to(path).filter(|_| self.keeps_debts())
+    }
+
+    pub(super) fn saves_within(&self, path: &[u8]) -> bool {
+        self.keeps_debts() && self.rules.pipeline.saves_within(path)
+    }
+
     /// The directory of the files without a name, which is made if need be.
     pub(super) fn make_nameless(&mut self) -> DirId {
         self.dirs.entry(self.nameless()).or_default();
         self.nameless()
     }
 
-    fn nameless(&self) -> DirId {
+    pub(super) fn nameless(&self) -> DirId {
         DirId { maker: Incarnation(0), serial: 1 << 16 | u64::from(self.id.0) }
+    }
+
+    /// What is owed of the generation `id`, with its directory and entry.
+    pub(super) fn debt_of(&self, id: GenId) -> Option<(DirId, Entry, Debt<'_>)> {
+        let (dir, name, entry) = self.place(id)?;
+        let info = &self.dir(dir).ok()?.info;
+        let judged = Judged::new(&self.rules.pipeline, &self.following, info, &name);
+        let debt = judged.debt(entry.generation(id)?)?;
+        Some((dir, entry, debt))
+    }
+
+    /// An entry that is about to leave its name. What is owed of it remembers that path, as does a
+    /// freed file, whose copy is there.
+    pub(super) fn leaving(&self, from: &DirInfo, name: &Name, mut entry: Entry, at: u64) -> Entry {
+        let path = from.path.join(name);
+        if from.exists && self.save_to(&path).is_some() {
+            let owed_at = OwedAt { path, number: from.number, left_at: at, is_overtaken: false };
+            each_generation(&mut entry, |generation| {
+                let remembers = match generation.state {
+                    State::Committed(_) => !generation.saved,
+                    State::Freed(_) => true,
+                    State::Growing | State::Failed(_) => false,
+                };
+                if remembers && generation.owed_at.is_none() {
+                    generation.owed_at = Some(owed_at.clone().into());
+                }
+            });
+        }
+        entry
+    }
+
+    /// As [`Self::leaving`], for the entry that is under a name.
+    pub(super) fn entry_leaving(&self, dir: DirId, name: &Name, entry: Entry, at: u64) -> Entry {
+        match self.dir(dir) {
+            Ok(from) => self.leaving(&from.info, name, entry, at),
+            Err(_) => entry,
+        }
+    }
+
+    /// An entry that a rename is about to give this name.
+    pub(super) fn arriving(&mut self, dir: DirId, name: &Name, mut entry: Entry, at: u64) -> Entry {
+        let (Kind::File(File { current, .. }), Ok(to)) = (&mut entry.kind, self.dir(dir)) else {
+            return entry;
+        };
+        let (path, number) = (to.info.path.join(name), to.info.number);
+        let is_saved_here = self.save_to(&path).is_some();
+        let is_freed = matches!(current.state, State::Freed(_));
+        let left = current.owed_at.take_if(|_| is_saved_here || is_freed);
+        if let (Some(left), State::Freed(sum)) = (left, &current.state)
+            && let Some(from_save_to) = self.save_to(&left.path).map(str::to_owned)
+        {
+            let carry = Action::Carry { from: left.path, from_save_to, bytes: sum.bytes };
+            self.add_errand(Errand::new(path, number, carry), at);
+        }
+        if is_saved_here || current.owed_at.is_some() {
+            self.saving.arrived_at = at;
+        }
+        entry
     }
 
     /// Removes a name. What is committed under it and not saved yet is kept until it is, unless it is
@@ -137,11 +105,138 @@ impl Shard {
         is_by_writer: bool,
         output: &mut Output,
     ) {
+        if !self.keeps_debts() {
+            return self.remove_in_edition_1(dir, name, is_by_writer, output);
+        }
+        if let Ok(entry) = self.entry(dir, name) {
+            let mut left = self.entry_leaving(dir, name, entry.clone(), output.version);
+            if let Kind::File(File { current, .. }) = &mut left.kind
+                && (is_by_writer || matches!(current.state, State::Freed(_)))
+            {
+                current.owed_at = None;
+            }
+            if left != entry {
+                self.put(dir, name, Some(left), output);
+            }
+        }
+        self.replace(dir, name, None, output);
+    }
+
+    /// Keeps a generation of `entry` that has just lost its name, if it is owed under a path that it
+    /// has left. Says whether it did.
+    pub(super) fn keep_if_owed(
+        &mut self,
+        dir: DirId,
+        entry: &Entry,
+        gone: &Generation,
+        output: &mut Output,
+    ) -> bool {
+        let owed_at = gone.owed_at.as_ref().filter(|_| matches!(gone.state, State::Committed(_)));
+        let Some(owed_at) =
+            owed_at.filter(|it| dir != self.nameless() && self.save_to(&it.path).is_some())
+        else {
+            return false;
+        };
+        let name = [&owed_at.path[..], format!(" (deleted, {})", gone.id).as_bytes()].concat();
+        let meta = gone.former.as_ref().map_or(entry.meta, |former| former.meta);
+        let current = Generation { saved: true, brought: Vec::new(), former: None, ..gone.clone() };
+        let kind = Kind::File(File { current, previous: None });
+        let nameless = self.make_nameless();
+        self.put(nameless, &name[..].into(), Some(Entry { kind, meta, ..entry.clone() }), output);
+        true
+    }
+
+    /// Strikes off what is owed of a generation. One without a name then goes.
+    pub(super) fn settle(&mut self, id: GenId, output: &mut Output) {
+        let Some((dir, name, _)) = self.place(id) else { return };
+        self.edit(id, output, |generation| generation.saved |= generation.owed_at.take().is_none());
+        if dir == self.nameless() {
+            self.replace(dir, &name, None, output);
+        }
+    }
+
+    /// A file whose mode or time has changed is owed again.
+    pub(super) fn owe_again(&self, entry: &mut Entry) {
+        if let Kind::File(File { current, .. }) = &mut entry.kind
+            && matches!(current.state, State::Committed(_))
+            && self.keeps_debts()
+        {
+            current.saved = false;
+        }
+    }
+
+    /// Follows a change of rules. What they send to another folder is owed there.
+    pub(super) fn follow_targets(&mut self, old: &Pipeline, output: &mut Output) {
+        let new = self.rules.pipeline.clone();
+        self.saving.targets.retain(|save_to, mount_point| {
+            mount_point.clear();
+            new.targets().contains(&save_to[..])
+        });
+        if !self.keeps_debts() || saves_alike(old, &new) {
+            return self.drop_all_settled(output);
+        }
+        self.reindex();
+        self.drop_all_settled(output);
+        self.redirect_errands(&new);
+        let is_sent_anew =
+            |path: &[u8]| new.save_to(path).is_some_and(|it| old.save_to(path) != Some(it));
+        for id in Vec::from_iter(self.dirs.keys().copied()) {
+            let (info, entries) = (self.dirs[&id].info.clone(), self.dirs[&id].entries.clone());
+            if !info.exists || !new.saves_within(&info.path) {
+                continue;
+            }
+            if is_sent_anew(&info.path) {
+                self.owe_folder(id, output.version);
+            }
+            let first_change = output.changes.len();
+            let mut has_changed = false;
+            for (name, mut entry) in entries.whole().iter() {
+                if !is_sent_anew(&info.path.join(&name)) {
+                    continue;
+                }
+                self.owe_link(&info, &name, &entry, output.version);
+                if entry.file().is_some_and(|it| it.current.saved) && !self.is_leaving(id, &name) {
+                    self.owe_again(&mut entry);
+                    self.put(id, &name, Some(entry), output);
+                    output.changes.truncate(first_change);
+                    has_changed = true;
+                }
+            }
+            if has_changed {
+                self.publish_whole(id, first_change, output);
+            }
+        }
+    }
+
+    /// Drops the deleted files that no rule asks to be saved any more.
+    fn drop_all_settled(&mut self, output: &mut Output) {
+        let entries = self.dirs.get(&self.nameless()).map(|dir| dir.entries.clone());
+        for (name, _) in entries.iter().flat_map(|entries| entries.iter()) {
+            self.drop_if_settled(&name, output);
+        }
+    }
+
+    pub(super) fn drop_if_settled(&mut self, name: &Name, output: &mut Output) {
+        if let Ok(entry) = self.entry(self.nameless(), name)
+            && entry.file().is_none_or(|file| self.debt_of(file.current.id).is_none())
+        {
+            self.replace(self.nameless(), name, None, output);
+        }
+    }
+
+    /// A deleted file was kept under its path.
+    fn remove_in_edition_1(
+        &mut self,
+        dir: DirId,
+        name: &Name,
+        is_by_writer: bool,
+        output: &mut Output,
+    ) {
         let entry = self.entry(dir, name).ok().filter(|_| self.following.edition > 0);
         let owed = entry.and_then(|entry| {
             let mut generations = entry.generations().skip(is_by_writer.into());
-            let owed = generations.find(|it| self.index.unsaved.contains(&it.id))?.clone();
-            Some((self.path_of(owed.id)?, owed, entry.clone()))
+            let owed = generations.find(|it| !it.is_lost() && self.debt_of(it.id).is_some())?;
+            Some((self.path_of(owed.id)?, owed.clone(), entry.clone()))
         });
         let Some((path, owed, entry)) = owed.filter(|_| !self.is_leaving(dir, name)) else {
             return self.replace(dir, name, None, output);
@@ -154,28 +249,11 @@ impl Shard {
         self.replace(nameless, &path, Some(kept), output);
     }
 
-    /// Drops a deleted file that has been saved, or that no rule asks to be saved any more.
-    pub(super) fn drop_if_settled(&mut self, path: &Name, output: &mut Output) {
-        let is_owed = |entry: &Entry| {
-            entry.file().is_some_and(|file| !file.current.saved)
-                && self.rules.pipeline.file_rule(path).is_some_and(|rule| rule.save_to.is_some())
-        };
-        if self.entry(self.nameless(), path).is_ok_and(|entry| !is_owed(&entry)) {
-            self.replace(self.nameless(), path, None, output);
-        }
-    }
-
-    pub(super) fn drop_all_settled(&mut self, output: &mut Output) {
-        let entries = self.dirs.get(&self.nameless()).map(|dir| dir.entries.clone());
-        for (path, _) in entries.iter().flat_map(|entries| entries.iter()) {
-            self.drop_if_settled(&path, output);
-        }
-    }
-
-    /// A deleted file must not be saved over one that has since been committed at its path.
+    /// In edition 1, a commit dropped the deleted file that was kept under its path.
     pub(super) fn supersede(&mut self, dir: DirId, name: &Name, output: &mut Output) {
         let nameless = self.nameless();
-        if self.dirs.get(&nameless).is_some_and(|dir| !dir.entries.is_empty())
+        if !self.keeps_debts()
+            && self.dirs.get(&nameless).is_some_and(|dir| !dir.entries.is_empty())
             && let Ok(Entry { kind: Kind::File(file), .. }) = self.entry(dir, name)
             && matches!(file.current.state, State::Committed(_))
             && let Some(path) = self.path_of(file.current.id)
@@ -184,25 +262,20 @@ impl Shard {
             self.replace(nameless, &path, None, output);
         }
     }
+}
 
-    pub fn unsaved(&self, top: &Name) -> Unsaved {
-        let within = |&id: &GenId| Some((id, self.path_of(id).filter(|path| path.is_within(top))?));
-        let errands = self.errands.0.values().filter(|errand| errand.path.is_within(top));
-        let mut deleted =
-            self.dirs.get(&self.nameless()).into_iter().flat_map(|it| it.entries.iter());
-        let is_lost = |entry: &Entry| entry.generations().any(crate::Generation::is_lost);
-        let is_owed = |(id, path): &(GenId, Name)| {
-            self.generation(*id).is_some_and(|generation| !generation.saved)
-                && self.rules.pipeline.file_rule(path).is_some_and(|rule| rule.save_to.is_some())
-        };
-        let named = self.index.lost.iter().filter_map(within).find(is_owed).map(|it| it.1);
-        Unsaved {
-            files: self.index.unsaved.iter().filter_map(within).take(MAX_LISTED).collect(),
-            others: (errands.count() + self.moves.open.len() + self.transfers.open_count()) as u64,
-            lost: deleted
-                .find(|(path, it)| path.is_within(top) && is_lost(it))
-                .map(|it| it.0)
-                .or(named),
-        }
+/// Whether every path is saved to the same folder under both.
+fn saves_alike(one: &Pipeline, other: &Pipeline) -> bool {
+    let [one, other] = [one, other].map(|pipeline| {
+        let rules = pipeline.files.iter().filter(|_| !pipeline.targets().is_empty());
+        Vec::from_iter(rules.map(|rule| (&rule.path, &rule.save_to)))
+    });
+    one == other
+}
+
+fn each_generation(entry: &mut Entry, mut change: impl FnMut(&mut Generation)) {
+    if let Kind::File(File { current, previous }) = &mut entry.kind {
+        change(current);
+        previous.as_deref_mut().into_iter().chain(&mut current.brought).for_each(change);
     }
 }

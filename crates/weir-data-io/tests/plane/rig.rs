@@ -98,6 +98,7 @@ impl Catalog for View {
                 joiners: Vec::new(),
                 signature: None,
                 outdated: Vec::new(),
+                owed_at: None,
                 former: None,
                 brought: Vec::new(),
             }

@@ -27,8 +27,8 @@ impl GrowingFile {
 
     async fn log_now(&self, table: &Arc<GrowingFiles>, decided: Ending) {
         let logged = match decided {
-            Ok(()) => match self.commit(table).await {
-                Ok(()) => Ok(()),
+            Ok(()) => match self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await {
+                Ok(_) => Ok(()),
                 Err(Refusal::NotFound) => {
                     self.delete();
                     Ok(())
@@ -56,14 +56,6 @@ impl GrowingFile {
         let (file, path, bytes) = (self.id, self.named.path().to_string(), self.len());
         table.events.tell(FileEvent::Ended { file, path, bytes, failure });
         self.logged(table, logged);
-    }
-
-    async fn commit(&self, table: &GrowingFiles) -> Result<(), Refusal> {
-        if let Some(task) = self.first_task().filter(|_| !self.is_deleted()) {
-            let (path, inode) = (self.named.path(), self.named.inode);
-            Box::pin(task.identity.announce(&table.node, &path, inode)).await?;
-        }
-        self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await.map(drop)
     }
 
     /// Lets a task's retries start clean, should the file fail. A program outside `weir run` has no

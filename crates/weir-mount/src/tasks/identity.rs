@@ -6,10 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use weir_core::{
-    Attempt, Author, DirId, Ending, Entry, File, Launch, MAX_OUTPUTS, Name, Refusal, Started,
-    State, StepState, digest,
+    Attempt, DirId, Ending, Entry, File, Launch, MAX_OUTPUTS, Name, Started, StepState, digest,
 };
-use weir_node::Node;
 
 use crate::files::named::NamedFile;
 use crate::tasks::made::Made;
@@ -100,23 +98,6 @@ impl Identity {
     pub fn false_sight(&self, has_written: bool) -> Option<Name> {
         let is_other = self.has_peers || has_written && self.outputs.lock().mended.is_empty();
         self.shown.lock().keys().next().filter(|_| is_other).cloned()
-    }
-
-    /// Comes before one of its files is committed at `path`, or is renamed to there.
-    pub async fn announce(&self, node: &Node, path: &Name, inode: u64) -> Result<(), Refusal> {
-        if self.made.names.lock().others.is_empty() || node.save_to(path).is_none() {
-            return Ok(());
-        }
-        let is_own = |entry: &Entry| match entry.file().map(|file| &file.current) {
-            Some(file) if file.state == State::Growing => {
-                Some(file.id.home) == node.incarnation()
-                    && file.author == self.attempt.map(Author::Task)
-            }
-            // It may be in the log a moment before the task hears of it.
-            _ => self.made.has(entry) || self.made.names.lock().announced.contains(&entry.inode),
-        };
-        self.made.note_announced(inode);
-        self.made.versions.lock().await.announce(node, (path, inode), is_own).await
     }
 
     pub fn wrote(&self, named: &Arc<NamedFile>) {

@@ -1,13 +1,12 @@
-//! The names that a task has made, for `save_to`.
+//! The names that a task has made or removed, for `save_to`.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use weir_core::{Entry, GenId, Name};
+use weir_core::{DirId, Entry, Errand, GenId, Name};
 
 use crate::files::named::NamedFile;
-use crate::tasks::versions::Versions;
 
 /// Beyond this many of a kind, a task's names are treated like another task's.
 pub(crate) const REMEMBERED: usize = 1 << 16;
@@ -15,7 +14,6 @@ pub(crate) const REMEMBERED: usize = 1 << 16;
 #[derive(Default)]
 pub(crate) struct Made {
     pub names: Mutex<Names>,
-    pub versions: tokio::sync::Mutex<Versions>,
 }
 
 #[derive(Default)]
@@ -24,19 +22,24 @@ pub(crate) struct Names {
     /// Folders and links, by inode, where the pipeline saves anything.
     pub others: HashMap<u64, Arc<NamedFile>>,
     pub removed_folders: HashSet<Name>,
-    /// The inodes of the files that it has announced.
-    pub announced: HashSet<u64>,
+    /// By the top of each saved folder from which it has taken other tasks' names.
+    pub thinned: HashMap<DirId, Thinned>,
+    pub thinned_names: usize,
+}
+
+/// A saved folder that a task may be changing in place.
+#[derive(Default)]
+pub(crate) struct Thinned {
+    /// Whether one of the names that went was a file of the folder's maker.
+    pub had_makers_file: bool,
+    /// What takes those names out of its copy.
+    pub errands: Vec<Errand>,
 }
 
 impl Made {
     pub fn wrote(&self, generation: GenId) {
         let files = &mut self.names.lock().files;
         files.extend((files.len() < REMEMBERED).then_some(generation));
-    }
-
-    pub fn note_announced(&self, inode: u64) {
-        let announced = &mut self.names.lock().announced;
-        announced.extend((announced.len() < REMEMBERED).then_some(inode));
     }
 
     /// Whether the task made this folder or link, or wrote this file and has seen it end.

@@ -6,5 +6,4 @@ pub mod made;
 pub mod stale;
 pub mod task;
 pub mod totals;
-pub mod versions;
 pub mod views;

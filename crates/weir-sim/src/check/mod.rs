@@ -213,8 +213,8 @@ impl Ledger {
                     self.edit(id, |record| _ = record.read_by.insert(step.clone()));
                 }
             }
-            ShardOp::MarkSaved { generation, .. } => {
-                self.edit(*generation, |it| it.is_saved = true)
+            ShardOp::Saving(weir_core::SavingOp::Report { saved, .. }) => {
+                saved.iter().for_each(|&(id, _)| self.edit(id, |it| it.is_saved = true))
             }
             _ => {}
         }

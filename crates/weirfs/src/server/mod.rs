@@ -8,6 +8,7 @@ mod metrics;
 mod metrics_port;
 mod options;
 pub mod record;
+mod saved;
 mod tasks;
 mod trees;
 mod vitals;

@@ -22,21 +22,17 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 const RESTORED_AT_ONCE: usize = 64;
 
 impl Server {
-    /// With `saved`, the top of the mount stands for all that is committed by now.
     pub(super) async fn wait(
         &self,
         path: &Name,
         saved: bool,
         caller: Option<Attempt>,
     ) -> Result<()> {
-        if !saved || !(self.is_deleted_for_saving(path).await? || path.is_empty()) {
-            weir_node::awaiting::await_commit(&self.node, path).await?;
-            self.await_folder(path, caller).await?;
+        if saved {
+            return self.wait_saved(path, caller).await;
         }
-        if saved && let Err(lost) = self.node.await_saved(path).await {
-            bail!("the nodes that held {lost} were lost before they had saved it");
-        }
-        Ok(())
+        weir_node::awaiting::await_commit(&self.node, path).await?;
+        self.await_folder(path, caller).await
     }
 
     /// For a directory that has no rule of its own: waits until the task that made it has ended,
@@ -95,28 +91,6 @@ impl Server {
         Ok(!is_growing)
     }
 
-    /// Whether what was at `path` has been deleted, and is or will be in its `save_to` folder.
-    async fn is_deleted_for_saving(&self, path: &Name) -> Result<bool> {
-        let pipeline = self.node.pipeline();
-        let folders: Vec<_> = (pipeline.files.iter())
-            .filter(|rule| {
-                path.is_empty() || rule.path.matches(path) || rule.path.can_match_below(path)
-            })
-            .filter_map(|rule| rule.save_to.clone())
-            .collect();
-        ensure!(!folders.is_empty(), "no rule gives it a save_to folder");
-        if self.node.resolve(path, true).await.is_ok() {
-            return Ok(false);
-        }
-        let unsaved = self.node.unsaved(path).await;
-        let mut is_there = unsaved.iter().any(|it| !it.files.is_empty() || it.lost.is_some());
-        for folder in folders {
-            let saved = std::path::Path::new(&folder).join(paths::as_path(path));
-            is_there = is_there || tokio::fs::symlink_metadata(saved).await.is_ok();
-        }
-        Ok(is_there)
-    }
-
     /// Undoes what failed tasks did to a file or to a folder's files. The files and empty folders that
     /// those same tasks had added go too.
     pub(super) async fn restore(&self, top: &Name) -> Result<Restored> {
@@ -173,7 +147,14 @@ impl Server {
     /// Counts the names that it removed.
     pub(super) async fn remove(&self, path: &Name, recursive: bool) -> Result<u64> {
         ensure!(!path.is_empty(), "it is the top of the mount; name what is in it");
-        let (dir, Entry { kind, .. }) = self.node.resolve(path, true).await?;
+        self.node.finish_moves().await?;
+        let (dir, Entry { kind, .. }) = match self.node.resolve(path, true).await {
+            Ok(found) => found,
+            Err(missing) => match self.node.give_up_lost(path).await? {
+                0 => return Err(missing.into()),
+                count => return Ok(count),
+            },
+        };
         let name = Name::from(path.split().1);
         let Kind::Dir(child) = kind else {
             self.node.call(Request::Shard(dir.shard(), ShardOp::Unlink { dir, name })).await?;

@@ -39,6 +39,9 @@ pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
     let removed = call.fs.node.rmdir(place.dir, place.name.clone());
     let removed = call.logged(&place.path, removed).await?;
     removed.map_err(|refusal| Why::from(refusal).at(&place.path))?;
+    if let Some(entry) = &entry {
+        saving::note_thinned(call, &place, &place.path, entry).await?;
+    }
     deleted(call, &place, entry).await
 }
 
@@ -53,8 +56,11 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     };
     let has_sequel = |entry: &Entry| {
         entry.generations().any(|generation| !generation.twins.is_empty())
-            || is_own && call.fs.node.save_to(&place.path).is_some()
+            || saving::may_withdraw(call, &place, entry)
     };
+    if let Some(entry) = &entry {
+        saving::note_thinned(call, &place, &place.path, entry).await?;
+    }
     match entry {
         Some(entry) if process.removals.is_emptying(place.dir) && !has_sequel(&entry) => {
             let turn = call.wait(&place.path, Awaited::Cluster, process.removals.place()).await?;

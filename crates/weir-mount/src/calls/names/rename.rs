@@ -34,7 +34,6 @@ pub(crate) async fn rename(
     if hold.as_ref().is_some_and(|hold| !may_change_rule(call, hold.growing(), &from.path)) {
         return Err(Why::OfOtherStep.at(&from.path));
     }
-    let tree = saving::will_move(call, &from.path, &to.path, &entry, replaced.as_ref()).await?;
     let mut terms = call.terms(&to.path);
     let current = entry.file().map(|file| &file.current);
     if let Some(of) = current.filter(|_| hold.is_none())
@@ -51,7 +50,7 @@ pub(crate) async fn rename(
         remove::removed(call, &to, &replaced).await;
     }
     if from != to {
-        saving::moved(call, &from.path, &to.path, &tree).await?;
+        saving::moved(call, &from, &to, &entry).await?;
     }
     if let Kind::Dir(_) = entry.kind {
         // The kernel moves its node id too.

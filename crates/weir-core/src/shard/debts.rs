@@ -1,0 +1,347 @@
+//! What the saver asks of a shard, and tells it.
+//!
+//! A path's debts may be in several shards, since its directory may have been replaced by another.
+//! So a directory that comes to a saved path takes a *number* from the [`ERRANDS_SHARD`], and debts are
+//! ranked by their directory's.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::Shard;
+use super::errands::{Action, Errand, ErrandId, Seen};
+use super::index::{Owing, target_key};
+use crate::output::Output;
+use crate::{
+    Answer, DirId, GenId, Generation, Incarnation, Meta, Name, Outcome, OwedAt, Refusal, Request,
+    ShardId, ShardOp,
+};
+
+/// The shard whose leader is the saver. It gives the numbers, and holds tasks' errands.
+pub const ERRANDS_SHARD: ShardId = ShardId(0);
+/// How many files, and how many errands, a shard lists at a time.
+const MOST_LISTED: usize = 2048;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SavingOp {
+    /// Answered with [`Outcome::Numbers`]: one that is greater than all before.
+    TakeNumber,
+    /// Gives its number to a directory that no name leads to yet.
+    Number {
+        dir: DirId,
+        number: u64,
+    },
+    /// Runs the second half of a `mkdir`, and adds the errand if that succeeds.
+    Link(Box<(ShardOp, Errand)>),
+    Add(Vec<Errand>),
+    /// What is saved at this new folder's path is an earlier version.
+    MakeSure {
+        path: Name,
+        number: u64,
+    },
+    /// What a round has done. A file counts only if its entry still has that version.
+    Report {
+        save_to: String,
+        saved: Vec<(GenId, u64)>,
+        done: Vec<ErrandId>,
+    },
+    /// It counts only as the next review. Names are given by their digests.
+    Review {
+        id: ErrandId,
+        seen: Seen,
+        listed: Vec<u64>,
+        joined: Vec<u64>,
+    },
+    /// Something newer is saved at this unreadable file's path, so it is to be saved aside.
+    Overtake(GenId),
+    /// Its own writer has taken it from this path, so it is not owed there.
+    Forgive(GenId, Name),
+    /// The operator gives up the deleted files at or below this path that have no holder. Answered
+    /// with [`Outcome::Cleared`].
+    GiveUp(Name),
+    /// This folder exists, on the file system that is mounted there.
+    Reached {
+        save_to: String,
+        mount_point: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SavingQuery {
+    /// For the [`ERRANDS_SHARD`], whose leader it tells that there is work.
+    Call,
+    /// Answered with [`Outcome::Debts`].
+    Debts { save_to: String },
+    /// Answered with [`Outcome::Numbers`]: the digests of the names that a new folder found saved.
+    Earlier(ErrandId),
+    /// Answered with [`Outcome::Unsaved`].
+    Unsaved { top: Name },
+}
+
+/// The first of a shard's debts to one folder.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Debts {
+    pub files: Vec<OwedFile>,
+    pub errands: Vec<(ErrandId, Errand)>,
+    /// Some of this rank or above are left out.
+    pub horizon: Option<Rank>,
+    /// Whether a directory's rename is half done, which may bring more.
+    pub has_moves: bool,
+    /// From [`SavingOp::Reached`]. It is empty if the rules have changed since.
+    pub mount_point: Option<String>,
+}
+
+/// A debt's directory's number, and then its kind. At one path, a lower rank goes first.
+pub type Rank = (u64, u8);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OwedFile {
+    pub path: Name,
+    pub number: u64,
+    /// The version at which it left that path, unless it is still there.
+    pub left_at: Option<u64>,
+    pub is_overtaken: bool,
+    pub dir: DirId,
+    pub inode: u64,
+    /// Its entry's.
+    pub version: u64,
+    pub meta: Meta,
+    pub generation: Generation,
+}
+
+/// What a shard has yet to save at or below a path.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Unsaved {
+    /// Whether there is a file with a holder, or an errand.
+    pub is_owed: bool,
+    /// A file that has no holder, and whether it has been deleted.
+    pub lost: Option<(Name, bool)>,
+    /// The renames of directories that are half done, anywhere.
+    pub moves: Vec<(DirId, Name)>,
+    /// The version at which a rename last brought a debt.
+    pub arrived_at: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Saving {
+    /// See [`SavingQuery::Earlier`].
+    pub(super) earlier: BTreeMap<ErrandId, BTreeSet<u64>>,
+    /// The mount point of each folder that has been reached.
+    pub(super) targets: BTreeMap<String, String>,
+    pub(super) arrived_at: u64,
+}
+
+/// A number for a directory that is coming to a saved path, with `call` to make the request.
+pub async fn take_number<F: Future<Output = Answer>>(
+    call: impl Fn(Request) -> F,
+) -> Result<u64, Refusal> {
+    match call(Request::Shard(ERRANDS_SHARD, ShardOp::Saving(SavingOp::TakeNumber))).await? {
+        Outcome::Numbers(numbers) if let [number] = numbers[..] => Ok(number),
+        _ => Err(Refusal::Invalid("the catalog gave no number".into())),
+    }
+}
+
+impl Saving {
+    pub fn heap_bytes(&self) -> usize {
+        self.earlier.values().map(|names| 24 * names.len()).sum()
+    }
+}
+
+impl OwedFile {
+    pub fn rank(&self) -> Rank {
+        (self.number, if self.left_at.is_some() { 1 } else { 3 })
+    }
+}
+
+impl Errand {
+    pub fn rank(&self) -> Rank {
+        match self.action {
+            Action::NewFolder(_) => (self.number, 0),
+            // These may have to wait for any other debt.
+            Action::Withdraw { .. } | Action::WithdrawFolder | Action::WithdrawLink { .. } => {
+                (u64::MAX, 2)
+            }
+            _ => (self.number, 2),
+        }
+    }
+}
+
+impl Shard {
+    pub(super) fn apply_saving(
+        &mut self,
+        sender: Option<Incarnation>,
+        op: SavingOp,
+        output: &mut Output,
+    ) -> Answer {
+        match op {
+            SavingOp::TakeNumber => return Ok(Outcome::Numbers(vec![output.version])),
+            SavingOp::Number { dir, number } => {
+                if let Some(empty) = self.dirs.get_mut(&dir).filter(|it| it.entries.is_empty()) {
+                    empty.info.number = number;
+                    self.touched.push(dir);
+                }
+            }
+            SavingOp::Link(parts) => {
+                let linked = self.dispatch(sender, parts.0, output)?;
+                self.add_errand(parts.1, output.version);
+                return Ok(linked);
+            }
+            SavingOp::Add(errands) => {
+                errands.into_iter().for_each(|errand| self.add_errand(errand, output.version))
+            }
+            SavingOp::MakeSure { path, number } => {
+                let is_it = |errand: &&mut Errand| errand.number == number && errand.path == path;
+                for errand in self.errands.0.values_mut().rev().filter(is_it) {
+                    if let Action::NewFolder(folder) = &mut errand.action {
+                        folder.is_sure = true;
+                    }
+                }
+            }
+            SavingOp::Report { save_to, saved, done } => self.report(&save_to, saved, done, output),
+            SavingOp::Review { id, seen, listed, joined } => {
+                if let Some(Errand { action: Action::NewFolder(folder), .. }) =
+                    self.errands.0.get_mut(&id)
+                    && folder.seen.reviews + 1 == seen.reviews
+                {
+                    folder.seen = seen;
+                    let earlier = self.saving.earlier.entry(id).or_default();
+                    earlier.extend(listed);
+                    joined.iter().for_each(|name| _ = earlier.remove(name));
+                }
+            }
+            SavingOp::Overtake(id) => {
+                if let Some(OwedFile { path, number, left_at: Some(left_at), .. }) = self.owed(id) {
+                    let owed_at = OwedAt { path, number, left_at, is_overtaken: true };
+                    self.edit(id, output, |generation| generation.owed_at = Some(owed_at.into()));
+                }
+            }
+            SavingOp::Forgive(id, path) => {
+                if self.owed(id).is_some_and(|it| it.left_at.is_some() && it.path == path) {
+                    self.settle(id, output);
+                }
+            }
+            SavingOp::GiveUp(top) => {
+                let lost = self.lost_debts().filter(|it| it.left_at.is_some());
+                let lost = Vec::from_iter(lost.filter(|it| it.path.is_within(&top)));
+                lost.iter().for_each(|file| self.settle(file.generation.id, output));
+                return Ok(Outcome::Cleared { count: lost.len() as u64, subdirs: None });
+            }
+            SavingOp::Reached { save_to, mount_point } => {
+                self.saving.targets.insert(save_to, mount_point);
+            }
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn report(
+        &mut self,
+        save_to: &str,
+        saved: Vec<(GenId, u64)>,
+        done: Vec<ErrandId>,
+        output: &mut Output,
+    ) {
+        for id in done {
+            if self.errands.0.get(&id).is_some_and(|errand| errand.save_to == save_to) {
+                self.errands.0.remove(&id);
+                self.saving.earlier.remove(&id);
+            }
+        }
+        for (id, version) in saved {
+            let debt = self.debt_of(id).filter(|_| self.elsewhere(id).is_none());
+            if debt.is_some_and(|(_, entry, it)| entry.version == version && it.save_to == save_to)
+            {
+                self.settle(id, output);
+            }
+        }
+    }
+
+    pub fn answer_saver(&self, query: &SavingQuery) -> Outcome {
+        match query {
+            SavingQuery::Call => Outcome::Done,
+            SavingQuery::Debts { save_to } => Outcome::Debts(Box::new(self.debts(save_to))),
+            SavingQuery::Earlier(id) => Outcome::Numbers(
+                self.saving.earlier.get(id).into_iter().flatten().copied().collect(),
+            ),
+            SavingQuery::Unsaved { top } => Outcome::Unsaved(self.unsaved(top)),
+        }
+    }
+
+    /// Whether the saver has anything to do here.
+    pub(super) fn needs_saver(&self) -> bool {
+        self.index.unsaved.first().is_some_and(|first| !first.is_lost)
+            || self.errands.0.values().any(|errand| !errand.is_dormant())
+    }
+
+    /// What counts as unsaved beside files.
+    pub(super) fn other_debts(&self) -> usize {
+        self.moves.open.len() + self.errands.0.values().filter(|errand| errand.is_owed()).count()
+    }
+
+    fn owed(&self, id: GenId) -> Option<OwedFile> {
+        let (dir, entry, debt) = self.debt_of(id)?;
+        let generation = entry.generation(id)?.clone();
+        Some(OwedFile {
+            path: debt.path,
+            number: debt.number,
+            left_at: debt.left_at,
+            is_overtaken: debt.is_overtaken,
+            dir,
+            inode: entry.inode,
+            version: entry.version,
+            meta: generation.former.as_ref().map_or(entry.meta, |former| former.meta),
+            generation,
+        })
+    }
+
+    fn lost_debts(&self) -> impl Iterator<Item = OwedFile> {
+        let lost = self.index.unsaved.range(Owing::first(true, 0)..);
+        lost.filter_map(|owing| self.owed(owing.id))
+    }
+
+    fn debts(&self, save_to: &str) -> Debts {
+        let target = target_key(save_to);
+        let owing = |is_lost| {
+            let from_first = self.index.unsaved.range(Owing::first(is_lost, target)..);
+            from_first.take_while(move |it| (it.is_lost, it.target) == (is_lost, target))
+        };
+        let mut files =
+            Vec::from_iter(owing(false).filter_map(|it| self.owed(it.id)).take(MOST_LISTED));
+        let files_end = files.get(MOST_LISTED - 1).map(OwedFile::rank);
+        let deleted = owing(true).filter(|it| it.left_at != u64::MAX);
+        files.extend(deleted.filter_map(|it| self.owed(it.id)));
+
+        let errands = self.errands.0.iter().filter(|(_, errand)| errand.save_to == save_to);
+        let (dormant, mut errands): (Vec<_>, Vec<_>) = errands.partition(|(_, errand)| {
+            matches!(errand.action, Action::NewFolder(folder) if folder.seen.reviews > 0)
+        });
+        errands.sort_by_key(|(_, errand)| errand.rank());
+        errands.truncate(MOST_LISTED);
+        let errands_end = errands.get(MOST_LISTED - 1).map(|(_, errand)| errand.rank());
+        Debts {
+            files,
+            errands: errands.into_iter().chain(dormant).map(|(&id, it)| (id, it.clone())).collect(),
+            horizon: files_end.into_iter().chain(errands_end).min(),
+            has_moves: !self.moves.open.is_empty(),
+            mount_point: self.saving.targets.get(save_to).cloned(),
+        }
+    }
+
+    fn unsaved(&self, top: &Name) -> Unsaved {
+        // One that is owed under a path that it has left may be owed under its own as well.
+        let is_within = |file: &OwedFile| {
+            file.path.is_within(top)
+                || !file.generation.saved
+                    && (self.path_of(file.generation.id))
+                        .is_some_and(|it| it.is_within(top) && self.save_to(&it).is_some())
+        };
+        let held = self.index.unsaved.range(..Owing::first(true, 0));
+        let mut errands = self.errands.0.values().filter(|errand| errand.is_owed());
+        Unsaved {
+            is_owed: errands.any(|errand| errand.path.is_within(top))
+                || held.filter_map(|it| self.owed(it.id)).any(|file| is_within(&file)),
+            lost: self.lost_debts().find(is_within).map(|it| (it.path, it.left_at.is_some())),
+            moves: self.moves.open.keys().cloned().collect(),
+            arrived_at: self.saving.arrived_at,
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! What a shard owes to `save_to` beside copies of files: links, empty folders, names to take back,
+//! and folders that may be a new version of a saved one.
+//!
+//! An errand is in the shard whose entry gave rise to it, or in the [`ERRANDS_SHARD`](super::ERRANDS_SHARD)
+//! if a task did.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use weir_rules::Pipeline;
+
+use super::Shard;
+use crate::{Attempt, DirId, DirInfo, Entry, GenId, Generation, Kind, Name, Refusal, Sum};
+
+/// How many errands a log of edition 1 could hold.
+const MOST_IN_EDITION_1: usize = 1 << 16;
+/// About what an errand takes in memory.
+const ERRAND_BYTES: usize = 320;
+
+/// Something to do at `path` in a `save_to` folder.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Errand {
+    pub path: Name,
+    /// The shard fills this in, by its rules.
+    pub save_to: String,
+    pub action: Action,
+    /// The [`DirInfo::number`] of the directory that it is in, or that it is about.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub number: u64,
+    /// It is void while the task with this number runs, which brings its own once it succeeds.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub unless_running: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    MakeFolder,
+    MakeLink {
+        target: Name,
+    },
+    /// In logs of edition 1, as is `ReplaceFolder`. Neither is run.
+    WithdrawFile {
+        bytes: u64,
+        mtime_ns: i64,
+    },
+    /// Removes a folder that is empty, unless the mount has that name again.
+    WithdrawFolder,
+    WithdrawLink {
+        target: Name,
+    },
+    ReplaceFolder {
+        if_it_has: Vec<Name>,
+        earlier: Vec<GenId>,
+        at_ns: i64,
+        stays: Vec<Name>,
+        is_alone: bool,
+    },
+    /// Its writer has deleted or renamed this file.
+    Withdraw {
+        generation: GenId,
+        sum: Sum,
+    },
+    /// A task that changed a folder in place has deleted this name.
+    SetAside,
+    /// A freed file has been renamed, so its copy is all that there is to save.
+    Carry {
+        from: Name,
+        from_save_to: String,
+        bytes: u64,
+    },
+    /// A directory has come to this path. It stays open until it is known whether what is saved
+    /// there is an earlier version.
+    NewFolder(NewFolder),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NewFolder {
+    /// The task that made it, whose retries count as its maker too.
+    pub maker: Option<Attempt>,
+    /// Its maker removed the folder that was there, so what is saved is an earlier version.
+    pub is_sure: bool,
+    pub seen: Seen,
+}
+
+/// What the saver has learned of a new folder.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Seen {
+    /// Counts its reviews. The first lists what is saved there, before any of its own names is.
+    pub reviews: u32,
+    /// Names the place where an earlier version is set aside.
+    pub at_ns: i64,
+    /// A rename is bringing its files, so all count as its maker's.
+    pub is_moving: bool,
+    /// Whether any of its names may have been saved.
+    pub has_joined: bool,
+    /// The inode of its first file.
+    pub first: Option<u64>,
+    pub has_two_files: bool,
+    pub has_taken_name: bool,
+}
+
+/// By the version that logged each, and its place in that request.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Errands(pub(super) BTreeMap<ErrandId, Errand>);
+
+pub type ErrandId = (u64, u32);
+
+impl Generation {
+    /// Whether `task` or a retry of it committed this. `None` stands for all programs outside `weir run`.
+    pub fn is_by(&self, task: Option<Attempt>) -> bool {
+        let latest = task.map(|task| Attempt { number: u64::MAX, ..task });
+        match (self.signature, latest) {
+            (Some(signature), Some(latest)) => signature.may_precede(latest),
+            (signature, latest) => {
+                self.state.sum().is_some() && signature.is_none() && latest.is_none()
+            }
+        }
+    }
+}
+
+impl Errand {
+    pub fn new(path: Name, number: u64, action: Action) -> Self {
+        Self { path, save_to: String::new(), action, number, unless_running: None }
+    }
+
+    /// Whether `save_to` is behind until it is run.
+    pub fn is_owed(&self) -> bool {
+        match self.action {
+            Action::NewFolder(folder) => folder.is_sure && folder.seen.has_joined,
+            _ => true,
+        }
+    }
+
+    /// Whether it is a new folder that has been listed, and so needs nothing until more comes.
+    pub fn is_dormant(&self) -> bool {
+        !self.is_owed()
+            && matches!(self.action, Action::NewFolder(it) if it.seen.reviews > 0 && !it.seen.is_moving)
+    }
+}
+
+impl Errands {
+    pub fn heap_bytes(&self) -> usize {
+        self.0.len() * ERRAND_BYTES
+    }
+
+    /// As logs of edition 1 did it.
+    pub fn add(&mut self, errands: Vec<Errand>, version: u64) -> Result<(), Refusal> {
+        if self.0.len() >= MOST_IN_EDITION_1 {
+            return Err(Refusal::Invalid("too many names are waiting to be saved".into()));
+        }
+        self.0.extend((0..).map(|nth| (version, nth)).zip(errands));
+        Ok(())
+    }
+
+    pub fn done(&mut self, ids: &[ErrandId]) {
+        ids.iter().for_each(|id| drop(self.0.remove(id)));
+    }
+}
+
+impl Shard {
+    /// Does nothing if no rule saves its path.
+    pub(super) fn add_errand(&mut self, errand: Errand, version: u64) {
+        let Some(save_to) = self.save_to(&errand.path).map(str::to_owned) else { return };
+        let last = self.errands.0.last_key_value().filter(|(id, _)| id.0 == version);
+        let id = (version, last.map_or(0, |(id, _)| id.1 + 1));
+        self.errands.0.insert(id, Errand { save_to, ..errand });
+    }
+
+    /// Owes a link that has come to a path by other means than its making.
+    pub(super) fn owe_link(&mut self, info: &DirInfo, name: &Name, entry: &Entry, version: u64) {
+        if let Kind::Symlink(link) = &entry.kind {
+            let action = Action::MakeLink { target: link.target.clone() };
+            let errand = Errand::new(info.path.join(name), info.number, action);
+            let unless_running = link.maker.map(|maker| maker.number);
+            self.add_errand(Errand { unless_running, ..errand }, version);
+        }
+    }
+
+    /// Likewise for a directory, if it is empty.
+    pub(super) fn owe_folder(&mut self, id: DirId, version: u64) {
+        if let Some(dir) = self.dirs.get(&id).filter(|dir| dir.entries.is_empty()) {
+            let errand = Errand::new(dir.info.path.clone(), dir.info.number, Action::MakeFolder);
+            let unless_running = dir.info.maker.map(|maker| maker.number);
+            self.add_errand(Errand { unless_running, ..errand }, version);
+        }
+    }
+
+    /// Follows a directory's move to another path.
+    pub(super) fn owe_moved_dir(&mut self, id: DirId, is_empty: bool, version: u64) {
+        let Ok(DirInfo { path, number, maker, .. }) = self.dir(id).map(|dir| dir.info.clone())
+        else {
+            return;
+        };
+        let seen = Seen { is_moving: true, ..Seen::default() };
+        let folder = NewFolder { maker, is_sure: false, seen };
+        self.add_errand(Errand::new(path, number, Action::NewFolder(folder)), version);
+        if is_empty {
+            self.owe_folder(id, version);
+        }
+    }
+
+    /// Sends each errand to the folder that these rules give its path, or drops it.
+    pub(super) fn redirect_errands(&mut self, rules: &Pipeline) {
+        let earlier = &mut self.saving.earlier;
+        self.errands.0.retain(|id, errand| {
+            let save_to = rules.save_to(&errand.path);
+            if save_to != Some(&errand.save_to) {
+                earlier.remove(id);
+                errand.save_to = save_to.unwrap_or_default().to_owned();
+                if let Action::NewFolder(folder) = &mut errand.action {
+                    folder.seen = Seen { is_moving: true, ..Seen::default() };
+                }
+            }
+            save_to.is_some()
+        });
+    }
+}

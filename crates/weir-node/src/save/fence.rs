@@ -1,0 +1,225 @@
+//! The work folder, which lets only one saver at a time change a `save_to` folder.
+//!
+//! A saver makes its own, removes those of the cluster's other savers, and only then asks what is
+//! owed. Whatever it puts in place or takes away is renamed out of or into that folder. So one that
+//! was paused, and has been succeeded, can change nothing.
+
+use std::ffi::CString;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rustix::fs::{self, AtFlags, FileType, Mode, OFlags};
+use rustix::io::Errno;
+
+use crate::wall_ns;
+
+/// Where things are set aside, in a `save_to` folder.
+pub(super) const ASIDE: &str = ".weir-replaced";
+/// Starts the name of a folder of one cluster's work folders.
+pub(super) const WORK: &str = ".weir-saving-";
+/// Ends the name of something in a work folder that is on its way aside.
+const KEPT: &str = ".kept";
+/// Ends the name of the file that says where it is going.
+const BOUND_FOR: &str = ".to";
+/// How often a work folder is emptied while its saver goes on filling it.
+const MOST_SWEEPS: usize = 64;
+
+pub(super) struct Fence {
+    /// The `save_to` folder.
+    pub top: OwnedFd,
+    pub work: OwnedFd,
+    all_work: OwnedFd,
+    names: [String; 2],
+    last_item: AtomicU64,
+}
+
+impl Fence {
+    pub fn raise(top: OwnedFd, cluster: u64) -> io::Result<Self> {
+        let names = [format!("{WORK}{cluster:016x}"), format!("{:016x}", crate::random::random())];
+        unless(Errno::EXIST, fs::mkdirat(&top, &names[0], Mode::RWXU))?;
+        let all_work = open_dir(&top, names[0].as_bytes())?;
+        fs::mkdirat(&all_work, &names[1], Mode::RWXU)?;
+        let work = open_dir(&all_work, names[1].as_bytes())?;
+        let fence = Self { top, work, all_work, names, last_item: AtomicU64::new(0) };
+        for other in list(&fence.all_work)? {
+            if other.as_bytes() != fence.names[1].as_bytes() {
+                fence.remove_work(other.as_bytes())?;
+            }
+        }
+        Ok(fence)
+    }
+
+    /// Fails if another saver has taken over since it was raised.
+    pub fn lower(&self) -> io::Result<()> {
+        let was_up = self.remove_work(self.names[1].as_bytes())?;
+        // Another saver's folder may be in it.
+        let _ = fs::unlinkat(&self.top, &self.names[0], AtFlags::REMOVEDIR);
+        if was_up { Ok(()) } else { Err(io::Error::other("another node has taken over")) }
+    }
+
+    /// A name that is new in the work folder.
+    pub fn new_name(&self) -> String {
+        self.last_item.fetch_add(1, Relaxed).to_string()
+    }
+
+    /// A file that only its owner can read.
+    pub fn create(&self, name: &str) -> io::Result<File> {
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        Ok(fs::openat(&self.work, name, flags, Mode::RUSR | Mode::WUSR)?.into())
+    }
+
+    /// Comes before a change that is no rename.
+    pub fn check(&self) -> io::Result<()> {
+        Ok(fs::statat(&self.all_work, &self.names[1], AtFlags::SYMLINK_NOFOLLOW).map(drop)?)
+    }
+
+    pub fn remove(&self, dir: impl AsFd, name: &[u8]) -> io::Result<()> {
+        let gone = self.new_name();
+        fs::renameat(dir, name, &self.work, &gone)?;
+        Ok(fs::unlinkat(&self.work, &gone, AtFlags::empty())?)
+    }
+
+    /// Moves `name` to `place` below [`ASIDE`]. If that is cut short, the next saver finishes it.
+    pub fn set_aside(&self, dir: impl AsFd, name: &[u8], place: &[u8]) -> io::Result<()> {
+        let (item, (aside, last)) = (self.new_name(), self.way_aside(place)?);
+        self.create(&format!("{item}{BOUND_FOR}"))?.write_all(place)?;
+        let kept = format!("{item}{KEPT}");
+        fs::renameat(dir, name, &self.work, &kept)?;
+        deliver(&self.work, kept.as_bytes(), &aside, last)
+    }
+
+    /// Makes the folders that lead to `place` below [`ASIDE`], and gives the last with the name in it.
+    pub fn way_aside<'a>(&self, place: &'a [u8]) -> io::Result<(OwnedFd, &'a [u8])> {
+        let mut names = place.split(|&byte| byte == b'/');
+        let last = names.next_back().unwrap_or_default();
+        let aside = enter(&self.top, ASIDE.as_bytes())?;
+        Ok((names.try_fold(aside, enter)?, last))
+    }
+
+    /// False if it was gone.
+    fn remove_work(&self, name: &[u8]) -> io::Result<bool> {
+        for _ in 0..MOST_SWEEPS {
+            let swept = open_dir(&self.all_work, name).and_then(|work| self.sweep(&work));
+            match swept.and_then(|()| Ok(fs::unlinkat(&self.all_work, name, AtFlags::REMOVEDIR)?)) {
+                Ok(()) => return Ok(true),
+                Err(_) if kind_of(&self.all_work, name)?.is_none() => return Ok(false),
+                Err(it)
+                    if matches!(it.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::NotFound) => {}
+                Err(cause) => return Err(cause),
+            }
+        }
+        Err(io::Error::other("another node is still saving there"))
+    }
+
+    fn sweep(&self, work: &OwnedFd) -> io::Result<()> {
+        let (kept, drafts): (Vec<_>, Vec<_>) =
+            list(work)?.into_iter().partition(|name| name.as_bytes().ends_with(KEPT.as_bytes()));
+        for kept in kept {
+            let item = &kept.as_bytes()[..kept.as_bytes().len() - KEPT.len()];
+            let mut place = Vec::new();
+            let told = open_file(work, &[item, BOUND_FOR.as_bytes()].concat());
+            if told.and_then(|mut told| told.read_to_end(&mut place)).unwrap_or(0) == 0 {
+                place = format!("interrupted/{}", wall_ns()).into();
+            }
+            let (aside, last) = self.way_aside(&place)?;
+            deliver(work, kept.as_bytes(), &aside, last)?;
+        }
+        for draft in drafts {
+            unless(Errno::NOENT, fs::unlinkat(work, &draft, AtFlags::empty()))?;
+        }
+        Ok(())
+    }
+}
+
+/// Renames `name` into a folder of things set aside, over nothing.
+pub(super) fn deliver(from: &OwnedFd, name: &[u8], aside: &OwnedFd, to: &[u8]) -> io::Result<()> {
+    let mut free = to.to_vec();
+    while kind_of(aside, &free)?.is_some() {
+        free = [&to[..to.len().min(200)], format!(".{}", wall_ns()).as_bytes()].concat();
+    }
+    fs::renameat(from, name, aside, &free[..])?;
+    Ok(fs::fsync(aside)?)
+}
+
+/// Opens a folder, which is made if need be so that it survives a power cut.
+pub(super) fn enter(parent: impl AsFd, name: &[u8]) -> io::Result<OwnedFd> {
+    if kind_of(&parent, name)?.is_none() {
+        unless(Errno::EXIST, fs::mkdirat(&parent, name, Mode::from_raw_mode(0o777)))?;
+        fs::fsync(&parent)?;
+    }
+    open_dir(parent, name)
+}
+
+/// It follows no link, and nor do the next two.
+pub(super) fn open_dir(parent: impl AsFd, name: &[u8]) -> io::Result<OwnedFd> {
+    if matches!(name, b"" | b"." | b"..") {
+        return Err(io::Error::other("the path leads out of the folder"));
+    }
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    Ok(fs::openat(parent, name, flags, Mode::empty())?)
+}
+
+pub(super) fn open_file(dir: impl AsFd, name: &[u8]) -> io::Result<File> {
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    Ok(fs::openat(dir, name, flags, Mode::empty())?.into())
+}
+
+pub(super) fn kind_of(dir: impl AsFd, name: &[u8]) -> io::Result<Option<FileType>> {
+    let found = unless(Errno::NOENT, fs::statat(dir, name, AtFlags::SYMLINK_NOFOLLOW))?;
+    Ok(found.map(|found| FileType::from_raw_mode(found.st_mode)))
+}
+
+pub(super) fn list(dir: impl AsFd) -> io::Result<Vec<CString>> {
+    let names = fs::Dir::read_from(dir)?.map(|entry| Ok(entry?.file_name().to_owned()));
+    let mut names = names.collect::<io::Result<Vec<_>>>()?;
+    names.retain(|name| !matches!(name.as_bytes(), b"." | b".."));
+    Ok(names)
+}
+
+pub(super) fn unless<T>(errno: Errno, result: Result<T, Errno>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error == errno => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn raise(top: &std::path::Path) -> Fence {
+        Fence::raise(File::open(top).unwrap().into(), 7).unwrap()
+    }
+
+    #[test]
+    fn a_saver_that_has_been_succeeded_changes_nothing() {
+        let top = tempfile::tempdir().unwrap();
+        std::fs::write(top.path().join("a"), "new").unwrap();
+        let paused = raise(top.path());
+        paused.create("draft").unwrap().write_all(b"old").unwrap();
+        raise(top.path()).lower().unwrap();
+
+        assert!(fs::renameat(&paused.work, "draft", &paused.top, "a").is_err());
+        assert!(paused.create("another").is_err());
+        assert!(paused.remove(&paused.top, b"a").is_err());
+        assert!(paused.set_aside(&paused.top, b"a", b"a/1").is_err());
+        assert!(paused.check().is_err() && paused.lower().is_err());
+        assert_eq!(std::fs::read_to_string(top.path().join("a")).unwrap(), "new");
+    }
+
+    #[test]
+    fn what_a_dead_saver_was_setting_aside_gets_there() {
+        let top = tempfile::tempdir().unwrap();
+        let dead = raise(top.path());
+        dead.create("1.to").unwrap().write_all(b"out/a/5").unwrap();
+        dead.create("1.kept").unwrap().write_all(b"old").unwrap();
+        dead.create("2").unwrap();
+        raise(top.path()).lower().unwrap();
+        let kept = top.path().join(".weir-replaced/out/a/5");
+        assert_eq!(std::fs::read_to_string(kept).unwrap(), "old");
+        assert_eq!(std::fs::read_dir(top.path()).unwrap().count(), 1);
+    }
+}

@@ -1,0 +1,218 @@
+//! Which debts must wait for others. A round takes one step at each path, and the next round starts
+//! once the shards have logged it.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use weir_core::{
+    Action, Debts, ERRANDS_SHARD, Errand, ErrandId, GenId, Name, NewFolder, OwedFile, Rank, ShardId,
+};
+
+pub(super) struct Debt {
+    pub shard: ShardId,
+    pub what: What,
+    /// Whether it was owed before the shards were asked, so that all which came before it is listed.
+    pub is_known: bool,
+    /// Whether, beyond that, no shard has left out a debt of a lower rank.
+    pub is_ripe: bool,
+    /// Whether it is the file or link that the mount has at its path.
+    pub is_present: bool,
+}
+
+pub(super) enum What {
+    File(Box<OwedFile>),
+    Errand(ErrandId, Errand),
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) enum Key {
+    File(GenId, Name),
+    Errand(ShardId, ErrandId),
+}
+
+/// By the debts' indexes.
+#[derive(Default)]
+pub(super) struct Order {
+    pub waiting: HashSet<usize>,
+    /// Those in a new folder that has not been listed.
+    pub unlisted: HashSet<usize>,
+    /// The files without a holder that others wait for.
+    pub to_overtake: BTreeSet<usize>,
+    /// Each withdrawal, with a file that is owed at its path.
+    pub contested: BTreeMap<usize, usize>,
+}
+
+/// The shards' answers as one list. `before` is what they owed when they were last asked.
+pub(super) fn merge(answers: Vec<(ShardId, Debts)>, before: &HashSet<Key>) -> Vec<Debt> {
+    let horizon = answers.iter().filter_map(|(_, debts)| debts.horizon).min();
+    let mut merged = Vec::new();
+    for (shard, Debts { files, errands, .. }) in answers {
+        let files = files.into_iter().map(|file| What::File(file.into()));
+        for what in files.chain(errands.into_iter().map(|(id, errand)| What::Errand(id, errand))) {
+            let is_present = matches!(&what, What::File(file) if file.left_at.is_none());
+            let mut debt = Debt { shard, what, is_known: false, is_ripe: false, is_present };
+            debt.is_known = before.contains(&debt.key());
+            debt.is_ripe = debt.is_known && horizon.is_none_or(|horizon| debt.rank() <= horizon);
+            merged.push(debt);
+        }
+    }
+    merged.sort_by_key(Debt::turn);
+    merged
+}
+
+pub(super) fn order(debts: &[Debt]) -> Order {
+    let (at, mut order) = (by_path(debts), Order::default());
+    let above = |path| ancestors(path).filter_map(|path| at.get(path)).flatten().copied();
+    for (index, debt) in debts.iter().enumerate().filter(|(_, debt)| !debt.is_overtaken()) {
+        for other in above(debt.path()).filter(|&other| other != index) {
+            order.consider(debts, index, other);
+            order.consider(debts, other, index);
+        }
+        if let Some(Action::Carry { from, .. }) = debt.action() {
+            order.waiting.extend(above(from).filter(|&other| debt.turn() < debts[other].turn()));
+        }
+    }
+    order
+}
+
+/// The links for which it matters whether the mount still has them.
+pub(super) fn contested_links(debts: &[Debt]) -> BTreeSet<usize> {
+    let at = by_path(debts);
+    let above = |(index, debt): (usize, &Debt)| {
+        let above = ancestors(debt.path()).filter_map(|path| at.get(path)).flatten().copied();
+        Vec::from_iter(above.filter(|&other| other != index))
+    };
+    let is_link = |&index: &usize| matches!(debts[index].action(), Some(Action::MakeLink { .. }));
+    debts.iter().enumerate().flat_map(above).filter(is_link).collect()
+}
+
+fn by_path(debts: &[Debt]) -> BTreeMap<&[u8], Vec<usize>> {
+    let mut at = BTreeMap::<_, Vec<_>>::new();
+    for (index, debt) in debts.iter().enumerate().filter(|(_, debt)| !debt.is_overtaken()) {
+        at.entry(&debt.path()[..]).or_default().push(index);
+    }
+    at
+}
+
+/// From the top down to the path itself.
+pub(super) fn ancestors(path: &Name) -> impl Iterator<Item = &[u8]> {
+    let ends = (0..path.len()).filter(|&end| path[end] == b'/');
+    ends.chain([path.len()]).map(|end| &path[..end])
+}
+
+impl Order {
+    /// For two debts of which one is at or below the other's path.
+    fn consider(&mut self, debts: &[Debt], index: usize, other_index: usize) {
+        let (debt, other) = (&debts[index], &debts[other_index]);
+        if let (Some(&Action::Withdraw { generation, .. }), Some(file)) =
+            (other.action(), debt.file())
+            && debt.path() == other.path()
+            && (!debt.is_lost() || file.generation.id == generation)
+        {
+            self.waiting.extend([index, other_index]);
+            let contested = self.contested.entry(other_index).or_insert(index);
+            if file.generation.id == generation {
+                *contested = index;
+            }
+        } else if must_wait(debt, other) {
+            self.waiting.insert(index);
+            self.unlisted.extend(other.folder().map(|_| index));
+            if other.is_lost() && debt.is_ripe && !debt.is_lost() {
+                self.to_overtake.insert(other_index);
+            }
+        }
+    }
+}
+
+fn must_wait(debt: &Debt, other: &Debt) -> bool {
+    let (path, others_path) = (debt.path(), other.path());
+    let (is_above, is_below) = (others_path.is_within(path), path.is_within(others_path));
+    let is_older = other.rank().0 < debt.rank().0;
+    match (debt.folder(), other.folder()) {
+        (Some(folder), _) if folder.seen.reviews > 0 => false,
+        (_, Some(folder)) if folder.seen.reviews > 0 => false,
+        (Some(_), _) => is_above && is_older && !(other.is_present && is_below),
+        (_, Some(_)) => is_below && !debt.is_withdrawal() && other.rank().0 <= debt.rank().0,
+        _ if debt.is_withdrawal() => is_above && other.turn() < debt.turn() && !other.is_lost(),
+        _ if other.is_withdrawal() => false,
+        // A file or link takes the place of all that is at or below its path.
+        _ if (debt.is_leaf() || is_below) && is_above || other.is_leaf() && is_below => {
+            let top_is_present = |it: &Debt, is_top: bool| it.is_present && is_top;
+            (top_is_present(other, is_below), other.turn())
+                < (top_is_present(debt, is_above), debt.turn())
+        }
+        _ => false,
+    }
+}
+
+impl Debt {
+    pub fn path(&self) -> &Name {
+        match &self.what {
+            What::File(file) => &file.path,
+            What::Errand(_, errand) => &errand.path,
+        }
+    }
+
+    pub fn key(&self) -> Key {
+        match &self.what {
+            What::File(file) => Key::File(file.generation.id, file.path.clone()),
+            What::Errand(id, _) => Key::Errand(self.shard, *id),
+        }
+    }
+
+    pub fn rank(&self) -> Rank {
+        match &self.what {
+            What::File(file) => file.rank(),
+            What::Errand(_, errand) => errand.rank(),
+        }
+    }
+
+    /// Within a rank, the errands that a rename brought come before those of tasks.
+    fn turn(&self) -> (Rank, bool, ErrandId) {
+        match &self.what {
+            What::File(file) => (file.rank(), false, (file.left_at.unwrap_or(u64::MAX), 0)),
+            What::Errand(id, errand) => (errand.rank(), self.shard == ERRANDS_SHARD, *id),
+        }
+    }
+
+    pub fn file(&self) -> Option<&OwedFile> {
+        match &self.what {
+            What::File(file) => Some(file),
+            What::Errand(..) => None,
+        }
+    }
+
+    pub fn errand(&self) -> Option<(ErrandId, &Errand)> {
+        match &self.what {
+            What::File(_) => None,
+            What::Errand(id, errand) => Some((*id, errand)),
+        }
+    }
+
+    pub fn action(&self) -> Option<&Action> {
+        self.errand().map(|(_, errand)| &errand.action)
+    }
+
+    pub fn folder(&self) -> Option<NewFolder> {
+        match self.action() {
+            Some(&Action::NewFolder(folder)) => Some(folder),
+            _ => None,
+        }
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.file().is_some_and(|file| file.generation.is_lost())
+    }
+
+    pub fn is_overtaken(&self) -> bool {
+        self.file().is_some_and(|file| file.is_overtaken)
+    }
+
+    /// Whether it puts a file or a link at its path.
+    pub fn is_leaf(&self) -> bool {
+        matches!(self.action(), None | Some(Action::MakeLink { .. } | Action::Carry { .. }))
+    }
+
+    fn is_withdrawal(&self) -> bool {
+        self.rank().0 == u64::MAX
+    }
+}

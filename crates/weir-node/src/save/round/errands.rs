@@ -1,0 +1,117 @@
+//! A round's errands, other than new folders. Nothing is taken away without a look at the catalog.
+
+use std::collections::BTreeSet;
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use weir_core::{Action, GenId, Kind, Name, Query, Refusal, Request, SavingOp, State};
+
+use super::{Change, Round};
+use crate::save::order::{Debt, Order, contested_links};
+
+const LOOKS_AT_ONCE: usize = 64;
+
+enum Step {
+    Wait,
+    Drop,
+    Make(Change<()>),
+}
+
+impl Round<'_> {
+    /// Ends the errands that a running task will bring again if it succeeds.
+    pub(super) async fn drop_void(&mut self, debts: &mut Vec<Debt>) {
+        let maker = |debt: &Debt| debt.errand()?.1.unless_running;
+        let running = async |number| {
+            let state = self.saver.node.call(Request::Query(Query::Attempt(number))).await;
+            matches!(state, Err(Refusal::Busy { .. })).then_some(number)
+        };
+        let makers = BTreeSet::from_iter(debts.iter().filter_map(maker));
+        let running = join_all(makers.into_iter().map(running)).await;
+        for void in
+            debts.extract_if(.., |debt| maker(debt).is_some() && running.contains(&maker(debt)))
+        {
+            self.finish_errand(&void);
+        }
+    }
+
+    pub(super) async fn find_present_links(&self, debts: &mut [Debt]) {
+        for index in contested_links(debts) {
+            let debt = &mut debts[index];
+            let found =
+                self.saver.node.resolve(debt.path(), true).await.map(|(_, entry)| entry.kind);
+            debt.is_present = matches!(
+                (found, debt.action()),
+                (Ok(Kind::Symlink(link)), Some(Action::MakeLink { target })) if link.target == *target
+            );
+        }
+    }
+
+    /// A withdrawal cancels what is owed of its own file. Any other file at its path cancels it.
+    pub(super) fn end_contests(&mut self, debts: &[Debt], order: &Order) {
+        for (&withdrawal, &file) in &order.contested {
+            let (withdrawal, shard) = (&debts[withdrawal], debts[file].shard);
+            match (withdrawal.action(), debts[file].file()) {
+                _ if !withdrawal.is_known => {}
+                (Some(&Action::Withdraw { generation, .. }), Some(file))
+                    if file.generation.id == generation && file.left_at.is_some() =>
+                {
+                    self.ops.push((shard, SavingOp::Forgive(generation, file.path.clone())))
+                }
+                _ => self.finish_errand(withdrawal),
+            }
+        }
+    }
+
+    pub(super) async fn run_errands(&mut self, due: &[&Debt]) {
+        let errands = Vec::from_iter(due.iter().filter_map(|&debt| Some((debt, debt.action()?))));
+        let steps = Vec::from_iter(errands.iter().map(|(debt, it)| self.step(debt.path(), it)));
+        let steps: Vec<_> = stream::iter(steps).buffered(LOOKS_AT_ONCE).collect().await;
+        let mut changes = Vec::new();
+        for ((debt, _), step) in errands.into_iter().zip(steps) {
+            match step {
+                Step::Wait => {}
+                Step::Drop => self.finish_errand(debt),
+                Step::Make(change) => changes.push((debt, change)),
+            }
+        }
+        for (debt, ()) in self.change(changes).await {
+            self.finish_errand(debt);
+        }
+    }
+
+    async fn step(&self, path: &Name, action: &Action) -> Step {
+        let path = path.clone();
+        Step::Make(match action.clone() {
+            Action::NewFolder(_) => return Step::Wait,
+            Action::WithdrawFile { .. } | Action::ReplaceFolder { .. } => return Step::Drop,
+            Action::MakeFolder => Box::new(move |it| it.make_folder(&path)),
+            Action::MakeLink { target } => Box::new(move |it| it.make_link(&path, &target)),
+            Action::Carry { from, from_save_to, bytes } => {
+                Box::new(move |it| it.carry(&path, (&from_save_to, &from), bytes))
+            }
+            _ if self.has_name(&path).await => return Step::Drop,
+            Action::Withdraw { generation, sum } => match self.why_keep(generation).await {
+                Some(step) => return step,
+                None => Box::new(move |it| it.withdraw(&path, sum)),
+            },
+            Action::WithdrawLink { target } => Box::new(move |it| it.withdraw_link(&path, &target)),
+            Action::WithdrawFolder => Box::new(move |it| it.withdraw_folder(&path)),
+            Action::SetAside => Box::new(move |it| it.retire(&path)),
+        })
+    }
+
+    /// The copy of a renamed file stays until there is one under its new name, or for good if none can
+    /// be made.
+    async fn why_keep(&self, id: GenId) -> Option<Step> {
+        let node = &self.saver.node;
+        let located = node.0.shell.locate(id).await?;
+        let (file, is_saved_there) = (located.generation, node.save_to(&located.path).is_some());
+        match file.state {
+            _ if is_saved_there && file.saved && located.is_current => None,
+            State::Committed(_) if !file.is_lost() => {
+                (is_saved_there && !file.saved).then_some(Step::Wait)
+            }
+            _ => Some(Step::Drop),
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! One round of the saver's work on one `save_to` folder.
+
+mod copies;
+mod errands;
+mod folders;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use futures_util::future::{join_all, try_join_all};
+use tokio::time::Instant;
+use weir_core::{
+    Debts, ERRANDS_SHARD, ErrandId, GenId, Name, Outcome, Query, Request, SavingOp, SavingQuery,
+    ShardId, ShardOp, digest,
+};
+
+use super::fence::Fence;
+use super::order::{Debt, Key, merge, order};
+use super::target::{Target, reach};
+use crate::Node;
+
+/// How many changes are made in one call, which is reported if it is slow.
+const CHANGES_AT_ONCE: usize = 32;
+
+pub(super) struct Saver {
+    node: Node,
+    save_to: String,
+    /// How often each file has failed, so that those which go on failing keep no other from its turn.
+    failed: HashMap<Key, u32>,
+    /// When each listed new folder was last known to exist.
+    seen_at: HashMap<Key, Instant>,
+    has_looked: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Report {
+    pub has_advanced: bool,
+    pub problem: Option<String>,
+}
+
+struct Round<'a> {
+    saver: &'a mut Saver,
+    target: Arc<Target>,
+    /// What the shards are to be told once it is safe on the disk.
+    ops: Vec<(ShardId, SavingOp)>,
+    settled: BTreeMap<ShardId, Settled>,
+    problem: Option<String>,
+}
+
+#[derive(Default)]
+struct Settled {
+    saved: Vec<(GenId, u64)>,
+    done: Vec<ErrandId>,
+}
+
+type Change<T> = Box<dyn FnOnce(&Target) -> io::Result<T> + Send>;
+
+impl Saver {
+    pub fn new(node: Node, save_to: &str) -> Self {
+        let (failed, seen_at) = Default::default();
+        Self { node, save_to: save_to.to_owned(), failed, seen_at, has_looked: false }
+    }
+
+    pub async fn round(&mut self) -> Report {
+        let Ok(answers) = self.ask().await else { return Report::default() };
+        let savers = answers.iter().find(|(shard, _)| *shard == ERRANDS_SHARD);
+        let known = savers.and_then(|(_, debts)| debts.mount_point.clone());
+        let debts = merge(answers, &HashSet::new());
+        let is_idle =
+            |debt: &&Debt| debt.is_lost() || debt.errand().is_some_and(|it| it.1.is_dormant());
+        let Some(first) = debts.iter().find(|debt| !is_idle(debt)) else {
+            // So that a disk which goes before the first copy is missed.
+            if !std::mem::replace(&mut self.has_looked, true) && known.is_none() {
+                drop(self.reach(Some(String::new()), None).await);
+            }
+            return Report::default();
+        };
+        let path = first.path().clone();
+        match self.work(known, &debts).await {
+            Ok(report) => report,
+            Err(cause) => {
+                Report { has_advanced: false, problem: Some(self.problem(&path, &cause)) }
+            }
+        }
+    }
+
+    async fn work(&mut self, known: Option<String>, before: &[Debt]) -> io::Result<Report> {
+        self.reach(known.clone(), known).await?;
+        let (save_to, rules) = (self.save_to.clone(), self.node.pipeline());
+        let cluster = digest(self.node.cluster().fingerprint(), []);
+        let raise = move || {
+            let fence = Fence::raise(File::open(&save_to)?.into(), cluster)?;
+            Ok(Arc::new(Target { fence, save_to, rules, changed: Default::default() }))
+        };
+        let target = self.node.on_target(&self.save_to, raise).await?;
+        let (ops, settled) = Default::default();
+        let mut round = Round { saver: self, target: target.clone(), ops, settled, problem: None };
+        let ran = round.run(before).await;
+        let Round { mut ops, settled, problem, .. } = round;
+        let lower = move || target.sync().and(target.fence.lower());
+        ran.and(self.node.on_target(&self.save_to, lower).await)?;
+
+        for (shard, Settled { saved, done }) in settled {
+            ops.push((shard, SavingOp::Report { save_to: self.save_to.clone(), saved, done }));
+        }
+        let has_advanced = !ops.is_empty();
+        // What is refused is listed again.
+        join_all(ops.into_iter().map(|(shard, op)| self.tell(shard, op))).await;
+        Ok(Report { has_advanced, problem })
+    }
+
+    /// Finds the folder as `expected`, and has its mount point logged unless that is `known`.
+    async fn reach(&self, expected: Option<String>, known: Option<String>) -> io::Result<()> {
+        let (node, save_to) = (self.node.clone(), self.save_to.clone());
+        let find = move || match node.cluster().mount_of(Path::new(&save_to)) {
+            // It would count as safe, and be in memory only.
+            Some(_) => Err(io::Error::other("that is inside a mount of this cluster")),
+            None => reach(Path::new(&save_to), expected.as_deref()),
+        };
+        let mount_point = self.node.on_target(&self.save_to, find).await?;
+        if known.is_none_or(|known| known.is_empty()) {
+            let save_to = self.save_to.clone();
+            self.tell(ERRANDS_SHARD, SavingOp::Reached { save_to, mount_point }).await?;
+        }
+        Ok(())
+    }
+
+    async fn ask(&self) -> io::Result<Vec<(ShardId, Debts)>> {
+        let ask = async |shard| match self
+            .query(shard, SavingQuery::Debts { save_to: self.save_to.clone() })
+            .await?
+        {
+            Outcome::Debts(debts) => Ok((shard, *debts)),
+            _ => Err(io::Error::other("the catalog gave no debts")),
+        };
+        try_join_all(self.node.shards().into_iter().map(ask)).await
+    }
+
+    async fn query(&self, shard: ShardId, query: SavingQuery) -> io::Result<Outcome> {
+        self.node.call(Request::Query(Query::Saving(shard, query))).await.map_err(io::Error::other)
+    }
+
+    async fn tell(&self, shard: ShardId, op: SavingOp) -> io::Result<Outcome> {
+        self.node.call(Request::Shard(shard, ShardOp::Saving(op))).await.map_err(io::Error::other)
+    }
+
+    fn problem(&self, path: &Name, cause: &io::Error) -> String {
+        format!("cannot save {path:?} to {:?}: {cause}", self.save_to)
+    }
+}
+
+impl Round<'_> {
+    async fn run(&mut self, before: &[Debt]) -> io::Result<()> {
+        let gone = self.folders_gone(before).await;
+        let answers = self.saver.ask().await?;
+        let has_moves = answers.iter().any(|(_, debts)| debts.has_moves);
+        let mut debts = merge(answers, &before.iter().map(Debt::key).collect());
+        self.drop_void(&mut debts).await;
+        self.find_present_links(&mut debts).await;
+        let mut order = order(&debts);
+        for debt in order.to_overtake.iter().map(|&index| &debts[index]) {
+            let deleted = debt.file().filter(|file| file.left_at.is_some());
+            self.ops.extend(deleted.map(|it| (debt.shard, SavingOp::Overtake(it.generation.id))));
+        }
+        self.end_contests(&debts, &order);
+        self.review_folders(&debts, &mut order, &gone, has_moves).await?;
+        let is_due = |(index, debt): &(usize, &Debt)| {
+            debt.is_ripe && !debt.is_lost() && !order.waiting.contains(index)
+        };
+        let due = Vec::from_iter(debts.iter().enumerate().filter(is_due).map(|(_, debt)| debt));
+        self.list_folders(&debts, &due).await;
+        self.run_errands(&due).await;
+        self.copy_files(&due).await
+    }
+
+    /// Makes changes one after the other, and gives the debts of those that succeeded.
+    async fn change<'d, T: Send + 'static>(
+        &mut self,
+        changes: Vec<(&'d Debt, Change<T>)>,
+    ) -> Vec<(&'d Debt, T)> {
+        let (mut changes, mut made) = (changes.into_iter().peekable(), Vec::new());
+        while changes.peek().is_some() {
+            let (debts, some): (Vec<_>, Vec<_>) = changes.by_ref().take(CHANGES_AT_ONCE).unzip();
+            let target = self.target.clone();
+            let make = move || Ok(Vec::from_iter(some.into_iter().map(|change| change(&target))));
+            let outcomes = self.saver.node.on_target(&self.saver.save_to, make).await;
+            for (debt, outcome) in debts.into_iter().zip(outcomes.unwrap_or_default()) {
+                match outcome {
+                    Ok(value) => made.push((debt, value)),
+                    Err(cause) => self.fail(debt, &cause),
+                }
+            }
+        }
+        made
+    }
+
+    fn fail(&mut self, debt: &Debt, cause: &io::Error) {
+        *self.saver.failed.entry(debt.key()).or_default() += 1;
+        self.problem.get_or_insert_with(|| self.saver.problem(debt.path(), cause));
+    }
+
+    fn finish_errand(&mut self, debt: &Debt) {
+        self.settled.entry(debt.shard).or_default().done.extend(debt.errand().map(|it| it.0));
+    }
+
+    /// Whether the mount has anything but an unfinished file at `path`.
+    async fn has_name(&self, path: &Name) -> bool {
+        let found = self.saver.node.resolve(path, true).await;
+        found.is_ok_and(|(_, entry)| {
+            entry.file().is_none() || entry.generations().any(|it| it.state.sum().is_some())
+        })
+    }
+}

@@ -1,0 +1,338 @@
+//! The changes that a round makes in a `save_to` folder. Each may be made twice, none follows a link,
+//! and whatever is in the way is set aside.
+
+use std::collections::{BTreeSet, HashSet};
+use std::fs::{File, Permissions};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use parking_lot::Mutex;
+use rustix::fs::{self, AtFlags, FileType};
+use rustix::io::Errno;
+use weir_core::{Meta, Name, Sum, digest};
+use weir_rules::Pipeline;
+
+use super::fence::{
+    ASIDE, Fence, WORK, deliver, enter, kind_of, list, open_dir, open_file, unless,
+};
+use crate::wall_ns;
+
+/// Ends the name of the note beside a copy of what `weir accept` has committed. Not every storage
+/// keeps extended attributes, nor does every way of copying.
+const CUT_SHORT: &str = ".weir-cut-short";
+const CUT_SHORT_TEXT: &[u8] = b"Its writer failed. This is the part that `weir accept` found.\n";
+const MOST_NAME_BYTES: usize = 255;
+
+pub(super) struct Target {
+    pub fence: Fence,
+    pub save_to: String,
+    pub rules: Arc<Pipeline>,
+    /// The folders whose changes are yet to be synced.
+    pub changed: Mutex<BTreeSet<Name>>,
+}
+
+/// Finds the folder, and gives the mount point of its file system. One that has been reached before,
+/// on the file system at `known`, is not made again: its disk may be missing.
+pub(super) fn reach(save_to: &Path, known: Option<&str>) -> io::Result<String> {
+    match known {
+        None => create_dirs(save_to)?,
+        Some(_) if !save_to.try_exists()? => {
+            return Err(io::Error::other("it has gone; mount its disk, or make it again"));
+        }
+        Some(_) => {}
+    }
+    let real = save_to.canonicalize()?;
+    if !real.is_dir() {
+        return Err(ErrorKind::NotADirectory.into());
+    }
+    let device = real.metadata()?.dev();
+    let is_alike = |path: &&Path| path.metadata().is_ok_and(|it| it.dev() == device);
+    let mount_point = real.ancestors().take_while(is_alike).last().unwrap_or(&real);
+    match known.map(PathBuf::from) {
+        Some(was)
+            if real.starts_with(&was) && !mount_point.starts_with(&was) && was.is_absolute() =>
+        {
+            Err(io::Error::other(format!(
+                "nothing is mounted at {was:?} any more; if that is meant, run `weir apply` again"
+            )))
+        }
+        _ => Ok(mount_point.to_string_lossy().into_owned()),
+    }
+}
+
+/// Whether a path begins with one of the names that the saver keeps for itself.
+pub(super) fn is_reserved(path: &Name) -> bool {
+    path.is_within(ASIDE.as_bytes()) || path.starts_with(WORK.as_bytes())
+}
+
+/// How a name below a new folder is known in the list of its earlier version.
+pub(super) fn name_key(below: &[u8]) -> u64 {
+    digest(0, [below])
+}
+
+/// Where it is said that the copy at `path` is cut short.
+pub(super) fn note_of(path: &Name) -> Name {
+    let (dir, name) = path.split();
+    let name = &name[..name.len().min(MOST_NAME_BYTES - CUT_SHORT.len())];
+    Name::from(dir).join(&[name, CUT_SHORT.as_bytes()].concat())
+}
+
+/// Gives a whole draft its mode and time.
+pub(super) fn finish_draft(draft: &File, meta: Meta) -> io::Result<()> {
+    let age = Duration::from_nanos(meta.mtime_ns.unsigned_abs());
+    draft.set_modified(if meta.mtime_ns < 0 { UNIX_EPOCH - age } else { UNIX_EPOCH + age })?;
+    draft.set_permissions(Permissions::from_mode(u32::from(meta.mode) & 0o777))?;
+    draft.sync_all()
+}
+
+impl Target {
+    /// Puts a file or link of the work folder in place.
+    pub fn install(&self, draft: &str, path: &Name, is_aside: bool) -> io::Result<()> {
+        if is_aside || is_reserved(path) {
+            let place = place_aside(path, wall_ns());
+            let (aside, name) = self.fence.way_aside(&place)?;
+            return deliver(&self.fence.work, draft.as_bytes(), &aside, name);
+        }
+        let (above, name) = path.split();
+        let dir = self.make_way(above)?;
+        let kind = kind_of(&self.fence.work, draft.as_bytes())?;
+        if kind_of(&dir, name)?.is_some_and(|found| Some(found) != kind) {
+            self.set_aside(path, &place_aside(path, wall_ns()))?;
+        }
+        self.changed.lock().insert(above.into());
+        Ok(fs::renameat(&self.fence.work, draft, dir, name)?)
+    }
+
+    pub fn note_cut_short(&self, path: &Name, is_aside: bool) -> io::Result<()> {
+        let (note, draft) = (note_of(path), self.fence.new_name());
+        if is_aside || self.find(&note)?.is_none() {
+            let mut file = self.fence.create(&draft)?;
+            file.write_all(CUT_SHORT_TEXT)?;
+            finish_draft(&file, Meta { mode: 0o644, mtime_ns: wall_ns(), ..Meta::default() })?;
+            self.install(&draft, &note, is_aside)?;
+            self.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Whether the note at `note` is one that a saver wrote.
+    pub fn has_note(&self, note: &Name) -> io::Result<bool> {
+        let sum = Sum { bytes: CUT_SHORT_TEXT.len() as u64, crc: weir_store::crc(CUT_SHORT_TEXT) };
+        self.holds(note, sum)
+    }
+
+    pub fn make_link(&self, path: &Name, target: &Name) -> io::Result<()> {
+        let draft = self.fence.new_name();
+        fs::symlinkat(&target[..], &self.fence.work, &draft)?;
+        self.install(&draft, path, false)
+    }
+
+    pub fn make_folder(&self, path: &Name) -> io::Result<()> {
+        if is_reserved(path) { Ok(()) } else { self.make_way(path).map(drop) }
+    }
+
+    /// Saves under `path` what is saved under `from`, if that has these many bytes.
+    pub fn carry(&self, path: &Name, (save_to, from): (&str, &Name), bytes: u64) -> io::Result<()> {
+        let (above, name) = from.split();
+        let source = match descend(File::open(save_to)?.into(), above)? {
+            Some(dir) if kind_of(&dir, name)? == Some(FileType::RegularFile) => Some(dir),
+            _ => None,
+        };
+        let size =
+            |dir| fs::statat(dir, name, AtFlags::SYMLINK_NOFOLLOW).map(|it| it.st_size as u64);
+        let Some(dir) = source.as_ref().filter(|&dir| size(dir) == Ok(bytes)) else {
+            tracing::warn!("{path} has been freed, and {save_to:?} has no copy of it at {from}");
+            return Ok(());
+        };
+        let draft = self.fence.new_name();
+        if fs::linkat(dir, name, &self.fence.work, &draft, AtFlags::empty()).is_err() {
+            let (mut source, mut copy) = (open_file(dir, name)?, self.fence.create(&draft)?);
+            io::copy(&mut source, &mut copy)?;
+            copy.set_modified(source.metadata()?.modified()?)?;
+            copy.set_permissions(source.metadata()?.permissions())?;
+            copy.sync_all()?;
+        }
+        self.install(&draft, path, false)
+    }
+
+    /// Removes the file at `path` if it has this sum. Any other is set aside.
+    pub fn withdraw(&self, path: &Name, sum: Sum) -> io::Result<()> {
+        match self.find(path)? {
+            Some((_, FileType::RegularFile)) if self.holds(path, sum)? => self.remove(path),
+            Some((_, FileType::RegularFile)) => self.retire(path),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn withdraw_link(&self, path: &Name, target: &Name) -> io::Result<()> {
+        let Some((dir, FileType::Symlink)) = self.find(path)? else { return Ok(()) };
+        let is_it = fs::readlinkat(dir, path.split().1, [])?.as_bytes() == &target[..];
+        if is_it { self.remove(path) } else { Ok(()) }
+    }
+
+    pub fn withdraw_folder(&self, path: &Name) -> io::Result<()> {
+        if let Some((dir, FileType::Directory)) = self.find(path)? {
+            self.fence.check()?;
+            unless(Errno::NOTEMPTY, fs::unlinkat(dir, path.split().1, AtFlags::REMOVEDIR))?;
+            self.changed.lock().insert(path.split().0.into());
+        }
+        Ok(())
+    }
+
+    /// Sets aside the file or link at `path`.
+    pub fn retire(&self, path: &Name) -> io::Result<()> {
+        match self.find(path)? {
+            None | Some((_, FileType::Directory)) => Ok(()),
+            Some(_) => self.set_aside(path, &place_aside(path, wall_ns())),
+        }
+    }
+
+    pub fn remove(&self, path: &Name) -> io::Result<()> {
+        let Some((dir, _)) = self.find(path)? else { return Ok(()) };
+        self.changed.lock().insert(path.split().0.into());
+        self.fence.remove(dir, path.split().1)
+    }
+
+    /// All that is below a folder, by its paths from there, children before their parents.
+    pub fn names_below(&self, folder: &Name) -> io::Result<Vec<(Name, FileType)>> {
+        let (mut names, mut pending) = (Vec::new(), vec![Name::default()]);
+        while let Some(below) = pending.pop() {
+            let path = if below.is_empty() { folder.clone() } else { folder.join(&below) };
+            let Some((parent, FileType::Directory)) = self.find(&path)? else { continue };
+            let dir = open_dir(parent, path.split().1)?;
+            for name in list(&dir)? {
+                let Some(kind) = kind_of(&dir, name.as_bytes())? else { continue };
+                names.push((below.join(name.as_bytes()), kind));
+                pending.extend((kind == FileType::Directory).then(|| below.join(name.as_bytes())));
+            }
+        }
+        names.reverse();
+        Ok(names)
+    }
+
+    /// Sets aside the `earlier` names of a folder, or with `None` all of it.
+    pub fn replace_folder(
+        &self,
+        folder: &Name,
+        earlier: Option<&HashSet<u64>>,
+        at_ns: i64,
+    ) -> io::Result<()> {
+        let place = place_aside(folder, at_ns);
+        tracing::info!(
+            "a new version takes the place of {folder}, which is kept as {ASIDE}/{place}"
+        );
+        let Some(earlier) = earlier else { return self.set_aside(folder, &place) };
+        for (below, kind) in self.names_below(folder)? {
+            match kind {
+                _ if !earlier.contains(&name_key(&below)) => {}
+                FileType::Directory => {
+                    let (place, path) = (place.join(&below), folder.join(&below));
+                    self.fence.way_aside(&place).and_then(|(aside, name)| enter(aside, name))?;
+                    self.withdraw_folder(&path)?;
+                }
+                _ => self.set_aside(&folder.join(&below), &place.join(&below))?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Sets aside one file or link of what may prove to be an earlier version of `folder`.
+    pub fn replace_namesake(&self, folder: &Name, below: &Name, at_ns: i64) -> io::Result<()> {
+        match self.find(&folder.join(below))? {
+            None | Some((_, FileType::Directory)) => Ok(()),
+            Some(_) => self.set_aside(&folder.join(below), &place_aside(folder, at_ns).join(below)),
+        }
+    }
+
+    /// Makes the changes so far survive a power cut.
+    pub fn sync(&self) -> io::Result<()> {
+        while let Some(path) = { self.changed.lock().first().cloned() } {
+            descend(self.fence.top.try_clone()?, &path)?.map(fs::fsync).transpose()?;
+            self.changed.lock().remove(&path);
+        }
+        Ok(())
+    }
+
+    fn set_aside(&self, path: &Name, place: &[u8]) -> io::Result<()> {
+        let Some((dir, _)) = self.find(path)? else { return Ok(()) };
+        self.changed.lock().insert(path.split().0.into());
+        self.fence.set_aside(dir, path.split().1, place)
+    }
+
+    fn holds(&self, path: &Name, sum: Sum) -> io::Result<bool> {
+        let Some((dir, FileType::RegularFile)) = self.find(path)? else { return Ok(false) };
+        let mut file = match open_file(dir, path.split().1) {
+            Err(cause) if cause.kind() == ErrorKind::PermissionDenied => return Ok(false),
+            file => file?,
+        };
+        if file.metadata()?.len() != sum.bytes {
+            return Ok(false);
+        }
+        let (mut crc, mut buffer) = (weir_store::crc(&[]), vec![0; 1 << 18]);
+        loop {
+            match file.read(&mut buffer)? {
+                0 => return Ok(crc == sum.crc),
+                len => crc = weir_store::crc_join(crc, weir_store::crc(&buffer[..len]), len as u64),
+            }
+        }
+    }
+
+    /// The folder that has `path`, and what that is.
+    fn find(&self, path: &Name) -> io::Result<Option<(OwnedFd, FileType)>> {
+        let (above, name) = path.split();
+        let dir = descend(self.fence.top.try_clone()?, above)?;
+        let Some(dir) = dir.filter(|_| !is_reserved(path)) else { return Ok(None) };
+        Ok(kind_of(&dir, name)?.map(|kind| (dir, kind)))
+    }
+
+    /// Makes a folder. A link or file on the way is set aside if weir may have saved it.
+    fn make_way(&self, path: &[u8]) -> io::Result<OwnedFd> {
+        let (mut dir, mut so_far) = (self.fence.top.try_clone()?, Name::default());
+        for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
+            so_far = so_far.join(name);
+            match kind_of(&dir, name)? {
+                Some(FileType::Directory) => {}
+                None => self.fence.check()?,
+                Some(_) if self.rules.save_to(&so_far) == Some(&self.save_to) => {
+                    self.retire(&so_far)?
+                }
+                Some(_) => {
+                    let problem =
+                        format!("{so_far} is no folder there, and links are not followed");
+                    return Err(io::Error::other(problem));
+                }
+            }
+            dir = enter(dir, name)?;
+        }
+        Ok(dir)
+    }
+}
+
+/// `None` unless only folders are on the way.
+fn descend(mut dir: OwnedFd, path: &[u8]) -> io::Result<Option<OwnedFd>> {
+    for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
+        if kind_of(&dir, name)? != Some(FileType::Directory) {
+            return Ok(None);
+        }
+        dir = open_dir(dir, name)?;
+    }
+    Ok(Some(dir))
+}
+
+fn place_aside(path: &Name, at_ns: i64) -> Name {
+    path.join(at_ns.to_string().as_bytes())
+}
+
+/// Like `create_dir_all`, but the new directories survive a power cut.
+fn create_dirs(dir: &Path) -> io::Result<()> {
+    if dir.as_os_str().is_empty() || dir.is_dir() {
+        return Ok(());
+    }
+    dir.parent().map_or(Ok(()), create_dirs)?;
+    std::fs::create_dir_all(dir)?;
+    File::open(Path::new(".").join(dir.parent().unwrap_or(dir)))?.sync_all()
+}

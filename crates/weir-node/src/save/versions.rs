@@ -1,0 +1,89 @@
+//! Whether what is saved at a new folder's path is an earlier version, which must not be mixed with it.
+//!
+//! It is if the folder's maker removed the last one, or has two files there and one of their names is
+//! taken. What was saved is listed before any new name joins it, and only listed names are set aside.
+
+use std::collections::{BTreeMap, HashSet};
+
+use weir_core::{Action, Name, NewFolder, Seen};
+
+use super::order::{Debt, Order, ancestors};
+use super::target::name_key;
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Verdict {
+    /// The log knows of all these names, so they may be saved.
+    Known,
+    /// It is no new version, and its files join the old.
+    Joins,
+    Replaces,
+    /// The log must hear this first. The namesakes are set aside meanwhile.
+    Undecided {
+        seen: Seen,
+        joined: Vec<u64>,
+        namesakes: Vec<Name>,
+    },
+}
+
+/// For each new folder that has been listed, the debts that would put a name in it.
+pub(super) fn members(debts: &[Debt], order: &Order) -> BTreeMap<usize, Vec<usize>> {
+    let (mut members, mut at) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+    for (index, debt) in debts.iter().enumerate() {
+        if debt.folder().is_some_and(|folder| folder.seen.reviews > 0) {
+            members.insert(index, Vec::new());
+            at.entry(&debt.path()[..]).or_default().push(index);
+        }
+    }
+    for (index, debt) in debts.iter().enumerate() {
+        let brings_name = debt.is_leaf() || debt.action() == Some(&Action::MakeFolder);
+        let is_due = debt.is_ripe && !debt.is_lost() && !debt.is_overtaken();
+        if brings_name && is_due && !order.unlisted.contains(&index) {
+            for &folder in ancestors(debt.path()).filter_map(|path| at.get(path)).flatten() {
+                if debts[folder].rank().0 <= debt.rank().0 {
+                    members.entry(folder).or_default().push(index);
+                }
+            }
+        }
+    }
+    members
+}
+
+/// `earlier` are the listed names that no new one has taken yet.
+pub(super) fn review<'a>(
+    (top, folder): (&Name, NewFolder),
+    earlier: &HashSet<u64>,
+    members: impl Iterator<Item = &'a Debt>,
+    has_moves: bool,
+) -> Verdict {
+    let (mut seen, mut joined, mut namesakes) = (folder.seen, HashSet::new(), Vec::new());
+    let (mut is_shared, mut is_idle) = (false, true);
+    for debt in members {
+        (seen.has_joined, is_idle) = (true, false);
+        let below = Name::from(debt.path().get(top.len() + 1..).unwrap_or_default());
+        joined.extend(ancestors(&below).map(name_key).filter(|name| earlier.contains(name)));
+        if !seen.is_moving && debt.file().is_some_and(|it| !it.generation.is_by(folder.maker)) {
+            is_shared = true;
+        } else if debt.is_leaf() {
+            if earlier.contains(&name_key(&below)) {
+                seen.has_taken_name = true;
+                namesakes.push(below.clone());
+            }
+            let carried =
+                matches!(debt.action(), Some(Action::Carry { .. })).then(|| name_key(&below));
+            if let Some(inode) = debt.file().map(|file| file.inode).or(carried) {
+                seen.has_two_files |= *seen.first.get_or_insert(inode) != inode;
+            }
+        }
+    }
+    seen.is_moving &= has_moves || !is_idle;
+    if folder.is_sure && seen.has_joined || seen.has_taken_name && seen.has_two_files {
+        Verdict::Replaces
+    } else if is_shared {
+        Verdict::Joins
+    } else if seen == folder.seen && joined.is_empty() {
+        Verdict::Known
+    } else {
+        seen.reviews += 1;
+        Verdict::Undecided { seen, joined: joined.into_iter().collect(), namesakes }
+    }
+}

@@ -1,0 +1,127 @@
+//! `weir wait --saved`.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use weir_core::{Attempt, Kind, Name, Outcome, Query, Request, StepState};
+use weir_rules::{FileRule, Pipeline};
+
+use super::Server;
+use crate::{paths, text};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const NO_RULE: &str = "no rule gives it a save_to folder";
+
+impl Server {
+    /// The top of the mount stands for all that is committed by now.
+    pub(super) async fn wait_saved(&self, path: &Name, caller: Option<Attempt>) -> Result<()> {
+        ensure!(self.node.pipeline().saves_within(path), NO_RULE);
+        if !path.is_empty() && !self.is_deleted_for_saving(path, caller).await? {
+            Box::pin(self.wait(path, false, caller)).await?;
+            self.check_saves(path).await?;
+        }
+        match self.node.await_saved(path).await {
+            Ok(()) => Ok(()),
+            Err((lost, false)) => {
+                bail!("the nodes that held {lost} were lost before they had saved it")
+            }
+            Err((lost, true)) => bail!(
+                "the nodes that held {lost} were lost before they had saved it; it has been deleted, \
+                 and if they will not be back, `weir rm {}` gives it up",
+                text::shell_word(&lost)
+            ),
+        }
+    }
+
+    /// Refuses a file that no rule saves, and a folder that has only such files.
+    async fn check_saves(&self, path: &Name) -> Result<()> {
+        let pipeline = self.node.pipeline();
+        let is_saved = match self.node.resolve(path, true).await.map(|(_, entry)| entry.kind) {
+            Ok(Kind::Dir(dir)) => {
+                let (mut has_files, mut has_saved) = (false, false);
+                let visit = |found: weir_node::Walked| {
+                    if found.entry.file().is_some() && !has_saved {
+                        (has_files, has_saved) =
+                            (true, pipeline.save_to(&path.join(&found.path)).is_some());
+                    }
+                };
+                self.node.walk(dir, visit).await;
+                has_saved || !has_files
+            }
+            Ok(Kind::Pipe) => bail!("a pipe is not saved"),
+            Ok(Kind::File(_) | Kind::Symlink(_)) => pipeline.save_to(path).is_some(),
+            Err(missing) if self.has_link_on_the_way(path).await => {
+                bail!("{missing}: give the path that the link on the way leads to")
+            }
+            // It has been deleted since.
+            Err(_) => true,
+        };
+        ensure!(is_saved, NO_RULE);
+        Ok(())
+    }
+
+    async fn has_link_on_the_way(&self, path: &Name) -> bool {
+        self.node.resolve(path, false).await.is_err_and(|missing| missing.is_not_dir)
+    }
+
+    /// Whether what was at `path` has been deleted, and is or will be in its `save_to` folder. A copy
+    /// that is there may be an earlier night's, so it counts only once no writer may bring another.
+    async fn is_deleted_for_saving(&self, path: &Name, caller: Option<Attempt>) -> Result<bool> {
+        loop {
+            let pipeline = self.node.pipeline();
+            if self.node.resolve(path, true).await.is_ok() {
+                return Ok(false);
+            }
+            if self.node.unsaved(path).await.iter().any(|it| it.is_owed || it.lost.is_some()) {
+                // It may have come just now.
+                return Ok(self.node.resolve(path, true).await.is_err());
+            }
+            let rules = rules_saving(&pipeline, path);
+            let mut is_there = false;
+            for folder in BTreeSet::from_iter(rules.iter().filter_map(|it| it.save_to.as_ref())) {
+                let saved = Path::new(folder).join(paths::as_path(path));
+                is_there = is_there || tokio::fs::symlink_metadata(saved).await.is_ok();
+            }
+            if !is_there {
+                return Ok(false);
+            }
+            let Outcome::Steps(steps) = self.node.call(Request::Query(Query::Steps)).await? else {
+                bail!("the catalog did not say which steps run")
+            };
+            let mut may_come = false;
+            for rule in rules {
+                let is_callers = |step: &str| caller.is_some_and(|caller| caller.is_of(step));
+                let Some(writer) = rule.writer.as_deref() else {
+                    let running: u64 = steps.values().map(|step| step.running).sum();
+                    may_come |= running > u64::from(caller.is_some());
+                    continue;
+                };
+                may_come |= match steps.get(writer) {
+                    Some(step) if step.state == StepState::Failed => return Ok(false),
+                    Some(step) if step.state == StepState::Succeeded => step.running > 0,
+                    Some(step) if is_callers(writer) => step.running > 1,
+                    Some(step) => {
+                        let is_counted =
+                            pipeline.steps.get(writer).is_some_and(|it| it.tasks.is_some());
+                        is_counted || step.running + step.failed > 0 || step.succeeded == 0
+                    }
+                    None => true,
+                };
+            }
+            if !may_come {
+                // A writer may have come and gone since the first look.
+                return Ok(self.node.resolve(path, true).await.is_err());
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+}
+
+/// The rules that save `path`, or may save something below it.
+fn rules_saving<'a>(pipeline: &'a Pipeline, path: &Name) -> Vec<&'a FileRule> {
+    let below = pipeline.files.iter().filter(|rule| rule.path.can_match_below(path));
+    let rules = pipeline.saving_rule(path).into_iter().chain(below);
+    rules.filter(|rule| rule.save_to.is_some()).collect()
+}
