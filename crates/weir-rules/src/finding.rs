@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use miette::{Diagnostic, LabeledSpan, NamedSource, Severity, SourceCode};
 
+const LONGEST_QUOTED_BYTES: usize = 2000;
+
 /// A range of bytes in the file.
 pub(crate) type Span = Range<usize>;
 
@@ -80,6 +82,14 @@ struct Finding {
 }
 
 impl Finding {
+    /// `None` if the lines that would be quoted are too long to be of use, or to be drawn.
+    fn source_code(&self) -> Option<&dyn SourceCode> {
+        let source = &*self.source.0;
+        let quoted = source.inner()[self.span.clone()].matches('\n').count() + 3;
+        let mut lines = source.inner().lines().skip(self.line.saturating_sub(2)).take(quoted);
+        lines.all(|line| line.len() <= LONGEST_QUOTED_BYTES).then_some(source as _)
+    }
+
     fn labels(&self) -> Box<dyn Iterator<Item = LabeledSpan>> {
         Box::new(std::iter::once(LabeledSpan::underline(self.span.clone())))
     }
@@ -107,7 +117,7 @@ pub struct Invalid {
 
 impl Diagnostic for Invalid {
     fn source_code(&self) -> Option<&dyn SourceCode> {
-        Some(&*self.finding.source.0)
+        self.finding.source_code()
     }
 
     fn labels(&self) -> Option<Box<dyn Iterator<Item = LabeledSpan> + '_>> {
@@ -130,7 +140,7 @@ impl Diagnostic for Warning {
     }
 
     fn source_code(&self) -> Option<&dyn SourceCode> {
-        Some(&*self.0.source.0)
+        self.0.source_code()
     }
 
     fn labels(&self) -> Option<Box<dyn Iterator<Item = LabeledSpan> + '_>> {

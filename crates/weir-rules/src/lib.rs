@@ -14,6 +14,7 @@ mod pipeline;
 mod read_toml;
 mod schema;
 mod size;
+mod slips;
 mod template;
 mod write_toml;
 

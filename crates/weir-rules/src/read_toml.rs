@@ -47,6 +47,7 @@ pub(crate) fn read(text: &str) -> Result<Draft, Fault> {
         draft.pipeline.directories.push(dir_rule(&table)?);
         draft.dir_spans.push(table.require("path")?.span.clone());
     }
+    draft.warnings = crate::slips::find(&draft);
     Ok(draft)
 }
 

@@ -210,3 +210,14 @@ fn many_overlapping_inputs_each_keep_their_reader() {
         assert!(pipeline.file_rule(b"other.dat").unwrap().readers.is_empty());
     }
 }
+
+#[test]
+fn a_translation_with_wildcards_in_its_exclusions_is_accepted() {
+    for excluded in ["*.?tmp", "*.[!a]tmp", "*[+-9]tmp"] {
+        let rules = json!([{ "dirname": ["d"], "committed": "on_n_files", "n_files": 24 }]);
+        let mut document = with_streaming(rules);
+        document["exclude"] = json!([excluded]);
+        let pipeline = parse(&document);
+        assert_eq!(Pipeline::parse("w.toml", &pipeline.to_toml()).unwrap(), pipeline);
+    }
+}

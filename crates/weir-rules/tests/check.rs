@@ -234,3 +234,27 @@ fn a_pasted_lookalike_is_named() {
     assert_refused("[[files]]\npath = \u{201c}f\u{201d}", ":2: this is a curly quote");
     assert_refused("{\"name\": \u{201c}w\u{201d}}", ":1: this is a curly quote");
 }
+
+#[test]
+fn everyday_slips_are_pointed_out() {
+    for (rule, wanted) in [
+        ("path = 'images/**'\nsave_to = 'results/$SLURM_JOB_ID'", "variables are not expanded"),
+        ("path = 'raw/*'\nreaders = 'calibrate image'", "is one step's name"),
+        ("path = 'images/*.fits '", "ends with a space"),
+        ("path = 'raw/*.vis, cal/*.vis'", "not a list"),
+        ("path = 'raw/*.vis cal/*.vis'", "not a list"),
+    ] {
+        assert_warned(&format!("[[files]]\n{rule}"), wanted);
+    }
+    let directory = "[[directories]]\npath = 'cal'\ncommit = { files = 3, matching = '!*.a,*.b' }";
+    assert_warned(directory, "not a list");
+    assert_eq!(warnings(r"files = [{ path = 'my data/{a,b}\,*', save_to = 'a$' }]"), [""; 0]);
+}
+
+#[test]
+fn a_finding_far_into_a_long_line_can_be_shown() {
+    let text = format!("files = [{}{{ path = 3 }}]", " ".repeat(70_000));
+    let (error, mut shown) = (Pipeline::parse("p.toml", &text).unwrap_err(), String::new());
+    GraphicalReportHandler::new().render_report(&mut shown, &error).unwrap();
+    assert!(shown.contains("p.toml:1: expected") && shown.len() < 1000, "{shown}");
+}

@@ -133,6 +133,15 @@ impl Glob {
         Glob(self.0.rsplit(|token| *token == SLASH).next().unwrap_or_default().to_vec())
     }
 
+    /// For matching single names.
+    pub fn without_slashes(&self) -> Glob {
+        let narrow = |token: &Token| match *token {
+            Token::Set(ascii, others) => Token::Set(ascii & !SLASH_BIT, others),
+            other => other,
+        };
+        Glob(self.0.iter().map(narrow).collect())
+    }
+
     /// Whether this plainly matches all that `other` does. It can miss unusual cases.
     pub fn covers(&self, other: &Glob) -> bool {
         let (mut own, mut theirs) = (&self.0[..], &other.0[..]);

@@ -197,7 +197,7 @@ fn members(
     for Mention { glob, span, .. } in exclusions.map(|each| &each.mention) {
         for piece in overlap(glob, &dir.contents(), span)? {
             if glob.covers(&dir.join(&piece.name())) {
-                left_out.insert(piece.name().to_weir());
+                left_out.insert(piece.name().without_slashes().to_weir());
             } else if dir.covers(&piece.parent()) {
                 let (piece, dir) = (piece.to_weir(), dir.to_weir());
                 warnings.push(Fault::new(span, format!("\"{piece}\" still counts towards \"n_files\"; exclude that name from all of \"{dir}\"")));
