@@ -12,7 +12,7 @@ use weir_net::{Cluster, NodeSpec, Settings};
 use weir_store::Limits;
 
 use crate::paths::Mounts;
-use crate::{host, private, rules, text};
+use crate::{host, mountpoint, private, rules, text};
 
 pub const LEAST_NODES: usize = 3;
 pub const MOST_NODES: usize = 4096;
@@ -143,9 +143,15 @@ impl Recipe {
         self.amend(&mut settings);
         let inside = |folder: &Path| folder.strip_prefix(dir).unwrap_or(folder).to_owned();
         let (mounts, data_dirs, mut nodes) = (inside(&mounts), inside(&data_dirs), Vec::new());
+        let needs_own_parent = !is_one_path && mountpoint::can_exchange().is_err();
         for (index, place) in places.into_iter().enumerate() {
-            let node = place.into_node(NodeId(index as u16), &nodes, &mounts, &data_dirs);
-            nodes.push(if is_one_path { NodeSpec { mount: mounts.clone(), ..node } } else { node });
+            let mut node = place.into_node(NodeId(index as u16), &nodes, &mounts, &data_dirs);
+            if is_one_path {
+                node.mount = mounts.clone();
+            } else if needs_own_parent {
+                node.mount = mountpoint::with_own_parent(&node.mount);
+            }
+            nodes.push(node);
         }
         Ok(Cluster::create(dir, settings, nodes, rules.unwrap_or_default())?)
     }
@@ -198,10 +204,14 @@ impl Place {
     pub fn add_to(self, cluster: &mut Cluster) -> Result<NodeId> {
         ensure!(cluster.nodes.len() < MOST_NODES, "a cluster has at most {MOST_NODES} nodes");
         let last = cluster.nodes.last().context("the cluster has no nodes")?;
-        let (mounts, data_dirs) = (last.mount.with_file_name(""), last.data_dir.with_file_name(""));
+        let short_name = mountpoint::short_name(&last.mount).map(|(link, _)| link);
+        let mounts = short_name.as_ref().unwrap_or(&last.mount).with_file_name("");
+        let data_dirs = last.data_dir.with_file_name("");
         let mut node = self.into_node(cluster.next_id(), &cluster.nodes, &mounts, &data_dirs);
         if cluster.nodes.iter().all(|other| other.mount == last.mount) {
             node.mount = last.mount.clone();
+        } else if short_name.is_some() {
+            node.mount = mountpoint::with_own_parent(&node.mount);
         }
         cluster.nodes.push(node);
         Ok(cluster.nodes[cluster.nodes.len() - 1].id)

@@ -87,14 +87,21 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
     if !force {
         wait_while(&client, node, |_, seen| Ok(work_left(seen))).await?;
     }
-    // A node that does not answer has no mount to close.
-    let _ = client.ask_soon::<()>(node.id, &Ask::Unmount).await;
-    wait_while(&client, node, |survey, seen| {
+    let obstacle = |survey: &Survey, seen: &Seen| {
         Ok(work_left(seen).filter(|_| !force).or(copies_left(survey, seen, force)?))
-    })
-    .await?;
-    // No `weir up` may start it again until it is out of the folder.
-    let _lock = folder::lock(&client.cluster.dir)?;
+    };
+    // No `weir up` may start it again until it is out of the folder. One may have, just before.
+    let _lock = loop {
+        // A node that does not answer has no mount to close.
+        let _ = client.ask_soon::<()>(node.id, &Ask::Unmount).await;
+        wait_while(&client, node, obstacle).await?;
+        let lock = folder::lock(&client.cluster.dir)?;
+        let survey = Survey::take(&client).await;
+        let seen = survey.nodes.iter().find(|seen| seen.spec.id == node.id);
+        if seen.map_or(Ok(None), |seen| obstacle(&survey, seen))?.is_none() {
+            break lock;
+        }
+    };
     remove(&client, node).await?;
     dismiss(&client, node).await?;
     // A server that was starting may have joined since.

@@ -51,7 +51,9 @@ fn spawn(cluster: &Cluster, node: &NodeSpec, is_kept: bool) -> Result<Child> {
     private::make(&logs)?;
     let stderr = private::file().write(true).truncate(true).open(log_path(cluster, node, "stderr"));
     let stderr = stderr.with_context(|| format!("cannot write logs in {}", text::path(&logs)))?;
-    let mut command = Command::new(std::env::current_exe()?);
+    let program = std::env::current_exe()?;
+    let mut command =
+        if is_kept { Command::new(program) } else { super::login::outliving(program) };
     command.arg("node").arg("--cluster").arg(&cluster.dir).arg(format!("--name={}", node.name));
     command.arg("--log-file").arg(log_path(cluster, node, "log"));
     command.args(is_kept.then_some("--kept"));

@@ -1,6 +1,7 @@
 //! Bringing nodes up. Starting a server depends on where it runs; waiting for it does not.
 
 pub mod local;
+mod login;
 pub mod ports;
 pub mod remote;
 

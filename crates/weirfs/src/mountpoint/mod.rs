@@ -22,7 +22,8 @@ use nix::unistd::{ForkResult, fork};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use rustix::mount::{
-    MountFlags, MountPropagationFlags, UnmountFlags, mount_change, unmount as unmount_at,
+    MountFlags, MountPropagationFlags, UnmountFlags, mount_bind, mount_change,
+    unmount as unmount_at,
 };
 use rustix::thread::UnshareFlags;
 
@@ -32,6 +33,8 @@ use crate::{private, text};
 
 /// Nobody can make this, not even root with `mkdir -p`.
 const NOWHERE: &str = "/proc/weir-is-not-mounted";
+const OWN_PARENT: &str = "mount";
+const OWN_NAME: &str = "weir";
 /// How long a mount may outlast its server's lock.
 const DYING_LIMIT: Duration = Duration::from_secs(5);
 
@@ -47,6 +50,14 @@ pub fn take_over<T>(
         "another cluster or file system is mounted on {}; stop that, or choose a place with --mount or --mount-dir",
         text::path(path)
     );
+    if let Some((link, target)) = short_name(path) {
+        let folder = parent_of(&link);
+        if !folder.exists() {
+            private::make(folder)?;
+        }
+        // It is only a convenience, and usually there already.
+        let _ = symlink(target, link);
+    }
     // A server may have died with the parent out of the way.
     put_back(parent_of(path))?;
     let staging = staging_path(path);
@@ -55,7 +66,11 @@ pub fn take_over<T>(
     // An administrator may have provided the folder, in one that the user cannot change.
     if has_place && private::make(&staging).is_ok() {
         let mounted = mount_on_empty(&staging, &mut mount)?;
-        let swapped = exchange(&staging, path);
+        let swapped = exchange(&staging, path).or_else(|error| match is_mounted(path) {
+            // No mode keeps root out of a bare folder, but root can cover a dead mount.
+            Ok(true) => mount_bind(&staging, path).map_err(|_| error),
+            _ => Err(error),
+        });
         clear(&staging)?;
         match swapped {
             Ok(()) => return Ok(mounted),
@@ -66,6 +81,19 @@ pub fn take_over<T>(
     let mounted = uncover(&aside).and_then(|()| mount_on_empty(&aside, &mut mount));
     put_back(parent_of(path))?;
     mounted
+}
+
+/// Where a node mounts that would otherwise share its parent folder on a host that cannot [`exchange`]
+/// mounts. `usual` becomes a link to it.
+pub fn with_own_parent(usual: &Path) -> PathBuf {
+    usual.with_added_extension(OWN_PARENT).join(OWN_NAME)
+}
+
+/// The inverse of [`with_own_parent`], and what that link holds.
+pub fn short_name(path: &Path) -> Option<(PathBuf, PathBuf)> {
+    let usual = parent_of(path).with_extension("");
+    let target = with_own_parent(usual.file_name()?.as_ref());
+    (with_own_parent(&usual) == path).then_some((usual, target))
 }
 
 /// Anyone may rename a folder above a mount. If nothing else is in `path`'s, this swaps it for a link
@@ -159,7 +187,7 @@ fn exchange(one: &Path, other: &Path) -> io::Result<()> {
         if rustix::process::geteuid().is_root() {
             enter_namespace(UnshareFlags::NEWNS)?;
             let detach = |path| unmount_at(path, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
-            paths.iter().for_each(|path| _ = detach(path));
+            paths.iter().for_each(|path| while detach(path).is_ok() {});
         } else {
             leave_every_mount()?;
         }

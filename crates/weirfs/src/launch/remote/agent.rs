@@ -214,6 +214,7 @@ async fn job_ends(job: &Job, terminate: &mut Signal) {
 fn remove_folders(node: &NodeSpec) {
     if mountpoint::is_served(&node.mount).is_ok_and(|is_served| !is_served) {
         let _ = mountpoint::clear(&node.mount);
+        let _ = mountpoint::short_name(&node.mount).map(|(link, _)| fs::remove_file(link));
     }
     for path in [&node.data_dir, &node.mount] {
         let made = path

@@ -136,12 +136,14 @@ impl Job {
         order: &Order,
     ) -> Result<Outcomes<T>> {
         let mut shares = Vec::new();
-        for part in self.parts().await? {
+        let parts = self.parts().await?;
+        for (index, part) in parts.iter().enumerate() {
+            let group = (parts.len() > 1).then(|| format!("--het-group={index}"));
             let own = expand(&part.hosts).await?.into_iter().filter(|host| hosts.contains(host));
-            shares.push((part.id, BTreeSet::from_iter(own)));
+            shares.push((group, BTreeSet::from_iter(own)));
         }
         let shares = shares.iter().filter(|(_, hosts)| !hosts.is_empty());
-        let steps = shares.map(|(id, hosts)| Self::step(*id, program, hosts, order));
+        let steps = shares.map(|(group, hosts)| self.step(group.as_deref(), program, hosts, order));
         let mut outcomes = Outcomes::from_iter(try_join_all(steps).await?.into_iter().flatten());
         for host in hosts {
             let lost = || Err(anyhow!("job {} does not have that host any more", self.id));
@@ -152,7 +154,8 @@ impl Job {
 
     /// The step stays for as long as any of its tasks does.
     async fn step<T: DeserializeOwned>(
-        id: u64,
+        &self,
+        group: Option<&str>,
         program: &Path,
         hosts: &BTreeSet<String>,
         order: &Order,
@@ -167,7 +170,7 @@ impl Job {
                 srun.env_remove(&name);
             }
         }
-        srun.args(STEP_OPTIONS).arg(format!("--jobid={id}"));
+        srun.args(STEP_OPTIONS).arg(format!("--jobid={}", self.id)).args(group);
         srun.args(["--nodes", "--ntasks"].map(|option| format!("{option}={}", hosts.len())));
         srun.arg("--nodelist").arg(Vec::from_iter(hosts.iter().map(String::as_str)).join(","));
         srun.arg(program).arg("on-host");
