@@ -177,7 +177,7 @@ impl Site {
                  StateSaveLocation=/run/state\nSlurmdSpoolDir=/run/spool\nSlurmctldLogFile={root}/slurmctld.log\n\
                  SlurmdLogFile={root}/slurmd-%n.log\nProctrackType=proctrack/linuxproc\nMpiDefault=none\n\
                  SelectType=select/cons_tres\nSelectTypeParameters=CR_CPU\nSlurmdParameters=config_overrides\n\
-                 SchedulerParameters=batch_sched_delay=0,sched_interval=1\nMailProg=/bin/true\n\
+                 SchedulerParameters=batch_sched_delay=0,sched_interval=1,bf_interval=1\nMailProg=/bin/true\n\
                  TopologyPlugin=topology/tree\n\
                  NodeName=h[1-{hosts}] CPUs=4\nPartitionName=all Nodes=ALL Default=YES\n"
             ),

@@ -184,3 +184,51 @@ fn a_signal_for_the_jobs_programs_leaves_the_servers_running() {
     assert_says(&wait_until_ready(&site, &job), &["3 of 3 nodes up", "kept\nkept\nkept\n"]);
     assert_leaves_nothing(&site, &job);
 }
+
+/// `--signal=TERM@120` sends it, and so does the start of a preempted job's grace time.
+#[test]
+fn sigterm_discards_nothing_until_the_job_has_ended() {
+    let site = Site::new(3).with_slurm();
+    let script = "weir up --memory 64MiB
+         weir run --step any -- sh -c 'echo kept > $WEIR_MOUNT/f'
+         scancel --signal TERM $SLURM_JOB_ID; sleep 4
+         srun weir run --step any -- sh -c 'cat $WEIR_MOUNT/f'
+         echo ready";
+    let job = submit(&site, "--nodes 3", script);
+    assert_says(&wait_until_ready(&site, &job), &["kept\nkept\nkept\n"]);
+    assert_leaves_nothing(&site, &job);
+}
+
+#[test]
+fn a_stopped_job_keeps_its_folder() {
+    let site = Site::new(3).with_slurm();
+    let job = submit(&site, "--nodes 3", "weir up --memory 64MiB; echo ready; sleep 300");
+    wait_until_ready(&site, &job);
+    site.on(LOGIN, &format!("scancel --signal STOP {job}")).succeeds();
+    let other = submit(&site, "--nodes 3", "weir up --memory 64MiB 2>&1 || echo ready");
+    assert_says(&wait_until_ready(&site, &other), &[&format!("belongs to job {job}")]);
+    let mute = "mkdir bin; ln -s /bin/false bin/squeue; PATH=$PWD/bin:$PATH weir up --nodes 3";
+    site.on(LOGIN, mute).fails_with(&format!("cannot tell whether job {job} is over"));
+}
+
+#[test]
+fn a_heterogeneous_job_has_a_server_on_each_host() {
+    let site = Site::new(3).with_slurm();
+    let script = "weir up --memory 64MiB; weir status; echo ready";
+    let job = submit(&site, "--nodes 2 --exclusive : --nodes 1 --exclusive", script);
+    assert_says(&wait_until_ready(&site, &job), &["3 of 3 nodes up", "h3"]);
+    assert_leaves_nothing(&site, &job);
+}
+
+#[test]
+fn a_lost_host_does_not_keep_another_from_starting_again() {
+    let site = Site::new(4).with_slurm();
+    let job = submit(&site, "--nodes 4 --no-kill", "weir up --memory 64MiB; echo ready; sleep 300");
+    wait_until_ready(&site, &job);
+    site.power_off("h4");
+    site.on(LOGIN, "scontrol update nodename=h4 state=down reason=lost").succeeds();
+    let crash = "kill -KILL $(grep -szxl -e --kept /proc/[0-9]*/cmdline | cut -d/ -f3) || true";
+    site.on("h2", crash).succeeds();
+    site.on(LOGIN, "weir up").fails_with("1 of 2 hosts did not start: h4");
+    wait_until("h2", || site.on(LOGIN, "weir status").wait().stdout.contains("3 of 4 nodes up"));
+}

@@ -1,0 +1,134 @@
+//! What takes a second user, or a mount of the test's own.
+
+use weir_testkit::wait_until;
+
+use crate::*;
+
+/// Like [`bash`], where `other` runs a command as another user, who can reach `./weir`.
+fn with_other(sandbox: &Sandbox, line: &str) -> Finished {
+    let start = r#"other() { setpriv --reuid 54321 --regid 54321 --clear-groups "$@"; }
+        umask 022; chmod 1777 .; [[ -e weir ]] || cp "$WEIR" weir"#;
+    bash(sandbox, &format!("{start}\n{line}"))
+}
+
+#[test]
+fn another_users_cluster_folder_is_refused() {
+    let sandbox = sandbox();
+    let line = r#"other ./weir init --host 127.0.0.1:1,127.0.0.1:2,127.0.0.1:3; other chmod -R a+rX .weir
+        printf 'program = "weir"\n[hosts]\n[by]\nssh = ["sh", "-c", "touch ran"]\n' | other tee .weir/launch.toml"#;
+    with_other(&sandbox, line).succeeds();
+    // The last time, only the files are the other user's.
+    for line in ["up", "weir down", "weir run --step s -- true", "chown 0 .weir; up"] {
+        assert_says(&bash(&sandbox, line).fails(), "belongs to another user");
+    }
+    assert!(!sandbox.root().join("ran").exists());
+}
+
+#[test]
+fn a_cluster_works_on_a_groups_disk() {
+    let line = "install -d -o 54321 -g 54321 -m 2775 group; cd group; umask 002
+        up; weir run --step s -- sh -c 'echo kept >$WEIR_MOUNT/a'; weir down >&2; up; cat .weir/mnt/n2/a";
+    assert_eq!(bash(&sandbox(), line).succeeds(), "kept\n");
+}
+
+#[test]
+fn commands_refuse_a_scratch_folder_that_another_user_made() {
+    let sandbox = sandbox();
+    let line = r#"up --data-dir .; name=$(echo weir-*); chown 54321 $name
+        ! weir run --step s -- true || exit; chown 0 $name; weir down; rm -r $name
+        mkdir -p survey/catalog; echo >survey/catalog/sources
+        other mkdir $name; other ln -s "$PWD/survey" $name/n2; weir down --discard"#;
+    assert_says(&with_other(&sandbox, line).fails(), "belongs to another user");
+    assert!(sandbox.root().join("survey/catalog/sources").exists());
+}
+
+#[test]
+fn a_mount_is_not_made_on_another_users_folder() {
+    let line = "mkdir -m 1777 mounts; other mkdir mounts/n1; up --mount-dir mounts";
+    assert_says(&with_other(&sandbox(), line).fails(), "belongs to another user");
+}
+
+#[test]
+fn no_other_user_can_make_the_librarys_path() {
+    let line = r#"up --data-dir .; library=$(weir run --step s -- printenv LD_PRELOAD)
+        weir down --discard; rm -rf weir-*
+        other mkdir -p "${library%/*}" && other touch "$library" || echo refused"#;
+    assert_says(&with_other(&sandbox(), line).succeeds(), "refused");
+}
+
+#[test]
+fn logs_are_private_in_a_folder_that_is_not() {
+    let line = "mkdir -p .weir/logs; up; for log in .weir/logs/*; do other test ! -r $log; echo $log; done";
+    assert_says(&with_other(&sandbox(), line).succeeds(), "n1.log");
+}
+
+#[test]
+fn a_mount_whose_name_is_not_text_stops_no_command() {
+    let line = r#"export -f weir up; unshare --mount bash -ec '
+        umount --all --lazy --no-canonicalize --types "$(findmnt -no FSTYPE | grep ^fuse | paste -sd,),fuse" || true
+        name=$(printf "caf\351"); mkdir "$name" "a b"; mount -t tmpfs other "$name"
+        cd "a b"; up; weir down; up; weir down --discard; ! grep -a "a.040b" /proc/mounts'"#;
+    bash(&sandbox(), line).succeeds();
+}
+
+#[test]
+fn a_mount_that_is_detached_while_in_use_becomes_no_local_folder() {
+    let cluster = Cluster::start(WEIR, "");
+    let mut holder = cluster.shell(0, "echo >held; exec 3<held; echo holding; read -r");
+    holder.wait_for_output("holding");
+    cluster.shell(1, &format!("umount -l {}", cluster.mount(0).display())).succeeds();
+    wait_until("the link that leads nowhere", || cluster.mount(0).is_symlink());
+    std::fs::write(cluster.path(0, "result"), "lost").unwrap_err();
+    cluster.wait_status("a node that is down", |status| !status.healthy);
+}
+
+/// Runs its arguments on a host that forbids new namespaces.
+const CONFINE: &str = r#"
+#include <errno.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int main(int count, char **words) {
+    struct sock_filter steps[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_unshare, 1, 0),
+        BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW), BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EPERM)};
+    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, steps});
+    return execv(words[1], words + 1);
+}"#;
+
+/// Starts the first node again after each of `stops`, while a program tries to write below its mount.
+fn restarts_without_namespaces(first: &str, stops: &str) {
+    let sandbox = sandbox();
+    std::fs::write(sandbox.root().join("confine.c"), CONFINE).unwrap();
+    let line = format!(
+        r#"cc -o confine confine.c; {first} "$WEIR" up --memory 64MiB --spill 100MB
+        for stop in {stops}; do
+            server=$(weir status --json | python3 -c 'import json, sys; print(json.load(sys.stdin)["nodes"][0]["pid"])')
+            kill -$stop $server; while grep -qs '^Threads:.\([2-9]\|1[0-9]\)\|^State:.[RSD]' /proc/$server/status; do sleep 0.05; done
+            (until echo result >.weir/mnt/n1/$server; do :; done) >/dev/null 2>&1 &
+            ./confine "$WEIR" up; wait $!
+            weir run --node n2 --step s -- sh -c "grep -x result \$WEIR_MOUNT/$server"
+        done"#
+    );
+    bash(&sandbox, &line).succeeds();
+}
+
+#[test]
+fn without_namespaces_a_restarting_mount_is_never_a_bare_folder() {
+    restarts_without_namespaces("./confine", "KILL TERM KILL TERM KILL TERM");
+}
+
+#[test]
+fn root_covers_a_dead_mount_that_shares_its_parent() {
+    restarts_without_namespaces("", "KILL KILL KILL KILL KILL KILL");
+}
+
+/// A cluster that was made with namespaces, or by an earlier release, has no parent for each mount.
+#[test]
+fn a_stopped_mount_that_shares_its_parent_is_never_a_bare_folder() {
+    weir_testkit::racing_bug("restarting-mount-is-a-bare-folder", || {
+        restarts_without_namespaces("", "TERM TERM TERM TERM");
+    });
+}

@@ -1,0 +1,99 @@
+//! Servers and tasks start, and start again, however they were stopped.
+
+use weir_testkit::{Signal, wait_until};
+
+use crate::*;
+
+#[test]
+fn a_mount_that_was_given_with_a_slash_starts_again() {
+    let net = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
+    let line = format!(
+        "weir init --host {net}.1,{net}.2,{net}.3 --mount $PWD/place/ --memory 64MiB
+         weir up --node n1; weir down || true; weir up --node n1"
+    );
+    bash(&sandbox(), &line).succeeds();
+}
+
+#[test]
+fn a_step_that_is_abbreviated_or_spelt_out_is_pointed_out() {
+    let cluster = Cluster::start(WEIR, "[steps.img]\n[steps.stage1]");
+    for slip in ["Img", "im", "img2", "imaging"] {
+        assert_says(&cluster.task(0, slip, "true").wait().stderr, "did you mean img?");
+    }
+    assert_eq!(cluster.task(0, "stage2", "true").wait().stderr, "");
+}
+
+#[test]
+fn a_task_gets_whichever_signal_a_scheduler_warns_with() {
+    let cluster = Cluster::start(WEIR, "");
+    for signal in ["XCPU", "URG", "RTMIN", "PWR"] {
+        let line = format!("trap 'exit 0' {signal}; echo ready; while :; do sleep 0.05; done");
+        let mut task = cluster.task(0, "s", &line);
+        task.wait_for_output("ready");
+        cluster.shell(0, &format!("kill -{signal} {}", task.pid())).succeeds();
+        task.succeeds();
+    }
+}
+
+/// Starts to drain the fourth node, and returns once that has closed its mount and waits for the
+/// folder's lock.
+fn held_drain(cluster: &Cluster) -> (Running, std::fs::File) {
+    let lock = std::fs::File::open(cluster.folder().join("lock")).unwrap();
+    lock.lock().unwrap();
+    let drain = cluster.spawn_weir(&["drain", "n4"]);
+    wait_until("the drain to wait for the folder", || {
+        let waiter = format!("WRITE {} ", drain.pid());
+        std::fs::read_to_string("/proc/locks").unwrap().contains(&waiter)
+    });
+    assert!(cluster.mount(3).is_symlink());
+    (drain, lock)
+}
+
+#[test]
+fn up_names_an_interrupted_drain() {
+    let cluster = Cluster::builder(WEIR, "").nodes(4).start();
+    let (drain, lock) = held_drain(&cluster);
+    drain.signal(Signal::KILL);
+    drain.wait();
+    drop(lock);
+    assert_says(&cluster.weir(&["up"]).fails(), "run `weir drain` again");
+    cluster.weir(&["drain", "n4"]).succeeds();
+    assert_eq!(cluster.wait_healthy().nodes.len(), 3);
+}
+
+#[test]
+fn a_node_that_is_started_as_its_drain_ends_leaves_no_member_behind() {
+    let cluster = Cluster::builder(WEIR, "").nodes(4).start();
+    let (drain, lock) = held_drain(&cluster);
+    // This is what a `weir up` that holds the folder's lock does.
+    cluster.kill(3);
+    cluster.spawn_node(3, &[]);
+    cluster.wait_up(3);
+    drop(lock);
+    drain.succeeds();
+    assert_eq!(cluster.wait_healthy().nodes.len(), 3);
+}
+
+#[test]
+fn the_servers_of_a_user_who_lingers_leave_the_login() {
+    let line = r#"mkdir bin; export PATH=$PWD/bin:$PATH XDG_SESSION_ID=1
+        printf '#!/bin/sh\necho Linger=$LINGER\n' >bin/loginctl
+        printf '#!/bin/sh\necho "$@" >>%s/scopes\nshift 5; exec "$@"\n' "$PWD" >bin/systemd-run
+        chmod +x bin/*
+        LINGER=no up; test ! -e scopes; weir down >&2
+        LINGER=yes up; grep -c '^--user --scope .* node ' scopes"#;
+    assert_eq!(bash(&sandbox(), line).succeeds(), "3\n");
+}
+
+#[test]
+fn the_snakemake_example_runs_again_after_a_failure() {
+    let line = format!(
+        r#"mkdir bin broken; ln -s "$WEIR" bin/weir; export PATH=$PWD/bin:$PATH HOME=$PWD
+        night() {{ snakemake --snakefile {}/../../examples/snakemake/Snakefile --cores 12 >&2; }}
+        printf '#!/bin/sh\ncat >/dev/null; exit 1\n' >broken/gunzip; chmod +x broken/gunzip
+        ! PATH=$PWD/broken:$PATH night || exit
+        test ! -e done; night; ls results | wc -l"#,
+        env!("CARGO_MANIFEST_DIR")
+    );
+    assert_eq!(bash(&sandbox(), &line).succeeds(), "4\n");
+}
