@@ -1,0 +1,9 @@
+# `weir salvage --force` wrote outside its destination
+
+**How it showed.** A link that an earlier salvage had left was followed, and an archive's file was replaced.
+
+**Cause.** Folders were made with `create_dir_all`, which accepts a link to one.
+
+**Fix.** A link below DEST is replaced by the folder. One in the place of the top folder is refused.
+
+**Test.** `guards`: `salvage_follows_no_link_out_of_its_destination`.
