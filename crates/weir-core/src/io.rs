@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, DirId, Failure, GenId, GroupId, Host, Incarnation, Message, Name, NodeId, Progress,
-    RequestId, Sum,
+    Answer, Bookmarks, DirId, Failure, GenId, GroupId, Host, Incarnation, Message, Name, NodeId,
+    Progress, RequestId, Sum,
 };
 
 /// What a server is started with.
@@ -42,6 +42,8 @@ pub struct Recovered {
     pub logs: Vec<(GroupId, Vec<Vec<u8>>)>,
     /// The whole copies in the spill folder.
     pub copies: Vec<(GenId, Sum)>,
+    /// The last that were stored, which is not on that disk.
+    pub bookmarks: Bookmarks,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,6 +76,11 @@ pub enum Input {
     FetchFailed(GenId),
     /// A task here waits for this generation's commit. Its home may get an [`Effect::Wanted`].
     Want(GenId),
+    /// The operator lets groups that have lost their majority go on from whatever is left. It holds
+    /// for a few seconds.
+    AcceptLoss,
+    /// The operator says that this node is gone for good, with all that only it had.
+    GiveUp(NodeId),
 }
 
 #[derive(Clone, Debug)]
@@ -89,6 +96,8 @@ pub enum Effect {
         batch: u64,
         writes: Vec<LogWrite>,
     },
+    /// Store these apart from the log, in place of the last. Nothing waits for that.
+    Bookmarks(Bookmarks),
     Answer {
         request: RequestId,
         answer: Answer,

@@ -13,9 +13,11 @@
 //! | `racks` | Which nodes may fail together, and so where copies and voters may go |
 //! | `standby` | Heartbeats and leases while the rest is held up, and noticing a limp |
 //! | `lost_majority` | The proof that a group has lost its majority for good |
+//! | `bookmark` | How far each group had come, kept apart from the disk that may be old |
 //! | `consensus` | The Raft library, around one `seat` |
 //! | `message` | What cores say to each other |
 
+mod bookmark;
 mod change;
 mod client;
 mod consensus;
@@ -44,12 +46,14 @@ mod view;
 
 use std::time::Duration;
 
+pub use bookmark::Bookmarks;
 pub(crate) use encoding::added;
 pub use encoding::{decode, encode};
 pub(crate) use entries::Entries;
 pub use entry::*;
 pub use ids::*;
 pub use io::*;
+pub use lost_majority::Obstacle;
 pub use message::Message;
 pub use night::{Note, Work};
 pub use node::{Core, Footprint};

@@ -5,6 +5,9 @@
 //! happened to its part in the group for [`QUIET_FOR`], and a call is given up in less than that,
 //! so all the reports were true at one moment. If by them no seat can win an election, the seat
 //! with the most recent log starts the group afresh, alone, and recruits the others as usual.
+//!
+//! It does so by itself only if that log shows no sign of lacking a commit, and the lost seats were
+//! never a majority or their bookmarks vouch for it. Otherwise it waits for the operator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -36,11 +39,32 @@ pub(crate) struct Remains {
     pub survivors: Vec<Seat>,
     /// The nodes that answered.
     pub nodes: Vec<NodeId>,
+    pub lineage: u64,
+    /// A bookmark shows a change that the heir's log lacks, or there are logs of two foundings.
+    pub is_behind: bool,
+    /// One shows that it lacks some entry, as when the servers stopped one after another.
+    pub lacks_upkeep: bool,
+    /// If each lost voter has a bookmark, or has been given up: whether all of those are final.
+    pub vouched: Option<bool>,
+    pub has_copies: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Rolls {
     calls: BTreeMap<GroupId, Call>,
+    /// The nodes that the operator says are gone for good.
+    pub given_up: BTreeSet<NodeId>,
+    /// Why each group could not be re-formed when that was last tried, and when.
+    obstacles: BTreeMap<GroupId, (Obstacle, Duration)>,
+}
+
+/// Why a group that has no leader cannot get one by itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// These nodes do not answer, and may have commits that the rest lack.
+    Silent(Vec<NodeId>),
+    /// All have answered, and what is left may lack a commit.
+    MayLackCommits,
 }
 
 struct Call {
@@ -58,6 +82,20 @@ struct Call {
 }
 
 impl Rolls {
+    pub fn obstacles(&self) -> impl Iterator<Item = (GroupId, Obstacle)> {
+        self.obstacles.iter().map(|(&group, (obstacle, _))| (group, obstacle.clone()))
+    }
+
+    /// True if that is news.
+    pub fn wait_for_operator(&mut self, group: GroupId, out: &Outbox) -> bool {
+        let old = self.obstacles.insert(group, (Obstacle::MayLackCommits, out.now));
+        old.is_none_or(|(old, _)| old != Obstacle::MayLackCommits)
+    }
+
+    pub fn clear_obstacle(&mut self, group: GroupId) {
+        self.obstacles.remove(&group);
+    }
+
     /// Starts a call, unless one that is as wide was started lately.
     pub fn call(
         &mut self,
@@ -98,7 +136,7 @@ impl Rolls {
         call.is_over = report.is_none() || out.since(call.started_at) >= CALL_LIMIT;
         let report = report?;
         let added = report.added.iter().filter(|node| !call.reports.contains_key(node));
-        call.silent.extend(added.filter(|_| call.is_wide));
+        call.silent.extend(added.filter(|node| call.is_wide && !self.given_up.contains(node)));
         call.silent.remove(&from);
         call.reports.insert(from, report);
         if call.is_over || !call.silent.is_empty() {
@@ -107,7 +145,7 @@ impl Rolls {
         call.is_over = true;
         let heir = call.heir()?;
         if call.is_wide && heir == out.me {
-            return Some(call.remains(out));
+            return Some(call.remains(&self.given_up, out));
         }
         out.send(heir, Body::Roll(group, Roll::Urge));
         None
@@ -118,6 +156,7 @@ impl Rolls {
             Some(member) => member.host.name.clone(),
             None => format!("the one with id {}", node.0),
         };
+        self.obstacles.retain(|_, (_, at)| out.since(*at) < CALL_LIMIT * 3);
         self.calls.retain(|&group, call| {
             let is_in_time = out.since(call.started_at) < CALL_LIMIT;
             match call.heir() {
@@ -128,12 +167,16 @@ impl Rolls {
                     }
                 }
                 // Silence proves nothing: the group may be at work beyond a cut link.
-                Some(_) if call.is_wide => tracing::error!(
+                Some(_) if call.is_wide => {
+ let silent = Obstacle::Silent(call.silent.iter().copied().collect());
+ self.obstacles.insert(group, (silent, out.now));
+ tracing::error!(
                     "this node cannot reach a leader of {group:?}, or enough of its seats to elect \
                      one. These nodes do not answer: {}. If they are cut off, mend the link. If \
-                     they are down, start them, with any disk, or remove them",
+                     they are down, start them, with any disk, or `weir drain --force` them",
                     call.silent.iter().take(20).map(|&node| name(node)).join(", ")
-                ),
+                );
+}
                 Some(heir) if call.reports.values().any(|report| report.survivor.is_none()) => {
                     out.send(heir, Body::Roll(group, Roll::Urge));
                 }
@@ -159,32 +202,67 @@ impl Call {
     fn heir(&self) -> Option<NodeId> {
         let can_win = |candidate: &Survivor| {
             let would_vote = |voter: &&Survivor| {
-                candidate.voters.contains(&voter.seat) && voter.last <= candidate.last
+                candidate.voters.contains(&voter.seat)
+                    && voter.is_kin_of(candidate)
+                    && voter.last.max(voter.floor) <= candidate.last
             };
-            candidate.voters.contains(&candidate.seat)
+            would_vote(&candidate)
                 && self.survivors().filter(would_vote).count() > candidate.voters.len() / 2
         };
         if self.survivors().any(can_win) {
             return None;
         }
-        let best = self.survivors().max_by_key(|survivor| (survivor.last, survivor.seat));
-        best.map(|best| best.seat.node()).or(self.reports.keys().next().copied())
+        self.best().map(|best| best.seat.node()).or(self.reports.keys().next().copied())
     }
 
-    fn remains(&self, out: &mut Outbox) -> Remains {
+    /// The most recent log, of the founding that has the most.
+    fn best(&self) -> Option<&Survivor> {
+        let kin = |of: &Survivor| {
+            self.survivors().filter(|it| it.lineage == of.lineage && it.lineage != 0).count()
+        };
+        let most = self.survivors().max_by_key(|it| (!it.is_foreign, kin(it), it.last))?;
+        let kin = self.survivors().filter(|it| most.is_foreign || it.is_kin_of(most));
+        kin.max_by_key(|it| (it.last, it.seat))
+    }
+
+    fn remains(&self, given_up: &BTreeSet<NodeId>, out: &mut Outbox) -> Remains {
         let reports = || self.reports.values();
         let rules = reports().filter_map(|report| report.rules.as_ref());
         let highest_version = reports().map(|report| report.version).max();
+        let best = self.best();
+        let bookmarks = || reports().filter_map(|report| report.bookmark);
+        let latest = bookmarks().max_by_key(|bookmark| bookmark.committed);
+        let own = best.filter(|best| !best.is_foreign && best.lineage != 0).map(|it| it.lineage);
+        let lineage = own.or(latest.map(|bookmark| bookmark.lineage)).unwrap_or(0);
+        let last = best.map_or((0, 0), |best| best.last);
+        let kin = || self.survivors().filter(|it| best.is_some_and(|best| it.is_kin_of(best)));
+        let voters = || best.into_iter().flat_map(|best| &best.voters);
+        let bookmark_of = |seat: &Seat| self.reports.get(&seat.node())?.bookmark;
+        let is_behind = best.is_some_and(|best| best.is_foreign)
+            || self.survivors().filter(|it| !it.is_foreign).count() > kin().count()
+            || bookmarks().any(|it| it.lineage == lineage && it.changed > last)
+            || voters().filter_map(bookmark_of).any(|it| it.lineage != lineage);
+        let is_lost =
+            |seat: &&Seat| kin().all(|it| it.seat != **seat) && !given_up.contains(&seat.node());
+        let vouched = voters()
+            .filter(is_lost)
+            .try_fold(true, |is_final, seat| Some(bookmark_of(seat)?.is_final && is_final));
+        let (term, index) = latest.map_or((0, 0), |bookmark| bookmark.committed);
         let mut above =
             |it: Option<u64>| it.unwrap_or(0).saturating_add(out.rng.u64(LEAP..LEAP * 2));
         Remains {
-            term: above(reports().map(|report| report.term).max()),
-            index: above(self.survivors().map(|survivor| survivor.last.1).max()),
+            term: above(reports().map(|report| report.term).chain([term]).max()),
+            index: above(self.survivors().map(|survivor| survivor.last.1).chain([index]).max()),
             version: above(highest_version),
             highest_version: highest_version.unwrap_or(0),
             rules: rules.max_by_key(|rules| rules.version).cloned(),
-            survivors: self.survivors().map(|survivor| survivor.seat).collect(),
+            survivors: kin().map(|survivor| survivor.seat).collect(),
             nodes: self.reports.keys().copied().collect(),
+            lineage,
+            is_behind,
+            lacks_upkeep: bookmarks().any(|it| it.lineage == lineage && it.committed > last),
+            vouched: vouched.filter(|_| best.is_some()),
+            has_copies: reports().any(|report| report.has_copies),
         }
     }
 }

@@ -6,6 +6,9 @@ use std::time::Duration;
 use crate::message::Body;
 use crate::{Effect, LogWrite, Message, NodeId, Now};
 
+/// No more entries are taken from a leader while this much is not on disk.
+const MAX_UNSYNCED_BYTES: usize = 8 << 20;
+
 pub(crate) struct Outbox {
     pub me: NodeId,
     pub now: Duration,
@@ -18,6 +21,9 @@ pub(crate) struct Outbox {
     effects: Vec<Effect>,
     writes: Vec<LogWrite>,
     batch: u64,
+    /// The batches that are not durable yet, with their sizes, and since when the first has waited.
+    unsynced: VecDeque<(u64, usize)>,
+    disk_busy_since: Duration,
 }
 
 impl Outbox {
@@ -32,6 +38,8 @@ impl Outbox {
             effects: Vec::new(),
             writes: Vec::new(),
             batch: 1,
+            unsynced: VecDeque::new(),
+            disk_busy_since: now.steady,
         }
     }
 
@@ -79,8 +87,35 @@ impl Outbox {
         self.batch
     }
 
+    pub fn persisted(&mut self, batch: u64) {
+        while self.unsynced.pop_front_if(|(unsynced, _)| *unsynced <= batch).is_some() {}
+        self.disk_busy_since = self.now;
+    }
+
+    /// How long the disk has had writes and finished none.
+    pub fn disk_wait(&self) -> Duration {
+        if self.unsynced.is_empty() { Duration::ZERO } else { self.since(self.disk_busy_since) }
+    }
+
+    /// The process was kept from running for this long, which is no fault of its disk.
+    pub fn excuse_disk(&mut self, span: Duration) {
+        self.disk_busy_since = (self.disk_busy_since + span).min(self.now);
+    }
+
+    pub fn is_disk_behind(&self) -> bool {
+        self.unsynced.iter().map(|(_, bytes)| bytes).sum::<usize>() > MAX_UNSYNCED_BYTES
+    }
+
     pub fn take(&mut self) -> Vec<Effect> {
         if !self.writes.is_empty() {
+            if self.unsynced.is_empty() {
+                self.disk_busy_since = self.now;
+            }
+            let bytes = self.writes.iter().map(|write| match write {
+                LogWrite::Append(_, record) | LogWrite::Replace(_, record) => record.len(),
+                LogWrite::Erase(_) => 0,
+            });
+            self.unsynced.push_back((self.batch, bytes.sum()));
             // First, so that the disk works while the messages travel.
             self.effects.insert(
                 0,

@@ -91,7 +91,7 @@ impl Net {
         };
         let Shared { me, settings, connector, .. } = &*self.0;
         let plain = greeting::is_plain(lane, settings.encryption);
-        let hello = Hello { from: *me, to: node, lane, plain };
+        let hello = Hello { from: *me, to: node, lane, plain, timeout_ms: settings.timeout_ms };
         let greet = async {
             let tls = connector.connect(tcp.peer_addr()?.ip().into(), conn::buffered(tcp)).await?;
             let conn = greeting::offer(tls.into(), version, hello).await?;

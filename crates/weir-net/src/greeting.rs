@@ -12,7 +12,7 @@ use tokio_rustls::TlsStream;
 use weir_core::{NodeId, PROTOCOL_VERSION};
 
 use crate::frame::{read_body, undecodable};
-use crate::{Conn, Lane, encode_frame, read_frame};
+use crate::{Conn, Lane, Settings, encode_frame, read_frame};
 
 const LIMIT_BYTES: usize = 1024;
 
@@ -24,6 +24,8 @@ pub(crate) struct Hello {
     pub lane: Lane,
     /// Whether to go on without TLS.
     pub plain: bool,
+    /// Leases are safe only if all nodes have the same.
+    pub timeout_ms: u64,
 }
 
 /// In postcard.
@@ -54,10 +56,10 @@ pub(crate) async fn offer(
 pub(crate) async fn answer(
     mut tls: TlsStream<BufReader<TcpStream>>,
     me: NodeId,
-    encryption: bool,
+    settings: &Settings,
 ) -> io::Result<(Hello, Conn)> {
     let hello = match tls.read_u32_le().await? {
-        PROTOCOL_VERSION => judge(read_frame(&mut tls, LIMIT_BYTES).await?, me, encryption),
+        PROTOCOL_VERSION => judge(read_frame(&mut tls, LIMIT_BYTES).await?, me, settings),
         version => Err(format!(
             "the caller speaks protocol version {version} and the server version \
              {PROTOCOL_VERSION}; run one release of weir everywhere"
@@ -79,11 +81,17 @@ pub(crate) fn is_plain(lane: Lane, encryption: bool) -> bool {
     lane == Lane::Data && !encryption
 }
 
-fn judge(hello: Hello, me: NodeId, encryption: bool) -> Result<Hello, String> {
+fn judge(hello: Hello, me: NodeId, settings: &Settings) -> Result<Hello, String> {
     if hello.to != me {
         Err(format!("the caller wants node {} and the server is node {}", hello.to.0, me.0))
-    } else if hello.plain != is_plain(hello.lane, encryption) {
+    } else if hello.plain != is_plain(hello.lane, settings.encryption) {
         Err("the two cluster folders disagree about encryption".into())
+    } else if hello.from.is_some() && hello.timeout_ms != settings.timeout_ms {
+        Err(format!(
+            "the two cluster folders disagree about the timeout: {} ms at the caller and {} ms at \
+             the server; give every host the same, and restart its node",
+            hello.timeout_ms, settings.timeout_ms
+        ))
     } else if hello.from.is_none() && hello.lane != Lane::Admin {
         Err(format!("only nodes may use the {:?} lane", hello.lane))
     } else {

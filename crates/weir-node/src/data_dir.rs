@@ -66,12 +66,14 @@ pub fn discard(data_dir: &Path) -> io::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         done => done,
     };
-    let _lock = match lock(data_dir) {
+    let dir = match lock(data_dir) {
         Ok(dir) => dir,
         Err(cause) => return unless_gone(Err(cause)),
     };
     let remove = |name| unless_gone(fs::remove_dir_all(data_dir.join(name)));
-    [CATALOG_DIR, SPILL_DIR].into_iter().try_for_each(remove)
+    [CATALOG_DIR, SPILL_DIR].into_iter().try_for_each(remove)?;
+    // Or a power cut would bring them back.
+    dir.sync_all()
 }
 
 fn lock(data_dir: &Path) -> io::Result<File> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -20,7 +21,7 @@ use weir_store::{Store, Usage};
 use crate::clock;
 use crate::data_dir::DataDir;
 use crate::links::Links;
-use crate::log::{Log, Owner};
+use crate::log::{BookmarkFile, Log, Owner};
 use crate::random::random;
 use crate::rank::ranks;
 use crate::replacing::Replacing;
@@ -41,6 +42,7 @@ pub(crate) struct Parts {
     pub shell: Arc<Shell>,
     pub links: Arc<Links>,
     pub log: Log,
+    pub bookmarks: Arc<BookmarkFile>,
     pub data: Data,
     pub store: Store,
     pub saves: Saves,
@@ -87,7 +89,8 @@ impl Node {
         let (store, copies) =
             Store::open(&data_dir.spill(), memory_bytes, spill_bytes).map_err(in_data_dir)?;
         store.cap_process();
-        let disk = Recovered { logs: records.to_logs(), copies: copies.clone() };
+        let (bookmarks, marked) = BookmarkFile::open(&cluster.dir, owner)?;
+        let disk = Recovered { logs: records.to_logs(), copies: copies.clone(), bookmarks: marked };
         let core = Core::new(config(&cluster, &spec, catalog_bytes(&net)), disk, clock::now());
         let shell = Arc::new(Shell::new(core.map_err(io::Error::other)?));
 
@@ -105,7 +108,7 @@ impl Node {
         let (repairs_from, adopted_moves) = (Instant::now().into(), Default::default());
         #[rustfmt::skip]
         let node = Self(Arc::new(Parts {
-            shell, links, log, data, store, saves, adopted_moves, created, repairs_from, tasks, net, cluster,
+            shell, links, log, bookmarks, data, store, saves, adopted_moves, created, repairs_from, tasks, net, cluster,
             spec, data_dir, replacing: Replacing::default(), gathering: crate::gather::Room::new(memory_bytes),
         }));
 
@@ -130,9 +133,12 @@ impl Node {
 
     /// Puts this node's copies and its part of the catalog on disk, and goes on serving.
     pub async fn persist_all(&self) -> io::Result<()> {
-        let copies = self.0.store.persist_all().await;
+        let copies = self.unless_hung(self.0.store.persist_all()).await;
         *self.0.repairs_from.lock() = Instant::now() + STOPPING_FOR;
-        self.0.log.flush().await.and(copies)
+        match copies {
+            Err(hung) if hung.kind() == io::ErrorKind::TimedOut => Err(hung),
+            copies => self.unless_hung(self.0.log.flush()).await.and(copies),
+        }
     }
 
     /// Closes the port, which other nodes take for a crash. With `save` it then calls
@@ -141,9 +147,11 @@ impl Node {
         self.0.tasks.stop().await;
         self.0.shell.serving_until_ns.store(0, Ordering::Release);
         self.0.data.shutdown();
+        let last = save.then(|| self.0.shell.state.lock().core.last_bookmarks());
         let saved = if save { self.persist_all().await } else { Ok(()) };
-        self.0.log.stop().await;
-        saved.and(self.0.data_dir.unlock())
+        self.0.bookmarks.close(last).await;
+        let stopped = self.unless_hung(self.0.log.stop().map(Ok)).await;
+        saved.and(stopped).and(self.0.data_dir.unlock())
     }
 
     /// What an operator should know about this node's disks and its catalog.
@@ -156,7 +164,8 @@ impl Node {
                  delete files, or restart with more memory"
             )
         });
-        let mut problems = Vec::from_iter(full.into_iter().chain(self.0.log.problem()));
+        let mut problems = Vec::from_iter(full.into_iter().chain(self.disk_problems()));
+        problems.extend(self.0.links.rejection());
         problems.extend(self.0.shell.state.lock().core.stopped_seats().map(|(group, cause)| {
             format!("its part of the catalog ({group:?}) has stopped, because {cause}; restart it")
         }));

@@ -35,6 +35,10 @@ struct Unsynced {
     messages: Vec<pb::Message>,
 }
 
+fn asks_for_vote(message: &pb::Message) -> bool {
+    matches!(message.msg_type, MessageType::MsgRequestVote | MessageType::MsgRequestPreVote)
+}
+
 pub(crate) struct Replica {
     group: GroupId,
     raft: RawNode<Log>,
@@ -52,6 +56,8 @@ pub(crate) struct Replica {
     seats_told_at: Option<u64>,
     /// Reads that a quorum has confirmed: their tag, and the index that must be applied first.
     pub confirmed_reads: Vec<(u64, u64)>,
+    /// It gives no vote, to itself or another, for a log whose last term and index are below this.
+    pub floor: (u64, u64),
 }
 
 impl Replica {
@@ -111,6 +117,7 @@ impl Replica {
             probes: Default::default(),
             seats_told_at: Some(0),
             confirmed_reads: Vec::new(),
+            floor: (0, 0),
         })
     }
 
@@ -129,6 +136,16 @@ impl Replica {
     /// The term and index of its last entry.
     pub fn last(&self) -> (u64, u64) {
         (self.raft.raft.raft_log.last_term(), self.raft.raft.raft_log.last_index())
+    }
+
+    /// The term and index of the last entry that it has applied.
+    pub fn last_applied(&self) -> (u64, u64) {
+        (self.raft.raft.raft_log.term(self.applied()).unwrap_or(0), self.applied())
+    }
+
+    /// Whether the others have committed an entry that its own disk has not taken.
+    pub fn is_outrun(&self) -> bool {
+        self.raft.raft.raft_log.committed > self.raft.raft.raft_log.persisted
     }
 
     /// How many entries are in the log and not applied yet.
@@ -180,9 +197,20 @@ impl Replica {
         }
         self.raft.raft.set_randomized_election_timeout(self.election_ticks);
         self.raft.tick();
+        self.withdraw_if_behind();
         self.probes.tick();
         if self.seats_told_at.is_none() {
             self.tell_of_seats();
+        }
+    }
+
+    /// Takes back a campaign that the library has begun for a log below the floor.
+    fn withdraw_if_behind(&mut self) {
+        let is_running =
+            matches!(self.raft.raft.state, StateRole::PreCandidate | StateRole::Candidate);
+        if is_running && self.last() < self.floor {
+            self.raft.raft.msgs.retain(|message| !asks_for_vote(message));
+            self.forget_leader();
         }
     }
 
@@ -222,7 +250,9 @@ impl Replica {
             MessageType::MsgAppendResponse => is_past_end && message.term == self.term(),
             _ => false,
         };
-        if !is_nonsense && message.from != INVALID_ID {
+        let is_unfit = asks_for_vote(&message) && (message.log_term, message.index) < self.floor;
+        if !is_nonsense && !is_unfit && message.from != INVALID_ID {
+            self.withdraw_if_behind();
             self.probes.step(&mut self.raft, message);
         }
         true
@@ -234,7 +264,7 @@ impl Replica {
     }
 
     pub fn campaign(&mut self) {
-        if self.raft.raft.promotable() && self.leader().is_none() {
+        if self.raft.raft.promotable() && self.leader().is_none() && self.last() >= self.floor {
             self.raft.campaign().ok();
         }
     }

@@ -17,7 +17,7 @@ const CHECKPOINT_BYTES: usize = 1 << 20;
 impl Replica {
     /// Applies the rest of the log, since any of it may have been committed by seats that are gone.
     /// True if those were never a majority, so that the best of the `survivors` has every commit.
-    pub fn dissolve(self, survivors: &[Seat], state: &mut impl Replicated) -> bool {
+    pub fn dissolve(&self, survivors: &[Seat], state: &mut impl Replicated) -> bool {
         let half_survive = |voters: &[Seat]| {
             let surviving = voters.iter().filter(|voter| survivors.contains(voter)).count();
             surviving > 0 && surviving * 2 >= voters.len()
@@ -37,6 +37,10 @@ impl Replica {
             }
         }
         is_whole
+    }
+
+    pub fn unapplied_entries(&self) -> impl Iterator<Item = &[u8]> {
+        self.raft.store().after(self.applied()).map(|entry| &entry.data[..])
     }
 
     /// The seat that these records were written by. `state` becomes their base's.

@@ -1,11 +1,17 @@
 //! A disk may be an old copy, so a seat found on one stays silent while the group can do without
 //! it. A leader then replaces it with a new seat.
+//!
+//! With no leader, it asks the other nodes how far they had come. It wakes when all have said, or
+//! most have and the rest have had their time. Until it has caught up, it then votes for no log
+//! that is behind one of theirs, or behind a bookmark.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::NodeId;
+use crate::bookmark::Bookmark;
+use crate::message::{Position, Survivor};
 use crate::outbox::Outbox;
+use crate::{Config, NodeId};
 
 /// How long it listens for a leader, or for a majority that can elect one, before it wakes.
 const DORMANT_FOR: Duration = Duration::from_millis(1500);
@@ -13,47 +19,137 @@ const DORMANT_FOR: Duration = Duration::from_millis(1500);
 /// A majority that has elected nobody in this long needs this seat after all.
 const ELECTION_LIMIT: Duration = Duration::from_secs(20);
 
+/// A silent node is waited for as long as the timeout, up to this.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
 pub(super) struct Dormancy {
     until: Duration,
     led_at: Duration,
     /// The voters that have said that they are awake, since `until` was last put off.
     awake: BTreeSet<NodeId>,
-    /// And those that have said that they are dormant too.
+    /// And the nodes that have said that they are dormant too.
     dormant: BTreeSet<NodeId>,
+    /// Since when most voters have answered.
+    majority_since: Option<Duration>,
+}
+
+/// What a seat from a disk knows of the others, until it has caught up with a leader.
+pub(super) struct Doubt {
+    /// This node's own, as it was at the start.
+    bookmark: Option<Bookmark>,
+    /// That of the log as it was found.
+    pub lineage: u64,
+    /// The log is not of its bookmark's lineage, so it never wakes.
+    pub is_foreign: bool,
+    patience: Duration,
+    heard: BTreeMap<NodeId, (Position, Duration)>,
+    /// The latest entry that another node's bookmark has named.
+    committed: (u64, u64),
+}
+
+impl Doubt {
+    pub fn new(bookmark: Option<Bookmark>, lineage: u64, config: &Config) -> Self {
+        let patience = config.timeout.clamp(DORMANT_FOR, LONGEST_WAIT);
+        let is_foreign = bookmark.is_some_and(|bookmark| bookmark.lineage != lineage);
+        Self { bookmark, lineage, is_foreign, patience, heard: BTreeMap::new(), committed: (0, 0) }
+    }
+
+    pub fn hear(&mut self, node: NodeId, position: Position, own: &Survivor, out: &Outbox) {
+        if let Some(bookmark) = position.bookmark.filter(|it| it.lineage == own.lineage) {
+            self.committed = self.committed.max(bookmark.committed);
+        }
+        self.heard.insert(node, (position, out.now));
+    }
+
+    /// The last entries of a node that has gone may never have been committed.
+    pub fn forget_the_silent(&mut self, out: &Outbox) {
+        self.heard.retain(|_, (_, at)| out.since(*at) < self.patience);
+    }
+
+    fn kin<'a>(&'a self, own: &'a Survivor) -> impl Iterator<Item = &'a Survivor> {
+        let survivors = self.heard.values().filter_map(|(it, _)| it.survivor.as_ref());
+        survivors.filter(|other| other.is_kin_of(own))
+    }
+
+    /// The entry that is known to have been committed.
+    pub fn committed(&self) -> (u64, u64) {
+        self.bookmark.map_or(self.committed, |own| own.committed.max(self.committed))
+    }
+
+    /// The last entry of the best log that could be elected.
+    pub fn best(&self, own: &Survivor) -> (u64, u64) {
+        let voters = self.kin(own).filter(|other| other.voters.contains(&other.seat));
+        voters.map(|other| other.last).max().unwrap_or_default()
+    }
+
+    /// The least last entry that it votes for.
+    pub fn floor(&self, own: &Survivor) -> (u64, u64) {
+        self.best(own).max(self.committed())
+    }
+
+    /// The other nodes that may hold a seat: by its log, and by any that is further on.
+    pub fn nodes(&self, own: &Survivor) -> BTreeSet<NodeId> {
+        let logs = self.kin(own).filter(|other| other.last > own.last).chain([own]);
+        let seated = logs.flat_map(|log| &log.voters).map(|seat| seat.node());
+        let hinted = self.heard.values().flat_map(|(position, _)| &position.hints).copied();
+        seated.chain(hinted).filter(|&node| node != own.seat.node()).collect()
+    }
+
+    pub fn silent(&self, own: &Survivor) -> Vec<NodeId> {
+        self.nodes(own).into_iter().filter(|node| !self.heard.contains_key(node)).collect()
+    }
+
+    fn has_majority(&self, own: &Survivor) -> bool {
+        let others = self.kin(own).filter(|other| own.voters.contains(&other.seat));
+        others.count() + 1 > own.voters.len() / 2
+    }
+
+    /// Whether a seat of another lineage is at work, which shows that this one's is over.
+    fn is_superseded(&self, own: &Survivor) -> bool {
+        let mut awake = self.heard.values().filter(|(position, _)| position.is_awake);
+        self.is_foreign
+            || awake.any(|(it, _)| it.survivor.as_ref().is_some_and(|it| !it.is_kin_of(own)))
+    }
 }
 
 impl Dormancy {
     pub fn new(out: &Outbox) -> Self {
-        let (awake, dormant) = Default::default();
-        Self { until: out.now + DORMANT_FOR, led_at: out.now, awake, dormant }
+        let (until, (awake, dormant)) = (out.now + DORMANT_FOR, Default::default());
+        Self { until, led_at: out.now, awake, dormant, majority_since: None }
     }
 
-    pub fn is_over(&self, out: &Outbox) -> bool {
-        self.until <= out.now
+    pub fn is_over(&mut self, doubt: &Doubt, own: &Survivor, out: &Outbox) -> bool {
+        if doubt.is_superseded(own) || !doubt.has_majority(own) {
+            self.majority_since = None;
+            return false;
+        }
+        let since = *self.majority_since.get_or_insert(out.now);
+        // As after `weir down`. No leader can come, so there is nothing to listen for.
+        let are_all_dormant = doubt.kin(own).count() == doubt.heard.len()
+            && doubt.heard.keys().all(|node| self.dormant.contains(node));
+        if doubt.silent(own).is_empty() {
+            are_all_dormant || self.until <= out.now
+        } else {
+            self.until <= out.now && out.since(since) >= doubt.patience
+        }
     }
 
     pub fn heard_leader(&mut self, out: &Outbox) {
         *self = Self::new(out);
     }
 
-    /// True once all of `voters` are dormant, as after `weir down`. No leader can come, so it wakes.
-    pub fn heard_dormant(&mut self, node: NodeId, voters: &[NodeId], out: &Outbox) -> bool {
-        let is_last = self.dormant.insert(node)
-            && voters.contains(&node)
-            && voters.iter().all(|voter| *voter == out.me || self.dormant.contains(voter));
-        if is_last {
-            self.until = out.now;
-        }
-        is_last
-    }
-
-    /// `node` is awake, and one of this many voters.
-    pub fn heard_voter(&mut self, node: NodeId, voters: usize, out: &Outbox) {
-        self.awake.insert(node);
-        if self.awake.len() > voters / 2 && out.since(self.led_at) < ELECTION_LIMIT {
-            self.until = out.now + DORMANT_FOR;
-            self.awake.clear();
-            self.dormant.clear();
+    pub fn heard(&mut self, node: NodeId, position: &Position, out: &Outbox) {
+        let Some(other) = &position.survivor else { return };
+        if !position.is_awake {
+            self.dormant.insert(node);
+        } else if other.voters.contains(&other.seat) {
+            self.awake.insert(node);
+            let can_elect = self.awake.len() > other.voters.len() / 2;
+            if can_elect && out.since(self.led_at) < ELECTION_LIMIT {
+                self.until = out.now + DORMANT_FOR;
+                self.awake.clear();
+                self.dormant.clear();
+            }
         }
     }
 }

@@ -13,7 +13,8 @@ use crate::output::Output;
 use crate::root::Root;
 use crate::shard::{Locks, Moves, Shard, UnpackedShard};
 use crate::{
-    Answer, Config, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, ShardOp, Topic,
+    Answer, Config, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, RootOp, ShardOp,
+    Topic,
 };
 
 /// One log entry is a list of these.
@@ -25,6 +26,8 @@ pub(crate) enum Command {
     /// Asked while some node's memory had no room for more names. Only the log can refuse it, since
     /// it may be a repeat of a request that has taken effect.
     AskedWhileFull(NodeId, Box<Ask>),
+    /// Gives the group its lineage, if it has none.
+    Lineage(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,6 +36,12 @@ pub(crate) struct Machine {
     pub clock: u64,
     sessions: BTreeMap<Incarnation, Session>,
     pub state: State,
+    /// A random number that tells this founding of the group from any other, or 0 until it is logged.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub lineage: u64,
+    /// Whether it has run anything but upkeep since this was last taken.
+    #[serde(skip)]
+    pub has_changed: bool,
     #[serde(skip)]
     pub output: Output,
 }
@@ -82,7 +91,15 @@ impl Machine {
             GroupId::Shard(shard) => State::Shard(Box::new(Shard::new(shard))),
         };
         // Version 1 names the root group's first seats, so no incarnation gets it.
-        Self { clock: 1, sessions: BTreeMap::new(), state, output: Output::default() }
+        let (sessions, lineage, has_changed, output) = Default::default();
+        Self { clock: 1, sessions, state, lineage, has_changed, output }
+    }
+
+    pub fn lineage_in(entry: &[u8]) -> Option<u64> {
+        load::<Vec<Command>>(entry).ok()?.into_iter().find_map(|command| match command {
+            Command::Lineage(lineage) => Some(lineage),
+            _ => None,
+        })
     }
 
     pub fn version(&self, topic: Topic) -> u64 {
@@ -115,6 +132,10 @@ impl Machine {
     fn run(&mut self, sender: Option<Incarnation>, request: Request) -> Answer {
         self.clock += 1;
         self.output.version = self.clock;
+        self.has_changed |= !matches!(
+            request,
+            Request::Root(RootOp::Membership(_)) | Request::Shard(_, ShardOp::Upkeep(_))
+        );
         let retires = request.may_retire();
         let answer = match (&mut self.state, request) {
             (State::Root(root), Request::Root(op)) => root.apply(op, &mut self.output),
@@ -199,6 +220,8 @@ impl Replicated for Machine {
         for command in load::<Vec<Command>>(entry)? {
             let is_full = matches!(command, Command::AskedWhileFull(..));
             match command {
+                Command::Lineage(lineage) if self.lineage == 0 => self.lineage = lineage,
+                Command::Lineage(_) => {}
                 Command::Own(request) => drop(self.run(None, request)),
                 Command::Asked(node, ask) | Command::AskedWhileFull(node, ask) => {
                     let reply = self.run_once(*ask, is_full);
@@ -214,7 +237,7 @@ impl Replicated for Machine {
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), String> {
-        *self = load(snapshot)?;
+        *self = Self { has_changed: true, ..load(snapshot)? };
         if let State::Shard(shard) = &mut self.state {
             shard.derive();
         }

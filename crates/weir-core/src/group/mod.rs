@@ -4,25 +4,27 @@ mod dormancy;
 mod leader;
 mod machine;
 mod publisher;
+mod restart;
 mod seats;
 
 use std::time::Duration;
 
-use self::dormancy::Dormancy;
+use self::dormancy::{Dormancy, Doubt};
 use self::leader::Leader;
-use self::machine::{Machine, State};
+use self::machine::{Command, Machine, State};
+use self::seats::Voice;
 use crate::client::Client;
 use crate::consensus::Replica;
-use crate::lost_majority::{QUIET_FOR, Remains};
+use crate::encoding::store;
+use crate::lost_majority::QUIET_FOR;
 use crate::message::raft::RaftMessage;
-use crate::message::{Body, Survivor, ToLeader, ToVoter};
+use crate::message::{Body, ToLeader, ToVoter};
 use crate::outbox::Outbox;
-use crate::output::Output;
 use crate::seat::Seat;
 use crate::shard::Shard;
 use crate::standby::Handover;
 use crate::view::Views;
-use crate::{Config, GroupId, Incarnation, NodeId, Roster, Rules, TICK};
+use crate::{Config, GroupId, Incarnation, NodeId, Roster, Rules};
 
 /// The gap between the campaigns of voters whose leader has crashed.
 const CAMPAIGN_GAP: Duration = Duration::from_millis(40);
@@ -36,6 +38,8 @@ pub(crate) struct Around<'a> {
     pub incarnation: Option<Incarnation>,
     /// Whether this process is being kept from running for much of the time.
     pub limps: bool,
+    /// Whether its disk has long taken no write.
+    pub is_stalled: bool,
     pub client: &'a mut Client,
     pub views: &'a mut Views,
     pub out: &'a mut Outbox,
@@ -47,6 +51,9 @@ pub(crate) struct Group {
     machine: Machine,
     leader: Option<Leader>,
     dormancy: Option<Dormancy>,
+    doubt: Option<Doubt>,
+    /// What it had applied when the machine last did more than upkeep.
+    changed: (u64, u64),
     /// When to campaign, unless the term has moved on from this one.
     campaign: Option<(Duration, u64)>,
     led_at: Duration,
@@ -68,44 +75,6 @@ impl Group {
         group
     }
 
-    pub fn recover(id: GroupId, records: &[Vec<u8>], out: &Outbox) -> Result<Self, String> {
-        let mut machine = Machine::new(id);
-        let replica = Replica::recover(id, records, &mut machine)?;
-        Ok(Self { dormancy: Some(Dormancy::new(out)), ..Self::of(id, replica, machine, out) })
-    }
-
-    /// Starts the group again with this one seat, from what `old` has, if there is one.
-    pub fn reform(
-        id: GroupId,
-        old: Option<Self>,
-        seat: Seat,
-        remains: &Remains,
-        around: &mut Around<'_>,
-    ) -> Self {
-        let (mut machine, mut is_whole) = (Machine::new(id), false);
-        if let Some(old) = old {
-            machine = old.machine;
-            is_whole = old.replica.dissolve(&remains.survivors, &mut machine);
-        }
-        // A version that this log has not reached shows that its disk is an old copy.
-        if is_whole && machine.clock >= remains.highest_version {
-            tracing::warn!(
-                "{id:?} has lost half of its seats, and goes on from the rest with no loss"
-            );
-        } else {
-            tracing::error!(
-                "most seats of {id:?} are gone for good, so it starts again from this node's log. \
-                 What it had logged last may be lost, and its growing files have failed"
-            );
-            machine.reform(remains, around.config, around.out.wall_ns);
-        }
-        machine.output = Output::default();
-        let start = (remains.term, remains.index);
-        let replica = Replica::at(id, seat, &[seat], start, &machine, around.out);
-        let campaign = Some((around.out.now, replica.term()));
-        Self { campaign, ..Self::of(id, replica, machine, around.out) }
-    }
-
     fn of(id: GroupId, replica: Replica, machine: Machine, out: &Outbox) -> Self {
         Self {
             id,
@@ -113,6 +82,8 @@ impl Group {
             machine,
             leader: None,
             dormancy: None,
+            doubt: None,
+            changed: (0, 0),
             campaign: None,
             led_at: out.now,
             stirred_at: out.now,
@@ -128,7 +99,9 @@ impl Group {
     /// Whether it must be kept although a leader offers `seat`: the offer may be an old one, and
     /// this one be counted on.
     pub fn outranks(&self, seat: Seat) -> bool {
-        self.seat().incarnation() == seat.incarnation() && self.replica.applied() > 0
+        self.seat().incarnation() == seat.incarnation()
+            && self.replica.applied() > 0
+            && self.dormancy.is_none()
     }
 
     /// The nodes that this seat believes to hold the others.
@@ -183,19 +156,16 @@ impl Group {
             && out.since(self.stirred_at) >= QUIET_FOR
     }
 
-    pub fn survivor(&self) -> Survivor {
-        Survivor { seat: self.seat(), last: self.replica.last(), voters: self.replica.voters() }
-    }
-
     pub fn leader_hint(&self) -> Option<NodeId> {
         self.replica.leader().map(Seat::node).filter(|_| self.stopped.is_none())
     }
 
-    pub fn on_voter_message(&mut self, from: NodeId, message: ToVoter, out: &mut Outbox) {
+    pub fn on_voter_message(&mut self, from: NodeId, message: ToVoter, around: &mut Around<'_>) {
+        let out = &mut *around.out;
         match message {
             _ if self.stopped.is_some() => {}
-            ToVoter::Raft { speaker, limps, message } => {
-                self.on_raft(speaker, limps, *message, out)
+            ToVoter::Raft { speaker, limps, is_stalled, message } => {
+                self.on_raft(Voice { speaker, limps, is_stalled }, *message, around)
             }
             ToVoter::Seated { seat, applied, last } => {
                 // It was seated at `applied`, so if it is not seated later it has been removed.
@@ -214,33 +184,11 @@ impl Group {
                 self.ended = Some("it was removed".into())
             }
             ToVoter::Unseated { .. } => {}
-            ToVoter::Restarted => {
-                self.replace_leader(from, out);
-                let peers = self.peers();
-                if self.dormancy.as_mut().is_some_and(|it| it.heard_dormant(from, &peers, out)) {
-                    // The others may not have heard from this one yet, and will not once it is awake.
-                    for node in peers {
-                        out.send(node, Body::Voter(self.id, ToVoter::Restarted));
-                    }
-                }
-                let voters = self.replica.voters();
-                if self.dormancy.is_none() && voters.contains(&self.seat()) {
-                    out.send(from, Body::Voter(self.id, ToVoter::Awake { voters: voters.len() }));
-                }
-            }
-            ToVoter::Awake { voters } => {
-                self.dormancy.iter_mut().for_each(|it| it.heard_voter(from, voters, out))
-            }
         }
     }
 
-    fn on_raft(
-        &mut self,
-        speaker: Option<Incarnation>,
-        limps: bool,
-        message: RaftMessage,
-        out: &mut Outbox,
-    ) {
+    fn on_raft(&mut self, voice: Voice, message: RaftMessage, around: &mut Around<'_>) {
+        let out = &mut *around.out;
         if message.to != self.seat() {
             return;
         }
@@ -254,7 +202,19 @@ impl Group {
             return;
         }
         if let Some(leader) = &mut self.leader {
-            leader.seats.heard(message.from, speaker, limps, out);
+            leader.seats.heard(message.from, voice, out);
+            // Each answer would earn it entries or a snapshot that it cannot take.
+            if voice.is_stalled && leader.seats.can_do_without_stalled(&self.replica, out) {
+                return;
+            }
+        }
+        // What its disk cannot take would pile up in memory. A leader sends it again.
+        let is_refused = match message.is_from_leader() {
+            true => around.is_stalled || out.is_disk_behind(),
+            false => around.is_stalled && self.replica.leader() != Some(self.seat()),
+        };
+        if is_refused && !message.is_heartbeat() {
+            return;
         }
         if !self.replica.step(message) {
             self.ended = Some("its disk is older than what it had acknowledged".into());
@@ -321,18 +281,16 @@ impl Group {
             return;
         }
         let out = &mut *around.out;
-        if self.dormancy.take_if(|dormancy| dormancy.is_over(out)).is_some() {
-            self.campaign = Some((out.now + CAMPAIGN_GAP * out.rng.u32(0..8), self.replica.term()));
-        }
-        if self.replica.leader() == Some(self.seat()) {
+        self.review_doubt(out);
+        let leads = self.replica.leader() == Some(self.seat());
+        if leads {
             self.stirred_at = out.now;
         }
-        if self.dormancy.is_none() {
+        if leads && around.is_stalled && self.replica.is_outrun() {
+            tracing::warn!(group = ?self.id, "this node's disk takes no writes, so it stops leading");
+            self.replica.forget_leader();
+        } else if self.dormancy.is_none() && (leads || !around.is_stalled) {
             self.replica.tick(out);
-        } else if out.since(self.stirred_at) > TICK * 3 {
-            for node in self.peers() {
-                out.send(node, Body::Voter(self.id, ToVoter::Restarted));
-            }
         }
         if self.replica.leader().is_some() && self.replica.voters().contains(&self.seat()) {
             self.led_at = out.now;
@@ -354,7 +312,9 @@ impl Group {
         if self.stopped.is_some() {
             return;
         }
-        self.campaign_if_due(around.out);
+        if !around.is_stalled {
+            self.campaign_if_due(around.out);
+        }
         loop {
             if let Err(cause) = self.replica.advance(&mut self.machine, around.out) {
                 tracing::error!(
@@ -364,6 +324,9 @@ impl Group {
                 );
                 (self.stopped, self.leader) = (Some(cause), None);
                 return;
+            }
+            if std::mem::take(&mut self.machine.has_changed) {
+                self.changed = self.replica.last_applied();
             }
             self.follow_role(around);
             let output = std::mem::take(&mut self.machine.output);
@@ -380,10 +343,11 @@ impl Group {
 
     fn wrap(&self, message: RaftMessage, around: &Around<'_>) -> (NodeId, Body) {
         let (to, speaker, limps) = (message.to.node(), around.incarnation, around.limps);
-        (to, Body::Voter(self.id, ToVoter::Raft { speaker, limps, message: Box::new(message) }))
+        let (is_stalled, message) = (around.is_stalled, Box::new(message));
+        (to, Body::Voter(self.id, ToVoter::Raft { speaker, limps, is_stalled, message }))
     }
 
-    fn is_awake(&self) -> bool {
+    pub fn is_awake(&self) -> bool {
         self.dormancy.is_none() && self.stopped.is_none()
     }
 
@@ -420,6 +384,10 @@ impl Group {
             self.leader.take().into_iter().for_each(|old| old.step_down(around.out));
             self.leader = term.map(|term| Leader::new(self.id, term, &self.machine, around));
             self.replica.confirmed_reads.clear();
+            if term.is_some() && self.machine.lineage == 0 {
+                self.replica.propose(store(&vec![Command::Lineage(around.config.seed.max(1))]));
+                around.out.wake = around.out.now;
+            }
             // After a hand-over no link breaks, and their views would notice only from the silence.
             if let (Some(term), GroupId::Shard(_)) = (term, self.id) {
                 let (me, group) = (around.out.me, self.id);
@@ -434,7 +402,6 @@ impl Group {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::encoding::store;
     use crate::{Effect, Host, LogWrite, Now};
 
     #[test]
@@ -451,7 +418,9 @@ mod tests {
         };
         let out = &mut Outbox::new(config.node, 0, Now::default());
         let (client, views) = (&mut Client::new(out), &mut Views::new(out));
-        let around = &mut Around { config, incarnation: None, limps: false, client, views, out };
+        let (limps, is_stalled) = (false, false);
+        let around =
+            &mut Around { config, incarnation: None, limps, is_stalled, client, views, out };
         let seat = Seat::of(Incarnation::new(config.node, 1));
         let mut group = Group::new(GroupId::Root, seat, &[seat], around.out);
         let mut settle = |group: &mut Group| {

@@ -39,6 +39,14 @@ enum Health {
     Gone,
 }
 
+/// What a seat's messages say of its node.
+#[derive(Clone, Copy)]
+pub(super) struct Voice {
+    pub speaker: Option<Incarnation>,
+    pub limps: bool,
+    pub is_stalled: bool,
+}
+
 pub(super) struct Seats {
     group: GroupId,
     /// The nodes that would be the best voters, and the version of the roster that says so.
@@ -48,6 +56,8 @@ pub(super) struct Seats {
     heard: BTreeMap<Seat, (Duration, Option<Incarnation>)>,
     /// Those of them that limp.
     limping: BTreeSet<Seat>,
+    /// The nodes whose disks took no writes when their seats last spoke.
+    stalled: BTreeSet<NodeId>,
     leading_since: Duration,
     /// When there was last no learner, or one spoke.
     learning_at: Duration,
@@ -66,6 +76,7 @@ impl Seats {
             learning_at: out.now,
             heard: BTreeMap::new(),
             limping: BTreeSet::new(),
+            stalled: BTreeSet::new(),
             leading_since: out.now,
             applied: u64::MAX,
             announced_at: Duration::ZERO,
@@ -73,8 +84,13 @@ impl Seats {
         }
     }
 
-    pub fn heard(&mut self, seat: Seat, speaker: Option<Incarnation>, limps: bool, out: &Outbox) {
+    pub fn heard(&mut self, seat: Seat, Voice { speaker, limps, is_stalled }: Voice, out: &Outbox) {
         self.heard.insert(seat, (out.now, speaker));
+        if is_stalled {
+            self.stalled.insert(seat.node());
+        } else {
+            self.stalled.remove(&seat.node());
+        }
         if limps {
             self.limping.insert(seat);
         } else {
@@ -82,11 +98,19 @@ impl Seats {
         }
     }
 
+    /// Whether a majority answers, and has disks that work.
+    pub fn can_do_without_stalled(&self, replica: &Replica, out: &Outbox) -> bool {
+        let voters = replica.voters();
+        voters.iter().filter(|&&seat| self.is_answering(seat, out)).count() > voters.len() / 2
+    }
+
     /// Whether the group has the voters that it should have, and would outlast the loss of any.
     pub fn are_settled(&self, replica: &Replica, views: &Views, out: &Outbox) -> bool {
         let voters = replica.voters();
-        let is_heard =
-            |seat| self.heard.get(&seat).is_some_and(|it| out.since(it.0) < SILENT_AFTER);
+        let is_heard = |seat: Seat| {
+            self.heard.get(&seat).is_some_and(|it| out.since(it.0) < SILENT_AFTER)
+                && !self.stalled.contains(&seat.node())
+        };
         let best = self.best_voters(views);
         let nodes: Vec<NodeId> = voters.iter().map(|seat| seat.node()).collect();
         self.settled
@@ -110,12 +134,16 @@ impl Seats {
         if roster.founders.is_empty() || replica.is_changing_seats() {
             return;
         }
-        self.heard(replica.seat(), around.incarnation, around.limps, out);
+        let (speaker, limps, is_stalled) = (around.incarnation, around.limps, around.is_stalled);
+        self.heard(replica.seat(), Voice { speaker, limps, is_stalled }, out);
         let (voters, learners) = (replica.voters(), replica.learners());
         self.heard.retain(|_, (at, _)| out.since(*at) < FORGET_AFTER);
         self.limping.retain(|seat| self.heard.contains_key(seat));
         self.best = (self.best_voters(around.views), around.views.roster_version());
-        if learners.iter().all(|seat| self.heard.contains_key(seat)) {
+        if learners
+            .iter()
+            .all(|it| self.heard.contains_key(it) && !self.stalled.contains(&it.node()))
+        {
             self.learning_at = out.now;
         }
         match self.next_change(replica, roster, around.views.racks(), out) {
@@ -156,7 +184,9 @@ impl Seats {
     /// The best voter to lead in this one's place.
     fn heir(&self, replica: &Replica, roster: &Roster, out: &Outbox) -> Option<Seat> {
         let heirs = replica.voters().into_iter().filter(|&heir| {
-            heir != replica.seat() && self.health(heir, roster, out) == Health::Staying
+            heir != replica.seat()
+                && self.health(heir, roster, out) == Health::Staying
+                && !self.stalled.contains(&heir.node())
         });
         heirs.max_by_key(|seat| (!self.limping.contains(seat), self.heard.get(seat)))
     }
@@ -223,13 +253,15 @@ impl Seats {
         };
         let chosen = roster.staying().filter(is_free).min_by_key(|member| {
             let node = member.node();
-            (racks.crowding(node, &seated), !best.contains(&node), out.rng.u32(..))
+            let is_stalled = self.stalled.contains(&node);
+            (is_stalled, racks.crowding(node, &seated), !best.contains(&node), out.rng.u32(..))
         });
         chosen.map(|member| SeatChange::AddLearner(Seat::later(member, &mut out.rng)))
     }
 
     fn is_answering(&self, seat: Seat, out: &Outbox) -> bool {
         self.heard.get(&seat).is_some_and(|&(at, _)| out.since(at) < QUIET_FOR)
+            && !self.stalled.contains(&seat.node())
     }
 
     fn speaker(&self, seat: Seat) -> Incarnation {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use self::raft::RaftMessage;
 pub(crate) use self::update::Update;
+use crate::bookmark::Bookmark;
 use crate::seat::Seat;
 use crate::{
     Answer, DirId, Entry, FetchJob, GenId, GroupId, Incarnation, Name, NodeId, Progress, Request,
@@ -50,6 +51,8 @@ pub(crate) enum Body {
     Bypass(Bypass),
     Standby(ToStandby),
     Gateway(Gateway),
+    /// Between a seat that was found on a disk and the nodes that may hold the others.
+    Position(GroupId, Box<Position>),
 }
 
 /// Between a node and a shard's leader, by way of that node's gateway.
@@ -107,6 +110,8 @@ pub(crate) enum ToVoter {
         speaker: Option<Incarnation>,
         /// The sender would make a poor leader.
         limps: bool,
+        /// The sender's disk takes no writes, so it counts only for reads.
+        is_stalled: bool,
         message: Box<RaftMessage>,
     },
     /// From a seat that has heard no leader for a while: has it been removed?
@@ -118,10 +123,6 @@ pub(crate) enum ToVoter {
     },
     /// It has. If its log has moved on from `last`, it has been given the seat again since.
     Unseated { seat: Seat, last: (u64, u64) },
-    /// The sender's seat has just been found on disk, so it no longer leads if it did.
-    Restarted,
-    /// The answer to that, from one of this many voters that can vote.
-    Awake { voters: usize },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -240,6 +241,8 @@ pub(crate) struct Report {
     pub rules: Option<Rules>,
     /// Nodes that were added too lately for the caller to know.
     pub added: Vec<NodeId>,
+    pub bookmark: Option<Bookmark>,
+    pub has_copies: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -248,4 +251,30 @@ pub(crate) struct Survivor {
     /// The term and index of its last entry.
     pub last: (u64, u64),
     pub voters: Vec<Seat>,
+    /// Which founding of the group its log is of. 0 until the log says.
+    pub lineage: u64,
+    /// Its node has taken part in a later founding.
+    pub is_foreign: bool,
+    /// It votes for no log whose last entry is before this.
+    pub floor: (u64, u64),
+}
+
+impl Survivor {
+    /// Whether its log may count beside `other`.
+    pub fn is_kin_of(&self, other: &Self) -> bool {
+        !self.is_foreign
+            && (self.lineage == other.lineage || self.lineage == 0 || other.lineage == 0)
+    }
+}
+
+/// How far a node has come in a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub survivor: Option<Survivor>,
+    /// If not, it no longer leads if it did.
+    pub is_awake: bool,
+    pub bookmark: Option<Bookmark>,
+    /// From a node with no seat: those that its roster lists.
+    pub hints: Vec<NodeId>,
+    pub wants_answer: bool,
 }

@@ -68,6 +68,12 @@ impl RaftMessage {
         KINDS.get(usize::from(self.kind)) == Some(&MessageType::MsgAppend)
     }
 
+    /// Whether it is a heartbeat or the answer to one, which ask nothing of a disk.
+    pub(crate) fn is_heartbeat(&self) -> bool {
+        let kind = KINDS.get(usize::from(self.kind));
+        matches!(kind, Some(MessageType::MsgHeartbeat | MessageType::MsgHeartbeatResponse))
+    }
+
     pub fn is_from_leader(&self) -> bool {
         self.kind < 3
     }

@@ -3,6 +3,7 @@
 mod bypass;
 mod gateway;
 mod recovery;
+mod restarts;
 mod room;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use std::time::Duration;
 use self::bypass::Bypasses;
 use self::gateway::Gateways;
 pub use self::room::Footprint;
+use crate::bookmark::Keeper;
 use crate::client::{Asker, Client, Copies, Found, Founding, Membership, Pending, Sizes};
 use crate::group::{Around, Group};
 use crate::lost_majority::Rolls;
@@ -33,6 +35,9 @@ const MEMBER_MARK: &[u8] = b"member";
 /// A tick that is this late is mentioned in the log.
 const LONG_WAIT: Duration = Duration::from_millis(500);
 
+/// A disk that has finished no write for half of the timeout, within these bounds, has stalled.
+const STALLED_AFTER: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(5));
+
 /// The protocol as one node runs it. Call [`poll`](Self::poll) after anything else that takes the
 /// time, and at the [`deadline`](Self::deadline).
 pub struct Core {
@@ -48,6 +53,8 @@ pub struct Core {
     /// The seats that this process has taken. One that it has given up must never start afresh.
     taken: BTreeSet<(GroupId, Seat)>,
     rolls: Rolls,
+    bookmarks: Keeper,
+    accepts_loss_until: Duration,
     bypasses: Bypasses,
     gateways: Gateways,
     footprint: Footprint,
@@ -68,10 +75,10 @@ impl Core {
     /// Fails if the stored records cannot be read.
     pub fn new(config: Config, disk: Recovered, now: Now) -> Result<Self, String> {
         let mut out = Outbox::new(config.node, config.seed, now);
-        let mut groups = BTreeMap::new();
+        let (mut groups, bookmarks) = (BTreeMap::new(), Keeper::new(disk.bookmarks));
         let logs = || disk.logs.iter().filter(|(_, records)| !records.is_empty());
         for (id, records) in logs().filter(|(_, records)| records[..] != [MEMBER_MARK]) {
-            let group = Group::recover(*id, records, &out)
+            let group = Group::recover(*id, records, bookmarks.get(*id), &config, &out)
                 .map_err(|cause| format!("the log of {id:?} is unreadable: {cause}"))?;
             groups.insert(*id, group);
         }
@@ -85,6 +92,8 @@ impl Core {
             groups,
             taken: BTreeSet::new(),
             rolls: Rolls::default(),
+            bookmarks,
+            accepts_loss_until: Duration::ZERO,
             bypasses: Bypasses::default(),
             gateways: Gateways::default(),
             footprint: Footprint::default(),
@@ -138,6 +147,12 @@ impl Core {
     /// The nodes that it can reach only through another.
     pub fn cut_links(&self) -> Vec<NodeId> {
         self.bypasses.cut(&self.out).collect()
+    }
+
+    /// How long the disk has taken no write, once that keeps this node from voting.
+    pub fn stalled_for(&self) -> Option<Duration> {
+        let limit = (self.config.timeout / 2).clamp(STALLED_AFTER.0, STALLED_AFTER.1);
+        Some(self.out.disk_wait()).filter(|&wait| wait >= limit)
     }
 
     /// The groups in which its seat has stopped, and why.
@@ -241,7 +256,10 @@ impl Core {
                 self.bypasses.refused(node);
                 self.link_broke(node);
             }
+            Input::AcceptLoss => self.accept_loss(),
+            Input::GiveUp(node) => _ = self.rolls.given_up.insert(node),
             Input::Persisted { batch } => {
+                out.persisted(batch);
                 self.groups.values_mut().for_each(|group| group.persisted(batch))
             }
             Input::Growing(growing) => self.sizes.report(growing, &mut self.client, out),
@@ -266,6 +284,7 @@ impl Core {
                 break;
             }
         }
+        self.keep_bookmarks();
         let is_serving = self.is_serving(now);
         if std::mem::replace(&mut self.was_serving, is_serving) != is_serving {
             self.out.emit(Effect::RosterChanged);
@@ -296,6 +315,7 @@ impl Core {
         self.out.set_time(now);
         if self.out.now >= self.next_tick {
             let waited = self.out.since(self.next_tick);
+            self.out.excuse_disk(waited);
             if self.is_ready && waited >= LONG_WAIT {
                 tracing::warn!("this node's part of the catalog was held up for {waited:.1?}");
             }
@@ -308,6 +328,7 @@ impl Core {
             let has_lease = self.out.now < self.membership.lease_until;
             self.copies.tick(has_lease, &mut self.client, &self.out);
             self.bypasses.tick(&self.config, self.views.roster(), &mut self.out);
+            self.ask_for_positions();
             self.tick_rolls();
             self.tick_room();
             let (groups, mut around) = self.split();
@@ -318,9 +339,10 @@ impl Core {
     }
 
     fn split(&mut self) -> (&mut BTreeMap<GroupId, Group>, Around<'_>) {
+        let is_stalled = self.stalled_for().is_some();
         let Self { config, out, client, views, groups, membership, limps, .. } = self;
         let (incarnation, limps) = (membership.incarnation, *limps);
-        (groups, Around { config, incarnation, limps, client, views, out })
+        (groups, Around { config, incarnation, limps, is_stalled, client, views, out })
     }
 
     fn advance(&mut self) {
@@ -388,6 +410,9 @@ impl Core {
 
     fn take_seat(&mut self, id: GroupId, seat: Seat, first_voters: &[Seat]) {
         if self.taken.insert((id, seat)) {
+            if !first_voters.is_empty() {
+                self.bookmarks.forget(id);
+            }
             self.groups.insert(id, Group::new(id, seat, first_voters, &mut self.out));
         }
     }
@@ -413,6 +438,7 @@ impl Core {
     }
 
     fn on_message(&mut self, from: NodeId, body: Body) {
+        self.rolls.given_up.remove(&from);
         let out = &mut self.out;
         match body {
             Body::Genesis(message) => {
@@ -455,6 +481,7 @@ impl Core {
             Body::Holder(message) => self.copies.handle(message, out),
             Body::Wanted(generation) => out.emit(Effect::Wanted(generation)),
             Body::Bypass(_) | Body::Standby(_) | Body::Gateway(_) => {}
+            Body::Position(id, position) => self.on_position(from, id, *position),
             Body::Roll(id, message) => self.on_roll(from, id, message),
         }
     }
@@ -468,8 +495,9 @@ impl Core {
         {
             self.take_seat(id, message.to, &[]);
         }
-        if let Some(group) = self.groups.get_mut(&id) {
-            group.on_voter_message(from, message, &mut self.out);
+        let (groups, mut around) = self.split();
+        if let Some(group) = groups.get_mut(&id) {
+            group.on_voter_message(from, message, &mut around);
         }
     }
 

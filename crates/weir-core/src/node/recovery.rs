@@ -1,16 +1,33 @@
 //! A node's part in roll calls: when it starts one, what it reports, and re-forming a group.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Core;
 use crate::client::Founding;
 use crate::group::Group;
-use crate::lost_majority::{QUIET_FOR, Remains};
+use crate::lost_majority::{Obstacle, QUIET_FOR, Remains};
 use crate::message::{Body, Report, Roll};
 use crate::seat::Seat;
 use crate::{GroupId, Incarnation, MAX_VOTERS, NodeId, Roster, Rules, Standing};
 
+/// How long the operator's word holds. The command repeats it.
+const ACCEPTED_FOR: Duration = Duration::from_secs(5);
+
 impl Core {
+    /// The groups that wait for a node or for the operator, as far as this node knows.
+    pub fn obstacles(&self) -> Vec<(GroupId, Obstacle)> {
+        let of_seats = self.groups.iter().filter_map(|(&id, group)| {
+            let silent = group.lacks_a_commit(&self.out).filter(|silent| !silent.is_empty())?;
+            Some((id, Obstacle::Silent(silent)))
+        });
+        self.rolls.obstacles().chain(of_seats).collect()
+    }
+
+    pub(super) fn accept_loss(&mut self) {
+        self.accepts_loss_until = self.out.now + ACCEPTED_FOR;
+    }
+
     /// Calls the roll of each group whose leader this node has long been without.
     pub(super) fn tick_rolls(&mut self) {
         self.rolls.tick(self.views.roster(), &mut self.out);
@@ -49,7 +66,8 @@ impl Core {
 
     fn is_removed(&self, node: NodeId) -> bool {
         let mut members = self.rosters().filter_map(|roster| roster.members.get(&node));
-        members.any(|member| member.standing == Standing::Removed)
+        self.rolls.given_up.contains(&node)
+            || members.any(|member| member.standing == Standing::Removed)
     }
 
     /// Whether this node's part in a group can change only by a leader's word. A shard's first
@@ -85,7 +103,10 @@ impl Core {
                 }
             }
             Roll::Urge => self.call_roll(id, true, self.known_nodes().chain([from]).collect()),
-            Roll::Reformed => self.copies.audit_group(id),
+            Roll::Reformed => {
+                self.rolls.clear_obstacle(id);
+                self.copies.audit_group(id);
+            }
         }
     }
 
@@ -96,7 +117,8 @@ impl Core {
 
     fn report(&self, id: GroupId, rules_version: u64, last_node: NodeId) -> Report {
         let group = self.groups.get(&id);
-        let mut versions = vec![self.views.highest_version(id), group.map_or(0, Group::clock)];
+        let clock = group.filter(|group| !group.is_foreign()).map_or(0, Group::clock);
+        let mut versions = vec![self.views.highest_version(id), clock];
         if id == GroupId::Root {
             // Incarnations are numbered by the root's versions, and none may be given again.
             versions.extend(self.incarnation().map(Incarnation::ordinal));
@@ -113,16 +135,27 @@ impl Core {
                 .known_nodes()
                 .filter(|&it| it > last_node && !self.is_removed(it))
                 .collect(),
+            bookmark: self.bookmarks.get(id),
+            has_copies: self.copies.count() > 0,
         }
     }
 
     fn reform(&mut self, id: GroupId, remains: Remains) {
+        let estate = Group::estate(id, self.groups.get(&id), &remains);
+        if estate.is_doubtful && self.out.now >= self.accepts_loss_until {
+            if self.rolls.wait_for_operator(id, &self.out) {
+                tracing::error!(
+                    "most disks of {id:?} are old or empty, and what is left may lack commits. It \
+                     waits until they are put back, or for `weir up --accept-loss`"
+                );
+            }
+            return;
+        }
         // A node with no incarnation names its seat like the root group's first ones.
         let seat = self.incarnation().map_or(Founding::seat(self.out.me), Seat::of);
         self.taken.insert((id, seat));
-        let old = self.groups.remove(&id);
         let (groups, mut around) = self.split();
-        groups.insert(id, Group::reform(id, old, seat, &remains, &mut around));
+        groups.insert(id, Group::reform(id, estate, seat, &remains, &mut around));
         for node in remains.nodes {
             self.out.send(node, Body::Roll(id, Roll::Reformed));
         }

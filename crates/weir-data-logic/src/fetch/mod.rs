@@ -192,7 +192,7 @@ impl<H: Host> Fetch<H> {
         needs: &Needs,
     ) {
         let Some(upstream) = self.upstream.as_mut().filter(|it| Arc::ptr_eq(&it.link, link)) else {
-            return self.pins.hear(link, &message);
+            return self.pins.hear(cx, link, &message);
         };
         match message {
             ToFetcher::Opened { pushed, early } => {

@@ -69,12 +69,16 @@ impl<H: Host> Pins<H> {
         self.0.swap_remove(position).link.filter(|link| !link.is_dead())
     }
 
-    pub fn hear(&mut self, link: &Arc<H::Link>, message: &ToFetcher) {
+    pub fn hear(&mut self, cx: &mut Context<H>, link: &Arc<H::Link>, message: &ToFetcher) {
         self.0.retain_mut(|pin| {
             if pin.link.as_ref().is_none_or(|ours| !Arc::ptr_eq(ours, link)) {
                 return true;
             }
             pin.is_answered = true;
+            if matches!(message, ToFetcher::Absent { .. } | ToFetcher::Redirect { .. }) {
+                // This may answer an earlier open, and the pin's own may yet succeed.
+                cx.send(link, Message::ToServer(ToServer::Close));
+            }
             pin.link.take_if(|_| matches!(message, ToFetcher::Absent { .. }));
             !matches!(message, ToFetcher::Redirect { .. })
         });

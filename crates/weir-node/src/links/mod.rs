@@ -42,6 +42,8 @@ pub(crate) struct Links {
     tasks: Tasks,
     tell: Box<dyn Fn(Input) + Send + Sync>,
     outgoing: Mutex<FxHashMap<NodeId, Arc<Link>>>,
+    /// Why a peer last turned a call away, and when.
+    rejection: Mutex<Option<(String, Duration)>>,
 }
 
 /// On the wire: the dialler's address, and then messages both ways.
@@ -132,7 +134,14 @@ impl Links {
         tasks: Tasks,
         tell: impl Fn(Input) + Send + Sync + 'static,
     ) -> Arc<Self> {
-        Arc::new(Self { net, lane, tasks, tell: Box::new(tell), outgoing: Mutex::default() })
+        let (outgoing, rejection) = Default::default();
+        Arc::new(Self { net, lane, tasks, tell: Box::new(tell), outgoing, rejection })
+    }
+
+    /// Why a peer has lately turned a call away.
+    pub fn rejection(&self) -> Option<String> {
+        let (cause, at) = self.rejection.lock().clone()?;
+        (clock::steady() < at + LINGER).then_some(cause)
     }
 
     pub fn send(self: &Arc<Self>, to: NodeId, message: &Message) {
@@ -235,6 +244,9 @@ impl Links {
                     let is_rejected = matches!(cause, DialError::Rejected { .. });
                     if is_rejected && !was_rejected {
                         tracing::warn!("{cause}");
+                    }
+                    if is_rejected {
+                        *self.rejection.lock() = Some((cause.to_string(), clock::steady()));
                     }
                     was_rejected = is_rejected;
                     self.not_reached(peer, &link, dialled, &cause);

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{FallocateFlags, fallocate};
 use weir_core::{GroupId, LogWrite};
 
 use super::format::{self, HEADER_BYTES, Owner, Unreadable};
@@ -13,6 +14,9 @@ use super::records::{Records, group_of, record_bytes};
 
 pub(super) const NAME: &str = "catalog.log";
 const DRAFT_NAME: &str = "catalog.log.new";
+pub(super) const DAMAGED_NAME: &str = "catalog.log.damaged";
+/// Room that is taken beyond the end, so that files can still be deleted once the disk is full.
+const RESERVE_BYTES: u64 = 8 << 20;
 /// Zeros are written ahead, so that most syncs change no metadata and wait for no journal.
 const GROWTH_BYTES: std::ops::RangeInclusive<u64> = 64 << 10..=1 << 20;
 /// How much dead weight a file may carry beyond as much again as is live.
@@ -41,13 +45,41 @@ pub(super) struct LogFile {
 }
 
 impl Place {
+    /// With no log, there are no records.
     pub fn read(&self, synced_bytes: Option<u64>) -> Result<Records, Unreadable> {
         let mut records = Records::default();
-        format::read(File::open(self.dir.join(NAME))?, self.owner, synced_bytes, |writes| {
+        let file = match File::open(self.dir.join(NAME)) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound && synced_bytes.is_none() => {
+                return Ok(records);
+            }
+            file => file?,
+        };
+        format::read(file, self.owner, synced_bytes, |writes| {
             records.apply(writes);
             Ok(())
         })?;
         Ok(records)
+    }
+
+    /// Goes on in the log itself: clears what follows its whole frames, and adds `writes` there.
+    pub fn resume(&self, synced_bytes: Option<u64>, writes: &[LogWrite]) -> io::Result<LogFile> {
+        let file = File::options().read(true).write(true).open(self.dir.join(NAME))?;
+        let mut log = LogFile::new(file.try_clone()?, 0);
+        let found = format::read(file, self.owner, synced_bytes, |writes| {
+            log.count(&writes);
+            Ok(())
+        })?;
+        if !found.is_current {
+            return Err(io::Error::other("it has an earlier format"));
+        }
+        (log.salt, log.end) = (found.salt, found.end);
+        log.zeroed_bytes = log.file.metadata()?.len().max(log.end);
+        log.file.write_all_at(&vec![0; (log.zeroed_bytes - log.end) as usize], log.end)?;
+        log.sync()?;
+        File::open(&self.dir)?.sync_all()?;
+        log.append(writes)?;
+        log.sync()?;
+        Ok(log)
     }
 
     /// Writes a new file beside the log.
@@ -74,8 +106,7 @@ impl Place {
                     }
                     Ok(())
                 };
-                format::read(File::open(place.dir.join(NAME))?, place.owner, Some(end), copy)
-                    .map_err(io::Error::other)?;
+                format::read(File::open(place.dir.join(NAME))?, place.owner, Some(end), copy)?;
                 draft.append(&frame)
             })
         }
@@ -85,22 +116,19 @@ impl Place {
         let file =
             weir_store::private().create(true).truncate(true).open(self.dir.join(DRAFT_NAME))?;
         let salt = crate::random::random();
-        file.write_all_at(&format::header(self.owner, salt), 0)?;
-        let (end, (live_bytes, live_from)) = (HEADER_BYTES, Default::default());
-        #[rustfmt::skip]
-        let mut draft = LogFile {
-            file, salt, end, synced_bytes: 0, zeroed_bytes: 0, live_bytes, writes: 0, live_from,
-        };
-        fill(&mut draft)?;
-        draft.sync()?;
-        draft.vouch()?;
-        Ok(draft)
+        let mut draft = LogFile::new(file, salt);
+        let written = (draft.file.write_all_at(&format::header(self.owner, salt), 0))
+            .and_then(|()| fill(&mut draft))
+            .and_then(|()| draft.sync())
+            .and_then(|()| draft.vouch());
+        written.inspect_err(|_| self.remove_draft()).map(|()| draft)
     }
 
-    /// Makes the draft the log.
-    pub fn install(&self) -> io::Result<()> {
+    /// Puts the draft in the log's place, and gives the folder, which has yet to be synced.
+    pub fn install(&self) -> io::Result<File> {
+        let dir = File::open(&self.dir)?;
         fs::rename(self.dir.join(DRAFT_NAME), self.dir.join(NAME))?;
-        File::open(&self.dir)?.sync_all()
+        Ok(dir)
     }
 
     pub fn remove_draft(&self) {
@@ -108,15 +136,9 @@ impl Place {
         let _ = fs::remove_file(self.dir.join(DRAFT_NAME));
     }
 
-    /// Makes sure that the next start finds no log.
-    pub fn erase(&self) -> io::Result<()> {
-        let or_gone = |result: io::Result<()>| match result {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
-            other => other,
-        };
-        self.remove_draft();
-        or_gone(fs::remove_file(self.dir.join(NAME)))?;
-        or_gone(File::open(&self.dir).and_then(|dir| dir.sync_all()))
+    /// Keeps a damaged log under another name, in place of any earlier one.
+    pub fn set_aside(&self) -> io::Result<()> {
+        fs::rename(self.dir.join(NAME), self.dir.join(DAMAGED_NAME))
     }
 
     pub fn new(dir: &Path, owner: Owner) -> Self {
@@ -125,16 +147,32 @@ impl Place {
 }
 
 impl LogFile {
+    fn new(file: File, salt: u64) -> Self {
+        let (end, (live_bytes, live_from)) = (HEADER_BYTES, Default::default());
+        let (synced_bytes, zeroed_bytes, writes) = (0, 0, 0);
+        Self { file, salt, end, synced_bytes, zeroed_bytes, live_bytes, writes, live_from }
+    }
+
     pub fn append(&mut self, writes: &[LogWrite]) -> io::Result<()> {
         let mut frame = format::frame(self.salt, self.end, self.synced_bytes, writes)?;
         let end = self.end + frame.len() as u64;
-        if end > self.zeroed_bytes {
+        let grows = end > self.zeroed_bytes;
+        if grows {
             let growth = end.clamp(*GROWTH_BYTES.start(), *GROWTH_BYTES.end());
             self.zeroed_bytes = end + growth;
             frame.resize(frame.len() + growth as usize, 0);
         }
         self.file.write_all_at(&frame, self.end)?;
+        if grows {
+            // A disk that is full already, or cannot reserve, goes on without.
+            let _ = fallocate(&self.file, FallocateFlags::KEEP_SIZE, end, RESERVE_BYTES);
+        }
         self.end = end;
+        self.count(writes);
+        Ok(())
+    }
+
+    fn count(&mut self, writes: &[LogWrite]) {
         for write in writes {
             let bytes = record_bytes(write);
             match *write {
@@ -146,7 +184,6 @@ impl LogFile {
             }
             self.writes += 1;
         }
-        Ok(())
     }
 
     pub fn sync(&mut self) -> io::Result<()> {

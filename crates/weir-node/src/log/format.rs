@@ -43,6 +43,24 @@ pub(super) enum Unreadable {
     Foreign(String),
 }
 
+/// What reading a file has shown, beside its frames.
+pub(super) struct Found {
+    pub salt: u64,
+    /// Where its last whole frame ends.
+    pub end: u64,
+    /// Whether it has the format that this release writes.
+    pub is_current: bool,
+}
+
+impl From<Unreadable> for io::Error {
+    fn from(cause: Unreadable) -> Self {
+        match cause {
+            Unreadable::Io(cause) => cause,
+            other => Self::other(other),
+        }
+    }
+}
+
 fn bytes_of(words: &[u64]) -> Vec<u8> {
     words.iter().flat_map(|word| word.to_le_bytes()).collect()
 }
@@ -92,10 +110,10 @@ pub(super) fn read(
     owner: Owner,
     synced_bytes: Option<u64>,
     mut each: impl FnMut(Vec<LogWrite>) -> io::Result<()>,
-) -> Result<(), Unreadable> {
+) -> Result<Found, Unreadable> {
     let end = synced_bytes.unwrap_or(file.metadata()?.len());
     let mut file = BufReader::with_capacity(1 << 16, file);
-    let salt = check_header(&take(&mut file, HEADER_BYTES)?, owner)?;
+    let [version, salt] = check_header(&take(&mut file, HEADER_BYTES)?, owner)?;
     let mut offset = HEADER_BYTES;
     while offset < end {
         let head = frame_head(salt, offset, &take(&mut file, FRAME_HEAD_BYTES)?);
@@ -113,7 +131,7 @@ pub(super) fn read(
     if offset < end && (synced_bytes.is_some() || was_synced(&mut file, salt, offset)?) {
         return Err(Unreadable::Damaged(offset));
     }
-    Ok(())
+    Ok(Found { salt, end: offset, is_current: version == VERSION })
 }
 
 /// Whether a later frame says that the one at `offset` had been synced.
@@ -126,8 +144,8 @@ fn was_synced(file: &mut BufReader<File>, salt: u64, offset: u64) -> io::Result<
     Ok(heads.any(|[_, _, durable]| durable > offset))
 }
 
-/// Gives the salt.
-fn check_header(bytes: &[u8], owner: Owner) -> Result<u64, Unreadable> {
+/// Gives the version and the salt.
+fn check_header(bytes: &[u8], owner: Owner) -> Result<[u64; 2], Unreadable> {
     let words @ [magic, version, version_check, cluster, node, salt, check] = words_of(bytes);
     let name = |version: u64| format!("{}.{}", version >> 32, version as u32);
     if magic != MAGIC || version_check != checksum(&words[..2]) {
@@ -144,7 +162,7 @@ fn check_header(bytes: &[u8], owner: Owner) -> Result<u64, Unreadable> {
     } else if node != u64::from(owner.node.0) {
         Err(Unreadable::Foreign(format!("it belongs to the node with id {node}")))
     } else {
-        Ok(salt)
+        Ok([version, salt])
     }
 }
 

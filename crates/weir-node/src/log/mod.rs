@@ -1,5 +1,6 @@
 //! The Raft groups' records on disk: one file, one thread, and one sync for all that is waiting.
 
+mod bookmarks;
 mod file;
 mod format;
 mod records;
@@ -7,7 +8,7 @@ mod records;
 mod tests;
 mod writer;
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,15 +17,15 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 use weir_core::LogWrite;
 
+pub(crate) use self::bookmarks::BookmarkFile;
+pub use self::bookmarks::discard_bookmarks;
 use self::file::Place;
 pub(crate) use self::format::Owner;
 use self::format::Unreadable;
 pub(crate) use self::records::Records;
 use self::writer::LogWriter;
 
-/// A disk that falls further behind than this is treated as failed.
-const MAX_QUEUED_BYTES: u64 = 512 << 20;
-const RETRY_EVERY: Duration = Duration::from_secs(5);
+const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Log(Arc<Shared>);
 
@@ -38,9 +39,7 @@ struct Shared {
 #[derive(Default)]
 struct Queue {
     writes: Vec<LogWrite>,
-    bytes: u64,
     last_batch: Option<u64>,
-    overflowed: bool,
     /// Dropped once all that was queued before them has been written.
     flushes: Vec<oneshot::Sender<()>>,
     stopping: bool,
@@ -57,15 +56,12 @@ impl Log {
         }
     }
 
-    /// Reads the log in `dir`. A damaged one counts as none, and another's is an error.
+    /// Reads the log in `dir`. A damaged one is set aside and counts as none. Another's is an error.
     pub fn recover(dir: &Path, owner: Owner) -> io::Result<Records> {
         Self::check_owner(dir, owner)?;
-        let name = file::NAME;
-        match Place::new(dir, owner).read(None) {
+        let (name, place) = (file::NAME, Place::new(dir, owner));
+        match place.read(None) {
             Ok(records) => Ok(records),
-            Err(Unreadable::Io(cause)) if cause.kind() == ErrorKind::NotFound => {
-                Ok(Records::default())
-            }
             // Only a bad medium is a reason to give up data. The rest can be put right.
             Err(Unreadable::Io(cause))
                 if cause.raw_os_error() != Some(rustix::io::Errno::IO.raw_os_error()) =>
@@ -73,9 +69,13 @@ impl Log {
                 Err(io::Error::new(cause.kind(), format!("cannot read {name}: {cause}")))
             }
             Err(cause) => {
+                place.set_aside().map_err(|refusal| {
+                    io::Error::other(format!("cannot use {name}: {cause}; nor move it: {refusal}"))
+                })?;
                 tracing::error!(
-                    "discarding {:?}, to catch up from other nodes: {cause}",
-                    weir_store::shown(&dir.join(name))
+                    "{:?} is kept as {}, and this node catches up from the others: {cause}",
+                    weir_store::shown(&dir.join(name)),
+                    file::DAMAGED_NAME
                 );
                 Ok(Records::default())
             }
@@ -96,15 +96,10 @@ impl Log {
         Ok(log)
     }
 
+    /// The core takes on no more entries while much is unacknowledged, which bounds the queue.
     pub fn push(&self, batch: u64, writes: Vec<LogWrite>) {
         let mut queue = self.0.queue.lock();
-        queue.overflowed |= queue.bytes > MAX_QUEUED_BYTES;
-        if queue.overflowed {
-            queue.writes = Vec::new();
-        } else {
-            queue.bytes += writes.iter().map(records::record_bytes).sum::<u64>();
-            queue.writes.extend(writes);
-        }
+        queue.writes.extend(writes);
         queue.last_batch = Some(batch);
         drop(queue);
         self.0.queued.notify_one();
@@ -146,9 +141,7 @@ impl Shared {
         loop {
             let is_troubled = self.report(writer.problem());
             let work = self.take(is_troubled.then_some(retry_at));
-            if work.overflowed {
-                writer.leave_disk(&io::Error::other("the disk is too slow"), None);
-            } else if !work.writes.is_empty() {
+            if !work.writes.is_empty() {
                 writer.write(work.writes);
             }
             if is_troubled && (Instant::now() >= retry_at || !work.flushes.is_empty()) {
@@ -162,7 +155,7 @@ impl Shared {
             writer.tidy();
             self.report(writer.problem());
             if work.stopping {
-                return writer.close();
+                return writer.abandon_compaction();
             }
         }
     }

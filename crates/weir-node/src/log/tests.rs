@@ -115,16 +115,64 @@ async fn anothers_log_is_refused_by_name() {
     assert!(future.unwrap_err().to_string().contains("format 9.77"));
 }
 
-#[tokio::test]
-async fn a_full_disk_leaves_no_stale_log_and_is_used_again_later() {
-    let dir = tempfile::tempdir().unwrap();
-    three_records(dir.path()).await;
-    symlink("/dev/full", dir.path().join("catalog.log.new")).unwrap();
-    let mut rig = Rig::start(dir.path());
-    rig.write(LogWrite::Append(SHARD, vec![1]));
-    assert!(rig.log.problem().unwrap().contains("No space left"));
-    assert_eq!(Log::recover(dir.path(), OWNER).unwrap(), Records::default());
+/// Makes every new file fail as on a full disk, once.
+fn refuse_next_draft(dir: &Path) {
+    symlink("/dev/full", dir.join("catalog.log.new")).unwrap();
+}
 
+#[tokio::test]
+async fn a_log_that_cannot_be_rewritten_is_kept_and_nothing_is_acknowledged_until_it_can() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_, models) = three_records(dir.path()).await;
+    let draft = dir.path().join("catalog.log.new");
+    fs::create_dir(&draft).unwrap();
+    let mut rig = Rig::start(dir.path());
+    let write = LogWrite::Append(SHARD, vec![1]);
+    rig.log.push(1, vec![write.clone()]);
+    assert!(rig.log.flush().await.unwrap_err().to_string().contains("cannot write"));
+    assert!(rig.acknowledged.try_recv().is_err());
+    assert_eq!(Log::recover(dir.path(), OWNER).unwrap(), models[2]);
+
+    fs::remove_dir(&draft).unwrap();
     rig.log.flush().await.unwrap();
+    assert_eq!(rig.acknowledged.recv(), Ok(1));
+    rig.model.apply([write]);
     assert_eq!(Log::recover(dir.path(), OWNER).unwrap(), rig.model);
+}
+
+#[tokio::test]
+async fn a_log_goes_on_in_place_over_a_torn_tail() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut bytes, mut models) = three_records(dir.path()).await;
+    let last = bytes.windows(100).position(|run| run == [b'C'; 100]).unwrap();
+    bytes[last + 50..].fill(0xff);
+    recover_from(dir.path(), &bytes).unwrap();
+    let writes = [LogWrite::Append(SHARD, vec![1])];
+    Place::new(dir.path(), OWNER).resume(None, &writes).unwrap();
+    models[1].apply(writes);
+    assert_eq!(Log::recover(dir.path(), OWNER).unwrap(), models[1]);
+}
+
+#[tokio::test]
+async fn a_compaction_that_fails_costs_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut rig = Rig::start(dir.path());
+    rig.write(LogWrite::Append(ROOT, vec![1]));
+    refuse_next_draft(dir.path());
+    while dir.path().join("catalog.log.new").is_symlink() {
+        rig.write(LogWrite::Replace(SHARD, vec![2; 400_000]));
+    }
+    rig.write(LogWrite::Append(ROOT, vec![3]));
+    assert_eq!(rig.log.problem(), None);
+    rig.log.stop().await;
+    assert_eq!(Log::recover(dir.path(), OWNER).unwrap(), rig.model);
+}
+
+#[tokio::test]
+async fn a_damaged_log_is_kept_aside() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut bytes, _) = three_records(dir.path()).await;
+    bytes[0] ^= 1;
+    assert_eq!(recover_from(dir.path(), &bytes).unwrap(), Records::default());
+    assert_eq!(fs::read(dir.path().join(file::DAMAGED_NAME)).unwrap(), bytes);
 }

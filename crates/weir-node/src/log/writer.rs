@@ -1,31 +1,35 @@
 //! Keeping the log on a disk that may fill or fail.
 //!
-//! A voter must never come back with less than it acknowledged, unless it comes back with nothing.
-//! So when a write fails the file is erased, and only then are records acknowledged from memory.
-//! They go back to disk when it works again.
+//! A voter must never come back with less than it acknowledged. So after a write has failed, the
+//! file stays as it is and nothing is acknowledged, until all that came meanwhile is on disk too.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use weir_core::LogWrite;
 
 use super::Records;
 use super::file::{LogFile, Place};
 
+/// How long a compaction is put off after one has failed.
+const COMPACTION_PAUSE: Duration = Duration::from_secs(5);
+
 pub(super) struct LogWriter {
     place: Place,
-    medium: Medium,
+    state: State,
     compaction: Option<Compaction>,
+    compact_after: Instant,
 }
 
-enum Medium {
-    Disk(LogFile),
-    Memory {
-        /// None if some could not be read back, and then they never return to disk.
-        records: Option<Records>,
-        /// Whether the file is known to be gone.
-        is_erased: bool,
-        cause: String,
+enum State {
+    Sound(LogFile),
+    Failed {
+        /// How much of the file is known to be on disk. `None` for all that was found at the start.
+        synced_bytes: Option<u64>,
+        /// What comes after that.
+        unsynced: Vec<LogWrite>,
+        cause: io::Error,
     },
 }
 
@@ -38,92 +42,102 @@ struct Compaction {
 impl LogWriter {
     /// Starts a new file, which leaves any torn tail behind.
     pub fn new(place: Place, records: Records) -> Self {
-        let cause = String::new();
-        let medium = Medium::Memory { records: Some(records), is_erased: false, cause };
-        let mut writer = Self { place, medium, compaction: None };
+        let state = match place.draft(&records).and_then(|draft| install(&place, draft)) {
+            Ok(state) => state,
+            Err(cause) => State::Failed { synced_bytes: None, unsynced: Vec::new(), cause },
+        };
+        drop(records);
+        let mut writer = Self { place, state, compaction: None, compact_after: Instant::now() };
         writer.retry();
         writer
     }
 
     /// Whether all that was written may be acknowledged.
     pub fn is_safe(&self) -> bool {
-        !matches!(self.medium, Medium::Memory { is_erased: false, .. })
+        matches!(self.state, State::Sound(_))
     }
 
     pub fn problem(&self) -> Option<String> {
-        let Medium::Memory { is_erased, cause, .. } = &self.medium else { return None };
-        let meanwhile = match is_erased {
-            true => "it is kept in memory, and a restart would find it empty",
-            false => "it cannot be erased either, so this node acknowledges nothing",
-        };
+        let State::Failed { cause, .. } = &self.state else { return None };
         Some(format!(
-            "cannot write the catalog's log in {:?}: {cause}; {meanwhile}",
-            self.place.dir
+            "cannot write the catalog's log in {:?}: {cause}; this node has no vote until that \
+             disk has room or is mended",
+            weir_store::shown(&self.place.dir)
         ))
     }
 
     pub fn write(&mut self, writes: Vec<LogWrite>) {
-        match &mut self.medium {
-            Medium::Disk(file) => match file.append(&writes).and_then(|()| file.sync()) {
+        match &mut self.state {
+            State::Sound(file) => match file.append(&writes).and_then(|()| file.sync()) {
                 Ok(()) => {
                     if let Some(compaction) = &mut self.compaction {
                         compaction.since.extend(writes);
                     }
                 }
-                Err(cause) => self.leave_disk(&cause, Some(writes)),
+                Err(cause) => self.state = State::failed(file, writes, cause),
             },
-            Medium::Memory { records: Some(records), .. } => records.apply(writes),
-            Medium::Memory { records: None, .. } => {}
+            State::Failed { unsynced, .. } => unsynced.extend(writes),
         }
     }
 
-    /// Gives up the file. `unsynced` is what is missing from it, if that is known.
-    pub fn leave_disk(&mut self, cause: &io::Error, unsynced: Option<Vec<LogWrite>>) {
-        if let Some(compaction) = self.compaction.take() {
-            drop(compaction.draft.join());
-        }
-        let records = match (&self.medium, unsynced) {
-            (Medium::Disk(file), Some(unsynced)) => {
-                self.place.read(Some(file.synced_bytes())).ok().map(|mut records| {
-                    records.apply(unsynced);
-                    records
-                })
-            }
-            _ => None,
-        };
-        let is_erased = self.place.erase().is_ok();
-        self.medium = Medium::Memory { records, is_erased, cause: cause.to_string() };
-    }
-
-    /// Tries to go back to disk.
+    /// Tries to put on disk what a failure has held back.
     pub fn retry(&mut self) {
-        let Medium::Memory { records, is_erased, cause } = &mut self.medium else { return };
-        if let Some(records) = records {
-            match self.place.draft(records).and_then(|file| self.place.install().map(|()| file)) {
-                Ok(file) => return self.medium = Medium::Disk(file),
-                Err(new_cause) => *cause = new_cause.to_string(),
-            }
+        if self.is_safe() {
+            return;
         }
-        *is_erased = self.place.erase().is_ok();
+        self.abandon_compaction();
+        let State::Failed { synced_bytes, unsynced, cause } = &mut self.state else { return };
+        let place = &self.place;
+        let rewritten =
+            place.read(*synced_bytes).map_err(io::Error::from).and_then(|mut records| {
+                records.apply(unsynced.clone());
+                install(place, place.draft(&records)?)
+            });
+        let is_full = |cause: &io::Error| {
+            matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+        };
+        match rewritten {
+            Ok(state) => self.state = state,
+            // With no room for a second file, the first may still have some in reserve.
+            Err(full) if is_full(&full) => match place.resume(*synced_bytes, unsynced) {
+                Ok(file) => self.state = State::Sound(file),
+                Err(_) => *cause = full,
+            },
+            Err(other) => *cause = other,
+        }
     }
 
     /// The work that need not come before an acknowledgement.
     pub fn tidy(&mut self) {
-        let Medium::Disk(file) = &mut self.medium else { return };
-        let result = match self.compaction.take_if(|compaction| compaction.draft.is_finished()) {
-            Some(compaction) => compaction.finish(&self.place, file),
-            None if self.compaction.is_none() && file.is_bloated() => {
-                Compaction::start(&self.place, file)
-                    .map(|compaction| self.compaction = Some(compaction))
-            }
-            None => Ok(()),
-        };
-        if let Err(cause) = result.and_then(|()| file.vouch()) {
-            self.leave_disk(&cause, Some(Vec::new()));
+        if let Err(cause) = self.compact() {
+            tracing::warn!("the catalog's log is compacted later: {cause}");
+            self.place.remove_draft();
+            self.compact_after = Instant::now() + COMPACTION_PAUSE;
+        }
+        if let State::Sound(file) = &mut self.state
+            && let Err(cause) = file.vouch()
+        {
+            self.state = State::failed(file, Vec::new(), cause);
         }
     }
 
-    pub fn close(mut self) {
+    /// An error leaves the log as it was.
+    fn compact(&mut self) -> io::Result<()> {
+        let State::Sound(file) = &self.state else { return Ok(()) };
+        if let Some(compaction) = self.compaction.take_if(|it| it.draft.is_finished()) {
+            self.state = install(&self.place, compaction.finish()?)?;
+        } else if self.compaction.is_none()
+            && file.is_bloated()
+            && Instant::now() >= self.compact_after
+        {
+            let rewrite = self.place.compaction(file);
+            let draft = thread::Builder::new().name("log-compaction".into()).spawn(rewrite)?;
+            self.compaction = Some(Compaction { draft, since: Vec::new() });
+        }
+        Ok(())
+    }
+
+    pub fn abandon_compaction(&mut self) {
         if let Some(compaction) = self.compaction.take() {
             drop(compaction.draft.join());
             self.place.remove_draft();
@@ -131,20 +145,26 @@ impl LogWriter {
     }
 }
 
-impl Compaction {
-    fn start(place: &Place, file: &LogFile) -> io::Result<Self> {
-        let rewrite = place.compaction(file);
-        let draft = thread::Builder::new().name("log-compaction".into()).spawn(rewrite)?;
-        Ok(Self { draft, since: Vec::new() })
+impl State {
+    fn failed(file: &LogFile, unsynced: Vec<LogWrite>, cause: io::Error) -> Self {
+        Self::Failed { synced_bytes: Some(file.synced_bytes()), unsynced, cause }
     }
+}
 
-    fn finish(self, place: &Place, file: &mut LogFile) -> io::Result<()> {
+/// Makes `draft` the log. An error leaves the old one in its place.
+fn install(place: &Place, draft: LogFile) -> io::Result<State> {
+    Ok(match place.install()?.sync_all() {
+        Ok(()) => State::Sound(draft),
+        Err(cause) => State::failed(&draft, Vec::new(), cause),
+    })
+}
+
+impl Compaction {
+    fn finish(self) -> io::Result<LogFile> {
         let mut draft =
             self.draft.join().map_err(|_| io::Error::other("compaction panicked"))??;
         draft.append(&self.since)?;
         draft.sync()?;
-        place.install()?;
-        *file = draft;
-        Ok(())
+        Ok(draft)
     }
 }

@@ -6,15 +6,15 @@ mod workload;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use fastrand::Rng;
-use weir_core::{Answer, GroupId, NodeId, Outcome, Query, Request, Roster};
+use weir_core::{Answer, GroupId, Input, NodeId, Obstacle, Outcome, Query, Request, Roster};
 
 pub use self::faults::Fault;
 use crate::check::PIPELINE;
-use crate::world::{Cost, Pid, Server, Setup, Sim, Weather};
+use crate::world::{Cost, Pid, Server, Setup, Sim, Weather, World};
 use crate::{Violation, ms};
 
 /// How long the cluster gets to recover.
@@ -217,6 +217,8 @@ impl Night {
 
     /// Waits until the cluster calls itself healthy, and every needed file really has two copies.
     pub async fn recover(&self) {
+        let waiting = Rc::new(());
+        self.sim.spawn(self.clone().accept_losses(Rc::downgrade(&waiting)));
         self.demand("recovery", async || {
             self.check_health().await?;
             let world = self.sim.world();
@@ -227,6 +229,22 @@ impl Night {
             }
         })
         .await;
+    }
+
+    /// Plays the operator, who is asked only on a night in which disks may be lost together.
+    async fn accept_losses(self, waiting: Weak<()>) {
+        while waiting.strong_count() > 0 {
+            let (pids, may_forget) = (self.pids(), self.sim.with(|it| it.ledger.may_forget));
+            let asks = |pid: &Pid| {
+                let obstacles = self.sim.server(*pid).core(|core, _| core.obstacles());
+                obstacles.iter().any(|(_, obstacle)| *obstacle == Obstacle::MayLackCommits)
+            };
+            for pid in pids.into_iter().filter(|pid| may_forget && asks(pid)) {
+                let accept = move |world: &mut World| world.input(pid, Input::AcceptLoss);
+                self.sim.world().later(Some(pid), Duration::ZERO, accept);
+            }
+            self.sim.sleep(ms(1000)).await;
+        }
     }
 
     /// Repeats `check` until it passes. It is a broken promise if that takes too long.

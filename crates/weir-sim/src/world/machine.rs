@@ -7,8 +7,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use weir_core::{
-    Answer, Config, Core, DirId, Fate, GenId, Host, Incarnation, Name, NodeId, Now, Progress,
-    Racks, Recovered, RequestId, Sum,
+    Answer, Bookmarks, Config, Core, DirId, Fate, GenId, Host, Incarnation, Name, NodeId, Now,
+    Progress, Racks, Recovered, RequestId, Sum,
 };
 
 use super::program::ProgramId;
@@ -33,6 +33,8 @@ pub struct Machine {
     pub plane: Option<Rc<Plane>>,
     pub hardware: Hardware,
     pub disk: Disk,
+    /// They are in the cluster's folder, so they outlast the disk.
+    pub bookmarks: Bookmarks,
     /// The copies in memory or on disk, whole where there is a sum.
     pub copies: BTreeMap<GenId, Option<Sum>>,
     /// A host that is on refuses connections while it has no server. One that is off is silent.
@@ -88,6 +90,7 @@ impl Machine {
             plane: None,
             hardware: Hardware::default(),
             disk: Disk::default(),
+            bookmarks: Bookmarks::default(),
             copies: BTreeMap::new(),
             is_on: true,
             is_full: false,
@@ -187,6 +190,7 @@ impl World {
         let disk = Recovered {
             logs: machine.disk.logs.clone().into_iter().collect(),
             copies: machine.copies.iter().filter_map(|(&id, &sum)| Some((id, sum?))).collect(),
+            bookmarks: machine.bookmarks.clone(),
         };
         let core = match Core::new(config, disk, now) {
             Ok(core) => core,
@@ -229,6 +233,9 @@ impl World {
         let machine = &mut self.machines[usize::from(node.0)];
         machine.disk.crash(&mut self.rng);
         machine.is_on = how != Stop::PowerCut;
+        if how == Stop::Clean {
+            machine.bookmarks = process.core.last_bookmarks();
+        }
         for (id, sum) in machine.copies.clone() {
             if sum.is_none() || (how != Stop::Clean && self.rng.u8(..3) > 0) {
                 self.destroy_copy(node, id);

@@ -304,7 +304,7 @@ impl World {
     }
 
     fn perform(&mut self, pid: Pid, effect: Effect) -> Option<()> {
-        if !matches!(effect, Effect::Send { .. } | Effect::Persist { .. }) {
+        if !matches!(effect, Effect::Send { .. } | Effect::Persist { .. } | Effect::Bookmarks(_)) {
             tracing::debug!("{effect:?}");
             self.wake_waiters(pid);
         }
@@ -316,6 +316,7 @@ impl World {
                 let at = self.machine_mut(pid.node).disk.write(batch, writes, now + latency);
                 self.schedule(at, Some(pid), Event::Synced);
             }
+            Effect::Bookmarks(bookmarks) => self.machine_mut(pid.node).bookmarks = bookmarks,
             Effect::Answer { request, answer } => {
                 match self.process_mut(pid)?.answers.get_mut(&request) {
                     Some(slot @ None) => *slot = Some(answer),

@@ -1,7 +1,8 @@
 //! The server's log: text or JSON, on standard error or in files of bounded size.
 
+mod scribe;
+
 use std::path::PathBuf;
-use std::sync::Mutex;
 
 use anyhow::{Context, Result};
 use file_rotate::compression::Compression;
@@ -9,8 +10,8 @@ use file_rotate::suffix::AppendCount;
 use file_rotate::{ContentLimit, FileRotate};
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::EnvFilter;
-use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
+use self::scribe::Scribe;
 use crate::{private, text};
 
 /// How many full log files are kept beside the current one.
@@ -26,8 +27,8 @@ pub enum Format {
 /// Sends this process's log to `file` and its predecessors, or else to standard error.
 pub fn install(format: Format, file: Option<PathBuf>, limit_bytes: u64) -> Result<()> {
     let writer = match file {
-        Some(file) => BoxMakeWriter::new(Mutex::new(rotating(file, limit_bytes)?)),
-        None => BoxMakeWriter::new(std::io::stderr),
+        Some(file) => Scribe::start(rotating(file, limit_bytes)?)?,
+        None => Scribe::start(std::io::stderr())?,
     };
     let filter =
         EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| EnvFilter::new("info,fuser=warn"));
@@ -40,8 +41,11 @@ pub fn install(format: Format, file: Option<PathBuf>, limit_bytes: u64) -> Resul
     }
     let print = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        print(panic);
+        // Standard error may be on a disk that hangs.
+        // SAFETY: this only sets a timer, whose signal ends the process.
+        unsafe { libc::alarm(5) };
         tracing::error!("{}", text::printable(&panic.to_string()));
+        print(panic);
         // A server with one part dead must look dead to its peers, in every build.
         std::process::abort();
     }));

@@ -1,0 +1,159 @@
+//! A seat that comes back from a disk: waking it, or re-forming its group round it.
+
+use std::time::Duration;
+
+use super::dormancy::{Dormancy, Doubt};
+use super::machine::Machine;
+use super::{Around, CAMPAIGN_GAP, Group};
+use crate::bookmark::Bookmark;
+use crate::consensus::{Replica, Replicated};
+use crate::lost_majority::{QUIET_FOR, Remains};
+use crate::message::{Position, Survivor};
+use crate::outbox::Outbox;
+use crate::output::Output;
+use crate::seat::Seat;
+use crate::{Config, GroupId, NodeId, TICK};
+
+/// A group's state as its heir would start it again.
+pub(crate) struct Estate {
+    machine: Machine,
+    /// The lost seats were never a majority, so this has every commit.
+    is_whole: bool,
+    /// Nothing shows that it has every commit, so the operator must accept it.
+    pub is_doubtful: bool,
+}
+
+impl Group {
+    pub fn recover(
+        id: GroupId,
+        records: &[Vec<u8>],
+        bookmark: Option<Bookmark>,
+        config: &Config,
+        out: &Outbox,
+    ) -> Result<Self, String> {
+        let mut machine = Machine::new(id);
+        let replica = Replica::recover(id, records, &mut machine)?;
+        // A log says that an entry is committed only along with a later one.
+        let lineage = match machine.lineage {
+            0 => replica.unapplied_entries().find_map(Machine::lineage_in).unwrap_or(0),
+            lineage => lineage,
+        };
+        let doubt = Some(Doubt::new(bookmark, lineage, config));
+        Ok(Self {
+            dormancy: Some(Dormancy::new(out)),
+            doubt,
+            ..Self::of(id, replica, machine, out)
+        })
+    }
+
+    pub fn survivor(&self) -> Survivor {
+        let found = self.doubt.as_ref().filter(|_| self.machine.lineage == 0);
+        let mut own = Survivor {
+            seat: self.seat(),
+            last: self.replica.last(),
+            voters: self.replica.voters(),
+            lineage: found.map_or(self.machine.lineage, |doubt| doubt.lineage),
+            is_foreign: self.is_foreign(),
+            floor: (0, 0),
+        };
+        own.floor = self.doubt.as_ref().map_or(own.floor, |doubt| doubt.floor(&own));
+        own
+    }
+
+    pub fn is_foreign(&self) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| doubt.is_foreign)
+    }
+
+    /// How far it has come, while it takes part.
+    pub fn bookmark(&self) -> Option<Bookmark> {
+        let takes_part = self.is_awake() && self.replica.leader().is_some();
+        let (lineage, committed) = (self.machine.lineage, self.replica.last_applied());
+        let bookmark = Bookmark { lineage, committed, changed: self.changed, is_final: false };
+        (takes_part && lineage != 0).then_some(bookmark)
+    }
+
+    /// The nodes that have not answered, if no log that it knows of has all that was committed.
+    pub fn lacks_a_commit(&self, out: &Outbox) -> Option<Vec<NodeId>> {
+        let doubt = self.doubt.as_ref().filter(|_| out.since(self.stirred_at) >= QUIET_FOR)?;
+        let own = self.survivor();
+        (doubt.best(&own).max(own.last) < doubt.committed()).then(|| doubt.silent(&own))
+    }
+
+    /// The nodes that it asks for their positions.
+    pub fn asks(&self, out: &Outbox) -> Vec<NodeId> {
+        let wait = if self.dormancy.is_some() { TICK * 3 } else { Duration::ZERO };
+        let is_lonely = self.replica.leader().is_none() && out.since(self.stirred_at) > wait;
+        let doubt = self.doubt.as_ref().filter(|_| is_lonely && self.stopped.is_none());
+        doubt.into_iter().flat_map(|doubt| doubt.nodes(&self.survivor())).collect()
+    }
+
+    pub fn on_position(&mut self, from: NodeId, position: Position, out: &mut Outbox) {
+        if !position.is_awake && self.stopped.is_none() {
+            self.replace_leader(from, out);
+        }
+        self.dormancy.iter_mut().for_each(|dormancy| dormancy.heard(from, &position, out));
+        let own = self.survivor();
+        if let Some(doubt) = &mut self.doubt {
+            doubt.hear(from, position, &own, out);
+        }
+        self.review_doubt(out);
+    }
+
+    /// Wakes the seat, and ends its doubt, when it is time.
+    pub(super) fn review_doubt(&mut self, out: &mut Outbox) {
+        let Some(doubt) = &mut self.doubt else { return };
+        doubt.forget_the_silent(out);
+        let own = self.survivor();
+        if let Some(doubt) = &self.doubt
+            && self.dormancy.take_if(|dormancy| dormancy.is_over(doubt, &own, out)).is_some()
+        {
+            self.campaign = Some((out.now + CAMPAIGN_GAP * out.rng.u32(0..8), self.replica.term()));
+        }
+        let has_caught_up = self.replica.last_applied() >= own.floor;
+        self.doubt.take_if(|_| self.replica.leader().is_some() && has_caught_up);
+        self.replica.floor = self.doubt.as_ref().map_or((0, 0), |_| own.floor);
+    }
+
+    /// What `old` would leave, which stays as it is.
+    pub fn estate(id: GroupId, old: Option<&Self>, remains: &Remains) -> Estate {
+        let (mut machine, mut is_whole) = (Machine::new(id), false);
+        if let Some(old) = old {
+            is_whole = machine.restore(&old.machine.snapshot()).is_ok()
+                && old.replica.dissolve(&remains.survivors, &mut machine);
+        }
+        // A version that this log has not reached shows that it lacks a commit.
+        let is_behind = machine.clock < remains.highest_version || remains.is_behind;
+        let has_restarted = old.is_none_or(|old| old.doubt.is_some());
+        let is_vouched_for = remains.vouched.is_some_and(|is_final| is_final || !has_restarted);
+        let is_unused = machine.clock <= 1 && !remains.has_copies;
+        let is_doubtful = is_behind || !(is_whole || is_vouched_for || is_unused);
+        Estate { machine, is_whole: is_whole && !is_behind && !remains.lacks_upkeep, is_doubtful }
+    }
+
+    /// Starts the group again with this one seat.
+    pub fn reform(
+        id: GroupId,
+        Estate { mut machine, is_whole, .. }: Estate,
+        seat: Seat,
+        remains: &Remains,
+        around: &mut Around<'_>,
+    ) -> Self {
+        if is_whole {
+            tracing::warn!(
+                "{id:?} has lost half of its seats, and goes on from the rest with no loss"
+            );
+        } else {
+            tracing::error!(
+                "most seats of {id:?} are gone for good, so it starts again from this node's log. \
+                 What it had logged last may be lost, and its growing files have failed"
+            );
+            machine.reform(remains, around.config, around.out.wall_ns);
+        }
+        machine.output = Output::default();
+        machine.lineage = remains.lineage;
+        let start = (remains.term, remains.index);
+        let replica = Replica::at(id, seat, &[seat], start, &machine, around.out);
+        let campaign = Some((around.out.now, replica.term()));
+        Self { campaign, ..Self::of(id, replica, machine, around.out) }
+    }
+}

@@ -1,0 +1,85 @@
+//! What a server says and does about disks that are hung, old or lost.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use weir_core::{GroupId, Input, NodeId, Obstacle};
+
+use crate::Node;
+
+/// How long saving may go on with nothing written.
+const SAVE_PATIENCE: Duration = Duration::from_secs(30);
+
+impl Node {
+    /// Lets groups that have lost their majority go on from what is left, for the next few seconds.
+    pub fn accept_loss(&self) {
+        self.0.shell.input(Input::AcceptLoss);
+    }
+
+    /// Has no group wait for `node`, until that is heard from.
+    pub fn give_up(&self, node: NodeId) {
+        self.0.shell.input(Input::GiveUp(node));
+    }
+
+    /// Whether a group waits for [`Self::accept_loss`] here.
+    pub fn may_lack_commits(&self) -> bool {
+        let obstacles = self.0.shell.state.lock().core.obstacles();
+        obstacles.iter().any(|(_, obstacle)| *obstacle == Obstacle::MayLackCommits)
+    }
+
+    pub(crate) fn disk_problems(&self) -> Vec<String> {
+        let (stalled_for, mut obstacles) = {
+            let core = &self.0.shell.state.lock().core;
+            (core.stalled_for(), core.obstacles())
+        };
+        let hung = stalled_for.map(|span| {
+            format!(
+                "its disk has finished no write for {} s, so it has no vote in the catalog; mend \
+                 the disk, or drain the node",
+                span.as_secs()
+            )
+        });
+        obstacles.dedup_by(|one, other| one.1 == other.1);
+        let waits = obstacles.into_iter().map(|(group, obstacle)| self.describe(group, obstacle));
+        self.0.log.problem().or(hung).into_iter().chain(waits).collect()
+    }
+
+    fn describe(&self, group: GroupId, obstacle: Obstacle) -> String {
+        let name = |&id: &NodeId| {
+            self.cluster().node(id).map_or_else(|| format!("node {}", id.0), |it| it.name.clone())
+        };
+        match obstacle {
+            Obstacle::Silent(nodes) => format!(
+                "part of the catalog ({group:?}) waits for {}, which may have commits that the \
+                 rest lack; start them, or `weir drain --force` any that is gone for good",
+                Vec::from_iter(nodes.iter().take(8).map(name)).join(", ")
+            ),
+            Obstacle::MayLackCommits => format!(
+                "part of the catalog ({group:?}) waits, because most of its disks are old or empty \
+                 and what is left may lack commits; put the right disks back, or go on without \
+                 those commits with `weir up --accept-loss`"
+            ),
+        }
+    }
+
+    /// Runs `saving`, and gives it up if the disk stops taking writes.
+    pub(crate) async fn unless_hung(
+        &self,
+        saving: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<()> {
+        let hung = async {
+            let mut written = None;
+            while written.replace(self.usage().disk_written_bytes) != written {
+                sleep(SAVE_PATIENCE).await;
+            }
+        };
+        tokio::select! {
+            saved = saving => saved,
+            () = hung => Err(io::Error::new(
+                io::ErrorKind::TimedOut,
+                format!("its disk has finished no write for {} s", SAVE_PATIENCE.as_secs()),
+            )),
+        }
+    }
+}

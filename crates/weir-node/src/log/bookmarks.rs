@@ -1,0 +1,133 @@
+//! This node's [`Bookmarks`], in the cluster's folder: apart from the disk that they check.
+//!
+//! That folder may be read-only or hang, so a thread writes them and nothing waits long for it.
+//! The file is overwritten in place, and one that is torn counts as none.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
+use weir_core::{Bookmarks, decode, encode};
+use weir_store::crc;
+
+use super::Owner;
+
+const DIR: &str = "bookmarks";
+
+/// How long a server that is stopping waits for the last write.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct BookmarkFile {
+    next: Mutex<Option<Work>>,
+    changed: Condvar,
+}
+
+struct Work {
+    /// `None` deletes the file.
+    bookmarks: Option<Bookmarks>,
+    /// With the last, dropped once it is done.
+    done: Option<oneshot::Sender<()>>,
+}
+
+impl BookmarkFile {
+    /// Gives what the file holds, and starts the thread that keeps it.
+    pub fn open(cluster_dir: &Path, owner: Owner) -> io::Result<(Arc<Self>, Bookmarks)> {
+        let path = cluster_dir.join(DIR).join(owner.node.0.to_string());
+        let found = match fs::read(&path) {
+            Ok(bytes) => parse(&bytes, owner).unwrap_or_default(),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Bookmarks::default(),
+            Err(cause) => {
+                return Err(io::Error::new(cause.kind(), format!("cannot read {path:?}: {cause}")));
+            }
+        };
+        let file = Arc::<Self>::default();
+        let kept = file.clone();
+        std::thread::Builder::new()
+            .name("bookmarks".into())
+            .spawn(move || kept.run(path, owner))?;
+        Ok((file, found))
+    }
+
+    /// Takes the place of any that are not written yet.
+    pub fn write(&self, bookmarks: Bookmarks) {
+        self.give(Work { bookmarks: Some(bookmarks), done: None });
+    }
+
+    /// Writes the last ones, or with none deletes the file.
+    pub async fn close(&self, bookmarks: Option<Bookmarks>) {
+        let (done, is_done) = oneshot::channel();
+        self.give(Work { bookmarks, done: Some(done) });
+        drop(tokio::time::timeout(PATIENCE, is_done).await);
+    }
+
+    fn give(&self, work: Work) {
+        let mut next = self.next.lock();
+        if next.as_ref().is_none_or(|next| next.done.is_none()) {
+            *next = Some(work);
+            self.changed.notify_one();
+        }
+    }
+
+    fn run(&self, path: PathBuf, owner: Owner) {
+        let mut has_failed = false;
+        loop {
+            let mut next = self.next.lock();
+            self.changed.wait_while(&mut next, |next| next.is_none());
+            let Some(Work { bookmarks, done }) = next.take() else { continue };
+            drop(next);
+            let written = match bookmarks {
+                Some(bookmarks) => write(&path, owner, &bookmarks),
+                None => remove(&path, |path| fs::remove_file(path)),
+            };
+            if let (false, Err(cause)) = (has_failed, &written) {
+                tracing::warn!("cannot write {path:?}, by which an old disk is known: {cause}");
+            }
+            has_failed = written.is_err();
+            if done.is_some() {
+                return;
+            }
+        }
+    }
+}
+
+/// Deletes every node's bookmarks, once the catalog that they speak of is discarded.
+pub fn discard_bookmarks(cluster_dir: &Path) -> io::Result<()> {
+    remove(&cluster_dir.join(DIR), |path| fs::remove_dir_all(path))
+}
+
+fn remove(path: &Path, how: fn(&Path) -> io::Result<()>) -> io::Result<()> {
+    match how(path).and_then(|()| File::open(path.with_file_name(""))?.sync_all()) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
+        done => done,
+    }
+}
+
+/// The file is the body's length and checksum, and the body.
+fn write(path: &Path, owner: Owner, bookmarks: &Bookmarks) -> io::Result<()> {
+    let mut body = Vec::new();
+    encode(&(owner.cluster, bookmarks), &mut body).map_err(io::Error::other)?;
+    let head = [body.len() as u32, crc(&body)].map(u32::to_le_bytes);
+    let open = || weir_store::private().create(true).truncate(false).open(path);
+    let file = open().or_else(|_| {
+        // Another node may be making it too.
+        let made = DirBuilder::new().mode(0o700).create(path.with_file_name(""));
+        open().map_err(|cause| made.err().unwrap_or(cause))
+    })?;
+    file.write_all_at(&[head.as_flattened(), &body].concat(), 0)?;
+    file.sync_data()
+}
+
+fn parse(bytes: &[u8], owner: Owner) -> Option<Bookmarks> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    let body = Some(body).filter(|body| crc(body) == u32::from_le_bytes(*checksum))?;
+    let (cluster, bookmarks): (u64, Bookmarks) = decode(body).ok()?;
+    (cluster == owner.cluster).then_some(bookmarks)
+}

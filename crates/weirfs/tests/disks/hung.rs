@@ -1,0 +1,176 @@
+//! Disks that take no writes, with an error or without, and one that loses power.
+
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+
+use super::*;
+
+#[test]
+fn servers_go_on_and_save_their_files_while_their_logs_hang() {
+    let cluster = nodes(4).start();
+    down(&cluster);
+    // A pipe that is full stands in for a shared disk that does not answer.
+    let log = |node| cluster.folder().join(format!("logs/{}.log", cluster.name(node)));
+    for node in 0..4 {
+        fs::remove_file(log(node)).unwrap();
+        run(&cluster, "mkfifo", &["-m", "600"], &[&log(node)]);
+    }
+    cluster.weir(&["up"]).succeeds();
+    let open = |node| {
+        let pipe = fs::File::options().write(true).custom_flags(libc::O_NONBLOCK).open(log(node));
+        fs::remove_file(log(node)).unwrap();
+        pipe.unwrap()
+    };
+    let pipes = Vec::from_iter((0..4).map(open));
+    up(&cluster);
+    pipes.iter().for_each(|mut pipe| while pipe.write(b"x").is_ok() {});
+
+    cluster.kill(3);
+    cluster.task(0, "w", MAKE).succeeds();
+    let wanted = cluster.task(1, "r", LOOK).succeeds();
+    (0..3).for_each(|node| cluster.stop(node));
+    up(&cluster);
+    assert_eq!(cluster.task(1, "r", LOOK).succeeds(), wanted);
+}
+
+mod as_root {
+    use std::os::fd::AsRawFd;
+    use std::path::PathBuf;
+
+    use super::*;
+
+    /// A small ext4 disk. Dropping it thaws it.
+    struct Disk<'c> {
+        cluster: &'c Cluster,
+        image: PathBuf,
+        dir: PathBuf,
+    }
+
+    impl<'c> Disk<'c> {
+        fn mount(cluster: &'c Cluster, dir: &Path) -> Self {
+            let image = cluster.scratch().join(dir.file_name().unwrap()).with_extension("img");
+            fs::File::create(&image).unwrap().set_len(128 << 20).unwrap();
+            run(cluster, "/sbin/mkfs.ext4", &["-q", "-F"], &[&image]);
+            fs::create_dir_all(dir).unwrap();
+            run(cluster, "mount", &["-o", "loop"], &[&image, dir]);
+            run(cluster, "chmod", &["700"], &[dir]);
+            Self { cluster, image, dir: dir.into() }
+        }
+
+        fn ioctl(&self, request: u32, mut argument: u32) -> bool {
+            let Ok(dir) = fs::File::open(&self.dir) else { return false };
+            // SAFETY: each request that is used here reads one 32-bit number at most.
+            unsafe { libc::ioctl(dir.as_raw_fd(), request as _, &raw mut argument) == 0 }
+        }
+
+        /// Writes wait, and give no error.
+        fn hang(&self) {
+            assert!(self.ioctl(0xC004_5877, 0), "FIFREEZE");
+        }
+
+        fn thaw(&self) {
+            self.ioctl(0xC004_5878, 0);
+        }
+
+        /// Writes fail, and what was not synced is lost.
+        fn die(&self) {
+            assert!(self.ioctl(0x8004_587D, 2), "EXT4_IOC_SHUTDOWN");
+        }
+
+        fn cut_power(&self) {
+            self.die();
+            run(self.cluster, "umount", &[], &[&self.dir]);
+            run(self.cluster, "mount", &["-o", "loop"], &[&self.image, &self.dir]);
+        }
+    }
+
+    impl Drop for Disk<'_> {
+        fn drop(&mut self) {
+            self.thaw();
+        }
+    }
+
+    /// Starts the cluster afresh, with a disk for each node.
+    fn own_disks(cluster: &Cluster) -> Vec<Disk<'_>> {
+        cluster.weir(&["down", "--discard"]).succeeds();
+        let mount = |node| Disk::mount(cluster, cluster.data_dir(node));
+        let disks = (0..cluster.node_count()).map(mount).collect();
+        up(cluster);
+        disks
+    }
+
+    fn follower(cluster: &Cluster) -> usize {
+        let leaders = leaders(cluster);
+        (0..cluster.node_count()).find(|node| !leaders.contains(node)).unwrap()
+    }
+
+    fn three() -> Cluster {
+        nodes(3).arg("--shards=1").arg("--timeout=6s").start()
+    }
+
+    #[test]
+    fn a_leader_whose_disk_dies_is_replaced() {
+        let cluster = three();
+        let (disks, leader) = (own_disks(&cluster), leaders(&cluster)[0]);
+        disks[leader].die();
+        cluster.task((leader + 1) % 3, "w", MAKE).succeeds();
+        wait_problem(&cluster, "cannot write the catalog's log");
+    }
+
+    #[test]
+    fn a_leader_whose_disk_hangs_is_replaced_and_votes_again_when_it_is_back() {
+        let cluster = three();
+        let (disks, leader) = (own_disks(&cluster), leaders(&cluster)[0]);
+        disks[leader].hang();
+        cluster.task((leader + 1) % 3, "w", MAKE).succeeds();
+        wait_problem(&cluster, "has finished no write");
+        disks[leader].thaw();
+        cluster.wait_healthy();
+        cluster.kill((leader + 1) % 3);
+        cluster.task(leader, "w", CHANGE).succeeds();
+    }
+
+    #[test]
+    fn a_voter_whose_disk_is_dead_does_not_count() {
+        let cluster = three();
+        let (disks, node) = (own_disks(&cluster), follower(&cluster));
+        disks[node].die();
+        cluster.task((node + 1) % 3, "w", "mkdir d").succeeds();
+        cluster.wait_status("the voter to be missed", |status| {
+            status.more["catalog"]["complete"] == true
+                && status.more["catalog"]["settled"] == false
+                && status.files.under_replicated > 0
+        });
+    }
+
+    #[test]
+    fn a_hung_disk_fills_no_memory_and_is_named_by_down() {
+        let cluster = three();
+        let (disks, node) = (own_disks(&cluster), follower(&cluster));
+        cluster.task(node, "w", "echo scan > raw").succeeds();
+        disks[node].hang();
+        let before = cluster.resident_bytes(node);
+        // 64 MB of entries.
+        let churn = "for n in {1..8}; do python3 -c \"import os\nfor _ in range(1000): os.symlink('x' * 4000, '$n'); os.unlink('$n')\" & done; wait";
+        (0..2).for_each(|_| _ = cluster.task((node + 1) % 3, "w", churn).succeeds());
+        let grown = cluster.resident_bytes(node).saturating_sub(before);
+        assert!(grown < 40 << 20, "it grew by {} MiB", grown >> 20);
+
+        let down = cluster.weir(&["down"]);
+        assert!(down.stderr.contains(&format!("{} cannot save", cluster.name(node))), "{down}");
+    }
+
+    #[test]
+    fn a_power_cut_does_not_undo_a_discard() {
+        let cluster = nodes(3).start();
+        cluster.weir(&["down", "--discard"]).succeeds();
+        let disk = Disk::mount(&cluster, cluster.data_dir(0).parent().unwrap());
+        up(&cluster);
+        cluster.task(0, "w", MAKE).succeeds();
+        down(&cluster);
+        cluster.weir(&["down", "--discard"]).succeeds();
+        disk.cut_power();
+        up(&cluster);
+        assert_eq!(cluster.task(0, "r", "ls").succeeds(), "");
+    }
+}

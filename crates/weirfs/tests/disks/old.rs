@@ -1,0 +1,96 @@
+//! Disks that are put back from a backup.
+
+use super::*;
+
+/// Node 0 has a backup from before a change, and node 1 has missed the change. All are stopped.
+fn two_are_behind() -> (Cluster, String) {
+    let cluster = nodes(3).arg("--timeout=3s").start();
+    cluster.task(0, "w", MAKE).succeeds();
+    down(&cluster);
+    back_up(&cluster, 0);
+    up(&cluster);
+    cluster.stop(1);
+    cluster.task(2, "w", CHANGE).succeeds();
+    let wanted = cluster.task(2, "r", LOOK).succeeds();
+    down(&cluster);
+    restore(&cluster, 0);
+    (cluster, wanted)
+}
+
+#[test]
+fn an_old_disk_does_not_elect_a_node_that_was_down() {
+    let (cluster, wanted) = two_are_behind();
+    // Comparing the logs is enough.
+    drop(fs::remove_dir_all(cluster.folder().join("bookmarks")));
+    up(&cluster);
+    assert_eq!(cluster.task(1, "r", LOOK).succeeds(), wanted);
+}
+
+#[test]
+fn an_old_disk_and_a_node_that_was_down_wait_for_the_third() {
+    let (cluster, wanted) = two_are_behind();
+    [0, 1].into_iter().for_each(|node| cluster.spawn_node(node, &[]));
+    let status = cluster.wait_status("the two to serve, or to say why not", |status| {
+        status.nodes[0].state == "up" || status.more["problems"].to_string().contains("for n3")
+    });
+    assert_eq!(status.nodes[0].state, "joining");
+    up(&cluster);
+    assert_eq!(cluster.task(1, "r", LOOK).succeeds(), wanted);
+}
+
+#[test]
+fn two_old_disks_catch_up_from_a_node_that_runs() {
+    let cluster = nodes(3).start();
+    cluster.task(2, "w", MAKE).succeeds();
+    down(&cluster);
+    [0, 1].into_iter().for_each(|node| back_up(&cluster, node));
+    up(&cluster);
+    cluster.task(2, "w", CHANGE).succeeds();
+    let wanted = cluster.task(2, "r", LOOK).succeeds();
+    cluster.kill_together(&[0, 1]);
+    [0, 1].into_iter().for_each(|node| restore(&cluster, node));
+    up(&cluster);
+    assert_eq!(cluster.task(0, "r", LOOK).succeeds(), wanted);
+    cluster.assert_no_panic();
+}
+
+#[test]
+fn a_disk_from_before_a_discard_counts_as_empty() {
+    for keeps_bookmarks in [true, false] {
+        let cluster = nodes(3).start();
+        cluster.task(0, "w", MAKE).succeeds();
+        // Each start raises the terms of the first night above those of the second.
+        for _ in 0..3 {
+            down(&cluster);
+            up(&cluster);
+        }
+        down(&cluster);
+        back_up(&cluster, 0);
+        cluster.weir(&["down", "--discard"]).succeeds();
+        up(&cluster);
+        let second = "for d in e{0..7}; do mkdir $d; echo second > $d/file; done";
+        cluster.task(1, "w", second).succeeds();
+        let wanted = cluster.task(1, "r", "grep -H . */*").succeeds();
+        down(&cluster);
+        restore(&cluster, 0);
+        if !keeps_bookmarks {
+            drop(fs::remove_dir_all(cluster.folder().join("bookmarks")));
+        }
+        // The old disk is the first that node 1 meets.
+        [0, 1].into_iter().for_each(|node| cluster.spawn_node(node, &[]));
+        cluster.wait_status("two servers", |it| it.nodes[..2].iter().all(|it| it.state != "down"));
+        up(&cluster);
+        assert_eq!(cluster.task(0, "r", "grep -H . */*").succeeds(), wanted);
+    }
+}
+
+#[test]
+fn a_sound_majority_comes_up_without_a_node_that_is_dead() {
+    let cluster = nodes(3).arg("--timeout=3s").start();
+    cluster.task(0, "w", MAKE).succeeds();
+    let wanted = cluster.task(0, "r", LOOK).succeeds();
+    down(&cluster);
+    [0, 1].into_iter().for_each(|node| cluster.spawn_node(node, &[]));
+    [0, 1].into_iter().for_each(|node| cluster.wait_up(node));
+    assert_eq!(cluster.task(0, "r", LOOK).succeeds(), wanted);
+}
