@@ -4,6 +4,7 @@
 //! `T` that the ask names. Closing the connection calls the ask off.
 
 mod client;
+pub mod loss;
 mod stalls;
 mod survey;
 
@@ -69,6 +70,10 @@ pub enum Ask {
     Survivors(Vec<Generation>),
     /// `()`, once this server has compiled these rules, which it keeps until the caller hangs up.
     Compile(Arc<str>),
+    /// `()`. For the next few seconds, groups without a majority go on from what is left of them.
+    AcceptLoss,
+    /// `()`. No group waits for this node any longer, unless it is heard from.
+    GiveUp(NodeId),
 }
 
 /// How one server is.
@@ -86,6 +91,8 @@ pub struct Vitals {
     pub problems: Vec<String>,
     /// Whether one of them is a copy to `save_to` that failed.
     pub cannot_save: bool,
+    /// Whether one is a group that waits for [`Ask::AcceptLoss`].
+    pub may_lack_commits: bool,
     /// The nodes that it can reach only through another.
     #[serde(default)]
     pub cut_links: Vec<NodeId>,

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use weir_net::{Cluster, NodeSpec};
 
-use crate::admin::{Ask, Client, Survey, Vitals};
+use crate::admin::{Ask, Client, Survey, Vitals, loss};
 use crate::commands::steer;
 use crate::folder::{self, LEAST_NODES, Place, Recipe, is_local};
 use crate::launch::ports::{self, Ports};
@@ -25,6 +25,10 @@ pub struct Args {
     /// Start only this node of an existing cluster
     #[arg(long = "node", value_name = "NAME", conflicts_with = "nodes")]
     only: Vec<String>,
+    /// If most of the catalog's disks are old or lost, go on from what is left. Deleted and older
+    /// files may come back
+    #[arg(long)]
+    accept_loss: bool,
     #[command(flatten)]
     recipe: Recipe,
     #[command(flatten)]
@@ -50,14 +54,19 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         None => start_here(&client, &nodes, is_new).await?,
     }
     drop((lock, ports));
-    if nodes.len() < client.cluster.nodes.len() && lacks_founders(&client, &nodes).await {
+    if args.accept_loss {
+        loss::accept(&client).await?;
+    } else if nodes.len() < client.cluster.nodes.len() && lacks_founders(&client, &nodes).await {
         println!(
             "Started {}. Programs will wait until the other nodes are started too.",
             names(&nodes)
         );
         return Ok(());
     }
-    launch::wait_until_ready(&client, &nodes).await?;
+    tokio::select! {
+        ready = launch::wait_until_ready(&client, &nodes) => ready?,
+        error = loss::awaited(&client, &nodes) => return Err(error),
+    }
     if let Some(rules) = rules.filter(|_| !is_new) {
         steer::put_in_force(&client, rules).await?;
     }

@@ -75,6 +75,8 @@ impl Server {
             Ask::Remove { path, recursive } => {
                 return reply.send(&self.remove(&path, recursive).await?).await;
             }
+            Ask::AcceptLoss => self.node.accept_loss(),
+            Ask::GiveUp(node) => self.node.give_up(node),
             Ask::Ready => self.ready().await?,
             Ask::Persist => self.node.persist_all().await?,
             Ask::Unmount => self.unmount().await?,

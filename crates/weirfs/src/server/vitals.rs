@@ -74,6 +74,7 @@ impl Server {
                 .chain(self.circles.problems())
                 .collect(),
             cannot_save: self.node.cannot_save(),
+            may_lack_commits: self.node.may_lack_commits(),
             is_full: store.stalls.iter().any(is_full),
             unreachable: troubles.unreachable,
             slow: troubles.slow,
