@@ -2,6 +2,7 @@
 
 mod bypass;
 mod gateway;
+mod keeper;
 mod recovery;
 mod restarts;
 mod room;
@@ -12,8 +13,8 @@ use std::time::Duration;
 
 use self::bypass::Bypasses;
 use self::gateway::Gateways;
+use self::keeper::Keeper;
 pub use self::room::Footprint;
-use crate::bookmark::Keeper;
 use crate::client::{Asker, Client, Copies, Found, Founding, Membership, Pending, Sizes};
 use crate::group::{Around, Group};
 use crate::lost_majority::Rolls;
