@@ -24,6 +24,13 @@ pub async fn accept(client: &Client) -> Result<()> {
     Ok(())
 }
 
+/// Has the catalog stop waiting for `node`, unless that answers.
+pub async fn give_up(client: &Client, node: &NodeSpec) {
+    if client.ask_soon::<Vitals>(node.id, &Ask::Vitals).await.is_err() {
+        tell_until_whole(client, &Ask::GiveUp(node.id)).await;
+    }
+}
+
 /// Returns once one of `nodes` says that only the operator's word can bring the catalog back.
 pub async fn awaited(client: &Client, nodes: &[&NodeSpec]) -> Error {
     loop {

@@ -68,6 +68,9 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
     if host::owns(&node.address) {
         data_dir::check(&client.cluster, node)?;
     }
+    if force {
+        crate::admin::loss::give_up(&client, node).await;
+    }
     client.serving_node().await?;
     let survey = Survey::take(&client).await;
     let staying = survey

@@ -35,3 +35,21 @@ fn nor_is_a_whole_cluster_from_a_backup() {
     (0..3).for_each(|node| restore(&cluster, node));
     assert_waits_until_the_loss_is_accepted(&cluster);
 }
+
+#[test]
+fn a_node_that_is_gone_for_good_is_drained_from_a_catalog_that_waits_for_it() {
+    let cluster = nodes(5).start();
+    cluster.task(0, "w", "mkdir before").succeeds();
+    down(&cluster);
+    (2..5).for_each(|node| erase(&cluster, node));
+    (0..4).for_each(|node| cluster.spawn_node(node, &[]));
+    wait_problem(&cluster, "for n5");
+    // Whether the two logs that are left have the servers' last entries is a matter of chance.
+    let drain = cluster.spawn_weir(&["drain", "--force", "n5"]);
+    cluster.wait_status("n5 to be given up", |status| {
+        status.nodes[0].state == "up" || status.more["problems"].to_string().contains("accept-loss")
+    });
+    cluster.weir(&["up", "--node", "n1", "--accept-loss"]).succeeds();
+    drain.succeeds();
+    assert_eq!(cluster.task(0, "r", "ls").succeeds(), "before\n");
+}
