@@ -519,7 +519,17 @@ impl<H: Host> Second<H> {
             self.avoided.contains(&node)
                 || self.attempts.iter().any(|it| it.node.node() == node.node())
         };
-        let chosen = choice::choose(cx, self.rank, expected, race, is_avoided);
+        // Neighbours share a rack, so those of a node that has stopped may have stopped with it.
+        let reach = cx.host.members().len() / 6;
+        let is_near = |node: Incarnation| {
+            let stopped = self.attempts.iter().filter(|it| !it.is_full());
+            stopped.map(|it| it.node.node().0.abs_diff(node.node().0)).any(|it| reach > it.into())
+        };
+        let far = (race == Some(Cause::Stuck)).then(|| {
+            choice::choose(cx, self.rank, expected, race, |it| is_avoided(it) || is_near(it))
+        });
+        let chosen =
+            far.flatten().or_else(|| choice::choose(cx, self.rank, expected, race, is_avoided));
         match chosen {
             Some(node) => {
                 let is_choosy = Some(node.node()) != expected && self.surprises < MAX_SURPRISES;
