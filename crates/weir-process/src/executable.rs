@@ -25,6 +25,11 @@ pub fn of(pid: u32) -> PathBuf {
     format!("/proc/{pid}/exe").into()
 }
 
+pub fn is_python(pid: u32) -> bool {
+    let program = std::fs::read_link(of(pid)).unwrap_or_default();
+    program.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"python"))
+}
+
 /// `tar` never opens a file whose size is 0, so it is known under any name.
 pub async fn is_tar(pid: u32) -> bool {
     holds_text(of(pid), "bug-tar@gnu.org").await || holds_text(of(pid), "TAR_READER_OPTIONS").await

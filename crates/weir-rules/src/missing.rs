@@ -73,14 +73,37 @@ impl Pipeline {
         self.file_rule(&child).filter(|rule| rule.path.matches(&join(&child, ANY_NAME)))
     }
 
-    /// The rule under which a listing of `dir` by `step` waits for the task that made the folder. None
-    /// of that task's files could be read any sooner.
+    /// The rule under which a listing of `dir` by `step` waits for the task that made the folder.
     pub fn awaited_folder(&self, step: &str, dir: &[u8]) -> Option<&FileRule> {
-        let waits = |rule: &&FileRule| rule.commit == FileCommit::Exit && !rule.streams_to(step);
-        self.tree_rule(dir)
-            .or(self.file_rule(dir))
-            .filter(|rule| rule.is_awaited_by(step))
-            .filter(waits)
+        let whole = self.tree_rule(dir).or(self.file_rule(dir));
+        let open = self.open_rules(dir).filter(|rule| rule.writer.is_some());
+        whole.into_iter().chain(open).find(|rule| rule.is_awaited_by(step))
+    }
+
+    /// The steps whose end a listing of `dir` by `step` waits for, each with its `wait_limit`. Their
+    /// `tasks` say that more can come, under names that only a listing can tell.
+    pub fn awaited_steps(&self, step: &str, dir: &[u8]) -> Vec<(&str, Option<Duration>)> {
+        // Each folder that a wildcard names is one task's, as a MeasurementSet is.
+        let is_one_tasks = |rule: &FileRule| {
+            self.tree_rule(dir) == Some(rule) && rule.path.has_wildcard_in(split(dir).0)
+        };
+        let files = self.open_rules(dir).filter(|it| it.is_awaited_by(step));
+        let files = files.filter(|it| dir.is_empty() || !is_one_tasks(it));
+        let dirs = (self.directories.iter())
+            .filter(|rule| rule.is_reader(step) && rule.path.has_wildcard_in(dir));
+        let all = (files.map(|it| (&it.writer, it.wait_limit)))
+            .chain(dirs.map(|it| (&it.writer, it.wait_limit)));
+        let has_tasks = |writer: &str| self.steps.get(writer).is_some_and(|it| it.tasks.is_some());
+        all.filter_map(|(writer, limit)| Some((writer.as_deref()?, limit)))
+            .filter(|&(writer, _)| writer != step && has_tasks(writer))
+            .collect()
+    }
+
+    /// The rules that have a wildcard in `dir`, up to one that leaves no name to the rest.
+    fn open_rules(&self, dir: &[u8]) -> impl Iterator<Item = &FileRule> {
+        let (last, mut is_over) = (self.tree_rule(dir), false);
+        let open = self.files.iter().filter(|rule| rule.path.has_wildcard_in(dir));
+        open.take_while(move |&rule| !std::mem::replace(&mut is_over, Some(rule) == last))
     }
 
     /// The `writer` and `wait_limit` of each rule with readers that can match something below `dir`.
@@ -122,7 +145,8 @@ mod tests {
     use super::*;
 
     fn pipeline() -> Pipeline {
-        let text = "files = [
+        let text = "steps.w.tasks = 2
+        files = [
             { path = 'cal/own/*', writer = 'r' },
             { path = 'cal/*.db-wal', writer = 'other', readers = ['r'] },
             { path = 'cal/*/**', writer = 'w', readers = ['r', 'monitor'], poll = ['monitor'] },
@@ -147,10 +171,21 @@ mod tests {
     }
 
     #[test]
-    fn a_listing_waits_for_a_task_only_where_its_files_do() {
+    fn a_listing_waits_for_the_folders_maker_where_a_wildcard_takes_inputs() {
         let waits = |dir: &str| pipeline().awaited_folder("r", dir.as_bytes()).is_some();
-        assert!(waits("cal/a.ms") && waits("cal/a.ms/FIELD"));
-        assert!(!["", "cal", "cal/own", "closed/a", "raw/1"].into_iter().any(waits));
+        assert!(["cal/a.ms", "cal/a.ms/FIELD", "closed/a", "raw", "raw/1"].into_iter().all(waits));
+        assert!(!["", "other", "raw/1/a"].into_iter().any(waits));
+    }
+
+    #[test]
+    fn a_listing_waits_for_a_step_unless_the_folder_is_one_tasks() {
+        let waits = |step, dir: &str| !pipeline().awaited_steps(step, dir.as_bytes()).is_empty();
+        for dir in ["cal", "closed", "raw", "raw/1"] {
+            assert!(waits("r", dir) && !waits("monitor", dir) && !waits("w", dir), "{dir}");
+        }
+        for dir in ["", "cal/a.ms", "cal/a.ms/FIELD", "closed/a", "other"] {
+            assert!(!waits("r", dir), "{dir}");
+        }
     }
 
     #[test]

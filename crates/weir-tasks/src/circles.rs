@@ -112,6 +112,7 @@ enum Hold {
 
 /// Tasks are places in the list of blocked ones.
 struct Graph<'a> {
+    blocked: &'a [Blocked],
     pipeline: &'a Pipeline,
     steps: &'a BTreeMap<Arc<str>, StepReport>,
     /// By the file's path, and by that of the directory whose rule counts it.
@@ -128,7 +129,7 @@ impl<'a> Graph<'a> {
         steps: &'a BTreeMap<Arc<str>, StepReport>,
     ) -> Self {
         let (writers, by_step, lockers) = Default::default();
-        let mut graph = Self { pipeline, steps, writers, by_step, lockers };
+        let mut graph = Self { blocked, pipeline, steps, writers, by_step, lockers };
         for (place, task) in blocked.iter().enumerate() {
             task.step.iter().for_each(|step| graph.by_step.entry(step).or_default().push(place));
             for lock in &task.locks {
@@ -159,19 +160,29 @@ impl<'a> Graph<'a> {
                 || output.needs_exit && need.lacks != Lack::Bytes && holds[task] != Hold::Free
         };
         let writer = self.writers.get(&need.path[..]).into_iter().flatten().find(stops);
-        writer.map(|&(task, _)| task).or_else(|| self.blocker_in_step(need, holds))
+        writer.map(|&(task, _)| task).or_else(|| self.blocker_in_step(waiter, need, holds))
     }
 
     /// What does not exist yet may come from any task of its step. So there must be none to come.
-    fn blocker_in_step(&self, need: &Need, holds: &[Hold]) -> Option<usize> {
+    fn blocker_in_step(&self, waiter: usize, need: &Need, holds: &[Hold]) -> Option<usize> {
         let (step, needs_all) = match (need.lacks, self.pipeline.dir_rule(&need.path)) {
             (Lack::Bytes | Lack::Commit, _) => return None,
             (_, Some(rule)) if matches!(rule.commit, DirCommit::After(_)) => return None,
             (lacks, Some(rule)) => {
                 (rule.writer.as_deref()?, lacks == Lack::Firing && rule.commit == DirCommit::Exit)
             }
+            (Lack::Firing, None) => {
+                let steps =
+                    self.pipeline.awaited_steps(self.blocked[waiter].step.as_deref()?, &need.path);
+                return steps.into_iter().find_map(|(step, _)| self.held_in(step, true, holds));
+            }
             (_, None) => (self.pipeline.file_rule(&need.path)?.writer.as_deref()?, false),
         };
+        self.held_in(step, needs_all, holds)
+    }
+
+    /// A task that keeps `step` from ending, or, unless it `needs_all`, from writing anything more.
+    fn held_in(&self, step: &str, needs_all: bool, holds: &[Hold]) -> Option<usize> {
         let (report, tasks) = (self.steps.get(step)?, self.by_step.get(step)?);
         if report.succeeded + report.running != self.pipeline.steps.get(step)?.tasks? {
             return None;

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, FutureExt, Shared};
+use futures_util::future::{BoxFuture, FutureExt, Shared, TryFutureExt};
 use parking_lot::Mutex;
 use weir_core::{DirId, DirView, Entry, Name, State, Topic};
 use weir_node::awaiting::await_fired;
@@ -11,6 +11,7 @@ use weir_node::{Changes, Node};
 use weir_rules::DirRule;
 
 use crate::error::Result;
+use crate::listings::in_place::while_in_place;
 use crate::listings::item::Item;
 
 pub(crate) struct Stream {
@@ -36,9 +37,10 @@ impl Stream {
         let (changes, kept_rule) = (node.changed_names(dir).into(), rule.clone());
         let (node, path, rule) = (node.clone(), path.clone(), rule.clone());
         let fired = FutureExt::boxed(async move {
-            let end = await_fired(&node, dir, &path, &rule).await;
+            let fired = await_fired(&node, dir, &path, &rule).err_into();
+            let end = while_in_place(&node, dir, &path, fired).await;
             node.sync(Topic::Dir(dir)).await;
-            Ok(end?)
+            end
         });
         Self { dir, rule: kept_rule, fired: fired.shared(), changes, names: Mutex::default() }
     }

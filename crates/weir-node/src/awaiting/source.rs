@@ -15,7 +15,7 @@ pub const TROUBLE_LIMIT: Duration = Duration::from_secs(600);
 
 /// What the rules say about where a path is to come from.
 pub struct Source {
-    pub(super) writer: Option<String>,
+    pub writer: Option<String>,
     pub limit: Option<Duration>,
 }
 
@@ -62,7 +62,7 @@ impl Source {
 
     /// Returns once the writer step has failed or been troubled for too long, or, with
     /// `or_succeeded`, has succeeded. The roster has then been brought up to date.
-    pub(super) async fn given_up(&self, node: &Node, or_succeeded: bool) -> Why {
+    pub async fn given_up(&self, node: &Node, or_succeeded: bool) -> Why {
         let Some(step) = self.writer.clone() else { return pending().await };
         let mut changes = node.roster_changes();
         let mut deadline = None;

@@ -103,6 +103,15 @@ impl Pattern {
         self.0.automaton.inside(dir).by_a_path
     }
 
+    /// Whether it can match below `dir`, and does not spell out the next name.
+    pub(crate) fn has_wildcard_in(&self, dir: &[u8]) -> bool {
+        let depth = dir.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).count();
+        let mut names = self.as_str().split('/');
+        let is_deep = names.by_ref().take(depth).any(|name| name.contains("**"));
+        let is_open = is_deep || names.next().is_some_and(|name| name.contains(['*', '?', '[']));
+        is_open && self.can_match_below(dir)
+    }
+
     /// What each wildcard matched in `path`, in order. Empty if `path` does not match.
     pub fn captures<'p>(&self, path: &'p [u8]) -> Vec<&'p [u8]> {
         let Some(regex) = &self.0.groups else {

@@ -2,6 +2,7 @@
 
 mod creates;
 mod errors;
+mod listings;
 mod missing;
 mod sizes;
 

@@ -7,7 +7,7 @@ use weir_core::{
     State, Topic, digest,
 };
 use weir_node::Node;
-use weir_node::awaiting::{Place, await_settled, gone_quiet};
+use weir_node::awaiting::{self, Place, Source, await_settled, gone_quiet};
 use weir_process::syscall::{self, Syscall};
 use weir_rules::FileRule;
 
@@ -133,4 +133,24 @@ pub(crate) async fn await_folder(
         }
     };
     call.wait_within(path, Awaited::Directory, rule.wait_limit, finished).await
+}
+
+/// Waits until `step` has succeeded, and this node's view of `dir` has all that it wrote.
+pub(crate) async fn await_step(
+    call: &Call,
+    dir: DirId,
+    path: &Name,
+    step: &str,
+    limit: Option<Duration>,
+) -> Result<()> {
+    let (node, source) = (&call.fs.node, Source { writer: Some(step.into()), limit });
+    let ended = async {
+        let why = source.given_up(node, true).await;
+        node.sync(Topic::Dir(dir)).await;
+        match why {
+            awaiting::Why::NeverWritten(_) => Ok(()),
+            why => Err(why.at(path).into()),
+        }
+    };
+    call.wait_within(path, Awaited::Directory, limit, ended).await
 }

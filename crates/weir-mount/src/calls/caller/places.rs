@@ -4,7 +4,7 @@ use weir_core::{DirId, DirView, Entry, Kind, Name, Refusal};
 use weir_node::awaiting::{Place, Walk, walk};
 
 use crate::calls::call::Call;
-use crate::calls::caller::retry;
+use crate::calls::caller::{programs, retry};
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::fs::new_meta;
@@ -44,7 +44,25 @@ pub(crate) async fn place_below(
         Ok((place, _)) => *place.path.split().0 != *named.path(),
         Err(error) => error.errno() == libc::ENOENT,
     };
-    if is_at_odds && mend_dir(call, named).await? { place_in(call, dir, name).await } else { seen }
+    let is_mended = is_at_odds && mend_dir(call, named).await?;
+    match if is_mended { place_in(call, dir, name).await } else { seen } {
+        Err(Error { why: Why::Plain(libc::ENOENT), .. }) => {
+            Err(folder_gone(call, &named.path()).await)
+        }
+        seen => seen,
+    }
+}
+
+/// For a call in a folder that has been removed. Its writer may make it again, so a listed reader is
+/// sent along its path once more. One that stands in the folder gets the error, and its task fails.
+pub(crate) async fn folder_gone(call: &Call, path: &Name) -> Error {
+    let pipeline = call.fs.node.pipeline();
+    let is_awaited =
+        |step: &str| pipeline.awaits_name(step, path) || pipeline.awaits_below(step, path);
+    match call.is_step(is_awaited) && !programs::is_remover(call).await {
+        true => Error::plain(libc::ESTALE),
+        false => Error::plain(libc::ENOENT),
+    }
 }
 
 /// Finishes a rename or `rmdir` of a directory, if one was cut short.

@@ -2,6 +2,7 @@
 //!
 //! A name alone may make a caller wait. To be spared a wait it must also hold the text beside it.
 
+use weir_process::syscall::{self, Syscall};
 use weir_process::{executable, site};
 
 use crate::calls::call::Call;
@@ -79,6 +80,19 @@ pub(crate) async fn changes_names(call: &Call) -> bool {
 
 pub(crate) async fn is_remover(call: &Call) -> bool {
     runs(call, REMOVER).await
+}
+
+/// Whether the caller is Python, and lists the folder that it stands in by its full path. That is
+/// how it looks for modules there, at its first `import`.
+pub(crate) async fn looks_for_modules(call: &Call) -> bool {
+    if executable::is_python(call.process().pid)
+        && let Syscall::Open { path_address, .. } = syscall::current(call.tid).await
+        && let Some(passed) = syscall::path(call.tid, path_address).await
+        && let Ok(here) = std::fs::read_link(format!("/proc/{}/cwd", call.tid))
+    {
+        return here.as_os_str().as_encoded_bytes() == passed;
+    }
+    false
 }
 
 async fn runs(call: &Call, programs: &[Known]) -> bool {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures_util::TryFutureExt;
 use parking_lot::Mutex;
 use weir_core::{DirId, DirView, Name};
+use weir_node::awaiting::Why::StepFailed;
 use weir_node::awaiting::await_fired;
 use weir_rules::DirRule;
 
@@ -15,6 +16,7 @@ use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::handles::listing::{Listing, Names, Snapshot};
 use crate::ids::inode::{Dir, Inode};
+use crate::listings::in_place::while_in_place;
 use crate::listings::item::{FileKind, Item};
 use crate::listings::stream::Stream;
 use crate::processes::second_walk::{SecondWalk, Want};
@@ -56,7 +58,10 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
         gatherer.lists(dir.id, dir.inode(), has_fired);
     }
     let names = match (rule, dir.named.as_ref().filter(|_| dir.private)) {
-        (None, _) => unruled(call, dir.id, &path).await?,
+        (None, _) => match unruled(call, dir.id, &path).await {
+            Err(Error { why: Why::Gone, .. }) => return Err(again()),
+            names => names?,
+        },
         (Some(rule), Some(named)) if streams && !has_fired => {
             Names::Streamed(stream(call, dir.id, named, &path, rule).await?)
         }
@@ -64,9 +69,11 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
         // Also for a streaming reader that opened ".", which the kernel does not look up.
         (Some(rule), _) => {
             let fired = await_fired(node, dir.id, &path, rule).err_into();
+            let fired = while_in_place(node, dir.id, &path, fired);
             let end =
                 match call.wait_within(&path, Awaited::Directory, rule.wait_limit, fired).await {
                     end @ (Ok(()) | Err(Error { why: Why::MemberFailed, .. })) => end,
+                    Err(Error { why: Why::Gone, .. }) => return Err(again()),
                     Err(error) => return Err(error),
                 };
             let snapshot = call.look(dir.id, &path, Snapshot::of).await?;
@@ -85,20 +92,43 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
     })))
 }
 
-/// A folder that one task fills with another step's inputs is listed once that task has ended.
+/// A folder that another step fills with the caller's inputs is listed once they have all come.
 async fn unruled(call: &Call, dir: DirId, path: &Name) -> Result<Names> {
-    let (step, pipeline) = (call.process().task.step.as_deref(), call.fs.node.pipeline());
-    if let Some(rule) = step.and_then(|step| pipeline.awaited_folder(step, path))
-        && !programs::changes_names(call).await
+    let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
+    let (steps, rule) = match call.process().task.step.as_deref() {
+        Some(step) => (pipeline.awaited_steps(step, path), pipeline.awaited_folder(step, path)),
+        None => Default::default(),
+    };
+    if steps.is_empty() && rule.is_none()
+        || programs::is_remover(call).await
+        || programs::looks_for_modules(call).await
     {
-        match inputs::await_folder(call, dir, path, rule).await {
-            end @ Err(Error { why: Why::MemberFailed, .. }) => {
-                return Ok(Names::Awaited(call.look(dir, path, Snapshot::of).await?.into(), end));
-            }
-            ended => ended?,
-        }
+        return Ok(Names::Current(Mutex::default()));
     }
-    Ok(Names::Current(Mutex::default()))
+    let filled = async {
+        for (step, limit) in steps {
+            inputs::await_step(call, dir, path, step, limit).await?;
+        }
+        match rule {
+            Some(rule) => inputs::await_folder(call, dir, path, rule).await,
+            None => Ok(()),
+        }
+    };
+    let has_fired = |view: &DirView| view.info().fired.then_some(());
+    let complete = async {
+        tokio::select! {
+            biased;
+            // By a rule that does not list the caller.
+            () = node.wait_for(dir, Some(b""), |view, _| has_fired(view)) => Ok(()),
+            filled = filled => filled,
+        }
+    };
+    match while_in_place(node, dir, path, complete).await {
+        end @ Err(Error { why: Why::MemberFailed | Why::Unmet(StepFailed(_)), .. }) => {
+            Ok(Names::Awaited(call.look(dir, path, Snapshot::of).await?.into(), end))
+        }
+        ended => ended.map(|()| Names::Current(Mutex::default())),
+    }
 }
 
 /// The directory's stream, unless that would show what a new one would not.
@@ -126,7 +156,10 @@ async fn path_of(call: &Call, dir: &Dir) -> Result<Name> {
     let path = call
         .look(dir.id, &dir.path(), |view| view.info().exists.then(|| view.info().path.clone()))
         .await?;
-    path.ok_or_else(|| Error::plain(libc::ENOENT))
+    match path {
+        Some(path) => Ok(path),
+        None => Err(places::folder_gone(call, &dir.path()).await),
+    }
 }
 
 /// Offers items from `offset` on, each with the offset after it, until `is_full` says so.

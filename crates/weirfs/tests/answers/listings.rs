@@ -1,0 +1,141 @@
+//! A listed reader never takes a part of its inputs for all of them.
+
+use weir_testkit::known_bug;
+
+use crate::*;
+
+const PIPELINE: &str = r#"
+steps.two.tasks = 2
+steps.one.tasks = 1
+files = [
+    { path = "raw/*/*.vis", writer = "two", readers = ["r", "monitor"], poll = ["monitor"] },
+    { path = "open/*.vis", writer = "w", readers = ["r"], commit = "close" },
+    { path = "ms/**", writer = "w", readers = ["r"] },
+    { path = "ping/*", writer = "one", readers = ["r"], commit = "close" },
+    { path = "pong", writer = "r", readers = ["one"] },
+]
+directories = [
+    { path = "out", writer = "w", readers = ["r"], commit = { files = 2 } },
+    { path = "flow", writer = "w", readers = ["r"], commit = { files = 2 }, stream = true },
+]
+"#;
+
+/// Starts a reader, and returns once it has ended or waits for `folder`.
+fn lister(cluster: &Cluster, folder: &str, line: &str) -> Running {
+    let mut reader = cluster.task(1, "r", line);
+    wait_ended_or_waiting(cluster, &mut reader, folder);
+    reader
+}
+
+#[test]
+fn a_glob_waits_for_the_rest_of_its_writers_tasks() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "two", "mkdir -p raw/1; echo a > raw/1/a.vis").succeeds();
+    let scan = lister(&cluster, "raw/1", "cat raw/1/*.vis");
+    let night = lister(&cluster, "raw", "cat raw/*/*.vis");
+    assert_eq!(cluster.task(1, "monitor", "cat raw/*/*.vis").succeeds(), "a\n");
+    cluster.task(0, "two", "mkdir raw/2; echo b > raw/1/b.vis; echo c > raw/2/c.vis").succeeds();
+    assert_eq!([scan, night].map(Running::succeeds), ["a\nb\n", "a\nb\nc\n"]);
+}
+
+#[test]
+fn python_imports_in_a_folder_of_inputs_at_once_and_waits_to_list_it() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "two", "mkdir -p raw/1; echo a > raw/1/a.vis").succeeds();
+    let line =
+        r#"cd raw/1; /usr/bin/python3 -uc 'import glob; print(); print(len(glob.glob("*")))'"#;
+    let mut reader = started(&cluster, 1, "r", line);
+    reader.assert_blocked();
+    let line = line.replace(r#""*""#, r#"glob.os.getcwd() + "/*""#);
+    let mut by_full_path = started(&cluster, 1, "r", &line);
+    wait_until("it to end", || !by_full_path.is_running());
+    cluster.task(0, "two", "echo b > raw/1/b.vis").succeeds();
+    assert_eq!(reader.succeeds(), "\n2\n");
+    let count = by_full_path.succeeds();
+    known_bug("listing-misses-inputs-still-to-come", || assert_eq!(count, "\n2\n"));
+}
+
+#[test]
+fn a_glob_fails_with_its_writer_step() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "two", "mkdir -p raw/1; echo a > raw/1/a.vis").succeeds();
+    let reader = lister(&cluster, "raw/1", "cat raw/1/*.vis");
+    cluster.weir(&["finish", "two", "--failed"]).succeeds();
+    reader.fails_with("has failed");
+}
+
+#[test]
+fn a_glob_waits_for_the_task_that_made_its_folder() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let line = "mkdir open; echo a > open/a.vis; echo; read -r; echo b > open/b.vis";
+    let writer = started(&cluster, 0, "w", line);
+    let reader = lister(&cluster, "open", "cat open/*.vis");
+    finish(writer);
+    assert_eq!(reader.succeeds(), "a\nb\n");
+}
+
+#[test]
+fn a_glob_waits_for_a_later_task_of_a_step_without_a_count() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "w", "mkdir open; echo a > open/a.vis").succeeds();
+    let reader = lister(&cluster, "open", "cat open/*.vis");
+    cluster.task(0, "w", "echo b > open/b.vis").succeeds();
+    cluster.weir(&["finish", "w"]).succeeds();
+    let read = reader.succeeds();
+    known_bug("listing-misses-inputs-still-to-come", || assert_eq!(read, "a\nb\n"));
+}
+
+#[test]
+fn a_listing_that_its_writer_waits_for_is_a_circle() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.shell(0, "mkdir ping").succeeds();
+    let writer = cluster.task(0, "one", "echo > ping/a; read -r < pong");
+    let reader = cluster.task(1, "r", "exec > pong; echo ping/*");
+    wait_until("one to be told", || cluster.logs().contains("Resource deadlock avoided"));
+    drop([writer, reader].map(Running::fails));
+}
+
+#[test]
+fn mv_takes_a_folder_out_only_once_it_is_whole() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let line = "mkdir -p ms/a; echo > ms/a/first; echo; read -r; echo > ms/a/second";
+    let writer = started(&cluster, 0, "w", line);
+    let mut mover = cluster.task(1, "r", "mv ms/a $SCRATCH/a; ls $SCRATCH/a");
+    wait_until("it to wait", || cluster.weir(&["status"]).stdout.contains("ms/a"));
+    mover.assert_blocked();
+    finish(writer);
+    assert_eq!(mover.succeeds(), "first\nsecond\n");
+}
+
+#[test]
+fn a_waiting_listing_goes_on_to_the_folder_that_takes_its_path() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    for clear in ["mv out old", "rmdir out"] {
+        cluster.task(0, "w", "rm -rf out; mkdir out").succeeds();
+        let reader = lister(&cluster, "out", "echo out/*");
+        cluster.task(0, "w", &format!("{clear}; mkdir out; touch out/a out/b")).succeeds();
+        // The kernel walks a path again only once, which the new folder's coming may use up.
+        let ended = reader.wait();
+        assert!(ended.stdout == "out/a out/b\n" || ended.stderr.contains("ESTALE"), "{ended:?}");
+    }
+    cluster.task(0, "w", "mkdir flow").succeeds();
+    let reader = lister(&cluster, "flow", "echo flow/*");
+    cluster.task(0, "w", "mv flow ebb").succeeds();
+    reader.fails_with("was given an error for flow");
+}
+
+#[test]
+fn a_reader_that_stands_in_a_removed_folder_fails() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.shell(0, "mkdir out").succeeds();
+    let glob = python(r#"import glob; print(glob.glob("*"))"#);
+    let lines = [&glob, "if test -e a; then cat a; fi"];
+    let readers =
+        lines.map(|it| started(&cluster, 1, "r", &format!("cd out; echo; read -r; {it}")));
+    cluster.task(0, "w", "rm -r out; mkdir out; touch out/a out/b").succeeds();
+    wait_until("their node to hear of it", || cluster.state(1, "out/b").is_some());
+    for mut reader in readers {
+        reader.send_line("");
+        reader.fails_with("ESTALE");
+    }
+}
