@@ -32,11 +32,12 @@ class Edit(Case):
             return {"path": path, "old": old, "way": way}
         if editor["ops"][1].get("err") != 0 or "failed" not in self.order("wait", "wait", path, "--timeout", "30s")["stderr"]:
             return None
-        self.act("sizer", [op("open", path=path, flags="+"), op("fstat"), EXIT])
-        self.act("patcher", [op("open", path=path, flags="+"), self.write(16), op("close"), EXIT])
         self.witness("failed", path)
         explained = self.world.cluster.command("why", path)[1]
         self.salvaged("found", path)
+        self.act("sizer", [op("open", path=path, flags="+"), op("fstat"), EXIT])
+        self.act("patcher", [op("open", path=path, flags="+"), self.write(16), op("close"), EXIT])
+        self.witness("failed", path)
         self.order("restore", "salvage", "--restore", path)
         self.witness("after", path)
         return {"path": path, "old": old, "way": way, "why": explained, "logged": self.is_logged(path)}
