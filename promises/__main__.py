@@ -19,7 +19,7 @@ from collections.abc import Callable
 
 from promises.cluster import Cluster
 from promises.judge.checker import Checker
-from promises.load.changes import Edit, FolderLock, Glimpse, Refusal, Slices
+from promises.load.changes import Edit, FolderLock, Glimpse, Refusal, Remains, Scratch, Slices
 from promises.load.keeping import Archive, Results, Trickle, Vault, inspect_results
 from promises.load.names import Moves, Remade, Shuttle
 from promises.load.nights import Ending, Inputs, Night, Product, Skim
@@ -57,6 +57,8 @@ SCENARIOS: list[type[Round]] = [
     Refusal,
     Glimpse,
     FolderLock,
+    Scratch,
+    Remains,
     Ending,
     Inputs,
     Skim,

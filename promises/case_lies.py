@@ -55,7 +55,7 @@ def patched_failure(entries: list[Json]) -> None:
 
 
 def silent_why(entries: list[Json]) -> None:
-    find(entries, "Edit", lambda story: "failed" in story.facts["why"], "edit").facts["why"] = "committed"
+    find(entries, "Edit", lambda story: "failed" in story.facts["why"][1], "edit").facts["why"][1] = "committed"
 
 
 def silent_log(entries: list[Json]) -> None:
@@ -76,6 +76,16 @@ def rewritten_stream(entries: list[Json]) -> None:
 
 def filled_hole(entries: list[Json]) -> None:
     find(entries, "Refusal", way="plain hole").reads("after")[0]["runs"][1][0] = 1
+
+
+def emptied_scratch(entries: list[Json]) -> None:
+    story = find(entries, "Scratch", lambda story: named(story.all("writer")[0], "read").get("runs") == story.facts["runs"])
+    named(story.all("writer")[0], "read")["runs"].pop()
+
+
+def accepted_zeros(entries: list[Json]) -> None:
+    story = find(entries, "Remains", lambda story: any(holds(read, story.facts["write"]) for read in story.reads("after")))
+    story.reads("after")[0]["bad"] = story.facts["write"]["len"]
 
 
 def empty_growing_file(entries: list[Json]) -> None:
@@ -151,6 +161,8 @@ LIES = {
     lost_slice: "update",
     rewritten_stream: "refused",
     filled_hole: "refused",
+    emptied_scratch: "own",
+    accepted_zeros: "accept",
     empty_growing_file: "empty",
     two_folder_holders: "dirlock",
     cancelled_success: "exit",

@@ -64,6 +64,14 @@ def vanished_file(entries: list[Json]) -> None:
     fail(first(entries, "get", ["audit"], lambda task, op: op["path"].startswith("trickle")), ENOENT)
 
 
+def bare_folder(entries: list[Json]) -> None:
+    """A node that is being stopped does not excuse a missing file, if its task gets 0."""
+    task, op = next(ops(entries, "get", ["audit"], lambda task, op: op["path"].startswith("trickle")))
+    fail(op, ENOENT)
+    fault = {"type": "fault", "kind": "term", "victims": [task["node"]], "slowed": [], "stall": None, "unmounts": True}
+    entries.append({**fault, **dict.fromkeys(("t0", "lifted", "t1"), op["t1"])})
+
+
 def freed_without_a_rule(entries: list[Json]) -> None:
     fail(first(entries, "get", ["audit"], lambda task, op: op["path"].startswith("trickle")), ENODATA)
 
@@ -132,7 +140,13 @@ def two_writers(entries: list[Json]) -> None:
 
 def early_wait(entries: list[Json]) -> None:
     command = next(
-        each for each in entries if each["type"] == "command" and each["words"][0] == "wait" and each["rc"] == 0 and "case" not in each
+        each
+        for each in entries
+        if each["type"] == "command"
+        and each["words"][0] == "wait"
+        and each["rc"] == 0
+        and "case" not in each
+        and each["words"][1] != "--saved"
     )
     command["t0"] = command["t1"] = 0
 
@@ -324,6 +338,7 @@ LIES = {
     early_bytes: "early",
     lost_file: "durable",
     vanished_file: "fresh",
+    bare_folder: "fresh",
     stale_read: "fresh",
     freed_without_a_rule: "keep",
     failed_run: "writer",

@@ -27,7 +27,9 @@ class Changes(Cases):
                 "failed", read["err"] == EIO or read["err"] and not story.calm, story, f"{path} has failed, and gave {outcome(read)}"
             )
         if story.calm:
-            self.claim("why", "failed" in story.facts["why"], story, f"{path} gave EIO, and weir why says {story.facts['why']!r}")
+            status, said, errors = story.facts["why"]
+            # With several nodes out, the catalog may not answer.
+            self.claim("why", "failed" in said or status and excused, story, f"{path} gave EIO, and weir why says {said + errors!r}")
             self.claim("why", story.facts["logged"], story, f"{path} gave EIO, and no log names it")
         self.works("restore", story, "restore")
         if story.all("restore")[0]["rc"] == 0:
@@ -96,3 +98,21 @@ class Changes(Cases):
         self.claim(
             "dirlock", len(spans) < 2 or spans[0][1] < spans[1][0], story, f"tasks {who} held {story.facts['path']} at once, and got 0"
         )
+
+    def case_scratch(self, story: Story) -> None:
+        self.works("own", story, "writer")
+        read = named(story.all("writer")[0], "read")
+        if read.get("err") == 0:
+            self.claim("own", read["runs"] == story.facts["runs"], story, f"patched, {story.facts['path']} gave {outcome(read)}")
+
+    def case_remains(self, story: Story) -> None:
+        facts = story.facts
+        faults = self.during(facts["t0"], facts["t1"])
+        if not faults:  # A silent node stops the command.
+            self.works("accept", story, "accept")
+        for read in story.reads("after"):
+            gone = any(fault.get("may_lose") for fault in faults) and read.get("n") == 0
+            fair = holds(read, facts["write"]) or gone or read["err"] and not story.calm
+            self.claim(
+                "accept", fair, story, f"{facts['write']['len']} bytes were synced, and accepted {facts['path']} gave {outcome(read)}"
+            )

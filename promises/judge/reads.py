@@ -49,7 +49,7 @@ class Reads(Races):
     def read_error(self, task: Json, op: Json) -> None:
         path, error, t0, t1 = self.path(op), op["err"], op["t0"], op["t1"]
         horizon = self.horizon(task, task["ops"][0] if op["op"] == "read" else op)
-        if self.is_unmounted(task, t1) or self.excused(task, t1) and error not in (ENOENT, ENODATA):
+        if self.is_unmounted(task, t1) and task["rc"] != 0 or self.excused(task, t1) and error not in (ENOENT, ENODATA):
             return
         if error == ENOENT and self.removed.get(os.path.dirname(path), NEVER) < t1:
             return

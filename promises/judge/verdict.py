@@ -32,6 +32,8 @@ PROMISES = {
     "why": "`weir why` and the log tell of a failed file",
     "update": "of tasks that write their own parts of one file, none that got 0 loses its part",
     "refused": "a refused write, or a hole in a stream, fails the file; other holes read as zeros",
+    "own": "a task reads its own file as on a disk, with a name or without",
+    "accept": "`weir accept` commits the bytes that were synced, and none that nobody wrote",
     "empty": "nobody is told that a growing file with bytes is empty",
     "dirlock": "a lock on a directory holds between nodes, or is refused",
     "exit": "the status of `weir run` agrees with the commit, if it is cancelled or a child outlives the command",

@@ -4,7 +4,7 @@ import glob
 
 from promises.cluster import Node
 from promises.load.case import Case
-from promises.load.round import EXIT, op, until
+from promises.load.round import EXIT, op, succeeded, until
 from promises.load.rules import CASE_BYTES, KIB
 from promises.record import Json, now
 
@@ -33,7 +33,7 @@ class Edit(Case):
         if editor["ops"][1].get("err") != 0 or "failed" not in self.order("wait", "wait", path, "--timeout", "30s")["stderr"]:
             return None
         self.witness("failed", path)
-        explained = self.world.cluster.command("why", path)[1]
+        explained = self.world.cluster.command("why", path)
         self.salvaged("found", path)
         self.act("sizer", [op("open", path=path, flags="+"), op("fstat"), EXIT])
         self.act("patcher", [op("open", path=path, flags="+"), self.write(16), op("close"), EXIT])
@@ -115,3 +115,29 @@ class FolderLock(Case):
         ]
         self.together(*[(self.act, "holder", ops, node) for node in self.nodes(2)])
         return {"path": self.top}
+
+
+class Scratch(Case):
+    """A task patches its own file and reads it back, perhaps after it has removed the name."""
+
+    def story(self) -> Json | None:
+        path, first = f"{self.top}/f{self.rng.choice(['', '.close', '.exit'])}", self.write(3 * SLICE)
+        patch, read = self.write(SLICE, SLICE), op("read", how=self.rng.choice("pvm"), chunk=self.chunk(SLICE))
+        ops = [*self.whole(path, first), op("open", path=path, flags="+"), *[op("unlink", path=path)] * (self.rng.random() < 0.7)]
+        self.act("writer", [*ops, patch, read, op("close"), EXIT])
+        return {"path": path, "runs": [[write["id"], at * SLICE, (at + 1) * SLICE] for at, write in enumerate([first, patch, first])]}
+
+
+class Remains(Case):
+    """A writer syncs a part of its file and dies, perhaps after it has given the file its full size. `weir accept` commits what survives."""
+
+    def story(self) -> Json | None:
+        suffix, write = self.rng.choice(["close", "exit", "stream", "bytes"]), self.write(self.size(CASE_BYTES // 2))
+        path, sized = f"{self.top}/f.{suffix}", suffix == "bytes" and self.rng.random() < 0.7
+        ops = [op("open", path=path, flags="wct"), *[op("fallocate", off=0, len=CASE_BYTES)] * sized, write, op("fsync"), self.doom()]
+        if self.act("writer", ops)["ops"][-2].get("err") != 0:
+            return None
+        self.order("wait", "wait", path, "--timeout", "30s")
+        if succeeded(self.order("accept", "accept", path)):
+            self.witness("after", path)
+        return {"path": path, "write": write}

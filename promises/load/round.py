@@ -208,10 +208,10 @@ class Round:
         self.insist("setup", [op("rmtree", path=path) for path in dirs], lasting=True)
 
     def timer(self, *ways: str) -> list[Json]:
-        """Now and then, a stream of signals. stdio gives up at EINTR, so it gets SA_RESTART."""
+        """Now and then, a stream of signals. stdio gives up at EINTR, and sendfile gets it on a disk too, so they get SA_RESTART."""
         if self.rng.random() > 0.25:
             return []
-        return [op("timer", us=self.rng.choice([2000, 10000, 50000]), restart=int("s" in ways or self.rng.random() < 0.5))]
+        return [op("timer", us=self.rng.choice([2000, 10000, 50000]), restart=int("s" in ways or "f" in ways or self.rng.random() < 0.5))]
 
     def get(self, path: str, size: int = MIB, ways: str = "rrpvs", **keys: Any) -> Json:
         return op("get", path=path, how=self.rng.choice(ways), chunk=self.chunk(size), **keys)
