@@ -89,6 +89,11 @@ impl Room {
         }
     }
 
+    /// Whether a repair of `bytes` would leave this node's own writers little room.
+    pub fn is_crowded_by(&self, bytes: u64) -> bool {
+        self.kept_bytes.saturating_add(bytes) > self.writers_share(0) / 4 * 3
+    }
+
     /// How much of memory can be had for caches, by spilling if need be.
     pub fn cache_bytes(&self) -> u64 {
         self.capacity().saturating_sub(self.kept_bytes).min(self.memory_bytes)

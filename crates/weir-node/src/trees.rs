@@ -1,8 +1,7 @@
 //! A directory with all that is below it: walking it, and removing it.
 
-use futures_util::future::BoxFuture;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Semaphore;
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
 use weir_core::{DirId, Entry, Kind, Name, Outcome, Refusal, Request, ShardOp, Topic};
 
 use crate::Node;
@@ -17,6 +16,12 @@ pub struct Walked {
     /// From the top of the walk.
     pub path: Name,
     pub entry: Entry,
+}
+
+struct Subdir {
+    parent: DirId,
+    name: Name,
+    dir: DirId,
 }
 
 impl Node {
@@ -45,39 +50,54 @@ impl Node {
     /// Removes all that is below `dir`, and counts the names. What is not saved yet still is.
     pub async fn clear(&self, dir: DirId) -> Result<u64, Refusal> {
         self.finish_moves().await?;
-        let count = self.clear_below(dir, &Semaphore::new(AT_ONCE)).await?;
-        self.sync(Topic::Dir(dir)).await;
-        Ok(count)
-    }
-
-    fn clear_below<'a>(
-        &'a self,
-        dir: DirId,
-        turns: &'a Semaphore,
-    ) -> BoxFuture<'a, Result<u64, Refusal>> {
-        Box::pin(async move {
-            let mut total = 0;
-            loop {
-                let turn = turns.acquire().await;
-                let answer = self.call(Request::Shard(dir.shard(), ShardOp::Clear { dir })).await;
-                drop(turn);
-                let (count, subdirs) = match answer {
-                    Ok(Outcome::Cleared { count, subdirs }) => (count, subdirs),
-                    Ok(_) | Err(Refusal::NotFound) => return Ok(total),
-                    Err(refusal) => return Err(refusal),
-                };
+        // Each level has directories of which those in the next must go first.
+        let (mut levels, mut total) = (Vec::<Vec<Subdir>>::new(), 0);
+        loop {
+            let Some(level) = levels.last_mut() else {
+                let (count, subdirs) = self.clear_files(dir).await?;
                 total += count;
-                let Some(subdirs) = subdirs else { continue };
                 if subdirs.is_empty() {
+                    self.sync(Topic::Dir(dir)).await;
                     return Ok(total);
                 }
-                let remove = |(name, child)| async move {
-                    let count = self.clear_below(child, turns).await?;
-                    self.remove_dir(dir, name, child).await.map(|()| count + 1)
-                };
-                let counts = stream::iter(subdirs).map(remove).buffer_unordered(AT_ONCE);
-                total += counts.try_fold(0, |sum, count| async move { Ok(sum + count) }).await?;
+                levels.push(subdirs);
+                continue;
+            };
+            let some = level.split_off(level.len().saturating_sub(AT_ONCE));
+            let outcomes = try_join_all(some.iter().map(|it| self.remove_if_leaf(it))).await?;
+            let mut below = Vec::new();
+            for (subdir, (count, subdirs)) in some.into_iter().zip(outcomes) {
+                total += count;
+                level.extend((!subdirs.is_empty()).then_some(subdir));
+                below.extend(subdirs);
             }
-        })
+            levels.push(below);
+            while levels.pop_if(|level| level.is_empty()).is_some() {}
+        }
+    }
+
+    /// As [`Self::clear_files`]. With no subdirectories, it is removed too.
+    async fn remove_if_leaf(&self, subdir: &Subdir) -> Result<(u64, Vec<Subdir>), Refusal> {
+        let (count, subdirs) = self.clear_files(subdir.dir).await?;
+        if subdirs.is_empty() {
+            self.remove_dir(subdir.parent, subdir.name.clone(), subdir.dir).await?;
+        }
+        Ok((count + u64::from(subdirs.is_empty()), subdirs))
+    }
+
+    /// Removes and counts all of a directory's names but its subdirectories, and gives some of those.
+    async fn clear_files(&self, dir: DirId) -> Result<(u64, Vec<Subdir>), Refusal> {
+        let mut total = 0;
+        loop {
+            match self.call(Request::Shard(dir.shard(), ShardOp::Clear { dir })).await {
+                Ok(Outcome::Cleared { count, subdirs: None }) => total += count,
+                Ok(Outcome::Cleared { count, subdirs: Some(subdirs) }) => {
+                    let subdir = |(name, child)| Subdir { parent: dir, name, dir: child };
+                    return Ok((total + count, subdirs.into_iter().map(subdir).collect()));
+                }
+                Ok(_) | Err(Refusal::NotFound) => return Ok((total, Vec::new())),
+                Err(refusal) => return Err(refusal),
+            }
+        }
     }
 }

@@ -24,6 +24,9 @@ const REMIND_AFTER: Duration = Duration::from_secs(2);
 /// How long a job rests after it has failed.
 const REST_FOR: Duration = Duration::from_millis(500);
 
+/// A node that is filling up refuses a job once. After this many have, one of them is asked again.
+const MAX_REFUSALS: usize = 3;
+
 #[derive(Default)]
 pub(crate) struct Repairs {
     copies: Jobs,
@@ -32,6 +35,7 @@ pub(crate) struct Repairs {
 #[derive(Default)]
 struct Jobs {
     given: BTreeMap<GenId, Job>,
+    failed_on: BTreeMap<GenId, Vec<NodeId>>,
     /// Where the last search for work stopped, so that files which cannot be helped block none.
     cursor: Option<GenId>,
 }
@@ -46,6 +50,11 @@ impl Repairs {
     pub fn failed(&mut self, id: GenId, node: NodeId, out: &Outbox) {
         if let Some(job) = self.copies.given.get_mut(&id).filter(|job| job.worker.node() == node) {
             job.failed_at = Some(out.now);
+            let nodes = self.copies.failed_on.entry(id).or_default();
+            nodes.push(node);
+            if nodes.len() > MAX_REFUSALS {
+                nodes.clear();
+            }
         }
     }
 
@@ -103,6 +112,7 @@ impl Jobs {
                 && suits(*id, job.worker)
                 && job.failed_at.is_none_or(|at| out.since(at) < REST_FOR)
         });
+        self.failed_on.retain(|id, _| wanted.contains(id));
         let mut load = BTreeMap::<Incarnation, usize>::new();
         for job in self.given.values() {
             *load.entry(job.worker).or_default() += 1;
@@ -121,10 +131,13 @@ impl Jobs {
             self.cursor = Some(id);
             let mut workers = workers(id);
             out.rng.shuffle(&mut workers);
-            workers.sort_by_cached_key(|it| (load.get(it).copied(), !is_own(it.node())));
-            match workers.into_iter().find(|worker| {
-                load.get(worker).is_none_or(|&jobs| jobs < JOBS_PER_NODE) && suits(id, *worker)
-            }) {
+            let failed_on = self.failed_on.get(&id).map_or(&[][..], Vec::as_slice);
+            let is_last = |node| failed_on.contains(&node) != (failed_on.len() == MAX_REFUSALS);
+            workers.sort_by_cached_key(|it| {
+                (is_last(it.node()), load.get(it).copied(), !is_own(it.node()))
+            });
+            let best = workers.into_iter().find(|&worker| suits(id, worker));
+            match best.filter(|worker| load.get(worker).is_none_or(|&jobs| jobs < JOBS_PER_NODE)) {
                 Some(worker) => {
                     *load.entry(worker).or_default() += 1;
                     self.given.insert(id, Job { worker, sent_at: None, failed_at: None });

@@ -17,7 +17,7 @@ use crate::weak_collections::WeakMap;
 const AWAKE_BYTES: u64 = 8 << 10;
 const RESTING_BYTES: u64 = 2 << 10;
 /// What it has for that beside the half of `--memory` that its store can give up.
-const SPARE_BYTES: u64 = 48 << 20;
+const SPARE_BYTES: u64 = 40 << 20;
 /// A small store leaves the heap more of the allowance, as its buffers are small too.
 const LEAST_BYTES: u64 = 80 << 20;
 /// The catalog takes from the same room once it has this much, which covers these files' own names.

@@ -71,3 +71,57 @@ fn a_retry_sees_and_clears_deep_leftovers() {
     let finished = cluster.task(0, "work", line).wait();
     assert_eq!(finished.stdout, ".:\nd\n\n./d:\n", "{finished}");
 }
+
+#[test]
+fn a_deep_tree_is_removed() {
+    let cluster = small("", "1GiB").start();
+    cluster.shell(0, "mkdir -p $(printf 'd/%.0s' {1..900})").succeeds();
+    cluster.weir(&["rm", "-r", "d"]).succeeds();
+    assert_eq!(cluster.task(1, "look", "ls").succeeds(), "");
+}
+
+#[test]
+fn a_link_that_finds_no_room_lets_go_of_its_folder() {
+    let cluster = small("", "0").start();
+    cluster.task(0, "make", "head -c 20M /dev/urandom > old; echo x > other").succeeds();
+    let linker = cluster.task(0, "link", "ln old new");
+    wait_until("the copy", || cluster.state(1, "new").is_some());
+    cluster.shell(0, "rm other").succeeds();
+    linker.fails_with("No space left on device");
+}
+
+#[test]
+fn an_append_to_a_huge_sparse_file_ends() {
+    let cluster = small("", "1GiB").start();
+    let make =
+        "echo hi > f; echo mid | dd of=f bs=1 seek=$((7 << 40 | 5)) status=none; truncate -s 1P f";
+    cluster.task(0, "make", make).succeeds();
+    (0..3).for_each(|node| drop(cluster.task(node, "append", "echo x >> f").succeeds()));
+    let read = "head -c 3 f; dd if=f bs=1 skip=$((7 << 40 | 4)) count=5 status=none; tail -c 7 f";
+    assert_eq!(cluster.task(1, "read", read).succeeds(), "hi\n\0mid\n\0x\nx\nx\n");
+}
+
+#[test]
+fn a_timer_ends_no_wait_while_the_server_is_short_of_descriptors() {
+    let cluster = small(STREAMED, "1GiB").start();
+    let mut writer = cluster.task(1, "ingest", "exec 3> raw; read -r; echo whole >&3");
+    let read = "
+signal.signal(signal.SIGALRM, lambda *_: None)
+raw = os.open('raw', os.O_RDONLY)
+print(os.getpid(), flush=True)
+print(os.read(raw, 9))";
+    let mut reader = python(&cluster, 0, "check", read);
+    let pid = reader.wait_for_output("\n").trim().parse().unwrap();
+    wait_until("the wait", || cluster.weir(&["status"]).stdout.contains("more bytes"));
+    let limit = |most: &str| {
+        let line = format!("prlimit --pid={} --nofile={most}:", cluster.pid(0));
+        cluster.shell(1, &line).succeeds();
+    };
+    limit("3");
+    weir_testkit::signal(pid, Signal::ALARM);
+    reader.assert_blocked();
+    limit("1024");
+    writer.send_line("");
+    writer.succeeds();
+    assert!(reader.succeeds().contains("whole"));
+}

@@ -95,3 +95,19 @@ fn a_stalled_append_to_a_shared_log_lets_the_step_that_makes_room_through() {
     ingest.succeeds();
     assert_eq!(cluster.shell(1, "cat log | wc -c").succeeds(), format!("{}\n", (12 << 20) + 5));
 }
+
+#[test]
+fn repair_spares_a_node_that_is_filling_up() {
+    let cluster = small("", "0").nodes(5).start();
+    // It has no name, and so takes room on this node alone: 21 MiB of the 26 that writers may have.
+    let mut filler =
+        cluster.shell(0, "exec 3> $$; rm $$; head -c 21M /dev/zero >&3; echo full; read");
+    filler.wait_for_output("full");
+    cluster.task(1, "write", "for n in {1..40}; do head -c 256K /dev/zero > $n; done").succeeds();
+    let kept_bytes = || cluster.status().nodes[0].more["kept_memory_bytes"].as_u64().unwrap();
+    let before = kept_bytes();
+    cluster.kill(1);
+    cluster.wait_status("the loss", |status| status.nodes[1].state != "up");
+    cluster.wait_status("repair", |status| status.files.under_replicated == 0);
+    assert!(kept_bytes() < before + (1 << 20), "from {before} to {}", kept_bytes());
+}

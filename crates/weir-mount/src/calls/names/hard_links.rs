@@ -14,6 +14,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::places;
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::names::make;
+use crate::calls::write::copy::while_locked;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
@@ -57,10 +58,14 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
     let (twin, write_handle) = (hold.growing(), hold.write_handle(call.process()));
     let filled = async {
         if let Some(growing) = growing {
-            for offset in (0..growing.len()).step_by(COPY_PIECE_BYTES) {
-                let piece = growing.writer.read(offset, COPY_PIECE_BYTES).await?;
-                twin.writer.write(offset, &piece).await?;
-            }
+            let copy = async {
+                for offset in (0..growing.len()).step_by(COPY_PIECE_BYTES) {
+                    let piece = growing.writer.read(offset, COPY_PIECE_BYTES).await?;
+                    twin.writer.write(offset, &piece).await?;
+                }
+                Ok(())
+            };
+            while_locked(&call.fs.node, twin, copy).await?;
         }
         let others = original.twins.iter().chain([&original.id]);
         let links = others.map(|&other| {

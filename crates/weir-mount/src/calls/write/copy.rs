@@ -1,8 +1,9 @@
 //! Filling a new generation with an old one's bytes.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use weir_node::Reading;
+use weir_node::{Node, Reading};
 
 use crate::error::Why;
 use crate::growing::file::GrowingFile;
@@ -10,6 +11,30 @@ use crate::growing::file::GrowingFile;
 const COPY_PIECE_BYTES: usize = 1 << 20;
 /// A copy leaves a hole for each block that is like this.
 static ZEROS: [u8; 64 << 10] = [0; _];
+
+/// For how long a copy may find no room while its folder is locked.
+const LOCKED_SECONDS: u32 = 10;
+
+/// Runs a copy for `link` or `rename`. The kernel keeps their folders locked, so that nobody on this
+/// node could delete a file there to make room. It is therefore refused if it stalls.
+pub(crate) async fn while_locked(
+    node: &Node,
+    to: &GrowingFile,
+    copy: impl Future<Output = Result<(), Why>>,
+) -> Result<(), Why> {
+    let (mut copy, mut stalled_seconds) = (std::pin::pin!(copy), 0);
+    loop {
+        let len = to.len();
+        if let Ok(copied) = tokio::time::timeout(Duration::from_secs(1), &mut copy).await {
+            return copied;
+        }
+        let is_stalled = len == to.len() && node.stalled_for_room().contains(&to.id);
+        stalled_seconds = if is_stalled { stalled_seconds + 1 } else { 0 };
+        if stalled_seconds == LOCKED_SECONDS {
+            to.writer.stop_waiting_for_room();
+        }
+    }
+}
 
 /// Unless the copy is streamed, a sparse file stays so. With `shares`, the copy takes no memory of
 /// its own where it can do without.
@@ -20,7 +45,16 @@ pub(crate) async fn copy(
     shares: bool,
 ) -> std::result::Result<(), Why> {
     let is_streamed = to.writer.shape().streamed;
-    for mut offset in (0..bytes).step_by(COPY_PIECE_BYTES) {
+    let (mut offset, mut is_sparse) = (0, false);
+    while offset < bytes {
+        // Bytes that are at hand never make it wait, and its caller must stay killable.
+        tokio::task::yield_now().await;
+        if is_sparse {
+            let hole_end = from.hole_end(offset).await.min(bytes - 1);
+            offset = offset.max(hole_end - hole_end % COPY_PIECE_BYTES as u64);
+            to.zeros_end.store(offset, Relaxed);
+        }
+        let start = offset;
         let len = (bytes - offset).min(COPY_PIECE_BYTES as u64) as usize;
         let mut rest = Vec::new();
         for slice in from.read_slices(offset, len).await? {
@@ -41,6 +75,8 @@ pub(crate) async fn copy(
             }
             offset = end;
         }
+        is_sparse = !is_streamed && to.len() <= start && to.zeros_end.load(Relaxed) == offset;
+        offset = start + len as u64;
     }
     if to.zeros_end.load(Relaxed) > to.len() {
         to.writer.truncate(to.zeros_end.load(Relaxed)).await?;

@@ -7,7 +7,7 @@ use weir_tasks::{Start, Terms};
 
 use crate::calls::call::Call;
 use crate::calls::caller::retry;
-use crate::calls::write::copy::{copy, copy_growing};
+use crate::calls::write::copy::{copy, copy_growing, while_locked};
 use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::fs::new_meta;
@@ -44,6 +44,10 @@ pub(crate) async fn start(
     let mut meta = new_meta(0o644);
     // Two names of a link both stay, and each needs room of its own.
     let shares = !matches!(origin, Origin::Linked { .. });
+    let is_locked = matches!(origin, Origin::Linked { .. } | Origin::Moved { .. });
+    // The room that such a copy takes here comes back when its source goes.
+    let moves_here = matches!(origin, Origin::Moved { of, .. }
+        if node.incarnation().is_some_and(|me| of.holders.contains(&me)));
     let author = match origin {
         Origin::Moved { of, .. } | Origin::Linked { of, .. } if of.is_cut_short() => {
             Some(Author::CopiedRemains)
@@ -82,7 +86,7 @@ pub(crate) async fn start(
     };
     call.serving(path).await?;
     check_growing(call, path)?;
-    let rank = call.process().task.rank;
+    let rank = call.process().task.rank.saturating_add(moves_here.into());
     retry::will_write_over(call, place);
     let name = place.name.clone();
     let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank, author);
@@ -90,7 +94,11 @@ pub(crate) async fn start(
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
     if let Some((reading, bytes)) = source {
-        let copied = call.wait(path, Awaited::Copy, copy(&reading, hold.growing(), bytes, shares));
+        let copied = async {
+            let copied = Box::pin(copy(&reading, hold.growing(), bytes, shares));
+            if is_locked { while_locked(node, hold.growing(), copied).await } else { copied.await }
+        };
+        let copied = call.wait(path, Awaited::Copy, copied);
         if let Err(why) = copied.await.unwrap_or_else(|error| Err(error.why)) {
             hold.growing().fail(&format!("its old bytes could not be copied: {why}"));
             return Err(why.at(path));

@@ -1,0 +1,12 @@
+# A task that wrote more than fits waited for ever
+
+**How it showed.** One task under `"exit"` wrote 400 MiB on a node of 128. It stalled for good, and its readers with it.
+
+**Cause.** Nothing ever gave up on room.
+
+**Fix.** Once a node has stood still for 10 s, and its stalled tasks' uncommitted files take nine tenths of their share, the one that has most gets `ENOSPC` (mount `growing/room.rs`).
+So does the oldest unfired directory after 30 s, if it has used the room that is kept for it. `weir status` names the file and the cause for ten minutes.
+
+**Test.** `a_task_whose_uncommitted_files_fill_its_node_is_refused`, `a_directory_that_can_never_fit_is_refused`.
+
+**Cost.** Such a writer cannot be rescued by `weir add`, which never gave its own node more room.

@@ -1,0 +1,11 @@
+# Repair filled one node, whose writers then stalled for good
+
+**How it showed.** After 40 restarts of other nodes, one that had written nothing was past its first share in a cluster that was a quarter full.
+
+**Cause.** Shards chose by the number of jobs alone, and copies never move back.
+
+**Fix.** A node that is three quarters of the way to its first share passes a repair on, and the shard asks others. After three refusals it asks one of those again, which then takes it, and takes all for 10 s.
+
+**Test.** `repair_spares_a_node_that_is_filling_up`.
+
+**Cost.** Where all nodes are that full, some repairs start up to 2 s later.

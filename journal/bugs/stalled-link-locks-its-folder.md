@@ -1,0 +1,12 @@
+# A stalled `ln` kept its folder locked
+
+**How it showed.** `rm` in that folder hung on that node, and outlived SIGKILL.
+
+**Cause.** A link is a copy, which waited for room under the kernel's lock on the folder.
+
+**Fix.** A link's copy that finds no room for 10 s gets `ENOSPC`. So does a rename's, which has the next step's share if its source is on this node.
+Copying after the reply was not done: every later call of the task would have to wait for it.
+
+**Test.** `a_link_that_finds_no_room_lets_go_of_its_folder`.
+
+**Cost.** On a cluster that stays full for 10 s, `ln` fails where it waited. Calls in its folder on that node wait as long.

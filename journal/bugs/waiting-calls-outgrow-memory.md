@@ -1,0 +1,11 @@
+# Each waiting call took 80 KB
+
+**How it showed.** 4,000 waiting opens took a server of 32 MiB to 327.
+
+**Cause.** An `async fn` keeps its argument, and again each place that it is moved to. The helpers that wait did so with whole futures, several levels deep.
+
+**Fix.** They box the future first.
+
+**Test.** `thousands_of_calls_wait_within_the_cap`.
+
+**Cost.** One allocation for each call that may wait.
