@@ -18,6 +18,10 @@ pub trait Catalog: Send + Sync + 'static {
     fn is_retired(&self, who: Incarnation) -> bool;
     /// This node keeps a copy, which is whole if there is a sum.
     fn holding(&self, generation: GenId, sum: Option<Sum>);
+    /// This node has come by a part of a generation that may have failed, and is to be listed for it.
+    fn holding_remains(&self, generation: GenId) {
+        self.holding(generation, None);
+    }
     /// This node has lost or given up a copy without being told to.
     fn dropped(&self, generation: GenId);
     /// The catalog's current record, if it has one.

@@ -4,14 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
-use weir_core::{Fate, GenId, Incarnation, NodeId, Progress, Shape, Sum};
+use weir_core::{Fate, GenId, Generation, Incarnation, NodeId, Progress, Shape, Sum};
 use weir_data_logic::{Gather, Host, RepairError, Resting};
 use weir_net::{Conn, Net};
 use weir_store::Store;
 
 use crate::catalog::{Catalog, Source};
 use crate::dispatch::Dispatch;
-use crate::durable;
 use crate::files::{Decider, Files};
 use crate::host::Server;
 use crate::link::{Link, Links};
@@ -19,6 +18,7 @@ use crate::reading::Reading;
 use crate::tasks::Tasks;
 use crate::timers::Timers;
 use crate::writer::Writer;
+use crate::{durable, remains, rescue, scrub};
 
 /// Counts since this server started. Bytes include the framing, but not TLS's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +43,8 @@ pub struct Troubles {
     pub second_lacks_room: bool,
     /// This node is refusing repairs for want of room.
     pub repair_lacks_room: bool,
+    /// How many files are open here that one more loss could take from their readers.
+    pub exposed_files: u64,
 }
 
 /// One node's data plane. Its methods may run readers' callbacks before they return.
@@ -69,6 +71,9 @@ impl Data {
                 files.add_resting(id, Resting { blob, sum: Some(sum), series: None });
             }
         }
+        remains::restore(&files);
+        files.tasks.spawn(scrub::run(files.clone()));
+        files.tasks.spawn(rescue::run(files.clone()));
         Self(files)
     }
 
@@ -79,6 +84,7 @@ impl Data {
 
     /// Moves copies and reads away from members that have been retired.
     pub fn roster_changed(&self) {
+        self.0.roster_changed.notify_one();
         for link in self.0.host.links.all() {
             self.0.tend_all(link.bound());
         }
@@ -129,20 +135,25 @@ impl Data {
         sum: Sum,
         from: Vec<Incarnation>,
     ) -> Result<(), RepairError> {
-        let (reply, outcome) = tokio::sync::oneshot::channel();
-        self.0.visit(id, |state, cx| {
-            state.repairs.push(reply);
-            state.decider.repair(cx, sum, from);
-        });
-        outcome.await.unwrap_or(Err(RepairError::Lost))
+        self.0.fetch_copy(id, sum, from).await
     }
 
-    /// Whether a restart would find a whole generation on one of its holders.
-    pub async fn is_on_disk(&self, id: GenId, holders: &[Incarnation]) -> bool {
-        durable::is_on_disk(&self.0, id, holders).await
+    /// False only if a restart is known not to find a whole generation on any of its holders.
+    pub async fn may_be_on_disk(&self, id: GenId, holders: &[Incarnation]) -> bool {
+        durable::may_be_on_disk(&self.0, id, holders).await
     }
 
-    /// Makes it so, if a holder has room in its allowance and `spare_bytes` beyond.
+    /// Makes sure that this node's copy can go though its file stays, and says whether it has.
+    pub async fn is_outlasted(&self, generation: &Generation, spare_bytes: u64) -> bool {
+        durable::is_outlasted(&self.0, generation, spare_bytes).await
+    }
+
+    /// Has the store save what is here of growing and failed files, along with the whole copies.
+    pub fn seal_remains(&self) {
+        remains::seal_all(&self.0, false);
+    }
+
+    /// Puts it on the disk of one of them, if a holder has room in its allowance and `spare_bytes` beyond.
     pub async fn put_on_disk(&self, id: GenId, holders: &[Incarnation], spare_bytes: u64) -> bool {
         durable::put_on_disk(&self.0, id, holders, spare_bytes).await
     }
@@ -188,11 +199,13 @@ impl Data {
             slow: node.slow_peers(now),
             second_lacks_room: node.second_lacks_room(now),
             repair_lacks_room: node.repair_lacks_room(now),
+            exposed_files: rescue::exposed(&self.0).len() as u64,
         }
     }
 
     /// Closes every connection, and fails the reads that are waiting.
     pub fn shutdown(&self) {
+        remains::seal_all(&self.0, true);
         self.0.shutdown();
     }
 }

@@ -7,7 +7,7 @@ use weir_core::GenId;
 use crate::files::Files;
 use crate::link::{Landing, Link, Users};
 use crate::wire::{Bytes, Message};
-use crate::{durable, salvage};
+use crate::{durable, holders, remains};
 
 pub struct Dispatch(pub Weak<Files>);
 
@@ -40,14 +40,18 @@ impl Users for Dispatch {
 }
 
 async fn answer(files: Arc<Files>, link: Arc<Link>, call: Message) {
-    let (token, remains) = match call {
+    let (token, reply) = match call {
         Message::Salvage { token, id, offset, len } => {
-            (token, salvage::remains(&files, id, offset, len).await)
+            (token, holders::answer(&files, id, offset, len).await)
         }
         Message::PutOnDisk { token, id, spare_bytes } => {
             (token, durable::put_on_disk_here(&files, id, spare_bytes).await)
         }
+        Message::Verify { token, id } => (token, holders::verify_here(&files, id).await),
+        Message::TakeRemains { token, id } => {
+            (token, remains::take(&files, weir_data_logic::Link::peer(&*link), id).await)
+        }
         _ => return,
     };
-    link.send(&Message::Salvaged { token, remains });
+    link.send(&Message::Salvaged { token, reply });
 }

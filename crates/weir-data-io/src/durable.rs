@@ -1,52 +1,110 @@
-//! Asking holders whether a copy is on their disks, and having one put it there.
+//! The gate that a copy passes before it goes while its file stays: others must be as safe.
+//!
+//! Silence and errors prove nothing, so each question here has a safe answer for a node that gives none.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use tokio::time::timeout;
-use weir_core::{GenId, Incarnation};
+use weir_core::{GenId, Generation, Incarnation, NodeId, State};
 use weir_data_logic::Host;
 
 use crate::files::Files;
-use crate::salvage::{ask, remains};
-use crate::wire::{Message, Remains};
+use crate::holders::{answer, ask};
+use crate::remains;
+use crate::wire::{Message, Remains, Reply};
 
 /// A holder that is slower than this to answer is taken to have its copy on disk.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// How long one holder's disk is given before the next holder is asked too.
+const STAGGER: Duration = Duration::from_secs(2);
+/// How long a successor's disk is given.
+const DISK_LIMIT: Duration = Duration::from_secs(60);
 
-pub async fn is_on_disk(files: &Arc<Files>, id: GenId, holders: &[Incarnation]) -> bool {
+/// False only if every holder says that it has its copy in memory alone. One that has none has
+/// passed it on.
+pub async fn may_be_on_disk(files: &Arc<Files>, id: GenId, holders: &[Incarnation]) -> bool {
     let answers = holders.iter().map(async |holder| {
-        let answer = timeout(PATIENCE, ask(files, holder.node(), id, 0, 0)).await;
-        answer.map_or(true, |remains| remains.is_some_and(|remains| remains.is_on_disk))
+        let reply = timeout(PATIENCE, ask(files, holder.node(), id, 0, 0)).await;
+        reply.ok().and_then(Reply::remains).is_none_or(|remains| remains.is_on_disk)
     });
-    join_all(answers).await.contains(&true)
+    holders.is_empty() || join_all(answers).await.contains(&true)
 }
 
-/// False if no holder has room for it.
+/// Has one of `holders` put it on disk. False if none has room for it.
 pub async fn put_on_disk(
     files: &Arc<Files>,
     id: GenId,
     holders: &[Incarnation],
     spare_bytes: u64,
 ) -> bool {
-    for holder in holders {
-        let remains = if files.host.net.me() == Some(holder.node()) {
-            put_on_disk_here(files, id, spare_bytes).await
-        } else {
-            let link = files.host.link_to(holder.node());
-            link.call(|token| Message::PutOnDisk { token, id, spare_bytes }).await
-        };
-        if remains.is_some_and(|remains| remains.is_on_disk) {
-            return true;
+    let (mut untried, mut asking) = (holders.iter(), FuturesUnordered::new());
+    loop {
+        asking.extend(untried.next().map(|it| put_on_disk_at(files, it.node(), id, spare_bytes)));
+        match timeout(STAGGER, asking.next()).await {
+            Ok(Some(true)) => return true,
+            Ok(None) => return false,
+            Ok(Some(false)) | Err(_) => {}
         }
     }
-    false
 }
 
-pub async fn put_on_disk_here(files: &Arc<Files>, id: GenId, spare_bytes: u64) -> Option<Remains> {
+async fn put_on_disk_at(files: &Arc<Files>, node: NodeId, id: GenId, spare_bytes: u64) -> bool {
+    let reply = if files.host.net.me() == Some(node) {
+        put_on_disk_here(files, id, spare_bytes).await
+    } else {
+        files.host.link_to(node).call(|token| Message::PutOnDisk { token, id, spare_bytes }).await
+    };
+    reply.remains().is_some_and(|remains| remains.is_on_disk)
+}
+
+pub async fn put_on_disk_here(files: &Arc<Files>, id: GenId, spare_bytes: u64) -> Reply {
+    remains::seal(files, id, false);
     if let Err(error) = files.host.store.save(id, spare_bytes).await {
         tracing::warn!("cannot put generation {id} on disk: {error}");
     }
-    remains(files, id, 0, 0).await
+    answer(files, id, 0, 0).await
+}
+
+/// Makes sure that this node's copy of `of` can go: that listed holders which are staying have as
+/// much, and on disk if it is here. They may go `spare_bytes` beyond their allowances for that.
+///
+/// A committed generation needs two of them. Nothing repairs a failed one, so it is passed on here,
+/// and the answer is no until a node has been listed for it.
+pub async fn is_outlasted(files: &Arc<Files>, of: &Generation, spare_bytes: u64) -> bool {
+    let (id, staying) = (of.id, files.host.members());
+    let Some(ours) = answer(files, id, 0, 0).await.remains() else { return true };
+    let (needed, is_as_good): (_, &(dyn Fn(&Remains) -> bool + Sync)) = match of.state {
+        State::Committed(sum) if ours.sum == Some(sum) => (2, &move |it| it.sum == Some(sum)),
+        State::Failed(_) if ours.extent_bytes > 0 => (1, &|it| it.worth() >= ours.worth()),
+        // The home has all of a growing one, and sends it to another second.
+        _ => return true,
+    };
+    let is_other = |node: &&Incarnation| files.host.net.me() != Some(node.node());
+    let listed = of.holders.iter().filter(is_other).filter(|holder| staying.contains(holder));
+    let answers = listed.map(async |&holder| {
+        ask(files, holder.node(), id, 0, 0).await.remains().filter(is_as_good).map(|_| holder)
+    });
+    let successors = Vec::from_iter(join_all(answers).await.into_iter().flatten());
+    if needed == 1 && successors.len() < 2 {
+        let mut others = Vec::from_iter(staying.iter().filter(is_other));
+        others.retain(|other| !successors.contains(other));
+        let first = (id.serial >> 16) as usize % others.len().max(1);
+        others.rotate_left(first);
+        for other in others.into_iter().take(3) {
+            let link = files.host.link_to(other.node());
+            let taken = link.call(|token| Message::TakeRemains { token, id }).await;
+            if taken.remains().is_some_and(|it| is_as_good(&it)) {
+                break;
+            }
+        }
+    }
+    let save = async |holder: &Incarnation| {
+        timeout(DISK_LIMIT, put_on_disk_at(files, holder.node(), id, spare_bytes)).await == Ok(true)
+    };
+    successors.len() >= needed
+        && (!ours.is_on_disk || join_all(successors.iter().map(save)).await.contains(&true))
 }

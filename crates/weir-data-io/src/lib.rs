@@ -10,7 +10,8 @@
 //! |---|---|
 //! | `data`, `writer`, `reading` | What the node and its programs call |
 //! | `dispatch` | What the links call |
-//! | `durable`, `salvage` | Rare requests to other holders, which are simple calls |
+//! | `durable`, `salvage`, `scrub`, `rescue` | When a copy may go, what survives of a failed file, finding damage, and open files whose holders go |
+//! | `remains`, `holders` | Copies that are not whole, and simple calls to other holders |
 //! | `files` | Each generation's decisions under their lock, and carrying them out |
 //! | `host`, `catalog` | What those decisions can see of the node |
 //! | `link`, `wire` | The connections that files share |
@@ -24,10 +25,14 @@ mod data;
 mod dispatch;
 mod durable;
 mod files;
+mod holders;
 mod host;
 mod link;
 mod reading;
+mod remains;
+mod rescue;
 mod salvage;
+mod scrub;
 mod tasks;
 mod timers;
 mod wire;
@@ -36,5 +41,6 @@ mod writer;
 pub use catalog::{Catalog, Source};
 pub use data::{Data, Stats, Troubles};
 pub use reading::{Parked, Reading};
+pub use salvage::Survivor;
 pub use weir_data_logic::{Gather, ReadError, RepairError, WriteError};
 pub use writer::{RestingWriter, Writer};

@@ -14,7 +14,9 @@ use weir_store::{MAX_CALL_BYTES, Slices};
 use crate::ReadError;
 use crate::catalog::Source;
 use crate::files::{File, Files, deliver};
-use crate::salvage::{Salvage, ask};
+use crate::holders::ask;
+use crate::salvage::{Salvage, Survivor};
+use crate::wire::Reply;
 
 const READY_LIMIT: Duration = Duration::from_secs(1);
 
@@ -207,18 +209,28 @@ impl Reading {
         salvage.as_ref().ok_or(ReadError::Lost)?.surviving_bytes(&file.files, file.id).await
     }
 
-    /// Where a committed file's hole at `offset` ends. That is `offset` if no holder tells at once.
+    /// Where the hole at `offset` ends. That is `offset` if no holder tells at once.
     pub async fn hole_end(&self, offset: u64) -> u64 {
+        let Handle { file, salvage, .. } = &*self.0;
+        if let Some(salvage) = salvage {
+            return salvage.hole_end(&file.files, file.id, offset).await.unwrap_or(offset);
+        }
         let Some(Fate::Committed { sum, holders }) = self.try_fate() else { return offset };
         for holder in holders {
             let answer = ask(&self.0.file.files, holder.node(), self.id(), offset, 0);
-            if let Ok(Some(remains)) = timeout(READY_LIMIT, answer).await
+            if let Ok(Reply::Has(remains)) = timeout(READY_LIMIT, answer).await
                 && (remains.extent_bytes, remains.recency) == (sum.bytes, u64::MAX)
             {
                 return remains.hole_end;
             }
         }
         offset
+    }
+
+    /// The copy that such a generation is read from.
+    pub async fn survivor(&self) -> Result<Survivor, ReadError> {
+        let Handle { file, salvage, .. } = &*self.0;
+        Ok(salvage.as_ref().ok_or(ReadError::Lost)?.survivor(&file.files, file.id).await)
     }
 
     /// None while the file grows.

@@ -1,22 +1,37 @@
 //! Reading what survives of a failed generation. It is rare, so it is simple rather than fast.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep};
 use weir_core::{GenId, Incarnation, NodeId};
 use weir_data_logic::Host;
 use weir_data_logic::message::{FRAME_BYTES, MAX_FILE_BYTES};
-use weir_store::{Blob, Damaged};
 
 use crate::ReadError;
 use crate::files::Files;
-use crate::wire::Remains;
+use crate::holders::{ask, verify};
+use crate::wire::{Remains, Reply};
+
+const RETRY: Duration = Duration::from_millis(100);
 
 pub struct Salvage {
     holders: Vec<Incarnation>,
-    /// The node with the latest. Two copies of a file that was rewritten in place must not be mixed.
-    chosen: OnceCell<NodeId>,
+    /// Two copies of a file that was rewritten in place must not be mixed.
+    chosen: OnceCell<Survivor>,
+}
+
+/// The best of what is left of a failed generation.
+#[derive(Clone, Copy, Debug)]
+pub struct Survivor {
+    /// None if no node that answered has any of it.
+    pub node: Option<NodeId>,
+    pub bytes: u64,
+    /// False if a node that did not answer, or could not read its copy, may have synced bytes beyond these.
+    pub is_certain: bool,
 }
 
 impl Salvage {
@@ -31,12 +46,11 @@ impl Salvage {
         offset: u64,
         len: usize,
     ) -> Result<Vec<u8>, ReadError> {
-        let node = *self.chosen.get_or_try_init(|| self.choose(files, id)).await?;
         let mut bytes = Vec::new();
         while bytes.len() < len {
             let at = offset.saturating_add(bytes.len() as u64).min(MAX_FILE_BYTES);
             let wanted = FRAME_BYTES.min(len - bytes.len()) as u32;
-            let remains = ask(files, node, id, at, wanted).await.ok_or(ReadError::Lost)?;
+            let remains = self.ask_chosen(files, id, at, wanted).await?;
             if remains.bytes.is_empty() {
                 break;
             }
@@ -45,57 +59,82 @@ impl Salvage {
         Ok(bytes)
     }
 
-    pub async fn surviving_bytes(&self, files: &Arc<Files>, id: GenId) -> Result<u64, ReadError> {
-        let node = *self.chosen.get_or_try_init(|| self.choose(files, id)).await?;
-        Ok(ask(files, node, id, 0, 0).await.ok_or(ReadError::Lost)?.extent_bytes)
+    /// Where the hole at `offset` ends, which is there if it has none.
+    pub async fn hole_end(
+        &self,
+        files: &Arc<Files>,
+        id: GenId,
+        offset: u64,
+    ) -> Result<u64, ReadError> {
+        Ok(self.ask_chosen(files, id, offset.min(MAX_FILE_BYTES), 0).await?.hole_end)
     }
 
-    async fn choose(&self, files: &Arc<Files>, id: GenId) -> Result<NodeId, ReadError> {
-        let probes = self.holders.iter().map(|&holder| async move {
-            let remains = ask(files, holder.node(), id, 0, 0).await?;
-            Some(((holder == id.home, remains.recency, remains.extent_bytes), holder.node()))
-        });
-        let best = join_all(probes).await.into_iter().flatten().max();
-        best.map(|(_, node)| node).ok_or(ReadError::Lost)
-    }
-}
-
-pub async fn ask(
-    files: &Arc<Files>,
-    node: NodeId,
-    id: GenId,
-    offset: u64,
-    len: u32,
-) -> Option<Remains> {
-    if files.host.net.me() == Some(node) {
-        remains(files, id, offset, len).await
-    } else {
-        files.host.link_to(node).salvage(id, offset, len).await
-    }
-}
-
-/// What this node has of a generation, up to the first byte that it cannot vouch for.
-pub async fn remains(files: &Arc<Files>, id: GenId, offset: u64, len: u32) -> Option<Remains> {
-    let weir_data_logic::Remains { blob, len: extent_bytes, recency } =
-        files.get(id)?.look(|file| file.remains())?;
-    let mut bytes = vec![0; extent_bytes.saturating_sub(offset).min(len.into()) as usize];
-    for run in blob.present(offset..offset + bytes.len() as u64) {
-        let found = copy_out(&blob, run.start, (run.end - run.start) as usize).await.ok()?;
-        bytes[(run.start - offset) as usize..][..found.len()].copy_from_slice(&found);
-    }
-    let hole_end = blob.hole_end(offset);
-    Some(Remains { recency, is_on_disk: blob.is_saved(), extent_bytes, bytes, hole_end })
-}
-
-/// Up to `len` bytes, as far as the blob has them.
-pub async fn copy_out(blob: &Arc<Blob>, offset: u64, len: usize) -> Result<Vec<u8>, Damaged> {
-    let mut bytes = Vec::new();
-    while bytes.len() < len {
-        let slices = blob.read(offset + bytes.len() as u64, len - bytes.len()).await?;
-        if slices.is_empty() {
-            break;
+    async fn ask_chosen(
+        &self,
+        files: &Arc<Files>,
+        id: GenId,
+        offset: u64,
+        len: u32,
+    ) -> Result<Remains, ReadError> {
+        let node = self.survivor(files, id).await.node.ok_or(ReadError::Lost)?;
+        match ask(files, node, id, offset, len).await {
+            Reply::Has(remains) => Ok(remains),
+            Reply::Unreadable => Err(ReadError::Damaged),
+            Reply::Absent | Reply::Silent => Err(ReadError::Lost),
         }
-        slices.iter().for_each(|slice| bytes.extend_from_slice(slice));
     }
-    Ok(bytes)
+
+    /// What the holders say that they have. None of it is read.
+    pub async fn surviving_bytes(&self, files: &Arc<Files>, id: GenId) -> Result<u64, ReadError> {
+        let (copies, _) = self.copies(files, id).await;
+        copies.first().map(|(_, remains)| remains.extent_bytes).ok_or(ReadError::Lost)
+    }
+
+    /// The best copy that can be read. If none can, the best is read as far as it goes.
+    pub async fn survivor(&self, files: &Arc<Files>, id: GenId) -> Survivor {
+        let choose = async {
+            let (copies, is_certain) = self.copies(files, id).await;
+            let mut chosen = 0;
+            for (nth, (holder, _)) in copies.iter().enumerate().filter(|_| copies.len() > 1) {
+                if verify(files, holder.node(), id).await.remains().is_some() {
+                    chosen = nth;
+                    break;
+                }
+            }
+            // What only the home has was never synced.
+            let is_spared = |(holder, remains): &(Incarnation, Remains)| {
+                *holder == id.home && chosen == 1 || remains.worth() == copies[chosen].1.worth()
+            };
+            Survivor {
+                node: copies.get(chosen).map(|(holder, _)| holder.node()),
+                bytes: copies.get(chosen).map_or(0, |(_, remains)| remains.extent_bytes),
+                is_certain: is_certain && copies[..chosen].iter().all(is_spared),
+            }
+        };
+        *self.chosen.get_or_init(|| choose).await
+    }
+
+    /// The best first, and whether no other node can have a better.
+    async fn copies(&self, files: &Arc<Files>, id: GenId) -> (Vec<(Incarnation, Remains)>, bool) {
+        let deadline = Instant::now() + files.host.net.settings().timeout();
+        let probe = async |&holder: &Incarnation| loop {
+            match ask(files, holder.node(), id, 0, 0).await {
+                Reply::Silent if !files.host.is_retired(holder) && Instant::now() < deadline => {
+                    sleep(RETRY).await
+                }
+                reply => return (holder, reply),
+            }
+        };
+        let replies = join_all(self.holders.iter().map(probe)).await;
+        let is_heard = |(holder, reply): &(Incarnation, Reply)| {
+            *holder == id.home || !matches!(reply, Reply::Silent)
+        };
+        let are_all_heard = replies.iter().all(is_heard);
+        let copies = replies.into_iter().filter_map(|(holder, it)| Some((holder, it.remains()?)));
+        let mut copies = Vec::from_iter(copies);
+        copies.sort_by_key(|(holder, it)| Reverse((it.worth(), *holder == id.home, *holder)));
+        copies.dedup_by_key(|(holder, _)| *holder);
+        let has_home = copies.iter().any(|(holder, _)| *holder == id.home);
+        (copies, are_all_heard || has_home)
+    }
 }

@@ -7,12 +7,12 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use weir_core::GenId;
+use weir_core::{GenId, Sum};
 use weir_data_logic::message::{self, FRAME_BYTES, MAX_FILE_BYTES, Purpose};
 use weir_store::crc;
 
 pub const HEAD_BYTES: usize = 12;
-const MAX_MESSAGE_BYTES: u32 = FRAME_BYTES as u32 + 128;
+const MAX_MESSAGE_BYTES: u32 = FRAME_BYTES as u32 + 256;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -32,14 +32,40 @@ pub enum Message {
     },
     Salvaged {
         token: u64,
-        remains: Option<Remains>,
+        reply: Reply,
     },
-    /// Answered with `Salvaged`, once this whole copy is on disk or cannot be.
+    /// Answered with `Salvaged`, once this copy is on disk or cannot be.
     PutOnDisk {
         token: u64,
         id: GenId,
         spare_bytes: u64,
     },
+    /// Answered with `Salvaged`, once all that this copy has on disk has been read back.
+    Verify {
+        token: u64,
+        id: GenId,
+    },
+    /// Answered with `Salvaged`, once the sender's remains of a failed generation have been copied.
+    TakeRemains {
+        token: u64,
+        id: GenId,
+    },
+}
+
+/// What a node says of its copy. Only `Absent` proves that it has none.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Has(Remains),
+    Absent,
+    Unreadable,
+    /// The link broke first.
+    Silent,
+}
+
+impl Reply {
+    pub fn remains(self) -> Option<Remains> {
+        if let Self::Has(remains) = self { Some(remains) } else { None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -63,6 +89,15 @@ pub struct Remains {
     pub bytes: Vec<u8>,
     /// Where the hole at the offset that was asked for ends. Without one, it is that offset.
     pub hole_end: u64,
+    /// Set if it is a whole copy that the node has not been told to drop.
+    pub sum: Option<Sum>,
+}
+
+impl Remains {
+    /// Of two copies of a failed generation, the one with the greater is the better.
+    pub fn worth(&self) -> (u64, u64) {
+        (self.recency, self.extent_bytes)
+    }
 }
 
 impl Bytes {

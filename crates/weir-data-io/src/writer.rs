@@ -265,7 +265,7 @@ impl Writer {
 
     /// Reads as from a local disk: short at the end, and zeros in a hole.
     pub async fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>, ReadError> {
-        crate::salvage::copy_out(&self.0.blob, offset, len).await.map_err(|_| ReadError::Damaged)
+        crate::holders::copy_out(&self.0.blob, offset, len).await.map_err(|_| ReadError::Damaged)
     }
 
     /// As [`read`](Self::read), if the bytes are in memory.

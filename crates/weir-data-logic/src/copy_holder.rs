@@ -58,6 +58,18 @@ pub struct Remains<H: Host> {
     pub recency: u64,
 }
 
+/// Where its last written byte ends. A size that was only set is nothing that a writer has left.
+fn written_end(blob: &impl Blob) -> u64 {
+    let (size, mut span) = (blob.size(), PIECE_BYTES as u64);
+    loop {
+        match blob.present(size.saturating_sub(span)..size).last() {
+            Some(run) => return run.end,
+            None if span >= size => return 0,
+            None => span = span.saturating_mul(16),
+        }
+    }
+}
+
 impl<H: Host> Receiving<H> {
     fn is_on(&self, link: &Arc<H::Link>, session: u64) -> bool {
         self.session == session && self.link.as_ref().is_some_and(|ours| Arc::ptr_eq(ours, link))
@@ -79,6 +91,22 @@ impl<H: Host> Copy<H> {
         Self { blob, role, discarded: false, mended: Vec::new() }
     }
 
+    /// Remains that came from a disk or from another holder, and that no push is bringing.
+    pub fn of_remains(remains: Remains<H>) -> Self {
+        let blob = remains.blob.clone();
+        let receiving = Receiving {
+            class: Class::Second { rank: 0 },
+            streamed: false,
+            session: 0,
+            link: None,
+            paused_since: None,
+            awaited_bytes: None,
+            misses: 0,
+            synced: Some(remains),
+        };
+        Self::new(blob, Role::Receiving(Box::new(receiving)))
+    }
+
     /// How far its bytes are there and will never change.
     pub fn final_bytes(&self) -> u64 {
         match &self.role {
@@ -95,9 +123,8 @@ impl<H: Host> Copy<H> {
             Role::Written { streamed: true } => {
                 return of(&self.blob, self.blob.prefix(), u64::MAX);
             }
-            Role::Written { .. } | Role::Whole(_) => {
-                return of(&self.blob, self.blob.size(), u64::MAX);
-            }
+            Role::Written { .. } => return of(&self.blob, written_end(&*self.blob), u64::MAX),
+            Role::Whole(sum) => return of(&self.blob, sum.bytes, u64::MAX),
             Role::Receiving(receiving) => receiving,
         };
         match &receiving.synced {
@@ -297,10 +324,11 @@ impl<H: Host> Holding<H> {
     fn cut(&mut self, cx: &mut Context<H>, len: u64) {
         let Some((receiving, blob)) = self.receiving_mut() else { return };
         let piece_start = len - len % PIECE_BYTES as u64;
+        let is_cut = len >= blob.size() || blob.resize(len);
         if let Some(synced) = receiving.synced.as_mut().filter(|it| Arc::ptr_eq(&it.blob, blob)) {
-            synced.len = synced.len.min(piece_start);
+            synced.len = synced.len.min(if is_cut { len } else { piece_start });
         }
-        if len >= blob.size() || blob.resize(len) {
+        if is_cut {
             return;
         }
         // The cut is inside a spilled piece. Having that sent again is quicker than loading it.

@@ -28,6 +28,9 @@ pub struct Push<H: Host> {
     misses: u32,
     /// The lowest length that the file has been cut to, and that the receiver has yet to hear of.
     cut: Option<u64>,
+    /// The lowest of those that were sent since the last check was asked, and of those before it. Until
+    /// a later check is confirmed, a broken link may have lost them.
+    sent_cuts: [Option<u64>; 2],
     /// Below this, no byte has changed since the receiver first got it.
     stable_bytes: u64,
     /// What the receiver is to confirm next.
@@ -66,6 +69,10 @@ pub enum Outcome {
     Failed(&'static str),
 }
 
+fn lowest(cuts: [Option<u64>; 2]) -> Option<u64> {
+    cuts.into_iter().flatten().min()
+}
+
 impl<H: Host> Push<H> {
     pub fn start(
         cx: &mut Context<H>,
@@ -82,6 +89,7 @@ impl<H: Host> Push<H> {
             stage: Stage::Offered,
             misses: 0,
             cut: None,
+            sent_cuts: [None; 2],
             stable_bytes: u64::MAX,
             wanted: None,
             asked: None,
@@ -125,7 +133,7 @@ impl<H: Host> Push<H> {
 
     pub fn cut(&mut self, len: u64) {
         self.stable_bytes = self.stable_bytes.min(len);
-        self.cut = Some(self.cut.map_or(len, |cut| cut.min(len)));
+        self.cut = lowest([self.cut, Some(len)]);
     }
 
     pub fn want(&mut self, check: Check) {
@@ -181,6 +189,7 @@ impl<H: Host> Push<H> {
         let has_sent = self.flow.send_loaded(cx, purpose);
         if let Some(len) = self.cut.take() {
             self.say(cx, ToReceiver::Cut(len));
+            self.sent_cuts[0] = lowest([self.sent_cuts[0], Some(len)]);
         }
         if !has_sent && let Some(range) = self.next_present() {
             self.sent_bytes += self.flow.send(cx, purpose, &self.blob, range.clone()) - range.start;
@@ -188,6 +197,7 @@ impl<H: Host> Push<H> {
         if let Some(check) = self.next_check().filter(|_| self.can_send()) {
             let token = cx.node.token();
             self.asked = Some((token, check));
+            self.sent_cuts = [None, lowest(self.sent_cuts)];
             self.say(
                 cx,
                 ToReceiver::Check { token, to: self.to, sum: check.sum, misses: self.misses },
@@ -225,6 +235,7 @@ impl<H: Host> Push<H> {
             ToPusher::Checked { token, matches } => {
                 let (_, check) = self.asked.take_if(|asked| asked.0 == token)?;
                 self.wanted.take_if(|wanted| *wanted == check);
+                self.sent_cuts[1] = None;
                 if matches {
                     return Some(Outcome::Confirmed(check));
                 }
@@ -239,9 +250,8 @@ impl<H: Host> Push<H> {
     fn accepted(&mut self, prefix_bytes: u64) {
         if self.stage == Stage::Resuming {
             let from = prefix_bytes.min(self.stable_bytes);
-            if self.stable_bytes != u64::MAX {
-                self.cut(from);
-            }
+            // Only what the writer cut is cut. The rest may be synced, and is written over in place.
+            self.cut = lowest([self.cut, lowest(std::mem::take(&mut self.sent_cuts))]);
             self.flow.owed.add(from..self.blob.size());
         }
         self.stage = Stage::Accepted;

@@ -132,7 +132,7 @@ impl Node {
                     rename.replaces_dir = Some(replaced);
                 }
             }
-            node.outlast_target(&rename).await;
+            node.outlast_target(&rename).await?;
             let (dir, name) = (rename.to_dir, rename.to.clone());
             let entry = entry_of(node.alter(rename.from_dir, ShardOp::Rename(rename)).await?)?;
             node.0.replacing.note(&entry);
@@ -146,7 +146,7 @@ impl Node {
     }
 
     /// A committed file replaces another as soon as it has its name.
-    async fn outlast_target(&self, rename: &Rename) {
+    async fn outlast_target(&self, rename: &Rename) -> Result<(), Refusal> {
         let committed = async |dir, name: &Name| {
             let entry = self.look(dir, |view| view.get(name)).await?;
             entry.generations().find(|it| matches!(it.state, State::Committed(_))).cloned()
@@ -154,9 +154,14 @@ impl Node {
         if !rename.no_replace
             && let Some(old) = committed(rename.to_dir, &rename.to).await
             && let Some(new) = committed(rename.from_dir, &rename.from).await
+            && !new.is_lost()
+            && !self.outlast(&old, new.id, &new.holders).await
         {
-            self.outlast(&old, new.id, &new.holders).await;
+            return Err(Refusal::Invalid(
+                "what it replaces is on a disk, and no disk of its own holders takes it".into(),
+            ));
         }
+        Ok(())
     }
 
     /// Refuses unless the way from the top to `dir` avoids `moved`.

@@ -33,6 +33,7 @@ mod workers;
 pub use blob::{Blob, Buffer, Slices};
 pub use crc::{Byte, crc, crc_join};
 pub use defaults::{Limits, default_limits, host_memory_bytes};
+pub use disk::index::Vouched;
 pub use disk::{PRIVATE_MODE, private, shown};
 pub use held::Held;
 pub use loan::Loan;

@@ -20,7 +20,7 @@ use crate::spill::depth::SPILLERS;
 use crate::spill::savers::Savers;
 use crate::spill::victims::window_for;
 use crate::spill::{evictor, saved, writeback};
-use crate::{Blob, Class, MIN_MEMORY_BYTES, Stall};
+use crate::{Blob, Class, MIN_MEMORY_BYTES, Stall, Vouched};
 
 /// A node's blobs, under one cap on memory and one on spill. Clones share them.
 #[derive(Clone)]
@@ -73,7 +73,8 @@ impl Store {
         let shared = Arc::new(Shared::new(dir, memory_bytes, spill_bytes, SPILLERS)?);
         shared.window_bytes.store(window_for(shared.budget.memory_bytes, 1), Relaxed);
         let blobs = saved::restore(&shared)?;
-        let copies = blobs.iter().filter_map(|blob| Some((blob.id(), blob.sum()?))).collect();
+        let whole = blobs.iter().filter(|blob| blob.vouched().is_none());
+        let copies = whole.filter_map(|blob| Some((blob.id(), blob.sum()?))).collect();
         let blobs = RwLock::new(blobs.into_iter().map(|blob| (blob.id(), blob)).collect());
         let waiting_room = Arc::new(WaitingRoom::new(&shared));
         let store = Self(Arc::new(Owner { shared, waiting_room, savers: Savers::new(), blobs }));
@@ -102,6 +103,19 @@ impl Store {
 
     pub fn get(&self, id: GenId) -> Option<Arc<Blob>> {
         self.0.blobs.read().get(&id).cloned()
+    }
+
+    /// The generations that it has a blob for.
+    pub fn ids(&self) -> Vec<GenId> {
+        self.0.blobs.read().keys().copied().collect()
+    }
+
+    /// Seals a blob that is not whole, so that it is saved. It takes the place of any other.
+    pub fn keep_remains(&self, blob: &Arc<Blob>, vouched: Vouched) {
+        let old = self.0.blobs.write().insert(blob.id(), blob.clone());
+        old.filter(|old| !Arc::ptr_eq(old, blob)).inspect(|old| old.discarded());
+        blob.state.lock().is_discarded = false;
+        blob.seal_as_remains(vouched);
     }
 
     /// Stops holding a blob. Its bytes stay for as long as someone has a reference to it.

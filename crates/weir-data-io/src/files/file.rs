@@ -10,13 +10,13 @@ use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
-use weir_core::GenId;
+use weir_core::{GenId, Sum};
 use weir_data_logic::message::Purpose;
 use weir_data_logic::{Blob as _, Effect, ReadError, RepairError, Timer};
 use weir_store::{Blob, Buffer, Class, Damaged, MAX_CALL_BYTES, PIECE_BYTES, Slices};
 
 use super::Files;
-use super::mend::mend_and_read;
+use super::mend::{is_sound_elsewhere, mend};
 use crate::host::Server;
 use crate::link::{Batch, Binding, Link, Receiver, Sender};
 use crate::wire::{Bytes, Message};
@@ -34,6 +34,8 @@ pub struct File {
     state: Mutex<State>,
     /// Rung whenever it has been tended.
     changed: Notify,
+    /// Shared by those who are asking whether its copy may be given up.
+    doubt: Arc<()>,
 }
 
 pub struct State {
@@ -78,7 +80,13 @@ impl File {
     pub fn new(files: &Arc<Files>, id: GenId, decider: Decider) -> Arc<Self> {
         let (reads, repairs, bindings) = Default::default();
         let state = Mutex::new(State { decider, reads, repairs, bindings });
-        Arc::new(Self { id, files: files.clone(), state, changed: Notify::new() })
+        Arc::new(Self {
+            id,
+            files: files.clone(),
+            state,
+            changed: Notify::new(),
+            doubt: Arc::default(),
+        })
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
@@ -189,26 +197,54 @@ impl File {
             return Ok(slices);
         }
         let is_first = self.look(|file| !file.is_mended());
-        let slices = self.mend(blob, offset, len).await?;
-        if is_first {
-            self.files.tasks.spawn(self.clone().scrub(blob.clone()));
-        }
-        Ok(slices)
-    }
-
-    async fn mend(&self, blob: &Arc<Blob>, offset: u64, len: usize) -> Result<Slices, Damaged> {
-        let may_mend = |start| self.lock().decider.may_mend(blob, start);
-        mend_and_read(&self.files.host, may_mend, blob, offset, len).await
-    }
-
-    /// Looks for more damage while the other holder is known to be there.
-    async fn scrub(self: Arc<Self>, blob: Arc<Blob>) {
-        let runs = blob.present(0..blob.len());
-        for offset in runs.into_iter().flat_map(|run| run.step_by(PIECE_BYTES)) {
-            if self.mend(&blob, offset, PIECE_BYTES).await.is_err() {
-                return self.update(|file, cx| file.found_damaged(cx, &blob));
+        let (piece, end) = (PIECE_BYTES as u64, offset + len.min(MAX_CALL_BYTES) as u64);
+        for start in (offset / piece * piece..end).step_by(PIECE_BYTES) {
+            if let Err(damage) = blob.read(start, PIECE_BYTES).await {
+                self.mend(blob, start).await.ok_or(damage)?;
             }
         }
+        if is_first {
+            let (file, blob) = (self.clone(), blob.clone());
+            // There may be more, and the other holder is known to be there.
+            self.files.tasks.spawn(async move { file.scrub(&blob).await });
+        }
+        blob.read(offset, len).await
+    }
+
+    /// Mends whatever it finds damaged on disk, as far as it can.
+    pub async fn scrub(self: &Arc<Self>, blob: &Arc<Blob>) {
+        for start in blob.pieces_on_disk() {
+            if blob.check_piece(start).await.is_err() && self.mend(blob, start).await.is_none() {
+                return;
+            }
+        }
+    }
+
+    /// None if the piece is still damaged, or the copy has been given up.
+    async fn mend(self: &Arc<Self>, blob: &Arc<Blob>, start: u64) -> Option<()> {
+        let (sum, is_worn_out) = self.lock().decider.may_mend(blob, start)?;
+        if is_worn_out && self.give_up(blob, sum).await {
+            return None;
+        }
+        let mended = mend(&self.files.host, blob, sum, start).await;
+        if mended.is_none() {
+            self.give_up(blob, sum).await;
+        }
+        mended
+    }
+
+    /// Says whether it could.
+    async fn give_up(self: &Arc<Self>, blob: &Arc<Blob>, sum: Sum) -> bool {
+        let _doubt = self.doubt.clone();
+        let may_go = is_sound_elsewhere(&self.files.host, blob, sum).await;
+        if may_go {
+            self.update(|file, cx| file.give_up_damaged(cx, blob));
+        }
+        may_go
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        Arc::strong_count(&self.doubt) > 1
     }
 
     async fn await_room(self: Arc<Self>, purpose: Purpose, blob: Arc<Blob>, range: Range<u64>) {

@@ -1,76 +1,93 @@
-//! Mending a few damaged pieces of a copy from its other holder.
+//! What is done about a copy that cannot be read back from disk.
 //!
-//! Giving a copy up for one bad piece would lose the file if the other copy had a bad piece too.
+//! Its bad pieces are mended from its other holder: giving it up for one would lose the file if the
+//! other copy had a bad piece too. It is given up only once that holder has read all of its own.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use weir_core::{GenId, Incarnation, State, Sum};
+use weir_core::{GenId, Incarnation, NodeId, State, Sum};
 use weir_data_logic::Host;
-use weir_store::{Blob, Damaged, MAX_CALL_BYTES, PIECE_BYTES, Slices};
+use weir_store::{Blob, PIECE_BYTES};
 
 use crate::host::Server;
+use crate::wire::{Message, Reply};
 
 /// A copy on a node that has no room for the piece is made again elsewhere.
 const ROOM_LIMIT: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(100);
-const PIECE: u64 = PIECE_BYTES as u64;
+/// How long the other holder's disk is given.
+const DISK_LIMIT: Duration = Duration::from_secs(60);
 
-/// `may_mend` is asked about each damaged piece, and gives the copy's sum.
-pub async fn mend_and_read(
-    host: &Server,
-    may_mend: impl Fn(u64) -> Option<Sum>,
-    blob: &Arc<Blob>,
-    offset: u64,
-    len: usize,
-) -> Result<Slices, Damaged> {
-    let end = offset + len.min(MAX_CALL_BYTES) as u64;
-    for start in (offset / PIECE * PIECE..end).step_by(PIECE_BYTES) {
-        if let Err(damage) = blob.read(start, PIECE_BYTES).await {
-            let Some(sum) = may_mend(start) else { return Err(damage) };
-            mend(host, blob, sum, start).await.ok_or(damage)?;
-        }
+/// Writes the piece at `start` again: from memory if it is there, and otherwise from the other holder.
+pub async fn mend(host: &Server, blob: &Arc<Blob>, sum: Sum, start: u64) -> Option<()> {
+    let (id, was_saved) = (blob.id(), blob.is_saved());
+    let bytes = match blob.read(start, PIECE_BYTES).await {
+        Ok(slices) => slices.iter().flat_map(|slice| slice.iter().copied()).collect(),
+        Err(_) => fetch_piece(host, id, sum, start).await?,
+    };
+    // The change takes this copy out of the index for a moment.
+    for node in others(host, id, sum).await.into_iter().flatten().filter(|_| was_saved) {
+        put_on_disk_at(host, node, id).await;
     }
-    blob.read(offset, len).await
+    let written = timeout(ROOM_LIMIT, blob.write_all(start, &bytes)).await;
+    let is_right = blob.seal() == sum;
+    if was_saved && let Err(error) = host.store.save(id, PIECE_BYTES as u64).await {
+        tracing::warn!("cannot put generation {id} on disk: {error}");
+    }
+    written.ok()?.ok()?;
+    host.node.damaged.fetch_add(1, Relaxed);
+    tracing::warn!("mended generation {id} at byte {start} from its other holder");
+    is_right.then_some(())
 }
 
-async fn mend(host: &Server, blob: &Arc<Blob>, sum: Sum, start: u64) -> Option<()> {
-    let bytes = fetch_piece(host, blob.id(), sum, start).await?;
-    timeout(ROOM_LIMIT, blob.write_all(start, &bytes)).await.ok()?.ok()?;
-    host.node.damaged.fetch_add(1, Relaxed);
-    tracing::warn!("mended generation {} at byte {start} from its other holder", blob.id());
-    (blob.seal() == sum).then_some(())
+/// Whether another holder has read all of its copy back, and has it on disk if this one was.
+pub async fn is_sound_elsewhere(host: &Server, blob: &Blob, sum: Sum) -> bool {
+    let id = blob.id();
+    for node in others(host, id, sum).await.into_iter().flatten() {
+        let verified = host.link_to(node).call(|token| Message::Verify { token, id }).await;
+        if verified.remains().is_some_and(|remains| remains.sum == Some(sum))
+            && (!blob.is_saved() || put_on_disk_at(host, node, id).await)
+        {
+            return true;
+        }
+    }
+    false
+}
+
+async fn put_on_disk_at(host: &Server, node: NodeId, id: GenId) -> bool {
+    let link = host.link_to(node);
+    let reply = link.call(|token| Message::PutOnDisk { token, id, spare_bytes: u64::MAX });
+    timeout(DISK_LIMIT, reply).await.ok().and_then(Reply::remains).is_some_and(|it| it.is_on_disk)
+}
+
+/// None unless the catalog has it as committed.
+async fn others(host: &Server, id: GenId, sum: Sum) -> Option<Vec<NodeId>> {
+    let found = host.catalog.locate(id).await.filter(|it| it.state == State::Committed(sum))?;
+    let nodes = found.holders.into_iter().map(Incarnation::node);
+    Some(nodes.filter(|&node| Some(node) != host.net.me()).collect())
 }
 
 /// The other holder may be paused or cut off, so it is given the cluster's timeout. Just after a
 /// start, it may not even be listed yet.
 async fn fetch_piece(host: &Server, id: GenId, sum: Sum, start: u64) -> Option<Vec<u8>> {
-    let len = sum.bytes.saturating_sub(start).min(PIECE);
-    let ask = async |node, len: u64| {
-        let remains = host.link_to(node).salvage(id, start, len as u32).await?;
-        let is_whole = (remains.extent_bytes, remains.bytes.len() as u64) == (sum.bytes, len);
-        is_whole.then_some(remains.bytes)
-    };
+    let len = sum.bytes.saturating_sub(start).min(PIECE_BYTES as u64);
     let patience = host.net.settings().timeout();
     let deadline = Instant::now() + patience;
     while Instant::now() < deadline {
-        let found = host.catalog.locate(id).await;
-        let holders = found.filter(|found| found.state == State::Committed(sum))?.holders;
-        let mut others: Vec<_> = holders.into_iter().map(Incarnation::node).collect();
-        others.retain(|&node| Some(node) != host.net.me());
+        let others = others(host, id, sum).await?;
         if others.is_empty() && host.started_at.elapsed() >= patience {
             return None;
         }
         for node in others {
-            // One that answers for no bytes and not for the piece has the same damage.
-            if ask(node, 0).await.is_some() {
-                if let Some(bytes) = ask(node, len).await {
-                    return Some(bytes);
-                } else if ask(node, 0).await.is_some() {
-                    return ask(node, len).await;
+            match host.link_to(node).salvage(id, start, len as u32).await {
+                Reply::Has(it) if (it.extent_bytes, it.bytes.len() as u64) == (sum.bytes, len) => {
+                    return Some(it.bytes);
                 }
+                Reply::Unreadable => return None,
+                _ => {}
             }
         }
         sleep(RETRY).await;

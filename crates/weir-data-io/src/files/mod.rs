@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use weir_core::GenId;
-use weir_data_logic::{Host, ReadError, Resting, Timer};
+use tokio::sync::Notify;
+use weir_core::{GenId, Incarnation, Sum};
+use weir_data_logic::{Host, ReadError, RepairError, Resting, Timer};
 
 pub use self::file::{Context, Decider, File, State, deliver};
 use self::table::Table;
@@ -25,14 +26,16 @@ pub struct Files {
     pub growing: Mutex<HashMap<GenId, Arc<File>>>,
     /// The sizes of the growing files whose writers have come to rest since the last report.
     pub resting_sizes: Mutex<HashMap<GenId, u64>>,
+    /// Rung when the members have changed.
+    pub roster_changed: Notify,
     table: Table<File>,
     timers: Timers,
 }
 
 impl Files {
     pub fn new(host: Server, tasks: Tasks, timers: Timers) -> Self {
-        let (growing, resting_sizes) = Default::default();
-        Self { host, tasks, growing, resting_sizes, table: Table::new(), timers }
+        let (growing, resting_sizes, roster_changed) = Default::default();
+        Self { host, tasks, growing, resting_sizes, roster_changed, table: Table::new(), timers }
     }
 
     pub fn shutdown(&self) {
@@ -60,6 +63,25 @@ impl Files {
     fn wake(self: &Arc<Self>, id: GenId, resting: &Resting<Server>) -> Arc<File> {
         self.set_timer(Some(Timer::Rest), id);
         File::new(self, id, Decider::woken(resting))
+    }
+
+    pub fn awake_files(&self) -> Vec<Arc<File>> {
+        self.table.all_awake()
+    }
+
+    /// Gets a whole copy to keep from one of `from`.
+    pub async fn fetch_copy(
+        self: &Arc<Self>,
+        id: GenId,
+        sum: Sum,
+        from: Vec<Incarnation>,
+    ) -> Result<(), RepairError> {
+        let (reply, outcome) = tokio::sync::oneshot::channel();
+        self.visit(id, |state, cx| {
+            state.repairs.push(reply);
+            state.decider.repair(cx, sum, from);
+        });
+        outcome.await.unwrap_or(Err(RepairError::Lost))
     }
 
     pub fn growing_files(&self) -> Vec<Arc<File>> {

@@ -45,6 +45,13 @@ impl<File> Table<File> {
         if let Slot::Awake(file) = self.0.lock().get(&id)? { Some(file.clone()) } else { None }
     }
 
+    pub fn all_awake(&self) -> Vec<Arc<File>> {
+        let awake = |slot: &Slot<File>| {
+            if let Slot::Awake(file) = slot { Some(file.clone()) } else { None }
+        };
+        self.0.lock().values().filter_map(awake).collect()
+    }
+
     pub fn get_or_new(
         &self,
         id: GenId,

@@ -33,7 +33,7 @@ pub use self::send::Batch;
 use self::send::{Outgoing, Socket};
 pub use self::users::{Landing, Receiver, Sender, Users};
 use self::window::Window;
-use crate::wire::{Message, Remains};
+use crate::wire::{Message, Reply};
 
 /// Silence is counted in ticks, so that this node's own pause is not taken for its peer's.
 const TICK: Duration = Duration::from_millis(100);
@@ -78,7 +78,7 @@ struct Queue {
     /// Set while the sending task has nothing to do.
     sleeper: Option<Waker>,
     bound: HashSet<GenId>,
-    calls: HashMap<u64, oneshot::Sender<Option<Remains>>>,
+    calls: HashMap<u64, oneshot::Sender<Reply>>,
     dozing: bool,
 }
 
@@ -288,21 +288,24 @@ impl Link {
     }
 
     /// Asks the peer for what it has of a failed generation.
-    pub async fn salvage(&self, id: GenId, offset: u64, len: u32) -> Option<Remains> {
+    pub async fn salvage(&self, id: GenId, offset: u64, len: u32) -> Reply {
         self.call(|token| Message::Salvage { token, id, offset, len }).await
     }
 
     /// Sends a message that is answered with [`Message::Salvaged`].
-    pub async fn call(&self, message: impl FnOnce(u64) -> Message) -> Option<Remains> {
+    pub async fn call(&self, message: impl FnOnce(u64) -> Message) -> Reply {
         let (token, (reply, replied)) =
             (self.links.calls.fetch_add(1, Relaxed), oneshot::channel());
         {
             let mut queue = self.queue.lock();
+            if self.is_dead() {
+                return Reply::Silent;
+            }
             queue.calls.insert(token, reply);
             self.rouse(&mut queue);
         }
         self.send(&message(token));
-        replied.await.ok()?
+        replied.await.unwrap_or(Reply::Silent)
     }
 }
 

@@ -125,12 +125,16 @@ impl Link {
             Message::Mark(mark) => self.send(&Message::Marked(mark)),
             Message::Marked(mark) => self.take_back(mark),
             Message::Pong | Message::Bytes(_) => {}
-            Message::File(..) | Message::Salvage { .. } | Message::PutOnDisk { .. } => {
+            Message::File(..)
+            | Message::Salvage { .. }
+            | Message::PutOnDisk { .. }
+            | Message::Verify { .. }
+            | Message::TakeRemains { .. } => {
                 self.links.users.hear(self, message);
             }
-            Message::Salvaged { token, remains } => {
+            Message::Salvaged { token, reply: answer } => {
                 if let Some(reply) = self.queue.lock().calls.remove(&token) {
-                    let _ = reply.send(remains);
+                    let _ = reply.send(answer);
                 }
             }
         }

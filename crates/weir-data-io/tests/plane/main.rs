@@ -2,6 +2,7 @@
 
 mod copies;
 mod faults;
+mod keeping;
 mod reads;
 mod rig;
 mod stalls;

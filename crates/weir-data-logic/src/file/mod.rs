@@ -31,7 +31,7 @@ const FIRST_BYTES: u64 = 256 << 10;
 /// each of these bytes of the node's memory, up to a limit.
 const BYTES_PER_LINGERING: u64 = 16 << 10;
 const MAX_LINGERING: u64 = 32_000;
-/// A copy with more damaged pieces than this is on a bad disk, and is made again elsewhere.
+/// A copy with more damaged pieces than this is on a bad disk, and had better be made again elsewhere.
 const MAX_MENDED: usize = 16;
 
 pub struct File<H: Host> {
@@ -141,6 +141,34 @@ impl<H: Host> File<H> {
         self.sources.holding.0.as_ref().map(Copy::remains)
     }
 
+    /// The sum of this node's copy, if that is whole and has not been discarded.
+    pub fn kept_sum(&self) -> Option<Sum> {
+        self.sources.holding.kept_sum()
+    }
+
+    /// Whether it has a copy, whole or not, that has not been discarded.
+    pub fn is_kept(&self) -> bool {
+        !self.sources.holding.is_deleted()
+    }
+
+    /// The sum and the known holders of a committed file that programs here read from other nodes.
+    pub fn read_from(&self) -> Option<(Sum, &[Incarnation])> {
+        let is_remote = self.readers > 0 && !self.sources.holding.is_holder();
+        match self.sources.fate.as_ref().filter(|_| is_remote)? {
+            Fate::Committed { sum, holders } if sum.bytes > 0 => Some((*sum, holders)),
+            _ => None,
+        }
+    }
+
+    /// Keeps these in place of any other part that it has. False if it has a whole copy or a writer.
+    pub fn keep_remains(&mut self, remains: Remains<H>) -> bool {
+        let may_keep = !self.sources.holding.is_holder();
+        if may_keep {
+            self.sources.holding.0 = Some(Copy::of_remains(remains));
+        }
+        may_keep
+    }
+
     /// Ends a visit. Returns what the host is to do.
     pub fn effects(&mut self, mut cx: Context<H>) -> impl Iterator<Item = Effect<H>> + use<H> {
         let awaited = self.is_read().then(|| crate::waiting_reads::awaited(&self.parked));
@@ -231,27 +259,32 @@ impl<H: Host> File<H> {
         self.sources.holding.0.iter().any(|copy| !copy.mended.is_empty())
     }
 
-    /// Counts a damaged piece. Gives the copy's sum, if it is a whole one and worth mending.
-    pub fn may_mend(&mut self, blob: &Arc<H::Blob>, start: u64) -> Option<Sum> {
+    /// Counts a damaged piece of a whole copy. Gives its sum, and whether this piece is one too many.
+    pub fn may_mend(&mut self, blob: &Arc<H::Blob>, start: u64) -> Option<(Sum, bool)> {
         let copy = self.sources.holding.0.as_mut().filter(|copy| Arc::ptr_eq(&copy.blob, blob))?;
-        let sum = copy.sum()?;
-        if !copy.mended.contains(&start) {
-            copy.mended.push(start);
-        }
-        (copy.mended.len() <= MAX_MENDED).then_some(sum)
+        let (sum, is_new) = (copy.sum()?, !copy.mended.contains(&start));
+        copy.mended.extend(is_new.then_some(start));
+        Some((sum, is_new && copy.mended.len() == MAX_MENDED + 1))
     }
 
-    /// Deals with a blob that could not be read back from disk.
+    /// Deals with a blob that could not be read back from disk. It stays: the error may pass, and no
+    /// other copy may be left.
     pub fn found_damaged(&mut self, cx: &mut Context<H>, blob: &Arc<H::Blob>) {
         if !self.sources.holding.has(blob) {
             return;
         }
-        tracing::error!("this node's copy of generation {} is damaged on its disk", cx.id);
+        tracing::error!("this node cannot read its copy of generation {} from its disk", cx.id);
         cx.node.damaged.fetch_add(1, Relaxed);
         self.refuse_serves(cx, true, |_, _| true);
         self.sources.holding.decline(cx, false);
+    }
+
+    /// Drops a damaged copy, once another holder has proved its own to be sound.
+    pub fn give_up_damaged(&mut self, cx: &mut Context<H>, blob: &Arc<H::Blob>) {
+        self.found_damaged(cx, blob);
         match &mut self.writer {
-            // The writer may need the rest of it, and its second may have these bytes already.
+            _ if !self.sources.holding.has(blob) => {}
+            // The writer may need the rest of it.
             Some(writer) if self.sources.committed_sum().is_none() => writer.is_damaged = true,
             _ => self.sources.holding.give_up(cx),
         }

@@ -1,14 +1,30 @@
 //! Ending a generation that grows here: its second copy and its commit, or its failure.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use weir_core::{Answer, Failure, Fate, GenId, PROGRESS_EVERY, Refusal, Request, ShardOp, Sum};
+use weir_core::{
+    Answer, Failure, Fate, GenId, Generation, PROGRESS_EVERY, Refusal, Request, ShardOp, Sum,
+};
 use weir_data_io::{Catalog, WriteError};
 
 use super::Writer;
 use crate::{Node, wall_ns};
 
+/// How often a commit that waits for room on a disk tries again.
+const DISK_RETRY: Duration = Duration::from_secs(1);
+
 impl Writer {
+    /// For an `fsync`: its commit is to wait until it is on a disk, if one has room for it.
+    pub fn hurry_to_disk(&self) {
+        self.writing.hurry_to_disk();
+        self.node.0.replacing.note_sync(self.id());
+    }
+
+    /// Its commit is to wait until it is on a disk if `original` is, which may be deleted next.
+    pub fn stand_in_for(&self, original: &Generation) {
+        self.node.0.replacing.add(self.id(), original);
+    }
+
     /// Returns once the bytes so far are on two members. A node that was cut off meanwhile may hear
     /// from its second before it hears that it has been retired, and its files failed.
     pub async fn sync(&self) -> Result<(), WriteError> {
@@ -31,16 +47,25 @@ impl Writer {
     /// catalog knows whether it was committed.
     pub async fn commit(&self, mtime_ns: Option<i64>) -> Result<Sum, Refusal> {
         let generation = self.id();
-        let mut replaced = self.node.0.replacing.take(generation);
-        let began = Instant::now();
+        let duties = self.node.0.replacing.take(generation);
+        let (began, mut has_warned) = (Instant::now(), false);
         loop {
             let (sum, second) = match self.seal().await {
                 Ok(sealed) => sealed,
                 Err(cause) => return Err(self.cannot_seal(cause).await),
             };
             let sealed = Instant::now();
-            if let Some(old) = replaced.take() {
-                self.node.outlast(&old, generation, &[generation.home, second]).await;
+            if !self.node.outlast_all(&duties, generation, &[generation.home, second]).await {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(
+                        "generation {generation} replaces one that is on disk, and waits for a disk to take it"
+                    );
+                }
+                tokio::time::sleep(DISK_RETRY).await;
+                if self.node.0.shell.locate(generation).await.is_none() {
+                    return Err(Refusal::NotFound);
+                }
+                continue;
             }
             match self.log(ShardOp::Commit { generation, sum, second, mtime_ns }).await {
                 Ok(_) => {

@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::{Arc, Weak};
 
 use weir_core::{DirId, GenId, Generation, State};
-use weir_data_io::{Catalog, Gather, ReadError, Reading, Source};
+use weir_data_io::{Gather, ReadError, Reading, Source};
 
 use crate::shell::Tracking;
 use crate::{Node, wall_ns};
@@ -60,7 +60,7 @@ impl Node {
 
     /// Whatever survives of a generation. Its reads end where that does.
     pub fn salvage(&self, generation: &Generation) -> Reading {
-        let holders = generation.holders.clone();
+        let mut holders = generation.holders.clone();
         let source = match generation.state {
             State::Committed(sum) => Source::Committed { sum, holders },
             State::Growing => Source::Failed { holders: vec![generation.id.home] },
@@ -69,8 +69,12 @@ impl Node {
                 if !holders.contains(&generation.id.home)
                     && wall_ns().abs_diff(failure.at_ns) < CLAIMS_LAST_NS =>
             {
-                let others = self.0.shell.candidates();
-                Source::Failed { holders: [&holders[..], &others].concat() }
+                self.roster(|roster| {
+                    let live = roster.members.values().filter(|member| member.is_live());
+                    let others = live.map(|member| member.incarnation);
+                    holders.extend(others.filter(|other| !generation.holders.contains(other)));
+                });
+                Source::Failed { holders }
             }
             State::Failed(_) | State::Freed(_) => Source::Failed { holders },
         };

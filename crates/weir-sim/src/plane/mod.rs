@@ -105,7 +105,7 @@ impl World {
         self.destroy_copy(pid.node, id);
         self.process_mut(pid).map(|own| own.growing.remove(&id));
         self.update(pid, id, |file, cx| {
-            file.blob().cloned().map(|blob| file.found_damaged(cx, &blob))
+            file.blob().cloned().map(|blob| file.give_up_damaged(cx, &blob))
         });
     }
 

@@ -4,6 +4,7 @@ pub mod extents;
 mod gaps;
 mod lifetimes;
 mod read;
+mod remains;
 mod shared;
 mod unindexed;
 mod unread;
@@ -23,6 +24,7 @@ pub use self::read::Slices;
 pub(crate) use self::shared::Shared;
 pub use self::write::Buffer;
 use crate::blob::extents::{Extents, PIECE};
+use crate::disk::index::Vouched;
 use crate::memory::free_list::Pool;
 use crate::{Class, MAX_CALL_BYTES, PAGE_BYTES};
 
@@ -44,6 +46,8 @@ pub(crate) struct State {
     pub prefix: u64,
     /// Set while it is sealed.
     pub crc: Option<u32>,
+    /// Set while it is sealed though it is not whole.
+    pub vouched: Option<Box<Vouched>>,
     /// Memory set aside for the offsets that will probably be written next.
     spares: Vec<Buffer>,
     pub readers: Readers,
@@ -75,6 +79,7 @@ impl Blob {
             len: 0,
             prefix: 0,
             crc: None,
+            vouched: None,
             spares: Vec::new(),
             readers: Readers::default(),
             repair_bytes: 0,
@@ -156,6 +161,13 @@ impl Blob {
     /// A later change undoes this.
     pub fn seal(&self) -> Sum {
         let mut state = self.state.lock();
+        if state.vouched.is_some() {
+            self.unseal(&mut state);
+        }
+        self.seal_locked(&mut state)
+    }
+
+    fn seal_locked(&self, state: &mut State) -> Sum {
         std::mem::take(&mut state.spares).into_iter().for_each(Buffer::give_back);
         let crc = state.crc.unwrap_or_else(|| {
             self.shared.unsealed.fetch_sub(1, Relaxed);
@@ -206,6 +218,7 @@ impl Blob {
     }
 
     fn unseal(&self, state: &mut State) {
+        state.vouched = None;
         if state.crc.take().is_some() {
             self.shared.unsealed.fetch_add(1, Relaxed);
             self.unsave(state);

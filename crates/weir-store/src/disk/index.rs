@@ -19,6 +19,13 @@ pub const INDEX: &str = "index";
 /// An index may have this many records that are out of date, beside one for each copy.
 const SPARE_RECORDS: usize = 4096;
 
+/// What a sealed blob that is no whole copy is good for. See [`weir_data_logic::Remains`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vouched {
+    pub len: u64,
+    pub recency: u64,
+}
+
 /// What is known of the file.
 #[derive(Default)]
 pub struct Index {
@@ -32,6 +39,23 @@ pub struct Index {
 pub enum Record {
     Copy(GenId, Sum, Vec<Located>),
     Gone(GenId),
+    Remains(GenId, Sum, Vec<Located>, Vouched),
+}
+
+/// What the index says of one generation.
+pub struct Found {
+    pub sum: Sum,
+    pub extents: Vec<Located>,
+    pub vouched: Option<Vouched>,
+}
+
+impl Found {
+    pub fn record(self, id: GenId) -> Record {
+        match self.vouched {
+            Some(vouched) => Record::Remains(id, self.sum, self.extents, vouched),
+            None => Record::Copy(id, self.sum, self.extents),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,7 +75,7 @@ impl Index {
         self.copies = self.copies.saturating_sub(copies.len());
         if self.records > 2 * self.copies + SPARE_RECORDS {
             let copies = read_index(File::open(disk.dir.join(INDEX))?)?.into_iter();
-            self.replace(disk, copies.map(|(id, (sum, at))| Record::Copy(id, sum, at)))?;
+            self.replace(disk, copies.map(|(id, found)| found.record(id)))?;
         }
         Ok(())
     }
@@ -96,7 +120,7 @@ pub fn encode(record: &Record) -> io::Result<Vec<u8>> {
     Ok([&(body.len() as u32).to_le_bytes()[..], &crc(&body).to_le_bytes(), &body].concat())
 }
 
-pub fn read_index(file: File) -> io::Result<BTreeMap<GenId, (Sum, Vec<Located>)>> {
+pub fn read_index(file: File) -> io::Result<BTreeMap<GenId, Found>> {
     if !has_header(&file)? {
         // Each record has a checksum of its own.
         tracing::warn!("the spill index's header is damaged");
@@ -111,7 +135,12 @@ pub fn read_index(file: File) -> io::Result<BTreeMap<GenId, (Sum, Vec<Located>)>
         (&mut file).take(u32::from_le_bytes(*len).into()).read_to_end(&mut body)?;
         let is_intact = crc(&body) == u32::from_le_bytes(*expected);
         match postcard::from_bytes(&body).ok().filter(|_| is_intact) {
-            Some(Record::Copy(id, sum, extents)) => drop(copies.insert(id, (sum, extents))),
+            Some(Record::Copy(id, sum, extents)) => {
+                copies.insert(id, Found { sum, extents, vouched: None });
+            }
+            Some(Record::Remains(id, sum, extents, vouched)) => {
+                copies.insert(id, Found { sum, extents, vouched: Some(vouched) });
+            }
             Some(Record::Gone(id)) => drop(copies.remove(&id)),
             None => tracing::warn!("skipping a damaged record in the spill index"),
         }

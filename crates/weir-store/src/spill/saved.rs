@@ -13,7 +13,7 @@ use weir_core::{GenId, Sum};
 
 use crate::blob::Shared;
 use crate::blob::extents::{Extent, PIECE};
-use crate::disk::index::{INDEX, Located, Record, encode, read_index};
+use crate::disk::index::{Found, INDEX, Located, Record, encode, read_index};
 use crate::disk::{Disk, MAX_BATCH_BYTES, Place, Segment, Slot, about, has_header, private};
 use crate::spill::batch::Batch;
 use crate::spill::depth::SPILLERS;
@@ -137,7 +137,8 @@ fn describe(blob: &Blob, segments: &mut HashMap<u64, Arc<Segment>>) -> Option<Re
         }
     }
     blob.set_saved(&mut state);
-    Some(Record::Copy(blob.id(), sum, located))
+    let vouched = state.vouched.as_deref().copied();
+    Some(Found { sum, extents: located, vouched }.record(blob.id()))
 }
 
 /// Finds the saved copies, and clears everything else from the folder.
@@ -152,9 +153,12 @@ pub fn restore(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Blob>>> {
     let segments = open_segments(disk)?;
     let mut slots = BTreeMap::new();
     let mut blobs = Vec::new();
-    for (id, (sum, extents)) in copies.unwrap_or_default() {
+    for (id, Found { sum, extents, vouched }) in copies.unwrap_or_default() {
         match rebuild(shared, id, &extents, &segments, &mut slots, sum) {
-            Some(blob) => blobs.push(blob),
+            Some(blob) => {
+                blob.state.lock().vouched = vouched.map(Box::new);
+                blobs.push(blob);
+            }
             None => tracing::warn!("part of the saved copy of {id} is missing from {:?}", disk.dir),
         }
     }

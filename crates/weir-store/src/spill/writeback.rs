@@ -4,18 +4,25 @@
 //! oldest first, and stay in memory as a cache. A copy that is wholly on disk, for this reason or
 //! because it was spilled, is then added to the index.
 
+use std::io::IoSlice;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use crate::blob::Shared;
+use crate::blob::extents::Extent;
+use crate::disk::Scratch;
 use crate::spill::batch::{self, Batch};
 use crate::spill::saved;
-use crate::{Blob, PIECE_BYTES};
+use crate::{Blob, PAGE_BYTES, PIECE_BYTES};
 
 /// How often the copies are looked over, and the index is added to.
 const EVERY: Duration = Duration::from_secs(1);
+/// How long after the last failed spill the disk is tried again.
+const PROBE_AFTER: Duration = Duration::from_secs(3);
+/// How long a whole copy that is mostly spilled is kept before the rest follows.
+const SPILLED_AFTER_MS: u32 = 3000;
 /// How many copies are looked over at a time, in the order in which they are due.
 const MAX_LOOKS: usize = 1 << 16;
 
@@ -27,6 +34,7 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
             thread::sleep(rest);
             let Some(shared) = shared.upgrade().filter(|it| !it.disk.is_closed()) else { return };
             batch::SCRATCH.release_idle();
+            probe(&shared);
             let is_behind = write_due(&shared);
             if let Err(error) = &is_behind
                 && !has_warned
@@ -40,6 +48,18 @@ pub fn start(shared: &Arc<Shared>) -> io::Result<()> {
     thread::Builder::new().name("weir-writeback".into()).spawn(run).map(drop)
 }
 
+/// After a failed spill nothing more is given to the disk, so something must find that it works again.
+fn probe(shared: &Shared) {
+    static PAGE: Scratch = Scratch::new(PAGE_BYTES);
+    if shared.errands.failure.lock().as_ref().is_some_and(|(at, _)| at.elapsed() >= PROBE_AFTER)
+        && let Ok((segment, start)) = PAGE.with(|page| shared.disk.write(&mut [IoSlice::new(page)]))
+    {
+        drop(segment.slot(start..start + PAGE_BYTES as u64));
+        shared.errands.note(Ok(()));
+        shared.budget.evictor.ring();
+    }
+}
+
 /// Works for about a second. Says whether it had to leave copies that are due and have room.
 fn write_due(shared: &Shared) -> io::Result<bool> {
     let began = Instant::now();
@@ -47,7 +67,9 @@ fn write_due(shared: &Shared) -> io::Result<bool> {
     let due = &waiting[..waiting.partition_point(|(due, _)| *due <= began)];
     // Writers that wait for memory need the disk more.
     let may_go_on = || began.elapsed() < EVERY && !shared.budget.writers_wait_for_memory();
+    let later = waiting[due.len()..].iter().filter_map(|(_, blob)| blob.upgrade());
     let blobs = due.iter().filter_map(|(_, blob)| blob.upgrade());
+    let blobs = blobs.chain(later.filter(|blob| is_mostly_spilled(blob)));
     let written = write(shared, blobs, 0, may_go_on);
     let is_behind = began.elapsed() >= EVERY;
     let blobs = waiting.iter().filter_map(|(_, blob)| blob.upgrade());
@@ -74,6 +96,17 @@ fn is_on_disk(blob: &Blob) -> bool {
     let mut extents = state.extents.pieces().iter().flatten();
     (state.has_spilled || state.extents.pieces().is_empty())
         && extents.all(|extent| extent.disk.is_some())
+}
+
+/// A restart finds nothing of a copy that lacks one piece on disk.
+fn is_mostly_spilled(blob: &Blob) -> bool {
+    let state = blob.state.lock();
+    let extents = || state.extents.pieces().iter().flatten();
+    let surplus =
+        |extent: &Extent| i64::from(extent.len) * if extent.disk.is_some() { 1 } else { -1 };
+    state.has_spilled
+        && blob.shared.now_ms().wrapping_sub(blob.born_ms) >= SPILLED_AFTER_MS
+        && extents().map(surplus).sum::<i64>() > 0
 }
 
 fn is_spilling(blob: &Blob) -> bool {

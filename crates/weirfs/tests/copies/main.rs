@@ -1,6 +1,9 @@
 //! When a copy may go: only once its user has removed the file, or its successor is as safe.
 
+mod damage;
 mod kept;
+mod on_disk;
+mod remains;
 mod stopping;
 
 use serde_json::Value;
@@ -10,6 +13,25 @@ const WEIR: &str = env!("CARGO_BIN_EXE_weir");
 
 fn cluster(nodes: usize, rules: &str) -> Builder {
     Cluster::builder(WEIR, rules).nodes(nodes)
+}
+
+/// Makes `$SCRATCH/data`.
+fn make_data(cluster: &Cluster, bytes: usize) {
+    cluster.shell(0, &format!("head -c {bytes} /dev/urandom > $SCRATCH/data")).succeeds();
+}
+
+/// Leaves every committed file on its holders' disks, and in nobody's memory.
+fn save_all(cluster: &Cluster) {
+    cluster.weir(&["down"]).succeeds();
+    cluster.restart();
+    cluster.wait_healthy();
+}
+
+/// Kills every server that runs at one instant, and starts the cluster again.
+fn crash_all(cluster: &Cluster) {
+    cluster.kill_together(&Vec::from_iter(0..cluster.node_count()));
+    cluster.weir(&["up"]).succeeds();
+    cluster.wait_status("every node", |status| status.nodes.iter().all(|it| it.state == "up"));
 }
 
 /// Like [`Cluster::task`], with `--task id`.

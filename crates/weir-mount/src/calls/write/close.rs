@@ -138,6 +138,10 @@ pub(crate) async fn fsync(call: &Call, handle: &Handle) -> Result<()> {
         }
         Content::Reader(reader) => match reader.try_size() {
             Some(Err(why @ Why::Failed(_))) => Err(why.at(&handle.file.named.path())),
+            Some(Ok(_)) => {
+                let synced = call.fs.node.sync_committed(reader.reading.id());
+                call.wait(&handle.file.named.path(), Awaited::Cluster, synced).await
+            }
             _ => Ok(()),
         },
         Content::Unreadable(why @ Why::Failed(_)) => Err(why.at(&handle.file.named.path())),

@@ -1,0 +1,53 @@
+//! Keeping open files readable while their holders go.
+//!
+//! A file that has a name is repaired, and its readers need only learn where to. One that has lost
+//! its name is known to nobody else, so its reader's node takes a copy for as long as it is open.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use tokio::time::sleep;
+use weir_core::{Fate, GenId, Incarnation, State, Sum};
+use weir_data_logic::Host;
+
+use crate::files::{File, Files};
+
+const RETRY: Duration = Duration::from_secs(1);
+const AT_ONCE: usize = 16;
+
+/// The open files that are known to be on some member, and not on two that are staying.
+pub fn exposed(files: &Arc<Files>) -> Vec<(GenId, Sum, Vec<Incarnation>)> {
+    let staying = files.host.members();
+    let look = |file: Arc<File>| {
+        let (sum, mut holders) =
+            file.look(|it| it.read_from().map(|(sum, by)| (sum, by.to_vec())))?;
+        holders.retain(|&holder| !files.host.is_retired(holder));
+        let is_safe = holders.iter().filter(|holder| staying.contains(holder)).count() >= 2;
+        (!is_safe && !holders.is_empty()).then_some((file.id, sum, holders))
+    };
+    files.awake_files().into_iter().filter_map(look).collect()
+}
+
+pub async fn run(files: Arc<Files>) {
+    let rescue = async |(id, sum, holders): (GenId, Sum, Vec<Incarnation>)| {
+        match files.host.catalog.locate(id).await {
+            Some(found) if found.state == State::Committed(sum) => {
+                let fate = Fate::Committed { sum, holders: found.holders };
+                files.awake(id).inspect(|file| file.update(|file, _| file.settle(fate)));
+            }
+            // After a failure it is still exposed, and is tried again.
+            _ => drop(files.fetch_copy(id, sum, holders).await),
+        }
+    };
+    loop {
+        let open = exposed(&files);
+        if open.is_empty() {
+            // A file may be opened by a view that has yet to show the change.
+            let _ = tokio::time::timeout(RETRY * 5, files.roster_changed.notified()).await;
+        } else {
+            stream::iter(open).for_each_concurrent(AT_ONCE, &rescue).await;
+            sleep(RETRY).await;
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Bytes that must stay readable through broken connections and changes of holders.
+
+use weir_data_io::Source;
+
+use crate::rig::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_push_that_resumes_leaves_the_synced_bytes_as_they_are() {
+    let (rig, mut bytes) = (Rig::new(3).await, noise(3 * MIB));
+    bytes[100..4096].fill(0);
+    let writing = rig.create(0, PLAIN);
+    writing.write(0, &[0; 100]).await.unwrap();
+    writing.write(4096, &bytes[4096..]).await.unwrap();
+    rig.sync_unraced(&writing).await;
+    rig.book.lock().has_no_rivals = true;
+    writing.write(0, &bytes[..100]).await.unwrap();
+    soon(writing.sync()).await.unwrap();
+
+    let second = writing.second().unwrap();
+    let node = usize::from(second.node().0);
+    let received_bytes = rig[node].data.stats().received_bytes;
+    rig[node].tap.cut();
+    until(|| rig[node].data.stats().received_bytes > received_bytes + MIB as u64).await;
+    rig.crash(0);
+    let source = Source::Failed { holders: vec![second] };
+    verify(&rig[node].data.open(writing.id(), PLAIN, source), 0, &bytes).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_deleted_file_that_is_open_outlives_both_holders_in_turn() {
+    let (rig, bytes) = (Rig::new(3).await, noise(8 * MIB));
+    let (id, second) = rig.put(0, &bytes).await;
+    let reader = rig.bystander(second);
+    let reading = rig.open(reader, id);
+    assert!(reading.held().await);
+    rig.book.lock().committed.remove(&id);
+    [0, second].into_iter().for_each(|holder| rig[holder].data.discard(id));
+    for holder in [0, second] {
+        rig.crash(holder);
+        rig.retire(holder);
+        until(|| rig[reader].data.troubles().exposed_files == 0).await;
+    }
+    verify(&reading, 0, &bytes).await.unwrap();
+}

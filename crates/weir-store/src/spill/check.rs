@@ -1,0 +1,37 @@
+//! Checking what a blob has on disk, without taking memory for it.
+
+use crate::blob::extents::PIECE;
+use crate::{Blob, Damaged};
+
+impl Blob {
+    /// Where each piece starts that has bytes on disk.
+    pub fn pieces_on_disk(&self) -> Vec<u64> {
+        let state = self.state.lock();
+        let pieces = state.extents.pieces().iter();
+        let on_disk = pieces.filter(|piece| piece.iter().any(|extent| extent.disk.is_some()));
+        on_disk.map(|piece| piece[0].start / PIECE * PIECE).collect()
+    }
+
+    /// Reads back what is on disk of the piece at `start`, and says how much that was.
+    pub async fn check_piece(&self, start: u64) -> Result<u64, Damaged> {
+        let places: Vec<_> = (self.state.lock().extents.within(start..start + PIECE))
+            .filter_map(|extent| Some((extent.disk.clone()?, extent.len as usize, extent.crc)))
+            .collect();
+        let (reply, outcome) = tokio::sync::oneshot::channel();
+        self.shared.loaders.run(false, move || {
+            let read = |(place, len, crc): &(crate::disk::Place, usize, u32)| {
+                place.read(&mut vec![0; *len], *crc).map(|()| *len as u64)
+            };
+            drop(reply.send(places.iter().map(read).sum()));
+        });
+        outcome.await.unwrap_or_else(|_| Err(Damaged("the store has closed".into())))
+    }
+
+    /// Reads back all that it has on disk.
+    pub async fn check(&self) -> Result<(), Damaged> {
+        for start in self.pieces_on_disk() {
+            self.check_piece(start).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,50 @@
+//! Copies that cannot be read back from disk.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use weir_testkit::{Cluster, wait_until};
+
+use crate::{cluster, holders, make_data, save_all};
+
+/// Inverts a byte in each page of a node's spilled files, or in only the first. Twice undoes it.
+pub fn flip(cluster: &Cluster, node: usize, pages: usize) {
+    let mut paths = cluster.sandbox().files_under(&cluster.data_dir(node).join("spill"));
+    paths.retain(|path| path.extension().is_some_and(|it| it == "segment"));
+    for path in paths {
+        let file = File::options().read(true).write(true).open(&path).unwrap();
+        for at in (4096..fs::metadata(&path).unwrap().len()).step_by(4096).take(pages) {
+            let mut byte = [0];
+            file.read_exact_at(&mut byte, at).unwrap();
+            file.write_all_at(&[!byte[0]], at).unwrap();
+        }
+        file.sync_all().unwrap();
+    }
+}
+
+#[test]
+fn an_error_that_passes_costs_no_copy() {
+    let cluster = cluster(3, "").start();
+    make_data(&cluster, 3_000_000);
+    cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
+    save_all(&cluster);
+    (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
+    for node in holders(&cluster, "f") {
+        cluster.task(node, "r", "cat f > /dev/null").fails_with("Input/output error");
+    }
+    (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
+    (0..3).for_each(|node| drop(cluster.task(node, "r", "cmp f $SCRATCH/data").succeeds()));
+}
+
+#[test]
+fn damage_that_nobody_reads_is_found_and_mended() {
+    let cluster = cluster(4, "").start();
+    make_data(&cluster, 400_000);
+    cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
+    save_all(&cluster);
+    let [damaged, other] = holders(&cluster, "f")[..] else { panic!("not two holders") };
+    flip(&cluster, damaged, 1);
+    wait_until("a copy to be mended", || cluster.logs().contains("mended generation"));
+    cluster.wipe(other);
+    cluster.task(damaged, "r", "cmp f $SCRATCH/data").succeeds();
+}

@@ -1,0 +1,106 @@
+//! What was whole on a disk survives a crash of every node, wherever it has moved and whatever has replaced it.
+
+use weir_testkit::{Cluster, wait_until};
+
+use crate::{cluster, crash_all, holders, make_data, save_all};
+
+fn with_saved_file(builder: weir_testkit::Builder) -> Cluster {
+    let cluster = builder.start();
+    make_data(&cluster, 300_000);
+    cluster.task(0, "make", "cp $SCRATCH/data f").succeeds();
+    save_all(&cluster);
+    cluster
+}
+
+/// A node that was no holder, and so is still in the cluster.
+fn drain_holders(cluster: &Cluster, before: impl Fn(usize)) -> usize {
+    let drained = holders(cluster, "f");
+    for &node in &drained {
+        before(node);
+        cluster.weir(&["drain", cluster.name(node)]).succeeds();
+    }
+    (0..cluster.node_count()).find(|node| !drained.contains(node)).unwrap()
+}
+
+#[test]
+fn a_drained_node_leaves_its_files_on_other_disks() {
+    let cluster = with_saved_file(cluster(5, ""));
+    let reader = drain_holders(&cluster, |_| ());
+    crash_all(&cluster);
+    cluster.task(reader, "r", "cmp f $SCRATCH/data").succeeds();
+}
+
+#[test]
+fn so_does_one_that_is_drained_while_it_is_dead() {
+    let cluster = with_saved_file(cluster(5, ""));
+    let reader = drain_holders(&cluster, |node| cluster.kill(node));
+    crash_all(&cluster);
+    cluster.task(reader, "r", "cmp f $SCRATCH/data").succeeds();
+}
+
+#[test]
+fn two_drains_at_once_both_end() {
+    let cluster = cluster(7, "").start();
+    for node in [5, 6] {
+        let line = format!(
+            "for d in {node}-{{1..4}}; do mkdir $d; for f in {{1..60}}; do echo x > $d/$f; done; done"
+        );
+        cluster.task(node, "w", &line).succeeds();
+    }
+    let drains = [5, 6].map(|node| cluster.spawn_weir(&["drain", cluster.name(node)]));
+    drains.into_iter().for_each(|drain| drop(drain.succeeds()));
+    assert_eq!(cluster.task(0, "r", "cat */* | wc -l").succeeds(), "480\n");
+}
+
+#[test]
+fn a_rewrite_goes_beyond_the_allowance_to_replace_a_file_on_disk() {
+    let cluster = with_saved_file(cluster(3, "").spill("0"));
+    cluster.task(0, "w", "seq 1000000 > f").succeeds();
+    crash_all(&cluster);
+    cluster.task(1, "r", "cmp f <(seq 1000000)").succeeds();
+}
+
+#[test]
+fn another_tasks_file_that_is_renamed_over_one_on_disk_goes_to_disk() {
+    let cluster = with_saved_file(cluster(3, "[[files]]\npath = 'f'\ncommit = 'exit'"));
+    cluster.task(0, "w", "seq 100000 > draft").succeeds();
+    cluster.task(0, "w", "mv draft f").succeeds();
+    crash_all(&cluster);
+    cluster.task(1, "r", "cmp f <(seq 100000)").succeeds();
+}
+
+#[test]
+fn a_file_that_was_synced_is_on_disk_once_it_is_committed() {
+    let cluster = cluster(3, "").start();
+    cluster.task(0, "w", "seq 100000 | dd of=f conv=fsync status=none").succeeds();
+    crash_all(&cluster);
+    cluster.task(1, "r", "cmp f <(seq 100000)").succeeds();
+}
+
+#[test]
+fn files_that_are_mostly_spilled_are_finished() {
+    let cluster = cluster(3, "").memory("32MiB").start();
+    cluster.task(0, "w", "for i in {1..12}; do head -c 10M /dev/zero > f$i; done").succeeds();
+    // Each file's record names its 20 pieces. Otherwise they come a minute after the commits.
+    let index = cluster.data_dir(0).join("spill/index");
+    let is_indexed = || index.metadata().is_ok_and(|index| index.len() > 8 * 20 * 16);
+    let in_time =
+        weir_testkit::poll(std::time::Duration::from_secs(45), || is_indexed().then_some(()));
+    assert!(in_time.is_some(), "fewer than 8 files are in the index");
+    crash_all(&cluster);
+    cluster.task(0, "r", "for i in {1..4}; do cmp f$i <(head -c 10M /dev/zero); done").succeeds();
+}
+
+#[test]
+fn a_disk_that_refused_a_spill_is_used_again() {
+    let cluster = cluster(3, "").start();
+    let spill = cluster.data_dir(0).join("spill");
+    // The next segments' names are taken, so spills fail while there seems to be room.
+    let names = format!("{}/{{00000000..00001999}}.segment", spill.display());
+    cluster.shell(0, &format!("touch {names}")).succeeds();
+    let has_problem = || cluster.status().more["problems"].to_string().contains("segment");
+    cluster.task(0, "w", "head -c 53M /dev/zero > big").succeeds();
+    wait_until("a spill to fail", has_problem);
+    cluster.shell(0, &format!("rm big {names}")).succeeds();
+    wait_until("the disk to be trusted again", || !has_problem());
+}

@@ -1,0 +1,108 @@
+//! The synced bytes of failed files, and `weir accept`.
+
+use weir_testkit::{Cluster, wait_for, wait_until};
+
+use crate::damage::flip;
+use crate::{cluster, holders, make_data};
+
+/// Has node 0 sync `$SCRATCH/data` as `f` and die. Returns the node that has the bytes.
+fn sync_and_die(cluster: &Cluster) -> usize {
+    make_data(cluster, 3_000_000);
+    let line = "exec 3> f; cat $SCRATCH/data >&3; sync f; echo synced; read -r";
+    cluster.task(0, "w", line).wait_for_output("synced");
+    cluster.kill(0);
+    cluster.wait_state(1, "f", "failed");
+    wait_for("a claim", || holders(cluster, "f").pop().filter(|_| is_salvaged(cluster)))
+}
+
+fn is_salvaged(cluster: &Cluster) -> bool {
+    let mut compare = cluster.command("bash");
+    compare.args(["-c", "$WEIR salvage f - | cmp - $SCRATCH/data"]);
+    cluster.spawn(compare).wait().status.success()
+}
+
+#[test]
+fn synced_bytes_come_back_after_down_and_up() {
+    let cluster = cluster(4, "").start();
+    sync_and_die(&cluster);
+    for _ in 0..2 {
+        cluster.weir(&["down"]).succeeds();
+        cluster.restart();
+        assert!(is_salvaged(&cluster));
+    }
+    cluster.weir(&["accept", "f"]).succeeds();
+    cluster.task(0, "r", "cmp f $SCRATCH/data").succeeds();
+}
+
+#[test]
+fn a_drained_node_passes_its_synced_bytes_on() {
+    let cluster = cluster(5, "").start();
+    let holder = sync_and_die(&cluster);
+    cluster.weir(&["drain", cluster.name(holder)]).succeeds();
+    assert!(is_salvaged(&cluster));
+}
+
+#[test]
+fn accept_waits_for_a_node_that_may_have_the_bytes() {
+    let cluster = cluster(5, "").start();
+    sync_and_die(&cluster);
+    let away = holders(&cluster, "f");
+    away.iter().for_each(|&node| cluster.stop(node));
+    wait_until("its holders to be retired", || holders(&cluster, "f").is_empty());
+    cluster.spawn_weir(&["accept", "f"]).fails_with("may have more of these files");
+    cluster.restart();
+    cluster.wait_healthy();
+    cluster.weir(&["accept", "f"]).succeeds();
+    cluster.task(1, "r", "cmp f $SCRATCH/data").succeeds();
+}
+
+#[test]
+fn accept_takes_no_claim_for_the_best_while_a_node_is_paused() {
+    let cluster = cluster(5, "").start();
+    let holder = sync_and_die(&cluster);
+    let other = (1..5).find(|&node| node != holder).unwrap();
+    cluster.pause(other);
+    cluster.spawn_weir(&["accept", "f"]).fails_with("may have more of these files");
+    cluster.resume(other);
+    assert_eq!(cluster.state(holder, "f").as_deref(), Some("failed"));
+}
+
+#[test]
+fn accept_ends_at_the_last_byte_that_was_written() {
+    let cluster = cluster(3, "[[files]]\npath = 'f'\ncommit = { bytes = 1000000 }").start();
+    cluster.task(0, "w", "exec 3> f; fallocate -l 1000000 f; printf abc >&3; kill -9 $$").fails();
+    cluster.weir(&["accept", "f"]).succeeds();
+    assert_eq!(cluster.task(1, "r", "wc -c < f").succeeds(), "3\n");
+}
+
+#[test]
+fn accept_leaves_holes_as_they_are() {
+    let cluster = cluster(3, "").start();
+    let write =
+        "echo start > f; echo end | dd of=f bs=1G seek=100 conv=notrunc status=none; exit 1";
+    cluster.task(0, "w", write).fails();
+    cluster.weir(&["accept", "f"]).succeeds();
+    let read = "head -c 6 f; tail -c 4 f; stat -c %s f";
+    assert_eq!(cluster.task(1, "r", read).succeeds(), "start\nend\n107374182404\n");
+}
+
+#[test]
+fn an_accept_that_is_interrupted_leaves_nothing_growing() {
+    // The copy cannot be finished, for want of room.
+    let cluster = cluster(3, "").spill("0").start();
+    cluster.task(0, "w", "head -c 40M /dev/zero > f; exit 1").fails();
+    let accept = cluster.spawn_weir(&["accept", "f"]);
+    cluster.wait_status("a copy to grow", |status| status.files.growing == 1);
+    accept.signal(weir_testkit::Signal::TERM);
+    accept.fails();
+    cluster.wait_status("it to go", |status| status.files.growing == 0 && status.files.failed == 1);
+}
+
+#[test]
+fn salvage_turns_to_the_second_if_the_home_cannot_read_its_copy() {
+    let cluster = cluster(3, "").memory("32MiB").start();
+    make_data(&cluster, 60_000_000);
+    cluster.task(0, "w", "exec 3> f; cat $SCRATCH/data >&3; sync f; kill -9 $$").fails();
+    flip(&cluster, 0, 1);
+    assert!(is_salvaged(&cluster));
+}
