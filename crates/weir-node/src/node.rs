@@ -133,6 +133,7 @@ impl Node {
 
     /// Puts this node's copies and its part of the catalog on disk, and goes on serving.
     pub async fn persist_all(&self) -> io::Result<()> {
+        self.0.data.seal_remains();
         let copies = self.unless_hung(self.0.store.persist_all()).await;
         *self.0.repairs_from.lock() = Instant::now() + STOPPING_FOR;
         match copies {

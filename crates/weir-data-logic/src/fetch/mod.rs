@@ -326,6 +326,11 @@ impl<H: Host> Fetch<H> {
 
     /// Returns false if there is nobody left to ask, for now.
     pub fn tend(&mut self, cx: &mut Context<H>, needs: &Needs) -> bool {
+        // A search is timed from when a read began to wait, and not from a fault before that.
+        if needs.has_parked && !std::mem::replace(&mut self.search.is_awaited, true) {
+            self.search.since = self.search.since.map(|_| cx.now);
+        }
+        self.search.is_awaited = needs.has_parked;
         if self.upstream.as_ref().is_some_and(|upstream| self.must_leave(cx, upstream, needs)) {
             self.fail(cx, Fault::Unreachable);
         }

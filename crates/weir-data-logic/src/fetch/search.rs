@@ -18,6 +18,8 @@ const UNREACHABLE_TIMEOUTS: u32 = 6;
 pub struct Search {
     /// Since when no bytes have come.
     pub since: Option<Duration>,
+    /// Whether a read was waiting when it was last tended.
+    pub is_awaited: bool,
     pub saw_damage: bool,
     /// The holders that have failed in this round, which ends when there is nobody left to ask.
     tried: Vec<(Incarnation, Fault)>,

@@ -34,6 +34,10 @@ pub enum Ask {
     Ready,
     /// `()`, once this server's committed files are on its disk.
     Persist,
+    /// `(u64, Option<Name>)`: how many of its copies are still needed, and one of them.
+    HandOver,
+    /// `()`, once the copies that repair has brought it are on its disk.
+    SaveRepairs,
     /// `()`, once no new program can reach the mount.
     Unmount,
     /// `()`, just before the server ends.
@@ -65,7 +69,7 @@ pub enum Ask {
     /// `Vec<FailedTask>`: the next few whose numbers are above this.
     FailedTasks { after: u64 },
     /// `Vec<Result<u64, String>>`: each file's size, now that it is committed as cut short.
-    Accept(Vec<Name>),
+    Accept { paths: Vec<Name>, force: bool },
     /// `Vec<Option<u64>>`: how much survives of each failed generation, if a holder says so in time.
     Survivors(Vec<Generation>),
     /// `()`, once this server has compiled these rules, which it keeps until the caller hangs up.
@@ -105,6 +109,8 @@ pub struct Vitals {
     pub second_lacks_room: bool,
     /// It is refusing repairs for want of room.
     pub repair_lacks_room: bool,
+    /// How many files are open here that one more loss could take from their readers.
+    pub exposed_files: u64,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -92,7 +92,12 @@ impl Survey {
             seen.is_some_and(|seen| matches!(seen.state, NodeState::Up | NodeState::Draining))
         };
         let under_replicated = self.overview.as_ref().map_or(1, |it| it.under_replicated(is_well));
-        FileCounts { under_replicated, ..files }
+        FileCounts { under_replicated: under_replicated.max(self.exposed_files()), ..files }
+    }
+
+    /// The open files that one more loss could take from their readers. Some may have no name.
+    pub fn exposed_files(&self) -> u64 {
+        self.answering().map(|(_, vitals)| vitals.exposed_files).sum()
     }
 
     pub fn may_hide_unsaved(&self) -> bool {

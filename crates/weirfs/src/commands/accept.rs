@@ -1,6 +1,6 @@
 //! `weir accept`: going on with what survives of files that cannot be written again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -22,6 +22,9 @@ pub struct Args {
     /// Failed files, or directories with failed files anywhere below them
     #[arg(value_name = "PATH", required = true)]
     paths: Vec<PathBuf>,
+    /// Go on without the nodes that are away, and give up whatever they have of these files
+    #[arg(long)]
+    force: bool,
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
@@ -29,6 +32,9 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let tops = args.paths.iter().map(|path| paths::inside(&client.cluster, path));
     let node = client.serving_node().await?;
     let failed = settled_failures(&client, node, &tops.collect::<Result<Vec<_>>>()?).await?;
+    if !args.force {
+        check_away(&client, &failed).await?;
+    }
     // Each is copied on a node that has it.
     let mut by_node = BTreeMap::<NodeId, Vec<Name>>::new();
     for (path, file) in failed {
@@ -39,7 +45,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         .iter()
         .flat_map(|(&node, paths)| paths.chunks(FILES_IN_ONE_ASK).map(move |paths| (node, paths)));
     let ask = async |(node, paths): (NodeId, &[Name])| {
-        let ask = Ask::Accept(paths.to_vec());
+        let ask = Ask::Accept { paths: paths.to_vec(), force: args.force };
         let answers = client.while_alive(node, client.ask(node, &ask)).await;
         let answers = answers.unwrap_or_else(|error| vec![Err(format!("{error:#}")); paths.len()]);
         paths.iter().cloned().zip(answers).collect::<Vec<(_, Result<u64, String>)>>()
@@ -83,11 +89,6 @@ async fn settled_failures(
         if unclaimed == 0 {
             return Ok(failed);
         }
-        let silent = silent_members(client).await;
-        ensure!(
-            silent.is_empty(),
-            "nothing is accepted yet: {silent} may have more of these files, and must first answer or be lost"
-        );
         if unclaimed >= std::mem::replace(&mut unclaimed_before, unclaimed) {
             return Ok(failed);
         }
@@ -95,13 +96,24 @@ async fn settled_failures(
     }
 }
 
-/// The nodes that cannot claim their copies now, and soon may.
-async fn silent_members(client: &Client) -> String {
-    let is_silent = |node: &&Seen| match node.state {
-        NodeState::Joining => true,
-        NodeState::Unreachable => node.member.as_ref().is_none_or(|member| member.is_live()),
-        _ => false,
+/// Synced bytes are on a file's home and on one other node, which may be any. So one that has lost its
+/// home needs the word of every other.
+async fn check_away(client: &Client, failed: &BTreeMap<Name, File>) -> Result<()> {
+    let homeless = failed.values().map(|file| &file.current);
+    let homeless = homeless.filter(|it| !it.holders.contains(&it.id.home));
+    let homes = BTreeSet::from_iter(homeless.map(|it| it.id.home.node()));
+    if homes.is_empty() {
+        return Ok(());
+    }
+    let is_away = |node: &&Seen| {
+        !matches!(node.state, NodeState::Up | NodeState::Draining)
+            && homes.iter().any(|&home| home != node.spec.id)
     };
     let survey = Survey::take(client).await;
-    text::some_of(survey.nodes.iter().filter(is_silent).map(|node| &node.spec.name))
+    let away = text::some_of(survey.nodes.iter().filter(is_away).map(|node| &node.spec.name));
+    ensure!(
+        away.is_empty(),
+        "nothing is accepted yet: {away} may have more of these files; bring them back, or give that up with --force"
+    );
+    Ok(())
 }

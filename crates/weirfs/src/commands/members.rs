@@ -3,9 +3,10 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use tokio::time::{Instant, sleep};
-use weir_core::RootOp;
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
+use tokio::time::{Instant, sleep, timeout};
+use weir_core::{Name, RootOp};
 use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, NodeState, Seen, Survey};
@@ -14,6 +15,10 @@ use crate::folder::{self, LEAST_NODES, Place};
 use crate::launch::local::{self, Process};
 use crate::launch::ports::Ports;
 use crate::{data_dir, host, launch, text};
+
+const RETRY: Duration = Duration::from_millis(200);
+/// How long a node that has been removed is given to empty its disk.
+const DISMISS_LIMIT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct AddArgs {
@@ -27,7 +32,7 @@ pub struct DrainArgs {
     /// The node to take out
     #[arg(value_name = "NAME")]
     node: String,
-    /// Do not wait for its tasks, which fail, or for lost files that its disk may hold
+    /// Do not wait for its tasks, which fail, and give up what no other node can be shown to have
     #[arg(long)]
     force: bool,
 }
@@ -93,6 +98,7 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
     let obstacle = |survey: &Survey, seen: &Seen| {
         Ok(work_left(seen).filter(|_| !force).or(copies_left(survey, seen, force)?))
     };
+    hand_over(&client, node, force).await?;
     // No `weir up` may start it again until it is out of the folder. One may have, just before.
     let _lock = loop {
         // A node that does not answer has no mount to close.
@@ -114,6 +120,50 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
     cluster.save()?;
     println!("{name} is drained and out of the cluster.");
     Ok(())
+}
+
+/// The catalog's counts do not say what is on a disk, or what is left of failed files. So the node
+/// itself makes sure of each copy. If it cannot, the others save what may have taken a copy's place.
+async fn hand_over(client: &Client, node: &NodeSpec, force: bool) -> Result<()> {
+    let (mut fewest, mut since) = (u64::MAX, Instant::now());
+    loop {
+        let survey = Survey::take(client).await;
+        let seen = survey.nodes.iter().find(|seen| seen.spec.id == node.id);
+        let obstacle = match seen.map(|seen| seen.state) {
+            Some(NodeState::Up | NodeState::Draining) => {
+                let left = client.while_alive(node.id, client.ask(node.id, &Ask::HandOver)).await;
+                left.and_then(|(count, path): (u64, Option<Name>)| {
+                    if count < fewest {
+                        (fewest, since) = (count, Instant::now());
+                    }
+                    let such = path.map(|path| format!(", such as {path},")).unwrap_or_default();
+                    let files = text::count(count, "file");
+                    ensure!(
+                        count == 0,
+                        "no other node has been shown to keep {files}{such} as safely"
+                    );
+                    Ok(())
+                })
+            }
+            _ => save_repairs(client, &survey, node).await,
+        };
+        match obstacle {
+            Err(_) if since.elapsed() < 2 * client.catalog_limit() => sleep(RETRY).await,
+            Err(error) if !force => {
+                bail!("{error:#}. Nothing was deleted: run this again, or add --force")
+            }
+            _ => return Ok(()),
+        }
+    }
+}
+
+async fn save_repairs(client: &Client, survey: &Survey, but: &NodeSpec) -> Result<()> {
+    let save = async |(node, _): (&NodeSpec, _)| {
+        let saved = client.while_alive(node.id, client.ask::<()>(node.id, &Ask::SaveRepairs)).await;
+        saved.with_context(|| format!("{} cannot save the copies that it was given", node.name))
+    };
+    let others = survey.answering().filter(|(node, _)| node.id != but.id);
+    try_join_all(others.map(save)).await.map(drop)
 }
 
 /// Takes `node` off the roster, if it is there.
@@ -174,13 +224,15 @@ fn copies_left(survey: &Survey, node: &Seen, force: bool) -> Result<Option<Strin
         "{} lost, and a copy may be on this node's disk; start it or delete them, or add --force",
         text::count(files.lost, "file")
     );
+    // A shard that has not heard of the drain counts nothing as short of a copy.
+    let copies = overview.answered().flat_map(|shard| &shard.copies);
+    let listed = copies.filter(|(holder, _)| holder.node() == node.spec.id).map(|it| it.1).sum();
     Ok(if node.state == NodeState::Up {
         Some("the drain to begin".into())
-    } else if files.under_replicated > files.lost {
-        Some(format!(
-            "{} to be copied to other nodes",
-            text::count(files.under_replicated - files.lost, "file")
-        ))
+    } else if let short @ 1.. =
+        (files.under_replicated - files.lost).max(listed).max(survey.exposed_files())
+    {
+        Some(format!("{} to be copied to other nodes", text::count(short, "file")))
     } else {
         overview
             .seats
@@ -194,8 +246,12 @@ fn copies_left(survey: &Survey, node: &Seen, force: bool) -> Result<Option<Strin
 /// Stops a node that has been removed, and empties its disk.
 async fn dismiss(client: &Client, node: &NodeSpec) -> Result<()> {
     let process = Process::of(node);
-    let stopped =
-        client.while_alive(node.id, client.ask::<()>(node.id, &Ask::Stop { discard: true })).await;
+    let stop = client.while_alive(node.id, client.ask::<()>(node.id, &Ask::Stop { discard: true }));
+    let Ok(stopped) = timeout(DISMISS_LIMIT, stop).await else {
+        let (name, data_dir) = (&node.name, text::path(&node.data_dir));
+        eprintln!("weir: {name}'s disk does not answer; stop its server, and delete {data_dir}");
+        return Ok(());
+    };
     if let Some(process) = process {
         process.end(Duration::from_secs(3)).await?;
     }

@@ -9,8 +9,10 @@ use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::time::timeout;
-use weir_core::{Author, Generation, Kind, Name, Over, Refusal, Request, Shape, ShardOp, State};
-use weir_node::Writer;
+use weir_core::{
+    Author, DirId, Generation, Kind, Name, Over, Refusal, Request, Shape, ShardOp, State,
+};
+use weir_node::{Node, Reading, Writer};
 
 use super::Server;
 
@@ -28,20 +30,26 @@ impl Server {
     }
 
     /// Each file's size, or why it is still failed.
-    pub(super) async fn accept(&self, paths: Vec<Name>) -> Vec<Result<u64, String>> {
+    pub(super) async fn accept(&self, paths: Vec<Name>, force: bool) -> Vec<Result<u64, String>> {
         let each = |path: Name| async move {
-            self.accept_one(&path).await.map_err(|error| format!("{error:#}"))
+            self.accept_one(&path, force).await.map_err(|error| format!("{error:#}"))
         };
         stream::iter(paths).map(each).buffered(FILES_AT_ONCE).collect().await
     }
 
-    async fn accept_one(&self, path: &Name) -> Result<u64> {
+    async fn accept_one(&self, path: &Name, force: bool) -> Result<u64> {
         let (dir, entry) = self.node.resolve(path, true).await?;
         let Kind::File(file) = entry.kind else { bail!("it is not a file") };
         ensure!(matches!(file.current.state, State::Failed(_)), "it has been written again");
         ensure!(
             file.previous.is_none(),
             "that would destroy its last committed version; `weir salvage --restore` puts that back"
+        );
+        let from = self.node.salvage(&file.current);
+        let survivor = from.survivor().await?;
+        ensure!(
+            survivor.is_certain || force,
+            "a node that may have more of it is silent, or cannot read its copy; try again, or add --force"
         );
         let name = Name::from(format!("{TEMPORARY}{}", file.current.id).as_str());
         let (shape, author) = (Shape::default(), Some(Author::Remains(file.current.id)));
@@ -50,27 +58,59 @@ impl Server {
         let created =
             self.node.create(dir, name.clone(), shape, entry.meta, over, None, rank, author);
         let (writer, _) = created.await?;
-        let copied = self.copy_remains(&file.current, &writer).await;
-        if let Err(error) = &copied {
-            // Only a node that has been retired is refused, and the next `weir accept` takes the name over.
-            drop(writer.fail(error.to_string()).await);
-            drop(self.node.call(Request::Shard(dir.shard(), ShardOp::Unlink { dir, name })).await);
+        let mut draft = Draft { node: self.node.clone(), dir, name, writer: Some(writer.clone()) };
+        let copied = copy_remains(&from, survivor.bytes, &writer).await;
+        match &copied {
+            Ok(_) => draft.writer = None,
+            Err(error) => draft.remove(error.to_string()).await,
         }
         copied
     }
+}
 
-    async fn copy_remains(&self, failed: &Generation, to: &Writer) -> Result<u64> {
-        let (from, mut offset) = (self.node.salvage(failed), 0);
-        while !failed.holders.is_empty()
-            && let piece = from.read_vec(offset, PIECE_BYTES, false).await?
-            && !piece.is_empty()
-        {
-            to.write(offset, &piece).await?;
-            offset += piece.len() as u64;
+/// A copy under its temporary name. If the command leaves, it must not grow for ever.
+struct Draft {
+    node: Node,
+    dir: DirId,
+    name: Name,
+    writer: Option<Writer>,
+}
+
+impl Draft {
+    fn remove(&mut self, cause: String) -> impl Future<Output = ()> + use<> {
+        let (node, dir, name, writer) =
+            (self.node.clone(), self.dir, self.name.clone(), self.writer.take());
+        async move {
+            let Some(writer) = writer else { return };
+            // These are refused if it has been committed. If this node has been retired, the next
+            // `weir accept` takes the name over.
+            drop(writer.fail(cause).await);
+            let undo = ShardOp::Undo { dir, name, failed: writer.id() };
+            drop(node.call(Request::Shard(dir.shard(), undo)).await);
         }
-        match to.commit(None).await {
-            Err(Refusal::Changed) => bail!("it was deleted or written again meanwhile"),
-            committed => Ok(committed?.bytes),
-        }
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let removal = self.remove("`weir accept` was interrupted".into());
+        self.node.runtime().spawn(removal);
+    }
+}
+
+/// Holes stay holes.
+async fn copy_remains(from: &Reading, bytes: u64, to: &Writer) -> Result<u64> {
+    let mut offset = 0;
+    while offset < bytes {
+        offset = from.hole_end(offset).await.min(bytes);
+        let piece = from.read_vec(offset, PIECE_BYTES, false).await?;
+        ensure!(!piece.is_empty() || offset >= bytes, "its holder has lost a part of it");
+        to.write(offset, &piece).await?;
+        offset += piece.len() as u64;
+    }
+    to.truncate(offset).await?;
+    match to.commit(None).await {
+        Err(Refusal::Changed) => bail!("it was deleted or written again meanwhile"),
+        committed => Ok(committed?.bytes),
     }
 }

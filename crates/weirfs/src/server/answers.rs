@@ -70,7 +70,10 @@ impl Server {
                 return reply.send(&self.failed_tasks(after).await?).await;
             }
             Ask::Survivors(failed) => return reply.send(&self.survivors(&failed).await).await,
-            Ask::Accept(paths) => return reply.send(&self.accept(paths).await).await,
+            Ask::Accept { paths, force } => {
+                return reply.send(&self.accept(paths, force).await).await;
+            }
+            Ask::HandOver => return reply.send(&self.node.hand_over().await).await,
             Ask::Restore(path) => return reply.send(&self.restore(&path).await?).await,
             Ask::Remove { path, recursive } => {
                 return reply.send(&self.remove(&path, recursive).await?).await;
@@ -79,6 +82,7 @@ impl Server {
             Ask::GiveUp(node) => self.node.give_up(node),
             Ask::Ready => self.ready().await?,
             Ask::Persist => self.node.persist_all().await?,
+            Ask::SaveRepairs => self.node.save_repairs().await?,
             Ask::Unmount => self.unmount().await?,
             Ask::Stop { discard } => self.stop(discard).await?,
             Ask::Change(change) => self.change(change).await?,

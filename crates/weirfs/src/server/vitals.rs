@@ -80,6 +80,7 @@ impl Server {
             slow: troubles.slow,
             second_lacks_room: troubles.second_lacks_room,
             repair_lacks_room: troubles.repair_lacks_room,
+            exposed_files: troubles.exposed_files,
             cut_links: self.node.cut_links(),
         }
     }

@@ -27,8 +27,10 @@ fn an_error_that_passes_costs_no_copy() {
     let cluster = cluster(3, "").start();
     make_data(&cluster, 3_000_000);
     cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
-    save_all(&cluster);
+    cluster.weir(&["down"]).succeeds();
     (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
+    cluster.restart();
+    cluster.wait_healthy();
     for node in holders(&cluster, "f") {
         cluster.task(node, "r", "cat f > /dev/null").fails_with("Input/output error");
     }

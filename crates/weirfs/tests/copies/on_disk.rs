@@ -104,3 +104,12 @@ fn a_disk_that_refused_a_spill_is_used_again() {
     cluster.shell(0, &format!("rm big {names}")).succeeds();
     wait_until("the disk to be trusted again", || !has_problem());
 }
+
+#[test]
+fn a_committed_file_that_is_synced_goes_to_disk() {
+    let cluster = cluster(3, "").start();
+    cluster.task(0, "w", "seq 100000 > f").succeeds();
+    cluster.task(2, "r", "sync f").succeeds();
+    crash_all(&cluster);
+    cluster.task(1, "r", "cmp f <(seq 100000)").succeeds();
+}

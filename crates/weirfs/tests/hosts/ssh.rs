@@ -23,6 +23,21 @@ fn task(site: &Site, host: &str, step: &str, line: &str) -> Running {
 }
 
 #[test]
+fn down_lets_servers_that_refuse_it_save_their_files() {
+    let site = site(3, "h1\nh2\nh3\n");
+    on(&site, LOGIN, UP).succeeds();
+    task(&site, "h1", "w", "seq 100000 > f").succeeds();
+    let refuse = "nft 'add table ip f; add chain ip f in { type filter hook input priority 0; }
+        add rule ip f in ip saddr 198.18.0.100 tcp dport 7744 reject'";
+    site.hosts().for_each(|host| drop(site.on(host, refuse).succeeds()));
+    assert_says(&on(&site, LOGIN, "weir down").fails(), &["confirmed no save"]);
+    site.wait_until_nothing_remains(&["h1", "h2", "h3"]);
+    site.hosts().for_each(|host| drop(site.on(host, "nft flush ruleset").succeeds()));
+    on(&site, LOGIN, "weir up").succeeds();
+    task(&site, "h2", "r", "cmp f <(seq 100000)").succeeds();
+}
+
+#[test]
 fn a_night_goes_on_through_a_crash_and_the_loss_of_a_host() {
     let site = site(4, "# tonight\nh1 slots=4\nh2\nh2\n\nlast=h4:7000\nh3 # spare\n");
     site.write(
