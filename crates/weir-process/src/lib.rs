@@ -15,6 +15,7 @@ pub mod submissions;
 pub mod syscall;
 pub mod tag;
 pub mod takers;
+pub mod unwinding;
 pub mod uring;
 
 use std::fs::File;
