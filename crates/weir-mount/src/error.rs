@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use awaiting::Why::{LeftOut, NeverWritten, NoSuchPart, StepTroubled, Undecided, WaitLimit};
+use awaiting::Why::{
+    LeftOut, NeverWritten, NoLongerRuled, NoSuchPart, StepTroubled, Undecided, WaitLimit,
+};
 use parking_lot::Mutex;
 use weir_core::{Name, Refusal};
 use weir_node::awaiting::{self, Unmet};
@@ -146,7 +148,7 @@ impl Why {
         match self {
             Self::Plain(_)
             | Self::Output(_)
-            | Self::Unmet(NeverWritten(_) | LeftOut | NoSuchPart(_))
+            | Self::Unmet(NeverWritten(_) | LeftOut | NoSuchPart(_) | NoLongerRuled)
             | Self::Unsupported(_)
             | Self::Crowded
             | Self::NoRoom
@@ -186,7 +188,7 @@ impl Why {
             Self::Output(why) => why.errno(),
             Self::Interrupted => libc::EINTR,
             Self::Freed => libc::ENODATA,
-            Self::Unmet(NeverWritten(_) | LeftOut | NoSuchPart(_)) => libc::ENOENT,
+            Self::Unmet(NeverWritten(_) | LeftOut | NoSuchPart(_) | NoLongerRuled) => libc::ENOENT,
             Self::Unmet(StepTroubled(_) | WaitLimit(_) | Undecided) => libc::ETIMEDOUT,
             Self::Stale(_) | Self::Outdated => libc::ESTALE,
             Self::Remnant => libc::ENOTCONN,

@@ -34,9 +34,18 @@ struct Covered {
 
 impl Coverage {
     pub fn read(&self, start: u64, end: u64) {
+        self.cover(start, end, SLACK_BYTES);
+    }
+
+    /// For a page of which the program may have read one byte. The next must be touched too.
+    pub fn touched(&self, start: u64, end: u64) {
+        self.cover(start, end, 0);
+    }
+
+    fn cover(&self, start: u64, end: u64, slack: u64) {
         let ranges = &mut self.0.lock().ranges;
         if start < end && (ranges.len() < RANGES_REMEMBERED || ranges.contains(&start)) {
-            ranges.insert(start..end.saturating_add(SLACK_BYTES));
+            ranges.insert(start..end.saturating_add(slack));
         }
     }
 

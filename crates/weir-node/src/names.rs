@@ -227,6 +227,15 @@ impl Node {
         &self,
         work: impl Future<Output = Result<T, Refusal>> + Send + 'static,
     ) -> Result<T, Refusal> {
+        let (node, incarnation) = (self.clone(), self.incarnation());
+        // What is left of it may be a lost task's, and must not be done under the next incarnation.
+        let work = async move {
+            tokio::select! {
+                biased;
+                Some(()) = futures_util::future::OptionFuture::from(incarnation.map(|it| node.retired(it))) => Err(Refusal::Retired),
+                done = work => done,
+            }
+        };
         self.runtime().spawn(work).await.unwrap_or(Err(Refusal::Retired))
     }
 }

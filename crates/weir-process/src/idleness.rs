@@ -7,15 +7,17 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use crate::syscall::Raw;
+
 /// For a child, a pipe or a signal, which only the task's own processes would end.
 const SLEEPS: [&str; 5] = ["do_wait", "pipe_read", "pipe_write", "pipe_wait", "sigsuspend"];
-/// These may also end on a timer, which does not show.
+/// These count only if they have no timer, and the task has long been waiting.
 const TIMED_SLEEPS: [&str; 2] = ["futex", "sigtimedwait"];
 const TIMER_ALLOWANCE: Duration = Duration::from_secs(20);
 const MOST_PROCESSES: usize = 4096;
 
 /// `top` is a `weir run` if `is_run`, and otherwise the task's one process. The threads in `waiting`
-/// have been in the mount for `waited` at least.
+/// have been in the mount for `waited` at least. Call it on one of the runtime's blocking threads.
 pub fn is_idle(top: u32, is_run: bool, waiting: &[u32], waited: Duration) -> bool {
     let outside = descriptors(top).into_iter().filter(|_| is_run).collect::<Vec<_>>();
     let is_asleep = |pid: u32, thread: &Path| {
@@ -25,12 +27,17 @@ pub fn is_idle(top: u32, is_run: bool, waiting: &[u32], waited: Duration) -> boo
             let input = fs::read_link(thread.join("fd/0")).ok();
             !is_run || input.is_some_and(|input| is(&input, "pipe:") && outside.contains(&input))
         };
+        let is_stuck = || {
+            let tid = thread.file_name().and_then(|tid| tid.to_str()?.parse().ok());
+            let call = |tid| tokio::runtime::Handle::current().block_on(Raw::of(tid));
+            waited >= TIMER_ALLOWANCE && tid.and_then(call).is_some_and(has_no_timer)
+        };
         match () {
             () if place.contains("poll") || place.contains("select") => {
-                waited >= TIMER_ALLOWANCE && !descriptors(pid).iter().any(|it| is(it, "socket:"))
+                is_stuck() && !descriptors(pid).iter().any(|it| is(it, "socket:"))
             }
             () if place.contains("pipe_read") => !hears_outside(),
-            () => is_in(&SLEEPS) || is_in(&TIMED_SLEEPS) && waited >= TIMER_ALLOWANCE,
+            () => is_in(&SLEEPS) || is_in(&TIMED_SLEEPS) && is_stuck(),
         }
     };
     let mut pending = vec![top];
@@ -49,6 +56,24 @@ pub fn is_idle(top: u32, is_run: bool, waiting: &[u32], waited: Duration) -> boo
         }
     }
     false
+}
+
+/// Whether a call that sleeps is known to have been given no time limit.
+fn has_no_timer(Raw { number, arguments, .. }: Raw) -> bool {
+    let is_negative = |at: usize| (arguments[at] as i32) < 0;
+    match number {
+        libc::SYS_ppoll | libc::SYS_rt_sigtimedwait => arguments[2] == 0,
+        libc::SYS_futex | libc::SYS_epoll_pwait2 => arguments[3] == 0,
+        libc::SYS_pselect6 => arguments[4] == 0,
+        libc::SYS_epoll_pwait => is_negative(3),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_select => arguments[4] == 0,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_poll => is_negative(2),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_epoll_wait => is_negative(3),
+        _ => false,
+    }
 }
 
 fn descriptors(pid: u32) -> Vec<PathBuf> {

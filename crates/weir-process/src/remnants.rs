@@ -18,6 +18,31 @@ use crate::tag;
 /// The low bits of a tag tell a mount's tasks apart, and the others tell the mount.
 const SERIAL_BITS: u32 = 40;
 const UNFINISHED_REMEMBERED: usize = 1 << 16;
+const ANCESTORS_SEARCHED: usize = 32;
+
+/// In a Slurm job, `weir run` gives its command this variable, with [`slurm_step`].
+pub const SLURM_STEP_VARIABLE: &str = "WEIR_SLURM_STEP";
+
+/// The job and its step, from a process's variables.
+pub fn slurm_step(variable: impl Fn(&str) -> Option<String>) -> Option<String> {
+    Some(format!("{}.{}", variable("SLURM_JOB_ID")?, variable("SLURM_STEP_ID").unwrap_or_default()))
+}
+
+/// Whether a task has started it with `srun`, which leaves it no `weir run` above it and no tag.
+fn is_from_srun(pid: u32) -> bool {
+    let parent = |&pid: &u32| crate::family(pid).ok().map(|it| it.1).filter(|&parent| parent > 1);
+    let mut ancestors = std::iter::successors(parent(&pid), parent).take(ANCESTORS_SEARCHED);
+    if !ancestors.any(|ancestor| crate::program(ancestor) == "slurmstepd") {
+        return false;
+    }
+    let all = crate::proc_file(pid, "environ").unwrap_or_default();
+    let variable = |name: &str| {
+        all.split('\0').find_map(|it| Some(it.strip_prefix(name)?.strip_prefix('=')?.to_owned()))
+    };
+    let job = |step: &str| step.split('.').next().map(str::to_owned);
+    let steps = variable(SLURM_STEP_VARIABLE).zip(slurm_step(variable));
+    steps.is_some_and(|(tasks, own)| tasks != own && job(&tasks) == job(&own))
+}
 
 pub struct Remnants(Mutex<Tags>);
 
@@ -60,6 +85,13 @@ impl Remnants {
 
     /// For a process that is in no running task.
     pub fn contains(&self, pid: u32) -> bool {
+        if is_from_srun(pid) {
+            tracing::warn!(
+                "process {pid} is refused: a task started it with srun, so it is in no step; \
+                 put srun first: srun … weir run --step NAME -- CMD"
+            );
+            return true;
+        }
         tag::get(pid).is_ok_and(|tag| {
             let Tags { given, unfinished } = &*self.0.lock();
             tag >> SERIAL_BITS == given.start >> SERIAL_BITS

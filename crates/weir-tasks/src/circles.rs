@@ -34,6 +34,9 @@ pub struct Need {
     pub pid: u32,
     pub path: Name,
     pub lacks: Lack,
+    /// What `after` rules put ahead of it, and what each of those still lacks.
+    #[serde(default)]
+    pub prerequisites: Vec<(Name, Lack)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,17 +158,29 @@ impl<'a> Graph<'a> {
             };
             return self.lockers.get(&wanted.inode)?.iter().find(keeps).map(|&(task, _)| task);
         }
+        let prerequisites = need.prerequisites.iter().map(|(path, lacks)| (path, *lacks));
+        let mut all = [(&need.path, need.lacks)].into_iter().chain(prerequisites);
+        all.find_map(|(path, lacks)| self.blocker_of(waiter, path, lacks, holds))
+    }
+
+    fn blocker_of(&self, waiter: usize, path: &Name, lacks: Lack, holds: &[Hold]) -> Option<usize> {
         let stops = |&&(task, output): &&(usize, &Output)| {
             output.is_sole && holds[task] == Hold::Frozen
-                || output.needs_exit && need.lacks != Lack::Bytes && holds[task] != Hold::Free
+                || output.needs_exit && lacks != Lack::Bytes && holds[task] != Hold::Free
         };
-        let writer = self.writers.get(&need.path[..]).into_iter().flatten().find(stops);
-        writer.map(|&(task, _)| task).or_else(|| self.blocker_in_step(waiter, need, holds))
+        let writer = self.writers.get(&path[..]).into_iter().flatten().find(stops);
+        writer.map(|&(task, _)| task).or_else(|| self.blocker_in_step(waiter, path, lacks, holds))
     }
 
     /// What does not exist yet may come from any task of its step. So there must be none to come.
-    fn blocker_in_step(&self, waiter: usize, need: &Need, holds: &[Hold]) -> Option<usize> {
-        let (step, needs_all) = match (need.lacks, self.pipeline.dir_rule(&need.path)) {
+    fn blocker_in_step(
+        &self,
+        waiter: usize,
+        path: &Name,
+        lacks: Lack,
+        holds: &[Hold],
+    ) -> Option<usize> {
+        let (step, needs_all) = match (lacks, self.pipeline.dir_rule(path)) {
             (Lack::Bytes | Lack::Commit, _) => return None,
             (_, Some(rule)) if matches!(rule.commit, DirCommit::After(_)) => return None,
             (lacks, Some(rule)) => {
@@ -173,10 +188,10 @@ impl<'a> Graph<'a> {
             }
             (Lack::Firing, None) => {
                 let steps =
-                    self.pipeline.awaited_steps(self.blocked[waiter].step.as_deref()?, &need.path);
+                    self.pipeline.awaited_steps(self.blocked[waiter].step.as_deref()?, path);
                 return steps.into_iter().find_map(|(step, _)| self.held_in(step, true, holds));
             }
-            (_, None) => (self.pipeline.file_rule(&need.path)?.writer.as_deref()?, false),
+            (_, None) => (self.pipeline.file_rule(path)?.writer.as_deref()?, false),
         };
         self.held_in(step, needs_all, holds)
     }
@@ -205,7 +220,13 @@ mod tests {
     /// Task `number` writes the file of that name, and waits for the bytes of others.
     fn task(number: u64, awaited: &[u64]) -> Blocked {
         let path = |number: u64| Name::from(number.to_string().as_str());
-        let need = |&other| Need { request: other, pid: 0, path: path(other), lacks: Lack::Bytes };
+        let need = |&other| Need {
+            request: other,
+            pid: 0,
+            path: path(other),
+            lacks: Lack::Bytes,
+            prerequisites: Vec::new(),
+        };
         Blocked {
             id: (NodeId(0), number),
             step: Some("s".into()),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use weir_core::{Name, Shape};
-use weir_rules::{FileCommit, Pattern, Pipeline, Template};
+use weir_rules::{DirCommit, FileCommit, FileRule, Pattern, Pipeline, Template};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Terms {
@@ -30,8 +30,9 @@ impl Terms {
                     FileCommit::After(templates) => (None, expand(templates, &rule.path, path)),
                     _ => (None, Vec::new()),
                 };
+                let must_wait = writer_step.is_some() && may_count_too_soon(pipeline, rule, path);
                 Self {
-                    commit: rule.commit.clone(),
+                    commit: if must_wait { FileCommit::Exit } else { rule.commit.clone() },
                     is_default: rule.commit_is_default,
                     is_unruled: false,
                     shape: Shape { streamed: rule.is_streamed(), declared_bytes },
@@ -62,6 +63,26 @@ impl Terms {
             (true, false) => Self { commit: FileCommit::Close, ..self },
         }
     }
+}
+
+/// Whether a close would commit a file under what looks like a temporary name, and so count it towards a
+/// directory whose rule takes any name. It then commits when it is renamed, or else with its task.
+fn may_count_too_soon(pipeline: &Pipeline, rule: &FileRule, path: &[u8]) -> bool {
+    const MARKS: [&str; 6] = [".tmp", ".temp", ".part", ".partial", ".new", "~"];
+    let path = Name::from(path);
+    let (dir, name) = path.split();
+    let takes_any = |dir: &weir_rules::DirRule| {
+        matches!(&dir.commit, DirCommit::Files { matching, .. } if matching.as_str() == "*")
+            && dir.counts(name)
+    };
+    let is_marked = |mark: &&str| {
+        let name = String::from_utf8_lossy(name);
+        (name.ends_with(mark) || *mark == ".tmp" && name.contains(".tmp."))
+            && !rule.path.as_str().contains(mark)
+    };
+    rule.commit == FileCommit::Close
+        && pipeline.dir_rule(dir).is_some_and(takes_any)
+        && MARKS.iter().any(is_marked)
 }
 
 /// The paths that an `after` rule names for `path`.

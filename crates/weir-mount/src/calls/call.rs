@@ -74,7 +74,17 @@ impl Call {
         path: &Name,
         change: impl Future<Output = T>,
     ) -> impl Future<Output = Result<T>> {
-        self.wait_with(Patience::Change, path, Awaited::Cluster, Box::pin(change))
+        // Once its task is lost, it must not go on under the node's next incarnation.
+        let change = Box::pin(async move {
+            let lost = self.identity().task.map(|task| self.fs.node.retired(task.node));
+            tokio::select! {
+                biased;
+                Some(()) = futures_util::future::OptionFuture::from(lost) => Err(Why::Remnant.at(path)),
+                answer = change => Ok(answer),
+            }
+        });
+        let answer = self.wait_with(Patience::Change, path, Awaited::Cluster, change);
+        futures_util::FutureExt::map(answer, Result::flatten)
     }
 
     async fn wait_with<T>(
@@ -126,6 +136,10 @@ impl Call {
             None => {}
         }
         self.serving(path).await?;
+        // Its retry may have run elsewhere meanwhile.
+        if self.identity().task.is_some_and(|task| self.fs.node.incarnation() != Some(task.node)) {
+            return Err(Why::Remnant.at(path));
+        }
         self.check_locks(path)
     }
 

@@ -7,10 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use weir_core::{Kind, Name};
-use weir_node::awaiting::{Walk, walk};
+use weir_node::Node;
+use weir_node::awaiting::{Walk, are_committed, walk};
 use weir_process::idleness;
-use weir_rules::{FileCommit, Pipeline};
-use weir_tasks::{Blocked, Lack, Need, Output};
+use weir_rules::{DirCommit, FileCommit, Pipeline};
+use weir_tasks::{Blocked, Lack, Need, Output, Terms, expand};
 
 use crate::calls::call::Call;
 use crate::commands::mount::Mount;
@@ -23,6 +24,7 @@ use crate::waits::waiters::{Awaited, Waiter};
 /// A shorter wait is no sign of anything.
 const LEAST_WAIT: Duration = Duration::from_secs(1);
 const OUTPUTS_TOLD: usize = 4096;
+const PREREQUISITES_TOLD: usize = 64;
 /// The kernel's requests have lower numbers than these, which are for `weir wait`.
 const FIRST_COMMAND: u64 = 3 << 62;
 
@@ -48,11 +50,10 @@ impl Mount {
         let (fs, mut all) = (self.fs.clone(), held(&self.fs));
         for (_, need) in all.iter_mut().flat_map(|held| &mut held.waits) {
             if need.request >= FIRST_COMMAND {
-                need.lacks = match walk(&fs.node, &need.path, false).await {
-                    Ok(Walk::Missing(_)) => Lack::Name,
-                    Ok(Walk::Found(_, entry)) if matches!(entry.kind, Kind::Dir(_)) => Lack::Firing,
-                    _ => Lack::Commit,
-                };
+                need.lacks = lack_at(&fs.node, &need.path).await;
+            }
+            if matches!(need.lacks, Lack::Commit | Lack::Firing) {
+                need.prerequisites = prerequisites(&fs.node, &need.path).await;
             }
         }
         let describe = move || {
@@ -81,6 +82,31 @@ impl Mount {
     }
 }
 
+async fn lack_at(node: &Node, path: &Name) -> Lack {
+    match walk(node, path, false).await {
+        Ok(Walk::Missing(_)) => Lack::Name,
+        Ok(Walk::Found(_, entry)) if matches!(entry.kind, Kind::Dir(_)) => Lack::Firing,
+        _ => Lack::Commit,
+    }
+}
+
+/// See [`Need::prerequisites`].
+async fn prerequisites(node: &Node, path: &Name) -> Vec<(Name, Lack)> {
+    let pipeline = node.pipeline();
+    let named = |path: &Name| match pipeline.dir_rule(path).map(|rule| (&rule.commit, &rule.path)) {
+        Some((DirCommit::After(templates), pattern)) => expand(templates, pattern, path),
+        _ => Terms::of(&pipeline, path, None).prerequisites,
+    };
+    let (mut unmet, mut pending) = (Vec::new(), named(path));
+    while let Some(path) = pending.pop().filter(|_| unmet.len() < PREREQUISITES_TOLD) {
+        if !are_committed(node, std::slice::from_ref(&path)).await {
+            pending.extend(named(&path));
+            unmet.push((path.clone(), lack_at(node, &path).await));
+        }
+    }
+    unmet
+}
+
 /// By their numbers.
 fn held(fs: &Fs) -> Vec<Held> {
     let need = |request: u64, waiter: &Waiter| {
@@ -106,7 +132,10 @@ fn held(fs: &Fs) -> Vec<Held> {
             Held { state: process.task.clone(), waits: Vec::new(), shortest: waited, outputs }
         };
         let held = tasks.entry(process.task.key).or_insert_with(new);
-        held.waits.push((tid, Need { request, pid: process.pid, path, lacks }));
+        held.waits.push((
+            tid,
+            Need { request, pid: process.pid, path, lacks, prerequisites: Vec::new() },
+        ));
         held.shortest = held.shortest.min(waited);
     }
     tasks.into_values().collect()

@@ -2,4 +2,5 @@
 
 pub mod blocked;
 pub mod mount;
+mod outcome;
 pub mod run;

@@ -1,22 +1,19 @@
 //! A `weir run`, from its start to the logging of its end.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
 use weir_core::{Ending, Launch, Outcome, Refusal, Request, RootOp, Started, TaskId};
 use weir_node::awaiting::WANTED_FOR;
 use weir_node::coverage::mark;
-use weir_tasks::by_folder;
 
 use crate::calls::names::saving;
+use crate::commands::outcome::{report, settle_success, shortened};
 use crate::fs::Fs;
+use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
 use crate::tasks::identity::Identity;
-use crate::tasks::task::{ENDED_AT_ONCE, PATHS_REPORTED, TaskReport, TaskState};
-
-/// Each step of a chain of failures quotes the one before.
-const CAUSE_BYTES: usize = 400;
+use crate::tasks::task::{ENDED_AT_ONCE, TaskReport, TaskState};
 
 /// How a task's command ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +66,7 @@ impl Task {
         let state = TaskState::new(
             Some(step.clone()),
             rank,
-            Identity::of(started, &launch),
+            Identity::of(id, started, &launch),
             fs.callers.totals(&step),
             true,
         );
@@ -84,9 +81,27 @@ impl Task {
         self.state.key
     }
 
-    /// Settles the task's files, waits until that is logged, and then logs the task's end.
-    pub async fn end(self, end: TaskEnd) -> TaskReport {
+    /// Settles the task's files, waits until that is logged, and then logs the task's end. It has
+    /// failed if `given_up` comes before that, since whoever ran it will then run it again.
+    pub async fn end(
+        self,
+        end: TaskEnd,
+        has_left_input: bool,
+        given_up: impl Future,
+    ) -> TaskReport {
+        let state = self.state.clone();
+        let mut ended = std::pin::pin!(self.log_end(end, has_left_input));
+        tokio::select! {
+            biased;
+            _ = given_up, if end == TaskEnd::Exited(0) => state.fail("was told to stop before its end was logged"),
+            report = &mut ended => return report,
+        }
+        ended.await
+    }
+
+    async fn log_end(self, end: TaskEnd, has_left_input: bool) -> TaskReport {
         if end == TaskEnd::Exited(0) {
+            self.await_closes().await;
             self.state.stale.take_any().inspect(|stale| self.state.fail(&stale.mishap()));
         }
         let is_no_retry = end == TaskEnd::Exited(0) && self.fail_if_no_retry();
@@ -100,28 +115,30 @@ impl Task {
         let misled = self.state.failure();
         self.state.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
         self.fs.growing_files.clone().end_resting(self.state.clone()).await;
-        let growing_files = self
-            .state
-            .growing_files(usize::MAX)
-            .into_iter()
-            .filter_map(|id| self.fs.growing_files.get(id));
-        let unfinished = self.settle(growing_files.collect()).await;
+        let mut unfinished = self.settle(self.growing_files()).await;
         if end == TaskEnd::Exited(0) && misled.is_none() {
             join_all(unfinished.iter().filter(|it| it.is_shared()).map(|it| self.share(it))).await;
         }
-        let mut report = self.report().await;
-        let exited_well = end == TaskEnd::Exited(0);
+        unfinished.retain(|growing| !growing.is_deleted());
+        let mut report = report(&self.fs, &self.state).await;
+        let (exited_well, mut read) = (end == TaskEnd::Exited(0), Vec::new());
+        if exited_well && report.failed_count == 0 && misled.is_none() {
+            read = self.state.reads.take_read_through(&self.fs.node).await;
+        }
+        let misled = self.state.failure();
         report.ok = exited_well && report.failed_count == 0 && misled.is_none();
         if exited_well && !report.ok {
             let cause = misled.map(|cause| format!("it {cause}"));
             report.cause = Some(cause.unwrap_or_else(|| "a file that it wrote has failed".into()));
         }
-        let mut read = Vec::new();
-        if report.ok {
-            read = self.state.reads.take_read_through(&self.fs.node).await;
-        }
-        let ending =
-            Ending { read: read.clone(), has_peers: is_no_retry, ..self.ending(end, &report) };
+        let is_provisional = report.ok && !unfinished.is_empty();
+        let ending = Ending {
+            read: if report.ok && !is_provisional { read.clone() } else { Vec::new() },
+            has_peers: is_no_retry,
+            is_provisional,
+            has_left_input,
+            ..self.ending(end, &report)
+        };
         let ended = RootOp::EndTask { task: self.id, succeeded: report.ok, ending };
         if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {
             report.ok = false;
@@ -129,17 +146,37 @@ impl Task {
         }
         if report.ok {
             self.fs.callers.remnants.succeeded(self.tag);
-            mark(&self.fs.node, self.id, &self.step, read).await;
+            if is_provisional {
+                let (fs, state) = (self.fs.clone(), self.state.clone());
+                self.fs.runtime.spawn(settle_success(fs, state, self.id, unfinished, read));
+            } else {
+                mark(&self.fs.node, self.id, &self.step, read).await;
+            }
         }
         report
     }
 
+    fn growing_files(&self) -> Vec<Arc<GrowingFile>> {
+        let ids = self.state.growing_files(usize::MAX).into_iter();
+        ids.filter_map(|id| self.fs.growing_files.get(id)).collect()
+    }
+
+    /// Status 0 is the proof of a commit, so it waits for a process such as that of `>(gzip > out)`.
+    async fn await_closes(&self) {
+        let open = self.growing_files().into_iter().filter(|growing| growing.is_open());
+        let closed = open.map(async |growing| {
+            if !growing.await_last_close(&self.state).await {
+                self.state.fail(&format!(
+                    "left {} open, and it was not closed within {LINGER_LIMIT:?} of its last write",
+                    growing.named.path()
+                ));
+            }
+        });
+        join_all(closed).await;
+    }
+
     fn fail_if_no_retry(&self) -> bool {
-        let has_committed = self.state.ledger.lock().report.committed_count > 0;
-        let has_written = has_committed
-            || !self.state.growing_files(1).is_empty()
-            || !self.state.resting_files().is_empty();
-        let Some(path) = self.state.identity.false_sight(has_written) else { return false };
+        let Some(path) = self.state.identity.false_sight() else { return false };
         self.state.fail(&format!(
             "passed for the retry of a failed task with the same command line, so it was not told \
              that {path} has failed, and it wrote none of that task's files again; give each task \
@@ -164,8 +201,7 @@ impl Task {
         ledger.lock().growing_files.values().for_each(|growing| identity.wrote(growing.named()));
         let mishap = self.state.failure().as_deref().map(Into::into).or(end.mishap());
         let cause = mishap.map(|mishap| format!("it {mishap}")).or(report.cause.clone());
-        let mut cause = cause.unwrap_or_default();
-        cause.truncate(cause.floor_char_boundary(CAUSE_BYTES));
+        let cause = shortened(cause.unwrap_or_default());
         Ending { cause, input: failed_input.get().cloned(), ..identity.ending() }
     }
 
@@ -207,33 +243,6 @@ impl Task {
         // Only a retired node is refused, and then the task's end is too.
         drop(self.fs.node.call(share).await);
         growing.conclude(&self.fs.node).await;
-    }
-
-    async fn report(&self) -> TaskReport {
-        let (mut report, failures) = {
-            let mut ledger = self.state.ledger.lock();
-            (std::mem::take(&mut ledger.report), std::mem::take(&mut ledger.failures))
-        };
-        let mut failed = Vec::new();
-        for (named, generation, cause, is_shared) in failures {
-            let place = named.place();
-            let is_made_good = self.fs.node.look(place.dir, |view| {
-                let entry = view.get(&place.name);
-                let current = entry.as_ref().and_then(|entry| Some((entry, entry.file()?)));
-                current.map_or(named.unlinked.load(Relaxed), |(entry, file)| {
-                    // Another writer's retry knows nothing of this task's part.
-                    file.current.id != generation
-                        && (!is_shared || self.state.identity.made.has(entry))
-                })
-            });
-            if !self.fs.node.is_serving() || !is_made_good.await {
-                report.failed_count += 1;
-                failed.push((place.path, cause.to_string()));
-            }
-        }
-        report.failed = by_folder(failed);
-        report.failed.truncate(PATHS_REPORTED);
-        report
     }
 }
 

@@ -8,7 +8,7 @@ use crate::calls::call::Call;
 use crate::calls::give_error;
 use crate::calls::lookup::found::Found;
 use crate::calls::open::opening::Opened;
-use crate::calls::stat::attributes::{Attributes, BLOCK_BYTES};
+use crate::calls::stat::attributes::{Attributes, block_bytes};
 use crate::error::Result;
 use crate::listings::item::FileKind;
 
@@ -79,7 +79,7 @@ pub(crate) fn file_attr(call: &Call, attributes: Attributes, node_id: Option<u64
         uid: call.fs.owner.0,
         gid: call.fs.owner.1,
         rdev: 0,
-        blksize: BLOCK_BYTES,
+        blksize: block_bytes(&call.fs, inode),
         flags: 0,
     }
 }

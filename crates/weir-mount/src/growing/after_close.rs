@@ -8,6 +8,8 @@ use weir_node::Node;
 use weir_node::awaiting::are_committed;
 use weir_tasks::{Event, Phase};
 
+use crate::tasks::task::TaskState;
+
 use crate::growing::file::{GrowingFile, State};
 use crate::growing::write_handle::WriteHandle;
 
@@ -17,6 +19,8 @@ const RELEASE_LAG: Duration = Duration::from_millis(100);
 const USUAL_LAG: Duration = Duration::from_millis(1);
 /// How long a task's end waits for the RELEASEs of processes that are gone.
 const LAST_RELEASE_LAG: Duration = Duration::from_secs(10);
+/// How long it waits for a file that is left open, and does not grow.
+pub(crate) const LINGER_LIMIT: Duration = Duration::from_secs(20);
 
 impl GrowingFile {
     pub fn set_flushed(&self, write_handle: &WriteHandle, flushed: bool) {
@@ -60,7 +64,7 @@ impl GrowingFile {
     async fn logged_if_decided(&self) -> bool {
         let is_decided = self.is_decided();
         if is_decided {
-            self.until(|state| matches!(state.growth.phase(), Phase::Logged(_))).await;
+            self.ended().await;
         }
         is_decided
     }
@@ -72,6 +76,37 @@ impl GrowingFile {
         let lag = if is_in_use { RELEASE_LAG } else { LAST_RELEASE_LAG };
         drop(timeout(lag, self.until(|state| !state.is_open())).await);
         self.await_release().await;
+    }
+
+    /// For a task that has exited 0: waits while only a descriptor that it left behind, or a RELEASE,
+    /// stands between the file and its commit. False if that does not end.
+    pub async fn await_last_close(&self, task: &TaskState) -> bool {
+        let is_held_up = || {
+            let State { authors, tasks, .. } = &*self.state.borrow();
+            let mut running = authors.iter().filter(|author| author.life.is_running()).peekable();
+            match running.peek() {
+                Some(_) => running.any(|it| it.task.key == task.key).then_some(true),
+                None => (tasks.len() == 1).then_some(false),
+            }
+        };
+        let (mut bytes, mut grew_at) = (self.len(), Instant::now());
+        while self.is_open()
+            && !self.is_deleted()
+            && is_held_up().is_some_and(|is_in_use| !is_in_use || !self.commits_on_a_close())
+        {
+            if std::mem::replace(&mut bytes, self.len()) != bytes {
+                grew_at = Instant::now();
+            } else if grew_at.elapsed() >= LINGER_LIMIT {
+                return false;
+            }
+            drop(timeout(RELEASE_LAG, self.until(|state| !state.is_open())).await);
+        }
+        true
+    }
+
+    /// Returns once the log has its end.
+    pub async fn ended(&self) {
+        self.until(|state| matches!(state.growth.phase(), Phase::Logged(_))).await;
     }
 
     /// Logs its end if nothing more is needed for that. True if it has ended.

@@ -179,6 +179,10 @@ impl Inodes {
         *named.last_seen.lock() = (place, entry.clone());
         named
     }
+
+    pub fn named_by(&self, inode: u64) -> Option<Arc<NamedFile>> {
+        self.named.get(inode)
+    }
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ use weir_core::{
 };
 
 use crate::files::named::NamedFile;
+use crate::tasks::lineage::Lineage;
 use crate::tasks::made::Made;
 
 /// How many files a task may go on to write before it gives one its last name.
@@ -21,6 +22,8 @@ const MOST_SHOWN: usize = 1024;
 pub(crate) struct Identity {
     /// `None` outside `weir run`.
     pub attempt: Option<Attempt>,
+    pub task: Option<weir_core::TaskId>,
+    pub lineage: Lineage,
     pub is_retry: bool,
     /// Whether it is a retry with the same command line, which will make its directories again.
     pub is_same_command: bool,
@@ -50,11 +53,13 @@ struct Outputs {
 }
 
 impl Identity {
-    pub fn of(started: Started, launch: &Launch) -> Self {
+    pub fn of(task: weir_core::TaskId, started: Started, launch: &Launch) -> Self {
         let Started { attempt, is_retry, step, is_same_command, has_peers, .. } = started;
         let may_mend = is_retry || step == StepState::Troubled;
         Self {
             attempt: Some(attempt),
+            task: Some(task),
+            lineage: Lineage::of(launch.id.is_none().then_some(attempt)),
             is_retry,
             is_same_command,
             has_peers,
@@ -94,9 +99,9 @@ impl Identity {
     }
 
     /// A path that it was shown as a retry sees it, if it has proved to be none: it has written none
-    /// of that attempt's files again. Where no peer is known, it must have written others instead.
-    pub fn false_sight(&self, has_written: bool) -> Option<Name> {
-        let is_other = self.has_peers || has_written && self.outputs.lock().mended.is_empty();
+    /// of that attempt's files again.
+    pub fn false_sight(&self) -> Option<Name> {
+        let is_other = self.has_peers || self.outputs.lock().mended.is_empty();
         self.shown.lock().keys().next().filter(|_| is_other).cloned()
     }
 
@@ -113,7 +118,12 @@ impl Identity {
         let mut outputs = std::mem::take(&mut *self.outputs.lock());
         outputs.follow_only(0);
         let [outputs, mended] = [outputs.digests, outputs.mended].map(Vec::from_iter);
-        Ending { outputs, mended, at_ns: weir_node::wall_ns(), ..Ending::default() }
+        self.lineage.complete(Ending {
+            outputs,
+            mended,
+            at_ns: weir_node::wall_ns(),
+            ..Ending::default()
+        })
     }
 }
 
@@ -131,6 +141,7 @@ impl Outputs {
 impl Identity {
     /// `entry`, which is at `path`, as this task sees it.
     pub fn sees(&self, path: &Name, entry: Option<Entry>) -> Option<Entry> {
+        entry.as_ref().inspect(|entry| self.lineage.saw(entry));
         match entry? {
             entry if let Some(failed) = entry.file().and_then(|file| self.failed_by(file)) => {
                 self.note_shown(path, Some(failed));

@@ -1,6 +1,7 @@
 //! Tasks: one `weir run` with its descendants, or one process outside any.
 
 pub mod identity;
+pub mod lineage;
 pub mod locks;
 pub mod made;
 pub mod stale;

@@ -1,5 +1,8 @@
 //! Waiting for a path to exist, to commit or to fire, and knowing when it never will.
 
+mod folder;
+mod links;
+mod new_rules;
 mod paths;
 mod quiet;
 mod source;
@@ -8,7 +11,8 @@ mod walk;
 mod wanting;
 
 pub use paths::{
-    are_committed, await_all, await_commit, await_entry, await_fired, await_settled, within,
+    are_committed, await_all, await_commit, await_entry, await_fired, await_settled, await_whole,
+    within,
 };
 pub use quiet::gone_quiet;
 pub use source::{Source, TROUBLE_LIMIT};

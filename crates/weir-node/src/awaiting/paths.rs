@@ -4,24 +4,52 @@ use std::future::pending;
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, join_all, select_all, try_join_all};
-use weir_core::{DirId, DirInfo, DirView, Entry, GenId, Kind, Name, State, StepState, Topic};
+use weir_core::{
+    Attempt, DirId, DirInfo, DirView, Entry, GenId, Kind, Name, State, StepState, Topic,
+};
 use weir_rules::{DirCommit, DirRule};
 use weir_tasks::expand;
 
 use crate::Node;
+use crate::awaiting::folder::{await_folder, is_whole};
+use crate::awaiting::links::{MOST_LINKS, follow};
+use crate::awaiting::new_rules::{changed, sources_changed};
 use crate::awaiting::source::Source;
 use crate::awaiting::unmet::{Result, Unmet, Why};
 use crate::awaiting::walk::{Place, Walk, walk};
 
-/// Waits until the file at `path` is committed, or the directory there has fired.
-pub async fn await_commit(node: &Node, path: &[u8]) -> Result<()> {
-    let path = Name::from(path);
-    within(&path, Source::of(node, &path).limit, Duration::ZERO, committed(node, &path)).await
+/// Waits until the file at `path` is committed, or the directory there has fired. Links are followed,
+/// and it returns where they led, unless that is out of the mount.
+pub async fn await_commit(node: &Node, path: &[u8]) -> Result<Option<Name>> {
+    let mut path = Name::from(path);
+    for _ in 0..MOST_LINKS {
+        let link = loop {
+            let source = Source::of(node, &path);
+            tokio::select! {
+                biased;
+                link = within(&path, source.limit, Duration::ZERO, committed(node, &path)) => break link?,
+                () = sources_changed(node, std::slice::from_ref(&source), || vec![Source::of(node, &path)]) => {}
+            }
+        };
+        let Some((place, link)) = link else { return Ok(Some(path)) };
+        let Some(target) = follow(node, &path, &place, &link) else { return Ok(None) };
+        path = target;
+    }
+    Err(Why::Unfinished("its symbolic links lead in a circle".into()).at(&path))
 }
 
-async fn committed(node: &Node, path: &Name) -> Result<()> {
+/// As [`await_commit`], and a directory with no rule must be whole, but for `caller`'s own end.
+pub async fn await_whole(node: &Node, path: &[u8], caller: Option<Attempt>) -> Result<()> {
+    match await_commit(node, path).await? {
+        Some(path) => await_folder(node, &path, caller).await,
+        None => Ok(()),
+    }
+}
+
+/// Returns early with a link that it meets.
+async fn committed(node: &Node, path: &Name) -> Result<Option<(Place, weir_core::Symlink)>> {
     if path.is_empty() {
-        return await_ruled(node, DirId::ROOT, path).await;
+        return await_ruled(node, DirId::ROOT, path).await.map(|()| None);
     }
     loop {
         let (place, entry) = match walk(node, path, true).await? {
@@ -29,8 +57,9 @@ async fn committed(node: &Node, path: &Name) -> Result<()> {
             Walk::Missing(_) => await_entry_from(node, path, &[Source::of(node, path)]).await?,
         };
         let current = match entry.kind {
-            Kind::Dir(dir) => return await_ruled(node, dir, path).await,
-            Kind::Symlink(_) | Kind::Pipe => return Ok(()),
+            Kind::Dir(dir) => return await_ruled(node, dir, path).await.map(|()| None),
+            Kind::Symlink(link) => return Ok(Some((place, link))),
+            Kind::Pipe => return Ok(None),
             Kind::File(file) => file.current,
         };
         let settled = await_settled(node, &place, current.id).await;
@@ -40,7 +69,7 @@ async fn committed(node: &Node, path: &Name) -> Result<()> {
                 State::Failed(failure) => {
                     return Err(Why::Failed((&*failure.cause).into()).at(path));
                 }
-                _ => return Ok(()),
+                _ => return Ok(None),
             },
             None => {}
         }
@@ -58,7 +87,7 @@ async fn await_ruled(node: &Node, dir: DirId, path: &Name) -> Result<()> {
 pub fn await_all<'a>(node: &'a Node, paths: &'a [Name]) -> BoxFuture<'a, Result<()>> {
     let each = paths.iter().map(async |path| {
         let blame = |error: Unmet| Why::Prerequisite(path.clone(), error.why.into()).at(path);
-        await_commit(node, path).await.map_err(blame)
+        await_whole(node, path, None).await.map_err(blame)
     });
     let all = try_join_all(each);
     Box::pin(async { all.await.map(drop) })
@@ -67,20 +96,31 @@ pub fn await_all<'a>(node: &'a Node, paths: &'a [Name]) -> BoxFuture<'a, Result<
 /// Whether all of these are committed or fired right now.
 pub async fn are_committed(node: &Node, paths: &[Name]) -> bool {
     for path in paths {
-        let Ok(Walk::Found(_, entry)) = walk(node, path, true).await else { return false };
-        let is_committed = match entry.kind {
-            Kind::File(file) => file.current.state.sum().is_some(),
-            Kind::Dir(dir) if node.pipeline().dir_rule(path).is_some() => {
-                node.sync(Topic::Dir(dir)).await;
-                node.look(dir, |view| view.info().fired).await
-            }
-            Kind::Dir(_) | Kind::Symlink(_) | Kind::Pipe => true,
-        };
-        if !is_committed {
+        if !is_committed(node, path.clone()).await {
             return false;
         }
     }
     true
+}
+
+async fn is_committed(node: &Node, mut path: Name) -> bool {
+    for _ in 0..MOST_LINKS {
+        let Ok(Walk::Found(place, entry)) = walk(node, &path, true).await else { return false };
+        return match entry.kind {
+            Kind::File(file) => file.current.state.sum().is_some(),
+            Kind::Dir(dir) if node.pipeline().dir_rule(&path).is_some() => {
+                node.sync(Topic::Dir(dir)).await;
+                node.look(dir, |view| view.info().fired && !view.info().is_broken()).await
+            }
+            Kind::Dir(dir) => Box::pin(is_whole(node, dir, &path, None)).await.unwrap_or(false),
+            Kind::Symlink(link) if let Some(target) = follow(node, &path, &place, &link) => {
+                path = target;
+                continue;
+            }
+            Kind::Symlink(_) | Kind::Pipe => true,
+        };
+    }
+    false
 }
 
 /// Gives `future` what is left of a rule's `limit`.
@@ -97,9 +137,20 @@ pub async fn within<T, E: From<Unmet>>(
 
 /// Waits until something exists at `path`, or cannot any more.
 pub async fn await_entry(node: &Node, path: &Name) -> Result<(Place, Entry)> {
-    let sources = Source::all(node, path);
-    let limit = sources.iter().filter_map(|source| source.limit).max();
-    within(path, limit, Duration::ZERO, await_entry_from(node, path, &sources)).await
+    loop {
+        let sources = Source::all(node, path);
+        let limit = sources.iter().filter_map(|source| source.limit).max();
+        tokio::select! {
+            biased;
+            found = within(path, limit, Duration::ZERO, await_entry_from(node, path, &sources)) => return found,
+            () = sources_changed(node, &sources, || Source::all(node, path)) => {}
+        }
+        if Source::all(node, path).is_empty()
+            && let Walk::Missing(_) = walk(node, path, true).await?
+        {
+            return Err(Why::NoLongerRuled.at(path));
+        }
+    }
 }
 
 async fn await_entry_from(node: &Node, path: &Name, sources: &[Source]) -> Result<(Place, Entry)> {
@@ -198,7 +249,22 @@ pub async fn await_settled(node: &Node, place: &Place, generation: GenId) -> Opt
 }
 
 /// Waits until a directory's rule fires, one of its members fails, or it can no longer fire.
+/// It goes by the rule that takes this one's place, and ends if none does.
 pub async fn await_fired(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -> Result<()> {
+    let in_force = || node.pipeline().dir_rule(path).cloned();
+    let mut rule = Some(rule.clone());
+    while let Some(current) = &rule {
+        tokio::select! {
+            biased;
+            () = changed(node, &rule, in_force) => {}
+            ended = fired_under(node, dir, path, current) => return ended,
+        }
+        rule = in_force();
+    }
+    Ok(())
+}
+
+async fn fired_under(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -> Result<()> {
     let source = Source { writer: rule.writer.clone(), limit: rule.wait_limit };
     let verdict = |info: &DirInfo| match info {
         _ if !info.exists => Some(Err(Why::Gone.at(path))),
@@ -219,7 +285,7 @@ pub async fn await_fired(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -
     match (node.look(dir, |view| verdict(view.info())).await, why) {
         (Some(ended), _) => ended,
         // This node's view was behind: the member has been written again.
-        (None, Why::MemberFailed) => Box::pin(await_fired(node, dir, path, rule)).await,
+        (None, Why::MemberFailed) => Box::pin(fired_under(node, dir, path, rule)).await,
         (None, why) => Err(why.at(path)),
     }
 }

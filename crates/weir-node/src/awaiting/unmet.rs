@@ -52,6 +52,10 @@ pub enum Why {
     WaitLimit(Duration),
     #[error("a file in it has failed, or its writer has removed one since it fired")]
     MemberFailed,
+    #[error("{0}")]
+    Unfinished(String),
+    #[error("it does not exist, and the new rules name no step that is to write it")]
+    NoLongerRuled,
     #[error("it waits for {0}, and {1}")]
     Prerequisite(Name, Box<Why>),
 }

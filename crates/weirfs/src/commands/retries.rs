@@ -1,18 +1,18 @@
 //! `weir retries` and `weir write-off`: the tasks that have failed, and what is to become of them.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
-use weir_core::{FailedTask, Launch, Name, NodeId, Prospect, RootOp};
-use weir_net::Cluster;
+use weir_core::{FailedTask, Launch, Name, NodeId, Prospect, RootOp, Standing, Stdin};
+use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, Overview};
 use crate::commands::steer;
-use crate::task::launch;
-use crate::text;
+use crate::task::{launch, setting};
+use crate::{folder, text};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -122,10 +122,14 @@ pub async fn failed_tasks(client: &Client, node: NodeId) -> Result<Vec<FailedTas
 
 /// Whether it is still to be run again.
 pub fn is_awaited(task: &FailedTask, overview: &Overview) -> bool {
-    task.prospect != Prospect::WrittenOff && !has_enough(overview, &task.step)
+    match task.prospect {
+        Prospect::Awaited => true,
+        Prospect::MaybeRetried => !has_enough(overview, &task.step),
+        Prospect::WrittenOff => false,
+    }
 }
 
-/// Then its failed tasks have been run again under other command lines.
+/// Then those of its failed tasks that may have been run again have been.
 fn has_enough(overview: &Overview, step: &str) -> bool {
     let report = overview.steps.as_ref().and_then(|steps| steps.get(step));
     let wanted = overview.tasks_wanted(step);
@@ -141,41 +145,74 @@ pub fn describe(task: &FailedTask, overview: &Overview) -> String {
 
 /// One line for bash that starts a repeat of `task`.
 pub fn command_line(task: &FailedTask, cluster: &Cluster, overview: &Overview) -> Option<String> {
-    let Launch { id, rank, command, dir, .. } = &task.launch;
+    let Launch { id, rank, command, setting, .. } = &task.launch;
     command.first()?;
-    let option = |name: &str, value: &[u8]| [b"--", name.as_bytes(), b"=", value].concat();
+    let option = |name: &str, value: &[u8]| match value.starts_with(b"-") {
+        true => vec![[b"--", name.as_bytes(), b"=", value].concat()],
+        false => vec![[b"--", name.as_bytes()].concat(), value.to_vec()],
+    };
     let mut words: Vec<Vec<u8>> = Vec::new();
     // The shell that runs this may be in a job of its own.
-    words.extend(launch::variables_set().map(|variable| option("unset", variable.as_bytes())));
-    words.extend(rank.iter().map(|(variable, value)| [variable.as_bytes(), b"=", value].concat()));
+    words.extend(launch::variables_set().map(|variable| format!("--unset={variable}").into()));
+    let variables = rank.iter().chain(&setting.launcher);
+    words.extend(variables.map(|(variable, value)| [variable.as_bytes(), b"=", value].concat()));
     if !words.is_empty() {
         words.insert(0, "env".into());
     }
     words.extend(["weir".into(), "run".into()]);
-    words.push(option("cluster", cluster.dir.as_os_str().as_bytes()));
-    words.push(option("step", task.step.as_bytes()));
-    words.extend(id.iter().map(|id| option("task", id)));
+    words.extend(option("cluster", cluster.dir.as_os_str().as_bytes()));
+    words.extend(option("step", task.step.as_bytes()));
+    words.extend(id.iter().flat_map(|id| option("task", id)));
+    let node = node_for(task, cluster, overview);
+    words.extend(node.iter().flat_map(|node| option("node", node.name.as_bytes())));
     words.extend(task.launch.waits_for_retries.then(|| "--wait-for-retries".into()));
+    words.extend(setting::lacking(setting).iter().flat_map(|it| option("needs", it.as_bytes())));
     words.push("--".into());
     words.extend(command.iter().map(|word| word.to_vec()));
-    let words: Vec<_> = words.iter().map(|word| text::quoted(word)).collect();
-    let dir = text::quoted(usable(dir, cluster, overview).as_os_str().as_bytes());
-    Some(format!("(cd {dir} && {}) </dev/null", words.join(" ")))
+    let mut words: Vec<_> = words.iter().map(|word| text::quoted(word)).collect();
+    if let Some((path, appends)) = &setting.output {
+        words.push(format!("{}{}", if *appends { ">>" } else { ">" }, text::quoted(path)));
+    }
+    let input = match &setting.input {
+        Stdin::File(path) => text::quoted(path),
+        Stdin::Empty | Stdin::Spent => "/dev/null".into(),
+    };
+    let dir = text::quoted(usable(&task.launch, cluster, overview).as_os_str().as_bytes());
+    Some(format!("(cd {dir} && {}) <{input}", words.join(" ")))
+}
+
+fn is_up(node: &NodeSpec, overview: &Overview) -> bool {
+    overview.members.get(&node.id).is_some_and(|member| member.standing == Standing::Up)
+}
+
+/// The node that the repeat must run on. Through another's mount it would be outside its task.
+fn node_for<'c>(
+    task: &FailedTask,
+    cluster: &'c Cluster,
+    overview: &Overview,
+) -> Option<&'c NodeSpec> {
+    let own = cluster.nodes.iter().find(|node| node.id == task.node)?;
+    let mount = own.mount.as_os_str().as_bytes();
+    let is_named =
+        task.launch.command.iter().any(|word| word.windows(mount.len()).any(|it| it == mount));
+    let is_its_own = cluster.nodes.iter().filter(|node| node.mount == own.mount).count() == 1;
+    (is_named && is_its_own || folder::is_local(cluster) && is_up(own, overview)).then_some(own)
 }
 
 /// A folder in a lost node's mount is taken from a live one's.
-fn usable(dir: &Name, cluster: &Cluster, overview: &Overview) -> PathBuf {
-    let dir = Path::new(OsStr::from_bytes(dir));
-    let is_live = |id| overview.members.get(&id).is_some_and(|member| member.is_live());
-    let mut lost = cluster.nodes.iter().filter(|node| !is_live(node.id));
-    let inside = lost.find_map(|node| dir.strip_prefix(&node.mount).ok());
-    let live = cluster.nodes.iter().find(|node| is_live(node.id));
-    live.zip(inside).map_or(dir.into(), |(node, inside)| node.mount.join(inside))
+fn usable(launch: &Launch, cluster: &Cluster, overview: &Overview) -> PathBuf {
+    let (dir, inside) = (crate::paths::as_path(&launch.dir), launch.setting.in_mount.as_ref());
+    let mut up = cluster.nodes.iter().filter(|node| is_up(node, overview));
+    let other = up.clone().next().filter(|_| !up.any(|node| dir.starts_with(&node.mount)));
+    other
+        .zip(inside)
+        .map_or(dir.into(), |(node, inside)| node.mount.join(crate::paths::as_path(inside)))
 }
 
 fn to_json(task: &FailedTask, stage: u8, line: Option<String>, overview: &Overview) -> Value {
     let lossy = |name: &Name| Value::from(String::from_utf8_lossy(name));
-    let Launch { id, rank, command, dir, .. } = &task.launch;
+    let Launch { id, rank, command, dir, setting, .. } = &task.launch;
+    let rank = Vec::from_iter(rank.iter().chain(&setting.launcher));
     json!({
         "number": task.number, "stage": stage, "step": task.step, "task": id.as_ref().map(lossy),
         "node": overview.name_of(task.node), "failed_at": text::moment(task.at_ns).to_string(),

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
@@ -12,16 +13,22 @@ use rustix::net::SendFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use weir_net::{Cluster, NodeSpec};
+use weir_process::remnants;
 
-use crate::task::supervise::{Supervised, supervise};
+use crate::task::supervise::{Signals, Supervised, supervise};
 use crate::task::{
-    Begin, Begun, Ended, Ending, Report, SOCKET_NAME, SocketPath, WillRead, launch, preload, sight,
-    to_line,
+    Begin, Begun, Ended, Ending, Report, SOCKET_NAME, SocketPath, WillRead, launch, preload,
+    setting, sight, to_line,
 };
 use crate::{folder, paths, text};
 
 /// The exit status when the fault is not the command's.
 pub const FAILED: u8 = 125;
+/// Slurm signals a cancelled job's processes one by one, and may reach the command first.
+const SLURM_GRACE: Duration = Duration::from_millis(500);
+/// How long the server has to say how the task ended, once `weir run` has been told to stop.
+const LAST_WORD: Duration = Duration::from_secs(20);
+const STILL_WAITING: Duration = Duration::from_secs(15);
 const MOST_PATTERNS: usize = 64;
 const MOST_PATTERN_BYTES: usize = 8192;
 
@@ -41,6 +48,13 @@ pub struct Args {
     /// Wait for failed inputs to be written again, for 10 minutes or their rule's wait_limit
     #[arg(long)]
     wait_for_retries: bool,
+    /// Refuse to run without this variable or input, which `weir retries` found that a failed task had
+    #[arg(long, value_name = "WORD")]
+    needs: Vec<String>,
+    /// After the command has exited 0, wait this long for a signal that cancels the task [default: 0.5s
+    /// in a Slurm job, and otherwise 0]
+    #[arg(long, value_name = "TIME", env = "WEIR_STOP_GRACE", value_parser = folder::parse_time)]
+    stop_grace: Option<Duration>,
     /// The node to run on, where this host has several [default: the first that runs]
     #[arg(long, value_name = "NAME", env = "WEIR_NODE")]
     node: Option<String>,
@@ -90,12 +104,14 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     ensure!((1..=255).contains(&args.step.len()), "a step's name has from 1 to 255 bytes");
     let is_fit = |id: &OsString| (1..=255).contains(&id.len());
     ensure!(args.task.as_ref().is_none_or(is_fit), "a task's ID has from 1 to 255 bytes");
+    args.needs.iter().try_for_each(|need| setting::check(need))?;
     let cluster = Cluster::load(dir)?;
     refuse_launchers(&cluster, &args.command[0])?;
     let will_read = patterns(&cluster, &args.will_read)?;
     let (node, socket) = connect(&cluster, args.node.as_deref())?;
     let mut server = Server { name: &node.name, socket: BufReader::new(socket) };
-    let mut launch = launch::describe(&args.step, args.task.as_deref(), &args.command);
+    let mut launch = launch::describe(&cluster, &args.step, args.task.as_deref(), &args.command);
+    let input_position = setting::input_position();
     launch.waits_for_retries = args.wait_for_retries;
     let begun: Result<Begun, String> =
         server.ask(&Begin { step: args.step.clone(), launch, will_read })?;
@@ -117,23 +133,35 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         .args(&args.command[1..])
         .env("WEIR_MOUNT", &node.mount)
         .env("WEIR_CLUSTER", &cluster.dir);
+    let slurm_step = remnants::slurm_step(|name| std::env::var(name).ok());
+    command.envs(slurm_step.map(|step| (remnants::SLURM_STEP_VARIABLE, step)));
     preload::arrange(&mut command, &cluster, Some(node).filter(|_| !args.no_preload));
     // A server that is not listening must not hold the next signal up.
     let passed = |passed| {
         let (socket, line) = (server.socket.get_ref(), to_line(&passed).unwrap_or_default());
         _ = rustix::net::send(socket, &line, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
     };
-    let (ending, reaped) = match supervise(command, passed) {
-        Ok(Supervised { command: Ending::Exited(0), interrupted_by: Some(signal), reaped }) => {
-            (Ending::Signalled(signal), reaped)
+    let in_slurm = std::env::var_os("SLURM_JOB_ID").map(|_| SLURM_GRACE);
+    let grace = args.stop_grace.or(in_slurm).unwrap_or_default();
+    let (mut ending, reaped, signals) = match supervise(command, passed) {
+        Ok((Supervised { command: Ending::Exited(0), interrupted_by, reaped }, signals)) => {
+            let signal = interrupted_by.or_else(|| signals.await_stop(None, grace));
+            (signal.map_or(Ending::Exited(0), Ending::Signalled), reaped, Some(signals))
         }
-        Ok(Supervised { command, reaped, .. }) => (command, reaped),
+        Ok((Supervised { command, reaped, .. }, signals)) => (command, reaped, Some(signals)),
         Err(error) => {
             eprintln!("weir: cannot run {}: {error}", text::path(args.command[0].as_ref()));
-            (Ending::Exited(if error.kind() == ErrorKind::NotFound { 127 } else { 126 }), vec![])
+            let status = if error.kind() == ErrorKind::NotFound { 127 } else { 126 };
+            (Ending::Exited(status), Vec::new(), None)
         }
     };
-    let report = server.ask::<Report>(&Ended { ending, reaped }).context("the task has failed");
+    let has_left_input = input_position.is_some() && input_position == setting::input_position();
+    let (report, stopped_by) = server.end(&Ended { ending, reaped, has_left_input }, signals);
+    if let (Some(signal), Ending::Exited(0)) = (stopped_by, ending)
+        && !report.as_ref().is_ok_and(|report| report.succeeded)
+    {
+        ending = Ending::Signalled(signal);
+    }
     let succeeded = report.map(|report| tell(&report)).unwrap_or_else(|error| {
         eprintln!("weir: {error:#}");
         false
@@ -204,22 +232,53 @@ struct Server<'n> {
 
 impl Server<'_> {
     fn ask<T: DeserializeOwned>(&mut self, message: &impl Serialize) -> Result<T> {
-        let gone = || format!("the server of node {} has stopped", self.name);
-        self.socket.get_mut().write_all(&to_line(message)?).map_err(|_| anyhow!(gone()))?;
-        self.socket.get_ref().set_read_timeout(Some(Duration::from_secs(15)))?;
+        self.send(message)?;
+        self.answer(None)
+    }
+
+    /// Gives the report, and the signal that asked it to stop meanwhile. The server then fails the task
+    /// unless it is too late, so the report still decides.
+    fn end(&mut self, ended: &Ended, signals: Option<Signals>) -> (Result<Report>, Option<i32>) {
+        let (sent, socket) = (self.send(ended), self.socket.get_ref());
+        let stopped_by = signals.filter(|_| sent.is_ok()).and_then(|signals| {
+            let (began, socket) = (std::time::Instant::now(), Some(socket.as_fd()));
+            signals.await_stop(socket, STILL_WAITING).or_else(|| {
+                (began.elapsed() >= STILL_WAITING).then(|| self.say_still_waiting());
+                signals.await_stop(socket, Duration::MAX)
+            })
+        });
+        if stopped_by.is_some() {
+            drop(socket.shutdown(std::net::Shutdown::Write));
+        }
+        let report = sent.and_then(|()| self.answer(stopped_by.map(|_| LAST_WORD)));
+        (report.context("the task has failed"), stopped_by)
+    }
+
+    fn gone(&self) -> anyhow::Error {
+        anyhow!("the server of node {} has stopped", self.name)
+    }
+
+    fn say_still_waiting(&self) {
+        eprintln!("weir: still waiting for node {}; `weir status` shows what it lacks", self.name);
+    }
+
+    fn send(&mut self, message: &impl Serialize) -> Result<()> {
+        self.socket.get_mut().write_all(&to_line(message)?).map_err(|_| self.gone())
+    }
+
+    fn answer<T: DeserializeOwned>(&mut self, limit: Option<Duration>) -> Result<T> {
+        self.socket.get_ref().set_read_timeout(limit.or(Some(STILL_WAITING)))?;
         let mut line = Vec::new();
         while self
             .socket
             .read_until(b'\n', &mut line)
             .is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
         {
-            eprintln!(
-                "weir: still waiting for node {}; `weir status` shows what it lacks",
-                self.name
-            );
+            ensure!(limit.is_none(), "node {} has not said how it ended", self.name);
+            self.say_still_waiting();
             self.socket.get_ref().set_read_timeout(None)?;
         }
-        ensure!(line.ends_with(b"\n"), gone());
+        ensure!(line.ends_with(b"\n"), self.gone());
         serde_json::from_slice(&line)
             .context("the server is from another release of weir; restart it")
     }

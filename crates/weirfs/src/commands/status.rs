@@ -32,6 +32,16 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     if !steps.is_empty() {
         println!("\n{}", text::table(&["STEP", "STATE", "RUNNING", "SUCCEEDED", "FAILED"], steps));
     }
+    for (step, report) in survey.overview.iter().flat_map(Overview::all_steps) {
+        if report.state == weir_core::StepState::Troubled && report.failed == 0 {
+            println!(
+                "Step {} lacks tasks: some found their work done and wrote nothing, so they may be \
+                 repeats. If no more will run: weir finish {}",
+                text::safe(step),
+                text::quoted(step.as_bytes())
+            );
+        }
+    }
     let waits = waits(&survey);
     if !waits.is_empty() {
         println!("\nWaiting (`weir why PATH` explains):");

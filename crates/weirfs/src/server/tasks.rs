@@ -82,21 +82,22 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
         let is_late = task.started.step == StepState::Succeeded;
         let begun = Begun { similar_step: similar_step(server, &step), is_late };
         send(&mut socket, &Ok::<_, String>(begun)).await?;
-        let Ended { ending, reaped } = loop {
+        let Ended { ending, reaped, has_left_input } = loop {
             match receive(&mut socket).await? {
                 LaterLine::Passed(passed) => server.mount.signal_sent(passed.pid, passed.signal),
                 LaterLine::Ended(ended) => break ended,
             }
         };
         reaped.into_iter().for_each(|(pid, status)| weir_process::reports::reaped(pid, status));
-        io::Result::Ok(ending)
+        io::Result::Ok((ending, has_left_input))
     };
-    let end = match run.await {
-        Ok(Ending::Exited(code)) => TaskEnd::Exited(code),
-        Ok(Ending::Signalled(signal)) => TaskEnd::Signalled(signal),
-        Err(_) => TaskEnd::Vanished,
+    let (end, has_left_input) = match run.await {
+        Ok((Ending::Exited(code), input)) => (TaskEnd::Exited(code), input),
+        Ok((Ending::Signalled(signal), input)) => (TaskEnd::Signalled(signal), input),
+        Err(_) => (TaskEnd::Vanished, false),
     };
-    let ended = task.end(end).await;
+    // It says no more, but hangs up when it is killed or told to stop.
+    let ended = task.end(end, has_left_input, socket.fill_buf()).await;
     server
         .record
         .end_task(key, end.mishap().map(|mishap| format!("it {mishap}")).or(ended.cause.clone()));

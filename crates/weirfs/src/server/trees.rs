@@ -1,24 +1,16 @@
 //! The commands that treat a folder as one thing: waiting for it, restoring it and removing it.
 
 use std::collections::HashSet;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
-use weir_core::{
-    Attempt, Author, DirId, Entry, Generation, Kind, Name, Query, Refusal, Request, ShardOp, State,
-    Topic,
-};
+use weir_core::{Attempt, Entry, Kind, Name, Refusal, Request, ShardOp, State};
 use weir_node::Walked;
-use weir_rules::FileCommit;
 
 use super::Server;
 use crate::admin::Restored;
 use crate::{paths, text};
 
-/// The least rest between two looks at a folder that is being written.
-const LOOK_EVERY: Duration = Duration::from_millis(50);
 const RESTORED_AT_ONCE: usize = 64;
 
 impl Server {
@@ -31,64 +23,7 @@ impl Server {
         if saved {
             return self.wait_saved(path, caller).await;
         }
-        weir_node::awaiting::await_commit(&self.node, path).await?;
-        self.await_folder(path, caller).await
-    }
-
-    /// For a directory that has no rule of its own: waits until the task that made it has ended,
-    /// unless that is `caller`, and nothing below it is growing.
-    async fn await_folder(&self, path: &Name, caller: Option<Attempt>) -> Result<()> {
-        while self.node.pipeline().dir_rule(path).is_none() {
-            let began = Instant::now();
-            let Kind::Dir(dir) = self.node.resolve(path, true).await?.1.kind else { break };
-            self.node.sync(Topic::Dir(dir)).await;
-            let maker = self.node.look(dir, |view| view.info().maker).await;
-            let ending = match maker.filter(|&maker| Some(maker) != caller) {
-                Some(maker) => {
-                    self.node.call(Request::Query(Query::Attempt(maker.number))).await.err()
-                }
-                None => None,
-            };
-            if !matches!(ending, Some(Refusal::Busy { .. }))
-                && self.is_whole(path, dir, caller).await?
-            {
-                return ending
-                    .map_or(Ok(()), |why| Err(why).context("the task that made it has failed"));
-            }
-            sleep(LOOK_EVERY.max(4 * began.elapsed())).await;
-        }
-        Ok(())
-    }
-
-    /// False while a file below it grows, and then an error if one has failed or is lost.
-    async fn is_whole(&self, top: &Name, dir: DirId, caller: Option<Attempt>) -> Result<bool> {
-        let (mut is_growing, mut failed, mut own) = (false, Vec::new(), None);
-        let pipeline = self.node.pipeline();
-        let outlasts_caller = |path: &Name, author: Option<Author>| {
-            caller.is_some_and(|caller| author == Some(Author::Task(caller)))
-                && pipeline.file_rule(path).is_none_or(|rule| rule.commit == FileCommit::Exit)
-        };
-        let visit = |Walked { path, entry, .. }| match entry.file().map(|file| &file.current) {
-            Some(&Generation { state: State::Growing, author, .. }) => {
-                is_growing = true;
-                own = own.take().or(Some(top.join(&path)).filter(|it| outlasts_caller(it, author)));
-            }
-            Some(Generation { state: State::Failed(failure), .. }) => {
-                failed.push((top.join(&path), failure.cause.clone()))
-            }
-            Some(current) if current.is_lost() => {
-                failed.push((top.join(&path), "every node that held it was lost".into()))
-            }
-            _ => {}
-        };
-        self.node.walk(dir, visit).await;
-        if let Some(own) = own {
-            bail!("{own} commits only when this very task has ended");
-        }
-        let lines = weir_tasks::by_folder(failed);
-        let lines: Vec<_> = lines.iter().take(10).map(ToString::to_string).collect();
-        ensure!(is_growing || lines.is_empty(), "{}", lines.join("\n"));
-        Ok(!is_growing)
+        Ok(weir_node::awaiting::await_whole(&self.node, path, caller).await?)
     }
 
     /// Undoes what failed tasks did to a file or to a folder's files. The files and empty folders that

@@ -4,6 +4,9 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 
 use weir_core::{Launch, Name};
+use weir_net::Cluster;
+
+use super::setting;
 
 /// Slurm, PBS, Torque, LSF, Grid Engine, Kubernetes and AWS Batch.
 const ARRAY_INDEX: &[&str] = &[
@@ -26,12 +29,25 @@ const RANK: &[&str] = &[
     "SLURM_PROCID",
 ];
 
+/// A program may work out its share from these.
+const COUNTS: &[&str] = &[
+    "SLURM_NTASKS",
+    "SLURM_NPROCS",
+    "SLURM_ARRAY_TASK_COUNT",
+    "SLURM_ARRAY_TASK_MIN",
+    "SLURM_ARRAY_TASK_MAX",
+    "SLURM_ARRAY_TASK_STEP",
+    "OMPI_COMM_WORLD_SIZE",
+    "PMI_SIZE",
+];
+
 /// Those of the launchers' variables that this process has.
 pub fn variables_set() -> impl Iterator<Item = &'static str> {
-    ARRAY_INDEX.iter().chain(RANK).copied().filter(|name| std::env::var_os(name).is_some())
+    let all = ARRAY_INDEX.iter().chain(RANK).chain(COUNTS);
+    all.copied().filter(|name| std::env::var_os(name).is_some())
 }
 
-pub fn describe(step: &str, id: Option<&OsStr>, command: &[OsString]) -> Launch {
+pub fn describe(cluster: &Cluster, step: &str, id: Option<&OsStr>, command: &[OsString]) -> Launch {
     let name = |word: &OsStr| Name::from(word.as_bytes());
     let first_set = |variables: &[&str]| {
         variables.iter().find_map(|&variable| {
@@ -40,6 +56,11 @@ pub fn describe(step: &str, id: Option<&OsStr>, command: &[OsString]) -> Launch 
         })
     };
     let rank = [ARRAY_INDEX, RANK].into_iter().filter_map(first_set).collect();
-    let dir = name(std::env::current_dir().unwrap_or_default().as_os_str());
-    Launch::new(step, id.map(name), rank, command.iter().map(|word| name(word)).collect(), dir)
+    let dir = std::env::current_dir().unwrap_or_default();
+    let command = command.iter().map(|word| name(word)).collect();
+    let mut launch = Launch::new(step, id.map(name), rank, command, name(dir.as_os_str()));
+    launch.setting = setting::describe(cluster, &dir);
+    let others = variables_set().filter(|other| launch.rank.iter().all(|it| it.0 != *other));
+    launch.setting.launcher = others.filter_map(|other| first_set(&[other])).collect();
+    launch
 }

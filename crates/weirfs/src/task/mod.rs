@@ -3,6 +3,7 @@
 
 pub mod launch;
 pub mod preload;
+pub mod setting;
 pub mod sight;
 pub mod supervise;
 
@@ -64,6 +65,8 @@ pub struct Ended {
     pub ending: Ending,
     /// The ids and wait statuses of the last processes that it collected.
     pub reaped: Vec<(u32, i32)>,
+    /// See [`weir_core::Ending::has_left_input`].
+    pub has_left_input: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,12 +3,15 @@
 use std::collections::VecDeque;
 use std::io;
 use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::unistd::Pid;
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{
     WaitOptions, getpid, getppid, set_child_subreaper, set_parent_process_death_signal, wait,
 };
@@ -36,8 +39,37 @@ pub struct Supervised {
     pub reaped: Vec<(u32, i32)>,
 }
 
+/// The signals that come once the command has ended. They stay blocked: this process must not die of
+/// one while its server goes on to log a success.
+pub struct Signals(SignalFd);
+
+impl Signals {
+    /// Waits for a terminating signal, until `other` can be read or `limit` has passed.
+    pub fn await_stop(&self, other: Option<BorrowedFd<'_>>, limit: Duration) -> Option<i32> {
+        let began = Instant::now();
+        loop {
+            let watched = [self.0.as_fd()].into_iter().chain(other);
+            let mut watched =
+                Vec::from_iter(watched.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
+            let left = limit.saturating_sub(began.elapsed()).try_into().ok();
+            match poll(&mut watched, left.as_ref()) {
+                Err(rustix::io::Errno::INTR) => continue,
+                _ if watched[0].revents().is_empty() => return None,
+                _ => {}
+            }
+            let signal = self.0.read_signal().ok()??.ssi_signo as i32;
+            if TERMINATING.contains(&signal) && !is_ignored(signal) {
+                return Some(signal);
+            }
+        }
+    }
+}
+
 /// Starts `command` and returns when it has ended. The process must have only one thread.
-pub fn supervise(mut command: Command, passed: impl Fn(Passed)) -> io::Result<Supervised> {
+pub fn supervise(
+    mut command: Command,
+    passed: impl Fn(Passed),
+) -> io::Result<(Supervised, Signals)> {
     set_child_subreaper(Some(getpid()))?;
     crate::host::die_before_servers();
     let mut watched = SigSet::all();
@@ -60,8 +92,10 @@ pub fn supervise(mut command: Command, passed: impl Fn(Passed)) -> io::Result<Su
     let child = unsafe { command.pre_exec(prepare) }.spawn();
     let supervised =
         child.and_then(|child| relay(&signals, Pid::from_raw(child.id() as i32), passed));
-    inherited.thread_set_mask()?;
-    supervised
+    if supervised.is_err() {
+        inherited.thread_set_mask()?;
+    }
+    Ok((supervised?, Signals(signals)))
 }
 
 fn relay(signals: &SignalFd, child: Pid, passed: impl Fn(Passed)) -> io::Result<Supervised> {

@@ -104,7 +104,7 @@ pub(crate) async fn await_folder(
     path: &Name,
     rule: &FileRule,
 ) -> Result<()> {
-    let maker = call.look(dir, path, |view| view.info().maker).await?;
+    let maker = call.look(dir, path, |view| view.info().last_maker()).await?;
     let Some(maker) = maker.filter(|&maker| is_writer(call, rule, maker)) else { return Ok(()) };
     let node = &call.fs.node;
     let any_file = |view: &DirView, is_it: &dyn Fn(&Generation) -> bool| {

@@ -12,6 +12,7 @@
 //! shown such a thing fails unless it bears the guess out: see `Identity::false_sight`.
 
 use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
 
 use futures_util::TryFutureExt;
 use weir_core::{Attempt, DirId, DirView, Entry, File, Kind, Name, ShardOp, State, StepState};
@@ -19,8 +20,10 @@ use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, Walk, walk};
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs;
-use crate::error::{Result, Why};
+use crate::error::{Error, Result, Why};
 use crate::waits::waiters::Awaited;
+
+const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 
 /// A directory's names, as a retry finds them.
 #[derive(Default)]
@@ -260,7 +263,7 @@ pub(crate) async fn await_retry(call: &Call, path: &Name) -> Result<()> {
             Walk::Missing(_) => step_is_open().await,
             Walk::Found(_, Entry { kind: Kind::Dir(dir), .. }) => {
                 node.sync(weir_core::Topic::Dir(dir)).await;
-                let is_sound = |view: &DirView| view.info().tally.failed == 0;
+                let is_sound = |view: &DirView| !view.info().is_broken();
                 node.wait_for(dir, None, |view, _| is_sound(view).then_some(())).await;
                 if !node.look(dir, |view| view.info().fired).await {
                     step_is_open().await;
@@ -280,10 +283,33 @@ pub(crate) async fn await_retry(call: &Call, path: &Name) -> Result<()> {
     call.wait_within(path, Awaited::Commit, limit, retried).await
 }
 
+/// Runs `wait` again for as long as it ends in a failure whose retry the caller is to wait for. A
+/// step that has several failed tasks counts as failed between their retries.
+pub(crate) async fn through_retries<T, F: Future<Output = Result<T>>>(
+    call: &Call,
+    path: &Name,
+    wait: impl Fn() -> F,
+) -> Result<T> {
+    let (limit, mut since) = (Source::of(&call.fs.node, path).limit.unwrap_or(TROUBLE_LIMIT), None);
+    loop {
+        await_retry(call, path).await?;
+        match wait().await {
+            Err(Error {
+                why: Why::MemberFailed | Why::Unmet(awaiting::Why::StepFailed(_)),
+                ..
+            }) if call.identity().waits_for_retries
+                && since.get_or_insert_with(Instant::now).elapsed() < limit =>
+            {
+                call.wait(path, Awaited::Commit, tokio::time::sleep(BETWEEN_LOOKS)).await?
+            }
+            ended => return ended,
+        }
+    }
+}
+
 /// Waits until something exists at `path`, or cannot any more.
 pub(crate) async fn await_entry(call: &Call, path: &Name) -> Result<(Place, Entry)> {
-    await_retry(call, path).await?;
     let (node, limit) = (&call.fs.node, Source::of(&call.fs.node, path).limit);
-    call.wait_within(path, Awaited::Missing, limit, awaiting::await_entry(node, path).err_into())
-        .await
+    let entry = || awaiting::await_entry(node, path).err_into();
+    through_retries(call, path, || call.wait_within(path, Awaited::Missing, limit, entry())).await
 }

@@ -68,15 +68,19 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
         (Some(_), _) if streams && !has_fired && !is_second_walk => return Err(again()),
         // Also for a streaming reader that opened ".", which the kernel does not look up.
         (Some(rule), _) => {
-            let fired = await_fired(node, dir.id, &path, rule).err_into();
-            let fired = while_in_place(node, dir.id, &path, fired);
-            let end =
-                match call.wait_within(&path, Awaited::Directory, rule.wait_limit, fired).await {
-                    end @ (Ok(()) | Err(Error { why: Why::MemberFailed, .. })) => end,
-                    Err(Error { why: Why::Gone, .. }) => return Err(again()),
-                    Err(error) => return Err(error),
-                };
-            let snapshot = call.look(dir.id, &path, Snapshot::of).await?;
+            let fired = || {
+                let fired = await_fired(node, dir.id, &path, rule).err_into();
+                let fired = while_in_place(node, dir.id, &path, fired);
+                call.wait_within(&path, Awaited::Directory, rule.wait_limit, fired)
+            };
+            let end = match retry::through_retries(call, &path, fired).await {
+                end @ (Ok(()) | Err(Error { why: Why::MemberFailed, .. })) => end,
+                Err(Error { why: Why::Gone, .. }) => return Err(again()),
+                Err(error) => return Err(error),
+            };
+            let look = |view: &DirView| (Snapshot::of(view), view.info().work.missing > 0);
+            let (snapshot, is_short) = call.look(dir.id, &path, look).await?;
+            let end = if is_short { Err(Why::MemberFailed.at(&path)) } else { end };
             Names::Awaited(snapshot.into(), end)
         }
     };

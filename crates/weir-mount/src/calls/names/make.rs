@@ -4,7 +4,7 @@ use weir_core::{Entry, Name, Outcome, Refusal, ShardOp, Symlink, Topic};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{places, retry};
+use crate::calls::caller::{notes, places, retry};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::names::saving;
 use crate::error::{Error, Result, Why};
@@ -25,6 +25,7 @@ pub(crate) async fn mkdir(call: &Call, parent: u64, name: Name, mode: u16) -> Re
 }
 
 async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
+    notes::will_add(call, place).await?;
     if let Some(entry) = retry::make_again(call, place).await? {
         return saving::made(call, place, &entry).await.map(|()| entry);
     }
@@ -43,6 +44,7 @@ async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
 pub(crate) async fn mkfifo(call: &Call, parent: u64, name: Name, mode: u16) -> Result<Found> {
     let place = places::new_place(call, parent, name.clone()).await?;
     retry::roll_back(call, &place).await?;
+    notes::will_add(call, &place).await?;
     let pipe = ShardOp::MakePipe { dir: place.dir, name, meta: new_meta(mode) };
     match call.change(&place, pipe).await? {
         Outcome::Entry(entry) => Ok(found::found(call, place, &entry, parent)),
@@ -58,6 +60,7 @@ pub(crate) async fn unsupported(call: &Call, parent: u64, name: Name, what: &'st
 pub(crate) async fn symlink(call: &Call, parent: u64, name: Name, target: Name) -> Result<Found> {
     let place = places::new_place(call, parent, name.clone()).await?;
     retry::roll_back(call, &place).await?;
+    notes::will_add(call, &place).await?;
     let link = Symlink { target, maker: call.identity().attempt };
     let link = ShardOp::Symlink { dir: place.dir, name, meta: new_meta(0o777), link };
     match call.change(&place, link).await? {

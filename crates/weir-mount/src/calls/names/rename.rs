@@ -8,7 +8,7 @@ use weir_rules::FileCommit;
 use weir_tasks::Terms;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{places, retry};
+use crate::calls::caller::{notes, places, retry};
 use crate::calls::names::{make, remove, saving};
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
@@ -34,6 +34,7 @@ pub(crate) async fn rename(
     if hold.as_ref().is_some_and(|hold| !may_change_rule(call, hold.growing(), &from.path)) {
         return Err(Why::OfOtherStep.at(&from.path));
     }
+    notes::will_rename(call, &from, &to, &entry).await?;
     let mut terms = call.terms(&to.path);
     let current = entry.file().map(|file| &file.current);
     if let Some(of) = current.filter(|_| hold.is_none())

@@ -41,14 +41,10 @@ impl ReadRequest {
         self.offset >= UNKNOWN_SIZE / 2 && reader.sizes_asked.load(Relaxed) > 0
     }
 
-    /// Read-ahead to the end would pass for reading the file through. If it is refused, the kernel
-    /// asks for those pages one by one, as the program comes to them.
+    /// Read-ahead would pass for reading. If it is refused, the kernel asks for those pages one by one,
+    /// as the program comes to them.
     pub fn would_count_wrongly(self, reader: &Reader) -> bool {
-        let reach = self.offset + self.len as u64 + rustix::param::page_size() as u64;
-        !reader.is_direct
-            && reader.coverage.is_some()
-            && self.len > rustix::param::page_size()
-            && matches!(reader.try_size(), Some(Ok(size)) if reach >= size)
+        self.for_cache && reader.coverage.is_some() && self.len > rustix::param::page_size()
     }
 
     /// Read-ahead past what has been written would keep a program from the pages that have. It is
@@ -77,7 +73,10 @@ impl Handle {
                     totals.note_read_call(read.len as u64);
                 }
                 if let Some(coverage) = &reader.coverage {
-                    coverage.read(read.offset, end);
+                    match read.for_cache {
+                        true => coverage.touched(read.offset, end),
+                        false => coverage.read(read.offset, end),
+                    }
                 }
             }
             Err(Why::Interrupted | Why::Plain(_)) => {}

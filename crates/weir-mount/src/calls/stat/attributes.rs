@@ -12,7 +12,17 @@ use crate::ids::inode::{OnStat, Placeholder, ROOT};
 use crate::listings::item::FileKind;
 
 /// The buffer that C's and Python's libraries will use. A follower's read waits for all of it.
-pub(crate) const BLOCK_BYTES: u32 = 64 << 10;
+const BLOCK_BYTES: u32 = 64 << 10;
+/// For a file that is freed once it has been read, since all that fills a buffer counts as read.
+const SMALL_BLOCK_BYTES: u32 = 4 << 10;
+
+pub(crate) fn block_bytes(fs: &Fs, inode: u64) -> u32 {
+    let pipeline = fs.node.pipeline();
+    let is_counted = |rule: &weir_rules::FileRule| rule.keep == weir_rules::Keep::UntilRead;
+    let named = pipeline.files.iter().any(is_counted).then(|| fs.inodes.named_by(inode)).flatten();
+    let rule = named.and_then(|named| pipeline.file_rule(&named.path()));
+    if rule.is_some_and(is_counted) { SMALL_BLOCK_BYTES } else { BLOCK_BYTES }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Attributes {

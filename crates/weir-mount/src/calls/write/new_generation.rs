@@ -6,7 +6,7 @@ use weir_node::awaiting::Place;
 use weir_tasks::{Start, Terms};
 
 use crate::calls::call::Call;
-use crate::calls::caller::retry;
+use crate::calls::caller::{notes, retry};
 use crate::calls::write::copy::{copy, copy_growing, while_locked};
 use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
@@ -88,11 +88,17 @@ pub(crate) async fn start(
     check_growing(call, path)?;
     let rank = call.process().task.rank.saturating_add(moves_here.into());
     retry::will_write_over(call, place);
+    notes::will_add(call, place).await?;
+    let outdated = notes::outdated(call, path, None).await?;
     let name = place.name.clone();
     let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank, author);
     let created = call.logged(path, created).await?;
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
+    if let Err(error) = notes::outdate(call, place, hold.growing().id, outdated).await {
+        hold.growing().fail(&format!("its creation was cut short: {}", error.why));
+        return Err(error);
+    }
     if let Some((reading, bytes)) = source {
         let copied = async {
             let copied = Box::pin(copy(&reading, hold.growing(), bytes, shares));

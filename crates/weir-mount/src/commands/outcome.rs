@@ -1,0 +1,77 @@
+//! What has become of a task's files, and the rest of a success that left some growing.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use weir_core::{Ending, GenId, Request, RootOp, TaskId};
+use weir_node::coverage::mark;
+use weir_tasks::by_folder;
+
+use crate::fs::Fs;
+use crate::growing::file::GrowingFile;
+use crate::tasks::task::{PATHS_REPORTED, TaskReport, TaskState};
+
+/// Each step of a chain of failures quotes the one before.
+const CAUSE_BYTES: usize = 400;
+
+pub(super) fn shortened(mut cause: String) -> String {
+    cause.truncate(cause.floor_char_boundary(CAUSE_BYTES));
+    cause
+}
+
+/// Takes the ends of the task's files that have been logged since the last call.
+pub(super) async fn report(fs: &Fs, state: &TaskState) -> TaskReport {
+    let (mut report, failures) = {
+        let mut ledger = state.ledger.lock();
+        (std::mem::take(&mut ledger.report), std::mem::take(&mut ledger.failures))
+    };
+    let mut failed = Vec::new();
+    for (named, generation, cause, is_shared) in failures {
+        let place = named.place();
+        let is_made_good = fs.node.look(place.dir, |view| {
+            let entry = view.get(&place.name);
+            let current = entry.as_ref().and_then(|entry| Some((entry, entry.file()?)));
+            current.map_or(named.unlinked.load(Relaxed), |(entry, file)| {
+                // Another writer's retry knows nothing of this task's part.
+                file.current.id != generation && (!is_shared || state.identity.made.has(entry))
+            })
+        });
+        if !fs.node.is_serving() || !is_made_good.await {
+            report.failed_count += 1;
+            failed.push((place.path, cause.to_string()));
+        }
+    }
+    report.failed = by_folder(failed);
+    report.failed.truncate(PATHS_REPORTED);
+    report
+}
+
+/// Frees what a task has `read` once its `unfinished` files have committed. If one fails, so has the
+/// task. The root group does that itself if this node is lost.
+pub(super) async fn settle_success(
+    fs: Arc<Fs>,
+    state: Arc<TaskState>,
+    task: TaskId,
+    unfinished: Vec<Arc<GrowingFile>>,
+    read: Vec<GenId>,
+) {
+    let mut ends = FuturesUnordered::from_iter(unfinished.iter().map(|growing| growing.ended()));
+    let mut failed = None;
+    while failed.is_none() && ends.next().await.is_some() {
+        failed = report(&fs, &state).await.failed.into_iter().next();
+    }
+    let (succeeded, at_ns) = (failed.is_none(), weir_node::wall_ns());
+    let ending = match failed {
+        Some(failed) => {
+            let cause = shortened(format!("it exited 0, and then {failed}"));
+            Ending { cause, at_ns, ..Ending::default() }
+        }
+        None => Ending { read: read.clone(), ..Ending::default() },
+    };
+    let settled = fs.node.call(Request::Root(RootOp::Settle { task, succeeded, ending })).await;
+    if let (true, Ok(_), Some(step)) = (succeeded, settled, &state.step) {
+        mark(&fs.node, task, step, read).await;
+    }
+}

@@ -1,0 +1,99 @@
+//! When a directory that has no rule of its own is whole: the task that made it has ended well, and all
+//! below it is committed.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use weir_core::{
+    Attempt, Author, DirId, Generation, Kind, Name, Query, Refusal, Request, State, Topic,
+};
+use weir_rules::FileCommit;
+use weir_tasks::{Terms, by_folder};
+
+use crate::awaiting::unmet::{Result, Why};
+use crate::awaiting::walk::{Walk, walk};
+use crate::{Node, Walked};
+
+/// The least rest between two looks at a folder that is being written.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// Returns at once if no such directory is at `path`. It does not wait for `caller`'s end.
+pub(super) async fn await_folder(node: &Node, path: &Name, caller: Option<Attempt>) -> Result<()> {
+    while node.pipeline().dir_rule(path).is_none() {
+        let began = Instant::now();
+        let dir = match path.is_empty() {
+            true => DirId::ROOT,
+            false => match walk(node, path, true).await? {
+                Walk::Found(_, entry) if let Kind::Dir(dir) = entry.kind => dir,
+                Walk::Found(..) => break,
+                Walk::Missing(_) => return Err(Why::Gone.at(path)),
+            },
+        };
+        if is_whole(node, dir, path, caller).await? {
+            break;
+        }
+        sleep(LOOK_EVERY.max(4 * began.elapsed())).await;
+    }
+    Ok(())
+}
+
+/// False while it is being written, and then an error if a part has failed.
+pub(super) async fn is_whole(
+    node: &Node,
+    dir: DirId,
+    path: &Name,
+    caller: Option<Attempt>,
+) -> Result<bool> {
+    node.sync(Topic::Dir(dir)).await;
+    let maker = node.look(dir, |view| view.info().last_maker()).await;
+    let ending = match maker.filter(|&maker| Some(maker) != caller) {
+        Some(maker) => node.call(Request::Query(Query::Attempt(maker.number))).await.err(),
+        None => None,
+    };
+    match ending {
+        Some(Refusal::Busy { .. } | Refusal::Retired) => Ok(false),
+        _ if !are_files_settled(node, dir, path, caller).await? => Ok(false),
+        Some(cause) => {
+            Err(Why::Unfinished(format!("the task that made it has failed: {cause}")).at(path))
+        }
+        None => Ok(true),
+    }
+}
+
+async fn are_files_settled(
+    node: &Node,
+    dir: DirId,
+    top: &Name,
+    caller: Option<Attempt>,
+) -> Result<bool> {
+    let (mut is_growing, mut failed, mut own) = (false, Vec::new(), None);
+    let pipeline = node.pipeline();
+    let visit = |Walked { path, entry, .. }| {
+        let path = top.join(&path);
+        match entry.file().map(|file| &file.current) {
+            Some(&Generation { state: State::Growing, author, .. }) => {
+                let is_callers = caller.is_some_and(|it| author == Some(Author::Task(it)));
+                let needs_exit =
+                    pipeline.file_rule(&path).is_none_or(|rule| rule.commit == FileCommit::Exit);
+                // One that marks the folder as whole is no part of it.
+                is_growing |= !Terms::of(&pipeline, &path, None).prerequisites.contains(top);
+                own = own.take().or((is_callers && needs_exit).then_some(path));
+            }
+            Some(Generation { state: State::Failed(failure), .. }) => {
+                failed.push((path, failure.cause.clone()))
+            }
+            Some(current) if current.is_lost() => {
+                failed.push((path, "every node that held it was lost".into()))
+            }
+            _ => {}
+        }
+    };
+    node.walk(dir, visit).await;
+    let lines = Vec::from_iter(by_folder(failed).iter().take(10).map(ToString::to_string));
+    let problem = match own {
+        Some(own) => format!("{own} commits only when this very task has ended"),
+        None if is_growing || lines.is_empty() => return Ok(!is_growing),
+        None => lines.join("\n"),
+    };
+    Err(Why::Unfinished(problem).at(top))
+}

@@ -1,0 +1,114 @@
+//! What a task is given besides its command line, so that a line from `weir retries` can give it
+//! the same, or refuse.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail, ensure};
+use rustix::fs::{OFlags, SeekFrom};
+use rustix::stdio::{stdin, stdout};
+use weir_core::{Name, Setting, Stdin, digest};
+use weir_net::Cluster;
+
+/// What `--needs` takes for standard input. No variable's word lacks a `=`.
+pub const INPUT: &str = "stdin";
+const MOST_VARIABLE_BYTES: usize = 4096;
+
+/// Variables that describe a host, a login or a job, and so differ between the runs of one task.
+const INCIDENTAL: &str = "COLORTERM COLUMNS CUDA_VISIBLE_DEVICES DISPLAY ENVIRONMENT GPU_DEVICE_ORDINAL \
+    HOST HOSTNAME INVOCATION_ID JOURNAL_STREAM KRB5CCNAME LD_PRELOAD LINES LOGNAME LS_COLORS MAIL \
+    MAKEFLAGS MAKELEVEL MFLAGS MOTD_SHOWN OLDPWD PATH PS1 PWD ROCR_VISIBLE_DEVICES SHELL SHLVL STY \
+    TMPDIR USER WINDOW WINDOWID ZE_AFFINITY_MASK";
+const INCIDENTAL_PREFIXES: &str = "_ AWS_BATCH_ BASH_ DBUS_ FLUX_ HYDRA_ I_MPI_ JOB_ KUBERNETES_ LSB_ \
+    LSF_ OMPI_ PALS_ PARALLEL_ PBS_ PMI SALLOC_ SBATCH_ SGE_ SLURM SRUN_ SSH_ SUDO_ SYSTEMD_ TERM TMUX \
+    WEIR_ XDG_";
+
+fn name(path: &Path) -> Name {
+    path.as_os_str().as_bytes().into()
+}
+
+fn digest_of(value: &OsStr) -> String {
+    format!("{:06x}", digest(0, [value.as_bytes()]) >> 40)
+}
+
+fn path_of(descriptor: u8) -> Option<PathBuf> {
+    let path = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).ok()?;
+    let is_deleted = path.as_os_str().as_bytes().ends_with(b" (deleted)");
+    (path.is_absolute() && !is_deleted).then_some(path)
+}
+
+/// Changes when standard input is read.
+pub fn input_position() -> Option<u64> {
+    let offset = rustix::fs::seek(stdin(), SeekFrom::Current(0));
+    offset.or_else(|_| rustix::io::ioctl_fionread(stdin())).ok()
+}
+
+fn input() -> Stdin {
+    match (path_of(0), rustix::fs::seek(stdin(), SeekFrom::Current(0))) {
+        (Some(path), _) if path.starts_with("/dev") && !path.starts_with("/dev/shm") => {
+            Stdin::Empty
+        }
+        (Some(path), Ok(0)) => Stdin::File(name(&path)),
+        (_, Err(_)) if input_position().unwrap_or(0) == 0 => Stdin::Empty,
+        _ => Stdin::Spent,
+    }
+}
+
+/// This process's, with none of its launchers' variables.
+pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
+    let inside = |path: &Path| {
+        cluster.nodes.iter().find_map(|node| path.strip_prefix(&node.mount).ok()).map(name)
+    };
+    let is_incidental = |name: &str| {
+        INCIDENTAL.split(' ').any(|other| other == name)
+            || INCIDENTAL_PREFIXES.split(' ').any(|prefix| name.starts_with(prefix))
+            || !name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
+    };
+    let mut variables = String::new();
+    // A shell puts those that are set for one command first or last, so the longest names go instead.
+    let mut all = Vec::from_iter(std::env::vars_os());
+    all.sort_by_key(|(name, _)| name.len());
+    for (name, value) in all {
+        if let Some(name) = name.to_str().filter(|name| !is_incidental(name))
+            && variables.len() < MOST_VARIABLE_BYTES
+        {
+            variables.push_str(&format!("{name}={} ", digest_of(&value)));
+        }
+    }
+    let appends = rustix::fs::fcntl_getfl(stdout()).is_ok_and(|it| it.contains(OFlags::APPEND));
+    let output = path_of(1).filter(|path| inside(path).is_some());
+    let in_mount = inside(dir);
+    Setting {
+        place: digest(0, [&in_mount.clone().unwrap_or_else(|| name(dir))[..]]),
+        in_mount,
+        launcher: Vec::new(),
+        variables,
+        input: input(),
+        output: output.map(|path| (name(&path), appends)),
+    }
+}
+
+/// The words for `--needs`: what a task had, and a line that this process's shell runs would lack.
+pub fn lacking(setting: &Setting) -> Vec<String> {
+    let words = setting.variables().map(|(name, digest)| format!("{name}={digest}"));
+    let input = (setting.input == Stdin::Spent).then(|| INPUT.to_owned());
+    words.filter(|word| check(word).is_err()).chain(input).collect()
+}
+
+/// Refuses unless this process has what a word of `--needs` stands for.
+pub fn check(need: &str) -> Result<()> {
+    match need.split_once('=') {
+        Some((name, digest)) => ensure!(
+            std::env::var_os(name).is_some_and(|value| digest_of(&value) == digest),
+            "the failed task had another value of {name}; set that, or leave out `--needs {need}`"
+        ),
+        None if need == INPUT => ensure!(
+            input() != Stdin::Empty,
+            "the failed task had standard input that weir cannot give it again; \
+             redirect it from a file, or leave out `--needs {INPUT}`"
+        ),
+        None => bail!("--needs takes the words that `weir retries` prints, not {need:?}"),
+    }
+    Ok(())
+}

@@ -1,0 +1,146 @@
+//! What status 0 from `weir run` proves, and what a task that is over can still do.
+
+use weir_testkit::Signal;
+
+use crate::*;
+
+const RULES: &str = r#"
+steps.w.tasks = 1
+files = [
+    { path = "raw", readers = ["w"], keep = "until-read" },
+    { path = "late", writer = "w", commit = { after = ["flag"] } },
+    { path = "*.out", writer = "w" },
+]"#;
+
+const UNTIL_GO: &str = "until [ -e $SCRATCH/go ]; do sleep 0.05; done";
+
+#[test]
+fn a_lost_task_changes_nothing_when_its_node_comes_back() {
+    let cluster = Cluster::builder(WEIR, RULES).nodes(4).start();
+    let work = "rm -f a.out || :; echo $WHO > b.out || :; mv c.out d.out || :; mkdir $WHO || :";
+    let lost = paused(named(&cluster, 3, "w", "1", &format!("WHO=lost; {PAUSE}; {work}")));
+    cluster.pause(3);
+    wait_until("the task to be lost", || awaited(&cluster) == 1);
+    named(&cluster, 0, "w", "1", "echo retry | tee a.out b.out c.out").succeeds();
+    cluster.resume(3);
+    cluster.wait_healthy();
+    resumed(lost).fails();
+    assert_eq!(
+        cluster.task(1, "r", "echo *; sort -u *.out").succeeds(),
+        "a.out b.out c.out\nretry\n"
+    );
+}
+
+#[test]
+fn weir_run_waits_for_a_file_that_its_command_left_open() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let child = format!("exec > a.out; echo one; touch $SCRATCH/open; {UNTIL_GO}; echo two");
+    let line = format!("({child}) & until [ -e $SCRATCH/open ]; do sleep 0.05; done; echo paused");
+    let mut task = paused(cluster.task(0, "w", &line));
+    (0..3).for_each(|_| task.assert_blocked());
+    touch(&cluster, "go");
+    task.succeeds();
+    cluster.kill(0);
+    assert_eq!(cluster.task(1, "r", "cat a.out").succeeds(), "one\ntwo\n");
+}
+
+/// To the server, this is the same as a RELEASE that the kernel holds back.
+#[test]
+fn weir_run_fails_if_the_last_close_never_comes() {
+    let cluster = Cluster::start(WEIR, RULES);
+    cluster.task(0, "w", "exec 3> a.out; echo one >&3; sleep 100 &").fails_with("left a.out open");
+}
+
+#[test]
+fn a_task_that_is_stopped_during_its_commit_keeps_its_input_or_reports_its_success() {
+    for signal in [Signal::TERM, Signal::KILL] {
+        let cluster = Cluster::builder(WEIR, RULES).arg("--timeout=30s").start();
+        cluster.shell(0, "seq 1000 > raw").succeeds();
+        let line = format!("cat raw > a.out; echo $$ > $SCRATCH/pid; {PAUSE}");
+        let task = paused(named(&cluster, 0, "w", "1", &line));
+        for node in [1, 2] {
+            cluster.pause(node);
+        }
+        let mut task = resumed(task);
+        let pid = std::fs::read_to_string(cluster.scratch().join("pid")).unwrap();
+        wait_until("the command's end", || {
+            !std::fs::exists(format!("/proc/{}", pid.trim())).unwrap()
+        });
+        task.assert_blocked();
+        task.signal(signal);
+        weir_testkit::poll(std::time::Duration::from_secs(1), || task.try_wait());
+        for node in [1, 2] {
+            cluster.resume(node);
+        }
+        let has_succeeded = task.wait().status.success();
+        wait_until("the task's end", || step(&cluster, "w").0 != "open");
+        assert_eq!(step(&cluster, "w").1, u64::from(has_succeeded));
+        assert!(has_succeeded || !is_freed(&cluster, "raw"));
+    }
+}
+
+#[test]
+fn a_cancellation_that_reaches_the_command_first_still_fails_its_task() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let line = "echo half > a.out; (while kill -0 $$; do sleep 0.05; done; kill $PPID) & exit 0";
+    let mut command = run(&cluster, 0, "w", &[], line);
+    command.env("WEIR_STOP_GRACE", "50s");
+    cluster.spawn(command).fails();
+    cluster.wait_state(1, "a.out", "failed");
+}
+
+#[test]
+fn a_success_frees_its_input_only_once_its_output_commits() {
+    let cluster = Cluster::start(WEIR, RULES);
+    cluster.shell(1, "seq 1000 > raw").succeeds();
+    cluster.task(0, "w", "cat raw > late").succeeds();
+    assert!(!is_freed(&cluster, "raw"));
+    cluster.shell(1, "touch flag").succeeds();
+    wait_until("the input to be freed", || is_freed(&cluster, "raw"));
+    assert_eq!(step(&cluster, "w"), ("succeeded".into(), 1));
+}
+
+#[test]
+fn a_success_is_taken_back_if_its_output_fails() {
+    for (loses_node, flags) in [(true, &[][..]), (false, &["--task", "1"])] {
+        let cluster = Cluster::builder(WEIR, RULES).nodes(4).start();
+        cluster.shell(1, "seq 1000 > raw").succeeds();
+        cluster.spawn(run(&cluster, 0, "w", flags, "cat raw > late")).succeeds();
+        match loses_node {
+            true => cluster.kill(0),
+            false => drop(cluster.task(1, "x", "echo > flag; exit 1").fails()),
+        }
+        wait_until("the task to be listed", || awaited(&cluster) > usize::from(!loses_node));
+        assert_eq!(step(&cluster, "w"), ("failed".into(), 0));
+        cluster.shell(1, "rm -f flag; touch flag").succeeds();
+        cluster.spawn(run(&cluster, 1, "w", flags, "cat raw > late")).succeeds();
+        assert_eq!(cluster.task(2, "r", "wc -l < late").succeeds(), "1000\n");
+        assert_eq!(step(&cluster, "w"), ("succeeded".into(), 1));
+    }
+}
+
+#[test]
+fn a_failed_tasks_child_commits_nothing_under_a_limit_on_locks() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let child = format!("{UNTIL_GO}; echo half > $WEIR_MOUNT/a.out || :; touch $SCRATCH/done");
+    let line = format!("ulimit -x 4096; $WEIR run --step w -- sh -c 'cd /; ({child}) & exit 1'");
+    cluster.shell(0, &line).fails();
+    touch(&cluster, "go");
+    wait_until("the child", || cluster.scratch().join("done").exists());
+    cluster.task(1, "r", "test ! -e a.out").succeeds();
+}
+
+#[test]
+fn what_a_task_starts_with_srun_is_refused() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let mut command =
+        run(&cluster, 0, "w", &[], "declare -px | grep -E ' (WEIR|SLURM)_' > $SCRATCH/env");
+    command.env("SLURM_JOB_ID", "7");
+    cluster.spawn(command).succeeds();
+    let in_step = |program: &str| {
+        let step = format!(". ./env; SLURM_STEP_ID=0 {program} mkdir $WEIR_MOUNT/made; exit $?");
+        cluster.shell(0, &format!("cd $SCRATCH; cp $BASH slurmstepd; ./slurmstepd -c '{step}'"))
+    };
+    in_step("").fails_with("not connected");
+    in_step("$WEIR run --step x --").succeeds();
+}

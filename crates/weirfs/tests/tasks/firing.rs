@@ -1,0 +1,86 @@
+//! A directory fires for its own night, and keeps the set of files that it fired with.
+
+use crate::*;
+
+const NIGHTS: &str = r#"
+steps.w.tasks = 2
+directories = [{ path = "*/cal", writer = "w", readers = ["r"], commit = "exit" }]"#;
+
+const COUNTED: &str = r#"
+files = [{ path = "*/cal/*", writer = "w", commit = "close" }]
+directories = [{ path = "*/cal", writer = "w", readers = ["r"], commit = { files = 2 } }]"#;
+
+fn list(cluster: &Cluster, night: &str) -> Running {
+    cluster.task(1, "r", &format!("ls {night}/cal"))
+}
+
+#[test]
+fn a_success_fires_only_its_own_nights_directory() {
+    let cluster = Cluster::start(WEIR, NIGHTS);
+    cluster.shell(0, "mkdir -p {mon,wed}/cal tue/cal/{a,b}").succeeds();
+    named(&cluster, 0, "w", "a", "echo > mon/cal/a").succeeds();
+    named(&cluster, 0, "w", "b", "exit 1").fails();
+    cluster.weir(&["reset"]).succeeds();
+    for scan in ["a", "b"] {
+        named(&cluster, 0, "w", scan, &format!("echo > tue/cal/{scan}/table")).succeeds();
+    }
+    assert_eq!(list(&cluster, "tue").succeeds(), "a\nb\n");
+    for night in ["mon", "wed"] {
+        list(&cluster, night).fails_with(EIO);
+    }
+    cluster.weir(&["expect", "mon/cal", "--files", "1"]).succeeds();
+    assert_eq!(list(&cluster, "mon").succeeds(), "a\n");
+}
+
+#[test]
+fn a_reset_does_not_take_a_success_from_a_directory_that_has_yet_to_fire() {
+    let cluster = Cluster::start(WEIR, NIGHTS);
+    named(&cluster, 0, "w", "a", "mkdir -p mon/cal; echo > mon/cal/a").succeeds();
+    let slow = paused(cluster.shell(0, &format!("exec 3> mon/cal/notes; {PAUSE}; exec 3>&-")));
+    named(&cluster, 0, "w", "b", "echo > mon/cal/b").succeeds();
+    cluster.weir(&["reset"]).succeeds();
+    resumed(slow).succeeds();
+    assert_eq!(list(&cluster, "mon").succeeds(), "a\nb\nnotes\n");
+}
+
+#[test]
+fn a_member_that_its_writer_removes_is_missed_until_it_comes_back() {
+    let cluster = Cluster::start(WEIR, COUNTED);
+    cluster.task(0, "w", "mkdir -p mon/cal; touch mon/cal/{a,b}").succeeds();
+    let repeat = paused(cluster.task(0, "w", &format!("rm mon/cal/a; {PAUSE}; touch mon/cal/a")));
+    list(&cluster, "mon").fails_with(EIO);
+    resumed(repeat).succeeds();
+    assert_eq!(list(&cluster, "mon").succeeds(), "a\nb\n");
+    cluster.task(0, "w", "touch mon/cal/c").fails_with("not permitted");
+    assert_eq!(cluster.task(1, "r", "rm mon/cal/a; ls mon/cal").succeeds(), "b\n");
+}
+
+#[test]
+fn a_rename_under_the_same_rule_keeps_the_expected_count() {
+    let cluster = Cluster::start(WEIR, COUNTED);
+    cluster.shell(0, "mkdir -p new/cal; $WEIR expect new/cal --files 3; mv new mon").succeeds();
+    cluster.task(0, "w", "touch mon/cal/{a,b}").succeeds();
+    cluster.task(0, "w", "touch mon/cal/c").succeeds();
+    assert_eq!(list(&cluster, "mon").succeeds(), "a\nb\nc\n");
+}
+
+#[test]
+fn a_temporary_name_does_not_fire_a_directory() {
+    let cluster = Cluster::start(WEIR, COUNTED);
+    let line = format!("mkdir -p mon/cal; cd mon/cal; echo > a; echo > b.tmp; {PAUSE}; mv b.tmp b");
+    let writer = paused(cluster.task(0, "w", &line));
+    let mut reader = list(&cluster, "mon");
+    reader.assert_blocked();
+    resumed(writer).succeeds();
+    assert_eq!(reader.succeeds(), "a\nb\n");
+}
+
+#[test]
+fn a_task_from_before_a_reset_cannot_fail_the_next_night() {
+    let cluster = Cluster::start(WEIR, NIGHTS);
+    let straggler = paused(named(&cluster, 0, "w", "old", &format!("{PAUSE}; exit 1")));
+    cluster.weir(&["reset"]).succeeds();
+    resumed(straggler).fails();
+    named(&cluster, 0, "w", "a", "true").succeeds();
+    assert_eq!((step(&cluster, "w"), awaited(&cluster)), (("open".into(), 1), 0));
+}

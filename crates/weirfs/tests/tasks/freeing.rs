@@ -1,0 +1,44 @@
+//! An input is freed only for what has been made from it, or has read it.
+
+use crate::*;
+
+#[test]
+fn an_earlier_output_does_not_free_a_new_input() {
+    let cluster =
+        Cluster::start(WEIR, r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }]"#);
+    cluster.shell(0, "mkdir new cal; touch cal/{a,b,c}; echo 1 > new/a; mv new raw").succeeds();
+    cluster.task(0, "w", "echo 2 > b; mv b raw/b; echo 3 > raw/c; echo > raw/d").succeeds();
+    cluster.task(1, "r", "cp raw/d cal/d").succeeds();
+    wait_until("a later file to be freed", || is_freed(&cluster, "raw/d"));
+    cluster.task(1, "r", "cp raw/{a,b,c} cal").succeeds();
+    assert_eq!(cluster.task(2, "r", "cat cal/{a,b,c}").succeeds(), "1\n2\n3\n");
+    wait_until("all to be freed", || cluster.status().files.more["freed"] == 4);
+}
+
+/// Whether a task frees a file of `bytes` by running `look` on it, which is open as `f`.
+fn frees(cluster: &Cluster, name: &str, bytes: u32, look: &str) -> bool {
+    cluster.task(0, "w", &format!("head -c {bytes} /dev/urandom > {name}")).succeeds();
+    let open = format!("import mmap; f = open('{name}', 'rb')");
+    let look = look.replace("MAP", "mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)");
+    cluster.task(1, "r", &format!("python3 -c \"{open}; {look}\"")).succeeds();
+    is_freed(cluster, name)
+}
+
+const UNTIL_READ: &str = r#"files = [{ path = "*", readers = ["r"], keep = "until-read" }]"#;
+
+#[test]
+fn read_ahead_does_not_count_as_reading() {
+    let cluster = Cluster::start(WEIR, UNTIL_READ);
+    assert!(!frees(&cluster, "header", 100_000, "MAP[:80]"));
+    assert!(!frees(&cluster, "strided", 1 << 20, "m = MAP; m[::8192], m[-1]"));
+    assert!(frees(&cluster, "whole", 1_000_000, "MAP[:]"));
+}
+
+#[test]
+fn a_buffered_look_at_a_header_frees_nothing() {
+    let cluster = Cluster::start(WEIR, UNTIL_READ);
+    let buffered =
+        "import os; open(f.fileno(), 'rb', os.fstat(f.fileno()).st_blksize, closefd=False)";
+    assert!(!frees(&cluster, "header", 43_200, &format!("{buffered}.read(80)")));
+    assert!(frees(&cluster, "whole", 43_200, "f.read()"));
+}

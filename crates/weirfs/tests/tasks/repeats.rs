@@ -1,0 +1,103 @@
+//! Each task counts once, by its latest attempt.
+
+use crate::*;
+
+const RULES: &str = "steps.w.tasks = 2";
+
+#[test]
+fn a_repeat_that_loses_its_node_takes_the_success_back() {
+    let cluster = Cluster::builder(WEIR, RULES).nodes(4).start();
+    let line = format!("rm -rf a.ms; mkdir a.ms; echo > a.ms/table; {PAUSE}");
+    resumed(cluster.task(0, "w", &line)).succeeds();
+    let _lost = paused(cluster.task(0, "w", &line));
+    cluster.kill(0);
+    wait_until("the repeat to be lost", || awaited(&cluster) == 1);
+    cluster.task(1, "w", "echo > b").succeeds();
+    assert_eq!((step(&cluster, "w").1, awaited(&cluster)), (1, 1));
+    resumed(cluster.task(1, "w", &line)).succeeds();
+    assert_eq!((step(&cluster, "w"), awaited(&cluster)), (("succeeded".into(), 2), 0));
+}
+
+#[test]
+fn a_worker_that_only_removes_an_earlier_ones_file_is_another_task() {
+    let cluster = Cluster::start(WEIR, RULES);
+    for _ in 0..2 {
+        cluster.task(0, "w", "if [ -e a ]; then rm a; echo > b; else echo > a; fi").succeeds();
+    }
+    assert_eq!(step(&cluster, "w"), ("succeeded".into(), 2));
+}
+
+#[test]
+fn a_success_beyond_the_count_is_known_when_the_count_is_raised() {
+    let cluster = Cluster::start(WEIR, RULES);
+    for id in ["a", "b", "c"] {
+        named(&cluster, 0, "w", id, "true").succeeds();
+    }
+    apply(&cluster, "steps.w.tasks = 4");
+    named(&cluster, 0, "w", "c", "true").succeeds();
+    assert_eq!(step(&cluster, "w"), ("open".into(), 3));
+}
+
+#[test]
+fn a_repeat_is_known_by_any_of_its_many_files() {
+    let cluster = Cluster::start(WEIR, "steps.w.tasks = 200000");
+    for redone in ["{1..20}", "1", "2", "3", "1"] {
+        std::fs::write(cluster.scratch().join("job"), format!("echo | tee {redone}")).unwrap();
+        cluster.task(0, "w", ". $SCRATCH/job").succeeds();
+    }
+    assert_eq!(step(&cluster, "w").1, 1);
+}
+
+#[test]
+fn a_job_scripts_task_can_be_repeated_from_a_login() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let mut in_job = cluster.task_command(0, "w");
+    let mut at_login = cluster.task_command(0, "w");
+    in_job.env("SLURM_PROCID", "0");
+    for it in [&mut in_job, &mut at_login] {
+        it.args(["sh", "-c", "echo > $WEIR_MOUNT/a"]);
+    }
+    for command in [in_job, at_login] {
+        cluster.spawn(command).succeeds();
+    }
+    assert_eq!(step(&cluster, "w"), ("open".into(), 1));
+}
+
+#[test]
+fn a_run_that_finds_its_own_work_done_is_not_counted() {
+    let cluster = Cluster::start(WEIR, RULES);
+    for node in [0, 1] {
+        cluster.task(node, "w", "test -e a || echo > a").succeeds();
+    }
+    assert_eq!(step(&cluster, "w"), ("troubled".into(), 1));
+    assert!(cluster.weir(&["status"]).succeeds().contains("weir finish"));
+    cluster.task(0, "w", "echo > b").succeeds();
+    assert_eq!(step(&cluster, "w"), ("succeeded".into(), 2));
+}
+
+#[test]
+fn a_failure_stays_when_its_command_line_succeeds_at_other_work() {
+    let cluster = Cluster::start(WEIR, "steps.w.tasks = 9");
+    cluster.shell(0, "mkdir 1 2").succeeds();
+    let work = |place: &str, offset: u8| {
+        let job = "sh -c 'test -e $SCRATCH/mended'";
+        cluster.shell(0, &format!("cd {place}; OFFSET={offset} $WEIR run --step w -- {job}"))
+    };
+    work("1", 0).fails();
+    touch(&cluster, "mended");
+    for (place, offset, left) in [("2", 0, 1), ("1", 2, 1), ("1", 0, 0)] {
+        work(place, offset).succeeds();
+        assert_eq!(awaited(&cluster), left);
+    }
+}
+
+#[test]
+fn a_worker_that_was_not_shown_a_failed_file_fails_even_if_it_writes_nothing() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.shell(0, "echo 1 > part1").succeeds();
+    for job in ["echo 2 > part2; exit 1", "cat part*"] {
+        std::fs::write(cluster.scratch().join("job"), job).unwrap();
+        cluster.task(0, "w", ". $SCRATCH/job").fails();
+    }
+    assert_eq!(awaited(&cluster), 1);
+}

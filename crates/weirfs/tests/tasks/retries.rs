@@ -1,0 +1,82 @@
+//! A line from `weir retries` does the same work as the task did, or refuses.
+
+use crate::*;
+
+const BROKEN: &str = "test -e $SCRATCH/mended || exit";
+
+#[test]
+fn a_line_has_every_variable_of_the_tasks_launcher() {
+    let cluster = Cluster::start(WEIR, "");
+    let mut rank =
+        run(&cluster, 0, "w", &[], &format!("{BROKEN}; echo $SLURM_PROCID/$SLURM_NTASKS"));
+    rank.envs([("PMI_RANK", "2"), ("SLURM_PROCID", "2"), ("SLURM_NTASKS", "3")]);
+    cluster.spawn(rank).fails();
+    touch(&cluster, "mended");
+    assert_eq!(retry_all(&cluster, "export SLURM_PROCID=0").succeeds(), "2/3\n");
+}
+
+#[test]
+fn a_line_runs_on_the_node_whose_mount_it_names() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "first", "echo half > raw; exit 1").fails();
+    cluster.weir(&["write-off", "--step", "first"]).succeeds();
+    let mut command = cluster.task_command(1, "w");
+    command.args(["sh", "-c", &format!("cd {}; cat raw | wc > out", cluster.mount(1).display())]);
+    cluster.spawn(command).fails();
+    retry_all(&cluster, "").fails_with(EIO);
+    assert_ne!(cluster.state(2, "out").as_deref(), Some("committed"));
+}
+
+#[test]
+fn a_line_has_the_tasks_redirections_and_refuses_to_run_without_its_variables() {
+    let cluster = Cluster::start(WEIR, "");
+    let job = format!("sh -c 'read n; {BROKEN}; echo $((n * ${{GAIN:-1}}))'");
+    let line =
+        format!("echo 2 > $SCRATCH/n; GAIN=3 $WEIR run --step w -- {job} < $SCRATCH/n > out");
+    cluster.shell(0, &line).fails();
+    touch(&cluster, "mended");
+    retry_all(&cluster, "").fails_with("GAIN");
+    retry_all(&cluster, "export GAIN=3").succeeds();
+    assert_eq!(cluster.task(1, "r", "cat out").succeeds(), "6\n");
+}
+
+#[test]
+fn a_line_refuses_to_run_without_what_the_task_read_from_a_pipe() {
+    for (job, is_refused) in [("cat", true), ("true", false)] {
+        let cluster = Cluster::start(WEIR, "");
+        cluster
+            .shell(0, &format!("$WEIR run --step w -- sh -c '{job}; {BROKEN}' <<< list"))
+            .fails();
+        touch(&cluster, "mended");
+        assert_eq!(retry_all(&cluster, "").wait().stderr.contains("standard input"), is_refused);
+        assert_eq!(awaited(&cluster), usize::from(is_refused));
+    }
+}
+
+#[test]
+fn a_line_leaves_the_mount_of_a_node_that_has_been_drained() {
+    let cluster = Cluster::builder(WEIR, "").nodes(4).start();
+    cluster.shell(0, &format!("$WEIR run --step w -- sh -c '{BROKEN}; echo > a'")).fails();
+    touch(&cluster, "mended");
+    cluster.weir(&["drain", cluster.name(0)]).succeeds();
+    retry_all(&cluster, "").succeeds();
+    cluster.weir(&["wait", "a"]).succeeds();
+}
+
+#[test]
+fn a_reader_waits_for_all_of_a_steps_retries() {
+    let rules = r#"steps.w.tasks = 2
+        directories = [{ path = "cal", writer = "w", readers = ["r"], commit = "exit" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    for id in ["a", "b"] {
+        named(&cluster, 0, "w", id, "mkdir -p cal; exit 1").fails();
+    }
+    let mut reader = cluster.spawn(run(&cluster, 1, "r", &["--wait-for-retries"], "ls cal"));
+    for id in ["a", "b"] {
+        reader.assert_blocked();
+        let retry = paused(named(&cluster, 0, "w", id, &format!("{PAUSE}; mkdir cal/{id}")));
+        reader.assert_blocked();
+        resumed(retry).succeeds();
+    }
+    assert_eq!(reader.succeeds(), "a\nb\n");
+}

@@ -1,0 +1,86 @@
+//! `weir wait` and `after` end only for what is whole, and by the rules in force.
+
+use crate::*;
+
+const RULES: &str = r#"files = [
+    { path = "out/**", writer = "w", commit = "close" },
+    { path = "after-link", commit = { after = ["latest"] } },
+    { path = "after-folder", commit = { after = ["out/x"] } },
+]"#;
+
+fn start() -> Cluster {
+    let cluster = Cluster::start(WEIR, RULES);
+    cluster.shell(0, "mkdir out").succeeds();
+    cluster
+}
+
+#[test]
+fn a_folders_wait_lasts_while_a_retry_or_a_repeat_fills_it() {
+    let cluster = start();
+    named(&cluster, 0, "w", "1", "mkdir out/x; echo > out/x/1; exit 1").fails();
+    for _ in 0..2 {
+        let again = paused(named(&cluster, 1, "w", "1", &format!("echo > out/x/2; {PAUSE}")));
+        let mut wait = cluster.spawn_weir(&["wait", "out/x"]);
+        (0..2).for_each(|_| wait.assert_blocked());
+        resumed(again).succeeds();
+        wait.succeeds();
+    }
+}
+
+#[test]
+fn a_failed_tasks_folder_stays_unfinished_until_it_is_written_again() {
+    let cluster = start();
+    let line = "mkdir -p out/x; echo > out/x/1; test -e $SCRATCH/mended";
+    cluster.task(0, "w", line).fails();
+    for command in [&["write-off", "--step", "w"][..], &["reset"]] {
+        cluster.weir(command).succeeds();
+        cluster.spawn_weir(&["wait", "out/x"]).fails_with("has failed");
+    }
+    touch(&cluster, "mended");
+    cluster.task(0, "w", line).succeeds();
+    cluster.weir(&["wait", "out/x"]).succeeds();
+}
+
+#[test]
+fn a_link_is_as_committed_as_what_it_leads_to() {
+    let cluster = start();
+    cluster.shell(0, "ln -s out/../out/sky latest; ln -s $PWD/out tonight").succeeds();
+    let writer = paused(cluster.task(0, "w", &format!("exec 3> out/sky; {PAUSE}; kill -9 $$")));
+    cluster.task(1, "x", "echo > after-link").succeeds();
+    let waits = ["latest", "tonight/sky", "after-link"].map(|it| cluster.spawn_weir(&["wait", it]));
+    resumed(writer).fails();
+    for wait in waits {
+        wait.fails_with("failed");
+    }
+}
+
+#[test]
+fn a_file_after_a_folder_waits_for_that_folders_task() {
+    let cluster = start();
+    let maker = paused(cluster.task(0, "w", &format!("mkdir out/x; echo > out/x/1; {PAUSE}")));
+    cluster.task(1, "x", "echo > after-folder").succeeds();
+    assert_eq!(cluster.state(1, "after-folder").unwrap(), "growing");
+    resumed(maker).succeeds();
+    cluster.weir(&["wait", "after-folder"]).succeeds();
+}
+
+#[test]
+fn waits_go_by_the_rules_that_are_applied_meanwhile() {
+    let file = |writer| format!(r#"{{ path = "a", writer = "{writer}", readers = ["r"] }}"#);
+    let old = format!(
+        r#"files = [{}, {{ path = "b", readers = ["r"] }}]
+        directories = [{{ path = "d", readers = ["r"], commit = {{ files = 5 }} }}]"#,
+        file("wrong")
+    );
+    let cluster = Cluster::start(WEIR, &old);
+    cluster.shell(0, "mkdir d").succeeds();
+    let mut readers = ["cat a", "cat b", "ls d"].map(|line| cluster.task(1, "r", line));
+    readers.iter_mut().for_each(Running::assert_blocked);
+    apply(&cluster, &format!("steps.w.tasks = 1\nfiles = [{}]", file("w")));
+    cluster.task(0, "w", "true").succeeds();
+    let [a, b, listing] = readers;
+    for reader in [a, b] {
+        reader.fails_with("No such file");
+    }
+    listing.succeeds();
+}

@@ -1,0 +1,11 @@
+# Last night's output freed tonight's input
+
+Under `keep = { until }`, a new input was freed unread because a file of the awaited name was left from the night before.
+
+**Cause.** Any committed file at that path counted.
+
+**Fix.** Before a file gets its name, by a create or by a rename of it or of a folder above it, the mount reads what is committed at the awaited path. The file's `outdated` lists that, and the shard ignores it. A file that is growing then still counts, since `cat raw/a > cal/a` opens its output first.
+
+**Test.** `tasks freeing::an_earlier_output_does_not_free_a_new_input`.
+
+**Cost.** A create under such a rule syncs each directory on the awaited path. A file that is written after the one that it awaits stays until that is written again. A stored field and a log entry are new.
