@@ -210,6 +210,11 @@ def unsaved_result(entries: list[Json]) -> None:
     fail(next(tasks(entries, lambda task: task.get("final") and task["ops"][0]["err"] == 0))["ops"][0], ENOENT)
 
 
+def result_lost_for_no_cause(entries: list[Json]) -> None:
+    task = next(tasks(entries, lambda task: task["step"] == "result" and task["rc"] == 0))
+    entries.append({"type": "lost_result", "t": task["t1"], "path": task["gens"][0]["path"]})
+
+
 def lost_old_file(entries: list[Json]) -> None:
     """A crash of all nodes does not excuse what had been kept for long enough."""
     task, op = next(ops(entries, "get", ["audit"], lambda task, op: op["path"].startswith("trickle")))
@@ -364,6 +369,7 @@ LIES = {
     hidden_failure: "clean",
     cut_listing: "remade",
     unsaved_result: "save",
+    result_lost_for_no_cause: "save",
     lost_old_file: "durable",
     slow_crowd: "crowd",
     shared_beside_exclusive: "lock",

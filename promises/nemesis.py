@@ -122,7 +122,19 @@ class Nemesis:
         return status
 
     def await_healthy(self) -> Json | None:
-        return self.await_status(lambda status: status["healthy"], "healthy")
+        def is_healthy(status: Json) -> bool:
+            if self.episode.get("may_lose"):
+                self.give_up_lost_results(status)
+            return bool(status["healthy"])
+
+        return self.await_status(is_healthy, "healthy")
+
+    def give_up_lost_results(self, status: Json) -> None:
+        """A result that was lost before it was saved counts as lost even when deleted, until the operator gives it up."""
+        for path, deleted, _ in (name.partition(" (deleted") for name in status["lost_paths"]):
+            if deleted:
+                self.world.note("lost_result", t=now(), path=path)
+                self.command("rm", path, must=False)
 
     def await_spare(self) -> Json | None:
         """It is `under_replicated`, not `healthy`, that says when another node may be lost."""

@@ -88,6 +88,10 @@ class Health(History):
         for entry in self.entries:
             if entry["type"] in ("unhealthy", "gave_up", "harness_error"):
                 self.expect("live", False, entry, str(entry.get("text") or [entry["what"], entry.get("status", {}).get("problems")]))
+            elif entry["type"] == "lost_result":
+                gens = [gen for gen in self.at[entry["path"]] if gen.t_met < entry["t"] and not gen.is_unlink]
+                fair = not gens or any(self.may_be_gone(gen, entry["t"]) for gen in gens)
+                self.expect("save", fair, entry, f"{entry['path']} was lost unsaved, though no crash of all can have taken {gens}")
             elif entry["type"] == "died":
                 self.expect("live", False, entry, f"{entry['what']}, died")
             elif entry["type"] == "stuck_full":
