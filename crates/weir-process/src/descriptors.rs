@@ -2,6 +2,8 @@
 //!
 //! The kernel gives out the lowest free number, so a new descriptor shows how full the table is.
 
+pub mod flocks;
+
 use std::os::fd::{AsFd, AsRawFd};
 
 use rustix::process::{Resource, getrlimit};

@@ -13,11 +13,10 @@ use weir_node::NodeLock;
 use weir_node::awaiting::{Place, await_settled, wanting};
 
 use crate::calls::call::Call;
-use crate::calls::renewal::{Renewal, dirs_to_renew, forget_views, renew, renew_all};
+use crate::calls::renewal::{Renewal, renew_all};
 use crate::calls::write::current_entry::{self, BUSY_GRACE};
 use crate::error::{Error, Result, Why};
 use crate::files::locks::{Claim, Lock, Locks};
-use crate::handles::listing::Flock;
 use crate::processes::process::Process;
 use crate::waits::waiters::Awaited;
 
@@ -89,7 +88,7 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
 }
 
 /// Returns once no process on this node is in the way of a lock on an inode.
-async fn await_free(
+pub(crate) async fn await_free(
     call: &Call,
     path: &Name,
     locks: &Locks,
@@ -103,7 +102,7 @@ async fn await_free(
 }
 
 /// False if another node goes on writing it for longer than a lock may wait.
-async fn await_commit(call: &Call, place: &Place, growing: GenId) -> Result<bool> {
+pub(crate) async fn await_commit(call: &Call, place: &Place, growing: GenId) -> Result<bool> {
     let settled = await_settled(&call.fs.node, place, growing);
     let settled =
         tokio::time::timeout(COMMIT_PATIENCE, wanting(&call.fs.node, &place.path, settled));
@@ -127,7 +126,12 @@ pub(crate) async fn lock_in_the_way(call: &Call, wanted: Lock) -> Result<Option<
 }
 
 /// Keeps other nodes out. None if one has the range, and the caller will not wait.
-async fn claim(call: &Call, path: &Name, span: LockSpan, sleep: bool) -> Result<Option<NodeLock>> {
+pub(crate) async fn claim(
+    call: &Call,
+    path: &Name,
+    span: LockSpan,
+    sleep: bool,
+) -> Result<Option<NodeLock>> {
     let (awaited, patience) = match sleep {
         true => (Awaited::Lock(span), Duration::MAX),
         // Another node's unlock is logged just after it returns.
@@ -137,7 +141,7 @@ async fn claim(call: &Call, path: &Name, span: LockSpan, sleep: bool) -> Result<
 }
 
 /// A lock belongs to whoever opened the file: `flock 9` leaves it to its shell.
-fn guard(
+pub(crate) fn guard(
     call: &Call,
     holder: &Arc<Process>,
     dir: DirId,
@@ -152,45 +156,4 @@ fn guard(
     let LockSpan { inode, is_flock, is_shared, .. } = taken.span();
     let _watch = AbortOnDropHandle::new(watch);
     Arc::new(Claim { taken, inode, dir, path, is_flock, is_exclusive: !is_shared, _watch })
-}
-
-/// `flock` on an open directory. The kernel has granted it, but only among those who have the same
-/// node id, and a streamed listing has its own.
-pub(crate) async fn lock_directory(call: &Call, number: u64, operation: i32) -> Result<()> {
-    let (listing, process) = (call.fs.listings.get(number)?, call.process());
-    let (path, handles) = (&listing.path, call.fs.sharing.handles_of(process.task.key));
-    let (is_exclusive, sleep) = (operation & libc::LOCK_SH == 0, operation & libc::LOCK_NB == 0);
-    let exclusive = (operation & libc::LOCK_UN == 0).then_some(is_exclusive);
-    let old = listing.claim.lock().take_if(|old| old.lock.exclusive != exclusive);
-    old.as_ref().and(handles.first()).inspect(|handle| handle.before_unlock());
-    drop(old);
-    if exclusive.is_none() || listing.claim.lock().is_some() {
-        return Ok(());
-    }
-    let (inode, pid, busy) = (listing.dots[0].inode, process.pid, || Error::plain(libc::EAGAIN));
-    let (owner, handle) = (number, number);
-    let lock = Lock { is_flock: true, owner, handle, pid, first: 0, last: u64::MAX, exclusive };
-    let locks = call.fs.sharing.directory_locks.get_or(inode, Locks::default);
-    locks.may_leave_unseen.store(true, Relaxed);
-    let held = loop {
-        await_free(call, path, &locks, (&lock, inode), sleep).await?;
-        let taken = claim(call, path, lock.span(inode), sleep).await?.ok_or_else(busy)?;
-        let claim = guard(call, process, listing.dir, path.clone(), taken.into());
-        if locks.try_set(lock, &Some(claim.clone())) {
-            process.task.locks.took(&claim);
-            break Flock { locks, lock };
-        }
-    };
-    forget_views(call, process);
-    call.sync_now(dirs_to_renew(call, &handles), path).await?;
-    for handle in handles {
-        while let Renewal::Behind(place, growing) =
-            renew(call, &handle, false, is_exclusive).await?
-        {
-            let has_settled = await_commit(call, &place, growing).await?;
-            has_settled.then_some(()).ok_or_else(|| Why::Busy.at(&place.path))?;
-        }
-    }
-    *listing.claim.lock() = Some(held);
-    Ok(())
 }

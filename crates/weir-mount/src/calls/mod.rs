@@ -19,6 +19,7 @@ pub mod access;
 pub mod call;
 pub mod caller;
 pub mod create;
+pub mod directory_locks;
 pub mod give_error;
 pub mod lock;
 pub mod lookup;

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -52,7 +53,11 @@ pub(crate) async fn opened(fs: &Arc<Fs>, file: &Arc<OpenFile>, has_emptied: bool
 
 /// Before a lock: what its last holder has left in a mapping is part of the file.
 pub(crate) async fn collect(fs: &Arc<Fs>, file: &OpenFile) {
-    join_all(file.mapped_elsewhere().into_iter().map(|id| fs.drop_pages(id))).await;
+    for other in file.handed_on() {
+        let unlocks = other.seen.unlocks.load(SeqCst);
+        fs.drop_pages(other.node_id).await;
+        let _ = other.seen.unlocks.compare_exchange(unlocks, 0, SeqCst, SeqCst);
+    }
 }
 
 /// After a lock. Under an exclusive one, a program may write what it works out from its mapping.

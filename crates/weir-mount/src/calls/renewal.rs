@@ -13,7 +13,7 @@ use crate::calls::pages;
 use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::handles::handle::{Content, Handle, OpenFile, Pace};
-use crate::ids::inode::{Inode, Role};
+use crate::ids::inode::{Inode, Key, Role};
 use crate::processes::process::Process;
 use crate::waits::waiters::Awaited;
 
@@ -163,6 +163,12 @@ async fn move_on(
             }
         };
         file.move_to(content);
+        // Those who open it next are to have the same pages.
+        let key = Key::Writers(current.id);
+        let is_mappable = !is_listed && !file.mappable_handles().is_empty();
+        if !is_current && is_mappable && call.fs.inodes.id_of(&key).is_none() {
+            call.fs.inodes.rekey(file.node_id, key);
+        }
         return Ok(if is_current { Renewal::Current } else { Renewal::Moved });
     }
 }

@@ -14,6 +14,7 @@ use fuser::{
     ReplyLseek, ReplyOpen, ReplyPoll, ReplyStatfs, ReplyStatx, ReplyWrite, ReplyXattr, Request,
     RequestId, SecurityContext, SetAttr, StatxMask, Whence, WriteFlags, XattrFlags,
 };
+use futures_util::TryFutureExt;
 use weir_core::{MetaChange, Name};
 use weir_node::wall_ns;
 use weir_preload::ring;
@@ -28,7 +29,7 @@ use crate::calls::read::bookkeeping::ReadRequest;
 use crate::calls::stat::setattr::{self, Changes};
 use crate::calls::stat::{getattr, queries};
 use crate::calls::write::{bytes, close};
-use crate::calls::{create, give_error, lock, signals};
+use crate::calls::{create, directory_locks, give_error, lock, signals};
 use crate::error::Why;
 use crate::files::locks::Lock;
 use crate::fuse::dispatch::{Edge, serve};
@@ -73,7 +74,10 @@ impl Filesystem for Edge {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = named(name);
-        serve!(self, request, |call| replies::entry(&call, reply, stale::noted(&call, parent.0, name::lookup(&call, parent.0, name).await).await));
+        serve!(self, request, |call| {
+            let found = directory_locks::catch_up(&call).and_then(|()| name::lookup(&call, parent.0, name)).await;
+            replies::entry(&call, reply, stale::noted(&call, parent.0, found).await);
+        });
     }
 
     fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
@@ -281,6 +285,7 @@ impl Filesystem for Edge {
     fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         serve!(self, request, |call| {
             replies::answer(&call, reply, stale::noted(&call, ino.0, listing::opendir(&call, ino.0).await).await, |reply, handle| {
+                directory_locks::note_open(&call, ino.0, handle);
                 reply.opened(FileHandle(handle), FopenFlags::empty());
             });
         });
@@ -291,6 +296,9 @@ impl Filesystem for Edge {
         mut reply: ReplyDirectoryPlus,
     ) {
         serve!(self, request, |call| {
+            if offset == 0 && let Err(error) = directory_locks::before_listing(&call, fh.0).await {
+                return reply.refuse(give_error::report(&call.fs, call.tid, &error));
+            }
             let offer = Offer::begin(&call, fh.0);
             let listed = listing::readdir(&call, fh.0, offset, |item, next| {
                 let name = OsStr::from_bytes(&item.name);
@@ -310,6 +318,7 @@ impl Filesystem for Edge {
     fn releasedir(&self, _: &Request, _: INodeNo, fh: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
         let _runtime = self.fs.runtime.enter();
         self.fs.listings.remove(fh.0);
+        self.fs.sharing.unlisted.remove(fh.0);
         reply.ok();
     }
 
@@ -399,7 +408,7 @@ impl Filesystem for Edge {
         let is_dir = how.contains(IoctlFlags::FUSE_IOCTL_DIR);
         if let (true, weir_preload::LOCK_DIRECTORY, Ok(operation)) = (is_dir, command, input.try_into()) {
             return serve!(self, request, |call| {
-                let locked = lock::lock_directory(&call, fh.0, i32::from_ne_bytes(operation));
+                let locked = directory_locks::lock_directory(&call, fh.0, i32::from_ne_bytes(operation));
                 replies::answer(&call, reply, locked.await, |reply, ()| reply.ioctl(0, &[]));
             });
         }

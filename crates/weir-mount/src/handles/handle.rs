@@ -18,6 +18,7 @@ use crate::files::named::NamedFile;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::appends::KernelEnd;
+use crate::handles::unlisted::Unlisted;
 use crate::processes::process::Process;
 use crate::shared_memory::flow::Voucher;
 use crate::shared_memory::slot::RingSlot;
@@ -60,6 +61,7 @@ pub(crate) struct Mapping {
 pub(crate) struct Sharing {
     pub(super) by_task: WeakMap<Siblings>,
     by_inode: WeakMap<Openers>,
+    pub unlisted: Unlisted,
     /// The `flock`s on directories, by inode.
     pub directory_locks: WeakMap<Locks>,
 }
@@ -255,6 +257,8 @@ pub(crate) struct Seen {
     pub own_changes: AtomicU64,
     /// The other part, when the kernel cached the oldest page that it may have.
     pub cached_at: Mutex<Option<u64>>,
+    /// How many locks those who may have changed its pages have given up, since those were collected.
+    pub unlocks: AtomicU64,
     /// The kernel's pages and size may be out of date anywhere.
     pub is_misled: AtomicBool,
     /// Bytes that are being written past the page cache. A page that was read just before they arrived

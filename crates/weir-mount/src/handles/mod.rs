@@ -7,3 +7,4 @@ pub mod mappers;
 pub mod pages;
 pub mod sharing;
 pub mod table;
+pub mod unlisted;

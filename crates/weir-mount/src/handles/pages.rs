@@ -86,15 +86,15 @@ impl OpenFile {
         is_alone.then_some(followers)
     }
 
-    /// Its file's other node ids whose pages a program may have changed.
-    pub fn mapped_elsewhere(&self) -> Vec<u64> {
-        let open = Vec::from_iter(self.openers.tasks.lock().iter().filter_map(|it| it.0.upgrade()));
-        let may_be_dirty = |it: &&Arc<Self>| it.has_pages() && !it.mappable_handles().is_empty();
-        let mut ids = Vec::from_iter(open.iter().filter(may_be_dirty).map(|it| it.node_id));
-        ids.retain(|&id| id != self.node_id);
-        ids.sort_unstable();
-        ids.dedup();
-        ids
+    /// What is open of its file under other node ids, if a lock's last holder may have changed its pages.
+    /// Pages that are still in use are left alone: they may hold a locked mutex.
+    pub fn handed_on(&self) -> Vec<Arc<Self>> {
+        let mut open =
+            Vec::from_iter(self.openers.tasks.lock().iter().filter_map(|it| it.0.upgrade()));
+        open.retain(|it| it.node_id != self.node_id && it.seen.unlocks.load(SeqCst) > 0);
+        open.sort_unstable_by_key(|it| it.node_id);
+        open.dedup_by_key(|it| it.node_id);
+        open
     }
 
     /// Old pages are on their way into a node id. A handle that a lock has left behind on it could

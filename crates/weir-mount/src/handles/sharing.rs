@@ -87,10 +87,11 @@ impl Handle {
         handles
     }
 
-    /// Lets the writes that are still in its task's rings count as made under its locks.
+    /// Lets the writes that are still in its task's rings and mappings count as made under its locks.
     pub fn before_unlock(&self) {
-        for writer in self.task_handles().iter().filter_map(|handle| handle.write_handle.get()) {
-            writer.growing.ring_slot.catch_up();
+        for handle in self.task_handles().iter().filter(|handle| handle.may_write) {
+            handle.write_handle.get().inspect(|writer| _ = writer.growing.ring_slot.catch_up());
+            handle.file.seen.unlocks.fetch_add(handle.file.has_pages().into(), SeqCst);
         }
     }
 

@@ -105,3 +105,26 @@ fn a_streamed_directorys_lock_has_one_holder_on_a_node() {
     first.run("os.close(fd)");
     assert_eq!(second.answer(), "None");
 }
+
+#[test]
+fn a_directorys_lock_holds_between_nodes_without_the_library() {
+    let cluster = Cluster::builder(WEIR, PIPELINE).env("WEIR_NO_PRELOAD", "1").start();
+    let add = |pause| format!("n=$(cat d/n.close); {pause}; echo $((n + 1)) > d/n.close");
+    for is_task in [false, true] {
+        make(&cluster, "mkdir -p d; echo 0 > d/n.close");
+        let run = |node, line: &str| match is_task {
+            true => cluster.task(node, "add", line),
+            false => cluster.shell(node, line),
+        };
+        let held = add("ls d; read -r");
+        let mut first = run(0, &format!("exec 9< d; flock 9; {held}; flock -u 9; read -r"));
+        first.wait_for_output("n.close");
+        let mut second = run(1, &format!("flock d sh -c '{}'", add("ls d")));
+        second.assert_blocked();
+        first.send_line("");
+        second.succeeds();
+        first.send_line("");
+        first.succeeds();
+        assert_eq!(look(&cluster, "cat d/n.close"), "2\n");
+    }
+}

@@ -98,15 +98,18 @@ pub(crate) async fn write(
     bytes: &Held,
 ) -> Result<()> {
     let len = bytes.len() as u64;
-    if write.from_cache && handle.file.has_outdated_pages() {
-        return Err(first_write::refuse_update(
-            call,
-            handle,
-            Why::Outdated.at(&handle.file.named.path()),
-        ));
-    }
-    let write_handle =
-        first_write::write_handle(call, handle, Edit::Write { offset: write.offset, len }).await?;
+    let write_handle = match write.from_cache && handle.file.has_outdated_pages() {
+        true => Err(Why::Outdated.at(&handle.file.named.path())),
+        false => {
+            first_write::write_handle(call, handle, Edit::Write { offset: write.offset, len }).await
+        }
+    };
+    let write_handle = write_handle.inspect_err(|error| {
+        // The page may have any of their changes.
+        for mapper in handle.file.mappable_handles().iter().filter(|_| write.from_cache) {
+            first_write::refuse_update(call, mapper, error.clone());
+        }
+    })?;
     let (growing, path) = (&write_handle.growing, handle.file.named.path());
     call.drain(growing).await?;
     growing.check_offset(write.offset).map_err(|why| growing.refuse(why))?;

@@ -1,0 +1,154 @@
+//! `flock` on a directory, of which the kernel tells a server nothing.
+//!
+//! The library does. Without it, the lock is looked for in `/proc` whenever its holder uses a name, and
+//! other nodes are kept out from then on.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use weir_core::{LockSpan, Name};
+use weir_process::descriptors::flocks::Flocks;
+
+use crate::calls::call::Call;
+use crate::calls::lock::{await_commit, await_free, claim, guard};
+use crate::calls::renewal::{Renewal, dirs_to_renew, forget_views, renew};
+use crate::error::{Error, Result, Why};
+use crate::files::locks::{Lock, Locks};
+use crate::handles::listing::Flock;
+use crate::handles::unlisted::{Found, OpenDir};
+use crate::processes::process::Process;
+use crate::waits::waiters::{Awaited, Patience};
+
+/// How often a lock that was found is looked for again. It goes at once if its directory is closed.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// For the library. The kernel has granted the lock, but only among those who have the same
+/// node id, and a streamed listing has its own.
+pub(crate) async fn lock_directory(call: &Call, number: u64, operation: i32) -> Result<()> {
+    let (listing, process) = (call.fs.listings.get(number)?, call.process());
+    call.fs.sharing.unlisted.remove(number);
+    let (path, handles) = (&listing.path, call.fs.sharing.handles_of(process.task.key));
+    let (is_exclusive, sleep) = (operation & libc::LOCK_SH == 0, operation & libc::LOCK_NB == 0);
+    let exclusive = (operation & libc::LOCK_UN == 0).then_some(is_exclusive);
+    let old = listing.claim.lock().take_if(|old| old.lock.exclusive != exclusive);
+    old.as_ref().and(handles.first()).inspect(|handle| handle.before_unlock());
+    drop(old);
+    if exclusive.is_none() || listing.claim.lock().is_some() {
+        return Ok(());
+    }
+    let (inode, pid, busy) = (listing.dots[0].inode, process.pid, || Error::plain(libc::EAGAIN));
+    let (owner, handle) = (number, number);
+    let lock = Lock { is_flock: true, owner, handle, pid, first: 0, last: u64::MAX, exclusive };
+    let locks = call.fs.sharing.directory_locks.get_or(inode, Locks::default);
+    locks.may_leave_unseen.store(true, Relaxed);
+    let held = loop {
+        await_free(call, path, &locks, (&lock, inode), sleep).await?;
+        let taken = claim(call, path, lock.span(inode), sleep).await?.ok_or_else(busy)?;
+        let claim = guard(call, process, listing.dir, path.clone(), taken.into());
+        if locks.try_set(lock, &Some(claim.clone())) {
+            process.task.locks.took(&claim);
+            break Flock { locks, lock };
+        }
+    };
+    renew_holder(call, process, path, is_exclusive).await?;
+    *listing.claim.lock() = Some(held);
+    Ok(())
+}
+
+async fn renew_holder(
+    call: &Call,
+    holder: &Process,
+    path: &Name,
+    is_exclusive: bool,
+) -> Result<()> {
+    let handles = call.fs.sharing.handles_of(holder.task.key);
+    forget_views(call, holder);
+    call.sync_now(dirs_to_renew(call, &handles), path).await?;
+    for handle in handles {
+        while let Renewal::Behind(place, growing) =
+            renew(call, &handle, false, is_exclusive).await?
+        {
+            let has_settled = await_commit(call, &place, growing).await?;
+            has_settled.then_some(()).ok_or_else(|| Why::Busy.at(&place.path))?;
+        }
+    }
+    Ok(())
+}
+
+/// A directory has been opened under a node id, and may be about to be locked.
+pub(crate) fn note_open(call: &Call, node_id: u64, number: u64) {
+    if let Ok(listing) = call.fs.listings.get(number) {
+        let flocks = Flocks::on([node_id, listing.dots[0].inode]);
+        let (opener, found) = (call.process().clone(), Found { flocks, claim: None }.into());
+        call.fs.sharing.unlisted.add(OpenDir { number, opener, found });
+    }
+}
+
+/// Comes before the caller uses a name. It waits for other nodes' holders of any lock that it has.
+pub(crate) async fn catch_up(call: &Call) -> Result<()> {
+    let mut open = call.fs.sharing.unlisted.all();
+    if !open.is_empty() {
+        let (process, mut line) = (call.process(), None);
+        open.retain(|it| {
+            let is_akin = it.opener.task.key == process.task.key
+                || it.opener.task.step.is_none() && process.task.step.is_none();
+            is_akin && line.get_or_insert_with(|| ancestry(process.pid)).contains(&it.opener.pid)
+        });
+    }
+    for dir in open {
+        Box::pin(take_late(call, &dir)).await?;
+    }
+    Ok(())
+}
+
+/// Comes before a listing. Programs keep many directories open that they have listed, and lock none
+/// of them afterwards.
+pub(crate) async fn before_listing(call: &Call, number: u64) -> Result<()> {
+    catch_up(call).await?;
+    let unlisted = &call.fs.sharing.unlisted;
+    let is_free = |dir: Arc<OpenDir>| dir.found.try_lock().is_ok_and(|it| it.claim.is_none());
+    if unlisted.get(number).is_some_and(is_free) {
+        unlisted.remove(number);
+    }
+    Ok(())
+}
+
+/// The process, its parent, and so on.
+fn ancestry(pid: u32) -> Vec<u32> {
+    let parent = |&pid: &u32| weir_process::family(pid).ok().map(|it| it.1).filter(|&it| it > 0);
+    std::iter::successors(Some(pid), parent).take(256).collect()
+}
+
+async fn take_late(call: &Call, dir: &Arc<OpenDir>) -> Result<()> {
+    let Ok(listing) = call.fs.listings.get(dir.number) else { return Ok(()) };
+    // Its program does not know that it waits for a lock, and expects no signal to end the call.
+    let mut call = Call::new(call.fs.clone(), call.request, call.tid, call.uid);
+    call.patience = Patience::Full;
+    let (path, inode) = (&listing.path, listing.dots[0].inode);
+    let found = &mut *call.wait(path, Awaited::Cluster, dir.found.lock()).await?;
+    let Ok(exclusive) = found.flocks.held_by(dir.opener.pid).await else { return Ok(()) };
+    found.claim.take_if(|claim| Some(claim.is_exclusive) != exclusive);
+    let Some(is_exclusive) = exclusive.filter(|_| found.claim.is_none()) else { return Ok(()) };
+    let span =
+        LockSpan { inode, is_flock: true, first: 0, last: u64::MAX, is_shared: !is_exclusive };
+    let taken = claim(&call, path, span, true).await?.ok_or(Error::plain(libc::EAGAIN))?;
+    let claim = guard(&call, &dir.opener, listing.dir, path.clone(), taken.into());
+    dir.opener.task.locks.took(&claim);
+    renew_holder(&call, &dir.opener, path, is_exclusive).await?;
+    tokio::spawn(await_unlock(Arc::downgrade(dir), Arc::downgrade(&claim)));
+    found.claim = Some(claim);
+    Ok(())
+}
+
+async fn await_unlock<T>(dir: Weak<OpenDir>, claim: Weak<T>) {
+    while claim.strong_count() > 0 {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let Some(dir) = dir.upgrade() else { return };
+        let found = &mut *dir.found.lock().await;
+        // If its opener is gone, a child may still have it.
+        if let Ok(None) = found.flocks.held_by(dir.opener.pid).await {
+            found.claim = None;
+        }
+    }
+}

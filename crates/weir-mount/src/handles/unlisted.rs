@@ -1,0 +1,44 @@
+//! The directories that are open and have not been listed, as one is that is opened to be locked.
+
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use weir_process::descriptors::flocks::Flocks;
+
+use crate::files::locks::Claim;
+use crate::processes::process::Process;
+
+#[derive(Default)]
+pub(crate) struct Unlisted(RwLock<Vec<Arc<OpenDir>>>);
+
+pub(crate) struct OpenDir {
+    /// Its listing's.
+    pub number: u64,
+    pub opener: Arc<Process>,
+    /// Locked from a look until the claim agrees with it.
+    pub found: tokio::sync::Mutex<Found>,
+}
+
+/// The `flock` that its opener has been seen to hold through it.
+pub(crate) struct Found {
+    pub flocks: Flocks,
+    pub claim: Option<Arc<Claim>>,
+}
+
+impl Unlisted {
+    pub fn add(&self, dir: OpenDir) {
+        self.0.write().push(dir.into());
+    }
+
+    pub fn all(&self) -> Vec<Arc<OpenDir>> {
+        self.0.read().clone()
+    }
+
+    pub fn get(&self, number: u64) -> Option<Arc<OpenDir>> {
+        self.0.read().iter().find(|dir| dir.number == number).cloned()
+    }
+
+    pub fn remove(&self, number: u64) {
+        self.0.write().retain(|dir| dir.number != number);
+    }
+}
