@@ -1,0 +1,1 @@
+//! What a 0 from `weir down --discard` proves.

@@ -1,0 +1,133 @@
+//! Folders that are one product, and never mix two versions.
+
+use super::*;
+
+#[test]
+fn a_new_folders_last_files_are_not_taken_for_an_earlier_version() {
+    let cluster = cluster();
+    for round in 0..20 {
+        let tasks = [0, 1, 2].map(|node| {
+            let folder = format!("closed/{round}-{node}");
+            let line =
+                format!("mkdir {folder}; exec 3> {folder}/log; echo a > {folder}/a; echo b >&3");
+            cluster.task(node, "image", &line)
+        });
+        tasks.into_iter().for_each(|task| drop(task.succeeds()));
+    }
+    assert_eq!(saved(&cluster, "closed").len(), 120);
+    assert_eq!(set_aside(&cluster, "closed"), [""; 0]);
+}
+
+#[test]
+fn a_rule_that_matches_a_folder_saves_what_is_in_it() {
+    let cluster =
+        start(Cluster::builder(WEIR, "[[files]]\npath = 'out/*.ms'\nsave_to = 'results'"));
+    fs::create_dir_all(archive(&cluster).join("out/sky.ms")).unwrap();
+    fs::write(archive(&cluster).join("out/sky.ms/a"), "old").unwrap();
+    let line = "mkdir -p out/sky.ms/T; echo new | tee out/sky.ms/{a,T/b} out/unsaved";
+    cluster.task(0, "image", line).succeeds();
+    assert_eq!(saved(&cluster, "out"), ["sky.ms/T/b: new", "sky.ms/a: new"]);
+    assert_eq!(set_aside(&cluster, "out/sky.ms"), ["a: old"]);
+}
+
+#[test]
+fn a_version_that_is_replaced_before_it_is_saved_is_set_aside_whole() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    for night in [1, 2] {
+        let line = format!("mkdir out/x; echo {night} | tee out/x/{{a,b,only{night}}}");
+        cluster.task(0, "image", &line).succeeds();
+        cluster.weir(&["rm", "-r", "out/x"]).succeeds();
+    }
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "out/x"), ["a: 2", "b: 2", "only2: 2"]);
+    assert_eq!(set_aside(&cluster, "out/x"), ["a: 1", "b: 1", "only1: 1"]);
+}
+
+#[test]
+fn a_large_folder_that_replaces_an_unsaved_one_is_saved() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    let store = |count| {
+        format!(
+            "rm -rf out/z; mkdir out/z; for n in $(seq {count}); do echo {count} > out/z/$n; done"
+        )
+    };
+    cluster.task(2, "image", &store(400)).succeeds();
+    cluster.task(0, "image", &store(200)).succeeds();
+    end_outage(&cluster);
+    let (new, old) = (saved(&cluster, "out/z"), set_aside(&cluster, "out/z"));
+    assert!(new.len() == 200 && new.iter().all(|it| it.ends_with(": 200")), "{new:?}");
+    assert!(old.len() == 400 && old.iter().all(|it| it.ends_with(": 400")), "{old:?}");
+}
+
+#[test]
+fn a_retry_goes_on_with_its_first_attempts_folder() {
+    let cluster = cluster();
+    for top in ["out", "closed"] {
+        cluster
+            .task(0, "image", &format!("mkdir {top}/z; echo old | tee {top}/z/{{1..4}}"))
+            .succeeds();
+        cluster.weir(&["wait", "--saved"]).succeeds();
+        cluster.weir(&["rm", "-r", &format!("{top}/z")]).succeeds();
+        named_task(&cluster, 0, top, &format!("mkdir {top}/z; echo new > {top}/z/1; false"))
+            .fails();
+        let retry = format!("mkdir -p {top}/z; echo new | tee {top}/z/{{1,2}}");
+        named_task(&cluster, 1, top, &retry).succeeds();
+        assert_eq!(saved(&cluster, &format!("{top}/z")), ["1: new", "2: new"], "in {top}");
+    }
+}
+
+#[test]
+fn what_a_task_deletes_from_a_folder_that_it_changes_is_set_aside() {
+    let cluster = cluster();
+    let line =
+        "mkdir -p out/{changed,cleared}/c; echo old | tee out/{changed,cleared}/{meta,c/0,c/1}";
+    cluster.task(0, "image", line).succeeds();
+    cluster.task(1, "image", "rm out/{changed,cleared}/c/1; echo new > out/changed/c/0").succeeds();
+    assert_eq!(saved(&cluster, "out/changed"), ["c/0: new", "meta: old"]);
+    assert_eq!(set_aside(&cluster, "out/changed/c/1"), [": old"]);
+    assert_eq!(saved(&cluster, "out/cleared"), ["c/0: old", "c/1: old", "meta: old"]);
+}
+
+#[test]
+fn every_name_of_a_large_folder_is_tried() {
+    let cluster = cluster();
+    for (text, names) in [("old", "200..299"), ("new", "100..199")] {
+        let line =
+            format!("mkdir out/z; for f in {{{names}}} zarr.json; do echo {text} > out/z/$f; done");
+        cluster.task(0, "image", &line).succeeds();
+        cluster.weir(&["wait", "--saved"]).succeeds();
+        cluster.weir(&["rm", "-r", "out/z"]).succeeds();
+    }
+    let new = saved(&cluster, "out/z");
+    assert!(new.len() == 101 && new.iter().all(|it| it.ends_with("new")), "{new:?}");
+}
+
+#[test]
+fn a_file_and_a_folder_take_each_others_place() {
+    for has_outage in [false, true] {
+        let cluster = cluster();
+        has_outage.then(|| begin_outage(&cluster));
+        cluster.task(0, "image", "mkdir out/a; echo old | tee out/a/t out/b").succeeds();
+        (!has_outage).then(|| saved(&cluster, "out"));
+        let line = "rm -r out/{a,b}; mkdir out/b; echo new | tee out/a out/b/t";
+        cluster.task(1, "image", line).succeeds();
+        has_outage.then(|| end_outage(&cluster));
+        assert_eq!(saved(&cluster, "out"), ["a: new", "b/t: new"]);
+        assert_eq!(
+            [set_aside(&cluster, "out/a"), set_aside(&cluster, "out/b")],
+            [["t: old"], [": old"]]
+        );
+    }
+}
+
+#[test]
+fn a_folder_that_many_tasks_write_joins_what_is_saved() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir out/all; echo 1 | tee out/all/{a,b,c}").succeeds();
+    cluster.weir(&["rm", "-r", "out/all"]).succeeds();
+    cluster.shell(0, "mkdir out/all").succeeds();
+    cluster.task(1, "image", "echo 2 | tee out/all/{a,b}").succeeds();
+    assert_eq!(saved(&cluster, "out/all"), ["a: 2", "b: 2", "c: 1"]);
+}

@@ -1,0 +1,157 @@
+//! Renames, deletions and changes of attributes.
+
+use std::os::unix::fs::MetadataExt;
+
+use weir_testkit::wait_until;
+
+use super::*;
+
+#[test]
+fn a_freed_files_copy_follows_its_folders_rename() {
+    let rules = "[[files]]\npath = '*/*.vis'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
+                 commit = 'close'\nkeep = 'until-read'\nsave_to = 'results'";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    let line =
+        "mkdir part; echo sky | tee part/{freed,kept}.vis; read -r; mv part mid; mv mid night";
+    let mut ingest = cluster.task(0, "ingest", line);
+    cluster.task(1, "calibrate", "cat part/freed.vis").succeeds();
+    cluster.weir(&["wait", "--saved", "part/freed.vis", "part/kept.vis"]).succeeds();
+    cluster.wait_status("a freed file", |status| status.files.more["freed"] == 1);
+    ingest.send_line("");
+    ingest.succeeds();
+    assert_eq!(saved(&cluster, "night"), ["freed.vis: sky", "kept.vis: sky"]);
+    assert_eq!(saved(&cluster, "part"), ["freed.vis: sky"]);
+}
+
+#[test]
+fn a_renamed_files_copy_stays_until_the_new_name_has_one() {
+    let rules = format!("{PIPELINE}[[files]]\npath = 'other/*'\ncommit = 'close'\nsave_to = 'bad'");
+    let cluster = start(Cluster::builder(WEIR, &rules));
+    fs::write(cluster.root().join("bad"), "in the way").unwrap();
+    let line =
+        "echo a > closed/a; $WEIR wait --saved closed/a; mv closed/a other; echo b > closed/b";
+    cluster.task(0, "image", line).succeeds();
+    cluster.weir(&["wait", "--saved", "closed/b"]).succeeds();
+    assert_eq!(contents(&archive(&cluster).join("closed")), ["a: a", "b: b"]);
+    fs::remove_file(cluster.root().join("bad")).unwrap();
+    assert_eq!(saved(&cluster, "closed"), ["b: b"]);
+}
+
+#[test]
+fn a_file_that_is_renamed_and_back_stays_saved() {
+    let cluster = cluster();
+    let script = "import os, time
+for n in range(40):
+    name = f'closed/{n}'
+    with open(name, 'w') as file:
+        file.write('x' * (2 << 20))
+    time.sleep(n % 8 / 1000)
+    os.rename(name, name + '.old')
+    os.rename(name + '.old', name)
+    time.sleep(0.05)";
+    cluster.task(0, "image", &format!("python3 -c \"{script}\"")).succeeds();
+    let saved = saved(&cluster, "closed");
+    assert!(saved.len() == 40 && saved.iter().all(|it| !it.contains(".old")), "{}", saved.len());
+}
+
+#[test]
+fn a_deleted_file_does_not_land_on_one_that_came_by_a_folders_rename() {
+    let rules = "[[files]]\npath = '*/*.fits'\nsave_to = 'results'";
+    let cluster = start(Cluster::builder(WEIR, rules).arg("--shards=8"));
+    begin_outage(&cluster);
+    cluster
+        .task(0, "image", "for n in {1..12}; do mkdir f$n; echo 1 > f$n/a.fits; done")
+        .succeeds();
+    for text in [2, 3] {
+        let make =
+            format!("for n in {{1..12}}; do mkdir {text}-$n; echo {text} > {text}-$n/a.fits; done");
+        cluster.task(1, "image", &make).succeeds();
+        let replace = format!("for n in {{1..12}}; do rm -r f$n; mv {text}-$n f$n; done");
+        cluster.task(2, "publish", &replace).succeeds();
+    }
+    cluster.shell(0, "rm -r f{1..6}").succeeds();
+    end_outage(&cluster);
+    let saved = saved(&cluster, "");
+    assert!(saved.len() == 12 && saved.iter().all(|it| it.ends_with(": 3")), "{saved:?}");
+}
+
+#[test]
+fn a_result_that_a_failing_task_has_renamed_is_saved_under_its_old_name() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "echo sky > closed/a").succeeds();
+    cluster.task(1, "check", "mv closed/a out/a; false").fails();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, ""), ["closed/a: sky"]);
+}
+
+#[test]
+fn a_rename_to_an_unsaved_name_does_not_wait_for_the_copy() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "mkdir out/d; echo sky | tee out/{a,b,d/c}").succeeds();
+    cluster.task(1, "tidy", "mv out/* other; rm other/b; echo new > other/d/c").succeeds();
+    cluster
+        .task(2, "image", "echo own > closed/e; $WEIR wait closed/e; mv closed/e other")
+        .succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, ""), ["out/a: sky", "out/b: sky", "out/d/c: sky"]);
+}
+
+#[test]
+fn a_later_mode_and_time_reach_the_copy() {
+    let cluster = cluster();
+    let line = "echo a | tee closed/{a,b.part}; $WEIR wait --saved closed
+        chmod 600 closed/a; touch -d @1000000000 closed/*; mv closed/b.part closed/b";
+    cluster.task(0, "image", line).succeeds();
+    assert_eq!(saved(&cluster, "closed"), ["a: a", "b: a"]);
+    let copy = archive(&cluster).join("closed/a").metadata().unwrap();
+    assert_eq!((copy.mode() & 0o777, copy.mtime()), (0o600, 1_000_000_000));
+}
+
+#[test]
+fn a_folder_that_its_writer_renames_at_once_leaves_nothing_under_the_old_name() {
+    let cluster = cluster();
+    let script = "import os, time
+for n in range(40):
+    os.mkdir(f'closed/{n}.new')
+    for part in range(4):
+        with open(f'closed/{n}.new/{part}', 'w') as file:
+            file.write('x' * 100000)
+    time.sleep(n % 8 / 2000)
+    os.rename(f'closed/{n}.new', f'closed/{n}.ms')";
+    cluster.task(0, "image", &format!("python3 -c \"{script}\"")).succeeds();
+    let saved = saved(&cluster, "closed");
+    let names = Vec::from_iter(saved.iter().filter_map(|it| it.split(':').next()));
+    assert!(names.len() == 160 && names.iter().all(|it| it.contains(".ms/")), "{names:?}");
+}
+
+/// Returns once the new name shows, while the folders below it are still being given their paths.
+fn begin_moving_a_night(cluster: &Cluster) -> Running {
+    let script = "import os
+for n in range(200):
+    os.makedirs(f'other/night/{n}/empty')
+    open(f'other/night/{n}/image', 'w').write('sky')
+    os.symlink('image', f'other/night/{n}/latest')";
+    cluster.task(0, "image", &format!("python3 -c \"{script}\"")).succeeds();
+    let mover = cluster.task(2, "publish", "mv other/night out/night");
+    wait_until("the new name", || fs::read_dir(cluster.path(0, "out")).unwrap().next().is_some());
+    mover
+}
+
+#[test]
+fn a_folder_that_is_removed_during_its_rename_is_saved() {
+    let cluster = cluster();
+    let mover = begin_moving_a_night(&cluster);
+    cluster.weir(&["rm", "-r", "out/night"]).succeeds();
+    mover.succeeds();
+    assert_eq!(saved(&cluster, "out/night").len(), 600);
+}
+
+#[test]
+fn a_rename_whose_node_dies_brings_its_links_and_empty_folders() {
+    let cluster = cluster();
+    let _mover = begin_moving_a_night(&cluster);
+    cluster.kill(2);
+    assert_eq!(saved(&cluster, "out/night").len(), 600);
+}

@@ -1,0 +1,56 @@
+//! What a 0 from `weir wait --saved` proves.
+
+use super::*;
+
+#[test]
+fn an_earlier_nights_copy_does_not_end_the_wait_for_tonights() {
+    let rules = "[steps.image]\ntasks = 1\n\
+                 [[files]]\npath = 'out/*'\nwriter = 'image'\nsave_to = 'results'";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    cluster.task(0, "image", "echo first > out/sky").succeeds();
+    cluster.weir(&["rm", "out/sky"]).succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.weir(&["wait", "--saved", "out/sky"]).succeeds();
+
+    cluster.weir(&["reset"]).succeeds();
+    let wait = ["wait", "--saved", "out/sky", "--timeout", "1s"];
+    assert_says(&cluster.weir(&wait).fails(), "timed out");
+    let mut image = cluster.task(0, "image", "echo running; read -r; echo second > out/sky");
+    image.wait_for_output("running");
+    let mut wait = cluster.spawn_weir(&wait[..3]);
+    wait.assert_blocked();
+    image.send_line("");
+    wait.succeeds();
+    assert_eq!(contents(&archive(&cluster)), ["out/sky: second"]);
+}
+
+#[test]
+fn a_wait_follows_a_file_from_shard_to_shard() {
+    let rules = "[[files]]\npath = '*/*.fits'\nsave_to = 'results'";
+    let cluster = start(Cluster::builder(WEIR, rules).arg("--shards=8"));
+    begin_outage(&cluster);
+    cluster.task(0, "image", "mkdir d{0..6}; echo sky > d0/a.fits").succeeds();
+    let mut wait = cluster.spawn_weir(&["wait", "--saved"]);
+    for from in 0..6 {
+        wait.assert_blocked();
+        cluster.shell(1, &format!("mv d{from}/a.fits d{}", from + 1)).succeeds();
+    }
+    wait.assert_blocked();
+    end_outage(&cluster);
+    wait.succeeds();
+    assert_eq!(contents(&archive(&cluster)), ["d6/a.fits: sky"]);
+}
+
+#[test]
+fn a_wait_for_what_no_rule_saves_is_refused() {
+    let rules = "[[files]]\npath = 'out/*-psf.fits'\nwriter = 'image'\nreaders = ['clean']\n\
+                 [[files]]\npath = 'out/**.fits'\nsave_to = 'results'";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    cluster
+        .task(0, "image", "mkdir out/d; echo a | tee out/{a.fits,a-psf.fits,a.png,d/a}")
+        .succeeds();
+    cluster.weir(&["wait", "--saved", "out/a.fits", "out"]).succeeds();
+    for path in ["out/a-psf.fits", "out/a.png", "out/d"] {
+        assert_says(&cluster.weir(&["wait", "--saved", path]).fails(), "no rule");
+    }
+}
