@@ -127,9 +127,6 @@ pub enum Effect {
     Discard(GenId),
     /// Fetch a whole copy to keep, then send [`Input::Holding`] or [`Input::FetchFailed`].
     Fetch(FetchJob),
-    /// Make this copy, then submit `MarkSaved`. It is asked again, here or elsewhere, until that is
-    /// logged.
-    Save(SaveJob),
     /// A task somewhere waits for the commit of a generation whose home is this node.
     Wanted(GenId),
     /// Run [`finish_move`](crate::finish_move), unless that is under way: its renamer is slow or dead.
@@ -137,8 +134,8 @@ pub enum Effect {
         dir: DirId,
         name: Name,
     },
-    /// Run the errands that [`Query::Errands`](crate::Query::Errands) gives, unless that is under way.
-    RunErrands,
+    /// This node is the saver, and some shard has [`Debts`](crate::Debts). It is told so again and again.
+    Save,
 }
 
 /// A committed generation that is short of a copy, and its holders.
@@ -147,15 +144,6 @@ pub struct FetchJob {
     pub generation: GenId,
     pub sum: Sum,
     pub from: Vec<Incarnation>,
-}
-
-/// A generation that this node holds, to be copied to `path` under the folder `save_to`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SaveJob {
-    pub generation: GenId,
-    pub sum: Sum,
-    pub path: Name,
-    pub save_to: String,
 }
 
 /// A change to the stored records of one group. The records are opaque.

@@ -60,7 +60,10 @@ pub use node::{Core, Footprint};
 pub use racks::Racks;
 pub use request::*;
 pub use roster::*;
-pub use shard::{Action, ERRANDS_SHARD, Errand, ErrandId, Transfer, Unsaved, finish_move};
+pub use shard::{
+    Action, Debts, ERRANDS_SHARD, Errand, ErrandId, NewFolder, OwedFile, Rank, SavingOp,
+    SavingQuery, Seen, Transfer, Unsaved, finish_move, take_number,
+};
 pub use standby::{Standby, StandbyEffect};
 pub use task::*;
 pub use view::DirView;

@@ -5,13 +5,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::shard::{
-    Debts, NewFolder, OwedFile, Rank, SavingOp, SavingQuery, Seen, take_number,
-};
 use crate::{
-    Attempt, Author, DirId, DirInfo, Ending, Entry, Errand, ErrandId, FailedTask, Failure, GenId,
-    Generation, GroupId, Incarnation, Launch, Meta, Name, NodeId, Shape, ShardId, Started,
-    StepState, Sum, Symlink, TaskId, Topic, Transfer, Unsaved,
+    Attempt, Author, Debts, DirId, DirInfo, Ending, Entry, Errand, ErrandId, FailedTask, Failure,
+    GenId, Generation, GroupId, Incarnation, Launch, Meta, Name, NodeId, SavingOp, SavingQuery,
+    Shape, ShardId, Started, StepState, Sum, Symlink, TaskId, Topic, Transfer, Unsaved,
 };
 
 /// The core retries a request until it is answered, and it takes effect once.

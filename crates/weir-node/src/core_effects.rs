@@ -180,8 +180,7 @@ impl Node {
                     }
                 });
             }
-            Effect::Save(job) => self.save(job),
-            Effect::RunErrands => self.run_errands(),
+            Effect::Save => self.save(),
             Effect::FinishMove { dir, name } => self.adopt_move(dir, name),
             Effect::Wanted(_) => {}
             // Dealt with under the mutex.

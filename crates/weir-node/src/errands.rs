@@ -12,6 +12,23 @@ use crate::Node;
 
 const ASK_EVERY: Duration = Duration::from_millis(20);
 
+/// Whether it waits while [`Node::hold_changes`] is in force.
+pub(crate) fn may_bring_debt(request: &Request) -> bool {
+    use ShardOp::{Commit, Rename, Restore, Saving, SetMeta, Undo};
+    matches!(
+        request,
+        Request::Shard(
+            _,
+            Commit { .. }
+                | Rename(_)
+                | SetMeta { .. }
+                | Restore { .. }
+                | Undo { .. }
+                | Saving(SavingOp::Add(_))
+        )
+    )
+}
+
 impl Node {
     /// The folder that `path` is saved to.
     pub fn save_to(&self, path: &[u8]) -> Option<String> {
@@ -110,9 +127,9 @@ impl Node {
         Ok(counts.sum())
     }
 
-    /// While the result lives, this node neither commits nor renames anything.
+    /// While the result lives, this node adds nothing to what is owed. Its commits and renames wait.
     pub async fn hold_changes(&self) -> impl Send + 'static {
-        self.0.saves.gate.clone().write_owned().await
+        self.0.shell.gate.clone().write_owned().await
     }
 
     pub(crate) fn shards(&self) -> Vec<ShardId> {

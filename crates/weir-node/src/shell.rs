@@ -37,6 +37,8 @@ pub(crate) struct Shell {
     pub roster_changes: watch::Sender<()>,
     pub retirements: watch::Sender<u64>,
     pub on_effect: OnceLock<OnEffect>,
+    /// Each request that may add to what `save_to` is owed holds this for reading.
+    pub gate: Arc<tokio::sync::RwLock<()>>,
 }
 
 type OnEffect = Box<dyn Fn(&Effect) + Send + Sync>;
@@ -106,6 +108,7 @@ impl Shell {
             roster_changes: watch::Sender::new(()),
             retirements: watch::Sender::new(0),
             on_effect: OnceLock::new(),
+            gate: Arc::default(),
         }
     }
 
@@ -177,6 +180,10 @@ impl Shell {
 
     pub async fn call(&self, request: Request) -> Answer {
         let is_query = matches!(request, Request::Query(_));
+        let _passing = match crate::errands::may_bring_debt(&request) {
+            true => Some(self.gate.read().await),
+            false => None,
+        };
         let (request, answer) = self.submit(request);
         let mut query = CancelOnDrop(self, is_query.then_some(request));
         let answer = answer.await.unwrap_or(Err(Refusal::Retired));

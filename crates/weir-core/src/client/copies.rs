@@ -172,7 +172,6 @@ impl Copies {
                     out.emit(Effect::Fetch(job));
                 }
             }
-            ToHolder::Save(job) => out.emit(Effect::Save(job)),
         }
     }
 

@@ -44,6 +44,8 @@ pub(crate) enum Asker {
     Marks(crate::TaskId),
     /// A shard's leader that is about to act on this view.
     Proof(crate::Topic),
+    /// A shard's leader that has work for the saver.
+    Saver,
     /// A shard's leader that finishes a rename into another shard.
     Transfer(ShardId, u64),
     /// A shard's leader that checks which of its forwards are still needed.

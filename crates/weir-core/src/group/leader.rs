@@ -129,7 +129,7 @@ impl Leader {
             (ToLeader::Ask(ask), ..) => {
                 if matches!(ask.request, Request::Query(Query::Saving(_, crate::SavingQuery::Call)))
                 {
-                    out.emit(crate::Effect::RunErrands);
+                    out.emit(crate::Effect::Save);
                 }
                 self.admit(from, ask, out)
             }

@@ -14,7 +14,7 @@ use crate::bookmark::Bookmark;
 use crate::seat::Seat;
 use crate::{
     Answer, DirId, Entry, FetchJob, GenId, GroupId, Incarnation, Name, NodeId, Progress, Request,
-    RequestId, Rules, SaveJob, ShardId, Topic,
+    RequestId, Rules, ShardId, Topic,
 };
 
 /// What one node's core says to another's.
@@ -208,7 +208,6 @@ pub(crate) enum ToHolder {
     /// These generations are gone for good.
     Release(Vec<GenId>),
     Repair(FetchJob),
-    Save(SaveJob),
 }
 
 /// Finding out whether a group has lost its majority for good.

@@ -565,7 +565,11 @@ impl Core {
                 self.client.ask_unless_asking(asker, Request::Root(marked));
             }
             (
-                Asker::Seats(_) | Asker::Marks(_) | Asker::Transfer(..) | Asker::Forwards { .. },
+                Asker::Seats(_)
+                | Asker::Saver
+                | Asker::Marks(_)
+                | Asker::Transfer(..)
+                | Asker::Forwards { .. },
                 _,
             ) => {}
             (Asker::Locate(generation), _) => match answer {

@@ -126,7 +126,7 @@ impl Duties {
         if has_news && !shard.rules.pipeline.targets().is_empty() || shard.needs_saver() {
             self.rules_told = shard.rules.version;
             let call = Query::Saving(ERRANDS_SHARD, SavingQuery::Call);
-            client.ask_unless_asking(Asker::Transfer(shard.id, 0), Request::Query(call));
+            client.ask_unless_asking(Asker::Saver, Request::Query(call));
         }
         if out.every(TICK * 10, &mut self.tidied_at) {
             for (to, (ids, up_to)) in shard.transfers.next_forwards(&mut self.forwards_cursor) {

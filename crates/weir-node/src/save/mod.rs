@@ -35,8 +35,6 @@ pub(crate) struct Saves {
     calls: watch::Sender<()>,
     /// The folders that are being worked on, each with what is wrong with it.
     targets: Mutex<BTreeMap<String, Option<String>>>,
-    /// Taken for writing to keep this node from adding to what is owed.
-    pub gate: std::sync::Arc<tokio::sync::RwLock<()>>,
 }
 
 impl Saves {
@@ -55,11 +53,8 @@ impl Saves {
 }
 
 impl Node {
-    /// No shard hands a save to a holder.
-    pub(crate) fn save(&self, _: weir_core::SaveJob) {}
-
     /// Some shard owes something, and this node is the saver.
-    pub(crate) fn run_errands(&self) {
+    pub(crate) fn save(&self) {
         let saves = &self.0.saves;
         saves.calls.send_replace(());
         for save_to in self.pipeline().targets() {

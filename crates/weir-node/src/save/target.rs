@@ -57,7 +57,7 @@ pub(super) fn reach(save_to: &Path, known: Option<&str>) -> io::Result<String> {
             if real.starts_with(&was) && !mount_point.starts_with(&was) && was.is_absolute() =>
         {
             Err(io::Error::other(format!(
-                "nothing is mounted at {was:?} any more; if that is meant, run `weir apply` again"
+                "nothing is mounted at {was:?} any more; mount it, or apply rules with another save_to"
             )))
         }
         _ => Ok(mount_point.to_string_lossy().into_owned()),

@@ -12,11 +12,8 @@ impl Server {
         self.call(Request::Shard(shard, op)).await
     }
 
-    /// No shard hands a save to a holder.
-    pub async fn save(&self, _: weir_core::GenId, _: weir_core::Sum, _: weir_core::Name) {}
-
     /// One round of the saver. A file is saved if one of its holders has it.
-    pub async fn run_errands(&self) {
+    pub async fn save(&self) {
         let (shards, rules) = self.core(|core, _| {
             (Vec::from_iter(core.roster().shards()), core.roster().rules.pipeline.clone())
         });

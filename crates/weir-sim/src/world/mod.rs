@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use weir_core::{Effect, FetchJob, GenId, Input, NodeId, SaveJob, StandbyEffect};
+use weir_core::{Effect, FetchJob, GenId, Input, NodeId, StandbyEffect};
 
 pub use self::disk::Disk;
 pub use self::machine::{Machine, Pid, Process, Stop};
@@ -352,10 +352,7 @@ impl World {
             Effect::Fetch(FetchJob { generation, sum, from }) => {
                 self.update(pid, generation, |file, cx| file.repair(cx, sum, from));
             }
-            Effect::Save(SaveJob { generation, sum, path, .. }) => {
-                self.spawn(pid, async move |server| server.save(generation, sum, path).await);
-            }
-            Effect::RunErrands => self.spawn(pid, async move |server| server.run_errands().await),
+            Effect::Save => self.spawn(pid, async move |server| server.save().await),
             Effect::FinishMove { dir, name } => {
                 if self.process_mut(pid)?.adopted_moves.insert((dir, name.clone())) {
                     self.spawn(pid, async move |server| server.adopt_move(dir, name).await);

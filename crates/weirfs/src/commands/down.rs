@@ -1,6 +1,7 @@
 //! `weir down`. Every node saves before any stops, so a full disk is found while nothing is lost.
 
 mod outcome;
+mod unsaved;
 
 use std::path::Path;
 use std::time::Duration;
@@ -8,20 +9,17 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use rustix::process::Signal;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use weir_net::{Cluster, NodeSpec};
 
 use self::outcome::{Account, Stopping};
-use crate::admin::{Ask, Client, NodeState, Refused, Seen, Survey, Vitals};
+use self::unsaved::Results;
+use crate::admin::{Ask, Client, NodeState, Refused, Seen, Survey};
 use crate::commands::steer;
 use crate::launch::local::{self, Found, Process};
 use crate::launch::remote::Launcher;
 use crate::{data_dir, folder, text};
 
-/// How long `save_to` copies are waited for while none of them finishes.
-const SAVE_PATIENCE: Duration = Duration::from_secs(600);
-/// The same, when copies are known to be failing or to have no source.
-const FAILING_SAVE_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a server is given to save its files and stop, and to discard them.
 const STOP_LIMIT: Duration = Duration::from_secs(1800);
 const DISCARD_LIMIT: Duration = Duration::from_secs(60);
@@ -43,13 +41,13 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         Vec::from_iter(here.iter().filter_map(|&node| Some((node, Process::of(node)?))));
     // A paused server may hold the only copy of a file.
     processes.iter().for_each(|(_, process)| process.signal(Signal::CONT));
-    let survey = finish_save_to(&client).await;
+    let (survey, results) = Results::settle(&client).await;
     steer::remember_rules(&client.cluster, survey.overview.as_ref());
     let running: Vec<&NodeSpec> = survey.answering().map(|(node, _)| node).collect();
     let unheard = unheard(&survey, &here)?;
     here.iter().try_for_each(|node| data_dir::check(&client.cluster, node))?;
     // A script that ends in this command must not delete its results because their disk was full.
-    let discard = args.discard && survey.files().unsaved == 0 && !survey.may_hide_unsaved();
+    let discard = args.discard && results.are_saved();
     let mut account = Account::of(&survey, &[]);
     if !args.discard {
         let failures = tell(&client, &running, &Ask::Persist).await;
@@ -87,7 +85,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         "{} may still be saving, and were left running; run this again, or give their files up with `kill -9`",
         text::some_of(saving)
     );
-    tell_unsaved(&survey);
+    let ends_with_job = results.conclude(&client.cluster, args.discard)?;
     let absent = survey.nodes.iter().filter(|node| node.vitals.is_err() || has_failed(&node.spec));
     let absent = absent.map(|node| &node.spec).collect();
     let stopped = running.len() + unheard.len() + stopped_elsewhere;
@@ -125,6 +123,10 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     ensure!(
         discard || !failures.iter().any(|(_, error)| error.is::<Refused>()),
         "not every file was saved"
+    );
+    ensure!(
+        !ends_with_job,
+        "what save_to lacks goes when this job ends: mend save_to, and run `weir up` and this again before then"
     );
     ensure!(is_whole, "files were lost, or may have been");
     Ok(())
@@ -164,39 +166,6 @@ async fn clear_dead<'s>(
     Ok(launcher.clear(cluster, &dead, discard).await)
 }
 
-async fn finish_save_to(client: &Client) -> Survey {
-    let (mut fewest, mut since, mut has_said) = (u64::MAX, Instant::now(), false);
-    // When the whole catalog last answered. A shard that is electing a leader counts no files.
-    let mut heard = since;
-    loop {
-        let survey = Survey::take(client).await;
-        let files = survey.files();
-        let is_hidden = survey.may_hide_unsaved();
-        if files.unsaved < fewest && !is_hidden {
-            (fewest, since) = (files.unsaved, Instant::now());
-        }
-        if !is_hidden {
-            heard = Instant::now();
-        }
-        let any_node = |is: fn(&Vitals) -> bool| survey.answering().any(|(_, vitals)| is(vitals));
-        let is_failing = files.unsaved <= files.lost || any_node(|vitals| vitals.cannot_save);
-        let patience = if is_failing { FAILING_SAVE_PATIENCE } else { SAVE_PATIENCE };
-        let may_be_heard = is_hidden
-            && any_node(|vitals| vitals.serving)
-            && heard.elapsed() < client.catalog_limit();
-        if !may_be_heard && (files.unsaved == 0 || since.elapsed() > patience) {
-            return survey;
-        }
-        if !is_hidden
-            && since.elapsed() > Duration::from_secs(2)
-            && !std::mem::replace(&mut has_said, true)
-        {
-            eprintln!("Waiting for {} to be copied to save_to", text::count(files.unsaved, "file"));
-        }
-        sleep(Duration::from_millis(100)).await;
-    }
-}
-
 /// Asks all of `nodes` at once, and returns those that failed.
 async fn tell<'n>(
     client: &Client,
@@ -212,16 +181,4 @@ async fn tell<'n>(
         answer.err().map(|error| (*node, error))
     };
     join_all(nodes.iter().map(tell)).await.into_iter().flatten().collect()
-}
-
-fn tell_unsaved(survey: &Survey) {
-    let files = survey.files();
-    if files.unsaved > 0 {
-        let unsaved = text::count(files.unsaved, "file");
-        eprintln!(
-            "weir: {unsaved} could not be copied to save_to, and will be after `weir up`; the nodes' logs say why"
-        );
-    } else if survey.may_hide_unsaved() {
-        eprintln!("weir: part of the catalog did not answer, so save_to may lack some files");
-    }
 }

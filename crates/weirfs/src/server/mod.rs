@@ -8,7 +8,7 @@ mod metrics;
 mod metrics_port;
 mod options;
 pub mod record;
-mod saved;
+pub mod saved;
 mod tasks;
 mod trees;
 mod vitals;
@@ -160,6 +160,7 @@ async fn serve(
     let _ = started.set(server.clone());
     tokio::spawn(tasks::serve(server.clone(), control));
     tokio::spawn(circles::watch(server.clone()));
+    tokio::spawn(saved::leave_mark(server.node.clone()));
     let sampled = server.clone();
     tokio::spawn(async move { sampled.record.sample_waits(&sampled.mount).await });
     if let Some(metrics) = metrics {

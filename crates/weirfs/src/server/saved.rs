@@ -1,4 +1,4 @@
-//! `weir wait --saved`.
+//! `weir wait --saved`, and the mark by which `weir down` knows that results may be unsaved.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -13,6 +13,23 @@ use crate::{paths, text};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const NO_RULE: &str = "no rule gives it a save_to folder";
+
+/// A file in the cluster's folder, from when a server goes by rules that save anything until `weir down`
+/// has found all saved.
+pub const MAY_LACK_RESULTS: &str = "may-lack-results";
+
+pub(super) async fn leave_mark(node: weir_node::Node) {
+    let mut changes = node.roster_changes();
+    while node.pipeline().targets().is_empty() {
+        if changes.changed().await.is_err() {
+            return;
+        }
+    }
+    let mark = node.cluster().dir.join(MAY_LACK_RESULTS);
+    if let Err(cause) = tokio::fs::write(&mark, "").await {
+        tracing::warn!("cannot make {}: {cause}", text::path(&mark));
+    }
+}
 
 impl Server {
     /// The top of the mount stands for all that is committed by now.

@@ -1,1 +1,31 @@
 //! What a 0 from `weir down --discard` proves.
+
+use super::*;
+
+#[test]
+fn a_discard_is_refused_once_after_every_server_has_died() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "echo sky > out/a").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    cluster.restart();
+    cluster.wait_healthy();
+    cluster.kill_together(&[0, 1, 2]);
+    assert_says(&cluster.weir(&["down", "--discard"]).fails(), "nothing was discarded");
+    end_outage(&cluster);
+    cluster.restart();
+    cluster.wait_healthy();
+    assert_eq!(saved(&cluster, "out"), ["a: sky"]);
+    cluster.weir(&["down"]).succeeds();
+    cluster.weir(&["down", "--discard"]).succeeds();
+}
+
+#[test]
+fn a_discard_is_refused_while_a_results_holders_are_dead() {
+    let cluster = start(Cluster::builder(WEIR, PIPELINE).nodes(5));
+    begin_outage(&cluster);
+    cluster.task(0, "image", "echo sky > out/a").succeeds();
+    cluster.kill_together(&holders(&cluster, "out/a"));
+    cluster.wait_status("a lost file", |status| status.files.more["lost"] == 1);
+    assert_says(&cluster.weir(&["down", "--discard"]).fails(), "nothing was discarded");
+}

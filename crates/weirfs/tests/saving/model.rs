@@ -66,7 +66,7 @@ fn run(seed: u64) {
             let mut found = saved(&night.cluster, "");
             // An area's own folder is made for its first name, and may outlast it.
             found.retain(|it| {
-                !it.starts_with(".weir-replaced/") && it.split_once('/').unwrap().1 != ""
+                !it.starts_with(".weir-replaced/") && !it.split_once('/').unwrap().1.is_empty()
             });
             assert_eq!(BTreeSet::from_iter(found), BTreeSet::from_iter(wanted), "seed {seed}");
         }

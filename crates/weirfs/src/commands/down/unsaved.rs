@@ -1,0 +1,95 @@
+//! Whether `save_to` has every result, which `weir down --discard` must know before it deletes any.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::time::{Instant, sleep};
+use weir_net::Cluster;
+
+use crate::admin::{Client, Survey, Vitals};
+use crate::launch::remote::{Launcher, Means};
+use crate::server::saved::MAY_LACK_RESULTS;
+use crate::text;
+
+/// How long `save_to` copies are waited for while none of them finishes.
+const SAVE_PATIENCE: Duration = Duration::from_secs(600);
+/// The same, when copies are known to be failing or to have no source.
+const FAILING_SAVE_PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Results {
+    unsaved: u64,
+    /// Why there may be more.
+    doubt: Option<&'static str>,
+}
+
+impl Results {
+    /// Waits for the copies, while they are being made.
+    pub async fn settle(client: &Client) -> (Survey, Self) {
+        let survey = finish_save_to(client).await;
+        let is_marked = client.cluster.dir.join(MAY_LACK_RESULTS).exists();
+        let doubt = match &survey.overview {
+            Some(overview) if overview.is_complete() => None,
+            _ if survey.may_hide_unsaved() => Some("part of the catalog did not answer"),
+            _ => is_marked.then_some("the catalog stopped before all was known to be saved"),
+        };
+        let unsaved = survey.files().unsaved;
+        (survey, Self { unsaved, doubt })
+    }
+
+    pub fn are_saved(&self) -> bool {
+        self.unsaved == 0 && self.doubt.is_none()
+    }
+
+    /// Says what is missing, once the servers have stopped, and whether a job's end will take that.
+    /// Whoever has been refused a discard is not refused again.
+    pub fn conclude(&self, cluster: &Cluster, asks_discard: bool) -> Result<bool> {
+        if self.unsaved > 0 {
+            let unsaved = text::count(self.unsaved, "file");
+            eprintln!(
+                "weir: {unsaved} could not be copied to save_to, and will be after `weir up`; the nodes' logs say why"
+            );
+        } else if let Some(doubt) = self.doubt {
+            eprintln!("weir: {doubt}, so save_to may lack some files");
+        }
+        let mark = cluster.dir.join(MAY_LACK_RESULTS);
+        if (self.are_saved() || asks_discard) && mark.exists() {
+            std::fs::remove_file(&mark)
+                .with_context(|| format!("cannot remove {}", text::path(&mark)))?;
+        }
+        let launcher = Launcher::load(&cluster.dir)?;
+        Ok(!self.are_saved() && launcher.is_some_and(|it| matches!(it.by, Means::Slurm(_))))
+    }
+}
+
+async fn finish_save_to(client: &Client) -> Survey {
+    let (mut fewest, mut since, mut has_said) = (u64::MAX, Instant::now(), false);
+    // When the whole catalog last answered. A shard that is electing a leader counts no files.
+    let mut heard = since;
+    loop {
+        let survey = Survey::take(client).await;
+        let files = survey.files();
+        let is_hidden = survey.may_hide_unsaved();
+        if files.unsaved < fewest && !is_hidden {
+            (fewest, since) = (files.unsaved, Instant::now());
+        }
+        if !is_hidden {
+            heard = Instant::now();
+        }
+        let any_node = |is: fn(&Vitals) -> bool| survey.answering().any(|(_, vitals)| is(vitals));
+        let is_failing = files.unsaved <= files.lost || any_node(|vitals| vitals.cannot_save);
+        let patience = if is_failing { FAILING_SAVE_PATIENCE } else { SAVE_PATIENCE };
+        let may_be_heard = is_hidden
+            && any_node(|vitals| vitals.serving)
+            && heard.elapsed() < client.catalog_limit();
+        if !may_be_heard && (files.unsaved == 0 || since.elapsed() > patience) {
+            return survey;
+        }
+        if !is_hidden
+            && since.elapsed() > Duration::from_secs(2)
+            && !std::mem::replace(&mut has_said, true)
+        {
+            eprintln!("Waiting for {} to be copied to save_to", text::count(files.unsaved, "file"));
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+}
