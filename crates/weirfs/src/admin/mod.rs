@@ -38,6 +38,8 @@ pub enum Ask {
     HandOver,
     /// `()`, once the copies that repair has brought it are on its disk.
     SaveRepairs,
+    /// `()`, once this server commits and renames nothing, which lasts until the asker hangs up.
+    HoldChanges,
     /// `()`, once no new program can reach the mount.
     Unmount,
     /// `()`, just before the server ends.

@@ -83,6 +83,11 @@ impl Server {
             Ask::Ready => self.ready().await?,
             Ask::Persist => self.node.persist_all().await?,
             Ask::SaveRepairs => self.node.save_repairs().await?,
+            Ask::HoldChanges => {
+                let _held = self.node.hold_changes().await;
+                reply.send(&()).await?;
+                std::future::pending().await
+            }
             Ask::Unmount => self.unmount().await?,
             Ask::Stop { discard } => self.stop(discard).await?,
             Ask::Change(change) => self.change(change).await?,

@@ -29,3 +29,23 @@ fn a_discard_is_refused_while_a_results_holders_are_dead() {
     cluster.wait_status("a lost file", |status| status.files.more["lost"] == 1);
     assert_says(&cluster.weir(&["down", "--discard"]).fails(), "nothing was discarded");
 }
+
+#[test]
+fn a_discard_drops_no_result_that_a_task_was_told_is_committed() {
+    let cluster = cluster();
+    let line = |node: usize| {
+        let name = cluster.name(node);
+        format!(
+            "cd $SCRATCH; for ((n = 0; ; n++)); do
+               $WEIR run --step image --node {name} -- sh -c 'echo a > $WEIR_MOUNT/out/$0' {name}-$n || exit 0
+               echo {name}-$n
+             done"
+        )
+    };
+    let mut workers = [0, 1, 2].map(|node| cluster.shell(node, &line(node)));
+    workers.iter_mut().for_each(|worker| drop(worker.wait_for_output("-3")));
+    cluster.weir(&["down", "--discard"]).succeeds();
+    for name in workers.map(Running::succeeds).concat().lines() {
+        assert!(archive(&cluster).join("out").join(name).exists(), "{name} is not saved");
+    }
+}

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tokio::time::{Instant, sleep};
-use weir_net::Cluster;
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+use weir_core::{Member, NodeId};
+use weir_net::{Cluster, Conn};
 
-use crate::admin::{Client, Survey, Vitals};
+use crate::admin::{Ask, Client, NodeState, Seen, Survey, Vitals, next_frame};
 use crate::launch::remote::{Launcher, Means};
 use crate::server::saved::MAY_LACK_RESULTS;
 use crate::text;
@@ -20,20 +22,32 @@ pub struct Results {
     unsaved: u64,
     /// Why there may be more.
     doubt: Option<&'static str>,
+    /// While these are open, the servers commit nothing more.
+    _holds: Vec<(NodeId, Conn)>,
 }
 
 impl Results {
     /// Waits for the copies, while they are being made.
     pub async fn settle(client: &Client) -> (Survey, Self) {
+        let holds = hold_changes(client).await;
         let survey = finish_save_to(client).await;
+        let may_commit = |node: &Seen| {
+            let is_member = node.member.as_ref().is_some_and(Member::is_live);
+            is_member
+                && node.state != NodeState::Down
+                && holds.iter().all(|it| it.0 != node.spec.id)
+        };
         let is_marked = client.cluster.dir.join(MAY_LACK_RESULTS).exists();
         let doubt = match &survey.overview {
-            Some(overview) if overview.is_complete() => None,
+            Some(overview) if overview.is_complete() => {
+                let saves = !overview.rules.pipeline.targets().is_empty();
+                (saves && survey.nodes.iter().any(may_commit)).then_some("a node did not answer")
+            }
             _ if survey.may_hide_unsaved() => Some("part of the catalog did not answer"),
             _ => is_marked.then_some("the catalog stopped before all was known to be saved"),
         };
         let unsaved = survey.files().unsaved;
-        (survey, Self { unsaved, doubt })
+        (survey, Self { unsaved, doubt, _holds: holds })
     }
 
     pub fn are_saved(&self) -> bool {
@@ -58,6 +72,37 @@ impl Results {
         }
         let launcher = Launcher::load(&cluster.dir)?;
         Ok(!self.are_saved() && launcher.is_some_and(|it| matches!(it.by, Means::Slurm(_))))
+    }
+}
+
+/// Keeps the servers from committing results after they have been counted. A member that is silent
+/// is waited for until it answers or is retired.
+async fn hold_changes(client: &Client) -> Vec<(NodeId, Conn)> {
+    let (began, mut holds) = (Instant::now(), Vec::<(NodeId, Conn)>::new());
+    loop {
+        let survey = Survey::take(client).await;
+        if survey
+            .overview
+            .as_ref()
+            .is_none_or(|it| it.is_complete() && it.rules.pipeline.targets().is_empty())
+        {
+            return holds;
+        }
+        let hold = async |node: NodeId| {
+            let mut conn = client.open(node, &Ask::HoldChanges).await?;
+            next_frame::<()>(&mut conn).await.map(|()| (node, conn))
+        };
+        let unheld = survey.answering().map(|(node, _)| node.id);
+        let unheld = Vec::from_iter(unheld.filter(|&node| holds.iter().all(|it| it.0 != node)));
+        let held = join_all(unheld.into_iter().map(|it| timeout(client.catalog_limit(), hold(it))));
+        holds.extend(held.await.into_iter().flatten().flatten());
+        let is_silent = |node: &Seen| {
+            node.state == NodeState::Unreachable
+                && node.member.as_ref().is_some_and(Member::is_live)
+        };
+        if !survey.nodes.iter().any(is_silent) || began.elapsed() > client.catalog_limit() {
+            return holds;
+        }
     }
 }
 
