@@ -112,3 +112,32 @@ impl Shard {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Create, Failure, Incarnation, NodeId, Over, ShardId, ShardOp};
+
+    const HOME: Incarnation = Incarnation::new(NodeId(0), 2);
+
+    #[test]
+    fn undoing_a_failure_leaves_its_successor_alone() {
+        let mut shard = Shard::new(ShardId(0));
+        let mut apply = |op| shard.apply(Some(HOME), op, &mut Output::default()).map(drop);
+        let [first, second] = [1, 2].map(|nth| GenId { home: HOME, serial: nth << 16 });
+        let (dir, name) = (DirId::ROOT, Name::from("f"));
+        for generation in [first, second] {
+            let (shape, meta, moved_from, author, inode) = Default::default();
+            let (name, over) = (name.clone(), Over::Anything);
+            let create =
+                Create { dir, name, generation, shape, meta, over, moved_from, author, inode };
+            apply(ShardOp::Create(create)).unwrap();
+            let failure = Failure { cause: "killed".into(), at_ns: 0, safe_bytes: 0 };
+            apply(ShardOp::Fail { generation, failure, second: None }).unwrap();
+        }
+        let undo = |failed| ShardOp::Undo { dir, name: name.clone(), failed };
+        assert_eq!(apply(undo(first)), Err(Refusal::Changed));
+        assert_eq!(apply(undo(second)), Ok(()));
+        assert_eq!(shard.entry(dir, &name), Err(Refusal::NotFound));
+    }
+}

@@ -266,3 +266,30 @@ async fn dismiss(client: &Client, node: &NodeSpec) -> Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_core::{Incarnation, NodeId, ShardStats};
+
+    use super::*;
+    use crate::admin::Overview;
+
+    #[test]
+    fn a_shard_that_has_not_heard_of_the_drain_holds_it_up() {
+        let (name, address, mount, data_dir, rack) = Default::default();
+        let spec = NodeSpec { id: NodeId(3), name, address, mount, data_dir, rack };
+        let vitals = Err(anyhow::anyhow!("not asked"));
+        let node = Seen { spec, state: NodeState::Draining, vitals, member: None };
+        let obstacle = |listed_for: u16| {
+            let copies = [(Incarnation::new(NodeId(listed_for), 1), 7)].into();
+            let shards = vec![Some(ShardStats { settled: true, copies, ..ShardStats::default() })];
+            let (members, seats, rules) = Default::default();
+            let steps = Some(Default::default());
+            let overview = Overview { members, seats, rules, steps, is_root_settled: true, shards };
+            copies_left(&Survey { nodes: Vec::new(), overview: Some(overview) }, &node, false)
+                .unwrap()
+        };
+        assert_eq!(obstacle(3).as_deref(), Some("7 files to be copied to other nodes"));
+        assert_eq!(obstacle(4), None);
+    }
+}

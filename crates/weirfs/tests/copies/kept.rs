@@ -31,6 +31,18 @@ fn a_committed_file_that_is_renamed_to_a_later_rule_keeps_both() {
 }
 
 #[test]
+fn a_committed_file_that_is_linked_and_removed_survives_its_linkers_node() {
+    let cluster = cluster(4, "").start();
+    cluster.task(1, "make", "seq 3000000 > a").succeeds();
+    cluster
+        .task(0, "w", &format!("ln a b; rm a; kill -9 {}; read -r", cluster.pid(0)))
+        .close_input();
+    cluster.wait_state(1, "b", "failed");
+    cluster.weir(&["accept", "b"]).succeeds();
+    cluster.task(2, "r", "cmp b <(seq 3000000)").succeeds();
+}
+
+#[test]
 fn a_restored_file_has_its_old_time() {
     let cluster = cluster(3, "").start();
     cluster.task(0, "make", "echo old > f; touch -d @1000000 f").succeeds();

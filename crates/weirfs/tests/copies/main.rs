@@ -3,6 +3,7 @@
 mod damage;
 mod kept;
 mod on_disk;
+mod readers;
 mod remains;
 mod stopping;
 

@@ -113,3 +113,12 @@ fn a_committed_file_that_is_synced_goes_to_disk() {
     crash_all(&cluster);
     cluster.task(1, "r", "cmp f <(seq 100000)").succeeds();
 }
+
+#[test]
+fn a_link_to_a_file_on_disk_goes_to_disk() {
+    let cluster = with_saved_file(cluster(3, ""));
+    cluster.task(0, "w", "ln f linked").succeeds();
+    cluster.task(0, "w", "rm f").succeeds();
+    crash_all(&cluster);
+    cluster.task(1, "r", "cmp linked $SCRATCH/data").succeeds();
+}

@@ -66,6 +66,10 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
                 Ok(())
             };
             while_locked(&call.fs.node, twin, copy).await?;
+        } else {
+            // The committed name may be removed next, as the second half of a rename.
+            twin.writer.stand_in_for(original);
+            twin.writer.sync().await?;
         }
         let others = original.twins.iter().chain([&original.id]);
         let links = others.map(|&other| {

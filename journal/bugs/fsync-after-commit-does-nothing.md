@@ -1,0 +1,13 @@
+# `fsync` did not put a file on disk
+
+Also: `synced-file-is-lost-when-all-servers-die`.
+
+**How it showed.** A crash of every server lost a file that had been synced after its commit, or just before it.
+
+**Cause.** An `fsync` of a committed file did nothing, and one before the commit only hurried the background write.
+
+**Fix.** The first waits for a holder's disk. After the second, the commit does. Neither goes beyond `--spill`.
+
+**Tests.** `copies on_disk::a_committed_file_that_is_synced_goes_to_disk` and `a_file_that_was_synced_is_on_disk_once_it_is_committed`.
+
+**Cost.** The commit of a synced file waits for its write and three syncs of the disk.

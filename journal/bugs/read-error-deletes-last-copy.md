@@ -1,0 +1,11 @@
+# A passing read error deleted both copies
+
+**How it showed.** A moment of `EIO` from a shared disk made both holders give up intact copies.
+
+**Cause.** Any failure to read a copy back, and to mend it, gave it up.
+
+**Fix.** A copy is given up only once the other holder has read all of its own back, and has it on disk if this one was. A holder that doubts its own copy vouches for nothing, so two cannot release each other.
+
+**Tests.** `copies damage::an_error_that_passes_costs_no_copy`.
+
+**Cost.** A new message, `Verify`.
