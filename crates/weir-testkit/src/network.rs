@@ -90,6 +90,13 @@ impl Network<'_> {
         }
     }
 
+    /// Has a firewall on `to` answer with a reset whatever `from` sends it.
+    #[track_caller]
+    pub fn reject_packets(&self, from: usize, to: usize) {
+        let rule = format!("ip saddr {} meta l4proto tcp reject with tcp reset", address(from));
+        self.run(Some(to), &format!("nft 'add rule ip faults in {rule}'"));
+    }
+
     #[track_caller]
     pub fn partition(&self, one_side: &[usize], other_side: &[usize]) {
         self.drop_packets(one_side, other_side);

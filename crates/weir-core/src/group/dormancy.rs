@@ -40,7 +40,7 @@ pub(super) struct Doubt {
     /// That of the log as it was found.
     pub lineage: u64,
     /// The log is not of its bookmark's lineage, so it never wakes.
-    pub is_foreign: bool,
+    is_foreign: bool,
     patience: Duration,
     heard: BTreeMap<NodeId, (Position, Duration)>,
     /// The latest entry that another node's bookmark has named.
@@ -99,13 +99,16 @@ impl Doubt {
         self.nodes(own).into_iter().filter(|node| !self.heard.contains_key(node)).collect()
     }
 
+    /// By any log's list of voters, since its own may be out of date.
     fn has_majority(&self, own: &Survivor) -> bool {
-        let others = self.kin(own).filter(|other| own.voters.contains(&other.seat));
-        others.count() + 1 > own.voters.len() / 2
+        let logs = || self.kin(own).chain([own]);
+        logs().any(|log| {
+            logs().filter(|it| log.voters.contains(&it.seat)).count() > log.voters.len() / 2
+        })
     }
 
     /// Whether a seat of another lineage is at work, which shows that this one's is over.
-    fn is_superseded(&self, own: &Survivor) -> bool {
+    pub fn is_superseded(&self, own: &Survivor) -> bool {
         let mut awake = self.heard.values().filter(|(position, _)| position.is_awake);
         self.is_foreign
             || awake.any(|(it, _)| it.survivor.as_ref().is_some_and(|it| !it.is_kin_of(own)))
@@ -119,7 +122,7 @@ impl Dormancy {
     }
 
     pub fn is_over(&mut self, doubt: &Doubt, own: &Survivor, out: &Outbox) -> bool {
-        if doubt.is_superseded(own) || !doubt.has_majority(own) {
+        if own.is_foreign || !doubt.has_majority(own) {
             self.majority_since = None;
             return false;
         }

@@ -53,15 +53,14 @@ impl Group {
             last: self.replica.last(),
             voters: self.replica.voters(),
             lineage: found.map_or(self.machine.lineage, |doubt| doubt.lineage),
-            is_foreign: self.is_foreign(),
+            is_foreign: false,
             floor: (0, 0),
         };
-        own.floor = self.doubt.as_ref().map_or(own.floor, |doubt| doubt.floor(&own));
+        if let Some(doubt) = &self.doubt {
+            own.floor = doubt.floor(&own);
+            own.is_foreign = self.dormancy.is_some() && doubt.is_superseded(&own);
+        }
         own
-    }
-
-    pub fn is_foreign(&self) -> bool {
-        self.doubt.as_ref().is_some_and(|doubt| doubt.is_foreign)
     }
 
     /// How far it has come, while it takes part.

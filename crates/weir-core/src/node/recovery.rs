@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Core;
-use crate::client::Founding;
+use crate::client::{Asker, Founding};
 use crate::group::Group;
 use crate::lost_majority::{Obstacle, QUIET_FOR, Remains};
 use crate::message::{Body, Report, Roll};
@@ -117,7 +117,7 @@ impl Core {
 
     fn report(&self, id: GroupId, rules_version: u64, last_node: NodeId) -> Report {
         let group = self.groups.get(&id);
-        let clock = group.filter(|group| !group.is_foreign()).map_or(0, Group::clock);
+        let clock = group.filter(|group| !group.survivor().is_foreign).map_or(0, Group::clock);
         let mut versions = vec![self.views.highest_version(id), clock];
         if id == GroupId::Root {
             // Incarnations are numbered by the root's versions, and none may be given again.
@@ -136,7 +136,10 @@ impl Core {
                 .filter(|&it| it > last_node && !self.is_removed(it))
                 .collect(),
             bookmark: self.bookmarks.get(id),
-            has_copies: self.copies.count() > 0,
+            has_copies: match id {
+                GroupId::Root => self.copies.count() > 0,
+                GroupId::Shard(shard) => self.client.is_asking(Asker::Audit(shard)),
+            },
         }
     }
 

@@ -237,7 +237,7 @@ impl Shard {
             }
             ShardOp::AddErrands(errands) => self.errands.add(errands, output.version)?,
             ShardOp::ErrandsDone(ids) => self.errands.done(&ids),
-            ShardOp::Arrive(transfer) => return self.arrive(*transfer, output),
+            ShardOp::Arrive(transfer) => return self.arrive(sender, *transfer, output),
             ShardOp::SeeOff { id, answer } => {
                 self.see_off(id, answer.is_ok(), output);
                 return *answer;

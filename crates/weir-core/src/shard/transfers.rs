@@ -20,7 +20,7 @@ use crate::{
     ShardId, ShardOp, Upkeep,
 };
 
-/// How many outcomes are remembered beyond those of open transfers, for renamers that are slow.
+/// How many outcomes are remembered beyond those that may yet be asked for.
 const SPARE_OUTCOMES: usize = 1024;
 /// What a forward costs in memory.
 const FORWARD_BYTES: usize = 56;
@@ -48,6 +48,9 @@ pub(crate) struct Transfers {
     oldest_open: BTreeMap<ShardId, u64>,
     /// Where each generation went, and this shard's version then.
     forwards: BTreeMap<GenId, (ShardId, u64)>,
+    /// The outcomes that only the source's leader has been told, and the renamer that is owed each.
+    #[serde(default, deserialize_with = "crate::added")]
+    owed: BTreeMap<(u64, ShardId), Incarnation>,
 }
 
 impl Transfers {
@@ -190,11 +193,17 @@ impl Shard {
         Ok(Some(Outcome::Leaving(Box::new(transfer))))
     }
 
-    pub(super) fn arrive(&mut self, transfer: Transfer, output: &mut Output) -> Answer {
-        let Transfer { from, id, oldest_open, .. } = transfer;
+    pub(super) fn arrive(
+        &mut self,
+        asker: Option<Incarnation>,
+        transfer: Transfer,
+        output: &mut Output,
+    ) -> Answer {
+        let Transfer { from, id, oldest_open, sender, .. } = transfer;
         let known = self.transfers.oldest_open.entry(from).or_default();
         *known = oldest_open.max(*known);
         let is_over = id < *known;
+        let is_first = !self.transfers.arrived.contains_key(&(id, from));
         let answer = match self.transfers.arrived.get(&(id, from)) {
             Some(answer) => answer.clone(),
             None if is_over => {
@@ -202,9 +211,19 @@ impl Shard {
             }
             None => self.receive(transfer, output),
         };
-        let Transfers { arrived, oldest_open, .. } = &mut self.transfers;
+        let mut owed = std::mem::take(&mut self.transfers.owed);
+        if asker == Some(sender) {
+            owed.remove(&(id, from));
+        } else if is_first && self.following.edition >= 2 {
+            owed.insert((id, from), sender);
+        }
+        owed.retain(|_, renamer| !self.is_retired(*renamer));
+        self.transfers.owed = owed;
+        let Transfers { arrived, oldest_open, owed, .. } = &mut self.transfers;
         arrived.insert((id, from), answer.clone());
-        let is_over = |&(id, from): &(u64, ShardId), _: &mut Answer| id < oldest_open[&from];
+        let is_over = |&(id, from): &(u64, ShardId), _: &mut Answer| {
+            id < oldest_open[&from] && !owed.contains_key(&(id, from))
+        };
         let excess = arrived.len().saturating_sub(SPARE_OUTCOMES);
         arrived.extract_if(.., is_over).take(excess).for_each(drop);
         Ok(Outcome::Arrived(Box::new(answer)))
@@ -332,6 +351,24 @@ mod tests {
         let refused = ShardOp::SeeOff { id: 3, answer: Err(Refusal::Exists).into() };
         assert_eq!(apply(&mut source, 5, refused), Err(Refusal::Exists));
         assert!(has_failed(&source));
+    }
+
+    #[test]
+    fn a_renamer_that_was_paused_is_told_how_its_rename_ended() {
+        let (_, mut target, transfer) = under_way();
+        target.following.edition = 2;
+        let leader = Incarnation::new(NodeId(1), 3);
+        let mut arrive = |asker, transfer: Transfer| {
+            let output = &mut Output { version: 5, ..Output::default() };
+            target.apply(Some(asker), ShardOp::Arrive(transfer.into()), output)
+        };
+        let ended = arrive(leader, transfer.clone());
+        for id in 4..SPARE_OUTCOMES as u64 * 2 {
+            let other = Transfer { id, oldest_open: id, sender: leader, ..transfer.clone() };
+            arrive(leader, other).unwrap();
+        }
+        assert_eq!(arrive(HOME, transfer), ended);
+        assert!(target.transfers.owed.is_empty());
     }
 
     #[test]

@@ -73,7 +73,9 @@ impl World {
             stays
         });
         for (name, file) in changed.iter().filter_map(|(name, _)| Some((name, current(name)?))) {
-            if sight.left.remove(&(name.clone(), file.id)) && !ledger.may_restore(dir, name) {
+            if sight.left.remove(&(name.clone(), file.id))
+                && !ledger.may_come_back(dir, name, file.id)
+            {
                 ledger.forgot("views", format!("{} went back to {}", at(name), file.id));
             }
             sight.files.insert(name.clone(), file.clone());
@@ -199,6 +201,12 @@ impl World {
 }
 
 impl Ledger {
+    /// A restore under any of a generation's names can return it to the one that it was renamed from.
+    fn may_come_back(&self, dir: DirId, name: &Name, id: GenId) -> bool {
+        let mut names = self.generations.get(&id).into_iter().flat_map(|it| &it.names);
+        self.may_restore(dir, name) || names.any(|(_, (dir, name))| self.may_restore(*dir, name))
+    }
+
     fn may_restore(&self, dir: DirId, name: &Name) -> bool {
         let asks = self.slots.get(&(dir, name.clone())).into_iter().flat_map(|it| &it.asks);
         asks.map(|ticket| &self.asks[ticket.0]).any(|it| it.act == Act::Restores && !it.is_refused)

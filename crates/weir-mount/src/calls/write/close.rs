@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use weir_core::Refusal;
+use weir_core::{Refusal, Topic};
 use weir_node::awaiting;
 use weir_process::exit::Exit;
 use weir_process::mappings;
@@ -126,15 +126,7 @@ pub(crate) async fn fsync(call: &Call, handle: &Handle) -> Result<()> {
     match handle.file.content() {
         Content::Growing(growing) => {
             growing.writer.hurry_to_disk();
-            sync(call, &growing).await?;
-            // An empty file has no bytes to wait for, but fails with its node like any other.
-            call.serving(&growing.named.path()).await?;
-            let is_orphan =
-                !growing.is_decided() && call.fs.node.incarnation() != Some(growing.id.home);
-            if is_orphan {
-                growing.fail(&Refusal::Retired.to_string());
-            }
-            growing.failure().map_or(Ok(()), |why| Err(why.at_output(&growing.named.path())))
+            sync(call, &growing).await
         }
         Content::Reader(reader) => match reader.try_size() {
             Some(Err(why @ Why::Failed(_))) => Err(why.at(&handle.file.named.path())),
@@ -149,7 +141,7 @@ pub(crate) async fn fsync(call: &Call, handle: &Handle) -> Result<()> {
     }
 }
 
-/// Returns once the bytes so far are on two nodes.
+/// Returns once the bytes so far are on two nodes, and the file has not failed.
 async fn sync(call: &Call, growing: &GrowingFile) -> Result<()> {
     let path = growing.named.path();
     let mut synced = Ok(());
@@ -157,6 +149,14 @@ async fn sync(call: &Call, growing: &GrowingFile) -> Result<()> {
     if growing.len() > 0 && growing.failure().is_none() && !growing.named.unlinked.load(Relaxed) {
         call.serving(&path).await?;
         synced = call.wait(&path, Awaited::SecondCopy, growing.writer.sync()).await?;
+    }
+    if growing.failure().is_none() && !growing.is_decided() {
+        // One refused connection retires a node whose lease still runs, so the lease proves nothing.
+        call.serving(&path).await?;
+        call.wait(&path, Awaited::Cluster, call.fs.node.sync(Topic::Roster)).await?;
+        if !growing.is_decided() && call.fs.node.incarnation() != Some(growing.id.home) {
+            growing.fail(&Refusal::Retired.to_string());
+        }
     }
     growing.failure().map_or(synced.map_err(Why::from), Err).map_err(|why| why.at_output(&path))
 }
