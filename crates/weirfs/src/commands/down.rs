@@ -98,6 +98,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         .map(|node| &node.spec.name)
         .collect();
     if discard {
+        weir_node::discard_bookmarks(&client.cluster.dir)?;
         let is_wiped = |node: &&Seen| node.vitals.is_ok() && !has_failed(&node.spec);
         for node in elsewhere().filter(|node| !is_wiped(node)) {
             data_dir::condemn(&client.cluster.dir, &node.spec)?;
