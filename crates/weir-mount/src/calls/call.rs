@@ -136,11 +136,12 @@ impl Call {
             None => {}
         }
         self.serving(path).await?;
+        self.check_locks(path)?;
         // Its retry may have run elsewhere meanwhile.
         if self.identity().task.is_some_and(|task| self.fs.node.incarnation() != Some(task.node)) {
             return Err(Why::Remnant.at(path));
         }
-        self.check_locks(path)
+        Ok(())
     }
 
     /// Looks at a directory. The task's first look brings this node's view of it up to date.

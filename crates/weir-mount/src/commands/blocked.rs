@@ -63,6 +63,16 @@ impl Mount {
         tokio::task::spawn_blocking(describe).await.unwrap_or_default()
     }
 
+    /// Whether a process outside `weir run` that made the folder at `path` still runs, and has not left
+    /// the filling to others. Those in `except` are waiting for the asker.
+    pub fn is_filling(&self, path: &Name, is_empty: bool, except: &[u32]) -> bool {
+        self.fs.callers.all().iter().any(|process| {
+            process.task.identity.folders.has_written_in(path).is_some_and(|has| has || is_empty)
+                && !except.contains(&process.pid)
+                && process.life.is_running()
+        })
+    }
+
     /// Gives a wait `EDEADLK`. False if it has ended meanwhile.
     pub fn break_circle(&self, request: u64, circle: &str) -> bool {
         self.fs.waiters.end(request, Why::Deadlock(circle.into()))

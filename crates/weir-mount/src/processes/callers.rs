@@ -65,6 +65,11 @@ impl Callers {
         self.totals.entry(step.into()).or_default().clone()
     }
 
+    /// Those that have made calls, and may still be running.
+    pub fn all(&self) -> Vec<Arc<Process>> {
+        self.threads.iter().filter(|it| *it.key() == it.pid).map(|it| it.clone()).collect()
+    }
+
     pub fn known(&self, tid: u32) -> Option<Arc<Process>> {
         let process = self.threads.get(&tid)?.clone();
         (process.pid == tid || weir_process::is_thread_of(tid, process.pid)).then_some(process)

@@ -24,6 +24,8 @@ pub(crate) struct Identity {
     pub attempt: Option<Attempt>,
     pub task: Option<weir_core::TaskId>,
     pub lineage: Lineage,
+    /// Empty under `weir run`.
+    pub folders: crate::tasks::folders::Folders,
     pub is_retry: bool,
     /// Whether it is a retry with the same command line, which will make its directories again.
     pub is_same_command: bool,

@@ -6,6 +6,7 @@ mod firing;
 mod freeing;
 mod repeats;
 mod retries;
+mod stale;
 mod waits;
 
 use std::process::Command;

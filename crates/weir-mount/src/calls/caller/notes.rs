@@ -13,8 +13,16 @@ use crate::calls::call::Call;
 use crate::error::{Result, Why};
 use crate::waits::waiters::Awaited;
 
-/// Comes before a name is made or written over.
+pub(crate) async fn will_make_dir(call: &Call, place: &Place) -> Result<()> {
+    if call.identity().attempt.is_none() {
+        call.identity().folders.will_make(&place.path);
+    }
+    Box::pin(will_change(call, place, true)).await
+}
+
+/// Comes before any other name is made or written over.
 pub(crate) async fn will_add(call: &Call, place: &Place) -> Result<()> {
+    call.identity().folders.will_write(&place.path);
     Box::pin(will_change(call, place, true)).await
 }
 

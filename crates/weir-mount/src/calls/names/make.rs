@@ -25,7 +25,7 @@ pub(crate) async fn mkdir(call: &Call, parent: u64, name: Name, mode: u16) -> Re
 }
 
 async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
-    notes::will_add(call, place).await?;
+    notes::will_make_dir(call, place).await?;
     if let Some(entry) = retry::make_again(call, place).await? {
         return saving::made(call, place, &entry).await.map(|()| entry);
     }
