@@ -4,8 +4,9 @@
 
 **Cause.** Shards chose by the number of jobs alone, and copies never move back.
 
-**Fix.** A node that is three quarters of the way to its first share passes a repair on, and the shard asks others. After three refusals it asks one of those again, which then takes it, and takes all for 10 s.
+**Fix.** A node that is three quarters of the way to its first share passes a repair on, and the shard asks others. Once three have refused, or all, it insists on every job for 3 s.
+A first attempt had the node infer that from being asked twice. The next restart asked it again for the same file, and it filled as before.
 
 **Test.** `repair_spares_a_node_that_is_filling_up`.
 
-**Cost.** Where all nodes are that full, some repairs start up to 2 s later.
+**Cost.** Where all nodes are that full, some repairs start up to 2 s later. A job has a new field, `insists`.

@@ -144,6 +144,8 @@ pub struct FetchJob {
     pub generation: GenId,
     pub sum: Sum,
     pub from: Vec<Incarnation>,
+    /// Other nodes seem no emptier, so one that is filling up is not to refuse it.
+    pub insists: bool,
 }
 
 /// A change to the stored records of one group. The records are opaque.

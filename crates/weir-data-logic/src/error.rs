@@ -22,8 +22,6 @@ pub enum RepairError {
     Full,
     #[error("no node that can be reached holds it")]
     Lost,
-    #[error("this node is filling up, so it is left to another")]
-    PassedOn,
     #[error("its holder's copy is damaged")]
     Damaged,
 }

@@ -1,10 +1,10 @@
 //! What a node has learnt about the others: who reads its files, who is full and who is slow.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use weir_core::{GenId, NodeId};
+use weir_core::NodeId;
 
 use crate::room::Used;
 
@@ -23,9 +23,6 @@ const MAX_DOUBLINGS: u32 = 5;
 /// A peer is allowed this many times this node's own longest delay, up to a limit, for `PATIENT_FOR`.
 const SLACK_FACTOR: u32 = 4;
 const MAX_SLACK: Duration = Duration::from_secs(2);
-
-/// A repair that comes back shows that other nodes are as full, and none is passed on for this long.
-const OBLIGING_FOR: Duration = Duration::from_secs(10);
 
 /// Past this many, all are forgotten and learnt again.
 const MAX_SERIES: usize = 4096;
@@ -47,9 +44,6 @@ pub struct Peers {
     pub repair_refused_at: Option<Duration>,
     /// Until then, repair yields to second copies that are behind.
     pub busy_until: Duration,
-    /// The repairs that this node has left to emptier ones.
-    passed_on: HashSet<GenId>,
-    obliging_until: Duration,
 }
 
 /// When every node is slow, or this one is, races only add to the load. So it waits longer.
@@ -144,14 +138,6 @@ impl Peers {
     /// The nodes that are being passed over for their slowness.
     pub fn slow(&self, now: Duration) -> Vec<NodeId> {
         self.peers.iter().filter(|(_, peer)| peer.is_slow(now)).map(|(&node, _)| node).collect()
-    }
-
-    /// Whether this node, which is filling up, is to leave a repair to another. It does so once.
-    pub fn passes_on(&mut self, id: GenId, now: Duration) -> bool {
-        if self.passed_on.remove(&id) || self.passed_on.len() >= MAX_SERIES {
-            (self.passed_on, self.obliging_until) = (HashSet::new(), now + OBLIGING_FOR);
-        }
-        now >= self.obliging_until && self.passed_on.insert(id)
     }
 
     pub fn was_first_to_read(&mut self, node: NodeId, series: u64) {

@@ -28,7 +28,6 @@ pub struct Repair<H: Host> {
     turn: Turn,
     attempt: Option<Attempt<H>>,
     error: RepairError,
-    has_begun: bool,
 }
 
 struct Attempt<H: Host> {
@@ -57,7 +56,7 @@ fn queue<H: Host>(cx: &Context<H>, turns: &Turns, sum: Sum) -> Turn {
 impl<H: Host> Repair<H> {
     pub fn new(cx: &Context<H>, sum: Sum, from: Vec<Incarnation>) -> Self {
         let turn = queue(cx, &cx.node.repairs_in, sum);
-        Self { sum, untried: from, turn, attempt: None, error: RepairError::Lost, has_begun: false }
+        Self { sum, untried: from, turn, attempt: None, error: RepairError::Lost }
     }
 
     pub fn link(&self) -> Option<&Arc<H::Link>> {
@@ -96,14 +95,6 @@ impl<H: Host> Repair<H> {
         }
         if self.attempt.is_some() || !self.turn.has_come() {
             return None;
-        }
-        // A copy never moves back, so a node that others' losses fill would stall its writers for good.
-        if !std::mem::replace(&mut self.has_begun, true)
-            && cx.host.members().len() > self.untried.len() + 1
-            && cx.host.room().is_crowded_by(self.sum.bytes)
-            && cx.node.peers.lock().passes_on(cx.id, cx.now)
-        {
-            return Some(Err(RepairError::PassedOn));
         }
         self.untried.retain(|&holder| cx.is_other(holder));
         self.untried.sort_by_key(|holder| !cx.host.is_suspect(holder.node()));

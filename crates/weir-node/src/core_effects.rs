@@ -167,7 +167,11 @@ impl Node {
                 data.retired();
                 self.0.shell.retirements.send_modify(|count| *count += 1);
             }
-            Effect::Fetch(FetchJob { generation, sum, from }) => {
+            // A copy never moves back, so a node that others' losses fill would stall its writers for good.
+            Effect::Fetch(job) if !job.insists && self.room().is_crowded_by(job.sum.bytes) => {
+                self.0.shell.input_later(Input::FetchFailed(job.generation));
+            }
+            Effect::Fetch(FetchJob { generation, sum, from, .. }) => {
                 let node = self.clone();
                 self.spawn(async move {
                     let from_when = *node.0.repairs_from.lock();

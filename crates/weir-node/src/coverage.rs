@@ -71,6 +71,15 @@ impl Reads {
         Some(coverage)
     }
 
+    /// The files that the task has read through so far, or was following as they grew.
+    pub fn read_through(&self) -> Vec<GenId> {
+        let is_read = |coverage: &Coverage| {
+            let size = coverage.0.lock().size;
+            size.is_none_or(|size| coverage.is_read_through(size))
+        };
+        self.0.lock().iter().filter(|(_, it)| is_read(it)).map(|(&id, _)| id).collect()
+    }
+
     /// Takes the files that the task has read through.
     pub async fn take_read_through(&self, node: &Node) -> Vec<GenId> {
         let (files, mut read) = (std::mem::take(&mut *self.0.lock()), Vec::new());

@@ -34,18 +34,30 @@ fn ranks_for_oldest(writer: u8) -> u8 {
     writer.saturating_add(1).min(MAX_FOR_OLDEST)
 }
 
+/// The step whose one commit frees all that a directory has under `rule`, where there are many such.
+pub(crate) fn gatherer<'p>(pipeline: &'p Pipeline, rule: &FileRule) -> Option<&'p str> {
+    let Keep::Until(later) = &rule.keep else { return None };
+    let (dirs, _) = rule.path.as_str().rsplit_once('/')?;
+    let gathers = dirs.contains(['*', '?', '[', '{'])
+        && (1..rule.path.wildcards()).contains(&later.highest_wildcard());
+    pipeline.file_rule(later.as_str().as_bytes()).filter(|_| gathers)?.writer.as_deref()
+}
+
 fn reads_directory(pipeline: &Pipeline, step: &str) -> bool {
     pipeline.directories.iter().any(|rule| rule.is_reader(step))
+        || pipeline.files.iter().any(|rule| gatherer(pipeline, rule) == Some(step))
 }
 
 /// By the longest chain of steps that feeds `step`. A cycle stops at the number of steps.
 pub fn rank(pipeline: &Pipeline, step: &str) -> u8 {
     let (feeds, mut ranks) = (feeds(pipeline), BTreeMap::<&str, u8>::new());
-    for _ in 0..pipeline.step_names().len().min(u8::MAX.into()) {
+    let steps = pipeline.step_names();
+    let gatherers = BTreeSet::from_iter(steps.iter().filter(|it| reads_directory(pipeline, it)));
+    for _ in 0..steps.len().min(u8::MAX.into()) {
         let before = ranks.clone();
         for &(writer, later) in &feeds {
             let writer = before.get(writer).copied().unwrap_or(0);
-            let between = ranks_for_oldest(writer) * u8::from(reads_directory(pipeline, later));
+            let between = ranks_for_oldest(writer) * u8::from(gatherers.contains(&later));
             let rank = ranks.entry(later).or_default();
             *rank = writer.saturating_add(between + 1).max(*rank);
         }

@@ -82,7 +82,7 @@ impl Template {
     }
 
     /// The highest N of any `{N}`, or 0.
-    pub(crate) fn highest_wildcard(&self) -> usize {
+    pub fn highest_wildcard(&self) -> usize {
         let numbers = self.pieces.iter().map(|piece| match piece {
             Piece::Char(_) => 0,
             Piece::Wildcard(number) => *number,

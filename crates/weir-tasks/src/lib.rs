@@ -3,9 +3,10 @@
 //! - [`Terms`] is what a path's rule asks of its writer.
 //! - [`Growth`] follows one file from its create until it commits or fails.
 //! - [`Policy`] says which errors fail a task, and which signals may end its waits.
-//! - [`circles`] finds tasks that wait for each other.
+//! - [`circles`] finds tasks that wait for each other, and [`bound`] the files that such waits keep.
 //! - [`by_folder`] sums up a failed task's files for people.
 
+mod bound;
 mod circles;
 mod failure_messages;
 mod policy;
@@ -13,6 +14,7 @@ mod signals;
 mod terms;
 mod when_to_commit;
 
+pub use bound::{Binding, Standstill, bound};
 pub use circles::{Blocked, Circle, Lack, Need, Output, circles};
 pub use failure_messages::{Failed, by_folder};
 pub use policy::Policy;

@@ -24,8 +24,11 @@ const REMIND_AFTER: Duration = Duration::from_secs(2);
 /// How long a job rests after it has failed.
 const REST_FOR: Duration = Duration::from_millis(500);
 
-/// A node that is filling up refuses a job once. After this many have, one of them is asked again.
+/// A node that is filling up refuses a job, unless all that could take it have, or this many.
 const MAX_REFUSALS: usize = 3;
+
+/// No job may then be refused for this long, since each refusal costs it a rest.
+const INSIST_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Repairs {
@@ -35,7 +38,9 @@ pub(crate) struct Repairs {
 #[derive(Default)]
 struct Jobs {
     given: BTreeMap<GenId, Job>,
+    /// The last few nodes that did not do each job.
     failed_on: BTreeMap<GenId, Vec<NodeId>>,
+    insisted_at: Option<Duration>,
     /// Where the last search for work stopped, so that files which cannot be helped block none.
     cursor: Option<GenId>,
 }
@@ -53,7 +58,7 @@ impl Repairs {
             let nodes = self.copies.failed_on.entry(id).or_default();
             nodes.push(node);
             if nodes.len() > MAX_REFUSALS {
-                nodes.clear();
+                nodes.remove(0);
             }
         }
     }
@@ -89,7 +94,8 @@ impl Repairs {
             if let Some(sum) =
                 shard.generation(generation).and_then(|generation| generation.state.sum())
             {
-                let job = FetchJob { generation, sum, from: holders(generation) };
+                let insists = self.copies.insisted_at.is_some_and(|at| out.since(at) < INSIST_FOR);
+                let job = FetchJob { generation, sum, from: holders(generation), insists };
                 out.send(worker.node(), Body::Holder(ToHolder::Repair(job)));
             }
         }
@@ -132,13 +138,16 @@ impl Jobs {
             let mut workers = workers(id);
             out.rng.shuffle(&mut workers);
             let failed_on = self.failed_on.get(&id).map_or(&[][..], Vec::as_slice);
-            let is_last = |node| failed_on.contains(&node) != (failed_on.len() == MAX_REFUSALS);
+            let is_last = |node| failed_on.contains(&node);
             workers.sort_by_cached_key(|it| {
                 (is_last(it.node()), load.get(it).copied(), !is_own(it.node()))
             });
             let best = workers.into_iter().find(|&worker| suits(id, worker));
             match best.filter(|worker| load.get(worker).is_none_or(|&jobs| jobs < JOBS_PER_NODE)) {
                 Some(worker) => {
+                    if is_last(worker.node()) || failed_on.len() == MAX_REFUSALS {
+                        self.insisted_at = Some(out.now);
+                    }
                     *load.entry(worker).or_default() += 1;
                     self.given.insert(id, Job { worker, sent_at: None, failed_at: None });
                 }

@@ -1,5 +1,7 @@
 //! The mount, as its server sees it.
 
+mod standstill;
+
 use std::io;
 use std::path::Path;
 use std::sync::Arc;

@@ -7,56 +7,79 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use weir_core::{DirId, GenId};
 
-use crate::growing::file::{GrowingFile, GrowingFiles, Slot};
+use crate::growing::file::{GrowingFile, GrowingFiles};
 
 const IDLE_REST: Duration = Duration::from_millis(200);
 const BUSY_REST: Duration = Duration::from_millis(10);
 /// A part of the catalog that is slower than this to show a directory is tried again.
 const LOOK_LIMIT: Duration = Duration::from_secs(5);
-/// How long a node frees nothing before it refuses tasks whose uncommitted files fill it.
-const TASKS_PATIENCE: Duration = Duration::from_secs(10);
-/// And before it refuses a directory that is too large, for which other steps may yet make room.
+/// How long a node stands still before it refuses a directory that is too large.
 const DIRECTORY_PATIENCE: Duration = Duration::from_secs(30);
 /// A node that gains or loses less than this has stood still.
 const NOTABLE_BYTES: u64 = 1 << 20;
+/// A file that lacks a second copy tries again well within this time.
+const UNPLACED_FOR: Duration = Duration::from_secs(1);
 /// For how long `weir status` names a file that was refused.
 const TOLD_FOR: Duration = Duration::from_secs(600);
 
-/// The last refusal, as a sentence for `weir status`.
 #[derive(Default)]
-pub(crate) struct Refusals(parking_lot::Mutex<Option<(Instant, String)>>);
+pub(crate) struct Refusals {
+    /// The last, as a sentence for `weir status`.
+    last: Mutex<Option<(Instant, String)>>,
+    still_since: Mutex<Option<Instant>>,
+    /// When each file last found no room for its second copy.
+    unplaced: Mutex<HashMap<GenId, Instant>>,
+}
 
 impl Refusals {
     pub fn problem(&self) -> Option<String> {
-        let last = self.0.lock().clone();
+        let last = self.last.lock().clone();
         last.filter(|(at, _)| at.elapsed() < TOLD_FOR).map(|(_, told)| told)
     }
 
-    fn refuse(&self, growing: &GrowingFile, cause: &str) {
+    pub fn stood_still_for(&self) -> Duration {
+        self.still_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    pub fn unplaced(&self) -> Vec<GenId> {
+        self.unplaced.lock().keys().copied().collect()
+    }
+
+    fn note_unplaced(&self, ids: &[GenId]) {
+        let mut unplaced = self.unplaced.lock();
+        unplaced.retain(|_, at| at.elapsed() < UNPLACED_FOR);
+        unplaced.extend(ids.iter().map(|&id| (id, Instant::now())));
+    }
+
+    pub fn refuse(&self, growing: &GrowingFile, cause: &str) {
         let told = format!("{} got ENOSPC, because {cause}", growing.named.path());
         tracing::warn!("{told}");
-        *self.0.lock() = Some((Instant::now(), told));
+        *self.last.lock() = Some((Instant::now(), told));
         growing.writer.stop_waiting_for_room();
     }
 }
 
 pub(crate) async fn watch(table: Weak<GrowingFiles>, refusals: Arc<Refusals>) {
-    let (mut kept_bytes, mut stuck_since, mut rest) = (0, Instant::now(), IDLE_REST);
+    let (mut kept_bytes, mut rest) = (0, IDLE_REST);
     loop {
         sleep(rest).await;
         let Some(table) = table.upgrade() else { return };
         let (began, stalled) = (Instant::now(), table.node.stalled_for_room());
         let kept_before = std::mem::replace(&mut kept_bytes, table.node.room().kept_bytes);
         if stalled.is_empty() || kept_bytes.abs_diff(kept_before) >= NOTABLE_BYTES {
-            stuck_since = began;
+            *refusals.still_since.lock() = (!stalled.is_empty()).then_some(began);
         } else {
             // Small results and logs come and go, and make no room.
             kept_bytes = kept_before;
+            refusals.still_since.lock().get_or_insert(began);
         }
-        let short = BTreeSet::from_iter(stalled.iter().copied().chain(table.node.take_unplaced()));
+        let unplaced = table.node.take_unplaced();
+        refusals.note_unplaced(&unplaced);
+        let short = BTreeSet::from_iter(stalled.iter().copied().chain(unplaced));
         if short.is_empty() {
             rest = (rest * 2).min(IDLE_REST);
             continue;
@@ -64,12 +87,7 @@ pub(crate) async fn watch(table: Weak<GrowingFiles>, refusals: Arc<Refusals>) {
         let short = Vec::from_iter(short.into_iter().filter_map(|id| table.get(id)));
         let too_large = timeout(LOOK_LIMIT, table.promote(&short)).await.unwrap_or_default();
         let is_stalled = |growing: &GrowingFile| stalled.contains(&growing.id);
-        if stuck_since.elapsed() >= TASKS_PATIENCE
-            && let Some(growing) = table.overfilling(&stalled)
-        {
-            refusals.refuse(&growing, TASKS_CAUSE);
-            stuck_since = Instant::now();
-        } else if stuck_since.elapsed() >= DIRECTORY_PATIENCE
+        if refusals.stood_still_for() >= DIRECTORY_PATIENCE
             && let Some((growing, dir)) = too_large.iter().find(|(it, _)| is_stalled(it))
             && timeout(LOOK_LIMIT, table.is_too_large(*dir, growing)).await == Ok(true)
         {
@@ -79,8 +97,6 @@ pub(crate) async fn watch(table: Weak<GrowingFiles>, refusals: Arc<Refusals>) {
     }
 }
 
-const TASKS_CAUSE: &str = "what fills its node is still growing, so no rule can free it. A task that \
-    writes more than fits needs `commit = \"close\"`, since by default its files grow until it exits";
 const DIRECTORY_CAUSE: &str = "its directory is read only when complete, and does not fit in the room \
     that is kept for it; give the nodes more memory or spill, or add nodes";
 
@@ -110,36 +126,6 @@ impl GrowingFiles {
         let (room, rank) = (self.node.room(), member.writer.rank());
         let kept_for_it = room.writers_share(rank) - room.writers_share(rank.saturating_sub(1));
         self.node.stored_bytes_of(dir).await >= kept_for_it / 10 * 9
-    }
-
-    /// The stalled file of the task that has most, if what cannot commit before stalled writes end
-    /// takes nearly all of its share.
-    fn overfilling(self: &Arc<Self>, stalled: &[GenId]) -> Option<Arc<GrowingFile>> {
-        let files = stalled.iter().filter_map(|&id| self.get(id));
-        let mut by_task: HashMap<_, _> =
-            files.filter_map(|it| Some((it.first_task()?.key, (0, it)))).collect();
-        let mut bound = Vec::new();
-        let mut awake = Vec::new();
-        for slot in &self.by_id {
-            match &*slot {
-                Slot::Resting(it) => bound.push((it.task.key, it.writer.stored_bytes())),
-                Slot::Awake(growing) => awake.push(growing.clone()),
-            }
-        }
-        awake.retain(|it| {
-            !it.is_decided() && (!it.commits_on_a_close() || stalled.contains(&it.id))
-        });
-        bound.extend(
-            awake.iter().filter_map(|it| Some((it.first_task()?.key, it.writer.stored_bytes()))),
-        );
-        for (task, bytes) in bound {
-            by_task.entry(task).and_modify(|(sum, _)| *sum += bytes);
-        }
-        let rank = by_task.values().map(|(_, growing)| growing.writer.rank()).max()?;
-        let bytes: u64 = by_task.values().map(|(bytes, _)| bytes).sum();
-        let (_, growing) = by_task.into_values().max_by_key(|(bytes, _)| *bytes)?;
-        let least = self.node.room().writers_share(rank).saturating_sub(2 * NOTABLE_BYTES);
-        (bytes >= least / 10 * 9).then_some(growing)
     }
 }
 

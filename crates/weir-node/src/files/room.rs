@@ -4,11 +4,11 @@
 //! their step's share with later directories, so the oldest one has [ranks](crate::rank) of its own.
 
 use weir_core::{DirId, DirView, GenId, Kind, Name, State};
-use weir_rules::{DirRule, Keep, Pipeline};
+use weir_rules::{DirCommit, DirRule, FileRule, Keep, Pattern, Pipeline, Stream};
 use weir_store::{Class, Shortage};
 
 use crate::Node;
-use crate::rank::rank_for_oldest;
+use crate::rank::{gatherer, rank_for_oldest};
 
 /// Once readers are done with this many later directories, an unfired one is not holding them up.
 const PASSED_BY: usize = 4;
@@ -16,6 +16,7 @@ const PASSED_BY: usize = 4;
 const SAMPLE: usize = 16;
 /// How many `keep` rules are followed from a file.
 const MAX_HOPS: usize = 8;
+const PAGE_BYTES: u64 = 4096;
 
 /// Of the directories that share a rule and a parent, the first made that has files and has not fired.
 pub struct Oldest {
@@ -34,17 +35,29 @@ enum Stage {
 }
 
 impl Stage {
-    fn of(view: &DirView) -> Self {
+    fn of(view: &DirView, is_ruled: bool) -> Self {
         let state =
             |(_, entry): (Name, weir_core::Entry)| Some(entry.file()?.current.state.clone());
         let states = Vec::from_iter(view.entries().take(SAMPLE).filter_map(state));
         match (view.info().fired, states.is_empty()) {
+            _ if states.iter().any(|it| matches!(it, State::Freed(_))) && !is_ruled => Self::Read,
             (false, true) => Self::Empty,
             (false, false) => Self::Filling,
             (true, false) if !states.iter().any(|it| matches!(it, State::Freed(_))) => Self::Unread,
             (true, _) => Self::Read,
         }
     }
+}
+
+/// A directory whose files one commit frees is needed whole too, though it has no rule.
+fn implied_rules(pipeline: &Pipeline) -> Vec<DirRule> {
+    let imply = |rule: &FileRule| {
+        let readers = vec![gatherer(pipeline, rule)?.to_owned()];
+        let path = Pattern::new(rule.path.as_str().rsplit_once('/')?.0).ok()?;
+        let (writer, commit) = (rule.writer.clone(), DirCommit::Exit);
+        Some(DirRule { path, writer, readers, commit, stream: Stream::Off, wait_limit: None })
+    };
+    pipeline.files.iter().filter_map(imply).collect()
 }
 
 impl Oldest {
@@ -92,6 +105,8 @@ impl Node {
     /// One for each directory rule and parent, as far as this node's views know.
     pub async fn oldest_unfired(&self, pipeline: &Pipeline) -> Vec<Oldest> {
         let rules = Vec::from_iter(pipeline.directories.iter().filter(|it| !it.readers.is_empty()));
+        let implied = implied_rules(pipeline);
+        let rules = Vec::from_iter(rules.into_iter().chain(&implied));
         let leads_to_any = |path: &[u8]| rules.iter().any(|rule| rule.path.can_match_below(path));
         let mut parents =
             Vec::from_iter((!rules.is_empty()).then(|| (DirId::ROOT, Name::default())));
@@ -106,11 +121,14 @@ impl Node {
             // A shard's inodes count up.
             dirs.sort_unstable_by_key(|(inode, ..)| std::cmp::Reverse(*inode));
             for &rule in &rules {
-                let is_ruled =
-                    |path| pipeline.dir_rule(path).is_some_and(|it| std::ptr::eq(it, rule));
+                let is_implied = implied.iter().any(|it| std::ptr::eq(it, rule));
+                let is_ruled = |path| match pipeline.dir_rule(path) {
+                    Some(first) => std::ptr::eq(first, rule),
+                    None => is_implied && rule.path.matches(path),
+                };
                 let ruled = dirs.iter().filter(|(.., path)| is_ruled(path));
                 let ruled = ruled.map(|(_, dir, path)| (*dir, path.clone())).collect();
-                found.extend(self.oldest_among(ruled, rule).await);
+                found.extend(self.oldest_among(ruled, rule, !is_implied).await);
             }
             let deeper = dirs.into_iter().filter(|(.., path)| leads_to_any(path));
             parents.extend(deeper.map(|(_, dir, path)| (dir, path)));
@@ -122,10 +140,11 @@ impl Node {
         &self,
         newest_first: Vec<(DirId, Name)>,
         rule: &DirRule,
+        is_ruled: bool,
     ) -> Option<Oldest> {
         let (mut oldest, mut follows_unread, mut read) = (None, false, 0);
         for (dir, path) in newest_first {
-            match self.look(dir, Stage::of).await {
+            match self.look(dir, |view| Stage::of(view, is_ruled)).await {
                 Stage::Empty => {}
                 Stage::Filling => (oldest, follows_unread) = (Some((dir, path)), false),
                 Stage::Unread => follows_unread = true,
@@ -141,7 +160,12 @@ impl Node {
     /// What this node stores of a directory's files.
     pub async fn stored_bytes_of(&self, dir: DirId) -> u64 {
         let view = self.look(dir, DirView::snapshot).await;
-        let blobs = view.entries().filter_map(|(_, it)| self.0.store.get(it.file()?.current.id));
-        blobs.map(|blob| blob.stored_bytes()).sum()
+        self.room_taken_by(view.entries().filter_map(|(_, it)| Some(it.file()?.current.id)))
+    }
+
+    /// What this node stores of these generations, with the padding of small ones.
+    pub fn room_taken_by(&self, ids: impl Iterator<Item = GenId>) -> u64 {
+        let stored = ids.filter_map(|id| self.0.store.get(id)).map(|blob| blob.stored_bytes());
+        stored.map(|bytes| bytes.next_multiple_of(PAGE_BYTES).min(2 * bytes)).sum()
     }
 }

@@ -349,7 +349,7 @@ impl World {
             Effect::Discard(generation) => {
                 self.update(pid, generation, |file, cx| file.discard(cx))?
             }
-            Effect::Fetch(FetchJob { generation, sum, from }) => {
+            Effect::Fetch(FetchJob { generation, sum, from, .. }) => {
                 self.update(pid, generation, |file, cx| file.repair(cx, sum, from));
             }
             Effect::Save => self.spawn(pid, async move |server| server.save().await),

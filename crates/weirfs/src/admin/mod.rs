@@ -66,6 +66,8 @@ pub enum Ask {
     Record,
     /// `Vec<Blocked>`, of this server's tasks.
     Blocked,
+    /// `Standstill`: which files this server's waiting tasks keep.
+    Standstill,
     /// `u64`: how many names it has removed.
     Remove { path: Name, recursive: bool },
     /// `Vec<FailedTask>`: the next few whose numbers are above this.

@@ -65,6 +65,7 @@ impl Server {
             Ask::Compile(rules) => return compile(rules, reply).await,
             Ask::Ballast { mib } => return send_ballast(mib, reply).await,
             Ask::Record => return self.send_record(reply).await,
+            Ask::Standstill => return reply.send(&self.standstill()).await,
             Ask::Blocked => return reply.send(&self.mount.blocked().await).await,
             Ask::FailedTasks { after } => {
                 return reply.send(&self.failed_tasks(after).await?).await;

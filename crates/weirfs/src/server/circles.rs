@@ -4,11 +4,15 @@
 //! nothing. It asks all the others, and acts only on a circle that it finds twice with the very same
 //! waits: the answers are from different moments, and such waits all stood at one.
 
+mod room;
+
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 use weir_core::{NodeId, Outcome, Query, Request};
 use weir_net::{Lane, write_frame};
@@ -33,6 +37,8 @@ pub(super) struct Circles {
     broken: Mutex<Vec<(Instant, String)>>,
     /// Those in which some process may yet do something.
     possible: Mutex<Vec<String>>,
+    /// See [`weir_tasks::Standstill::is_bound`].
+    is_bound: AtomicBool,
 }
 
 /// The waits of a circle.
@@ -47,6 +53,7 @@ impl Circles {
 }
 
 pub(super) async fn watch(server: Arc<Server>) {
+    tokio::spawn(room::watch(server.clone()));
     let (mut seen, mut searched) = (Vec::new(), Instant::now());
     loop {
         sleep(LOOK_EVERY).await;
@@ -94,19 +101,25 @@ impl Server {
 
     /// Tasks that are left out, because their node does not answer, are in no circle.
     async fn blocked_everywhere(&self) -> Vec<Blocked> {
+        self.ask_everyone(Ask::Blocked, self.mount.blocked().await).await.concat()
+    }
+
+    /// The answers of the members that give one in time, in order. This node's is `own`.
+    async fn ask_everyone<T: DeserializeOwned>(&self, question: Ask, own: T) -> Vec<T> {
         let nodes: Vec<NodeId> = self.node.roster(|roster| {
             roster.members.iter().filter(|(_, it)| it.is_live()).map(|(&node, _)| node).collect()
         });
         let ask = async |node| {
-            if node == self.node.spec().id {
-                return Some(self.mount.blocked().await);
-            }
             let mut conn = self.node.net().dial(node, Lane::Admin).await.ok()?;
-            write_frame(&mut conn, &Ask::Blocked).await.ok()?;
+            write_frame(&mut conn, &question).await.ok()?;
             next_frame(&mut conn).await.ok()
         };
-        let answers = join_all(nodes.into_iter().map(|node| timeout(ANSWER_LIMIT, ask(node))));
-        answers.await.into_iter().flatten().flatten().flatten().collect()
+        let (me, mut own) = (self.node.spec().id, Some(own));
+        let others = nodes.iter().filter(|&&node| node != me);
+        let answers = join_all(others.copied().map(|node| timeout(ANSWER_LIMIT, ask(node))));
+        let mut answers = answers.await.into_iter().map(|answer| answer.ok().flatten());
+        let answer_of = |node| if node == me { own.take() } else { answers.next().flatten() };
+        nodes.into_iter().filter_map(answer_of).collect()
     }
 
     fn break_up(&self, circle: &Circle) {

@@ -3,6 +3,7 @@
 use super::*;
 
 const SCANS: usize = 40;
+const UNTIL_CAL: &str = r#"{ until = "cal/{1}/{2}" }"#;
 
 /// Three series of 512 KiB chunks. A scan is imaged when it is whole, which frees it.
 fn night(raw_keep: &str) -> String {
@@ -19,8 +20,8 @@ fn night(raw_keep: &str) -> String {
 }
 
 /// Series 0 of step `late` starts once the others have filled the cluster with later scans.
-fn drains_after_late_start(raw_keep: &str, late: &str) {
-    let cluster = small(&night(raw_keep), "0").start();
+fn drains_after_late_start(pipeline: &str, late: &str) {
+    let cluster = small(pipeline, "0").start();
     let each_scan = |action: &str| format!("for s in $(seq {SCANS}); do {action}; done");
     let start = |step, k: usize| match step {
         "ingest" => {
@@ -33,7 +34,7 @@ fn drains_after_late_start(raw_keep: &str, late: &str) {
             cluster.shell(k, &each_scan(&run))
         }
     };
-    let image = "ls cal/$s > /dev/null; n=$(cat cal/$s/* | wc -c); echo $n > $s.sum";
+    let image = "ls cal/$s &> /dev/null || true; n=$(cat cal/$s/{0,1,2} | wc -c); echo $n > $s.sum";
     let mut tasks = vec![cluster.task(1, "image", &each_scan(image))];
     let all = (0..3).flat_map(|k| [("ingest", k), ("calibrate", k)]);
     tasks.extend(all.filter(|&it| it != (late, 0)).map(|(step, k)| start(step, k)));
@@ -45,17 +46,22 @@ fn drains_after_late_start(raw_keep: &str, late: &str) {
 
 #[test]
 fn a_late_calibrator_gets_room_for_the_oldest_scan() {
-    drains_after_late_start(r#"{ until = "cal/{1}/{2}" }"#, "calibrate");
+    drains_after_late_start(&night(UNTIL_CAL), "calibrate");
 }
 
 #[test]
 fn a_late_input_of_the_oldest_scan_gets_room() {
-    drains_after_late_start(r#"{ until = "cal/{1}/{2}" }"#, "ingest");
+    drains_after_late_start(&night(UNTIL_CAL), "ingest");
 }
 
 #[test]
 fn so_does_one_whose_keep_rule_does_not_name_its_scan() {
-    drains_after_late_start(r#""until-read""#, "ingest");
+    drains_after_late_start(&night(r#""until-read""#), "ingest");
+}
+
+#[test]
+fn a_scan_that_one_commit_frees_needs_no_directory_rule() {
+    drains_after_late_start(night(UNTIL_CAL).split("directories").next().unwrap(), "calibrate");
 }
 
 fn until_read(commit: &str) -> String {
@@ -74,6 +80,45 @@ fn a_task_whose_uncommitted_files_fill_its_node_is_refused() {
     reader.fails_with("Input/output error");
     let status = cluster.weir(&["status"]).stdout;
     assert!(status.contains("got ENOSPC") && status.contains("commit = \"close\""), "{status}");
+}
+
+#[test]
+fn tasks_that_fill_each_others_nodes_with_second_copies_are_refused() {
+    let cluster = small(&until_read("exit"), "0").start();
+    // Each would fit alone. None may end before all have written a third.
+    let write = |node| {
+        format!(
+            "head -c 7M /dev/zero > raw{node}; sync raw{node}; echo ok; read; head -c 14M /dev/zero >> raw{node}"
+        )
+    };
+    let mut writers = [0, 1, 2].map(|node| cluster.task(node, "ingest", &write(node)));
+    writers.iter_mut().for_each(|writer| drop(writer.wait_for_output("ok")));
+    writers.iter_mut().for_each(|writer| writer.send_line(""));
+    wait_until("a refusal", || writers.iter().any(|it| it.stderr().contains("No space left")));
+}
+
+#[test]
+fn a_writer_whose_reader_frees_nothing_before_its_end_is_refused() {
+    let cluster = small(&until_read("close"), "0").start();
+    let reader = cluster.task(1, "sum", "for n in {1..20}; do cksum raw$n; done");
+    let writer =
+        cluster.task(0, "ingest", "for n in {1..20}; do head -c 4M /dev/zero > raw$n; done");
+    writer.fails_with("No space left on device");
+    reader.fails_with("Input/output error");
+}
+
+#[test]
+fn a_writer_waits_for_a_reader_that_has_not_started() {
+    let cluster = small(&until_read("close"), "0").start();
+    let writer =
+        cluster.task(0, "ingest", "for n in {1..9}; do head -c 4M /dev/zero > raw$n; done");
+    let last = cluster.task(2, "sum", "cksum raw7");
+    wait_until_full(&cluster);
+    assert!(
+        poll(Duration::from_secs(13), || (!writer.stderr().is_empty()).then_some(())).is_none()
+    );
+    (1..=6).for_each(|n| drop(cluster.task(1, "sum", &format!("cksum raw{n}")).succeeds()));
+    [writer, last].into_iter().for_each(|task| drop(task.succeeds()));
 }
 
 #[test]

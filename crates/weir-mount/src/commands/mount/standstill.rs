@@ -1,0 +1,105 @@
+//! This node's part in finding circles through room.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_core::GenId;
+use weir_tasks::Binding;
+
+use super::Mount;
+use crate::tasks::task::TaskState;
+use crate::waits::waiters::{Awaited, Waiter};
+
+/// A shorter wait is no sign of anything.
+const LEAST_WAIT: Duration = Duration::from_secs(3);
+const WRITES_TOLD: usize = 4096;
+/// Writes stall a little short of their share.
+const SLACK_BYTES: u64 = 2 << 20;
+const CAUSE: &str = "what fills its node is still growing, or is being read by a task that waits for it, \
+    so no rule can free it. A task that writes more than fits needs `commit = \"close\"`, and one that \
+    reads more needs `keep = { until = … }`, since by default both wait for its exit";
+
+impl Mount {
+    /// For how long writes have been stalled here with no room gained or lost.
+    pub fn stood_still_for(&self) -> Duration {
+        self.refusals.stood_still_for()
+    }
+
+    pub fn bindings(&self) -> Vec<Binding> {
+        let (fs, _runtime) = (&self.fs, self.fs.runtime.enter());
+        let mut tasks = BTreeMap::<u64, (Arc<TaskState>, Binding)>::new();
+        let is_for_file = |waiter: &Waiter| {
+            matches!(waiter.awaited, Awaited::Bytes | Awaited::Commit | Awaited::Size)
+                && waiter.since.elapsed() >= LEAST_WAIT
+        };
+        let waits = fs.waiters.waiting.iter().filter(|it| is_for_file(it));
+        for (tid, path) in Vec::from_iter(waits.map(|it| (it.tid, it.path.clone()))) {
+            let task = fs.callers.process(tid).task.clone();
+            tasks.entry(task.key).or_insert((task, Binding::default())).1.awaits.push(path);
+        }
+        let stalled =
+            fs.node.stalled_for_room().into_iter().filter_map(|id| fs.growing_files.get(id));
+        for growing in stalled.filter(|_| self.stood_still_for() >= LEAST_WAIT) {
+            let Some(task) = growing.first_task() else { continue };
+            let (_, binding) = tasks.entry(task.key).or_insert((task, Binding::default()));
+            binding.is_stalled = true;
+            binding.writes.push(growing.named.path());
+            binding.keeps.push(growing.id);
+        }
+        let is_for_second = |it: &Waiter| it.awaited == Awaited::SecondCopy;
+        let syncing = fs.waiters.waiting.iter().filter(|it| is_for_second(it));
+        let syncing = HashSet::<_>::from_iter(syncing.map(|it| it.path.clone()));
+        for growing in
+            self.refusals.unplaced().into_iter().filter_map(|id| fs.growing_files.get(id))
+        {
+            let Some(task) = growing.first_task() else { continue };
+            if growing.is_decided() || syncing.contains(&growing.named.path()) {
+                let (_, binding) = tasks.entry(task.key).or_insert((task, Binding::default()));
+                binding.lacks_second = true;
+                binding.keeps.push(growing.id);
+            }
+        }
+        let describe = |(task, mut binding): (Arc<TaskState>, Binding)| {
+            let awake = task.growing_files(usize::MAX).into_iter();
+            for growing in awake.filter_map(|id| fs.growing_files.get(id)) {
+                let needs_task = growing.is_open() || !growing.commits_on_a_close();
+                let is_kept = if growing.is_decided() { binding.lacks_second } else { needs_task };
+                if is_kept {
+                    let path = (binding.writes.len() < WRITES_TOLD).then(|| growing.named.path());
+                    binding.writes.extend(path);
+                    binding.keeps.push(growing.id);
+                }
+            }
+            binding.keeps.extend(task.resting_files().into_iter().chain(task.reads.read_through()));
+            binding
+        };
+        tasks.into_values().map(describe).collect()
+    }
+
+    /// Whether `bound` files take nearly all the share of the writes that are stalled here.
+    pub fn is_full_of(&self, bound: &HashSet<GenId>) -> bool {
+        let stalled = self.fs.node.stalled_for_room().into_iter();
+        let stalled = Vec::from_iter(stalled.filter_map(|id| self.fs.growing_files.get(id)));
+        let Some(rank) = stalled.iter().map(|it| it.writer.rank()).max() else { return false };
+        // The store cannot look up one that has been deleted.
+        let scratch =
+            stalled.iter().filter(|it| it.is_deleted()).map(|it| it.writer.stored_bytes());
+        let bytes = self.fs.node.room_taken_by(bound.iter().copied()) + scratch.sum::<u64>();
+        bytes >= self.fs.node.room().writers_share(rank).saturating_sub(SLACK_BYTES) / 10 * 9
+    }
+
+    /// Gives `ENOSPC` to the stalled write whose task has most here.
+    pub fn refuse_largest(&self) {
+        let fs = &self.fs;
+        let stalled =
+            fs.node.stalled_for_room().into_iter().filter_map(|id| fs.growing_files.get(id));
+        let bytes = |task: Arc<TaskState>| {
+            fs.node.room_taken_by(
+                task.growing_files(usize::MAX).into_iter().chain(task.resting_files()),
+            )
+        };
+        let largest = stalled.max_by_key(|growing| growing.first_task().map_or(0, bytes));
+        largest.inspect(|growing| self.refusals.refuse(growing, CAUSE));
+    }
+}
