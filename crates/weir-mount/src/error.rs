@@ -45,6 +45,11 @@ pub(crate) enum Why {
     Gone,
     #[error("what was read has been moved to {0}, and another file has its name")]
     Displaced(Name),
+    #[error(
+        "it was read only as far as the size that `stat` gave while it grew; \
+         `weir wait` waits for its commit"
+    )]
+    ReadShort,
     #[error("no live node holds it")]
     Lost,
     #[error("its bytes are damaged on every node that holds them")]
@@ -167,6 +172,7 @@ impl Why {
             | Self::Freed
             | Self::Gone
             | Self::Displaced(_)
+            | Self::ReadShort
             | Self::Lost
             | Self::Damaged
             | Self::Deadlock(_)
@@ -187,7 +193,7 @@ impl Why {
             Self::Plain(errno) => *errno,
             Self::Output(why) => why.errno(),
             Self::Interrupted => libc::EINTR,
-            Self::Freed => libc::ENODATA,
+            Self::Freed | Self::Unmet(awaiting::Why::Forgotten) => libc::ENODATA,
             Self::Unmet(NeverWritten(_) | LeftOut | NoSuchPart(_) | NoLongerRuled) => libc::ENOENT,
             Self::Unmet(StepTroubled(_) | WaitLimit(_) | Undecided) => libc::ETIMEDOUT,
             Self::Stale(_) | Self::Outdated => libc::ESTALE,
@@ -209,6 +215,7 @@ impl Why {
             | Self::Unidentified
             | Self::Gone
             | Self::Displaced(_)
+            | Self::ReadShort
             | Self::Lost
             | Self::LockLost(_)
             | Self::Damaged

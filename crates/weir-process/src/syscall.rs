@@ -131,6 +131,15 @@ pub async fn reads_link(tid: u32) -> bool {
     })
 }
 
+/// How many bytes the thread's `read` or `pread` asks for.
+pub async fn read_count(tid: u32) -> Option<u64> {
+    /// No call moves more.
+    const MOST_BYTES: u64 = 0x7fff_f000;
+    let call = Raw::of(tid).await?;
+    matches!(call.number, libc::SYS_read | libc::SYS_pread64)
+        .then_some(call.arguments[2].min(MOST_BYTES))
+}
+
 /// Whether the thread's write sets `O_APPEND` aside, which its request does not show.
 pub async fn declines_to_append(tid: u32) -> Option<bool> {
     const RWF_NOAPPEND: u64 = 0x20;

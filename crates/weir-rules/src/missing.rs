@@ -15,6 +15,11 @@ const ZARR_METADATA: &[&str] = &[".zarray", ".zgroup", ".zattrs", ".zmetadata", 
 /// Every casacore table has this, and its other files' names start alike.
 const TABLE: &str = "table.dat";
 
+/// Whether `path` is one that a database makes and removes as it goes.
+pub fn is_journal(path: &[u8]) -> bool {
+    JOURNALS.iter().any(|end| path.ends_with(end.as_bytes()))
+}
+
 fn join(dir: &[u8], name: &[u8]) -> Vec<u8> {
     if dir.is_empty() { name.into() } else { [dir, name].join(&b'/') }
 }

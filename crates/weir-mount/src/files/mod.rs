@@ -5,3 +5,4 @@ pub mod locks;
 pub mod named;
 pub mod sharers;
 pub mod sizes;
+pub mod told_sizes;

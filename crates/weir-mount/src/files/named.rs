@@ -68,6 +68,14 @@ impl Named {
         self.last_seen.lock().1 = entry.clone();
     }
 
+    /// A file that shows another generation than its last is not one that was removed here.
+    pub fn revive(&self, entry: &Entry) {
+        let current = |entry: &Entry| entry.file().map(|file| file.current.id);
+        if self.unlinked.load(Relaxed) && current(entry) != current(&self.last_entry()) {
+            self.unlinked.store(false, Relaxed);
+        }
+    }
+
     pub fn moved(&self, place: Place) {
         self.last_seen.lock().0 = place;
     }

@@ -26,6 +26,7 @@ use crate::calls::names::{hard_links, listing, make, remove, rename};
 use crate::calls::open::gathered::Offer;
 use crate::calls::open::steps;
 use crate::calls::read::bookkeeping::ReadRequest;
+use crate::calls::read::short;
 use crate::calls::stat::setattr::{self, Changes};
 use crate::calls::stat::{getattr, queries};
 use crate::calls::write::{bytes, close};
@@ -261,7 +262,11 @@ impl Filesystem for Edge {
         let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         serve!(self, request, |mut call| {
             call.patience = Patience::Full;
-            replies::done(&call, reply, close::flush(&call, &handle, owner.0).await);
+            let closed = close::flush(&call, &handle, owner.0).await;
+            if let Some(write_handle) = handle.write_handle.get() {
+                Box::pin(write_handle.growing.look_at_closer(call.process(), call.tid)).await;
+            }
+            replies::done(&call, reply, closed.and_then(|()| short::check_close(&call, &handle)));
         });
     }
 

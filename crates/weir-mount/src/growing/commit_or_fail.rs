@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures_util::future::join_all;
 use weir_core::{Attempt, Refusal, Request, ShardOp};
 use weir_node::Node;
+use weir_node::awaiting::denied_by;
 use weir_tasks::{Ending, Event};
 
 use crate::error::describe_rule;
@@ -27,8 +28,8 @@ impl GrowingFile {
 
     async fn log_now(&self, table: &Arc<GrowingFiles>, decided: Ending) {
         let logged = match decided {
-            Ok(()) => match self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await {
-                Ok(_) => Ok(()),
+            Ok(()) => match self.commit(&table.node).await {
+                Ok(()) => Ok(()),
                 Err(Refusal::NotFound) => {
                     self.delete();
                     Ok(())
@@ -56,6 +57,22 @@ impl GrowingFile {
         let (file, path, bytes) = (self.id, self.named.path().to_string(), self.len());
         table.events.tell(FileEvent::Ended { file, path, bytes, failure });
         self.logged(table, logged);
+    }
+
+    async fn commit(&self, node: &Node) -> Result<(), Refusal> {
+        let place = self.named.place();
+        let is_reader = |step: &str| {
+            node.pipeline().file_rule(&place.path).is_some_and(|rule| rule.is_reader(step))
+        };
+        if !self.is_deleted()
+            && !self.has_task(|task| task.step.as_deref().is_some_and(is_reader))
+            && let Some(main) = Box::pin(denied_by(node, &place, self.id.home)).await
+        {
+            return Err(Refusal::Invalid(format!(
+                "a reader was told that {main} has no such part; write both in one task"
+            )));
+        }
+        self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await.map(drop)
     }
 
     /// Lets a task's retries start clean, should the file fail. A program outside `weir run` has no

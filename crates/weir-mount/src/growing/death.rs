@@ -61,7 +61,8 @@ impl GrowingFile {
     /// Returns once every doubt that its tasks have left behind has been settled.
     pub async fn judged(&self) {
         let is_over = |state: &State| state.growth.is_growing() && !state.growth.has_running_task();
-        self.until(|state| state.suspects.is_empty() || !is_over(state)).await;
+        self.until(|state| state.suspects.is_empty() && state.unwinding == 0 || !is_over(state))
+            .await;
     }
 }
 

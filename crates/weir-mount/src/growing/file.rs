@@ -87,6 +87,8 @@ pub(super) struct State {
     pub authors: Vec<Arc<Process>>,
     /// Those that ended with it open, while it is not known how.
     pub suspects: Vec<Arc<Process>>,
+    /// How many of its holds are for [`super::unwinding`].
+    pub unwinding: u32,
     pub tasks: Vec<Arc<TaskState>>,
     /// Other tasks, which have written through an inherited descriptor.
     pub borrowers: Vec<Arc<TaskState>>,
@@ -303,6 +305,7 @@ impl State {
             flushed_at: Instant::now(),
             authors: Vec::new(),
             suspects: Vec::new(),
+            unwinding: 0,
             tasks: Vec::new(),
             borrowers: Vec::new(),
             watcher: None,

@@ -14,5 +14,6 @@ pub mod night_record;
 pub mod resting;
 pub mod room;
 pub mod table;
+pub mod unwinding;
 pub mod write_handle;
 pub mod writers;

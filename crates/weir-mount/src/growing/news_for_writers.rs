@@ -28,7 +28,10 @@ impl GrowingFiles {
                     table.get(id).into_iter().for_each(|growing| growing.delete())
                 }
                 Effect::Wanted(id) => {
-                    _ = table.get(id).inspect(|growing| growing.want(Instant::now() + WANTED_FOR))
+                    if let Some(growing) = table.get(id) {
+                        growing.will_be_wanted();
+                        growing.want(Instant::now() + WANTED_FOR);
+                    }
                 }
                 _ => {}
             }

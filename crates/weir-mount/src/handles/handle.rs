@@ -18,6 +18,7 @@ use crate::files::named::NamedFile;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::appends::KernelEnd;
+use crate::handles::guards::Guards;
 use crate::handles::unlisted::Unlisted;
 use crate::processes::process::Process;
 use crate::shared_memory::flow::Voucher;
@@ -117,6 +118,7 @@ pub(crate) struct Reader {
     pub is_direct: bool,
     /// Where it was opened, if it was growing there until its task should exit.
     pub followed_at: Option<Place>,
+    pub guards: Guards,
     pub ring_slot: RingSlot,
 }
 

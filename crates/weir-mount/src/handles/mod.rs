@@ -1,6 +1,7 @@
 //! Open files and directories.
 
 pub mod appends;
+pub mod guards;
 pub mod handle;
 pub mod listing;
 pub mod mappers;

@@ -43,7 +43,8 @@ impl Outlet {
         let Content::Reader(reader) = handle.file.content() else { return None };
         let may_read = reader.pace != Pace::AfterCommit && fs.node.is_serving();
         // Where the kernel's page cache serves the file, that is faster still.
-        (may_read && reader.is_direct && !reader.ring_slot.is_attached()).then_some(reader)
+        let is_free = !reader.ring_slot.is_attached() && reader.guards.told_bytes.is_none();
+        (may_read && reader.is_direct && is_free).then_some(reader)
     }
 
     pub fn open(

@@ -12,6 +12,7 @@ use weir_node::coverage::Reads;
 use weir_tasks::Failed;
 
 use crate::files::named::NamedFile;
+use crate::files::told_sizes::ToldSizes;
 use crate::tasks::identity::Identity;
 use crate::tasks::locks::TaskLocks;
 use crate::tasks::stale::StaleAnswers;
@@ -61,6 +62,7 @@ pub(crate) struct TaskState {
     pub gatherer: OnceLock<weir_node::Gatherer>,
     pub locks: TaskLocks,
     pub stale: StaleAnswers,
+    pub told_sizes: ToldSizes,
     /// The first path whose error failed it.
     pub failed_input: OnceLock<Name>,
     /// Turns to log its files' commits, and their failures, which must not wait behind those.
@@ -111,6 +113,7 @@ impl TaskState {
             gatherer,
             locks: Default::default(),
             stale: StaleAnswers::default(),
+            told_sizes: ToldSizes::default(),
             failed_input: OnceLock::new(),
             turns_to_commit: Semaphore::new(ENDED_AT_ONCE),
             turns_to_fail: Semaphore::new(ENDED_AT_ONCE),

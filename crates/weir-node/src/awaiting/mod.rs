@@ -1,8 +1,10 @@
 //! Waiting for a path to exist, to commit or to fire, and knowing when it never will.
 
 mod folder;
+mod forgotten;
 mod links;
 mod new_rules;
+mod parts;
 mod paths;
 mod quiet;
 mod source;
@@ -10,6 +12,7 @@ mod unmet;
 mod walk;
 mod wanting;
 
+pub use parts::denied_by;
 pub use paths::{
     are_committed, await_all, await_commit, await_entry, await_fired, await_settled, await_whole,
     within,

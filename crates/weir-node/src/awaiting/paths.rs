@@ -17,6 +17,7 @@ use crate::awaiting::new_rules::{changed, sources_changed};
 use crate::awaiting::source::Source;
 use crate::awaiting::unmet::{Result, Unmet, Why};
 use crate::awaiting::walk::{Place, Walk, walk};
+use crate::awaiting::{forgotten, parts};
 
 /// Waits until the file at `path` is committed, or the directory there has fired. Links are followed,
 /// and it returns where they led, unless that is out of the mount.
@@ -163,14 +164,24 @@ async fn await_entry_from(node: &Node, path: &Name, sources: &[Source]) -> Resul
     };
     let why = tokio::select! {
         biased;
-        found = appears(node, path) => return found,
+        found = appears(node, path) => match found {
+            Err(Unmet { why: Why::LeftOut, .. }) => Why::LeftOut,
+            found => return found,
+        },
         why = given_up => why,
         main = main_file_committed(node, path) => Why::NoSuchPart(main),
         () = fired_above_hidden(node, path) => Why::LeftOut,
+        () = forgotten::would_be_freed(node, path) => Why::Forgotten,
     };
     // The step's end may have reached this node ahead of its last files.
     match walk(node, path, true).await? {
         Walk::Found(place, entry) => Ok((place, entry)),
+        Walk::Missing(place)
+            if matches!(why, Why::NeverWritten(_) | Why::LeftOut)
+                && forgotten::may_be(node, &place).await =>
+        {
+            Err(Why::Forgotten.at(path))
+        }
         Walk::Missing(_) => Err(why.at(path)),
     }
 }
@@ -191,12 +202,17 @@ async fn fired_above_hidden(node: &Node, path: &Name) {
     pending().await
 }
 
-/// Waits for the commit of a file of which `path` would be an optional part.
+/// Waits for the commit of a file of which `path` would be an optional part, and logs that this is
+/// denied.
 async fn main_file_committed(node: &Node, path: &Name) -> Name {
     let committed = async |main: Name| {
         let Ok((place, _)) = appears(node, &main).await else { return pending().await };
-        let is_committed = |view: &DirView| view.get(&place.name)?.file()?.current.state.sum();
-        node.wait_for(place.dir, Some(&place.name), |view, _| is_committed(view)).await;
+        let committed = |view: &DirView| {
+            let current = view.get(&place.name)?.file()?.current.clone();
+            current.state.sum().map(|_| current)
+        };
+        let found = node.wait_for(place.dir, Some(&place.name), |view, _| committed(view)).await;
+        parts::deny(node, path, &found).await;
         main
     };
     let mains = node.pipeline().main_files(path);

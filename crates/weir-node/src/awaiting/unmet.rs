@@ -30,6 +30,8 @@ pub enum Why {
     LeftOut,
     #[error("it does not exist, and {0}, of which it would be a part, has committed")]
     NoSuchPart(Name),
+    #[error("it may have been freed by its `keep` rule, since its folder has forgotten such names")]
+    Forgotten,
     #[error(
         "it may or may not come, and nothing has changed in its folder for 10 minutes; \
          if it is optional, narrow the rule's `path` or add the step to `poll`; \

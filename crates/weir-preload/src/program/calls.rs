@@ -154,6 +154,12 @@ macro_rules! controls {
 controls!(fcntl fcntl64);
 
 #[cfg_attr(preloaded, unsafe(no_mangle))]
+pub unsafe extern "C" fn ioctl(fd: c_int, request: usize, argument: usize) -> c_int {
+    // SAFETY: passed on to the caller.
+    controls::ioctl(fd, request, || unsafe { original::ioctl(fd, request, argument) })
+}
+
+#[cfg_attr(preloaded, unsafe(no_mangle))]
 pub unsafe extern "C" fn flock(fd: c_int, operation: c_int) -> c_int {
     // SAFETY: the call takes no pointer.
     controls::flock(fd, operation, |operation| unsafe { original::flock(fd, operation) })

@@ -1,10 +1,11 @@
-//! `fcntl` and `flock`. casacore takes a lock that it already holds before every row that it reads.
+//! `fcntl`, `flock` and `ioctl`. casacore takes a lock that it already holds before every row that it reads.
 
 use core::ffi::c_int;
 
 use super::{is_mounts, kernel, slots};
 use crate::sys;
 
+const FIONREAD: u32 = 0x541b;
 const LOCK_UN: c_int = 8;
 const F_SETFL: c_int = 4;
 const F_SETLK: c_int = 6;
@@ -79,4 +80,17 @@ pub fn flock(fd: c_int, operation: c_int, ask_kernel: impl Fn(c_int) -> c_int) -
         return -1;
     }
     result
+}
+
+/// The kernel answers `FIONREAD` from the size that it holds, which may be a stand-in.
+pub fn ioctl(fd: c_int, request: usize, ask_kernel: impl FnOnce() -> c_int) -> c_int {
+    // Only a handle's first question can be answered with a stand-in.
+    if request as u32 == FIONREAD
+        && is_mounts(fd)
+        && let Err(errno) = kernel::ask_size(fd).and_then(|()| kernel::ask_size(fd))
+    {
+        sys::set_errno(errno);
+        return -1;
+    }
+    ask_kernel()
 }

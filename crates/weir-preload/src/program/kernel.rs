@@ -62,21 +62,25 @@ pub fn device(major: u32, minor: u32) -> u64 {
 /// What the kernel already knows about a file. An empty `path` means `fd` itself.
 pub fn identify(fd: c_int, path: &CStr) -> Option<Statx> {
     const TYPE_AND_INODE: usize = 0x101;
-    statx(fd, path, AT_STATX_DONT_SYNC, TYPE_AND_INODE)
+    statx(fd, path, AT_STATX_DONT_SYNC, TYPE_AND_INODE).ok()
 }
 
 /// Has the kernel ask the server for the file's size.
-pub fn refresh_size(fd: c_int) {
+pub fn ask_size(fd: c_int) -> Result<(), c_int> {
     const SIZE: usize = 0x200;
-    statx(fd, c"", 0, SIZE);
+    statx(fd, c"", 0, SIZE).map(drop)
 }
 
-fn statx(fd: c_int, path: &CStr, flags: usize, mask: usize) -> Option<Statx> {
+pub fn refresh_size(fd: c_int) {
+    let _ = ask_size(fd);
+}
+
+fn statx(fd: c_int, path: &CStr, flags: usize, mask: usize) -> Result<Statx, c_int> {
     let mut found = Statx::default();
     let (path, flags) = (path.as_ptr() as usize, AT_EMPTY_PATH | flags);
     // SAFETY: the call reads `path` and fills in `found`.
-    unsafe { call(sys::STATX, [fd as usize, path, flags, mask, &raw mut found as usize]) }.ok()?;
-    Some(found)
+    unsafe { call(sys::STATX, [fd as usize, path, flags, mask, &raw mut found as usize]) }?;
+    Ok(found)
 }
 
 /// Moves a file's offset in one step, as against all who share it, and returns the new one.

@@ -114,6 +114,7 @@ originals! {
     mmap64 = c"mmap64"(at: usize, len: usize, access: c_int, flags: c_int, fd: c_int, offset: i64) -> isize;
     fcntl = c"fcntl"(fd: c_int, command: c_int, argument: usize) -> c_int;
     fcntl64 = c"fcntl64"(fd: c_int, command: c_int, argument: usize) -> c_int;
+    ioctl = c"ioctl"(fd: c_int, request: usize, argument: usize) -> c_int;
     flock = c"flock"(fd: c_int, operation: c_int) -> c_int;
     isatty = c"isatty"(fd: c_int) -> c_int;
     close = c"close"(fd: c_int) -> c_int;

@@ -114,9 +114,7 @@ fn a_waiting_listing_goes_on_to_the_folder_that_takes_its_path() {
         cluster.task(0, "w", "rm -rf out; mkdir out").succeeds();
         let reader = lister(&cluster, "out", "echo out/*");
         cluster.task(0, "w", &format!("{clear}; mkdir out; touch out/a out/b")).succeeds();
-        // The kernel walks a path again only once, which the new folder's coming may use up.
-        let ended = reader.wait();
-        assert!(ended.stdout == "out/a out/b\n" || ended.stderr.contains("ESTALE"), "{ended:?}");
+        assert_eq!(reader.succeeds(), "out/a out/b\n");
     }
     cluster.task(0, "w", "mkdir flow").succeeds();
     let reader = lister(&cluster, "flow", "echo flow/*");

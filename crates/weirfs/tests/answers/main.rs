@@ -4,7 +4,10 @@ mod creates;
 mod errors;
 mod listings;
 mod missing;
+mod reads;
+mod renames;
 mod sizes;
+mod unwinding;
 
 use weir_testkit::{Cluster, Running, wait_until};
 

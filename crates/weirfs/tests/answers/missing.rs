@@ -29,3 +29,15 @@ print(os.read(fd, 9).decode(), end="")"#;
     cluster.task(0, "w", write).succeeds();
     assert_eq!(readers.map(Running::succeeds), ["7\n"; 4]);
 }
+
+#[test]
+fn a_part_that_was_denied_cannot_come_later() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "w", "mkdir store; echo image > store/sky").succeeds();
+    cluster.task(1, "r", "test ! -e store/sky.msk; test ! -e store/sky.aux.xml").succeeds();
+    cluster.task(2, "w", "echo mask > store/sky.msk").fails_with("a reader was told");
+    cluster.task(2, "w", "echo small > store/sky.ovr").succeeds();
+    cluster.task(1, "r", "echo own > store/sky.aux.xml").succeeds();
+    cluster.task(2, "w", "echo mask > store/sky.msk; echo again > store/sky").succeeds();
+    assert_eq!(cluster.task(1, "r", "cat store/sky{,.msk}").succeeds(), "again\nmask\n");
+}

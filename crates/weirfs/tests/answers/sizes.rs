@@ -57,3 +57,22 @@ fn gfortran_tells_the_final_size() {
     finish(writer);
     assert_eq!(reader.succeeds().trim(), "4");
 }
+
+#[test]
+fn fionread_waits_for_the_final_size() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let writer =
+        started(&cluster, 0, "w", "exec 3> a.stream; echo a >&3; echo; read -r; echo b >&3");
+    let code = r#"import fcntl, termios
+left = fcntl.ioctl(os.open("a.stream", os.O_RDONLY), termios.FIONREAD, bytes(4))
+print(int.from_bytes(left, sys.byteorder))"#;
+    let mut reader = cluster.task(1, "r", &python(code));
+    wait_ended_or_waiting(&cluster, &mut reader, "a.stream");
+    finish(writer);
+    let told = reader.succeeds();
+    let check = || assert_eq!(told, "4\n");
+    match std::env::var_os("WEIR_NO_PRELOAD") {
+        Some(_) => weir_testkit::known_bug("fionread-tells-a-false-size", check),
+        None => check(),
+    }
+}

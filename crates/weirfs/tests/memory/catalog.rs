@@ -151,7 +151,10 @@ fn a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one(
         }
         listed.status.success()
     };
-    assert!((0..NIGHTS).filter(is_whole).count() < NIGHTS as usize);
+    let forgetful = Vec::from_iter((0..NIGHTS).filter(|night| !is_whole(night)));
+    // Any name there may be one that was freed, and must not pass for one that never came.
+    let look = format!("test -e night{}/any.vis || true", forgetful[0]);
+    cluster.task(1, "r", &look).fails_with("may have been freed");
     shell(&cluster, 2, "rm -r night*").succeeds();
     cluster.wait_status("no names", |status| status.files.more["freed"] == 0);
 }

@@ -76,6 +76,14 @@ fn a_look_at_the_start_of_a_small_file_does_not_free_it() {
 }
 
 #[test]
+fn a_direct_read_of_an_input_gets_all_of_it() {
+    let cluster = crate::cluster(PIPELINE).start();
+    cluster.task(0, "w", "head -c 100000 /dev/zero > a.once").succeeds();
+    let read = "dd if=a.once iflag=direct bs=64K status=none | wc -c";
+    assert_eq!(cluster.task(1, "r", read).succeeds(), "100000\n");
+}
+
+#[test]
 fn a_task_has_read_a_file_through_though_another_read_it_at_the_same_time() {
     let cluster = crate::cluster(PIPELINE).start();
     cluster.task(0, "w", "head -c 1000000 /dev/zero > a.once").succeeds();

@@ -14,6 +14,7 @@ use weir_rules::FileRule;
 use crate::calls::call::Call;
 use crate::calls::caller::{places, retry};
 use crate::error::{Error, Result, Why};
+use crate::handles::guards::CommitInPlace;
 use crate::handles::handle::Reader;
 use crate::waits::waiters::Awaited;
 
@@ -61,10 +62,13 @@ pub(crate) fn is_unfinished_input(call: &Call, path: &Name, entry: &Entry) -> bo
         && !call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()))
 }
 
-/// Refuses a follower whose file has been moved aside for another, as in the rotation of a log. What it
+/// Refuses a follower whose file was moved aside for another before its commit, as in the rotation of a log. What it
 /// has read is not what the writer has left under that name.
 pub(crate) async fn check_followed(call: &Call, reader: &Reader) -> Result<()> {
     let Some(place) = &reader.followed_at else { return Ok(()) };
+    if reader.guards.commit.as_ref().is_some_and(CommitInPlace::is_seen) {
+        return Ok(());
+    }
     let (node, id) = (&call.fs.node, reader.reading.id());
     let is_anothers = |entry: &Entry| {
         let is_own = call.identity().made.has(entry)

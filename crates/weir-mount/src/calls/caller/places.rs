@@ -24,6 +24,9 @@ pub(crate) async fn place_in(
     // A directory that another node has removed may have been made again.
     let (path, entry) =
         call.look(dir, &name, look).await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
+    if let Some(entry) = &entry {
+        call.fs.inodes.named_by(entry.inode).inspect(|known| known.revive(entry));
+    }
     let entry = match retry::is_absent_dir(call, entry.as_ref(), &path).await? {
         true => None,
         false => call.process().task.identity.sees(&path, entry),

@@ -6,7 +6,7 @@ use futures_util::TryFutureExt;
 use parking_lot::Mutex;
 use weir_core::{DirId, DirView, Name};
 use weir_node::awaiting::Why::StepFailed;
-use weir_node::awaiting::await_fired;
+use weir_node::awaiting::{await_fired, walk};
 use weir_rules::DirRule;
 
 use crate::calls::call::Call;
@@ -59,7 +59,10 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
     }
     let names = match (rule, dir.named.as_ref().filter(|_| dir.private)) {
         (None, _) => match unruled(call, dir.id, &path).await {
-            Err(Error { why: Why::Gone, .. }) => return Err(again()),
+            Err(Error { why: Why::Gone, .. }) => {
+                await_successor(call, &path).await?;
+                return Err(again());
+            }
             names => names?,
         },
         (Some(rule), Some(named)) if streams && !has_fired => {
@@ -75,7 +78,10 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
             };
             let end = match retry::through_retries(call, &path, fired).await {
                 end @ (Ok(()) | Err(Error { why: Why::MemberFailed, .. })) => end,
-                Err(Error { why: Why::Gone, .. }) => return Err(again()),
+                Err(Error { why: Why::Gone, .. }) => {
+                    await_successor(call, &path).await?;
+                    return Err(again());
+                }
                 Err(error) => return Err(error),
             };
             let look = |view: &DirView| (Snapshot::of(view), view.info().work.missing > 0);
@@ -94,6 +100,15 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
         names,
         claim: None.into(),
     })))
+}
+
+/// The kernel walks a path again only once, so the folder that is to take it must be there by then.
+async fn await_successor(call: &Call, path: &Name) -> Result<()> {
+    call.wait(path, Awaited::Cluster, walk(&call.fs.node, path, true)).await??;
+    if call.is_step(|step| call.fs.node.pipeline().awaits_name(step, path)) {
+        retry::await_entry(call, path).await?;
+    }
+    Ok(())
 }
 
 /// A folder that another step fills with the caller's inputs is listed once they have all come.

@@ -3,6 +3,7 @@
 pub mod hard_links;
 pub mod listing;
 pub mod make;
+pub mod new_rule;
 pub mod remove;
 pub mod rename;
 pub mod saving;

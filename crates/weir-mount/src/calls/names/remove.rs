@@ -6,7 +6,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{DirId, Entry, Kind, Name, Request, ShardOp};
+use weir_core::{DirId, Entry, Kind, Name, Outcome, Query, Request, ShardOp};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
@@ -69,7 +69,8 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
             let fs = call.fs.clone();
             call.fs.runtime.spawn(async move {
                 match fs.node.call(Request::Shard(place.dir.shard(), unlink)).await {
-                    Ok(_) => unlinked(&fs, &place, &entry),
+                    Ok(_) if is_gone(&fs, &place, &entry).await => unlinked(&fs, &place, &entry),
+                    Ok(_) => {}
                     Err(refusal) => tracing::info!("cannot remove {}: {refusal}", place.path),
                 }
                 drop((hold, turn));
@@ -91,8 +92,23 @@ async fn deleted(call: &Call, place: &Place, entry: Option<Entry>) -> Result<()>
 
 /// Follows the loss of a name, by a removal or a rename over it.
 pub(crate) async fn removed(call: &Call, place: &Place, entry: &Entry) {
-    unlinked(&call.fs, place, entry);
-    hard_links::untwin(call, place, entry).await;
+    if call.logged(&place.path, is_gone(&call.fs, place, entry)).await.unwrap_or(false) {
+        unlinked(&call.fs, place, entry);
+        hard_links::untwin(call, place, entry).await;
+    }
+}
+
+/// Asks the log whether `entry` has gone with its name. It is from this node's view, and another node
+/// may have moved it away in time.
+async fn is_gone(fs: &Fs, place: &Place, entry: &Entry) -> bool {
+    // Only its home can move a growing file.
+    let Some(file) = entry.file().filter(|_| fs.growing_here(entry).is_none()) else { return true };
+    match fs.node.call(Request::Query(Query::Locate(file.current.id))).await {
+        Ok(Outcome::Located(found)) => {
+            found.is_none_or(|it| !it.is_current && it.path == place.path)
+        }
+        _ => false,
+    }
 }
 
 /// What is open of it lives on as scratch space, until it is closed.

@@ -2,19 +2,18 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Generation, Kind, Name, Over, Rename, Shape};
-use weir_node::awaiting::{Place, are_committed};
-use weir_rules::FileCommit;
+use weir_core::{Entry, Kind, Name, Over, Rename, Shape};
+use weir_node::awaiting::Place;
 use weir_tasks::Terms;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{notes, places, retry};
+use crate::calls::names::new_rule::{self, may_change_rule, must_grow_again};
 use crate::calls::names::{make, remove, saving};
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
-use crate::files::sizes::committed_bytes;
-use crate::growing::file::{GrowingFile, Hold};
+use crate::growing::file::Hold;
 use crate::ids::inode::Key;
 
 pub(crate) async fn rename(
@@ -28,13 +27,18 @@ pub(crate) async fn rename(
     let to = places::new_place(call, to.0, to.1).await?;
     retry::roll_back_ends(call, &from, &to, no_replace).await?;
     let (entry, hold) = current_entry::held_entry(call, &from, true).await?;
-    let entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
+    let mut entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
     let (replaced, _replaced_hold) = current_entry::held_entry(call, &to, !no_replace).await?;
     // As on another node. A wait would hold the kernel's lock on the directory, which the writer needs.
     if hold.as_ref().is_some_and(|hold| !may_change_rule(call, hold.growing(), &from.path)) {
         return Err(Why::OfOtherStep.at(&from.path));
     }
     notes::will_rename(call, &from, &to, &entry).await?;
+    let replaced = replaced.filter(|_| !no_replace);
+    let _held_below = match entry.kind {
+        Kind::Dir(dir) => new_rule::hold_below(call, dir, &from.path, &to.path).await?,
+        _ => Vec::new(),
+    };
     let mut terms = call.terms(&to.path);
     let current = entry.file().map(|file| &file.current);
     if let Some(of) = current.filter(|_| hold.is_none())
@@ -44,7 +48,8 @@ pub(crate) async fn rename(
         let origin = Origin::Moved { of, entry: &entry, over };
         new_generation::start(call, &to, &from, origin).await?.enlist(call.process());
     } else {
-        move_entry(call, &from, &to, no_replace, hold.as_ref(), &mut terms).await?;
+        // Another node may have put something else under the name since this one looked.
+        entry = move_entry(call, &from, &to, no_replace, hold.as_ref(), &mut terms).await?;
         call.fs.inodes.named(to.clone(), &entry);
     }
     if let Some(replaced) = replaced.filter(|replaced| replaced.inode != entry.inode) {
@@ -57,7 +62,7 @@ pub(crate) async fn rename(
         // The kernel moves its node id too.
         let moved = call.fs.inodes.id_of(&Key::of_dir(parents.0, &entry));
         moved.inspect(|&id| call.fs.inodes.rekey(id, Key::of_dir(parents.1, &entry)));
-        follow_directory(call, &from.path, &to.path);
+        new_rule::follow_directory(call, &from.path, &to.path);
     }
     Ok(())
 }
@@ -69,7 +74,7 @@ async fn move_entry(
     no_replace: bool,
     hold: Option<&Hold>,
     terms: &mut Terms,
-) -> Result<()> {
+) -> Result<Entry> {
     let growing = hold.map(Hold::growing);
     let old_shape = growing.map(|growing| growing.writer.shape());
     if let Some(Shape { streamed: true, declared_bytes: told @ Some(_) }) = old_shape
@@ -104,47 +109,7 @@ async fn move_entry(
         (None, _) => {}
     }
     match renamed {
-        Ok(_) => Ok(()),
+        Ok(entry) => Ok(entry),
         Err(refusal) => Err(make::refused(call, to, refusal).await),
-    }
-}
-
-/// Another step's task must not take a growing file from its rule, and so have it commit early.
-fn may_change_rule(call: &Call, growing: &GrowingFile, path: &Name) -> bool {
-    let Some(step) = &call.process().task.step else { return true };
-    call.fs.node.pipeline().file_rule(path).is_none()
-        || growing.has_task(|task| task.step.as_ref() == Some(step))
-        || growing.has_author(call.process())
-}
-
-/// Whether a committed file has yet to meet the rule of the name that it is being given.
-async fn must_grow_again(call: &Call, file: &Generation, from: &Place, terms: &Terms) -> bool {
-    let Ok(bytes) = committed_bytes(file) else { return false };
-    let old = call.terms(&from.path);
-    match terms.commit {
-        _ if terms.is_unruled => false,
-        FileCommit::Close | FileCommit::Closes(1) => false,
-        FileCommit::Bytes(wanted) => bytes != wanted,
-        FileCommit::Closes(_) | FileCommit::Exit => old.is_unruled || old.commit != terms.commit,
-        FileCommit::After(_) => !are_committed(&call.fs.node, &terms.prerequisites).await,
-    }
-}
-
-/// Files that grow below a renamed directory are judged by their new paths' rules. Their shapes
-/// are in the log and stay, so one whose declared size would change keeps its rule.
-fn follow_directory(call: &Call, from: &Name, to: &Name) {
-    for growing in call.fs.growing_files.within(from) {
-        let place = growing.named.place();
-        let Some(below) = place.path.strip_prefix(&*from.join(b"")) else { continue };
-        let path = to.join(below);
-        let terms = call.terms(&path);
-        let shape = growing.writer.shape();
-        if !growing.named.unlinked.load(Relaxed)
-            && may_change_rule(call, &growing, &place.path)
-            && shape.declared_bytes == terms.shape.declared_bytes
-        {
-            growing.set_terms(Terms { shape, ..terms });
-        }
-        growing.named.moved(Place { path, ..place });
     }
 }

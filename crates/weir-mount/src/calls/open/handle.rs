@@ -13,11 +13,13 @@ use crate::calls::call::Call;
 use crate::calls::caller::sharing;
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::plan::Plan;
+use crate::calls::read::short;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::growing::night_record::FileEvent;
+use crate::handles::guards::{CommitInPlace, Guards};
 use crate::handles::handle::{Content, Handle, OpenFile, Pace, Reader};
 use crate::ids::inode::{FileNode, Key, Role};
 use crate::processes::second_walk::Want;
@@ -94,7 +96,9 @@ impl Opening<'_> {
                 let reader = self.reader(reading, (generation.shape, size), pace, rule);
                 let awaits_exit = rule.is_some_and(|rule| rule.commit == FileCommit::Exit);
                 let followed_at = (follows && awaits_exit).then(|| place.clone());
-                let reader = Reader { followed_at, ..reader };
+                let watch = |place| CommitInPlace::watch(&call.fs.node, place, generation.id);
+                let guards = Guards { commit: followed_at.as_ref().map(watch), ..reader.guards };
+                let reader = Reader { followed_at, guards, ..reader };
                 return Ok(Some(self.open_reader(node, named, reader, rule)));
             }
         };
@@ -197,6 +201,7 @@ impl Opening<'_> {
             broke: OnceLock::new(),
             is_direct: true,
             followed_at: None,
+            guards: short::guards(call, id, size),
             ring_slot: Default::default(),
         }
     }
@@ -235,6 +240,7 @@ impl Opening<'_> {
             // This kernel maps only files that pass through its page cache.
             false => self.access.may_write() || !matches!(reader.try_size(), Some(Ok(_))),
         };
+        let direct = direct || reader.guards.told_bytes.is_some();
         let reader = Reader { is_direct: direct, ..reader };
         let file =
             node.attach(&self.call.fs, self.node_id, named, Content::Reader(Arc::new(reader)));

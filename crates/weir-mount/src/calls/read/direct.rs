@@ -21,6 +21,7 @@ impl Handle {
             || reader.try_size().is_some();
         let is_safe = !(read.is_misled(&reader)
             || read.would_count_wrongly(&reader)
+            || read.needs_guarding(&reader)
             || read.outruns_writer(&reader)
             || read.for_cache && reader.is_oversized);
         (is_simple && is_safe && fs.node.is_serving()).then_some(reader)

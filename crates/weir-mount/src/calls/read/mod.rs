@@ -4,3 +4,4 @@ pub mod bookkeeping;
 pub mod checked;
 pub mod direct;
 pub mod recycle;
+pub mod short;

@@ -197,7 +197,10 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
         && found.shape.declared_bytes.is_none()
     {
         match Box::pin(so_far::written_bytes(call, &place, found)).await? {
-            Some(written_bytes) => safe_bytes = safe_bytes.max(written_bytes),
+            Some(written_bytes) => {
+                safe_bytes = safe_bytes.max(written_bytes);
+                call.process().task.told_sizes.note(call.process().pid, id, safe_bytes);
+            }
             None => (entry, safe_bytes) = measure(call, named, id).await?,
         }
     }

@@ -1,0 +1,115 @@
+//! A renamed file is judged by its new name's rule, also when it moves with its directory.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_core::{DirId, DirView, Generation, Kind, Name, Refusal, State};
+use weir_node::awaiting::{Place, are_committed};
+use weir_rules::FileCommit;
+use weir_tasks::Terms;
+
+use crate::calls::call::Call;
+use crate::calls::write::current_entry;
+use crate::calls::write::new_generation::{self, Origin};
+use crate::error::{Result, Why};
+use crate::files::sizes::committed_bytes;
+use crate::growing::file::{GrowingFile, Hold};
+
+/// Another step's task must not take a growing file from its rule, and so have it commit early.
+pub(crate) fn may_change_rule(call: &Call, growing: &GrowingFile, path: &Name) -> bool {
+    let Some(step) = &call.process().task.step else { return true };
+    call.fs.node.pipeline().file_rule(path).is_none()
+        || growing.has_task(|task| task.step.as_ref() == Some(step))
+        || growing.has_author(call.process())
+}
+
+/// Whether a committed file has yet to meet the rule of the name that it is being given.
+pub(crate) async fn must_grow_again(
+    call: &Call,
+    file: &Generation,
+    from: &Place,
+    terms: &Terms,
+) -> bool {
+    let Ok(bytes) = committed_bytes(file) else { return false };
+    let old = call.terms(&from.path);
+    match terms.commit {
+        _ if terms.is_unruled => false,
+        FileCommit::Close | FileCommit::Closes(1) => false,
+        FileCommit::Bytes(wanted) => bytes != wanted,
+        FileCommit::Closes(_) | FileCommit::Exit => old.is_unruled || old.commit != terms.commit,
+        FileCommit::After(_) => !are_committed(&call.fs.node, &terms.prerequisites).await,
+    }
+}
+
+/// Files that grow below a renamed directory are judged by their new paths' rules. Their shapes
+/// are in the log and stay, so one whose declared size would change keeps its rule.
+pub(crate) fn follow_directory(call: &Call, from: &Name, to: &Name) {
+    for growing in call.fs.growing_files.within(from) {
+        let place = growing.named.place();
+        let Some(below) = place.path.strip_prefix(&*from.join(b"")) else { continue };
+        let path = to.join(below);
+        let terms = call.terms(&path);
+        let shape = growing.writer.shape();
+        if !growing.named.unlinked.load(Relaxed)
+            && may_change_rule(call, &growing, &place.path)
+            && shape.declared_bytes == terms.shape.declared_bytes
+        {
+            growing.set_terms(Terms { shape, ..terms });
+        }
+        growing.named.moved(Place { path, ..place });
+    }
+}
+
+/// Readies the files below a directory that is about to move, for [`follow_directory`]. Those that
+/// have not met their new rule grow again, and do not commit while the result lives.
+pub(crate) async fn hold_below(
+    call: &Call,
+    top: DirId,
+    from: &Name,
+    to: &Name,
+) -> Result<Vec<Hold>> {
+    let pipeline = call.fs.node.pipeline();
+    let has_rules = |path: &Name| {
+        let mut rules = pipeline.files.iter().filter(|rule| rule.commit != FileCommit::Close);
+        rules.any(|rule| rule.path.can_match_below(path))
+    };
+    let (mut holds, mut pending) = (Vec::new(), vec![(top, from.clone(), to.clone())]);
+    while let Some((dir, from, to)) = pending.pop() {
+        if !has_rules(&to) {
+            continue;
+        }
+        for (name, entry) in call.look(dir, &from, DirView::snapshot).await?.entries() {
+            let (path, to) = (from.join(&name), to.join(&name));
+            match entry.kind {
+                Kind::Dir(child) => pending.push((child, path, to)),
+                // It is in no hurry to commit, and may be one of thousands that rest.
+                Kind::File(file)
+                    if file.current.state == State::Growing
+                        && call.terms(&path).commit == FileCommit::Exit => {}
+                Kind::File(_) => holds.extend(hold(call, Place { dir, name, path }, &to).await?),
+                Kind::Symlink(_) | Kind::Pipe => {}
+            }
+        }
+    }
+    Ok(holds)
+}
+
+async fn hold(call: &Call, place: Place, to: &Name) -> Result<Option<Hold>> {
+    let (entry, growing) = current_entry::held_entry(call, &place, false).await?;
+    let Some((entry, file)) = entry.as_ref().and_then(|it| Some((it, it.file()?))) else {
+        return Ok(None);
+    };
+    let (of, terms) = (&file.current, call.terms(to));
+    if growing.is_some() || !must_grow_again(call, of, &place, &terms).await {
+        return Ok(growing);
+    }
+    // Its shape could not follow. `mv` then copies the files one by one.
+    if terms.shape.declared_bytes != call.terms(&place.path).shape.declared_bytes {
+        return Err(Why::Refused(Refusal::CrossShard).at(to));
+    }
+    let bytes = committed_bytes(of).map_err(|why| why.at(&place.path))?;
+    let origin = Origin::Copy { of, bytes, appends: true };
+    let hold = new_generation::start(call, &place, &place, origin).await?;
+    hold.growing().mtime_ns.store(entry.meta.mtime_ns, Relaxed);
+    hold.growing().release(&hold.write_handle(call.process()));
+    Ok(Some(hold))
+}

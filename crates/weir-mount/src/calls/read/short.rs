@@ -1,0 +1,75 @@
+//! Two ways in which a program would end up with a part of a file, and no error.
+//!
+//! - The kernel splits a large read, and turns a later piece's error into a short count. That fails
+//!   most tasks anyway. For the others, the first piece waits until all the call's bytes are written.
+//! - An archiver is told the size so far, and later reads just that much. Its reads are cut at that
+//!   size, so that it shows whether it goes on.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_core::GenId;
+use weir_process::{executable, syscall};
+
+use crate::calls::call::Call;
+use crate::calls::read::bookkeeping::ReadRequest;
+use crate::error::{Result, Why};
+use crate::handles::guards::Guards;
+use crate::handles::handle::{Handle, Pace, Reader};
+
+/// The kernel splits a call into pieces of no less than this.
+const PIECE_BYTES: usize = 124 << 10;
+
+/// For a new handle on generation `id`, whose `size` is known if it is committed.
+pub(crate) fn guards(call: &Call, id: GenId, size: Option<u64>) -> Guards {
+    let process = call.process();
+    // Before Linux 6.6, a handle whose reads are all seen cannot be mapped.
+    let is_misled = |&told: &u64| Some(told) < size && call.fs.maps_direct_files.load(Relaxed);
+    Guards {
+        awaited_to: call.fs.policy(&process.task).handles_errors.then(Default::default),
+        told_bytes: process.task.told_sizes.get(process.pid, id).filter(is_misled),
+        ..Guards::default()
+    }
+}
+
+impl ReadRequest {
+    pub fn needs_guarding(self, reader: &Reader) -> bool {
+        reader.guards.told_bytes.is_some() || self.may_start_large_call(reader)
+    }
+
+    fn may_start_large_call(self, reader: &Reader) -> bool {
+        reader.guards.awaited_to.as_ref().is_some_and(|end| self.offset >= end.load(Relaxed))
+            && self.len >= PIECE_BYTES
+            && !self.for_cache
+            && reader.pace == Pace::FullCount
+            && reader.try_size().is_none()
+    }
+
+    /// Comes before the read, and returns how many bytes it may give.
+    pub async fn guard(self, tid: u32, reader: &Reader) -> std::result::Result<usize, Why> {
+        let Guards { awaited_to, told_bytes, reached, .. } = &reader.guards;
+        if self.may_start_large_call(reader)
+            && let Some(count) = syscall::read_count(tid).await.filter(|&it| it > self.len as u64)
+        {
+            let end = self.offset.saturating_add(count);
+            reader.reading.read_vec(end - 1, 1, false).await?;
+            awaited_to.as_ref().inspect(|awaited_to| awaited_to.store(end, Relaxed));
+        }
+        let left = told_bytes.and_then(|told| told.checked_sub(self.offset));
+        let left = left.filter(|&left| left > 0 && !self.for_cache);
+        let len = left.map_or(self.len, |left| left.min(self.len as u64) as usize);
+        reached.fetch_max(self.offset.saturating_add(len as u64), Relaxed);
+        Ok(len)
+    }
+}
+
+/// Refuses the `close` of a process that has stopped exactly at a size that was not final.
+pub(crate) fn check_close(call: &Call, handle: &Handle) -> Result<()> {
+    let Some(reader) = handle.file.reader() else { return Ok(()) };
+    let Some(told_bytes) = reader.guards.told_bytes else { return Ok(()) };
+    let (process, id) = (call.process(), reader.reading.id());
+    let has_stopped = reader.guards.reached.load(Relaxed) == told_bytes
+        && process.task.told_sizes.get(process.pid, id) == Some(told_bytes)
+        // A shell closes a descriptor that it has copied before it reads.
+        && (told_bytes > 0 || executable::is_python(process.pid));
+    if has_stopped { Err(Why::ReadShort.at(&handle.file.named.path())) } else { Ok(()) }
+}

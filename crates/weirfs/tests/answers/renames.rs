@@ -1,0 +1,74 @@
+//! A rename or a removal is of what the log finds under the name, and the new name's rule applies.
+
+use crate::*;
+
+const PIPELINE: &str = r#"
+files = [
+    { path = "tmp/**", commit = "close" },
+    { path = "out/**", writer = "w", readers = ["r"], commit = "exit" },
+]
+"#;
+
+#[test]
+fn a_file_that_moves_with_its_folder_must_meet_its_new_rule() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.shell(0, "mkdir tmp out").succeeds();
+    for (name, status) in [("bad", 1), ("good", 0)] {
+        let line = format!(
+            "mkdir -p tmp/d/e; echo a > tmp/d/e/a; chmod 600 tmp/d/e/a; touch -d @5 tmp/d/e/a
+            $WEIR wait tmp/d/e/a; echo b > tmp/d/b; mv tmp/d out/{name}; exit {status}"
+        );
+        assert_eq!(cluster.task(0, "w", &line).wait().status.code(), Some(status));
+    }
+    cluster.task(1, "r", "cat out/bad/e/a").fails_with(EIO);
+    cluster.task(1, "r", "cat out/bad/b").fails_with(EIO);
+    let line = "cd out/good; cat e/a b; stat -c '%a %Y' e/a";
+    assert_eq!(cluster.task(1, "r", line).succeeds(), "a\nb\n600 5\n");
+}
+
+#[test]
+fn a_folders_rename_does_not_sleep() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    // Load only ever adds time, so the quickest shows what a rename must cost.
+    let code = r#"import time
+os.mkdir("0"); quickest = 1
+for n in range(500):
+    began = time.monotonic(); os.rename(str(n), str(n + 1))
+    quickest = min(quickest, time.monotonic() - began)
+    if quickest < 0.03: break
+assert quickest < 0.03, quickest"#;
+    cluster.task(0, "w", &python(code)).succeeds();
+}
+
+mod as_root {
+    use super::*;
+
+    /// Node 0 is cut off while another node takes `latest` away, so its view still has that file.
+    fn append_outlives(removal: &str) {
+        let builder = Cluster::builder(WEIR, PIPELINE).arg("--timeout=120s");
+        let cluster = builder.separate_networks().start();
+        cluster.task(0, "w", "mkdir tmp; echo old > tmp/latest; echo new > tmp/new").succeeds();
+        let line = format!(
+            r#"held = open("tmp/latest"); os.stat("tmp/new"); print(); input(); {removal}
+with open("tmp/taken", "a") as file: file.write("more\n")"#
+        );
+        let mut publisher = started(&cluster, 0, "w", &python(&line));
+        cluster.network().partition(&[0], &[1, 2]);
+        cluster.task(1, "w", "mv tmp/latest tmp/taken; echo other > tmp/latest").succeeds();
+        publisher.send_line("");
+        publisher.assert_blocked();
+        cluster.network().heal();
+        publisher.succeeds();
+        assert_eq!(cluster.task(2, "check", "cat tmp/taken").succeeds(), "old\nmore\n");
+    }
+
+    #[test]
+    fn a_file_that_was_moved_away_before_a_rename_over_its_name_keeps_its_appends() {
+        append_outlives(r#"os.rename("tmp/new", "tmp/latest")"#);
+    }
+
+    #[test]
+    fn a_file_that_was_moved_away_before_its_names_removal_keeps_its_appends() {
+        append_outlives(r#"os.unlink("tmp/latest")"#);
+    }
+}

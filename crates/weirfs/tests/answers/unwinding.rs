@@ -1,0 +1,69 @@
+//! A file that its program closes on the way out from an error is not whole.
+
+use crate::*;
+
+const PIPELINE: &str = r#"
+files = [
+    { path = "*.close", writer = "w", readers = ["r"], commit = "close" },
+    { path = "*.default", writer = "w", readers = ["r"] },
+]
+"#;
+
+/// Has `line` write half of `path` and fail, while a reader waits.
+fn half_is_not_read(cluster: &Cluster, is_task: bool, path: &str, line: &str) {
+    let line = format!("export F={path}; {line}");
+    let mut writer = if is_task { cluster.task(0, "w", &line) } else { cluster.shell(0, &line) };
+    writer.wait_for_output("\n");
+    let mut reader = cluster.task(1, "r", &format!("cat {path}"));
+    reader.assert_blocked();
+    writer.send_line("");
+    writer.fails();
+    reader.fails_with(EIO);
+}
+
+#[test]
+fn a_python_exception_commits_nothing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let half = r#"file.write("half"); print(); input()"#;
+    let ways = [
+        format!(r#"with open(os.environ["F"], "w") as file: {half}; raise ValueError"#),
+        format!(r#"with open(os.environ["F"], "w") as file: {half}; os.kill(os.getpid(), 2)"#),
+        format!(r#"file = open(os.environ["F"], "w"); {half}; raise ValueError"#),
+    ];
+    std::thread::scope(|scope| {
+        for (number, way) in ways.iter().enumerate() {
+            let signals = "import signal; signal.signal(2, signal.default_int_handler)";
+            let (cluster, line) = (&cluster, python(&format!("{signals}\n{way}")));
+            scope.spawn(move || {
+                for (is_task, end) in
+                    [(true, "close"), (true, "unruled"), (false, "default"), (false, "outside")]
+                {
+                    half_is_not_read(cluster, is_task, &format!("{number}.{end}"), &line);
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn a_file_with_no_rule_is_not_committed_by_any_program_that_dies_after_its_close() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let line = r#"exec perl -e '$| = 1; open F, ">", $ENV{F}; print F "half"; print "\n"; <STDIN>;
+        close F; die'"#;
+    half_is_not_read(&cluster, true, "a", line);
+}
+
+#[test]
+fn a_close_that_is_meant_commits_whatever_follows() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"try:
+    with open("/dev/null"): raise KeyError
+except KeyError: pass
+with open("a.close", "w") as file: file.write("whole")
+raise ValueError"#;
+    let signals = "import signal; signal.signal(2, signal.default_int_handler)";
+    cluster.task(0, "w", &python(&format!("{signals}\n{code}"))).fails();
+    let code = r#"with open("b.close", "w") as file: file.write("whole"); sys.exit(0)"#;
+    cluster.task(0, "w", &python(code)).succeeds();
+    assert_eq!(cluster.task(1, "r", "cat a.close b.close").succeeds(), "wholewhole");
+}
