@@ -8,8 +8,8 @@ use weir_core::{GroupId, Input, NodeId, Obstacle};
 
 use crate::Node;
 
-/// How long saving may go on with nothing written.
-const SAVE_PATIENCE: Duration = Duration::from_secs(30);
+/// Saving may go on with nothing written for three timeouts, within these bounds.
+const SAVE_PATIENCE: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(60));
 
 impl Node {
     /// Lets groups that have lost their majority go on from what is left, for the next few seconds.
@@ -68,17 +68,19 @@ impl Node {
         &self,
         saving: impl Future<Output = io::Result<()>>,
     ) -> io::Result<()> {
+        let patience =
+            (self.cluster().settings.timeout() * 3).clamp(SAVE_PATIENCE.0, SAVE_PATIENCE.1);
         let hung = async {
             let mut written = None;
             while written.replace(self.usage().disk_written_bytes) != written {
-                sleep(SAVE_PATIENCE).await;
+                sleep(patience).await;
             }
         };
         tokio::select! {
             saved = saving => saved,
             () = hung => Err(io::Error::new(
                 io::ErrorKind::TimedOut,
-                format!("its disk has finished no write for {} s", SAVE_PATIENCE.as_secs()),
+                format!("its disk has finished no write for {} s", patience.as_secs()),
             )),
         }
     }

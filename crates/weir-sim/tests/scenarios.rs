@@ -1,5 +1,8 @@
 //! Faults that once broke the core, and that random nights meet only rarely.
 
+#[path = "scenarios/disks.rs"]
+mod disks;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;

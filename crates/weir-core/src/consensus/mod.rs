@@ -2,7 +2,6 @@
 
 mod log;
 mod probes;
-mod spares;
 mod stored;
 
 use std::collections::VecDeque;
@@ -49,7 +48,6 @@ pub(crate) struct Replica {
     appended_bytes: usize,
     /// Messages to send.
     outgoing: Vec<RaftMessage>,
-    spares: spares::Spares,
     probes: probes::Probes,
     /// The entry that it proposed, as leader, after the last change of seats.
     /// `None` while that is still to be done.
@@ -113,7 +111,6 @@ impl Replica {
             base_bytes: None,
             appended_bytes: 0,
             outgoing: Vec::new(),
-            spares: Default::default(),
             probes: Default::default(),
             seats_told_at: Some(0),
             confirmed_reads: Vec::new(),
@@ -342,26 +339,8 @@ impl Replica {
     }
 
     /// The messages to send now.
-    pub fn take_outgoing(&mut self, out: &mut Outbox) -> Vec<RaftMessage> {
-        let (mut outgoing, raft) = (std::mem::take(&mut self.outgoing), &self.raft);
-        if self.is_handing_over() {
-            // Nothing more is logged until the heir has it all.
-            self.spares.release(&mut outgoing);
-            return outgoing;
-        }
-        let needed = || {
-            let mut voters = sorted(&raft.store().seats.voters);
-            let count = voters.len() / 2;
-            let reached = |seat: &Seat| raft.raft.prs().get(seat.0).map(|it| it.matched);
-            voters.retain(|seat| seat.0 != raft.raft.id);
-            voters.sort_by_key(|seat| std::cmp::Reverse(reached(seat)));
-            voters.truncate(count);
-            voters
-        };
-        let log = &raft.raft.raft_log;
-        let uncommitted = (log.committed < log.last_index()).then_some(log.committed + 1);
-        self.spares.sort(&mut outgoing, uncommitted, needed, out);
-        outgoing
+    pub fn take_outgoing(&mut self) -> Vec<RaftMessage> {
+        std::mem::take(&mut self.outgoing)
     }
 
     fn apply(&mut self, entry: &pb::Entry, state: &mut impl Replicated) -> Result<(), String> {

@@ -43,6 +43,8 @@ pub(super) struct Doubt {
     is_foreign: bool,
     patience: Duration,
     heard: BTreeMap<NodeId, (Position, Duration)>,
+    /// The nodes whose seats have written to this one. Its log may be too old to name them.
+    pub callers: BTreeSet<NodeId>,
     /// The latest entry that another node's bookmark has named.
     committed: (u64, u64),
 }
@@ -51,7 +53,8 @@ impl Doubt {
     pub fn new(bookmark: Option<Bookmark>, lineage: u64, config: &Config) -> Self {
         let patience = config.timeout.clamp(DORMANT_FOR, LONGEST_WAIT);
         let is_foreign = bookmark.is_some_and(|bookmark| bookmark.lineage != lineage);
-        Self { bookmark, lineage, is_foreign, patience, heard: BTreeMap::new(), committed: (0, 0) }
+        let (heard, callers, committed) = Default::default();
+        Self { bookmark, lineage, is_foreign, patience, heard, callers, committed }
     }
 
     pub fn hear(&mut self, node: NodeId, position: Position, own: &Survivor, out: &Outbox) {
@@ -89,9 +92,10 @@ impl Doubt {
 
     /// The other nodes that may hold a seat: by its log, and by any that is further on.
     pub fn nodes(&self, own: &Survivor) -> BTreeSet<NodeId> {
-        let logs = self.kin(own).filter(|other| other.last > own.last).chain([own]);
+        let logs = self.kin(own).filter(|other| other.last >= own.last).chain([own]);
         let seated = logs.flat_map(|log| &log.voters).map(|seat| seat.node());
-        let hinted = self.heard.values().flat_map(|(position, _)| &position.hints).copied();
+        let hinted = self.heard.values().flat_map(|(position, _)| &position.hints);
+        let hinted = hinted.chain(&self.callers).copied();
         seated.chain(hinted).filter(|&node| node != own.seat.node()).collect()
     }
 

@@ -195,6 +195,9 @@ impl Group {
         if message.is_from_leader() {
             self.stirred_at = out.now;
         }
+        if let Some(doubt) = &mut self.doubt {
+            doubt.callers.insert(message.from.node());
+        }
         if let Some(dormancy) = &mut self.dormancy {
             if message.is_from_leader() {
                 dormancy.heard_leader(out);
@@ -335,7 +338,7 @@ impl Group {
                 break;
             }
         }
-        for message in self.replica.take_outgoing(around.out) {
+        for message in self.replica.take_outgoing() {
             let (to, body) = self.wrap(message, around);
             around.out.send(to, body);
         }

@@ -64,10 +64,6 @@ const KINDS: [MessageType; 10] = [
 ];
 
 impl RaftMessage {
-    pub(crate) fn is_append(&self) -> bool {
-        KINDS.get(usize::from(self.kind)) == Some(&MessageType::MsgAppend)
-    }
-
     /// Whether it is a heartbeat or the answer to one, which ask nothing of a disk.
     pub(crate) fn is_heartbeat(&self) -> bool {
         let kind = KINDS.get(usize::from(self.kind));

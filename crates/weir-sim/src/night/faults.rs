@@ -41,6 +41,8 @@ pub enum Fault {
     RackCut,
     /// Its core has very long work, and only its standby runs.
     HoldUp,
+    /// The disk with its logs finishes no write.
+    HungDisk,
 }
 
 use Fault::*;
@@ -71,6 +73,7 @@ pub const SINGLE: &[Fault] = &[
     CutOneLink,
     RackCut,
     HoldUp,
+    HungDisk,
 ];
 
 /// Those that may overlap without the catalog forgetting anything.
@@ -99,6 +102,7 @@ pub const OVERLAPPING: &[Fault] = &[
     CutOneLink,
     RackCut,
     HoldUp,
+    HungDisk,
 ];
 
 impl Night {
@@ -138,6 +142,11 @@ impl Night {
             }),
             SlowDisk => {
                 self.strain(node, span, |it, on| it.sync_limit = ms(if on { 900 } else { 2 })).await
+            }
+            HungDisk => {
+                let until = self.sim.now() + span;
+                self.sim.world().machine_mut(node).disk.hang_until(until);
+                self.sim.sleep(span).await;
             }
             FullMemory => self.strain(node, span, |machine, on| machine.is_full = on).await,
             // No node has room for a second copy or a repair, and then one dies.

@@ -26,6 +26,20 @@ impl Disk {
         self.busy_until
     }
 
+    /// Finishes no new write before then.
+    pub fn hang_until(&mut self, at: Duration) {
+        self.busy_until = self.busy_until.max(at);
+    }
+
+    /// How many bytes wait in memory to be written.
+    pub fn unsynced_bytes(&self) -> usize {
+        let bytes = self.unsynced.iter().flat_map(|(_, writes)| writes).map(|write| match write {
+            LogWrite::Append(_, record) | LogWrite::Replace(_, record) => record.len(),
+            LogWrite::Erase(_) => 0,
+        });
+        bytes.sum()
+    }
+
     pub(super) fn sync_oldest(&mut self) -> Option<u64> {
         let (batch, writes) = self.unsynced.pop_front()?;
         writes.into_iter().for_each(|write| self.apply(write));
