@@ -9,6 +9,7 @@ Each place that deleted a copy used to decide for itself, and "did not answer", 
 | A newer generation replaces it | That is committed, and on a disk if the old one may be | core `shard/kept.rs`; `Node::outlast` |
 | It is spare, or its node is drained | Two listed holders confirm theirs, and one has it on disk if this one is | data-io `durable::is_outlasted` |
 | It is what is left of a failed file, on a node that is drained | A listed holder has as much | The same, and data-io `remains.rs` |
+| It is the second of a growing file, on a node that is drained | The home has had another node confirm as much | data-logic `second/` |
 | It is damaged | The other holder has read all of its own back | data-io `files/mend.rs` |
 | `weir accept` replaces it | Every node that may have more has answered | weirfs `commands/accept.rs`; data-io `salvage.rs` |
 
@@ -16,6 +17,6 @@ The catalog still does not know what is on disk. Logging that would cost an entr
 
 ## What it leaves out
 
-- A node that is drained does not wait for files that grow elsewhere and have it as their second. Their homes send them to another node.
+- A dead node on another host is drained without a look at its disk, which is left as it is.
 - Nothing repairs a failed file's remains after a crash, and a crash of every node loses those that were only in memory.
 - `ln a b; rm a` in one task removes the committed `a` while `b` still grows. Its bytes are on two nodes by then, but as remains, for `weir accept`.

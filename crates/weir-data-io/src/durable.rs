@@ -24,6 +24,9 @@ const STAGGER: Duration = Duration::from_secs(2);
 /// How long a successor's disk is given.
 const DISK_LIMIT: Duration = Duration::from_secs(60);
 
+/// How long a growing file's home is given to send it to another second.
+const MOVE_LIMIT: Duration = Duration::from_secs(600);
+
 /// False only if every holder says that it has its copy in memory alone. One that has none has
 /// passed it on.
 pub async fn may_be_on_disk(files: &Arc<Files>, id: GenId, holders: &[Incarnation]) -> bool {
@@ -80,7 +83,11 @@ pub async fn is_outlasted(files: &Arc<Files>, of: &Generation, spare_bytes: u64)
     let (needed, is_as_good): (_, &(dyn Fn(&Remains) -> bool + Sync)) = match of.state {
         State::Committed(sum) if ours.sum == Some(sum) => (2, &move |it| it.sum == Some(sum)),
         State::Failed(_) if ours.extent_bytes > 0 => (1, &|it| it.worth() >= ours.worth()),
-        // The home has all of a growing one, and sends it to another second.
+        State::Growing if let Some(file) = files.get(id) => {
+            // Its home leaves a second that is not staying.
+            let released = file.wait(|file| (!file.is_counted_on()).then_some(()));
+            return timeout(MOVE_LIMIT, released).await.is_ok();
+        }
         _ => return true,
     };
     let is_other = |node: &&Incarnation| files.host.net.me() != Some(node.node());

@@ -169,6 +169,11 @@ impl<H: Host> Holding<H> {
         self.receiving()?.0.link.as_ref()
     }
 
+    /// Whether a home that is still in touch counts on this node for bytes that it has confirmed.
+    pub fn is_counted_on(&self) -> bool {
+        self.receiving().is_some_and(|(it, _)| it.link.is_some() && it.synced.is_some())
+    }
+
     /// What a repair has brought so far.
     pub fn repairing(&self) -> Option<&Arc<H::Blob>> {
         self.receiving()

@@ -58,6 +58,11 @@ pub fn check_data_dir(cluster: &Cluster, node: &NodeSpec) -> io::Result<()> {
     Log::check_owner(&node.data_dir.join(CATALOG_DIR), owner)
 }
 
+/// How many parts of unfinished files a stopped server has saved in `data_dir`.
+pub fn count_remains(data_dir: &Path) -> io::Result<usize> {
+    weir_store::count_remains(&data_dir.join(SPILL_DIR))
+}
+
 /// Deletes all that a stopped server keeps in `data_dir`. It gives [`io::ErrorKind::ResourceBusy`]
 /// while a server runs there, or another process is discarding it.
 pub fn discard(data_dir: &Path) -> io::Result<()> {

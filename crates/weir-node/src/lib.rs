@@ -30,7 +30,7 @@ mod views;
 mod watchers;
 
 pub use clock::wall_ns;
-pub use data_dir::{check_data_dir, discard};
+pub use data_dir::{check_data_dir, count_remains, discard};
 pub use files::{Reader, RestingWriter, Writer};
 pub use gather::Gatherer;
 pub use linger::Linger;

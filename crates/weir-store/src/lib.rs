@@ -40,6 +40,7 @@ pub use loan::Loan;
 pub use memory::arena::Slice;
 pub use memory::budget::{Shortage, Stall};
 pub use memory::process::keep_heap_tight;
+pub use spill::saved::count_remains;
 pub use store::{Store, Usage};
 pub use weir_data_logic::room::{Class, PIECE_BYTES, Ranks, Room};
 

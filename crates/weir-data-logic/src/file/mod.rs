@@ -146,6 +146,11 @@ impl<H: Host> File<H> {
         self.sources.holding.kept_sum()
     }
 
+    /// Whether it is the second of a growing file, and has confirmed bytes of it.
+    pub fn is_counted_on(&self) -> bool {
+        self.sources.holding.is_counted_on()
+    }
+
     /// Whether it has a copy, whole or not, that has not been discarded.
     pub fn is_kept(&self) -> bool {
         !self.sources.holding.is_deleted()

@@ -326,14 +326,19 @@ impl<H: Host> Second<H> {
             && !self.avoided.contains(&reader)
             && choice::is_fit(cx, self.rank, reader)
         {
-            if let Some(mut old) = self.attempts.pop() {
-                match old.confirmed.and_then(|check| Some((old.push.take()?, check.version))) {
-                    Some(replaced) => self.replaced.push(replaced),
-                    None => old.stop(cx, false),
-                }
-            }
+            self.replace(cx);
             self.start(cx, link, reader, None);
             (self.attempts[0].has_reader, self.attempts[0].most_bytes) = (true, most_bytes);
+        }
+    }
+
+    /// Leaves its only attempt, whose node keeps what it has confirmed until the next has as much.
+    fn replace(&mut self, cx: &mut Context<H>) {
+        if let Some(mut old) = self.attempts.pop() {
+            match old.confirmed.and_then(|check| Some((old.push.take()?, check.version))) {
+                Some(replaced) => self.replaced.push(replaced),
+                None => old.stop(cx, false),
+            }
         }
     }
 
@@ -445,6 +450,14 @@ impl<H: Host> Second<H> {
             if let Some(why) = why.or((index > 0 && attempt.is_full()).then_some("has no room")) {
                 self.give_up(cx, index, why);
             }
+        }
+        // A node that is being drained waits until its synced bytes are on another.
+        if let [only] = &self.attempts[..]
+            && only.confirmed.is_some()
+            && only.push.is_some()
+            && !cx.host.members().contains(&only.node)
+        {
+            self.replace(cx);
         }
         if self.attempts.is_empty() {
             self.place(cx, series, is_sealed);

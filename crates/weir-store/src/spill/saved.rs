@@ -141,6 +141,14 @@ fn describe(blob: &Blob, segments: &mut HashMap<u64, Arc<Segment>>) -> Option<Re
     Some(Found { sum, extents: located, vouched }.record(blob.id()))
 }
 
+/// How many parts of unfinished files the index in a stopped store's folder names.
+pub fn count_remains(dir: &std::path::Path) -> io::Result<usize> {
+    match File::open(dir.join(INDEX)).and_then(read_index) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+        read => Ok(read?.values().filter(|found| found.vouched.is_some()).count()),
+    }
+}
+
 /// Finds the saved copies, and clears everything else from the folder.
 pub fn restore(shared: &Arc<Shared>) -> io::Result<Vec<Arc<Blob>>> {
     let disk = &shared.disk;

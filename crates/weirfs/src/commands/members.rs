@@ -89,6 +89,18 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
         text::count(staying, "node")
     );
     let seen = survey.nodes.iter().find(|seen| seen.spec.id == node.id);
+    let is_stopped_here =
+        host::owns(&node.address) && seen.is_some_and(|seen| seen.state == NodeState::Down);
+    // A disk that cannot be read is the usual reason for a drain.
+    if is_stopped_here
+        && !force
+        && let Ok(parts @ 1..) = weir_node::count_remains(&node.data_dir)
+    {
+        bail!(
+            "{name}'s disk holds what survives of {}; start it so that it can pass that on, or add --force",
+            text::count(parts, "unfinished file")
+        );
+    }
     if seen.is_some_and(|seen| seen.member.as_ref().is_some_and(|member| member.is_live())) {
         client.change(&Ask::Change(RootOp::Drain { node: node.id })).await?;
     }

@@ -43,6 +43,30 @@ fn a_drained_node_passes_its_synced_bytes_on() {
 }
 
 #[test]
+fn a_stopped_node_with_synced_bytes_is_not_drained() {
+    let cluster = cluster(5, "").start();
+    let holder = sync_and_die(&cluster);
+    cluster.stop(holder);
+    cluster.spawn_weir(&["drain", cluster.name(holder)]).fails_with("holds what survives");
+    cluster.restart();
+    wait_until("the bytes to be found", || is_salvaged(&cluster));
+}
+
+#[test]
+fn a_drained_second_waits_until_a_growing_files_synced_bytes_are_elsewhere() {
+    let cluster = cluster(5, "").start();
+    make_data(&cluster, 30_000_000);
+    let line = "exec 3> f; cat $SCRATCH/data >&3; sync f; echo synced; read -r";
+    let mut writer = cluster.task(0, "w", line);
+    writer.wait_for_output("synced");
+    let nodes = cluster.status().nodes;
+    let second = (1..5).max_by_key(|&node| nodes[node].more["memory_bytes"].as_u64()).unwrap();
+    cluster.weir(&["drain", cluster.name(second)]).succeeds();
+    cluster.kill(0);
+    wait_until("the bytes to be found", || is_salvaged(&cluster));
+}
+
+#[test]
 fn accept_waits_for_a_node_that_may_have_the_bytes() {
     let cluster = cluster(5, "").start();
     sync_and_die(&cluster);
