@@ -74,6 +74,10 @@ pub enum Input {
     Dropped(GenId),
     /// An [`Effect::Fetch`] could not be done.
     FetchFailed(GenId),
+    /// The answer to an [`Effect::Outlast`].
+    Outlasted { generation: GenId, is_safe: bool },
+    /// As `Holding` with no sum, for a part of a generation that no push has brought.
+    HoldingRemains(GenId),
     /// A task here waits for this generation's commit. Its home may get an [`Effect::Wanted`].
     Want(GenId),
     /// The operator lets groups that have lost their majority go on from whatever is left. It holds
@@ -125,6 +129,9 @@ pub enum Effect {
     },
     /// Drop the copy once no handle has it open.
     Discard(GenId),
+    /// This node's copy is not needed. Make sure that the listed ones are as safe, and then send
+    /// [`Input::Outlasted`].
+    Outlast(GenId),
     /// Fetch a whole copy to keep, then send [`Input::Holding`] or [`Input::FetchFailed`].
     Fetch(FetchJob),
     /// A task somewhere waits for the commit of a generation whose home is this node.

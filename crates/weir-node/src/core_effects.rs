@@ -163,6 +163,7 @@ impl Node {
             Effect::Bookmarks(bookmarks) => self.0.bookmarks.write(bookmarks),
             Effect::Settled { generation, fate } => data.settle(generation, fate),
             Effect::Discard(generation) => data.discard(generation),
+            Effect::Outlast(generation) => self.spawn(self.clone().shed(generation)),
             Effect::Retired => {
                 data.retired();
                 self.0.shell.retirements.send_modify(|count| *count += 1);

@@ -105,6 +105,12 @@ impl Node {
         }
     }
 
+    /// A spare copy stays for as long as the listed holders have no room for it on disk.
+    pub(crate) async fn shed(self, generation: GenId) {
+        let is_safe = self.is_outlasted(generation, 0).await.is_ok();
+        self.0.shell.input(weir_core::Input::Outlasted { generation, is_safe });
+    }
+
     /// Makes sure that none of this node's copies is needed. Counts those that still are, and names one.
     pub async fn hand_over(&self) -> (u64, Option<Name>) {
         let each =

@@ -262,6 +262,11 @@ impl weir_data_io::Catalog for Shell {
         }
     }
 
+    fn holding_remains(&self, generation: GenId) {
+        self.copy_news.lock().push(Input::HoldingRemains(generation));
+        self.poll_due.notify_one();
+    }
+
     fn dropped(&self, generation: GenId) {
         self.copy_news.lock().push(Input::Dropped(generation));
         self.poll_due.notify_one();

@@ -18,6 +18,9 @@ use crate::{
 /// The most copies in one audit.
 const BATCH: usize = 2048;
 
+/// How many surplus copies' successors are looked at at once.
+const MOST_OUTLASTING: usize = 128;
+
 /// How long a node that has joined puts off serving for claims that are getting nowhere.
 const CLAIM_LIMIT: Duration = Duration::from_secs(5);
 
@@ -37,6 +40,10 @@ pub(crate) struct Copies {
     /// Since when each has not been needed. The listed holders may be dead and not yet retired, so
     /// it is kept until they would have been, and the shard would have heard of it.
     surplus: BTreeMap<GenId, Duration>,
+    /// The surplus copies whose successors are to be looked at, are being, and have proved as safe.
+    to_outlast: BTreeSet<GenId>,
+    outlasting: BTreeSet<GenId>,
+    outlasted: BTreeSet<GenId>,
     fetching: BTreeSet<GenId>,
     /// Whole copies that are gone, while the catalog may still list them.
     disowning: BTreeSet<GenId>,
@@ -135,6 +142,30 @@ impl Copies {
         }
     }
 
+    pub fn holding_remains(&mut self, id: GenId) {
+        self.held.insert(id, None);
+        self.audit([id]);
+    }
+
+    /// The copy goes if one more audit finds it surplus. It may have been claimed meanwhile.
+    pub fn outlasted(&mut self, id: GenId, is_safe: bool, out: &mut Outbox) {
+        if self.outlasting.remove(&id) && is_safe && self.surplus.contains_key(&id) {
+            self.outlasted.insert(id);
+            self.audit([id]);
+        }
+        self.outlast_more(out);
+    }
+
+    fn outlast_more(&mut self, out: &mut Outbox) {
+        while self.outlasting.len() < MOST_OUTLASTING
+            && let Some(id) = self.to_outlast.pop_first()
+        {
+            if self.surplus.contains_key(&id) && self.outlasting.insert(id) {
+                out.emit(Effect::Outlast(id));
+            }
+        }
+    }
+
     pub fn awaits_any(&self) -> bool {
         !(self.fetching.is_empty() && self.disowning.is_empty())
     }
@@ -196,6 +227,7 @@ impl Copies {
         self.retired_homes = homes;
         self.audit(orphans);
         self.undecided.extend(self.surplus.keys());
+        self.outlasted.clear();
     }
 
     pub fn audited(
@@ -229,14 +261,19 @@ impl Copies {
             .collect();
         let earlier: BTreeMap<GenId, Duration> =
             copies.iter().filter_map(|(id, _)| self.surplus.remove_entry(id)).collect();
+        let outlasted: BTreeSet<GenId> =
+            copies.iter().filter_map(|(id, _)| self.outlasted.take(id)).collect();
         for id in surplus.into_iter().filter(|id| unchanged.contains(id)) {
             let since = earlier.get(&id).copied().unwrap_or(out.now);
-            if out.since(since) >= config.timeout * 2 && floors == self.floors {
+            let is_due = out.since(since) >= config.timeout * 2 && floors == self.floors;
+            if is_due && outlasted.contains(&id) {
                 self.discard(id, out);
             } else {
                 self.surplus.insert(id, since);
+                self.to_outlast.extend((is_due && !self.outlasting.contains(&id)).then_some(id));
             }
         }
+        self.outlast_more(out);
         discard
             .into_iter()
             .filter(|id| unchanged.contains(id))
@@ -264,6 +301,7 @@ impl Copies {
         }
         if out.every(SWEEP_EVERY, &mut self.swept_at) {
             self.surplus.retain(|id, _| self.held.contains_key(id));
+            self.outlasted.retain(|id| self.held.contains_key(id));
             self.moved.retain(|id, _| self.held.contains_key(id) || self.disowning.contains(id));
             let start = self.cursor.map_or(Bound::Unbounded, Bound::Excluded);
             let batch: Vec<GenId> =

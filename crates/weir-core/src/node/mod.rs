@@ -265,6 +265,10 @@ impl Core {
             }
             Input::Growing(growing) => self.sizes.report(growing, &mut self.client, out),
             Input::Holding { generation, sum } => self.copies.holding(generation, sum),
+            Input::HoldingRemains(generation) => self.copies.holding_remains(generation),
+            Input::Outlasted { generation, is_safe } => {
+                self.copies.outlasted(generation, is_safe, out)
+            }
             Input::Dropped(generation) => self.copies.dropped(generation, &mut self.client),
             Input::Want(generation) => out.send(generation.home.node(), Body::Wanted(generation)),
             Input::FetchFailed(generation) => {

@@ -5,6 +5,7 @@
 //! happened, and nothing else may have.
 
 mod answers;
+mod copies;
 mod rules;
 mod saving;
 mod settled;
@@ -107,6 +108,8 @@ struct Record {
     read_by: BTreeSet<Arc<str>>,
     is_saved: bool,
     copies: BTreeSet<NodeId>,
+    /// Those of them that a restart has found, or that were put on disk to outlast one.
+    on_disk: BTreeSet<NodeId>,
     ever_held_by: BTreeSet<NodeId>,
     destroyed_at: Vec<Duration>,
     /// A discard that was wrong if this turns out to be committed.
@@ -313,35 +316,6 @@ impl Ledger {
         self.edit(id, |record| record.written_bytes = record.written_bytes.max(bytes));
     }
 
-    pub fn copied(&mut self, id: GenId, node: NodeId) {
-        self.edit(id, |record| {
-            record.copies.insert(node);
-            record.ever_held_by.insert(node);
-        });
-    }
-
-    pub fn destroyed(&mut self, id: GenId, node: NodeId) {
-        let now = self.now;
-        self.edit(id, |record| {
-            record.copies.remove(&node);
-            record.destroyed_at.push(now);
-        });
-    }
-
-    /// `is_healthy` if this is the home's own copy, and it is still being written.
-    pub fn discarded(&mut self, id: GenId, node: NodeId, is_whole: bool, is_healthy: bool) {
-        self.edit(id, |record| _ = record.copies.remove(&node));
-        let Some(record) = self.generations.get(&id).filter(|_| self.is_needed(id)) else { return };
-        // The catalog cannot know of a copy that has only just been destroyed.
-        let unnoticed = record.destroyed_at.iter().filter(|&&at| self.now < at + self.timeout * 3);
-        let is_too_few = is_whole && record.copies.len() + unnoticed.count() < 2;
-        if is_healthy || (is_too_few && record.is_committed()) {
-            self.forgot("copies", format!("node {} discarded {id}, which is needed", node.0));
-        } else if is_too_few {
-            self.edit(id, |record| record.suspect_discard = Some(node));
-        }
-    }
-
     /// The committed generations that must be kept, and where their copies are.
     pub fn needed(&self) -> impl Iterator<Item = (GenId, &BTreeSet<NodeId>)> {
         (self.generations.iter())
@@ -362,6 +336,7 @@ impl Record {
             read_by: BTreeSet::new(),
             is_saved: false,
             copies: BTreeSet::new(),
+            on_disk: BTreeSet::new(),
             ever_held_by: BTreeSet::new(),
             destroyed_at: Vec::new(),
             suspect_discard: None,

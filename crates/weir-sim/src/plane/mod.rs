@@ -16,6 +16,7 @@ mod content;
 mod effects;
 mod host;
 mod link;
+mod outlasting;
 mod reading;
 mod store;
 mod writing;
@@ -44,6 +45,7 @@ impl World {
             let blob = plane.store.restore(id, content);
             plane.resting.borrow_mut().insert(id, Resting { blob, sum: Some(sum), series: None });
         }
+        plane.resting.borrow().keys().for_each(|&id| self.ledger.put_on_disk(id, pid.node));
         self.machine_mut(pid.node).plane = Some(Rc::new(plane));
     }
 

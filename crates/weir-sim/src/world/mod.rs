@@ -349,6 +349,9 @@ impl World {
             Effect::Discard(generation) => {
                 self.update(pid, generation, |file, cx| file.discard(cx))?
             }
+            Effect::Outlast(generation) => {
+                self.spawn(pid, async move |server| server.outlast(generation).await)
+            }
             Effect::Fetch(FetchJob { generation, sum, from, .. }) => {
                 self.update(pid, generation, |file, cx| file.repair(cx, sum, from));
             }

@@ -122,3 +122,22 @@ fn a_link_to_a_file_on_disk_goes_to_disk() {
     crash_all(&cluster);
     cluster.task(1, "r", "cmp linked $SCRATCH/data").succeeds();
 }
+
+#[test]
+fn a_spare_copy_leaves_a_disk_only_for_another() {
+    let cluster = with_saved_file(cluster(5, "").arg("--timeout=3s"));
+    for node in holders(&cluster, "f") {
+        cluster.stop(node);
+        wait_until("a repair", || {
+            let holders = holders(&cluster, "f");
+            holders.len() == 2 && !holders.contains(&node)
+        });
+        cluster.restart();
+        wait_until("the spare copy to go, or to be needed", || {
+            cluster.status().nodes[node].more["spill_bytes"] == 0
+                || holders(&cluster, "f").contains(&node)
+        });
+    }
+    crash_all(&cluster);
+    cluster.task(0, "r", "cmp f $SCRATCH/data").succeeds();
+}

@@ -1,0 +1,53 @@
+//! The rule for copies, which is checked whenever one goes.
+//!
+//! A copy goes only when its user or `keep` has removed the file, or when its successor is as safe:
+//! committed, on two nodes, and on disk if this one is.
+
+use weir_core::{GenId, NodeId};
+
+use super::Ledger;
+
+impl Ledger {
+    pub fn put_on_disk(&mut self, id: GenId, node: NodeId) {
+        self.edit(id, |record| _ = record.on_disk.insert(node));
+    }
+
+    pub fn is_on_disk(&self, id: GenId, node: NodeId) -> bool {
+        self.generations.get(&id).is_some_and(|record| record.on_disk.contains(&node))
+    }
+
+    pub fn copied(&mut self, id: GenId, node: NodeId) {
+        self.edit(id, |record| {
+            record.copies.insert(node);
+            record.ever_held_by.insert(node);
+        });
+    }
+
+    pub fn destroyed(&mut self, id: GenId, node: NodeId) {
+        let now = self.now;
+        self.edit(id, |record| {
+            record.copies.remove(&node);
+            record.on_disk.remove(&node);
+            record.destroyed_at.push(now);
+        });
+    }
+
+    /// `is_healthy` if this is the home's own copy, and it is still being written.
+    pub fn discarded(&mut self, id: GenId, node: NodeId, is_whole: bool, is_healthy: bool) {
+        let was_on_disk = self.is_on_disk(id, node);
+        self.edit(id, |record| _ = (record.copies.remove(&node), record.on_disk.remove(&node)));
+        let Some(record) = self.generations.get(&id).filter(|_| self.is_needed(id)) else { return };
+        // The catalog cannot know of a copy that has only just been destroyed.
+        let unnoticed = record.destroyed_at.iter().filter(|&&at| self.now < at + self.timeout * 3);
+        let unnoticed = unnoticed.count();
+        let is_too_few = is_whole && record.copies.len() + unnoticed < 2;
+        let is_last_on_disk = is_whole && was_on_disk && record.on_disk.len() + unnoticed == 0;
+        if is_healthy || (is_too_few && record.is_committed()) {
+            self.forgot("copies", format!("node {} discarded {id}, which is needed", node.0));
+        } else if is_last_on_disk && record.is_committed() {
+            self.forgot("disks", format!("node {} discarded the last {id} on a disk", node.0));
+        } else if is_too_few {
+            self.edit(id, |record| record.suspect_discard = Some(node));
+        }
+    }
+}
