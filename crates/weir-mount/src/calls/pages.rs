@@ -115,22 +115,26 @@ async fn last_byte(fs: &Fs, file: &OpenFile) -> Option<(u64, u8)> {
 }
 
 /// Takes a committed generation's node id away from other readers, so that its pages and size can
-/// follow the file. That is possible only if it has one handle, and that `suits`.
+/// follow the file. That is possible only if its handles are one task's, and that `suits`.
 pub(crate) async fn make_private(
     call: &Call,
     node_id: u64,
-    suits: impl Fn(&Handle) -> bool,
+    suits: impl Fn(&[Arc<Handle>]) -> bool,
 ) -> bool {
     // A reader that has just closed the file may not have been heard of yet.
     weir_process::takers::caught_up().await;
     call.fs.inodes.replace_if_idle(node_id, |inode| {
         let named = inode.committed()?;
-        let [handle] = &call.fs.handles.matching(|it| it.file.node_id == node_id)[..] else {
-            return None;
-        };
-        (suits(handle) && !handle.file.is_left_behind()).then_some(())?;
-        // Its pages may have been stored, or read for an earlier handle.
-        handle.file.note_look(true);
+        let handles = call.fs.handles.matching(|it| it.file.node_id == node_id);
+        let handle = handles.first()?;
+        let is_akin = |it: &Arc<Handle>| it.opener.task.key == handle.opener.task.key;
+        let may_follow = |it: &Arc<Handle>| is_akin(it) && !it.file.is_left_behind();
+        (suits(&handles) && handles.iter().all(may_follow)).then_some(())?;
+        for handle in &handles {
+            // Its pages may have been stored, or read for an earlier handle.
+            handle.file.note_look(true);
+            handle.note_sharer();
+        }
         let node = FileNode::new(named.clone(), Role::Private, None);
         *node.open.lock() = Arc::downgrade(&handle.file);
         Some(Inode::File(node))

@@ -242,6 +242,10 @@ impl Task {
         let share = Request::Shard(growing.id.shard(), weir_core::ShardOp::Share(growing.id));
         // Only a retired node is refused, and then the task's end is too.
         drop(self.fs.node.call(share).await);
+        // Should it fail with another writer, this task's bytes can then be salvaged.
+        if !growing.is_decided() {
+            let _ = growing.writer.sync().await;
+        }
         growing.conclude(&self.fs.node).await;
     }
 }

@@ -1,7 +1,7 @@
 //! How a file has been shared under locks on this node.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use weir_core::GenId;
@@ -15,6 +15,8 @@ pub(crate) struct Sharers {
     pub has_had_exclusive_lock: AtomicBool,
     /// It has been locked as SQLite locks a database, or casacore a table.
     pub is_database: AtomicBool,
+    /// The node id of the last handle that was opened only to append.
+    pub appenders_id: AtomicU64,
     /// Locked while a node id's own share of them is read or counted, so that the two agree.
     pub changes: Mutex<u64>,
 }

@@ -67,9 +67,9 @@ impl OpenFile {
         followers: &[Weak<Self>],
         generation: GenId,
     ) -> impl Iterator<Item = Arc<Self>> {
-        let others = followers.iter().filter(|it| !std::ptr::eq(it.as_ptr(), self));
-        let is_on_it = move |it: &Arc<Self>| it.content.read().generation() == Some(generation);
-        others.filter_map(Weak::upgrade).filter(is_on_it)
+        followers.iter().filter_map(Weak::upgrade).filter(move |it| {
+            it.node_id != self.node_id && it.content.read().generation() == Some(generation)
+        })
     }
 
     /// What is open of a growing generation under other node ids.

@@ -24,6 +24,12 @@ impl Sharing {
 }
 
 impl OpenFile {
+    pub fn is_for_appenders(&self) -> bool {
+        let handles = self.handles();
+        handles.iter().all(|handle| !handle.may_read)
+            && handles.iter().any(|handle| handle.appends.load(Relaxed))
+    }
+
     fn is_tracking(&self) -> bool {
         self.seen.is_tracking.load(Relaxed)
     }

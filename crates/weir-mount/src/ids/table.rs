@@ -150,6 +150,11 @@ impl Inodes {
         replaced.map(|key| self.drop_key(key, id)).is_some()
     }
 
+    /// Counts one more lookup of an id. False if the kernel has forgotten it.
+    pub fn look_up_again(&self, id: u64) -> bool {
+        self.slots.get_mut(&id).map(|mut slot| slot.lookups += 1).is_some()
+    }
+
     /// Keeps an id from being given to anything else, even if the kernel forgets it.
     pub fn pin(&self, id: u64) -> Option<Pinned<'_>> {
         let mut slot = self.slots.get_mut(&id)?;

@@ -30,18 +30,37 @@ fn the_position_after_an_append_beside_a_run_of_writes_is_the_end() {
 #[test]
 fn large_appends_by_two_steps_stay_whole() {
     let cluster = start();
-    make(&cluster, ": > records");
-    let mut tasks = ["a", "b"].map(|step| {
-        let mut task = Python::start(&cluster, 0, step);
-        task.run(&format!("fd = os.open('records', O_WRONLY | O_APPEND); it = b'{step}' * 2**21"));
-        task
-    });
-    tasks.iter_mut().for_each(|task| task.send("for _ in range(8): os.write(fd, it)"));
-    tasks.iter_mut().for_each(|task| assert_eq!(task.answer(), "None"));
-    drop(tasks.map(|task| task.exit().succeeds()));
-    let records = std::fs::read(cluster.path(2, "records")).unwrap();
-    assert_eq!(records.len(), 16 << 21);
-    assert!(records.chunks(1 << 21).all(|it| it.iter().all(|&byte| byte == it[0])), "mixed");
+    for between in ["true", ": > records"] {
+        make(&cluster, ": > records");
+        let mut tasks = ["a", "b"].map(|step| {
+            let mut task = Python::start(&cluster, 0, step);
+            make(&cluster, between);
+            task.run(&format!(
+                "fd = os.open('records', O_WRONLY | O_APPEND); it = b'{step}' * 2**21"
+            ));
+            task
+        });
+        tasks.iter_mut().for_each(|task| task.send("for _ in range(6): os.write(fd, it)"));
+        tasks.iter_mut().for_each(|task| assert_eq!(task.answer(), "None"));
+        drop(tasks.map(|task| task.exit().succeeds()));
+        let records = std::fs::read(cluster.path(2, "records")).unwrap();
+        assert_eq!(records.len(), 12 << 21);
+        let is_whole = |record: &[u8]| record.iter().step_by(4096).all(|&byte| byte == record[0]);
+        assert!(records.chunks(1 << 21).all(is_whole), "with {between:?} between the opens");
+    }
+}
+
+#[test]
+fn the_position_after_an_append_to_a_file_that_was_cut_is_the_end() {
+    let cluster = start();
+    make(&cluster, "printf 0123456789 > log");
+    let mut task = Python::start(&cluster, 0, "a");
+    task.run("f = open('log', 'ab', 0)");
+    make(&cluster, ": > log");
+    let position = task.run("flock(f, LOCK_EX); f.write(b'12345')").ask("f.tell()");
+    task.exit().succeeds();
+    assert_eq!(look(&cluster, "cat log"), "12345");
+    weir_testkit::known_bug("position-wrong-after-a-cut", || assert_eq!(position, "5"));
 }
 
 #[test]

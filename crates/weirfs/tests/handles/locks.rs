@@ -17,8 +17,10 @@ fn a_files_first_lock_moves_a_handle_that_only_reads() {
         make(&cluster, "printf old > f");
         let mut reader = Python::start(&cluster, 0, "report");
         assert_eq!(reader.run("fd = os.open('f', O_RDONLY)").ask("os.pread(fd, 99, 0)"), "old");
+        reader.run("other = os.open('f', O_RDONLY)");
         update(&cluster, node);
         assert_eq!(reader.run("flock(fd, LOCK_SH)").ask("os.pread(fd, 99, 0)"), "new and long");
+        assert_eq!(reader.ask("os.pread(other, 99, 0)"), "new and long");
         reader.exit().succeeds();
     }
 }
@@ -127,4 +129,28 @@ fn a_directorys_lock_holds_between_nodes_without_the_library() {
         first.succeeds();
         assert_eq!(look(&cluster, "cat d/n.close"), "2\n");
     }
+}
+
+#[test]
+fn a_directorys_lock_is_refused_at_once_without_the_library() {
+    let cluster = start();
+    make(&cluster, "mkdir d");
+    let mut holder = cluster.shell(0, "flock d sh -c 'ls -d d; read _'");
+    holder.wait_for_output("d");
+    let said = cluster.shell(1, "flock -n d echo held || echo refused").succeeds();
+    weir_testkit::known_bug("directory-flock-has-two-holders", || assert_eq!(said, "refused\n"));
+}
+
+#[test]
+fn a_files_first_lock_moves_the_handles_of_two_readers() {
+    let cluster = start();
+    make(&cluster, "printf old > f");
+    let mut readers = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
+    readers.iter_mut().for_each(|reader| _ = reader.run("fd = os.open('f', O_RDONLY)"));
+    update(&cluster, 0);
+    let got = readers[0].ask("flock(fd, LOCK_SH) or os.pread(fd, 99, 0)");
+    assert_ne!(got, "old");
+    weir_testkit::known_bug("first-lock-of-two-readers-gets-estale", || {
+        assert_eq!(got, "new and long");
+    });
 }

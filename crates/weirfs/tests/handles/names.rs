@@ -38,7 +38,7 @@ fn a_file_that_is_open_to_read_can_be_written_through_dev_fd() {
     let cluster = start();
     for (how, left) in [(">>", "one\ntwo\n"), (">", "two\n"), ("1<>", "two\n")] {
         make(&cluster, "echo one > f");
-        let line = format!("exec 3< f; echo two {how} /dev/fd/3; cat f");
+        let line = format!("exec 3< f 4< f; echo two {how} /dev/fd/3; cat f");
         assert_eq!(cluster.task(0, "w", &line).succeeds(), left);
         assert_eq!(cluster.task(0, "look", "cat f").succeeds(), left);
     }

@@ -77,3 +77,28 @@ fn sendfile_gives_what_was_written_through_another_descriptor() {
     }
     task.exit().succeeds();
 }
+
+#[test]
+fn sendfile_beside_its_tasks_writes_gives_no_zeros() {
+    let cluster = start();
+    let mut task = Python::start(&cluster, 0, "w");
+    // A head start gives the writer a ring.
+    task.run(
+        "def zeros(head_start):
+    writing, out = os.open('log', O_WRONLY | O_CREAT), os.memfd_create('out')
+    for _ in range(head_start): os.write(writing, b'x' * 5000)
+    reading = os.open('log', O_RDONLY)
+    if not (pid := os.fork()):
+        for _ in range(100): os.write(writing, b'x' * 5000)
+        os._exit(0)
+    while not os.waitpid(pid, os.WNOHANG)[0]: os.sendfile(out, reading, None, 1 << 30)
+    copy = os.pread(out, 1 << 22, 0)
+    for fd in writing, reading, out: os.close(fd)
+    os.unlink('log')
+    return 0 in copy",
+    );
+    let spoilt: u32 = task.ask("sum(zeros(n % 2 * 100) for n in range(60))").parse().unwrap();
+    // A copier that is held up between two of the kernel's instructions can still get some.
+    assert!(spoilt <= 2, "{spoilt} of 60 copies had zeros");
+    weir_testkit::racing_bug("copy-of-own-file-gets-zeros", || assert_eq!(spoilt, 0));
+}

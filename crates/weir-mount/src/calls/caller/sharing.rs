@@ -26,6 +26,9 @@ pub(crate) fn note_handle(call: &Call, handle: &Arc<Handle>) {
     if !handle.may_write {
         return;
     }
+    if !handle.may_read && handle.file.is_for_appenders() {
+        handle.file.named.sharers.appenders_id.store(handle.file.node_id, Relaxed);
+    }
     match locks.holds(|_| true) && !is_listed_for(call, &handle.file.named) {
         true => handle.track(),
         false => handle.note_sharer(),
@@ -92,12 +95,10 @@ pub(crate) fn writers_key(call: &Call, named: &NamedFile, generation: GenId) -> 
     }
 }
 
-/// The node id for a handle that can only append to a committed generation. The kernel cuts a large
-/// write into pieces, and keeps them together only against writers with the same id.
-pub(crate) fn appenders_key(call: &Call, generation: GenId) -> Key {
-    let writers = call.fs.inodes.id_of(&Key::Writers(generation));
-    let writers = writers.and_then(|id| call.fs.inodes.get(id).ok());
-    let are_appending = matches!(writers.as_deref(), Some(Inode::File(node))
-        if node.open_file().is_some_and(|file| file.handles().iter().all(|it| !it.may_read)));
-    if are_appending { Key::Writers(generation) } else { Key::Appenders(generation) }
+/// The node id of those who have a file open only to append. The kernel cuts a large write into
+/// pieces, and keeps them together only against writers with the same id.
+pub(crate) fn appenders_id(call: &Call, named: &NamedFile) -> Option<u64> {
+    let id = named.sharers.appenders_id.load(Relaxed);
+    let Inode::File(node) = &*call.fs.inodes.get(id).ok()? else { return None };
+    node.open_file().is_some_and(|file| file.is_for_appenders()).then_some(id)
 }

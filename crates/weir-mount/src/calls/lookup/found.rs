@@ -76,6 +76,14 @@ fn file_id(
 ) -> u64 {
     let id = current.id;
     let growing = call.fs.growing_files.get(id);
+    if want == Some(Want::Append)
+        && (growing.is_some() || current.state.sum().is_some())
+        && let Some(node_id) = sharing::appenders_id(call, &named)
+        && call.fs.inodes.look_up_again(node_id)
+    {
+        *size = growing.map_or(*size, |growing| growing.size_for_kernel());
+        return node_id;
+    }
     let joins = |growing: &GrowingFile| match want {
         Some(Want::Write | Want::Append | Want::Rewrite) => true,
         // A reader's second walk is its last, and it must not end among the writers.
@@ -95,7 +103,7 @@ fn file_id(
             (Role::Private, None)
         }
         (_, _, Some(Want::Write)) => (Role::Private, Some(sharing::writers_key(call, &named, id))),
-        (_, _, Some(Want::Append)) => (Role::Private, Some(sharing::appenders_key(call, id))),
+        (_, _, Some(Want::Append)) => (Role::Private, Some(Key::Appenders(id))),
         (_, State::Committed(_), None)
             if let Some(key) = sharing::readers_key(call, &named, id) =>
         {

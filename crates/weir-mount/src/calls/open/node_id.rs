@@ -24,17 +24,16 @@ use crate::processes::second_walk::{SecondWalk, Want};
 impl Opening<'_> {
     /// Whether a handle on this plan can live on the node id that the kernel has, or which it needs.
     pub fn other_id_for(&self, plan: &Plan, named: &Arc<NamedFile>) -> Option<Want> {
+        let only_appends = self.access.appends() && !self.access.reads();
+        let writes = if only_appends { Want::Append } else { Want::Write };
         let (generation, want) = match plan {
             Plan::Join(growing) if self.access.truncates() => (Some(growing.id), Want::Rewrite),
             Plan::Join(growing) if self.needs_true_size(growing) => (None, Want::Follow),
-            Plan::Join(growing) => (Some(growing.id), Want::Write),
+            Plan::Join(growing) => (Some(growing.id), writes),
             Plan::Empty => (None, Want::Rewrite),
             Plan::Unreadable(_) => (None, Want::Write),
             Plan::Read(found, _) if found.state == State::Growing => (Some(found.id), Want::Follow),
-            Plan::Read(found, _) if self.access.may_write() => {
-                let only_appends = self.access.appends() && !self.access.reads();
-                (Some(found.id), if only_appends { Want::Append } else { Want::Write })
-            }
+            Plan::Read(found, _) if self.access.may_write() => (Some(found.id), writes),
             Plan::Read(found, _)
                 if !self.is_second_walk
                     && (sharing::reads_under_lock(self.call, named)
@@ -59,6 +58,12 @@ impl Opening<'_> {
                 is_sized && found.id == id && want == Want::Follow && !self.access.may_write()
             }
             (Role::Growing(_), _) => false,
+            _ if want == Want::Append
+                && let Some(id) = sharing::appenders_id(self.call, named)
+                && (id == self.node_id || !self.is_second_walk) =>
+            {
+                id == self.node_id
+            }
             (_, Plan::Join(_)) if want == Want::Follow && !self.is_second_walk => false,
             (Role::Private, _) if node.is_for_readers && !self.is_second_walk => {
                 matches!(plan, Plan::Read(found, _) if found.state != State::Growing)

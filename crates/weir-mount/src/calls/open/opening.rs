@@ -43,9 +43,11 @@ impl FileNode {
     ) -> Arc<OpenFile> {
         let mut open = self.open.lock();
         if let Some(file) = open.upgrade().filter(|_| self.role == Role::Private) {
-            // Only a write from here takes open handles to another generation.
-            let is_newer =
-                matches!(content, Content::Growing(_)) && Arc::ptr_eq(&file.named, named);
+            // Only a write from here takes open handles to another generation, unless none can read.
+            let is_idle = !matches!(file.content(), Content::Growing(it) if !it.is_decided());
+            let is_newer = (matches!(content, Content::Growing(_))
+                || is_idle && file.is_for_appenders())
+                && Arc::ptr_eq(&file.named, named);
             if is_newer && file.content().generation() != content.generation() {
                 file.move_to(content);
             }

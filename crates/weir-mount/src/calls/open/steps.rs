@@ -1,5 +1,7 @@
 //! The steps in their order.
 
+use std::sync::Arc;
+
 use weir_core::Name;
 use weir_node::awaiting::Place;
 
@@ -10,13 +12,18 @@ use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{new_file, small};
 use crate::calls::pages;
 use crate::error::{Error, Result};
+use crate::handles::handle::Handle;
 use crate::ids::inode::{Inode, OnStat, Placeholder};
 use crate::processes::second_walk::{SecondWalk, Want};
 
 pub(crate) async fn open(call: &Call, node_id: u64, access: Access) -> Result<Opened> {
     if access.may_write() && has_walked_in_vain(call, node_id) {
-        let step = &call.process().task.step;
-        pages::make_private(call, node_id, |handle| handle.opener.task.step == *step).await;
+        let task = &call.process().task;
+        let suits = |handles: &[Arc<Handle>]| match handles {
+            [only] => only.opener.task.step == task.step,
+            several => several.iter().all(|handle| handle.opener.task.key == task.key),
+        };
+        pages::make_private(call, node_id, suits).await;
     }
     let opened = open_node(call, node_id, access, false).await?;
     if let Ok(handle) = call.fs.handles.get(opened.handle) {
