@@ -462,6 +462,9 @@ pub enum Query {
     /// Refused with [`Refusal::Busy`] while the task with this [`Attempt::number`] or its retry runs,
     /// and with its cause if it has failed and no retry has succeeded.
     Attempt(u64),
+    /// Refused with [`Refusal::Busy`] while a task runs that ran beside this successful one, in a step
+    /// with `tasks`. It may yet add to the folders that this one made.
+    Peers(u64),
     /// Answered with [`Outcome::Absent`]. The number is for the asker's `ForgetForwards`.
     Absent(ShardId, Vec<GenId>, u64),
 }
@@ -647,7 +650,11 @@ impl Request {
             ) => GroupId::Shard(*shard),
             Self::Root(_)
             | Self::Query(
-                Query::Steps | Query::Attempt(_) | Query::FailedTasks { .. } | Query::RootSettled,
+                Query::Steps
+                | Query::Attempt(_)
+                | Query::Peers(_)
+                | Query::FailedTasks { .. }
+                | Query::RootSettled,
             ) => GroupId::Root,
             Self::Query(Query::Sync(topic)) => topic.group(),
             Self::Query(Query::Paths { dir, .. }) => GroupId::Shard(dir.shard()),

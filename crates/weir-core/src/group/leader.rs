@@ -374,6 +374,9 @@ impl Leader {
             (Request::Query(Query::Attempt(number)), State::Root(root), _) => {
                 root.check_over(*number).map(|()| Outcome::Done)
             }
+            (Request::Query(Query::Peers(number)), State::Root(root), _) => {
+                root.check_peers_over(*number).map(|()| Outcome::Done)
+            }
             (Request::Query(Query::RootSettled), State::Root(_), _) => {
                 Ok(Outcome::Settled(self.seats.are_settled(replica, around.views, around.out)))
             }

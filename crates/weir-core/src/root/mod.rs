@@ -207,6 +207,10 @@ impl Root {
         self.steps.check_over(attempt)
     }
 
+    pub fn check_peers_over(&self, attempt: u64) -> Result<(), Refusal> {
+        self.steps.check_peers_over(attempt)
+    }
+
     pub fn failed_tasks(&self, after: u64) -> Vec<FailedTask> {
         self.steps.failed_tasks(after)
     }

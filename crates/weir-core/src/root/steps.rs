@@ -3,6 +3,7 @@
 //! A task that was logged without a [`Launch`], as in log formats 1 to 3, has no identity. It is only
 //! counted, and any task that starts after its failure is taken for its retry.
 
+mod peers;
 mod provisional;
 
 use std::collections::BTreeMap;
@@ -65,6 +66,9 @@ struct Step {
     /// Tasks that exited 0 and are not counted, since they may be repeats that found nothing to do.
     #[serde(default, deserialize_with = "crate::added")]
     doubtful: u64,
+    /// The numbers of the successes beside which a task that still runs may have run, and their ends.
+    #[serde(default, deserialize_with = "crate::added")]
+    overlaps: std::collections::VecDeque<(u64, u64)>,
 }
 
 /// Oldest first.
@@ -181,6 +185,9 @@ impl Steps {
                 prospect,
                 has_peers,
             });
+        }
+        if succeeded && self.edition > 0 && tasks_of(&name, pipeline).is_some() {
+            self.note_overlap(&name, number, version);
         }
         Ok(name)
     }

@@ -1,5 +1,5 @@
-//! When a directory that has no rule of its own is whole: the task that made it has ended well, and all
-//! below it is committed.
+//! When a directory that has no rule of its own is whole: the task that made it has ended well, those that
+//! ran beside it have ended, and all below it is committed.
 
 use std::time::Duration;
 
@@ -47,7 +47,13 @@ pub(super) async fn is_whole(
     node.sync(Topic::Dir(dir)).await;
     let maker = node.look(dir, |view| view.info().last_maker()).await;
     let ending = match maker.filter(|&maker| Some(maker) != caller) {
-        Some(maker) => node.call(Request::Query(Query::Attempt(maker.number))).await.err(),
+        Some(maker) => match node.call(Request::Query(Query::Attempt(maker.number))).await {
+            // Tasks of one step would wait for each other.
+            Ok(_) if caller.is_none_or(|caller| caller.step != maker.step) => {
+                node.call(Request::Query(Query::Peers(maker.number))).await.err()
+            }
+            ending => ending.err(),
+        },
         None => None,
     };
     match ending {

@@ -19,7 +19,7 @@ pub struct ApplyArgs {
 
 #[derive(clap::Args)]
 pub struct ExpectArgs {
-    /// A directory whose rule counts files
+    /// A directory that has a rule
     dir: PathBuf,
     /// How many committed files make it fire
     #[arg(long, value_name = "N")]

@@ -51,7 +51,9 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
 
 /// The loss of the node that is asked only moves the wait to another.
 async fn wait_for(client: &Client, path: &Name, saved: bool) -> Result<()> {
-    let ask = |pid| Ask::Wait { path: path.clone(), saved, pid };
+    let parent = |&pid: &u32| Some(weir_process::family(pid).ok()?.1).filter(|&parent| parent > 0);
+    let ancestors = Vec::from_iter(std::iter::successors(Some(std::process::id()), parent));
+    let ask = |pid| Ask::Wait { path: path.clone(), saved, pid, ancestors: ancestors.clone() };
     if let Some(node) = node_of_task(&client.cluster) {
         let ask = ask(Some(std::process::id()));
         match client.while_alive(node, client.ask(node, &ask)).await {

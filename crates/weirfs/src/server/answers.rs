@@ -12,7 +12,6 @@ use weir_core::{
     State, Topic,
 };
 use weir_net::{Conn, read_frame, write_frame};
-use weir_rules::DirCommit;
 
 use super::{Server, record};
 use crate::admin::{Ask, FRAME_BYTES, Facts, Listed, Salvaged, Version};
@@ -93,9 +92,15 @@ impl Server {
             Ask::Stop { discard } => self.stop(discard).await?,
             Ask::Change(change) => self.change(change).await?,
             Ask::Expect { dir, files } => self.expect(&dir, files).await?,
-            Ask::Wait { path, saved, pid: None } => self.wait(&path, saved, None).await?,
-            Ask::Wait { path, saved, pid: Some(pid) } => {
-                self.mount.wait_for(pid, &path, |task| self.wait(&path, saved, task)).await??
+            Ask::IsFilling { path, is_empty, except } => {
+                return reply.send(&self.mount.is_filling(&path, is_empty, &except)).await;
+            }
+            Ask::Wait { path, saved, pid, ancestors } => {
+                let wait = |task| self.wait_filled((&path, saved), task, &ancestors);
+                match pid {
+                    Some(pid) => self.mount.wait_for(pid, &path, wait).await??,
+                    None => wait(None).await?,
+                }
             }
         }
         reply.send(&()).await
@@ -149,10 +154,7 @@ impl Server {
 
     async fn expect(&self, path: &Name, files: u64) -> Result<()> {
         let (pipeline, shown) = (self.node.pipeline(), paths::show(path));
-        let counts_files = pipeline
-            .dir_rule(path)
-            .is_some_and(|rule| matches!(rule.commit, DirCommit::Files { .. }));
-        ensure!(counts_files, "{shown} has no directory rule that counts files");
+        ensure!(pipeline.dir_rule(path).is_some(), "{shown} has no directory rule");
         let dir = self.directory(path).await?;
         tracing::info!("the operator expects {} in {shown}", text::count(files, "file"));
         self.node

@@ -3,6 +3,7 @@
 mod accept;
 mod answers;
 mod circles;
+mod filling;
 mod logs;
 mod metrics;
 mod metrics_port;

@@ -84,3 +84,46 @@ fn waits_go_by_the_rules_that_are_applied_meanwhile() {
     }
     listing.succeeds();
 }
+
+#[test]
+fn a_folders_wait_lasts_while_a_process_outside_any_task_fills_it() {
+    let cluster = start();
+    let program = "import os, sys
+os.mkdir('out/x'); open('out/x/1', 'w').close()
+assert os.system(os.environ['WEIR'] + ' wait out/x') == 0
+print('paused', flush=True); input()";
+    let maker = paused(cluster.shell(2, &format!("exec python3 -c \"{program}\"")));
+    let mut wait = cluster.spawn_weir(&["wait", "out/x"]);
+    (0..2).for_each(|_| wait.assert_blocked());
+    resumed(maker).succeeds();
+    wait.succeeds();
+}
+
+const STORE: &str = r#"
+steps.w.tasks = 2
+files = [{ path = "out/**", writer = "w", readers = ["r"] }]"#;
+
+const FIRST_PART: &str = "mkdir -p out/store; echo a > out/store/a";
+
+#[test]
+fn a_folders_wait_lasts_while_a_task_runs_that_ran_beside_its_maker() {
+    let cluster = Cluster::start(WEIR, STORE);
+    let second = paused(named(&cluster, 1, "w", "b", &format!("{PAUSE}; echo b > out/store/b")));
+    named(&cluster, 0, "w", "a", FIRST_PART).succeeds();
+    let mut wait = cluster.spawn_weir(&["wait", "out/store"]);
+    let mut reader = cluster.task(2, "r", "cat out/store/*");
+    wait.assert_blocked();
+    reader.assert_blocked();
+    resumed(second).succeeds();
+    wait.succeeds();
+    assert_eq!(reader.succeeds(), "a\nb\n");
+}
+
+#[test]
+fn a_folders_wait_lasts_for_a_task_that_starts_after_its_maker_has_ended() {
+    let cluster = Cluster::start(WEIR, STORE);
+    named(&cluster, 0, "w", "a", FIRST_PART).succeeds();
+    weir_testkit::known_bug("wait-returns-for-a-half-filled-folder", || {
+        cluster.weir(&["wait", "--timeout", "45s", "out/store"]).fails();
+    });
+}

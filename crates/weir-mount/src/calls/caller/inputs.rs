@@ -90,9 +90,13 @@ pub(crate) async fn check_followed(call: &Call, reader: &Reader) -> Result<()> {
 
 /// Waits until a task has ended. An error if it failed and has not been run again.
 pub(crate) async fn await_end(node: &Node, task: Attempt) -> std::result::Result<(), Refusal> {
+    await_answer(node, Query::Attempt(task.number)).await
+}
+
+async fn await_answer(node: &Node, query: Query) -> std::result::Result<(), Refusal> {
     let mut pause = FIRST_PAUSE;
     loop {
-        match node.call(Request::Query(Query::Attempt(task.number))).await {
+        match node.call(Request::Query(query.clone())).await {
             Err(Refusal::Busy { .. }) => tokio::time::sleep(pause).await,
             answer => return answer.map(drop),
         }
@@ -100,8 +104,8 @@ pub(crate) async fn await_end(node: &Node, task: Attempt) -> std::result::Result
     }
 }
 
-/// Waits until the writer's task that made a folder has ended, and none of that step's files grows in
-/// it. `Why::MemberFailed` if that task failed.
+/// Waits until the writer's task that made a folder has ended, with those that ran beside it, and none
+/// of that step's files grows in it. `Why::MemberFailed` if that task failed.
 pub(crate) async fn await_folder(
     call: &Call,
     dir: DirId,
@@ -131,7 +135,10 @@ pub(crate) async fn await_folder(
                 let is_whole = has_succeeded && failed.is_none();
                 return is_whole.then_some(()).ok_or(Why::MemberFailed.at(path));
             } else {
-                has_succeeded = Some(await_end(node, maker).await.is_ok());
+                let has_ended_well = await_end(node, maker).await.is_ok();
+                has_succeeded = Some(
+                    has_ended_well && await_answer(node, Query::Peers(maker.number)).await.is_ok(),
+                );
                 node.sync(Topic::Dir(dir)).await;
             }
         }

@@ -1,0 +1,37 @@
+//! The tasks that ran beside a successful one. Several may fill one folder, as they do a zarr store.
+
+use std::sync::Arc;
+
+use super::Steps;
+use crate::{Refusal, TaskId};
+
+/// Beyond this many of a step's, the oldest are forgotten.
+const MOST_OVERLAPS: usize = 1 << 14;
+
+impl Steps {
+    fn running_in<'a>(&'a self, name: &'a str) -> impl Iterator<Item = (TaskId, u64)> + 'a {
+        let tasks = self.running.iter().filter(move |(_, step)| ***step == *name);
+        tasks.filter_map(|(task, _)| Some((*task, self.launches.get(task)?.0)))
+    }
+
+    /// Notes that the attempt with this number has succeeded at `version`.
+    pub(super) fn note_overlap(&mut self, name: &Arc<str>, number: u64, version: u64) {
+        let oldest = self.running_in(name).map(|(_, number)| number).min().unwrap_or(u64::MAX);
+        let Some(step) = self.steps.get_mut(name) else { return };
+        step.overlaps.push_back((number, version));
+        while step.overlaps.len() > MOST_OVERLAPS
+            || step.overlaps.front().is_some_and(|&(_, ended_at)| ended_at < oldest)
+        {
+            step.overlaps.pop_front();
+        }
+    }
+
+    /// See [`Query::Peers`](crate::Query::Peers).
+    pub fn check_peers_over(&self, attempt: u64) -> Result<(), Refusal> {
+        let peer = self.steps.iter().find_map(|(name, step)| {
+            let &(_, ended_at) = step.overlaps.iter().find(|(number, _)| *number == attempt)?;
+            self.running_in(name).find(|&(_, number)| step.reset_at < number && number < ended_at)
+        });
+        peer.map_or(Ok(()), |(task, _)| Err(Refusal::Busy { home: task.node }))
+    }
+}

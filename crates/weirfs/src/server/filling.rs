@@ -1,0 +1,58 @@
+//! `weir wait` for a folder that a process outside `weir run` is filling. Only its node knows of that.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::time::{sleep, timeout};
+use weir_core::{Attempt, DirId, Entry, Kind, Name};
+use weir_net::{Lane, write_frame};
+
+use super::Server;
+use crate::admin::{Ask, next_frame};
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+
+impl Server {
+    /// `ancestors` are the processes above the command, which may be waiting for it.
+    pub(super) async fn wait_filled(
+        &self,
+        (path, saved): (&Name, bool),
+        caller: Option<Attempt>,
+        ancestors: &[u32],
+    ) -> Result<()> {
+        self.wait(path, saved, caller).await?;
+        if path.is_empty() || self.node.pipeline().dir_rule(path).is_some() {
+            return Ok(());
+        }
+        let Ok((_, Entry { kind: Kind::Dir(dir), .. })) = self.node.resolve(path, true).await
+        else {
+            return Ok(());
+        };
+        if self.node.look(dir, |view| view.info().maker.is_some()).await {
+            return Ok(());
+        }
+        while !self.node.roster(|roster| roster.is_retired(dir.maker))
+            && self.is_filling(dir, path, ancestors).await != Some(false)
+        {
+            sleep(ASK_EVERY).await;
+        }
+        // Its maker may have added files, and ended, since the first look.
+        self.wait(path, saved, caller).await
+    }
+
+    /// `None` if the node that made it does not say.
+    async fn is_filling(&self, dir: DirId, path: &Name, ancestors: &[u32]) -> Option<bool> {
+        let is_empty = self.node.look(dir, |view| view.entries().next().is_none()).await;
+        if dir.maker.node() == self.node.spec().id {
+            return Some(self.mount.is_filling(path, is_empty, ancestors));
+        }
+        let ask = Ask::IsFilling { path: path.clone(), is_empty, except: ancestors.to_vec() };
+        let answer = async {
+            let mut conn = self.node.net().dial(dir.maker.node(), Lane::Admin).await.ok()?;
+            write_frame(&mut conn, &ask).await.ok()?;
+            next_frame(&mut conn).await.ok()
+        };
+        timeout(ANSWER_LIMIT, answer).await.ok()?
+    }
+}
