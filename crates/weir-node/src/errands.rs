@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures_util::future::{join_all, try_join_all};
 use weir_core::{
     Action, Answer, Attempt, DirId, ERRANDS_SHARD, Errand, Name, NewFolder, Outcome, Query,
-    Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Unsaved, finish_move, take_number,
+    Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Standing, Topic, Unsaved,
+    finish_move, take_number,
 };
 
 use crate::Node;
@@ -68,7 +69,7 @@ impl Node {
         dir: DirId,
         path: &Name,
     ) -> Result<(), Refusal> {
-        self.sync(weir_core::Topic::Dir(dir)).await;
+        self.sync(Topic::Dir(dir)).await;
         let number = self.number_of(dir).await;
         let tell = |dir: DirId| {
             self.tell_saver(dir.shard(), SavingOp::MakeSure { path: path.clone(), number })
@@ -111,6 +112,23 @@ impl Node {
                 self.unsaved(&Name::default()).await.into_iter().flat_map(|it| it.moves)
             {
                 finish_move(dir, name, |request| self.call(request)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Follows the removal of `top`. With no node away, a lost file in it is not going to come back, and
+    /// its removal is how it is cleared.
+    pub async fn excuse_lost(&self, top: &Name) -> Result<(), Refusal> {
+        if !self.pipeline().saves_within(top) {
+            return Ok(());
+        }
+        self.sync(Topic::Roster).await;
+        if self.roster(|it| it.members.values().all(|it| it.standing != Standing::Retired)) {
+            for (shard, unsaved) in self.shards().into_iter().zip(self.unsaved(top).await) {
+                if unsaved.lost.is_some() {
+                    self.tell_saver(shard, SavingOp::Excuse(top.clone())).await?;
+                }
             }
         }
         Ok(())

@@ -56,6 +56,9 @@ pub enum SavingOp {
     Overtake(GenId),
     /// Its own writer has taken it from this path, so it is not owed there.
     Forgive(GenId, Name),
+    /// The files at or below this path were known to be lost when they were deleted, so nobody is to
+    /// wait for them. They count as overtaken.
+    Excuse(Name),
     /// The operator gives up the deleted files at or below this path that have no holder. Answered
     /// with [`Outcome::Cleared`].
     GiveUp(Name),
@@ -209,11 +212,10 @@ impl Shard {
                     joined.iter().for_each(|name| _ = earlier.remove(name));
                 }
             }
-            SavingOp::Overtake(id) => {
-                if let Some(OwedFile { path, number, left_at: Some(left_at), .. }) = self.owed(id) {
-                    let owed_at = OwedAt { path, number, left_at, is_overtaken: true };
-                    self.edit(id, output, |generation| generation.owed_at = Some(owed_at.into()));
-                }
+            SavingOp::Overtake(id) => self.overtake(id, output),
+            SavingOp::Excuse(top) => {
+                let lost = Vec::from_iter(self.lost_debts().filter(|it| it.path.is_within(&top)));
+                lost.iter().for_each(|file| self.overtake(file.generation.id, output));
             }
             SavingOp::Forgive(id, path) => {
                 if self.owed(id).is_some_and(|it| it.left_at.is_some() && it.path == path) {
@@ -221,7 +223,12 @@ impl Shard {
                 }
             }
             SavingOp::GiveUp(top) => {
-                let lost = self.lost_debts().filter(|it| it.left_at.is_some());
+                // The index leaves out those that have been overtaken.
+                let nameless = self.dirs.get(&self.nameless()).map(|dir| dir.entries.whole());
+                let nameless = nameless.into_iter().flat_map(|entries| entries.values());
+                let overtaken = nameless.filter_map(|it| self.owed(it.file()?.current.id));
+                let lost = overtaken.filter(|it| it.is_overtaken && it.generation.is_lost());
+                let lost = lost.chain(self.lost_debts()).filter(|it| it.left_at.is_some());
                 let lost = Vec::from_iter(lost.filter(|it| it.path.is_within(&top)));
                 lost.iter().for_each(|file| self.settle(file.generation.id, output));
                 return Ok(Outcome::Cleared { count: lost.len() as u64, subdirs: None });
@@ -231,6 +238,13 @@ impl Shard {
             }
         }
         Ok(Outcome::Done)
+    }
+
+    fn overtake(&mut self, id: GenId, output: &mut Output) {
+        if let Some(OwedFile { path, number, left_at: Some(left_at), .. }) = self.owed(id) {
+            let owed_at = OwedAt { path, number, left_at, is_overtaken: true };
+            self.edit(id, output, |generation| generation.owed_at = Some(owed_at.into()));
+        }
     }
 
     fn report(

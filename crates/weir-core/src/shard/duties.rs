@@ -40,6 +40,7 @@ pub(crate) struct Duties {
     views_seen: u64,
     /// The version of the rules when the saver was last called.
     rules_told: u64,
+    owed_files: bool,
     next_look: Duration,
     prompts: Prompts,
     tidied_at: Duration,
@@ -125,8 +126,7 @@ impl Duties {
         let has_news = shard.id == ERRANDS_SHARD && self.rules_told != shard.rules.version;
         if has_news && !shard.rules.pipeline.targets().is_empty() || shard.needs_saver() {
             self.rules_told = shard.rules.version;
-            let call = Query::Saving(ERRANDS_SHARD, SavingQuery::Call);
-            client.ask_unless_asking(Asker::Saver, Request::Query(call));
+            call_saver(client);
         }
         if out.every(TICK * 10, &mut self.tidied_at) {
             for (to, (ids, up_to)) in shard.transfers.next_forwards(&mut self.forwards_cursor) {
@@ -166,6 +166,10 @@ impl Duties {
             }
         }
         let index = &shard.index;
+        // The first file need not wait for the next tick.
+        if !std::mem::replace(&mut self.owed_files, !index.unsaved.is_empty()) && self.owed_files {
+            call_saver(client);
+        }
         let excess = index.lately_freed.len().saturating_sub(WHOLE_FREED).min(MOST_CONDENSED);
         if excess > 0 && out.every(CONDENSE_EVERY, &mut self.condensed_at) {
             let oldest = index.lately_freed.iter().take(excess).map(|&(_, id)| id);
@@ -192,4 +196,9 @@ impl Duties {
         }
         work.into_iter().map(|work| Request::Shard(shard.id, ShardOp::Upkeep(work))).collect()
     }
+}
+
+fn call_saver(client: &mut Client) {
+    let call = Query::Saving(ERRANDS_SHARD, SavingQuery::Call);
+    client.ask_unless_asking(Asker::Saver, Request::Query(call));
 }

@@ -82,8 +82,7 @@ impl Shard {
         };
         let (path, number) = (to.info.path.join(name), to.info.number);
         let is_saved_here = self.save_to(&path).is_some();
-        let is_freed = matches!(current.state, State::Freed(_));
-        let left = current.owed_at.take_if(|_| is_saved_here || is_freed);
+        let left = current.owed_at.take_if(|_| is_saved_here).filter(|left| left.path != path);
         if let (Some(left), State::Freed(sum)) = (left, &current.state)
             && let Some(from_save_to) = self.save_to(&left.path).map(str::to_owned)
         {

@@ -126,6 +126,7 @@ impl Fence {
             }
             let (aside, last) = self.way_aside(&place)?;
             deliver(work, kept.as_bytes(), &aside, last)?;
+            fs::fsync(aside)?;
         }
         for draft in drafts {
             unless(Errno::NOENT, fs::unlinkat(work, &draft, AtFlags::empty()))?;
@@ -140,15 +141,13 @@ pub(super) fn deliver(from: &OwnedFd, name: &[u8], aside: &OwnedFd, to: &[u8]) -
     while kind_of(aside, &free)?.is_some() {
         free = [&to[..to.len().min(200)], format!(".{}", wall_ns()).as_bytes()].concat();
     }
-    fs::renameat(from, name, aside, &free[..])?;
-    Ok(fs::fsync(aside)?)
+    Ok(fs::renameat(from, name, aside, &free[..])?)
 }
 
-/// Opens a folder, which is made if need be so that it survives a power cut.
+/// Opens a folder, which is made if need be.
 pub(super) fn enter(parent: impl AsFd, name: &[u8]) -> io::Result<OwnedFd> {
     if kind_of(&parent, name)?.is_none() {
         unless(Errno::EXIST, fs::mkdirat(&parent, name, Mode::from_raw_mode(0o777)))?;
-        fs::fsync(&parent)?;
     }
     open_dir(parent, name)
 }

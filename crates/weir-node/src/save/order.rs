@@ -68,7 +68,14 @@ pub(super) fn order(debts: &[Debt]) -> Order {
             order.consider(debts, other, index);
         }
         if let Some(Action::Carry { from, .. }) = debt.action() {
-            order.waiting.extend(above(from).filter(|&other| debt.turn() < debts[other].turn()));
+            for other in above(from) {
+                // The copy must have come to `from`, and nothing may have taken its place.
+                if debt.turn() < debts[other].turn() {
+                    order.waiting.insert(other);
+                } else if matches!(debts[other].action(), Some(Action::Carry { .. })) {
+                    order.waiting.insert(index);
+                }
+            }
         }
     }
     order

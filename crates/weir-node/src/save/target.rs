@@ -19,6 +19,7 @@ use weir_rules::Pipeline;
 use super::fence::{
     ASIDE, Fence, WORK, deliver, enter, kind_of, list, open_dir, open_file, unless,
 };
+use super::order::ancestors;
 use crate::wall_ns;
 
 /// Ends the name of the note beside a copy of what `weir accept` has committed. Not every storage
@@ -95,6 +96,7 @@ impl Target {
         if is_aside || is_reserved(path) {
             let place = place_aside(path, wall_ns());
             let (aside, name) = self.fence.way_aside(&place)?;
+            self.note_aside(&place);
             return deliver(&self.fence.work, draft.as_bytes(), &aside, name);
         }
         let (above, name) = path.split();
@@ -260,7 +262,15 @@ impl Target {
     fn set_aside(&self, path: &Name, place: &[u8]) -> io::Result<()> {
         let Some((dir, _)) = self.find(path)? else { return Ok(()) };
         self.changed.lock().insert(path.split().0.into());
+        self.note_aside(place);
         self.fence.set_aside(dir, path.split().1, place)
+    }
+
+    /// Any folder on the way to `place` may be new.
+    fn note_aside(&self, place: &[u8]) {
+        let path = Name::from(ASIDE).join(place);
+        let above = ancestors(&path).map(|path| Name::from(Name::from(path).split().0));
+        self.changed.lock().extend(above);
     }
 
     fn holds(&self, path: &Name, sum: Sum) -> io::Result<bool> {
@@ -296,7 +306,10 @@ impl Target {
             so_far = so_far.join(name);
             match kind_of(&dir, name)? {
                 Some(FileType::Directory) => {}
-                None => self.fence.check()?,
+                None => {
+                    self.fence.check()?;
+                    self.changed.lock().insert(so_far.split().0.into());
+                }
                 Some(_) if self.rules.save_to(&so_far) == Some(&self.save_to) => {
                     self.retire(&so_far)?
                 }

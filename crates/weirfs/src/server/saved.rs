@@ -1,11 +1,13 @@
 //! `weir wait --saved`, and the mark by which `weir down` knows that results may be unsaved.
 
-use std::collections::BTreeSet;
+use std::collections::hash_map::Entry as Slot;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use weir_core::{Attempt, Kind, Name, Outcome, Query, Request, StepState};
+use weir_core::{Action, Attempt, Errand, Kind, Name, Outcome, Query, Request, StepState};
+use weir_node::Walked;
 use weir_rules::{FileRule, Pipeline};
 
 use super::Server;
@@ -37,7 +39,7 @@ impl Server {
         ensure!(self.node.pipeline().saves_within(path), NO_RULE);
         if !path.is_empty() && !self.is_deleted_for_saving(path, caller).await? {
             Box::pin(self.wait(path, false, caller)).await?;
-            self.check_saves(path).await?;
+            self.prepare(path).await?;
         }
         match self.node.await_saved(path).await {
             Ok(()) => Ok(()),
@@ -52,48 +54,68 @@ impl Server {
         }
     }
 
-    /// Refuses a file that no rule saves, and a folder that has only such files.
-    async fn check_saves(&self, path: &Name) -> Result<()> {
+    /// Refuses a file that no rule saves, and a folder that has only such files. Links and empty folders
+    /// whose tasks have not succeeded are owed from here on.
+    async fn prepare(&self, path: &Name) -> Result<()> {
         let pipeline = self.node.pipeline();
-        let is_saved = match self.node.resolve(path, true).await.map(|(_, entry)| entry.kind) {
-            Ok(Kind::Dir(dir)) => {
-                let (mut has_files, mut has_saved) = (false, false);
-                let visit = |found: weir_node::Walked| {
-                    if found.entry.file().is_some() && !has_saved {
-                        (has_files, has_saved) =
-                            (true, pipeline.save_to(&path.join(&found.path)).is_some());
-                    }
-                };
-                self.node.walk(dir, visit).await;
-                has_saved || !has_files
-            }
-            Ok(Kind::Pipe) => bail!("a pipe is not saved"),
-            Ok(Kind::File(_) | Kind::Symlink(_)) => pipeline.save_to(path).is_some(),
-            Err(missing) if self.has_link_on_the_way(path).await => {
+        let (dir, entry) = match self.node.resolve(path, true).await {
+            Ok(found) => found,
+            Err(missing) if missing.is_not_dir => {
                 bail!("{missing}: give the path that the link on the way leads to")
             }
             // It has been deleted since.
-            Err(_) => true,
+            Err(_) => return Ok(()),
         };
-        ensure!(is_saved, NO_RULE);
-        Ok(())
-    }
+        ensure!(entry.kind != Kind::Pipe, "a pipe is not saved");
+        let (mut has_files, mut has_saved) = (false, false);
+        let (mut others, mut filled) = (Vec::new(), HashSet::new());
+        let mut visit = |found: Walked| {
+            let is_saved = pipeline.save_to(&found.path).is_some();
+            filled.insert(found.dir);
+            if matches!(found.entry.kind, Kind::File(_) | Kind::Symlink(_)) {
+                (has_files, has_saved) = (true, has_saved || is_saved);
+            }
+            others.extend((is_saved && found.entry.file().is_none()).then_some(found));
+        };
+        visit(Walked { dir, path: path.clone(), entry: entry.clone() });
+        if let Kind::Dir(top) = entry.kind {
+            self.node.walk(top, |it| visit(Walked { path: path.join(&it.path), ..it })).await;
+        }
+        ensure!(has_saved || !has_files, NO_RULE);
 
-    async fn has_link_on_the_way(&self, path: &Name) -> bool {
-        self.node.resolve(path, false).await.is_err_and(|missing| missing.is_not_dir)
+        let (mut errands, mut is_unfinished) = (Vec::new(), HashMap::new());
+        for Walked { dir, path, entry } in others {
+            let (dir, maker, action) = match entry.kind {
+                Kind::Symlink(link) => (dir, link.maker, Action::MakeLink { target: link.target }),
+                Kind::Dir(dir) if !filled.contains(&dir) => {
+                    (dir, self.node.look(dir, |view| view.info().maker).await, Action::MakeFolder)
+                }
+                _ => continue,
+            };
+            let Some(Attempt { number, .. }) = maker else { continue };
+            if let Slot::Vacant(slot) = is_unfinished.entry(number) {
+                slot.insert(self.node.call(Request::Query(Query::Attempt(number))).await.is_err());
+            }
+            if is_unfinished[&number] {
+                errands.push(Errand::new(path, self.node.number_of(dir).await, action));
+            }
+        }
+        Ok(self.node.add_errands(&errands).await?)
     }
 
     /// Whether what was at `path` has been deleted, and is or will be in its `save_to` folder. A copy
-    /// that is there may be an earlier night's, so it counts only once no writer may bring another.
+    /// that is there may be an earlier night's. So it counts only if its folder in the mount has lost a
+    /// name, and once no writer may bring another.
     async fn is_deleted_for_saving(&self, path: &Name, caller: Option<Attempt>) -> Result<bool> {
         loop {
             let pipeline = self.node.pipeline();
-            if self.node.resolve(path, true).await.is_ok() {
-                return Ok(false);
-            }
+            let Err(missing) = self.node.resolve(path, true).await else { return Ok(false) };
             if self.node.unsaved(path).await.iter().any(|it| it.is_owed || it.lost.is_some()) {
                 // It may have come just now.
                 return Ok(self.node.resolve(path, true).await.is_err());
+            }
+            if self.node.look(missing.dir, |view| view.info().removed_at == 0).await {
+                return Ok(false);
             }
             let rules = rules_saving(&pipeline, path);
             let mut is_there = false;

@@ -93,11 +93,13 @@ impl Server {
         let name = Name::from(path.split().1);
         let Kind::Dir(child) = kind else {
             self.node.call(Request::Shard(dir.shard(), ShardOp::Unlink { dir, name })).await?;
+            self.node.excuse_lost(path).await?;
             return Ok(1);
         };
         ensure!(recursive, "it is a directory; add -r");
         let count = self.node.clear(child).await? + 1;
         self.node.rmdir(dir, name).await?;
+        self.node.excuse_lost(path).await?;
         tracing::info!("the operator has removed {path}: {}", text::count(count, "name"));
         Ok(count)
     }

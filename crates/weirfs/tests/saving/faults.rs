@@ -77,3 +77,20 @@ fn a_deleted_result_that_is_lost_is_counted_until_it_is_given_up() {
     cluster.wait_healthy();
     assert_eq!(saved(&cluster, ""), [""; 0]);
 }
+
+#[test]
+fn removing_a_result_that_is_known_to_be_lost_clears_it() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "mkdir out/d; echo sky | tee out/{a,b,d/c}").succeeds();
+    cluster.kill_together(&[0, 1, 2]);
+    cluster.restart();
+    cluster.wait_status("three lost files, and every node", |status| {
+        status.files.more["lost"] == 3 && status.nodes.iter().all(|node| node.state == "up")
+    });
+    cluster.task(1, "clean", "rm out/a; rm -r out/d").succeeds();
+    cluster.weir(&["rm", "out/b"]).succeeds();
+    end_outage(&cluster);
+    cluster.wait_healthy();
+    assert_eq!(saved(&cluster, "out"), [""; 0]);
+}

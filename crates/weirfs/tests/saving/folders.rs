@@ -131,3 +131,12 @@ fn a_folder_that_many_tasks_write_joins_what_is_saved() {
     cluster.task(1, "image", "echo 2 | tee out/all/{a,b}").succeeds();
     assert_eq!(saved(&cluster, "out/all"), ["a: 2", "b: 2", "c: 1"]);
 }
+
+#[test]
+fn a_folder_that_its_task_makes_where_it_has_moved_one_away_is_a_new_version() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir out/z; echo 1 | tee out/z/{a,b}").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.task(1, "image", "mv out/z out/last; mkdir out/z; echo 2 > out/z/c").succeeds();
+    assert_eq!(saved(&cluster, "out"), ["last/a: 1", "last/b: 1", "z/c: 2"]);
+}

@@ -73,7 +73,9 @@ fn contents(top: &Path) -> Vec<String> {
     while let Some(dir) = pending.pop() {
         for path in fs::read_dir(dir).into_iter().flatten().map(|entry| entry.unwrap().path()) {
             let name = path.strip_prefix(top).unwrap().display();
-            if let Ok(target) = path.read_link() {
+            if name.to_string().starts_with(".weir-saving-") {
+                // The saver may be at work on what nobody waits for.
+            } else if let Ok(target) = path.read_link() {
                 found.push(format!("{name} -> {}", target.display()));
             } else if path.is_file() {
                 found.push(format!("{name}: {}", fs::read_to_string(&path).unwrap().trim_end()));

@@ -17,8 +17,10 @@ fn a_freed_files_copy_follows_its_folders_rename() {
     cluster.task(1, "calibrate", "cat part/freed.vis").succeeds();
     cluster.weir(&["wait", "--saved", "part/freed.vis", "part/kept.vis"]).succeeds();
     cluster.wait_status("a freed file", |status| status.files.more["freed"] == 1);
+    begin_outage(&cluster);
     ingest.send_line("");
     ingest.succeeds();
+    end_outage(&cluster);
     assert_eq!(saved(&cluster, "night"), ["freed.vis: sky", "kept.vis: sky"]);
     assert_eq!(saved(&cluster, "part"), ["freed.vis: sky"]);
 }

@@ -54,3 +54,22 @@ fn a_wait_for_what_no_rule_saves_is_refused() {
         assert_says(&cluster.weir(&["wait", "--saved", path]).fails(), "no rule");
     }
 }
+
+#[test]
+fn a_copy_from_another_cluster_does_not_end_the_wait() {
+    let cluster = cluster();
+    fs::create_dir(archive(&cluster).join("out")).unwrap();
+    fs::write(archive(&cluster).join("out/sky"), "old").unwrap();
+    let finished = cluster.weir(&["wait", "--saved", "out/sky", "--timeout", "1s"]);
+    assert!(!finished.status.success(), "{finished}");
+}
+
+#[test]
+fn a_wait_has_the_links_of_a_running_task_saved() {
+    let cluster = cluster();
+    let mut task =
+        cluster.task(0, "image", "ln -s 1 out/latest; mkdir out/next; echo made; read -r");
+    task.wait_for_output("made");
+    cluster.weir(&["wait", "--saved", "out"]).succeeds();
+    assert_eq!(contents(&archive(&cluster)), ["out/latest -> 1", "out/next/"]);
+}

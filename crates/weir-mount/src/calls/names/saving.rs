@@ -41,17 +41,33 @@ pub(crate) async fn made(call: &Call, place: &Place, entry: &Entry) -> Result<()
 
 /// Follows the removal of a name.
 pub(crate) async fn unmade(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
-    if matches!(entry.kind, Kind::Dir(_)) && call.fs.node.save_to(&place.path).is_some() {
-        let removed = &mut call.process().task.identity.made.names.lock().removed_folders;
-        removed.extend((removed.len() < REMEMBERED).then(|| place.path.clone()));
+    note_removed(call, &place.path, entry);
+    if is_lost_unsaved(call, place, entry) {
+        let excused = call.logged(&place.path, call.fs.node.excuse_lost(&place.path)).await?;
+        excused.map_err(|refusal| Why::from(refusal).at(&place.path))?;
     }
     add_errands(call, &place.path, to_withdraw(call, &place.path, entry)).await
+}
+
+fn note_removed(call: &Call, path: &Name, entry: &Entry) {
+    if matches!(entry.kind, Kind::Dir(_)) && call.fs.node.save_to(path).is_some() {
+        let removed = &mut call.process().task.identity.made.names.lock().removed_folders;
+        removed.extend((removed.len() < REMEMBERED).then(|| path.clone()));
+    }
+}
+
+fn is_lost_unsaved(call: &Call, place: &Place, entry: &Entry) -> bool {
+    entry.generations().any(|it| it.is_lost() && !it.saved)
+        && call.fs.node.save_to(&place.path).is_some()
 }
 
 /// Follows a rename of what was `entry`. The shards see to what is owed at the new path, but for a link.
 pub(crate) async fn moved(call: &Call, from: &Place, to: &Place, entry: &Entry) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
     mark_replacing(call, to, entry).await?;
+    if !task.identity.made.has(entry) {
+        note_removed(call, &from.path, entry);
+    }
     let mut errands = Vec::new();
     if let Kind::Symlink(_) = entry.kind
         && (task.step.is_none() || !task.identity.made.has(entry))
@@ -153,9 +169,9 @@ fn to_withdraw(call: &Call, path: &Name, entry: &Entry) -> Vec<Errand> {
     actions.into_iter().map(|action| Errand::new(path.clone(), 0, action)).collect()
 }
 
-/// Whether `unmade` may have anything to take back.
+/// Whether `unmade` has anything to tell the shards.
 pub(crate) fn may_withdraw(call: &Call, place: &Place, entry: &Entry) -> bool {
-    !to_withdraw(call, &place.path, entry).is_empty()
+    !to_withdraw(call, &place.path, entry).is_empty() || is_lost_unsaved(call, place, entry)
 }
 
 /// A commit may be in the log a moment before its task hears of it.
