@@ -1,5 +1,7 @@
 # Saving what was committed
 
+[One saver](one-saver.md) has since taken the place of the holders' copies and of the errands that predicted them.
+
 ## The problem
 
 `rm -r` just after a task's success left 0 of 3 images in `save_to`, and nothing said so. The archive also kept temporary names, dropped links and

@@ -89,6 +89,20 @@ fn a_job_that_just_ends_saves_its_results_and_frees_its_folder() {
 }
 
 #[test]
+fn down_fails_in_a_job_whose_results_are_not_saved() {
+    let site = Site::new(3).with_slurm();
+    site.write("night.toml", "[[files]]\npath = '*'\nsave_to = 'results'\n");
+    site.write("results", "in the way");
+    let script = "weir up --pipeline night.toml --memory 64MiB
+         weir run --step any -- bash -c 'echo sky > $WEIR_MOUNT/image'
+         weir down || echo refused
+         echo ready";
+    let job = submit(&site, "--nodes 3", script);
+    assert_says(&wait_until_ready(&site, &job), &["goes when this job ends", "refused"]);
+    assert_leaves_nothing(&site, &job);
+}
+
+#[test]
 fn a_job_of_two_hosts_has_a_copy_of_each_file_on_both() {
     let site = Site::new(3).with_slurm();
     let script = "weir up --memory 64MiB
