@@ -62,10 +62,10 @@ pub enum SavingOp {
     /// The operator gives up the deleted files at or below this path that have no holder. Answered
     /// with [`Outcome::Cleared`].
     GiveUp(Name),
-    /// This folder exists, on the file system that is mounted there.
+    /// This folder exists.
     Reached {
         save_to: String,
-        mount_point: String,
+        site: Site,
     },
 }
 
@@ -90,9 +90,13 @@ pub struct Debts {
     pub horizon: Option<Rank>,
     /// Whether a directory's rename is half done, which may bring more.
     pub has_moves: bool,
-    /// From [`SavingOp::Reached`]. It is empty if the rules have changed since.
-    pub mount_point: Option<String>,
+    /// From [`SavingOp::Reached`].
+    pub site: Option<Site>,
 }
+
+/// The mount point of a `save_to` folder's file system, and the folder's inode. `None` if the rules have
+/// changed since it was found.
+pub type Site = Option<(String, u64)>;
 
 /// A debt's directory's number, and then its kind. At one path, a lower rank goes first.
 pub type Rank = (u64, u8);
@@ -129,8 +133,8 @@ pub struct Unsaved {
 pub(crate) struct Saving {
     /// See [`SavingQuery::Earlier`].
     pub(super) earlier: BTreeMap<ErrandId, BTreeSet<u64>>,
-    /// The mount point of each folder that has been reached.
-    pub(super) targets: BTreeMap<String, String>,
+    /// The folders that have been reached.
+    pub(super) targets: BTreeMap<String, Site>,
     pub(super) arrived_at: u64,
 }
 
@@ -233,8 +237,8 @@ impl Shard {
                 lost.iter().for_each(|file| self.settle(file.generation.id, output));
                 return Ok(Outcome::Cleared { count: lost.len() as u64, subdirs: None });
             }
-            SavingOp::Reached { save_to, mount_point } => {
-                self.saving.targets.insert(save_to, mount_point);
+            SavingOp::Reached { save_to, site } => {
+                self.saving.targets.insert(save_to, site);
             }
         }
         Ok(Outcome::Done)
@@ -336,7 +340,7 @@ impl Shard {
             errands: errands.into_iter().chain(dormant).map(|(&id, it)| (id, it.clone())).collect(),
             horizon: files_end.into_iter().chain(errands_end).min(),
             has_moves: !self.moves.open.is_empty(),
-            mount_point: self.saving.targets.get(save_to).cloned(),
+            site: self.saving.targets.get(save_to).cloned(),
         }
     }
 

@@ -292,6 +292,10 @@ impl Shard {
             let kept = self.keep_both(self.kept_of(from_dir, &from, &entry), replaced, output);
             entry.kind = Kind::File(kept.behind(file.current.clone()));
         }
+        if self.keeps_debts() && matches!(entry.kind, Kind::Symlink(_) | Kind::Pipe) {
+            // A file that this replaces has no successor to be saved in its place.
+            self.remove(to_dir, &to, false, output);
+        }
         let entry = self.arriving(to_dir, &to, moved(entry), output.version);
         self.enter(to_dir, &to, entry, output)
     }

@@ -167,8 +167,8 @@ impl Shard {
     /// Follows a change of rules. What they send to another folder is owed there.
     pub(super) fn follow_targets(&mut self, old: &Pipeline, output: &mut Output) {
         let new = self.rules.pipeline.clone();
-        self.saving.targets.retain(|save_to, mount_point| {
-            mount_point.clear();
+        self.saving.targets.retain(|save_to, site| {
+            *site = None;
             new.targets().contains(&save_to[..])
         });
         if !self.keeps_debts() || saves_alike(old, &new) {

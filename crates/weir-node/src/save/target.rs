@@ -6,7 +6,7 @@ use std::fs::{File, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -36,9 +36,12 @@ pub(super) struct Target {
     pub changed: Mutex<BTreeSet<Name>>,
 }
 
-/// Finds the folder, and gives the mount point of its file system. One that has been reached before,
-/// on the file system at `known`, is not made again: its disk may be missing.
-pub(super) fn reach(save_to: &Path, known: Option<&str>) -> io::Result<String> {
+/// Finds the folder, and gives its mount point and inode. One that has been reached before is not made
+/// again, nor taken for the bare mount point of its disk.
+pub(super) fn reach(
+    save_to: &Path,
+    known: Option<Option<(String, u64)>>,
+) -> io::Result<(String, u64)> {
     match known {
         None => create_dirs(save_to)?,
         Some(_) if !save_to.try_exists()? => {
@@ -47,21 +50,22 @@ pub(super) fn reach(save_to: &Path, known: Option<&str>) -> io::Result<String> {
         Some(_) => {}
     }
     let real = save_to.canonicalize()?;
-    if !real.is_dir() {
+    let found = real.metadata()?;
+    if !found.is_dir() {
         return Err(ErrorKind::NotADirectory.into());
     }
-    let device = real.metadata()?.dev();
-    let is_alike = |path: &&Path| path.metadata().is_ok_and(|it| it.dev() == device);
+    let is_alike = |path: &&Path| path.metadata().is_ok_and(|it| it.dev() == found.dev());
     let mount_point = real.ancestors().take_while(is_alike).last().unwrap_or(&real);
-    match known.map(PathBuf::from) {
-        Some(was)
-            if real.starts_with(&was) && !mount_point.starts_with(&was) && was.is_absolute() =>
+    match known.flatten() {
+        // The host that exports it may have no mount there, but it sees the same inode.
+        Some((was, inode))
+            if real.starts_with(&was) && !mount_point.starts_with(&was) && found.ino() != inode =>
         {
             Err(io::Error::other(format!(
                 "nothing is mounted at {was:?} any more; mount it, or apply rules with another save_to"
             )))
         }
-        _ => Ok(mount_point.to_string_lossy().into_owned()),
+        _ => Ok((mount_point.to_string_lossy().into_owned(), found.ino())),
     }
 }
 

@@ -157,3 +157,14 @@ fn a_rename_whose_node_dies_brings_its_links_and_empty_folders() {
     cluster.kill(2);
     assert_eq!(saved(&cluster, "out/night").len(), 600);
 }
+
+#[test]
+fn a_file_that_a_link_replaces_by_a_rename_is_saved_aside() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "echo sky > out/a").succeeds();
+    cluster.task(1, "tidy", "ln -s b other/link; mv -T other/link out/a").succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "out"), ["a -> b"]);
+    assert_eq!(set_aside(&cluster, "out/a"), [": sky"]);
+}

@@ -150,3 +150,15 @@ fn a_saved_file_that_is_named_as_a_note_stays() {
     cluster.task(0, "image", "echo half > out/a").succeeds();
     assert_eq!(saved(&cluster, "out"), [&format!("a.weir-cut-short: {note}"), "a: half"]);
 }
+
+#[test]
+fn two_names_for_one_folder_do_not_get_in_each_others_way() {
+    let cluster = with_logs_in(Path::new("archive"));
+    cluster.task(0, "image", "echo a > out/1.log").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "for n in {1..100}; do echo a | tee out/$n{,.log}; done").succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "out").len(), 200);
+    assert!(!cluster.logs().contains("another node has taken over"));
+}

@@ -106,7 +106,11 @@ impl Round<'_> {
         let node = &self.saver.node;
         let located = node.0.shell.locate(id).await?;
         let (file, is_saved_there) = (located.generation, node.save_to(&located.path).is_some());
+        let is_owed_elsewhere =
+            file.owed_at.as_ref().is_some_and(|it| node.save_to(&it.path).is_some());
         match file.state {
+            State::Committed(_) if is_owed_elsewhere && !file.is_lost() => Some(Step::Wait),
+            _ if is_owed_elsewhere => Some(Step::Drop),
             _ if is_saved_there && file.saved && located.is_current => None,
             State::Committed(_) if !file.is_lost() => {
                 (is_saved_there && !file.saved).then_some(Step::Wait)

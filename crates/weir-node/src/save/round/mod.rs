@@ -56,6 +56,8 @@ struct Settled {
     done: Vec<ErrandId>,
 }
 
+/// As in [`Debts::site`].
+type Site = Option<(String, u64)>;
 type Change<T> = Box<dyn FnOnce(&Target) -> io::Result<T> + Send>;
 
 impl Saver {
@@ -67,14 +69,14 @@ impl Saver {
     pub async fn round(&mut self) -> Report {
         let Ok(answers) = self.ask().await else { return Report::default() };
         let savers = answers.iter().find(|(shard, _)| *shard == ERRANDS_SHARD);
-        let known = savers.and_then(|(_, debts)| debts.mount_point.clone());
+        let known = savers.and_then(|(_, debts)| debts.site.clone());
         let debts = merge(answers, &HashSet::new());
         let is_idle =
             |debt: &&Debt| debt.is_lost() || debt.errand().is_some_and(|it| it.1.is_dormant());
         let Some(first) = debts.iter().find(|debt| !is_idle(debt)) else {
             // So that a disk which goes before the first copy is missed.
             if !std::mem::replace(&mut self.has_looked, true) && known.is_none() {
-                drop(self.reach(Some(String::new()), None).await);
+                drop(self.reach(Some(None)).await);
             }
             return Report::default();
         };
@@ -87,10 +89,11 @@ impl Saver {
         }
     }
 
-    async fn work(&mut self, known: Option<String>, before: &[Debt]) -> io::Result<Report> {
-        self.reach(known.clone(), known).await?;
+    async fn work(&mut self, known: Option<Site>, before: &[Debt]) -> io::Result<Report> {
+        self.reach(known).await?;
         let (save_to, rules) = (self.save_to.clone(), self.node.pipeline());
-        let cluster = digest(self.node.cluster().fingerprint(), []);
+        // Two rules may have different names for one folder, and must not fence each other out.
+        let cluster = digest(self.node.cluster().fingerprint(), [save_to.as_bytes()]);
         let raise = move || {
             let fence = Fence::raise(File::open(&save_to)?.into(), cluster)?;
             Ok(Arc::new(Target { fence, save_to, rules, changed: Default::default() }))
@@ -112,18 +115,19 @@ impl Saver {
         Ok(Report { has_advanced, problem })
     }
 
-    /// Finds the folder as `expected`, and has its mount point logged unless that is `known`.
-    async fn reach(&self, expected: Option<String>, known: Option<String>) -> io::Result<()> {
+    /// Finds the folder, and has its site logged unless that is `known`. With `None` it may be made.
+    async fn reach(&self, known: Option<Site>) -> io::Result<()> {
+        let is_logged = matches!(known, Some(Some(_)));
         let (node, save_to) = (self.node.clone(), self.save_to.clone());
         let find = move || match node.cluster().mount_of(Path::new(&save_to)) {
             // It would count as safe, and be in memory only.
             Some(_) => Err(io::Error::other("that is inside a mount of this cluster")),
-            None => reach(Path::new(&save_to), expected.as_deref()),
+            None => reach(Path::new(&save_to), known),
         };
-        let mount_point = self.node.on_target(&self.save_to, find).await?;
-        if known.is_none_or(|known| known.is_empty()) {
+        let site = Some(self.node.on_target(&self.save_to, find).await?);
+        if !is_logged {
             let save_to = self.save_to.clone();
-            self.tell(ERRANDS_SHARD, SavingOp::Reached { save_to, mount_point }).await?;
+            self.tell(ERRANDS_SHARD, SavingOp::Reached { save_to, site }).await?;
         }
         Ok(())
     }

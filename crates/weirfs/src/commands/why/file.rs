@@ -87,11 +87,11 @@ impl Case<'_> {
         if generation.holders.len() < 2 {
             self.say("a second copy has yet to be made");
         }
-        let Some(rule) = rule else { return };
-        if let Some(folder) = &rule.save_to {
+        if let Some(folder) = self.overview.rules.pipeline.save_to(&self.path).map(text::safe) {
             let state = if generation.saved { "is saved" } else { "has yet to be saved" };
-            self.say(format!("it {state} to {}", text::safe(folder)));
+            self.say(format!("it {state} to {folder}"));
         }
+        let Some(rule) = rule else { return };
         match &rule.keep {
             Keep::UntilDeleted => {}
             Keep::UntilRead => {
