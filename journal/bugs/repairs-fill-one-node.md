@@ -6,7 +6,8 @@
 
 **Fix.** A node that is three quarters of the way to its first share passes a repair on, and the shard asks others. Once three have refused, or all, it insists on every job for 3 s.
 A first attempt had the node infer that from being asked twice. The next restart asked it again for the same file, and it filled as before.
+Second copies of a later step filled a reader's node in the same way, so they too go elsewhere from that point.
 
-**Test.** `repair_spares_a_node_that_is_filling_up`.
+**Test.** `repair_spares_a_node_that_is_filling_up`, and the one after it.
 
-**Cost.** Where all nodes are that full, some repairs start up to 2 s later. A job has a new field, `insists`.
+**Cost.** Where all nodes are that full, some repairs start up to 2 s later. A job has a new field, `insists`. A reader on a node that full fetches bytes that would have been pushed to it.

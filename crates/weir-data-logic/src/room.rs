@@ -91,7 +91,16 @@ impl Room {
 
     /// Whether a repair of `bytes` would leave this node's own writers little room.
     pub fn is_crowded_by(&self, bytes: u64) -> bool {
-        self.kept_bytes.saturating_add(bytes) > self.writers_share(0) / 4 * 3
+        self.kept_bytes.saturating_add(bytes) > self.crowded_bytes()
+    }
+
+    /// From here on, others' copies are better kept elsewhere.
+    pub fn crowded(&self) -> Used {
+        self.fraction(self.crowded_bytes())
+    }
+
+    fn crowded_bytes(&self) -> u64 {
+        self.writers_share(0) / 4 * 3
     }
 
     /// How much of memory can be had for caches, by spilling if need be.

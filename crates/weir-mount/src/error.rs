@@ -85,6 +85,10 @@ pub(crate) enum Why {
          give it more, or have them commit sooner with `commit = \"close\"`"
     )]
     TooManyGrowing(u64),
+    #[error(
+        "{0} calls are waiting on this node, which is all that its memory can keep track of; give it more"
+    )]
+    TooManyWaiting(u64),
     #[error("weir has no way to change a file in place while it has a second name")]
     Linked,
     #[error("another node is writing it")]
@@ -179,6 +183,7 @@ impl Why {
             | Self::Unmet(_)
             | Self::MemberFailed
             | Self::Remnant
+            | Self::TooManyWaiting(_)
             | Self::LockLost(_)
             | Self::Outdated
             | Self::Unidentified
@@ -202,6 +207,7 @@ impl Why {
             Self::Busy | Self::OfOtherStep => libc::EBUSY,
             Self::Linked | Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,
+            Self::TooManyWaiting(_) => libc::ENOMEM,
             Self::SizeUnknown => libc::ESPIPE,
             Self::Crowded
             | Self::NoRoom

@@ -21,6 +21,8 @@ struct Drawbacks {
     is_suspect: bool,
     is_nearly_full: bool,
     is_slow: bool,
+    /// A later step's copies would fit, but would soon stall the first step's writers there.
+    is_crowded: bool,
 }
 
 type Candidate = (Incarnation, Peer);
@@ -32,6 +34,7 @@ fn fittest<H: Host>(
     is_avoided: impl Fn(Incarnation) -> bool,
 ) -> (Vec<Candidate>, Drawbacks) {
     let (members, nearly_full) = (cx.host.second_holders(), cx.host.room().nearly_full(rank));
+    let crowded = cx.host.room().crowded();
     let others = members.iter().filter(|&&it| !is_avoided(it));
     let peers = cx.node.peers.lock();
     let mut all: Vec<_> = others.map(|&member| (member, peers.get(member.node()))).collect();
@@ -41,6 +44,7 @@ fn fittest<H: Host>(
         is_suspect: cx.host.is_suspect(member.node()),
         is_nearly_full: peer.used(cx.now) >= nearly_full,
         is_slow: peer.is_slow(cx.now),
+        is_crowded: peer.used(cx.now) >= crowded,
     };
     let judged: Vec<_> = all.iter().map(|candidate| (drawbacks(candidate), *candidate)).collect();
     let least = judged.iter().map(|it| it.0).min().unwrap_or_default();
@@ -81,7 +85,9 @@ pub fn choose<H: Host>(
     let is_reader = |(_, peer): &Candidate| peer.is_reader(now);
     let is_useless = |cause| match cause {
         Cause::Stuck => drawbacks.is_suspect,
-        Cause::Slow | Cause::Trial => drawbacks != Drawbacks::default(),
+        Cause::Slow | Cause::Trial => {
+            Drawbacks { is_crowded: false, ..drawbacks } != Drawbacks::default()
+        }
     };
     if race.is_some_and(is_useless) {
         return None;

@@ -24,6 +24,9 @@ use crate::waits::waiters::{Awaited, Patience, Waiter};
 /// A ring that takes longer than this to empty is waiting for room.
 const DRAIN_LAG: std::time::Duration = std::time::Duration::from_millis(100);
 
+/// What the server keeps for a call that waits for a writer.
+const WAIT_BYTES: u64 = 19 << 10;
+
 /// One request from a program.
 pub(crate) struct Call {
     pub fs: Arc<Fs>,
@@ -103,6 +106,7 @@ impl Call {
         if let Some(value) = poll_immediate(&mut future).await {
             return Ok(value);
         }
+        let _counted = self.count_wait(patience, awaited).map_err(|why| why.at(path))?;
         let (interrupt, interrupted) = tokio::sync::oneshot::channel();
         let waiter = Waiter {
             path: path.clone(),
@@ -118,6 +122,23 @@ impl Call {
             biased;
             value = future => Ok(value),
             why = interrupted => Err(why.unwrap_or(Why::Interrupted).at(path)),
+        }
+    }
+
+    /// Any number of threads may wait for writers, so those that memory has no room for are refused.
+    fn count_wait(
+        &self,
+        patience: Patience,
+        awaited: Awaited,
+    ) -> std::result::Result<Option<Arc<()>>, Why> {
+        use Awaited::{Commit, Directory, Missing, Size};
+        if patience != Patience::None || !matches!(awaited, Missing | Commit | Size | Directory) {
+            return Ok(None);
+        }
+        let count = Arc::strong_count(&self.fs.waiters.for_writers) as u64;
+        match self.fs.growing_files.has_room_beside(count * WAIT_BYTES) {
+            true => Ok(Some(self.fs.waiters.for_writers.clone())),
+            false => Err(Why::TooManyWaiting(count)),
         }
     }
 

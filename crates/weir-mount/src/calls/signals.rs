@@ -25,7 +25,7 @@ pub(crate) fn signalled(fs: &Arc<Fs>, request: u64) {
     }
     let (runtime, fs) = (&fs.runtime, fs.clone());
     runtime.spawn(async move {
-        let Waiters { waiting, signalled } = &*fs.waiters;
+        let Waiters { waiting, signalled, .. } = &*fs.waiters;
         let look = || waiting.get(&request).map(|it| (it.tid, it.patience, it.since));
         while let Some((tid, patience, since)) = look() {
             let diverted = signalled.get(&request).map_or(0, |it| *it);
@@ -61,7 +61,7 @@ fn pending_with(fs: &Fs, tid: u32, diverted: u64) -> Pending {
 /// Process `pid` has been sent `signal`. The kernel gives that to its first thread, unless an earlier
 /// one is pending there. Another thread then takes it, and the first would wait on.
 pub(crate) fn sent(fs: &Fs, pid: u32, signal: i32) {
-    let Waiters { waiting, signalled } = &*fs.waiters;
+    let Waiters { waiting, signalled, .. } = &*fs.waiters;
     let requests = Vec::from_iter(waiting.iter().filter(|it| it.tid == pid).map(|it| *it.key()));
     for request in requests.into_iter().filter(|_| (1..=64).contains(&signal)) {
         signalled.entry(request).and_modify(|diverted| *diverted |= 1 << (signal - 1));

@@ -64,12 +64,23 @@ impl GrowingFiles {
 
     /// How many there are, if this node's memory can keep track of no more.
     pub fn crowd(&self) -> Option<u64> {
+        (!self.fits(self.heap_bytes(), 0)).then(|| self.by_id.len() as u64)
+    }
+
+    /// Whether the heap has room for `bytes` more than these files and the catalog take.
+    pub fn has_room_beside(&self, bytes: u64) -> bool {
+        self.fits(bytes, self.heap_bytes())
+    }
+
+    /// The others have limits of their own, so a little always fits.
+    fn fits(&self, bytes: u64, other_bytes: u64) -> bool {
+        let catalog_bytes = || (self.node.footprint().bytes() as u64).saturating_sub(CATALOG_BYTES);
+        bytes < CATALOG_BYTES || bytes + other_bytes + catalog_bytes() < self.room_bytes()
+    }
+
+    fn heap_bytes(&self) -> u64 {
         let (all, resting) = (self.by_id.len() as u64, self.resting.load(Relaxed));
-        let bytes = all.saturating_sub(resting) * AWAKE_BYTES + resting * RESTING_BYTES;
-        // The catalog has a limit of its own, so it never leaves less than this.
-        (bytes >= CATALOG_BYTES).then_some(())?;
-        let catalog_bytes = (self.node.footprint().bytes() as u64).saturating_sub(CATALOG_BYTES);
-        (bytes + catalog_bytes >= self.room_bytes()).then_some(all)
+        all.saturating_sub(resting) * AWAKE_BYTES + resting * RESTING_BYTES
     }
 
     /// Beyond this many, those that can are laid to rest.

@@ -70,6 +70,8 @@ pub(crate) struct Waiter {
 #[derive(Default)]
 pub(crate) struct Waiters {
     pub waiting: DashMap<u64, Waiter>,
+    /// Each of them that waits for a name, a commit or a rule has a clone.
+    pub for_writers: Arc<()>,
     /// Those whose callers have had a signal, each with the later ones that went to other threads.
     pub signalled: DashMap<u64, u64>,
 }

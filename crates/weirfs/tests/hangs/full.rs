@@ -156,3 +156,22 @@ fn repair_spares_a_node_that_is_filling_up() {
     cluster.wait_status("repair", |status| status.files.under_replicated == 0);
     assert!(kept_bytes() < before + (1 << 20), "from {before} to {}", kept_bytes());
 }
+
+#[test]
+fn a_later_steps_copies_leave_a_readers_node_room_for_its_own_writers() {
+    let rules = r#"files = [
+        { path = "raw*", writer = "ingest", readers = ["calibrate"] },
+        { path = "cal*", writer = "calibrate", readers = ["image"], commit = "close", stream = true },
+        { path = "image*", writer = "image" },
+    ]"#;
+    let cluster = small(rules, "0").nodes(6).start();
+    for n in 0..40 {
+        let mut reader = cluster.task(0, "image", &format!("exec < cal{n}; echo open; cksum"));
+        let write = format!("exec 3> cal{n}; read; head -c 512K /dev/zero >&3");
+        let mut writer = cluster.task(2 + n % 3, "calibrate", &write);
+        reader.wait_for_output("open");
+        writer.send_line("");
+        [writer, reader].into_iter().for_each(|task| drop(task.succeeds()));
+    }
+    cluster.task(0, "ingest", "head -c 1M /dev/zero > raw").succeeds();
+}

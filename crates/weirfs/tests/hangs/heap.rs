@@ -25,6 +25,20 @@ for n in range(3000): threading.Thread(target=open, args=[f'in{n}']).start()";
 }
 
 #[test]
+fn more_than_fit_are_refused() {
+    let rules = r#"files = [{ path = "in*", writer = "write", readers = ["read"] }]"#;
+    let cluster = small(rules, "1GiB").start();
+    let wait = "
+threading.stack_size(1 << 18)
+def wait(name):
+    try: open(name)
+    except OSError as error: print(error.strerror, flush=True)
+for n in range(4500): threading.Thread(target=wait, args=[f'in{n}']).start()";
+    python(&cluster, 0, "read", wait).wait_for_output("Cannot allocate memory");
+    assert_within_cap(&cluster, 32);
+}
+
+#[test]
 fn open_files_are_refused_before_they_outgrow_the_cap() {
     let rules = r#"files = [{ path = "*", writer = "w", readers = ["r"], commit = "close", stream = true }]"#;
     let cluster = small(rules, "1GiB").memory("128MiB").start();

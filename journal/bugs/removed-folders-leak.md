@@ -1,0 +1,9 @@
+# Each folder that a task made and removed leaked 850 bytes
+
+**How it showed.** With any `save_to` rule, an empty server of 32 MiB grew past 128.
+
+**Cause.** The table of names that the kernel may remember kept an entry whose record a task still held, and never looked again.
+
+**Fix.** That table is gone, with the short cut that it served. The reproducer shows 8 bytes a folder.
+
+**Test.** None of its own: the leak takes 100,000 folders to show above the noise.
