@@ -1,0 +1,11 @@
+# A Python exception committed half a file
+
+**How it showed.** Under `"close"`, with no rule, and outside `weir run`, readers got half a file while its writer exited 1.
+
+**Cause.** `with` closes the file before the process exits.
+
+**Fix.** At a `close` that could commit, the server looks on Python's stack for the arguments of `__exit__`, and at whether the interpreter is shutting down. If so the commit waits for the process, and the file fails with it. A file with no rule that another task waits for is held until any program that closed it has gone on or ended. Holding every close was turned down: `cp a missing dir/` exits 1 just after a good one.
+
+**Test.** `answers unwinding`.
+
+**Cost.** A look at the stack in each such `close` by Python. An exception that is caught delays the commit by up to 10 s. Other programs' unwinding still commits under `"close"`, as that rule says.
