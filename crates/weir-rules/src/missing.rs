@@ -85,6 +85,13 @@ impl Pipeline {
         whole.into_iter().chain(open).find(|rule| rule.is_awaited_by(step))
     }
 
+    /// Whether `dir` is in a tree none of whose files `step` could read before their task has exited.
+    pub fn is_read_at_exit(&self, step: &str, dir: &[u8]) -> bool {
+        self.tree_rule(dir).or(self.file_rule(dir)).is_some_and(|rule| {
+            rule.is_awaited_by(step) && rule.commit == FileCommit::Exit && !rule.streams_to(step)
+        })
+    }
+
     /// The steps whose end a listing of `dir` by `step` waits for, each with its `wait_limit`. Their
     /// `tasks` say that more can come, under names that only a listing can tell.
     pub fn awaited_steps(&self, step: &str, dir: &[u8]) -> Vec<(&str, Option<Duration>)> {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_core::{LockSpan, Name, NodeId, StepReport};
+use weir_core::{Attempt, LockSpan, Name, NodeId, StepReport};
 use weir_rules::{DirCommit, Pipeline};
 
 /// A task that has waited for a while for another's bytes, names or lock.
@@ -25,6 +25,9 @@ pub struct Blocked {
     pub outputs: Vec<Output>,
     #[serde(default)]
     pub locks: Vec<LockSpan>,
+    /// `None` outside `weir run`.
+    #[serde(default)]
+    pub attempt: Option<Attempt>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +40,9 @@ pub struct Need {
     /// What `after` rules put ahead of it, and what each of those still lacks.
     #[serde(default)]
     pub prerequisites: Vec<(Name, Lack)>,
+    /// For a listing, the task that made the folder, if it waits for that one's end.
+    #[serde(default)]
+    pub maker: Option<Attempt>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +164,12 @@ impl<'a> Graph<'a> {
             };
             return self.lockers.get(&wanted.inode)?.iter().find(keeps).map(|&(task, _)| task);
         }
+        let is_maker = |task: &Blocked| task.attempt == need.maker;
+        if let Some(maker) = need.maker.and_then(|_| self.blocked.iter().position(is_maker))
+            && holds[maker] != Hold::Free
+        {
+            return Some(maker);
+        }
         let prerequisites = need.prerequisites.iter().map(|(path, lacks)| (path, *lacks));
         let mut all = [(&need.path, need.lacks)].into_iter().chain(prerequisites);
         all.find_map(|(path, lacks)| self.blocker_of(waiter, path, lacks, holds))
@@ -226,6 +238,7 @@ mod tests {
             path: path(other),
             lacks: Lack::Bytes,
             prerequisites: Vec::new(),
+            maker: None,
         };
         Blocked {
             id: (NodeId(0), number),
@@ -235,6 +248,7 @@ mod tests {
             waits: awaited.iter().map(need).collect(),
             outputs: vec![Output { path: path(number), needs_exit: true, is_sole: true }],
             locks: Vec::new(),
+            attempt: None,
         }
     }
 

@@ -22,9 +22,4 @@ impl Policy {
             interrupts: listed.fold(ASK_TO_END, |all, &one| all | signals::set(&[one as i32])),
         }
     }
-
-    /// Whether a task fails for an error that it may not notice.
-    pub fn fails_on(self, _errno: i32, may_go_unseen: bool) -> bool {
-        !self.handles_errors && may_go_unseen
-    }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use weir_core::{Kind, Name};
+use weir_core::{Attempt, Kind, Name, digest};
 use weir_node::Node;
 use weir_node::awaiting::{Walk, are_committed, walk};
 use weir_process::idleness;
@@ -51,6 +51,9 @@ impl Mount {
         for (_, need) in all.iter_mut().flat_map(|held| &mut held.waits) {
             if need.request >= FIRST_COMMAND {
                 need.lacks = lack_at(&fs.node, &need.path).await;
+            }
+            if need.lacks == Lack::Firing && need.request < FIRST_COMMAND {
+                need.maker = maker_of(&fs.node, &need.path).await;
             }
             if matches!(need.lacks, Lack::Commit | Lack::Firing) {
                 need.prerequisites = prerequisites(&fs.node, &need.path).await;
@@ -117,6 +120,17 @@ async fn prerequisites(node: &Node, path: &Name) -> Vec<(Name, Lack)> {
     unmet
 }
 
+/// The task that made a folder with no rule, if its step writes there.
+async fn maker_of(node: &Node, path: &Name) -> Option<Attempt> {
+    let pipeline = node.pipeline();
+    let Walk::Found(_, entry) = walk(node, path, false).await.ok()? else { return None };
+    let Kind::Dir(dir) = entry.kind else { return None };
+    let maker = node.look(dir, |view| view.info().maker).await?;
+    let is_its_step = |step: &str| digest(0, [step.as_bytes()]) == maker.step;
+    let writes = pipeline.writers_below(path).iter().any(|(step, _)| step.is_none_or(is_its_step));
+    (writes && pipeline.dir_rule(path).is_none()).then_some(maker)
+}
+
 /// By their numbers.
 fn held(fs: &Fs) -> Vec<Held> {
     let need = |request: u64, waiter: &Waiter| {
@@ -144,7 +158,7 @@ fn held(fs: &Fs) -> Vec<Held> {
         let held = tasks.entry(process.task.key).or_insert_with(new);
         held.waits.push((
             tid,
-            Need { request, pid: process.pid, path, lacks, prerequisites: Vec::new() },
+            Need { request, pid: process.pid, path, lacks, prerequisites: Vec::new(), maker: None },
         ));
         held.shortest = held.shortest.min(waited);
     }
@@ -212,6 +226,7 @@ impl Held {
             is_suspect,
             waits,
             locks: state.locks.spans(OUTPUTS_TOLD),
+            attempt: state.identity.attempt,
             outputs: self.outputs.into_iter().filter_map(output).collect(),
         }
     }

@@ -1,7 +1,6 @@
 //! Waiting for a path to exist, to commit or to fire, and knowing when it never will.
 
 mod folder;
-mod forgotten;
 mod links;
 mod new_rules;
 mod parts;

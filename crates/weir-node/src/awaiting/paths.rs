@@ -7,17 +7,17 @@ use futures_util::future::{BoxFuture, join_all, select_all, try_join_all};
 use weir_core::{
     Attempt, DirId, DirInfo, DirView, Entry, GenId, Kind, Name, State, StepState, Topic,
 };
-use weir_rules::{DirCommit, DirRule};
+use weir_rules::{DirCommit, DirRule, Keep};
 use weir_tasks::expand;
 
 use crate::Node;
 use crate::awaiting::folder::{await_folder, is_whole};
 use crate::awaiting::links::{MOST_LINKS, follow};
 use crate::awaiting::new_rules::{changed, sources_changed};
+use crate::awaiting::parts;
 use crate::awaiting::source::Source;
 use crate::awaiting::unmet::{Result, Unmet, Why};
 use crate::awaiting::walk::{Place, Walk, walk};
-use crate::awaiting::{forgotten, parts};
 
 /// Waits until the file at `path` is committed, or the directory there has fired. Links are followed,
 /// and it returns where they led, unless that is out of the mount.
@@ -171,19 +171,25 @@ async fn await_entry_from(node: &Node, path: &Name, sources: &[Source]) -> Resul
         why = given_up => why,
         main = main_file_committed(node, path) => Why::NoSuchPart(main),
         () = fired_above_hidden(node, path) => Why::LeftOut,
-        () = forgotten::would_be_freed(node, path) => Why::Forgotten,
     };
     // The step's end may have reached this node ahead of its last files.
     match walk(node, path, true).await? {
         Walk::Found(place, entry) => Ok((place, entry)),
         Walk::Missing(place)
             if matches!(why, Why::NeverWritten(_) | Why::LeftOut)
-                && forgotten::may_be(node, &place).await =>
+                && may_be_forgotten(node, &place).await =>
         {
             Err(Why::Forgotten.at(path))
         }
         Walk::Missing(_) => Err(why.at(path)),
     }
+}
+
+/// A nearly full catalog forgets freed names.
+async fn may_be_forgotten(node: &Node, missing: &Place) -> bool {
+    let pipeline = node.pipeline();
+    pipeline.file_rule(&missing.path).is_some_and(|rule| rule.keep != Keep::UntilDeleted)
+        && node.look(missing.dir, |view| view.info().forgotten.is_some()).await
 }
 
 /// Waits for the firing of the directory that holds `path`, at any depth, if it has a name such as

@@ -33,6 +33,11 @@ pub enum Why {
     #[error("it may have been freed by its `keep` rule, since its folder has forgotten such names")]
     Forgotten,
     #[error(
+        "more inputs can come in it, and this program's listing cannot wait for them; \
+         give the folder a directory rule, or add the step to `poll`"
+    )]
+    Unfilled,
+    #[error(
         "it may or may not come, and nothing has changed in its folder for 10 minutes; \
          if it is optional, narrow the rule's `path` or add the step to `poll`; \
          if not, give the writer step `tasks` or the rule a `wait_limit`"

@@ -12,7 +12,7 @@ files = [
     { path = "open/*.vis", writer = "w", readers = ["r"], commit = "close" },
     { path = "ms/**", writer = "w", readers = ["r"] },
     { path = "ping/*", writer = "one", readers = ["r"], commit = "close" },
-    { path = "pong", writer = "r", readers = ["one"] },
+    { path = "pong", writer = "r", readers = ["one", "w"] },
 ]
 directories = [
     { path = "out", writer = "w", readers = ["r"], commit = { files = 2 } },
@@ -56,6 +56,18 @@ fn python_imports_in_a_folder_of_inputs_at_once_and_waits_to_list_it() {
 }
 
 #[test]
+fn a_folder_that_is_opened_for_another_use_does_not_wait_and_is_not_listed_too_soon() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "two", "mkdir -p raw/1; echo a | gzip > raw/1/a.vis").succeeds();
+    let line = "gzip -dc raw/1/a.vis; sync raw/1; mkdir -p raw/own/deep; cd raw; find 1/a.vis";
+    assert_eq!(cluster.task(1, "r", line).succeeds(), "a\n1/a.vis\n");
+    let list = python(r#"print(*os.listdir(os.open("raw/1", os.O_RDONLY)))"#);
+    cluster.task(1, "r", &list).fails_with("more inputs can come");
+    cluster.task(0, "two", "echo > raw/b").succeeds();
+    assert_eq!(cluster.task(1, "r", &list).succeeds(), "a.vis\n");
+}
+
+#[test]
 fn a_glob_fails_with_its_writer_step() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.task(0, "two", "mkdir -p raw/1; echo a > raw/1/a.vis").succeeds();
@@ -91,6 +103,15 @@ fn a_listing_that_its_writer_waits_for_is_a_circle() {
     cluster.shell(0, "mkdir ping").succeeds();
     let writer = cluster.task(0, "one", "echo > ping/a; read -r < pong");
     let reader = cluster.task(1, "r", "exec > pong; echo ping/*");
+    wait_until("one to be told", || cluster.logs().contains("Resource deadlock avoided"));
+    drop([writer, reader].map(Running::fails));
+}
+
+#[test]
+fn a_listing_that_its_folders_maker_waits_for_is_a_circle() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let writer = started(&cluster, 0, "w", "mkdir open; echo; read -r < pong");
+    let reader = cluster.task(1, "r", "exec > pong; echo open/*");
     wait_until("one to be told", || cluster.logs().contains("Resource deadlock avoided"));
     drop([writer, reader].map(Running::fails));
 }

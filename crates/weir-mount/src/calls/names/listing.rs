@@ -5,13 +5,12 @@ use std::sync::Arc;
 use futures_util::TryFutureExt;
 use parking_lot::Mutex;
 use weir_core::{DirId, DirView, Name};
-use weir_node::awaiting::Why::StepFailed;
 use weir_node::awaiting::{await_fired, walk};
 use weir_rules::DirRule;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{inputs, places, programs, retry};
-use crate::calls::names::remove;
+use crate::calls::caller::{places, retry};
+use crate::calls::names::{remove, unruled};
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::handles::listing::{Listing, Names, Snapshot};
@@ -58,7 +57,7 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
         gatherer.lists(dir.id, dir.inode(), has_fired);
     }
     let names = match (rule, dir.named.as_ref().filter(|_| dir.private)) {
-        (None, _) => match unruled(call, dir.id, &path).await {
+        (None, _) => match unruled::open(call, dir.id, &path).await {
             Err(Error { why: Why::Gone, .. }) => {
                 await_successor(call, &path).await?;
                 return Err(again());
@@ -111,45 +110,6 @@ async fn await_successor(call: &Call, path: &Name) -> Result<()> {
     Ok(())
 }
 
-/// A folder that another step fills with the caller's inputs is listed once they have all come.
-async fn unruled(call: &Call, dir: DirId, path: &Name) -> Result<Names> {
-    let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
-    let (steps, rule) = match call.process().task.step.as_deref() {
-        Some(step) => (pipeline.awaited_steps(step, path), pipeline.awaited_folder(step, path)),
-        None => Default::default(),
-    };
-    if steps.is_empty() && rule.is_none()
-        || programs::is_remover(call).await
-        || programs::looks_for_modules(call).await
-    {
-        return Ok(Names::Current(Mutex::default()));
-    }
-    let filled = async {
-        for (step, limit) in steps {
-            inputs::await_step(call, dir, path, step, limit).await?;
-        }
-        match rule {
-            Some(rule) => inputs::await_folder(call, dir, path, rule).await,
-            None => Ok(()),
-        }
-    };
-    let has_fired = |view: &DirView| view.info().fired.then_some(());
-    let complete = async {
-        tokio::select! {
-            biased;
-            // By a rule that does not list the caller.
-            () = node.wait_for(dir, Some(b""), |view, _| has_fired(view)) => Ok(()),
-            filled = filled => filled,
-        }
-    };
-    match while_in_place(node, dir, path, complete).await {
-        end @ Err(Error { why: Why::MemberFailed | Why::Unmet(StepFailed(_)), .. }) => {
-            Ok(Names::Awaited(call.look(dir, path, Snapshot::of).await?.into(), end))
-        }
-        ended => ended.map(|()| Names::Current(Mutex::default())),
-    }
-}
-
 /// The directory's stream, unless that would show what a new one would not.
 async fn stream(
     call: &Call,
@@ -199,8 +159,11 @@ pub(crate) async fn readdir(
     // Any reply has room for these.
     dots.iter().skip(offset as usize).for_each(|dot| _ = is_full(dot));
     match names {
-        Names::Current(kept) => {
+        Names::Current(kept) | Names::Unawaited(kept) => {
             let known = kept.lock().take().filter(|_| offset > 0);
+            if known.is_none() && matches!(names, Names::Unawaited(_)) {
+                Box::pin(unruled::check_filled(call, *dir, path)).await?;
+            }
             let mut snapshot = match known {
                 Some(snapshot) => snapshot,
                 None => Snapshot {

@@ -7,3 +7,4 @@ pub mod new_rule;
 pub mod remove;
 pub mod rename;
 pub mod saving;
+pub mod unruled;
