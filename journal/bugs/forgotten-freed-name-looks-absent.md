@@ -4,8 +4,9 @@
 
 **Cause.** The folder had forgotten the name.
 
-**Fix.** In a folder that has forgotten names, a wait for one under a `keep` rule ends in `ENODATA` and never in `ENOENT`. Under `until`, it does so at once if that file is committed, since the name would be freed as it came.
+**Fix.** In a folder that has forgotten names, a wait for one under a `keep` rule ends in `ENODATA` and never in `ENOENT`.
 
 **Test.** `a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one`.
 
-**Cost.** Under `"until-read"` the error comes only when the writer step ends: to tell sooner would take the memory that forgetting is to free.
+**Open.** The error does not come at once, but when the writer step ends or the folder fires. An error for every missing name there would fail each reader of an input that is still to come,
+and to tell the two apart takes the memory that forgetting is to free. Erring at once when the `until` file is committed was tried, and is wrong: that file may be last night's.

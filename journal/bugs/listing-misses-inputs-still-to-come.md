@@ -10,7 +10,8 @@ Reproducers: `listing-misses-inputs-still-to-come`, `mv-of-unfinished-folder-los
 
 **Test.** `answers listings`.
 
-**Cost.** A program that lists such a folder for no reason, as GDAL does, waits too.
+**Cost.** A program that lists such a folder for no reason, as GDAL does, waits too. Waiting in every OPENDIR hung `gzip` and `find`, which open a folder only to look up names in it. So only `opendir`'s flags wait, and
+any other listing that comes too soon gets `EIO`.
 
 **Open.** Two cases remain, each with a test that is expected to fail.
 

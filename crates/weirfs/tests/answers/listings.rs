@@ -62,7 +62,7 @@ fn a_folder_that_is_opened_for_another_use_does_not_wait_and_is_not_listed_too_s
     let line = "gzip -dc raw/1/a.vis; sync raw/1; mkdir -p raw/own/deep; cd raw; find 1/a.vis";
     assert_eq!(cluster.task(1, "r", line).succeeds(), "a\n1/a.vis\n");
     let list = python(r#"print(*os.listdir(os.open("raw/1", os.O_RDONLY)))"#);
-    cluster.task(1, "r", &list).fails_with("more inputs can come");
+    cluster.task(1, "r", &list).fails_with(EIO);
     cluster.task(0, "two", "echo > raw/b").succeeds();
     assert_eq!(cluster.task(1, "r", &list).succeeds(), "a.vis\n");
 }
