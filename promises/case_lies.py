@@ -101,6 +101,10 @@ def two_folder_holders(entries: list[Json]) -> None:
         named(task, "close")["t0"] += 60
 
 
+def two_folder_users(entries: list[Json]) -> None:
+    two_folder_holders(entries)
+
+
 def cancelled_success(entries: list[Json]) -> None:
     find(entries, "Ending", lambda story: story.all("writer")[0]["rc"], "cancelled").all("writer")[0]["rc"] = 0
 
@@ -165,6 +169,7 @@ LIES = {
     accepted_zeros: "accept",
     empty_growing_file: "empty",
     two_folder_holders: "dirlock",
+    two_folder_users: "lock",
     cancelled_success: "exit",
     growing_after_its_proof: "exit",
     folder_taken_for_a_file: "inputs",

@@ -10,7 +10,7 @@ from promises.cluster import Node
 from promises.faults import Faults
 from promises.load.nights import Hoard, Lost
 from promises.load.round import Round
-from promises.nemesis import RETIRING, TOLD_OF_CRASH
+from promises.nemesis import RETIRING, TOLD_OF_CRASH, TOLD_OF_SILENCE
 from promises.record import now
 
 
@@ -108,7 +108,8 @@ class Troubles(Faults):
         case = Lost(self.world, f"lost/{now()}")
         case.begin(node, self.rng.choice([10, 20]))
         time.sleep(1)
-        self.hurt([node])
+        self.episode["struck"] = now()
+        self.hurt([node], told=TOLD_OF_SILENCE)
         node.signal(signal.SIGSTOP)
         time.sleep(13)
         case.run_again(other)

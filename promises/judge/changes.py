@@ -93,11 +93,11 @@ class Changes(Cases):
 
     def case_folderlock(self, story: Story) -> None:
         tasks = [task for task in story.all("holder") if task["rc"] == 0]
-        spans = sorted((named(task, "lock")["t1"], named(task, "close")["t0"]) for task in tasks)
         who = [f"{task['id']} {'with' if task['library'] else 'without'} the library" for task in tasks]
-        self.claim(
-            "dirlock", len(spans) < 2 or spans[0][1] < spans[1][0], story, f"tasks {who} held {story.facts['path']} at once, and got 0"
-        )
+        for promise, start, did in (("dirlock", "lock", "held"), ("lock", "list", "used")):
+            spans = sorted((named(task, start)["t1"], named(task, "close")["t0"]) for task in tasks)
+            alone = len(spans) < 2 or spans[0][1] < spans[1][0]
+            self.claim(promise, alone, story, f"tasks {who} locked and {did} {story.facts['path']} at once, and got 0")
 
     def case_scratch(self, story: Story) -> None:
         self.works("own", story, "writer")

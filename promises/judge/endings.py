@@ -11,6 +11,8 @@ from promises.record import NEVER, Json
 
 def planned_status(task: Json, last: Json) -> int | None:
     """The status with which the actor ended, given its last operation, or None if it did not end by itself."""
+    if "t0" in named(task, "detach"):  # The rest of the script is its child's.
+        return 0
     if last["op"] == "exit":
         return int(last["status"])
     if last["op"] == "die":

@@ -102,13 +102,14 @@ class Glimpse(Case):
 
 
 class FolderLock(Case):
-    """Tasks on different nodes take `flock` on one directory."""
+    """Tasks on different nodes take `flock` on one directory, and list it."""
 
     def story(self) -> Json | None:
         ops = [
             until(now() + 0.2),
             op("open", path=self.top, flags="r"),
             op("lock", kind="x", how="f"),
+            op("list", path=self.top),
             op("sleep", ms=150),
             op("close"),
             EXIT,
