@@ -49,3 +49,7 @@ cut-off node from answering from its views.
 - A new root leader that waits a whole timeout misses "the timeout plus 1 s" whenever the silent node was the old leader. So a
   lease is 0.6 of the timeout, and a new leader starts everybody's clock at 0.2.
 - A leader that was itself paused would find everybody silent. It adds the gap between its own ticks back.
+
+## Since then
+
+A dormant seat now compares logs before it wakes: see [old disks](old-disks.md).

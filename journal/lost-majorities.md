@@ -59,3 +59,7 @@ the older name again, with its bytes if a copy is left and with an error if not.
   mark their disks, and founding waits one timeout for every node.
 
 On three real servers, with two killed and wiped, `weir up` returned in 10.4 s and the files with a copy left were read back.
+
+## Since then
+
+The heir no longer goes on from a log of any age, and `weir drain --force` ends the wait for a dead node: see [old disks](old-disks.md).

@@ -86,3 +86,7 @@ One file holds all groups, so a node with many seats still does one sync at a ti
 Damage that removes the end of the file whole, such as a disk restored from a backup, looks like an
 older log. The core notices when a leader's heartbeat names a commit that the seat had acknowledged
 and lacks.
+
+## Since then
+
+A log is no longer erased when a write fails, or when it is damaged: see [its bug](bugs/full-disk-erases-saved-catalog.md). An older log is known by [bookmarks](old-disks.md).

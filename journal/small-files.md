@@ -119,3 +119,7 @@ That suits only the benchmark, and was not kept.
 | `save_to` | Two `fsync`s for each file, four files at a time | 16 small files at a time, in the memory that four large ones take. No gain was shown: saving kept up with one `cp -r` before, too |
 | `cp -r`, `rm -r` | One log entry for each file, which the program waits for | Only the shorter hops, whose gain is within the noise |
 | `run`, `status`, `why`, `wait` | About 10 ms each, with 1,000 files or 20,000 | Nothing |
+
+## Since then
+
+Sparing followers was taken out again: see [old disks](old-disks.md#every-follower-at-once).

@@ -2,7 +2,7 @@
 //!
 //! An empty disk may be a first start or a wiped node. So the first node founds the cluster only
 //! when every node says that it has never seen it. After a timeout, all the founders and most of
-//! all nodes will do.
+//! all nodes will do, unless bookmarks show that there has been a cluster.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +18,8 @@ const REMIND_FOR: Duration = Duration::from_secs(3);
 pub(crate) struct Founding {
     /// Whether this node has any sign that the cluster exists.
     pub is_founded: bool,
+    /// This node has bookmarks, so a silent one may hold what is left of the cluster.
+    has_past: bool,
     nonce: u64,
     has_seat: bool,
     /// On the first node: the nonces of those that have said that they are blank.
@@ -27,9 +29,10 @@ pub(crate) struct Founding {
 }
 
 impl Founding {
-    pub fn new(is_founded: bool, out: &mut Outbox) -> Self {
+    pub fn new(is_founded: bool, has_past: bool, out: &mut Outbox) -> Self {
         Self {
             is_founded,
+            has_past,
             nonce: out.rng.u64(..),
             has_seat: false,
             blank: BTreeMap::new(),
@@ -96,7 +99,7 @@ impl Founding {
 
     pub fn tick(&mut self, config: &Config, out: &mut Outbox) {
         let founders = self.founders(config);
-        let has_waited = out.since(self.started_at) >= config.timeout;
+        let has_waited = !self.has_past && out.since(self.started_at) >= config.timeout;
         let needed = if has_waited { config.nodes.len() / 2 + 1 } else { config.nodes.len() };
         if !self.is_founded && founders.is_some() && self.blank.len() >= needed {
             (self.is_founded, self.founded_at) = (true, Some(out.now));

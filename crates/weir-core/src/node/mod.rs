@@ -76,6 +76,7 @@ impl Core {
     /// Fails if the stored records cannot be read.
     pub fn new(config: Config, disk: Recovered, now: Now) -> Result<Self, String> {
         let mut out = Outbox::new(config.node, config.seed, now);
+        let has_past = !disk.bookmarks.0.is_empty();
         let (mut groups, bookmarks) = (BTreeMap::new(), Keeper::new(disk.bookmarks));
         let logs = || disk.logs.iter().filter(|(_, records)| !records.is_empty());
         for (id, records) in logs().filter(|(_, records)| records[..] != [MEMBER_MARK]) {
@@ -84,7 +85,11 @@ impl Core {
             groups.insert(*id, group);
         }
         Ok(Self {
-            founding: Founding::new(logs().next().is_some() || !disk.copies.is_empty(), &mut out),
+            founding: Founding::new(
+                logs().next().is_some() || !disk.copies.is_empty(),
+                has_past,
+                &mut out,
+            ),
             membership: Membership::default(),
             client: Client::new(&mut out),
             views: Views::new(&out),

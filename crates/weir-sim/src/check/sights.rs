@@ -185,7 +185,7 @@ impl World {
             let is_old = shown.is_some_and(|shown| {
                 let has_left = history.left.get(&shown.id).is_some_and(|&at| at <= asked);
                 let fate = ledger.generations.get(&shown.id).and_then(|record| record.fate);
-                (has_left && !ledger.may_restore(dir, &slot.1))
+                (has_left && !ledger.may_come_back(dir, &slot.1, shown.id))
                     || (shown.state == State::Growing && fate.is_some_and(|(_, at)| at <= asked))
             });
             is_missing || is_old

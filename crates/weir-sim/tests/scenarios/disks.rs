@@ -80,6 +80,20 @@ fn a_node_that_was_cut_off_does_not_go_on_alone_without_the_operator() {
 }
 
 #[test]
+fn wiped_founders_do_not_found_another_cluster_while_the_rest_are_away() {
+    scenario(7, 1, async |night| {
+        let founders = night.sim.world().founders_first()[..5].to_vec();
+        stop(night, &night.members(), Stop::Clean);
+        wipe(night, &founders);
+        founders.iter().for_each(|&node| night.start(node));
+        night.sim.sleep(ms(30_000)).await;
+        assert!(founders.iter().all(|&node| night.sim.world().serving_as(node).is_none()));
+        night.sim.world().ledger.may_forget = true;
+        night.start_all().await;
+    });
+}
+
+#[test]
 fn a_hung_disk_stops_nothing_takes_on_nothing_and_does_not_count() {
     scenario(3, 4, async |night| {
         let node = seats(night, SHARD)[night.sim.with(|world| world.setup.seed) as usize % 2];

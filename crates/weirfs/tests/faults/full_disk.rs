@@ -23,14 +23,22 @@ fn shrink_disk(trial: &Trial, node: usize) {
     trial.revive(node);
 }
 
-/// Takes each byte of the disks as it comes free, until every one of these logs has had to leave.
+/// Takes each byte of the disks as it comes free, until every one of these logs has used up its reserve.
 fn fill_disks(trial: &Trial, nodes: &[usize]) {
-    let ballast = |&node| File::create(trial.cluster.data_dir(node).join("ballast")).unwrap();
+    let path = |&node| trial.cluster.data_dir(node).join("ballast");
+    let ballast = |node| File::options().create(true).append(true).open(path(node)).unwrap();
     let mut files: Vec<_> = nodes.iter().map(ballast).collect();
-    wait_until("the logs to leave their disks", || {
+    let churn = "import os\nname = str(os.getpid())\nwhile not os.path.exists(os.environ['SCRATCH'] + '/full'):\n \
+                 os.symlink('x' * 4000, name); os.unlink(name)";
+    let full = trial.cluster.scratch().join("full");
+    drop(fs::remove_file(&full));
+    let line = format!("for _ in {{1..8}}; do python3 -c \"{churn}\" & done; wait");
+    let _churn = trial.cluster.shell(2, &line);
+    wait_until("the logs to fill their disks", || {
         files.iter_mut().for_each(|file| _ = io::copy(&mut io::repeat(1), file));
         trial.cluster.weir(&["status"]).stdout.matches(COMPLAINT).count() >= nodes.len()
     });
+    fs::write(full, "").unwrap();
 }
 
 fn empty_disk(trial: &Trial, node: usize) {
@@ -41,12 +49,12 @@ fn empty_disk(trial: &Trial, node: usize) {
 fn the_catalogs_log_outgrows_its_disk_on_most_nodes_and_one_of_them_crashes() {
     let trial = full_trial(nodes(3).memory("512MiB"), 65);
     [0, 1].into_iter().for_each(|node| shrink_disk(&trial, node));
-    trial.inflict(Fault::Harmless, &[0, 1], |_| fill_disks(&trial, &[0, 1]));
+    trial.inflict(Fault::Harmless, &[0], |_| fill_disks(&trial, &[0]));
     trial.progress();
 
-    // It comes back without its log, and its vote and one other's would be a majority.
+    // With most logs full, changes wait. One of those logs then has to come back whole.
+    trial.inflict(Fault::Silence, &[1], |_| fill_disks(&trial, &[0, 1]));
     trial.crash(0);
-    trial.progress();
     trial.heal(&[0, 1], |cluster| {
         [0, 1].into_iter().for_each(|node| empty_disk(&trial, node));
         cluster.spawn_node(0, &[]);
@@ -56,7 +64,7 @@ fn the_catalogs_log_outgrows_its_disk_on_most_nodes_and_one_of_them_crashes() {
         !trial.cluster.weir(&["status"]).stdout.contains(COMPLAINT)
     });
 
-    // Only the two logs that went back to their disks can bring the catalog through this.
+    // Only the two logs that were full can bring the catalog through this.
     trial.inflict(Fault::Crash, &[0, 1, 2], |cluster| {
         cluster.weir(&["down"]).succeeds();
         cluster.wipe(2);
