@@ -38,3 +38,10 @@ fn truncation_to_nothing_replaces_a_failed_file() {
         assert_eq!(look(&cluster, "cat f"), "new");
     }
 }
+
+#[test]
+fn a_step_that_polls_is_told_no_size_for_a_failed_file_with_no_bytes() {
+    let cluster = start();
+    cluster.task(0, "w", ": > f.polled; exit 1").fails();
+    cluster.task(1, "watch", "stat f.polled").fails_with(EIO);
+}

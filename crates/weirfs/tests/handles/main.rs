@@ -3,6 +3,7 @@
 mod appends;
 mod as_root;
 mod failed;
+mod kernel;
 mod locks;
 mod mappings;
 mod model;
@@ -22,6 +23,10 @@ commit = "close"
 [[files]]
 path = "*.bytes"
 commit = { bytes = 65536 }
+
+[[files]]
+path = "*.polled"
+poll = ["watch"]
 
 [[directories]]
 path = "scan"

@@ -287,9 +287,12 @@ fn size_of_failed(
         call.is_step(|step| rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)));
     let is_reader = call.is_step(|step| rule.is_some_and(|rule| rule.is_reader(step)));
     // What looks empty is deleted, or is written from the start over the last committed version.
+    // A step that polls may be told no more than was written.
+    let is_untold = size == 0 && is_named_in_poll(call, rule);
     let size = size.max(1);
     match need {
         Need::Nothing => Some(size),
+        Need::SoFar if is_untold && !is_writer => None,
         Need::SoFar => (is_writer || !is_reader && !is_forgotten).then_some(size),
         Need::Final => None,
     }

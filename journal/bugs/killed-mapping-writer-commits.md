@@ -1,0 +1,11 @@
+# A forked worker's death did not fail the file that it had mapped
+
+Half of a file committed.
+
+**Cause.** Only the handle's opener was judged.
+
+**Fix.** Once pages have been written back, a process is judged if it has asked for a page or synced. So is one that forked from a process with the mapping and ran no new program, unless SIGTERM ended it: pools send their workers away with that, whether or not they know of the mapping.
+
+**Test.** `handles mappings::a_forked_worker_that_is_killed…`.
+
+A worker that touched only pages which others had read in, never synced, and got SIGTERM or had closed its descriptor, is still not seen.
