@@ -136,8 +136,9 @@ impl Blob {
         let (start, crc) = (extent.start, extent.crc);
         self.shared.loaders.run(urgent, move || {
             let loaded = place.read(&mut blank, crc).map(|()| blank.filled());
-            let outcome = loaded.as_ref().map(|span| span.slice(crc)).map_err(Damaged::clone);
+            // Other extents may be in its block. A rewrite in place relies on no pin coming meanwhile.
             let mut state = blob.state.lock();
+            let outcome = loaded.as_ref().map(|span| span.slice(crc)).map_err(Damaged::clone);
             state.is_damaged |= loaded.is_err();
             let is_ours = |other: &mut Load| Load::ptr_eq(other, &load);
             if let Some(extent) = state.extents.within_mut(start..start + 1).next()

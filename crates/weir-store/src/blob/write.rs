@@ -231,11 +231,10 @@ impl Blob {
             let part = extent.overlap(&range);
             let from = &bytes[(extent.start.max(offset) - offset) as usize..][..part.len()];
             let after = u64::from(extent.len) - part.end as u64;
-            if let Some(all) = extent.memory.as_mut().and_then(|span| span.bytes_mut()) {
-                let old_crc = crc(&all[part.clone()]);
-                extent.crc ^= shift(old_crc ^ copy_with_crc(&mut all[part], from), after);
-                extent.changed();
-            }
+            let Some(all) = extent.memory.as_mut().and_then(Span::bytes_mut) else { return false };
+            let old_crc = crc(&all[part.clone()]);
+            extent.crc ^= shift(old_crc ^ copy_with_crc(&mut all[part], from), after);
+            extent.changed();
         }
         true
     }

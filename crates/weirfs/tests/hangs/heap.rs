@@ -67,3 +67,31 @@ for row in range(800_000): os.pwrite(file, b'12345678', row * 16)";
     let check = "assert open('table', 'rb').read() == ((b'12345678' + bytes(8)) * 800_000)[:-8]";
     python(&cluster, 1, "read", check).succeeds();
 }
+
+#[test]
+fn scattered_writes_read_back_as_written() {
+    let cluster = small("", "1GiB").start();
+    let write = |seed| {
+        format!(
+            "
+import random
+dice, model = random.Random({seed}), bytearray()
+file = os.open('{seed}', os.O_RDWR | os.O_CREAT)
+for phase in range(25):
+    at, stride, size = dice.randrange(3 << 20), dice.choice([9, 16, 100, 900, -40]), dice.choice([1, 8, 30])
+    for _ in range(1000):
+        at, data = max(0, at + stride), dice.randbytes(size)
+        os.pwrite(file, data, at)
+        model.extend(bytes(max(0, at + size - len(model))))
+        model[at : at + size] = data
+    if phase % 7 == 3: os.ftruncate(file, at), model.__delitem__(slice(at, None))
+    if phase % 6 == 5: open(f'{seed}-{{phase}}', 'wb').write(bytes(12 << 20))
+    if phase % 4 == 0: assert os.pread(file, len(model) + 1, 0) == model
+open(os.environ['SCRATCH'] + '/{seed}', 'wb').write(model)"
+        )
+    };
+    let tasks = [0, 1, 2, 3].map(|seed| python(&cluster, 0, "write", &write(seed)));
+    tasks.into_iter().for_each(|task| drop(task.wait_within(Duration::from_secs(300)).succeeds()));
+    cluster.kill(0);
+    cluster.task(1, "read", "for n in 0 1 2 3; do cmp $n $SCRATCH/$n; done").succeeds();
+}
