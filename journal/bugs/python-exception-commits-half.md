@@ -8,4 +8,6 @@
 
 **Test.** `answers unwinding`.
 
-**Cost.** A look at the stack in each such `close` by Python. An exception that is caught delays the commit by up to 10 s. Other programs' unwinding still commits under `"close"`, as that rule says.
+**Cost.** A look at the stack in each such `close` by Python. An exception that is caught delays the commit by up to 10 s.
+
+**Open.** Under `"close"`, and outside `weir run`, another program's unwinding still commits, and so does a `close` in Python's `finally`. Nothing tells these from a close that is meant.

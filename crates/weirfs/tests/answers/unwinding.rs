@@ -54,6 +54,15 @@ fn a_file_with_no_rule_is_not_committed_by_any_program_that_dies_after_its_close
 }
 
 #[test]
+fn another_programs_close_on_its_way_out_commits_nothing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let line = r#"perl -e 'sub save { open my $f, ">", "a.close"; print $f "half"; die } save'"#;
+    cluster.task(0, "w", line).fails();
+    let read = cluster.task(1, "r", "cat a.close").wait();
+    weir_testkit::known_bug("python-exception-commits-half", || drop(read.fails()));
+}
+
+#[test]
 fn a_close_that_is_meant_commits_whatever_follows() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let code = r#"try:
