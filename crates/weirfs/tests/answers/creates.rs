@@ -267,12 +267,13 @@ mod as_root {
     #[test]
     fn a_writer_does_not_follow_a_folder_that_was_moved_before_it_looked() {
         let cluster = start();
-        cluster.task(0, "ingest", "echo first > raw/0/a.vis").succeeds();
-        let mut tasks = [ready(&cluster, 0, "echo second > raw/0/a.vis")];
+        cluster.task(1, "ingest", "mkdir raw/1; echo first > raw/1/a.vis").succeeds();
+        cluster.task(0, "look", "ls raw").succeeds();
+        let mut tasks = [ready(&cluster, 0, "echo second > raw/1/a.vis")];
         cluster.network().partition(&[0], &[1, 2]);
-        cluster.task(1, "tidy", "mv raw/0 raw/old; mkdir raw/0").succeeds();
+        cluster.task(1, "tidy", "mv raw/1 raw/old; mkdir raw/1").succeeds();
         cut_off(&cluster, &mut tasks, || {});
         drop(tasks.map(Running::succeeds));
-        assert_eq!(cluster.task(2, "image", "cat raw/{old,0}/a.vis").succeeds(), "first\nsecond\n");
+        assert_eq!(cluster.task(2, "image", "cat raw/{old,1}/a.vis").succeeds(), "first\nsecond\n");
     }
 }
