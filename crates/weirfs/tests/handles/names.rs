@@ -24,12 +24,13 @@ fn a_growing_file_with_two_names_is_not_changed_in_place() {
 fn a_fresh_open_sees_a_truncation_beside_an_old_handle() {
     let cluster = start();
     let mut task = Python::start(&cluster, 0, "w");
-    for name in ["a.close", "b.close", "c.close"] {
-        task.run(&format!("os.open('{name}', O_RDONLY | O_CREAT)"));
-        cluster.wait_state(0, name, "committed");
-        task.run(&format!("os.truncate('{name}', 5000)"));
-        assert_eq!(task.ask(&format!("len(get('{name}'))")), "5000");
-    }
+    // The truncation must come while the empty file's commit is being logged, as it nearly always does.
+    task.run(
+        "def size_after_truncation(name):
+    os.open(name, O_RDONLY | O_CREAT); os.truncate(name, 5000)
+    return len(get(name))",
+    );
+    assert_eq!(task.ask("{size_after_truncation(f'{n}.close') for n in range(20)}"), "{5000}");
     task.exit().succeeds();
 }
 
