@@ -89,6 +89,13 @@ impl Mount {
         crate::calls::signals::sent(&self.fs, pid, signal);
     }
 
+    /// Fails the tasks that are running, whatever their status. `cause` completes "it …".
+    pub fn fail_tasks(&self, cause: &str) {
+        let _runtime = self.fs.runtime.enter();
+        let tasks = Vec::from_iter(self.fs.callers.tasks.iter().map(|task| task.clone()));
+        tasks.iter().filter(|task| !task.is_over()).for_each(|task| task.fail(cause));
+    }
+
     /// Why a writer was lately refused room that could never come.
     pub fn problem(&self) -> Option<String> {
         self.refusals.problem()

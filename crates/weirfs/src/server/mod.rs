@@ -240,8 +240,14 @@ impl Server {
         Ok(())
     }
 
+    /// Without the mount, a task would take every file for absent.
+    fn fail_tasks(&self) {
+        self.mount.fail_tasks("lost its node's mount");
+    }
+
     async fn unmount(&self) -> Result<()> {
         self.is_leaving.store(true, Ordering::SeqCst);
+        self.fail_tasks();
         let path = self.mounted_at().await.unwrap_or_else(|| self.node.spec().mount.clone());
         tokio::task::spawn_blocking(move || mountpoint::remove(&path)).await?
     }

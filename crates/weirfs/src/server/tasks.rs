@@ -96,6 +96,9 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
         Ok((Ending::Signalled(signal), input)) => (TaskEnd::Signalled(signal), input),
         Err(_) => (TaskEnd::Vanished, false),
     };
+    if server.check_mount().await.is_err() {
+        server.fail_tasks();
+    }
     // It says no more, but hangs up when it is killed or told to stop.
     let ended = task.end(end, has_left_input, socket.fill_buf()).await;
     server

@@ -37,10 +37,10 @@ fn a_task_gets_whichever_signal_a_scheduler_warns_with() {
 
 /// Starts to drain the fourth node, and returns once that has closed its mount and waits for the
 /// folder's lock.
-fn held_drain(cluster: &Cluster) -> (Running, std::fs::File) {
+fn held_drain(cluster: &Cluster, flags: &[&str]) -> (Running, std::fs::File) {
     let lock = std::fs::File::open(cluster.folder().join("lock")).unwrap();
     lock.lock().unwrap();
-    let drain = cluster.spawn_weir(&["drain", "n4"]);
+    let drain = cluster.spawn_weir(&[&["drain", "n4"], flags].concat());
     wait_until("the drain to wait for the folder", || {
         let waiter = format!("WRITE {} ", drain.pid());
         std::fs::read_to_string("/proc/locks").unwrap().contains(&waiter)
@@ -50,9 +50,21 @@ fn held_drain(cluster: &Cluster) -> (Running, std::fs::File) {
 }
 
 #[test]
+fn a_task_whose_mount_goes_has_failed() {
+    let cluster = Cluster::builder(WEIR, "").nodes(4).start();
+    cluster.task(0, "s", "echo >input").succeeds();
+    let mut task =
+        cluster.task(3, "s", r#"cd /; echo ready; read -r; cat "$WEIR_MOUNT/input" || true"#);
+    task.wait_for_output("ready");
+    let _held = held_drain(&cluster, &["--force"]);
+    task.send_line("");
+    task.fails_with("lost its node's mount");
+}
+
+#[test]
 fn up_names_an_interrupted_drain() {
     let cluster = Cluster::builder(WEIR, "").nodes(4).start();
-    let (drain, lock) = held_drain(&cluster);
+    let (drain, lock) = held_drain(&cluster, &[]);
     drain.signal(Signal::KILL);
     drain.wait();
     drop(lock);
@@ -64,7 +76,7 @@ fn up_names_an_interrupted_drain() {
 #[test]
 fn a_node_that_is_started_as_its_drain_ends_leaves_no_member_behind() {
     let cluster = Cluster::builder(WEIR, "").nodes(4).start();
-    let (drain, lock) = held_drain(&cluster);
+    let (drain, lock) = held_drain(&cluster, &[]);
     // This is what a `weir up` that holds the folder's lock does.
     cluster.kill(3);
     cluster.spawn_node(3, &[]);
