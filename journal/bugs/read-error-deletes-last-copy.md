@@ -4,7 +4,7 @@
 
 **Cause.** Any failure to read a copy back, and to mend it, gave it up.
 
-**Fix.** A copy is given up only once the other holder has read all of its own back, and has it on disk if this one was. A holder that doubts its own copy vouches for nothing, so two cannot release each other.
+**Fix.** A copy is given up only once the other holder has read all of its own back, and has it on disk if this one was. A holder that doubts its own copy vouches for nothing, so two cannot release each other. A first version failed a read if one more piece turned out damaged after the mending; the read goes round again.
 
 **Tests.** `copies damage::an_error_that_passes_costs_no_copy`.
 

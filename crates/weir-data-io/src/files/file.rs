@@ -22,6 +22,8 @@ use crate::link::{Batch, Binding, Link, Receiver, Sender};
 use crate::wire::{Bytes, Message};
 
 const LOCATE_LIMIT: Duration = Duration::from_secs(2);
+/// A disk that damages what has just been mended this often is no place for the copy.
+const MEND_ROUNDS: usize = 8;
 
 pub type Decider = weir_data_logic::File<Server>;
 pub type Context<'a> = weir_data_logic::Context<'a, Server>;
@@ -193,22 +195,31 @@ impl File {
         offset: u64,
         len: usize,
     ) -> Result<Slices, Damaged> {
-        if let Ok(slices) = blob.read(offset, len).await {
-            return Ok(slices);
-        }
-        let is_first = self.look(|file| !file.is_mended());
         let (piece, end) = (PIECE_BYTES as u64, offset + len.min(MAX_CALL_BYTES) as u64);
-        for start in (offset / piece * piece..end).step_by(PIECE_BYTES) {
-            if let Err(damage) = blob.read(start, PIECE_BYTES).await {
-                self.mend(blob, start).await.ok_or(damage)?;
+        let mut outcome = blob.read(offset, len).await;
+        let is_first = outcome.is_err() && self.look(|file| !file.is_mended());
+        // A piece that was in memory when it was looked at may since have left, and be damaged too.
+        for _ in 0..MEND_ROUNDS {
+            if outcome.is_ok() {
+                break;
             }
+            for start in (offset / piece * piece..end).step_by(PIECE_BYTES) {
+                if let Err(damage) = blob.read(start, PIECE_BYTES).await {
+                    self.mend(blob, start).await.ok_or(damage)?;
+                }
+            }
+            outcome = blob.read(offset, len).await;
         }
-        if is_first {
+        if outcome.is_err() {
+            if let Some(sum) = self.look(Decider::kept_sum) {
+                self.give_up(blob, sum).await;
+            }
+        } else if is_first {
             let (file, blob) = (self.clone(), blob.clone());
             // There may be more, and the other holder is known to be there.
             self.files.tasks.spawn(async move { file.scrub(&blob).await });
         }
-        blob.read(offset, len).await
+        outcome
     }
 
     /// Mends whatever it finds damaged on disk, as far as it can.
