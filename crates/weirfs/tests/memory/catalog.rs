@@ -82,7 +82,7 @@ fn old_freed_names_cost_nothing_and_still_fail_count_and_go() {
     shell(&cluster, 0, "mkdir raw; touch done").succeeds();
     let write = |first: u64, last: u64| {
         let each = format!("for n in $(seq -f %05g {first} {last}); do echo x > raw/c$n.vis; done");
-        cluster.task(0, "w", &each).succeeds();
+        cluster.task(0, "w", &format!("{each}; echo > done")).succeeds();
     };
     let charge_with = |freed: u64| {
         cluster.wait_status("freeing", |status| status.files.more["freed"] == freed);
@@ -118,7 +118,8 @@ fn a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one(
         directories = [{ path = "night*", writer = "w", readers = ["r"], commit = { files = 1000 } }]
     "#;
     let cluster = small(pipeline, "1GiB").start();
-    shell(&cluster, 0, "mkdir links; touch done").succeeds();
+    shell(&cluster, 0, "mkdir links flat; touch done").succeeds();
+    cluster.task(0, "w", "echo > flat/a.vis; echo > done").succeeds();
     let charge = || total(&cluster.status(), "catalog_bytes") / 3;
     for batch in 0.. {
         if charge() > 32 * MIB {
@@ -136,6 +137,7 @@ fn a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one(
         std::fs::write(cluster.scratch().join("w.pl"), format!("for (1..{FILES}) {{ {each} }}"))
             .unwrap();
         cluster.task(0, "w", &format!("mkdir night{night}; perl $SCRATCH/w.pl")).succeeds();
+        shell(&cluster, 0, "echo > done").succeeds();
     };
     for night in 0..NIGHTS {
         write(night);
@@ -155,7 +157,16 @@ fn a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one(
     // Any name there may be one that was freed, and must not pass for one that never came.
     let look = format!("test -e night{}/any.vis || true", forgetful[0]);
     cluster.task(1, "r", &look).fails_with("may have been freed");
-    shell(&cluster, 2, "rm -r night*").succeeds();
+    let mut reader = cluster.task(1, "r", "cat flat/a.vis");
+    weir_testkit::racing_bug("forgotten-freed-name-looks-absent", || {
+        let ended = weir_testkit::poll(std::time::Duration::from_secs(3), || {
+            (!reader.is_running()).then_some(())
+        });
+        assert!(ended.is_some(), "it waits for a name that was freed");
+    });
+    cluster.weir(&["finish", "w"]).succeeds();
+    reader.fails_with("No data available");
+    shell(&cluster, 2, "rm -r night* flat").succeeds();
     cluster.wait_status("no names", |status| status.files.more["freed"] == 0);
 }
 
