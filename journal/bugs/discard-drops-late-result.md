@@ -8,4 +8,4 @@
 
 **Cost.** Where rules save anything, no task commits once `weir down` has begun.
 
-**Tests.** `saving discarding::a_discard_drops_no_result_that_a_task_was_told_is_committed`.
+**Tests.** `saving discarding::a_discard_drops_no_result_that_a_task_was_told_is_committed`, `saving discarding::nothing_commits_once_a_discard_has_begun_to_count`.

@@ -49,3 +49,19 @@ fn a_discard_drops_no_result_that_a_task_was_told_is_committed() {
         assert!(archive(&cluster).join("out").join(name).exists(), "{name} is not saved");
     }
 }
+
+#[test]
+fn nothing_commits_once_a_discard_has_begun_to_count() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "echo a > out/a").succeeds();
+    let mut late = cluster.task(1, "image", "echo b > out/b; echo written; cat");
+    late.wait_for_output("written");
+    let mut down = cluster.spawn_weir(&["down", "--discard"]);
+    weir_testkit::wait_until("the count", || {
+        down.stderr().contains("Waiting") || !down.is_running()
+    });
+    late.close_input();
+    late.fails();
+    down.fails();
+}

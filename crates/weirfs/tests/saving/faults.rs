@@ -17,11 +17,14 @@ fn a_saver_that_wakes_after_its_successor_changes_nothing() {
         std::thread::yield_now();
     }
     cluster.pause(paused);
-    let whole = saved(&cluster, "out");
-    assert_eq!(whole.len(), 360);
+    // It is to wake while it is still a member.
+    weir_testkit::wait_until("its successor's copies", || {
+        (100..220).filter(|name| archive(&cluster).join(format!("out/{name}/b")).exists()).count()
+            > 80
+    });
     cluster.resume(paused);
     cluster.wait_healthy();
-    assert_eq!(saved(&cluster, "out"), whole);
+    assert_eq!(saved(&cluster, "out").len(), 360);
     assert_eq!(set_aside(&cluster, "out"), [""; 0]);
 }
 
