@@ -41,9 +41,12 @@ pub fn may_be_freed(history: &History, attempts: &Attempts, attempt: &Attempt, a
     attempt.may_be_committed(history, at_ns)
         && match Rule::of(path) {
             Rule::Once => history.may_precede(attempt.maybe_read_ns, at_ns),
-            Rule::Until => {
-                attempts.at(&successor(path)).any(|next| next.may_be_committed(history, at_ns))
-            }
+            Rule::Until => attempts.at(&successor(path)).any(|next| {
+                // One that was committed before this file had its name was not made from it.
+                let settled_ns = next.proved_ns.max(next.task.exited_ns());
+                next.may_be_committed(history, at_ns)
+                    && !history.surely_precedes(settled_ns, attempt.create.began_ns)
+            }),
             _ => false,
         }
 }
@@ -78,8 +81,10 @@ fn check_not_overdue(
     let due_ns = match Rule::of(&handle.path) {
         Rule::Once => attempts.get(id).surely_read_ns,
         Rule::Until => {
-            let first = attempts.at(&successor(&handle.path)).map(|next| next.proved_ns).min();
-            first.unwrap_or(NEVER).max(attempts.get(id).proved_ns)
+            let (kept, awaited) = (attempts.get(id), successor(&handle.path));
+            let is_later = |next: &&Attempt| !next.may_be_committed(history, kept.create.ended_ns);
+            let first = attempts.at(&awaited).filter(is_later).map(|next| next.proved_ns).min();
+            first.unwrap_or(NEVER).max(kept.proved_ns)
         }
         _ => return,
     };

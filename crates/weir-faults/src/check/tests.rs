@@ -534,6 +534,11 @@ fn a_file_that_is_freed_early_or_never_is_caught() {
     assert_eq!(is_gone(&mut next(), until), [FreedByRule]);
     assert_eq!(is_gone(next().close(3), until), []);
     assert_eq!(is_there(next().close(3).end(3, 0).pass(6), until), [FreedByRule]);
+
+    let late = || Story::default().committed(3, "a/b/c.close", 9).committed(1, until, 100).clone();
+    assert_eq!(is_gone(&mut late(), until), [FreedByRule], "by an earlier output");
+    assert_eq!(is_there(late().pass(6), until), []);
+    assert_eq!(is_there(late().committed(4, "a/b/c.close", 9).pass(6), until), [FreedByRule]);
 }
 
 #[test]
