@@ -23,4 +23,4 @@ These were reasoned:
 
 The fault load lost an update under a lock. A wrote the file, and B read that under the lock and renamed its own version over it. A's generation counted as deleted, so A got 0. B's
 then failed, and a retry was shown the last committed version, which lacked A's line. Nobody had *joined* anything, so none of the cases above applied. The hole was older, but logging
-joiners let more retries reach it. A file that is renamed over another task's growing one now stays failed for every retry. [A later change](bugs/retry-gets-eio-for-good.md) narrowed that to renames under a lock, and commits A's first where it can.
+joiners let more retries reach it. A file that is renamed over another task's growing one now stays failed for every retry. [A later change](bugs/retry-gets-eio-for-good.md) commits A's first if it has no rule.

@@ -1,7 +1,8 @@
 # A retry gets `EIO` for good from a file that it shared
 
-**After a rename.** A task renamed its file over another task's growing one, and failed. Every retry got `EIO`, in case it had built on that task's bytes. Only a task under a lock can have read
-those. So any other starts clean, and one under a lock has the displaced file committed first where its rule allows, and starts from that.
+**After a rename.** A task renamed its file over another task's growing one, and failed. Every retry got `EIO`, since the last committed version lacks that task's bytes.
+A closed file with no rule now commits before the rename, and the retry starts from that. Under `"exit"` it cannot, and the retry still gets `EIO`. Letting it go back to the version before both was tried:
+the other task had then been given 0 for bytes that a later reader did not find. Left to try: keeping the displaced file among the name's versions, and committing it there when its task exits 0.
 Test: `tasks retries::a_retry_starts_clean_after_a_rename_over_another_tasks_growing_file`.
 
 **After an append.** Task b appends to a's growing log under `"exit"` and exits 0, and a then fails. b's success is [provisional](succeeded-task-loses-its-file.md), so it is taken back, and

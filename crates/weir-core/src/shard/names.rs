@@ -203,8 +203,7 @@ impl Shard {
             (None, None) => (self.new_inode(output), meta, Kept::default()),
         };
         let author = author.filter(|author| may_go_back(*author, old));
-        let author =
-            author.filter(|author| !old.is_some_and(|old| self.is_anothers_work(*author, old)));
+        let author = author.filter(|author| !old.is_some_and(|old| is_anothers_work(*author, old)));
         let file = kept.behind(Generation::growing(id, shape, author));
         let entry =
             Entry { inode: chosen.unwrap_or(inode), version: 0, meta, kind: Kind::File(file) };
@@ -262,7 +261,7 @@ impl Shard {
             replaced = self.kept_of(to_dir, &to, &old);
             if let Kind::File(file) = &mut entry.kind {
                 file.current.author.take_if(|author| {
-                    !may_go_back(*author, Some(&old)) || self.is_anothers_work(*author, &old)
+                    !may_go_back(*author, Some(&old)) || is_anothers_work(*author, &old)
                 });
             }
             match (&entry.kind, &old.kind) {
@@ -435,19 +434,12 @@ fn may_go_back(author: Author, old: Option<&Entry>) -> bool {
         || !old.and_then(Entry::file).is_some_and(|file| is_nobodys(&file.current))
 }
 
-impl Shard {
-    /// Whether `old` grows with the bytes of another task, which `author` may have built on. That task
-    /// succeeds once `old` is replaced, and the last committed version lacks what it wrote. From edition
-    /// 2 on, a task that can have read them has joined `old` first.
-    fn is_anothers_work(&self, author: Author, old: &Entry) -> bool {
-        let growing = old.file().map(|file| &file.current).filter(|it| it.state == State::Growing);
-        let is_mixed = |old: &Generation| match self.following.edition {
-            ..2 => old.author != Some(author),
-            _ => old.author.is_none(),
-        };
-        matches!(author, Author::Task(_))
-            && growing.is_some_and(|old| is_mixed(old) || !old.joiners.is_empty())
-    }
+/// Whether `old` grows with the bytes of a task other than `author`. That task succeeds once `old` is
+/// replaced, and the last committed version lacks what it wrote.
+fn is_anothers_work(author: Author, old: &Entry) -> bool {
+    let growing = old.file().map(|file| &file.current).filter(|it| it.state == State::Growing);
+    matches!(author, Author::Task(_))
+        && growing.is_some_and(|it| it.author != Some(author) || !it.joiners.is_empty())
 }
 
 /// A retry sees its task's failed file as it was before. So it may replace what it has not seen.

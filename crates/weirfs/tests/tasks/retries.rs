@@ -83,14 +83,18 @@ fn a_reader_waits_for_all_of_a_steps_retries() {
 
 #[test]
 fn a_retry_starts_clean_after_a_rename_over_another_tasks_growing_file() {
-    let cluster = Cluster::start(WEIR, "");
-    for (lock, seen) in [("", "old\n"), ("flock lock", "other\n")] {
-        cluster.task(0, "w", "echo old > f").succeeds();
-        let other = paused(named(&cluster, 0, "w", "a", &format!("echo other > f; {PAUSE}")));
-        named(&cluster, 0, "w", "b", &format!("echo bad > new; {lock} mv new f; exit 1")).fails();
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "ruled" }]"#);
+    let retry = |name: &str| {
+        cluster.task(0, "w", &format!("echo old > {name}")).succeeds();
+        let other = paused(named(&cluster, 0, "w", "a", &format!("echo other > {name}; {PAUSE}")));
+        named(&cluster, 0, "w", "b", &format!("echo bad > new; mv new {name}; exit 1")).fails();
         resumed(other).succeeds();
-        assert_eq!(named(&cluster, 1, "w", "b", "cat f; echo good > f").succeeds(), seen);
-    }
+        named(&cluster, 1, "w", "b", &format!("cat {name}")).wait().stdout
+    };
+    assert_eq!(retry("plain"), "other\n");
+    let seen = retry("ruled");
+    assert_ne!(seen, "old\n");
+    weir_testkit::known_bug("retry-gets-eio-for-good", || assert_eq!(seen, "other\n"));
 }
 
 #[test]

@@ -181,7 +181,9 @@ pub(crate) async fn roll_back_ends(
     no_replace: bool,
 ) -> Result<()> {
     will_write_over(call, to);
-    keep_what_was_read(call, to).await?;
+    if !no_replace {
+        commit_displaced(call, to).await?;
+    }
     if !call.identity().is_retry {
         return Ok(());
     }
@@ -226,26 +228,23 @@ async fn remove_dir(call: &Call, place: &Place) -> Result<()> {
     call.logged(&place.path, removed).await?.map_err(|it| Why::from(it).at(&place.path))
 }
 
-/// Under a lock, the caller may have read the file that another task has left growing at `place`, and be
-/// about to put its own update there. Its retry must not then start from the version before both. So
-/// that file commits if it may, and is otherwise noted as the work of both.
-async fn keep_what_was_read(call: &Call, place: &Place) -> Result<()> {
-    let (node, process) = (&call.fs.node, call.process());
-    if call.identity().attempt.is_none() || !process.task.locks.holds(|_| true) {
+/// Commits the closed file with no rule that another task has left growing at `place`, as for a reader.
+/// The caller's retry can then start from that, and need not go back to the version before both.
+async fn commit_displaced(call: &Call, place: &Place) -> Result<()> {
+    let node = &call.fs.node;
+    if call.identity().attempt.is_none() || node.pipeline().file_rule(&place.path).is_some() {
         return Ok(());
     }
     let growing = raw_entry(call, place).await?.and_then(|entry| call.fs.growing_here(&entry));
-    let Some(growing) = growing.filter(|it| !it.is_written_by(process)) else { return Ok(()) };
-    let kept = async {
-        growing.await_release().await;
-        if node.pipeline().file_rule(&place.path).is_none() {
-            growing.want(tokio::time::Instant::now() + awaiting::WANTED_FOR);
-        }
-        if !growing.conclude(node).await {
-            growing.log_joiner(node, call.identity().attempt).await;
-        }
+    let Some(growing) = growing.filter(|it| !it.is_written_by(call.process())) else {
+        return Ok(());
     };
-    call.logged(&place.path, kept).await
+    let committed = async {
+        growing.await_release().await;
+        growing.want(tokio::time::Instant::now() + awaiting::WANTED_FOR);
+        growing.conclude(node).await;
+    };
+    call.logged(&place.path, committed).await
 }
 
 /// What is at a place to everyone else.
