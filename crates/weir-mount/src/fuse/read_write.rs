@@ -48,6 +48,7 @@ impl Edge {
             return direct::read_direct(&self.fs, caller, &handle, &reader, read, move |bytes| {
                 match bytes {
                     Ok(bytes) => reply.data_vectored(bytes),
+                    Err(error) if read.is_ahead() => reply.refuse(error.errno()),
                     Err(error) => reply.refuse(give_error::report_read(&fs, tid, &error)),
                 }
             });
@@ -70,6 +71,7 @@ impl Edge {
             handle.answering(tid, read, bytes.as_ref().map_or(0, Vec::len));
             match bytes {
                 Ok(bytes) => reply.data(&bytes),
+                Err(error) if read.is_ahead() => reply.refuse(error.errno()),
                 Err(error) => reply.refuse(give_error::report_read(&call.fs, tid, &error)),
             }
         });

@@ -41,17 +41,21 @@ impl ReadRequest {
         self.offset >= UNKNOWN_SIZE / 2 && reader.sizes_asked.load(Relaxed) > 0
     }
 
-    /// Read-ahead would pass for reading. If it is refused, the kernel asks for those pages one by one,
-    /// as the program comes to them.
+    /// Whether no program can get its error: the kernel then asks for those pages one by one, as the
+    /// program comes to them.
+    pub fn is_ahead(self) -> bool {
+        self.for_cache && self.len > rustix::param::page_size()
+    }
+
+    /// Read-ahead would pass for reading, so it is refused.
     pub fn would_count_wrongly(self, reader: &Reader) -> bool {
-        self.for_cache && reader.coverage.is_some() && self.len > rustix::param::page_size()
+        self.is_ahead() && reader.coverage.is_some()
     }
 
     /// Read-ahead past what has been written would keep a program from the pages that have. It is
     /// refused too.
     pub fn outruns_writer(self, reader: &Reader) -> bool {
-        self.for_cache
-            && self.len > rustix::param::page_size()
+        self.is_ahead()
             && reader.pace != Pace::AfterCommit
             && reader.try_size().is_none()
             && self.offset + self.len as u64 > reader.reading.safe_bytes()
@@ -80,6 +84,7 @@ impl Handle {
                 }
             }
             Err(Why::Interrupted | Why::Plain(_)) => {}
+            Err(_) if read.is_ahead() => {}
             Err(why) => drop(reader.broke.set(why.clone())),
         }
     }
