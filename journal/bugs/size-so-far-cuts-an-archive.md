@@ -4,8 +4,13 @@
 
 **Cause.** It goes by `stat`, and only five programs were known to.
 
-**Fix.** A process that was told a size so far, and then opens the longer committed file, gets a read that ends at that size. If it closes there, `close` gives an error and its task fails.
+**Fix.** A process that `lstat` told a size so far, and that then reads exactly that much of the longer committed file, gets an error from `close`, and its task fails. Python's `read` is cut at that size, or its buffer would hide where it stops.
 
-**Test.** `an_archiver_that_stops_at_the_size_so_far_fails`.
+The first fix did so after any `stat`, and cut every program's reads. Then `[ -e f ] && read line < f` left a shell unable to write, and a loop of `pread`s skipped the rest of the cut block with status 0.
+Now `pread` is not cut, and a read that starts where the uncut one would have ended is refused.
 
-**Cost.** A process that looked at a file while it was small, and then reads only its start, gets that error too.
+**Test.** `an_archiver_that_stops_at_the_size_so_far_fails`, `a_look_at_a_growing_file_spoils_no_later_read`.
+
+**Cost.** A process that called `lstat` on a file while it was small, and then reads only its start, gets that error too. So does one whose calls the server may not see, after any `stat`.
+
+**Open.** An archiver that follows links, as `tarfile` does with `dereference=True`, makes the same calls as a program that looks for a file and reads its header. `an_archiver_that_follows_links_fails_too` is expected to fail.

@@ -131,6 +131,23 @@ pub async fn reads_link(tid: u32) -> bool {
     })
 }
 
+/// Whether the thread is seen to be in a `stat` that follows links, unlike `lstat`.
+pub async fn follows_links(tid: u32) -> bool {
+    let follows = |flags: u64| flags & libc::AT_SYMLINK_NOFOLLOW as u64 == 0;
+    Raw::of(tid).await.is_some_and(|call| match call.number {
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_stat => true,
+        libc::SYS_newfstatat => follows(call.arguments[3]),
+        libc::SYS_statx => follows(call.arguments[2]),
+        _ => false,
+    })
+}
+
+/// Whether the thread is seen to be in any call but a plain `read`.
+pub async fn is_other_than_read(tid: u32) -> bool {
+    Raw::of(tid).await.is_some_and(|call| call.number != libc::SYS_read)
+}
+
 /// How many bytes the thread's `read` or `pread` asks for.
 pub async fn read_count(tid: u32) -> Option<u64> {
     /// No call moves more.

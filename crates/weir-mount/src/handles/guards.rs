@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::{GenId, State};
 use weir_node::Node;
@@ -16,6 +17,8 @@ pub(crate) struct Guards {
     pub told_bytes: Option<u64>,
     /// Where the furthest read has ended, under `told_bytes`.
     pub reached: AtomicU64,
+    /// Where the last read would have ended, if it was cut at `told_bytes`.
+    pub uncut_end: Mutex<Option<u64>>,
     pub commit: Option<CommitInPlace>,
 }
 

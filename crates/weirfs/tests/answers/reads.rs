@@ -48,9 +48,9 @@ archive = tarfile.open("/dev/null", "w"); member = archive.gettarinfo("{name}");
 with open("{name}", "rb") as file: archive.addfile(member, file)"#
         ))
     };
-    let whole = python(r#"os.stat("a.vis"); print(); print(len(open("a.vis").read()))"#);
+    let whole = python(r#"os.lstat("a.vis"); print(); print(len(open("a.vis").read()))"#);
     let afresh = python(
-        r#"os.stat("a.vis"); print(); file = open("a.vis"); print(len(file.read(os.stat("a.vis").st_size)))
+        r#"os.lstat("a.vis"); print(); file = open("a.vis"); print(len(file.read(os.stat("a.vis").st_size)))
 file.close()"#,
     );
     let lines = [pack("a.vis"), pack("empty.vis"), whole, afresh];
@@ -60,4 +60,66 @@ file.close()"#,
     let [cut, empty, whole, afresh] = all;
     cut.into_iter().chain(empty).for_each(|packer| drop(packer.fails_with(EIO)));
     whole.into_iter().chain(afresh).for_each(|it| assert_eq!(it.succeeds(), "\n100005\n"));
+}
+
+#[test]
+fn an_error_that_only_read_ahead_gets_fails_no_task() {
+    let cluster = Cluster::builder(WEIR, PIPELINE).nodes(5).start();
+    cluster.task(0, "w", "head -c 20M /dev/zero > a").succeeds();
+    let listing = cluster.weir(&["ls", "a"]).succeeds();
+    let holds = |&node: &usize| listing.split([' ', ',', '\n']).any(|it| it == cluster.name(node));
+    let (holders, others): (Vec<_>, Vec<_>) = (0..5).partition(holds);
+    let ahead = r#"fd = os.open("a", os.O_RDONLY); os.read(fd, 1); print(); input()
+for mib in range(10, 20): os.posix_fadvise(fd, mib << 20, 1 << 20, os.POSIX_FADV_WILLNEED)
+for _ in range(200): os.statvfs(".")"#;
+    let unharmed = started(&cluster, others[0], "r", &python(&format!("{ahead}\nos.close(fd)")));
+    let ignored = "try: os.pread(fd, 1, 15 << 20)\nexcept OSError: os._exit(0)";
+    let mut harmed = started(&cluster, others[1], "r", &python(&format!("{ahead}\n{ignored}")));
+    cluster.kill_together(&holders);
+    cluster.wait_status("a lost file", |status| status.files.more["lost"] != 0);
+    finish(unharmed);
+    harmed.send_line("");
+    harmed.fails_with("was given an error for a");
+}
+
+#[test]
+fn a_look_at_a_growing_file_spoils_no_later_read() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let write = "exec 3> a; echo header >&3; echo; read -r; head -c 99993 /dev/zero >&3";
+    let writer = started(&cluster, 0, "w", write);
+    let header = r#"os.path.exists("a"); print()
+with open("a") as file: print(file.readline(), end="")"#;
+    let blocks = |read: &str| {
+        python(&format!(
+            r#"os.lstat("a"); print(); fd = os.open("a", os.O_RDONLY)
+print(sum(len({read}) for at in range(0, 100000, 10000)))"#
+        ))
+    };
+    let lines = [
+        python(header),
+        "[ -e a ]; echo; read -r line < a; echo $line > b; cat b".into(),
+        blocks("os.pread(fd, 10000, at)"),
+        blocks("os.read(fd, 10000 + 0 * os.lseek(fd, at, 0))"),
+    ];
+    let mut all = lines.map(|line| cluster.shell(1, &line));
+    all.iter_mut().for_each(|it| drop(it.wait_for_output("\n")));
+    finish(writer);
+    let [header, shell, by_offset, by_seeking] = all.map(Running::wait);
+    assert_eq!([header, shell].map(|it| it.succeeds()), ["\nheader\n"; 2]);
+    assert_eq!(by_offset.succeeds(), "\n100000\n");
+    assert!(by_seeking.stdout == "\n100000\n" || by_seeking.fails().contains(EIO));
+}
+
+#[test]
+fn an_archiver_that_follows_links_fails_too() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let writer = started(&cluster, 0, "w", "exec 3> a; echo one >&3; echo; read -r; echo two >&3");
+    let pack = r#"import tarfile
+archive = tarfile.open("/dev/null", "w", dereference=True); member = archive.gettarinfo("a"); print()
+with open("a", "rb") as file: archive.addfile(member, file)"#;
+    let mut packer = cluster.shell(1, &python(pack));
+    packer.wait_for_output("\n");
+    finish(writer);
+    let packed = packer.wait();
+    weir_testkit::known_bug("size-so-far-cuts-an-archive", || drop(packed.fails()));
 }

@@ -2,8 +2,8 @@
 //!
 //! - The kernel splits a large read, and turns a later piece's error into a short count. That fails
 //!   most tasks anyway. For the others, the first piece waits until all the call's bytes are written.
-//! - An archiver is told the size so far, and later reads just that much. Its reads are cut at that
-//!   size, so that it shows whether it goes on.
+//! - An archiver is told the size so far, and later reads just that much. Its `close` is refused.
+//!   Python's buffer would hide where it stops, so its `read` is cut at that size, to show whether it goes on.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -18,6 +18,14 @@ use crate::handles::handle::{Handle, Pace, Reader};
 
 /// The kernel splits a call into pieces of no less than this.
 const PIECE_BYTES: usize = 124 << 10;
+
+/// Follows a `stat` that gave the size so far. Archivers use `lstat`. A program that only looks
+/// whether a file is there does not, and may well read no more than its header.
+pub(crate) async fn note_told(call: &Call, id: GenId, bytes: u64) {
+    if !syscall::follows_links(call.tid).await {
+        call.process().task.told_sizes.note(call.process().pid, id, bytes);
+    }
+}
 
 /// For a new handle on generation `id`, whose `size` is known if it is committed.
 pub(crate) fn guards(call: &Call, id: GenId, size: Option<u64>) -> Guards {
@@ -46,7 +54,7 @@ impl ReadRequest {
 
     /// Comes before the read, and returns how many bytes it may give.
     pub async fn guard(self, tid: u32, reader: &Reader) -> std::result::Result<usize, Why> {
-        let Guards { awaited_to, told_bytes, reached, .. } = &reader.guards;
+        let Guards { awaited_to, told_bytes, reached, uncut_end, .. } = &reader.guards;
         if self.may_start_large_call(reader)
             && let Some(count) = syscall::read_count(tid).await.filter(|&it| it > self.len as u64)
         {
@@ -54,9 +62,19 @@ impl ReadRequest {
             reader.reading.read_vec(end - 1, 1, false).await?;
             awaited_to.as_ref().inspect(|awaited_to| awaited_to.store(end, Relaxed));
         }
+        // It has not looked at the count that it got, and would miss the bytes between.
+        if uncut_end.lock().take() == Some(self.offset) {
+            return Err(Why::ReadShort);
+        }
         let left = told_bytes.and_then(|told| told.checked_sub(self.offset));
-        let left = left.filter(|&left| left > 0 && !self.for_cache);
-        let len = left.map_or(self.len, |left| left.min(self.len as u64) as usize);
+        let mut len = self.len;
+        if let Some(left) = left.filter(|left| (1..len as u64).contains(left) && !self.for_cache)
+            && executable::is_python(tid)
+            && !syscall::is_other_than_read(tid).await
+        {
+            *uncut_end.lock() = Some(self.offset.saturating_add(len as u64));
+            len = left as usize;
+        }
         reached.fetch_max(self.offset.saturating_add(len as u64), Relaxed);
         Ok(len)
     }

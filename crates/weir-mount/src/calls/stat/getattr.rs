@@ -9,6 +9,7 @@ use weir_rules::FileRule;
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
 use crate::calls::caller::{inputs, retry, sharing};
+use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::so_far;
 use crate::error::{Error, Result, Why};
@@ -199,7 +200,7 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
         match Box::pin(so_far::written_bytes(call, &place, found)).await? {
             Some(written_bytes) => {
                 safe_bytes = safe_bytes.max(written_bytes);
-                call.process().task.told_sizes.note(call.process().pid, id, safe_bytes);
+                short::note_told(call, id, safe_bytes).await;
             }
             None => (entry, safe_bytes) = measure(call, named, id).await?,
         }
