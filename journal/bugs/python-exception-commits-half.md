@@ -4,7 +4,7 @@
 
 **Cause.** `with` closes the file before the process exits.
 
-**Fix.** At a `close` that could commit, the server looks on Python's stack for the arguments of `__exit__`, and at whether the interpreter is shutting down. If so the commit waits for the process, and the file fails with it. A file with no rule that another task waits for is held until any program that closed it has gone on or ended. Holding every close was turned down: `cp a missing dir/` exits 1 just after a good one.
+**Fix.** At a `close` that could commit, the server looks on Python's stack for the arguments of `__exit__`, and at whether the interpreter is shutting down. If so the commit waits for the process, and the file fails with it. A pool's worker catches the exception, so the process that owns the pool is waited for too. A file with no rule that another task waits for is held until any program that closed it has gone on or ended. Holding every close was turned down: `cp a missing dir/` exits 1 just after a good one.
 
 **Test.** `answers unwinding`.
 

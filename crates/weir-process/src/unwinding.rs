@@ -4,14 +4,14 @@
 
 use std::time::Duration;
 
-use procfs::process::Stat;
+use procfs::process::{Process, Stat};
 
 use super::{sight, signals, syscall};
 
 /// From `close` up to the interpreter's loop, through a few layers of file objects.
 const STACK_BYTES: usize = 8 << 10;
 const MOST_CANDIDATES: usize = 32;
-/// No object lies this close to the stack, or to 0.
+/// No object lies this close to the first thread's stack, or to 0. Other stacks lie among the objects.
 const MARGIN_BYTES: u64 = 1 << 20;
 
 /// Whether Python may be closing what its program left open. It gives up `SIGINT` before that.
@@ -24,14 +24,15 @@ pub fn may_be_finalizing(tid: u32) -> bool {
 ///
 /// The interpreter then has the arguments of `__exit__` side by side on its stack: a type, an object
 /// of that type, and a traceback.
-pub async fn has_exception(tid: u32) -> Option<bool> {
+pub async fn has_exception(pid: u32, tid: u32) -> Option<bool> {
     let top = syscall::Raw::of(tid).await?.stack;
     let stack = sight::memory(tid, top, STACK_BYTES).await?;
     let words = Vec::from_iter(stack.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)));
+    let margin_bytes = if tid == pid { MARGIN_BYTES } else { STACK_BYTES as u64 };
     let may_point = |word: u64, alignment| {
         word.is_multiple_of(alignment)
             && (MARGIN_BYTES..1 << 48).contains(&word)
-            && word.abs_diff(top) > MARGIN_BYTES
+            && word.abs_diff(top) > margin_bytes
     };
     let candidates = words.array_windows().filter(|&&[kind, value, traceback]| {
         may_point(kind, 8) && may_point(value, 16) && may_point(traceback, 16) && value != traceback
@@ -42,6 +43,14 @@ pub async fn has_exception(tid: u32) -> Option<bool> {
         }
     }
     Some(false)
+}
+
+/// The process to which a worker of `multiprocessing` passes its exceptions on.
+pub fn pool_owner(pid: u32) -> Option<u32> {
+    let command = |pid: u32| Process::new(pid as i32).and_then(|it| it.cmdline()).ok();
+    let (own, (_, parent)) = (command(pid)?, super::family(pid).ok()?);
+    let is_spawned = own.last().is_some_and(|word| word == "--multiprocessing-fork");
+    (is_spawned || command(parent)? == own).then_some(parent)
 }
 
 async fn words<const N: usize>(tid: u32, address: u64) -> Option<[u64; N]> {

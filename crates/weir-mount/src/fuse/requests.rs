@@ -264,7 +264,8 @@ impl Filesystem for Edge {
             call.patience = Patience::Full;
             let closed = close::flush(&call, &handle, owner.0).await;
             if let Some(write_handle) = handle.write_handle.get() {
-                Box::pin(write_handle.growing.look_at_closer(call.process(), call.tid)).await;
+                let (growing, callers) = (&write_handle.growing, &call.fs.callers);
+Box::pin(growing.look_at_closer(callers, call.process(), call.tid)).await;
             }
             replies::done(&call, reply, closed.and_then(|()| short::check_close(&call, &handle)));
         });

@@ -2,7 +2,7 @@
 //!
 //! | It is closed | The commit waits until the process | If that ends badly |
 //! |---|---|---|
-//! | by Python, for an exception | has ended | the file fails |
+//! | by Python, for an exception | has ended, and its pool's owner too | the file fails |
 //! | by Python, as it shuts down; or unseen, where no rule chose `commit` | has ended or gone on | the file fails |
 //! | with no rule, while another task waits for it | has ended or gone on | its task is given time to fail |
 
@@ -17,6 +17,7 @@ use weir_process::unwinding::{self, Activity};
 use weir_rules::FileCommit;
 
 use crate::growing::file::{GrowingFile, State};
+use crate::processes::callers::Callers;
 use crate::processes::process::Process;
 
 const FILES_COMPARED: usize = 64;
@@ -37,7 +38,12 @@ enum Sign {
 
 impl GrowingFile {
     /// Looks at a thread whose `close` is about to be answered.
-    pub async fn look_at_closer(self: &Arc<Self>, process: &Arc<Process>, tid: u32) {
+    pub async fn look_at_closer(
+        self: &Arc<Self>,
+        callers: &Arc<Callers>,
+        process: &Arc<Process>,
+        tid: u32,
+    ) {
         let (commits, is_default, is_wanted) = {
             let state = self.state.borrow();
             let terms = state.growth.terms();
@@ -50,13 +56,18 @@ impl GrowingFile {
         }
         let mut sign = None;
         if executable::is_python(process.pid) {
-            sign = match unwinding::has_exception(tid).await {
+            sign = match unwinding::has_exception(process.pid, tid).await {
                 Some(true) => Some(Sign::Exception),
                 None if is_default && commits => Some(Sign::Python),
                 _ => unwinding::may_be_finalizing(tid).then_some(Sign::Python),
             };
         }
         if let Some(sign) = sign.or(is_wanted.then_some(Sign::Wanted)) {
+            if sign == Sign::Exception
+                && let Some(owner) = unwinding::pool_owner(process.pid)
+            {
+                self.hold_for(callers.process(owner), owner, sign);
+            }
             self.hold_for(process.clone(), tid, sign);
         }
     }

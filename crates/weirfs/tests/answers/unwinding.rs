@@ -46,6 +46,21 @@ fn a_python_exception_commits_nothing() {
 }
 
 #[test]
+fn an_exception_in_a_pools_worker_commits_nothing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    for kind in ["Thread", "Process"] {
+        let code = format!(
+            r#"import concurrent.futures as futures
+def save(name):
+    with open(name, "w") as file: file.write("half"); raise ValueError
+with futures.{kind}PoolExecutor(1) as pool: list(pool.map(save, sys.argv[1:]))"#
+        );
+        cluster.shell(0, &format!("{} {kind}", python(&code))).fails_with("ValueError");
+        cluster.task(1, "r", &format!("cat {kind}")).fails_with(EIO);
+    }
+}
+
+#[test]
 fn a_file_with_no_rule_is_not_committed_by_any_program_that_dies_after_its_close() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let line = r#"exec perl -e '$| = 1; open F, ">", $ENV{F}; print F "half"; print "\n"; <STDIN>;
