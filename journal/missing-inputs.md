@@ -39,9 +39,9 @@ is an error after 10 quiet minutes.
 
 ## Listings
 
-A listing of a folder with no directory rule cannot wait for the step: Python lists its working directory at every import, and GDAL and casacore list their inputs' neighbours. Under `**` and `"exit"` it
-waits for the task that made the folder, which costs no overlap, since none of that task's files could be read sooner. **A folder that several tasks fill one after another is still
-listed as it is**, unless it has a directory rule. The same holds for files with no rule in a folder that has a file rule's name.
+A listing of a folder with no directory rule waits for the writer step if that has `tasks`. If not, only a person ends the step, so the listing waits for the tasks that are running, and for later ones
+while the folder changes. To wait until none runs would starve the readers of a step that runs all night. A MeasurementSet, which a wildcard names and `**` takes whole, waits for the task that made it.
+[What is left](bugs/listing-misses-inputs-still-to-come.md) is a task that starts after a lull.
 
 ## Links
 
@@ -51,8 +51,8 @@ that task's end. That is less code, and covers all of them.
 
 ## A follower whose file is moved aside
 
-`mv log old; seq 3 > log` gave a follower of `log` the old file, whole. Its `close` now fails if the file lives on under another name and another task's file has this one. The check is at the close
-because nothing in the log says whether a rename came before the commit. So a follower that lags behind such a rotation by a later task fails too.
+`mv log old; seq 3 > log` gave a follower of `log` the old file, whole. Its `close` now fails if the file lives on under another name and another task's file has this one. A follower watches
+for its file's commit under the name that it opened, so a later rotation fails nothing.
 
 ## `ESTALE`
 

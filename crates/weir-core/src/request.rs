@@ -467,6 +467,8 @@ pub enum Query {
     Peers(u64),
     /// Answered with [`Outcome::Absent`]. The number is for the asker's `ForgetForwards`.
     Absent(ShardId, Vec<GenId>, u64),
+    /// Answered with [`Outcome::Numbers`]: this night's attempts of the step that are running, oldest first.
+    Running(Arc<str>),
 }
 
 /// How a request ended.
@@ -653,6 +655,7 @@ impl Request {
                 Query::Steps
                 | Query::Attempt(_)
                 | Query::Peers(_)
+                | Query::Running(_)
                 | Query::FailedTasks { .. }
                 | Query::RootSettled,
             ) => GroupId::Root,

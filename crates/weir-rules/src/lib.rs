@@ -19,7 +19,7 @@ mod template;
 mod write_toml;
 
 pub use finding::{Invalid, Warning};
-pub use missing::is_journal;
+pub use missing::{Filler, Filling, is_journal};
 pub use nix::sys::signal::Signal;
 pub use pattern::{Pattern, PatternError};
 pub use pipeline::{DirCommit, DirRule, FileCommit, FileRule, Keep, Pipeline, Step, Stream};

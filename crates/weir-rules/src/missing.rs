@@ -15,6 +15,26 @@ const ZARR_METADATA: &[&str] = &[".zarray", ".zgroup", ".zattrs", ".zmetadata", 
 /// Every casacore table has this, and its other files' names start alike.
 const TABLE: &str = "table.dat";
 
+/// A step that writes another's inputs in a folder.
+#[derive(Clone, Copy, Debug)]
+pub struct Filler<'a> {
+    pub step: &'a str,
+    /// Its rule's `wait_limit`.
+    pub limit: Option<Duration>,
+    pub filling: Filling,
+}
+
+/// Which of a step's tasks may add to a folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Filling {
+    /// Any, and its `tasks` says how many there will be.
+    Counted,
+    /// Any, and nothing says which is the last.
+    Uncounted,
+    /// A wildcard names the folder and `**` takes all that is in it, as with a MeasurementSet.
+    OneTask,
+}
+
 /// Whether `path` is one that a database makes and removes as it goes.
 pub fn is_journal(path: &[u8]) -> bool {
     JOURNALS.iter().any(|end| path.ends_with(end.as_bytes()))
@@ -92,23 +112,33 @@ impl Pipeline {
         })
     }
 
-    /// The steps whose end a listing of `dir` by `step` waits for, each with its `wait_limit`. Their
-    /// `tasks` say that more can come, under names that only a listing can tell.
-    pub fn awaited_steps(&self, step: &str, dir: &[u8]) -> Vec<(&str, Option<Duration>)> {
-        // Each folder that a wildcard names is one task's, as a MeasurementSet is.
+    /// Whether `rule` takes all that is in `dir`, which is then one whole, as a zarr store is.
+    pub fn takes_whole(&self, rule: &FileRule, dir: &[u8]) -> bool {
+        self.tree_rule(dir).or(self.file_rule(dir)) == Some(rule)
+    }
+
+    /// The steps that fill `dir` with inputs of `step`, under names that only a listing can tell.
+    pub fn fillers(&self, step: &str, dir: &[u8]) -> Vec<Filler<'_>> {
         let is_one_tasks = |rule: &FileRule| {
-            self.tree_rule(dir) == Some(rule) && rule.path.has_wildcard_in(split(dir).0)
+            !dir.is_empty()
+                && self.tree_rule(dir) == Some(rule)
+                && rule.path.has_wildcard_in(split(dir).0)
         };
         let files = self.open_rules(dir).filter(|it| it.is_awaited_by(step));
-        let files = files.filter(|it| dir.is_empty() || !is_one_tasks(it));
         let dirs = (self.directories.iter())
             .filter(|rule| rule.is_reader(step) && rule.path.has_wildcard_in(dir));
-        let all = (files.map(|it| (&it.writer, it.wait_limit)))
-            .chain(dirs.map(|it| (&it.writer, it.wait_limit)));
-        let has_tasks = |writer: &str| self.steps.get(writer).is_some_and(|it| it.tasks.is_some());
-        all.filter_map(|(writer, limit)| Some((writer.as_deref()?, limit)))
-            .filter(|&(writer, _)| writer != step && has_tasks(writer))
-            .collect()
+        let all = (files.map(|it| (&it.writer, it.wait_limit, is_one_tasks(it))))
+            .chain(dirs.map(|it| (&it.writer, it.wait_limit, false)));
+        all.filter_map(|(writer, limit, is_one_tasks)| {
+            let writer = writer.as_deref().filter(|&writer| writer != step)?;
+            let filling = match self.steps.get(writer).and_then(|it| it.tasks) {
+                _ if is_one_tasks => Filling::OneTask,
+                Some(_) => Filling::Counted,
+                None => Filling::Uncounted,
+            };
+            Some(Filler { step: writer, limit, filling })
+        })
+        .collect()
     }
 
     /// The rules that have a wildcard in `dir`, up to one that leaves no name to the rest.
@@ -191,7 +221,9 @@ mod tests {
 
     #[test]
     fn a_listing_waits_for_a_step_unless_the_folder_is_one_tasks() {
-        let waits = |step, dir: &str| !pipeline().awaited_steps(step, dir.as_bytes()).is_empty();
+        let waits = |step, dir: &str| {
+            pipeline().fillers(step, dir.as_bytes()).iter().any(|it| it.filling == Filling::Counted)
+        };
         for dir in ["cal", "closed", "raw", "raw/1"] {
             assert!(waits("r", dir) && !waits("monitor", dir) && !waits("w", dir), "{dir}");
         }

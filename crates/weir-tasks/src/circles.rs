@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_core::{Attempt, LockSpan, Name, NodeId, StepReport};
-use weir_rules::{DirCommit, Pipeline};
+use weir_rules::{DirCommit, Filling, Pipeline};
 
 /// A task that has waited for a while for another's bytes, names or lock.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,9 +40,9 @@ pub struct Need {
     /// What `after` rules put ahead of it, and what each of those still lacks.
     #[serde(default)]
     pub prerequisites: Vec<(Name, Lack)>,
-    /// For a listing, the task that made the folder, if it waits for that one's end.
+    /// For a listing, the number of a task that fills the folder, and whose end it waits for.
     #[serde(default)]
-    pub maker: Option<Attempt>,
+    pub maker: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,7 +164,7 @@ impl<'a> Graph<'a> {
             };
             return self.lockers.get(&wanted.inode)?.iter().find(keeps).map(|&(task, _)| task);
         }
-        let is_maker = |task: &Blocked| task.attempt == need.maker;
+        let is_maker = |task: &Blocked| task.attempt.map(|it| it.number) == need.maker;
         if let Some(maker) = need.maker.and_then(|_| self.blocked.iter().position(is_maker))
             && holds[maker] != Hold::Free
         {
@@ -199,9 +199,9 @@ impl<'a> Graph<'a> {
                 (rule.writer.as_deref()?, lacks == Lack::Firing && rule.commit == DirCommit::Exit)
             }
             (Lack::Firing, None) => {
-                let steps =
-                    self.pipeline.awaited_steps(self.blocked[waiter].step.as_deref()?, path);
-                return steps.into_iter().find_map(|(step, _)| self.held_in(step, true, holds));
+                let fillers = self.pipeline.fillers(self.blocked[waiter].step.as_deref()?, path);
+                let mut counted = fillers.iter().filter(|it| it.filling == Filling::Counted);
+                return counted.find_map(|it| self.held_in(it.step, true, holds));
             }
             (_, None) => (self.pipeline.file_rule(path)?.writer.as_deref()?, false),
         };

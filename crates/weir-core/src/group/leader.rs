@@ -377,6 +377,9 @@ impl Leader {
             (Request::Query(Query::Peers(number)), State::Root(root), _) => {
                 root.check_peers_over(*number).map(|()| Outcome::Done)
             }
+            (Request::Query(Query::Running(step)), State::Root(root), _) => {
+                Ok(Outcome::Numbers(root.running_attempts(step)))
+            }
             (Request::Query(Query::RootSettled), State::Root(_), _) => {
                 Ok(Outcome::Settled(self.seats.are_settled(replica, around.views, around.out)))
             }

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use weir_core::{Attempt, Kind, Name, digest};
+use weir_core::{Kind, Name};
 use weir_node::Node;
 use weir_node::awaiting::{Walk, are_committed, walk};
 use weir_process::idleness;
@@ -14,6 +14,7 @@ use weir_rules::{DirCommit, FileCommit, Pipeline};
 use weir_tasks::{Blocked, Lack, Need, Output, Terms, expand};
 
 use crate::calls::call::Call;
+use crate::calls::caller::fillers;
 use crate::commands::mount::Mount;
 use crate::error::{Error, Why};
 use crate::fs::Fs;
@@ -48,12 +49,15 @@ impl Mount {
 
     pub async fn blocked(&self) -> Vec<Blocked> {
         let (fs, mut all) = (self.fs.clone(), held(&self.fs));
-        for (_, need) in all.iter_mut().flat_map(|held| &mut held.waits) {
+        let needs = all.iter_mut().flat_map(|Held { state, waits, .. }| {
+            waits.iter_mut().map(|(_, need)| (&*state, need)).collect::<Vec<_>>()
+        });
+        for (task, need) in Vec::from_iter(needs) {
             if need.request >= FIRST_COMMAND {
                 need.lacks = lack_at(&fs.node, &need.path).await;
             }
             if need.lacks == Lack::Firing && need.request < FIRST_COMMAND {
-                need.maker = maker_of(&fs.node, &need.path).await;
+                need.maker = fillers::awaited_task(&fs.node, task, &need.path).await;
             }
             if matches!(need.lacks, Lack::Commit | Lack::Firing) {
                 need.prerequisites = prerequisites(&fs.node, &need.path).await;
@@ -118,17 +122,6 @@ async fn prerequisites(node: &Node, path: &Name) -> Vec<(Name, Lack)> {
         }
     }
     unmet
-}
-
-/// The task that made a folder with no rule, if its step writes there.
-async fn maker_of(node: &Node, path: &Name) -> Option<Attempt> {
-    let pipeline = node.pipeline();
-    let Walk::Found(_, entry) = walk(node, path, false).await.ok()? else { return None };
-    let Kind::Dir(dir) = entry.kind else { return None };
-    let maker = node.look(dir, |view| view.info().maker).await?;
-    let is_its_step = |step: &str| digest(0, [step.as_bytes()]) == maker.step;
-    let writes = pipeline.writers_below(path).iter().any(|(step, _)| step.is_none_or(is_its_step));
-    (writes && pipeline.dir_rule(path).is_none()).then_some(maker)
 }
 
 /// By their numbers.

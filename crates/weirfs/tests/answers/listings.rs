@@ -12,6 +12,7 @@ files = [
     { path = "open/*.vis", writer = "w", readers = ["r"], commit = "close" },
     { path = "ms/**", writer = "w", readers = ["r"] },
     { path = "ping/*", writer = "one", readers = ["r"], commit = "close" },
+    { path = "*.dat", writer = "w", readers = ["top"] },
     { path = "pong", writer = "r", readers = ["one", "w"] },
 ]
 directories = [
@@ -48,10 +49,13 @@ fn python_imports_in_a_folder_of_inputs_at_once_and_waits_to_list_it() {
     reader.assert_blocked();
     let line = line.replace(r#""*""#, r#"glob.os.getcwd() + "/*""#);
     let mut by_full_path = started(&cluster, 1, "r", &line);
-    wait_until("it to end", || !by_full_path.is_running());
+    by_full_path.assert_blocked();
+    let line = r#"cd raw/1; /usr/bin/python3 -uc 'import os; print(); print(len(os.listdir(os.getcwd())))'"#;
+    let mut like_an_import = started(&cluster, 1, "r", line);
+    wait_until("it to end", || !like_an_import.is_running());
     cluster.task(0, "two", "echo b > raw/1/b.vis").succeeds();
-    assert_eq!(reader.succeeds(), "\n2\n");
-    let count = by_full_path.succeeds();
+    assert_eq!([reader, by_full_path].map(Running::succeeds), ["\n2\n"; 2]);
+    let count = like_an_import.succeeds();
     known_bug("listing-misses-inputs-still-to-come", || assert_eq!(count, "\n2\n"));
 }
 
@@ -87,6 +91,50 @@ fn a_glob_waits_for_the_task_that_made_its_folder() {
 }
 
 #[test]
+fn a_glob_waits_for_the_running_tasks_of_a_step_without_a_count() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.shell(0, "mkdir open").succeeds();
+    let first = lister(&cluster, "open", "cat open/*.vis");
+    let write = |name| format!("echo; read -r; echo {name} | tee {name}.dat > open/{name}.vis");
+    let [a, b] = ["a", "b"].map(|name| started(&cluster, 0, "w", &write(name)));
+    finish(a);
+    let mut readers =
+        [first, cluster.task(2, "r", "cat open/*.vis"), cluster.task(2, "top", "cat *.dat")];
+    readers.iter_mut().for_each(Running::assert_blocked);
+    let list = python(r#"os.listdir(os.open("open", os.O_RDONLY))"#);
+    cluster.task(1, "r", &list).fails_with(EIO);
+    finish(b);
+    assert_eq!(readers.map(Running::succeeds), ["a\nb\n"; 3]);
+    cluster.task(1, "r", &list).succeeds();
+}
+
+#[test]
+fn a_folder_outlives_the_failure_of_the_task_that_made_it() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    for (step, folder) in [("w", "open"), ("one", "ping")] {
+        cluster.task(0, step, &format!("mkdir -p {folder}; exit 1")).fails();
+        cluster.task(0, step, &format!("mkdir -p {folder}; echo a > {folder}/a.vis")).succeeds();
+        assert_eq!(cluster.task(1, "r", &format!("cat {folder}/*.vis")).succeeds(), "a\n");
+    }
+}
+
+#[test]
+fn a_glob_fails_if_the_folders_maker_has_left_it_unfinished() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "w", "mkdir open; echo a > open/a.vis; exit 1").fails();
+    cluster.task(1, "r", "cat open/*.vis").fails_with("was given an error for open");
+}
+
+#[test]
+fn tar_waits_for_a_folder_of_inputs() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "two", "mkdir -p raw/1; echo a > raw/1/a.vis").succeeds();
+    let packer = lister(&cluster, "raw", "tar -c --sort=name raw | tar -xO");
+    cluster.task(0, "two", "echo b > raw/1/b.vis").succeeds();
+    assert_eq!(packer.succeeds(), "a\nb\n");
+}
+
+#[test]
 fn a_glob_waits_for_a_later_task_of_a_step_without_a_count() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.task(0, "w", "mkdir open; echo a > open/a.vis").succeeds();
@@ -114,6 +162,17 @@ fn a_listing_that_its_folders_maker_waits_for_is_a_circle() {
     let reader = cluster.task(1, "r", "exec > pong; echo open/*");
     wait_until("one to be told", || cluster.logs().contains("Resource deadlock avoided"));
     drop([writer, reader].map(Running::fails));
+}
+
+#[test]
+fn a_listing_that_a_running_task_of_its_writer_waits_for_is_a_circle() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.shell(0, "mkdir open").succeeds();
+    let writer = started(&cluster, 0, "w", "echo; read -r < pong");
+    let reader = cluster.task(1, "r", "exec > pong; echo open/*");
+    wait_until("one to be told", || cluster.logs().contains("Resource deadlock avoided"));
+    writer.fails();
+    reader.fails();
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::Steps;
+use crate::root::Root;
 use crate::{Refusal, TaskId};
 
 /// Beyond this many of a step's, the oldest are forgotten.
@@ -33,5 +34,16 @@ impl Steps {
             self.running_in(name).find(|&(_, number)| step.reset_at < number && number < ended_at)
         });
         peer.map_or(Ok(()), |(task, _)| Err(Refusal::Busy { home: task.node }))
+    }
+}
+
+impl Root {
+    /// See [`Query::Running`](crate::Query::Running).
+    pub fn running_attempts(&self, step: &str) -> Vec<u64> {
+        let reset_at = self.steps.steps.get(step).map_or(0, |step| step.reset_at);
+        let numbers = self.steps.running_in(step).map(|(_, number)| number);
+        let mut numbers = Vec::from_iter(numbers.filter(|&number| number > reset_at));
+        numbers.sort_unstable();
+        numbers
     }
 }

@@ -2,12 +2,9 @@
 
 use std::time::Duration;
 
-use weir_core::{
-    Attempt, Author, DirId, DirView, Entry, Generation, Name, Outcome, Query, Refusal, Request,
-    State, Topic, digest,
-};
+use weir_core::{Attempt, Author, Entry, Name, Outcome, Query, Refusal, Request, State, digest};
 use weir_node::Node;
-use weir_node::awaiting::{self, Place, Source, await_settled, gone_quiet};
+use weir_node::awaiting::gone_quiet;
 use weir_process::syscall::{self, Syscall};
 use weir_rules::FileRule;
 
@@ -20,7 +17,7 @@ use crate::waits::waiters::Awaited;
 
 /// The end of a task is not pushed to other nodes, so they ask, less and less often.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// Waits for a missing name. False if a directory on the way has come as a link.
 pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
@@ -39,7 +36,11 @@ pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
 
 /// Whether `attempt` is of the step that writes under `rule`, and that is not the caller's.
 pub(crate) fn is_writer(call: &Call, rule: &FileRule, attempt: Attempt) -> bool {
-    call.identity().attempt.is_some_and(|own| own.step != attempt.step)
+    is_writer_for(call.identity().attempt, rule, attempt)
+}
+
+pub(super) fn is_writer_for(reader: Option<Attempt>, rule: &FileRule, attempt: Attempt) -> bool {
+    reader.is_some_and(|own| own.step != attempt.step)
         && rule.writer.as_ref().is_none_or(|step| digest(0, [step.as_bytes()]) == attempt.step)
 }
 
@@ -93,7 +94,8 @@ pub(crate) async fn await_end(node: &Node, task: Attempt) -> std::result::Result
     await_answer(node, Query::Attempt(task.number)).await
 }
 
-async fn await_answer(node: &Node, query: Query) -> std::result::Result<(), Refusal> {
+/// Asks until the answer is no longer that a task is running.
+pub(super) async fn await_answer(node: &Node, query: Query) -> std::result::Result<(), Refusal> {
     let mut pause = FIRST_PAUSE;
     loop {
         match node.call(Request::Query(query.clone())).await {
@@ -102,66 +104,4 @@ async fn await_answer(node: &Node, query: Query) -> std::result::Result<(), Refu
         }
         pause = LONGEST_PAUSE.min(2 * pause);
     }
-}
-
-/// Waits until the writer's task that made a folder has ended, with those that ran beside it, and none
-/// of that step's files grows in it. `Why::MemberFailed` if that task failed.
-pub(crate) async fn await_folder(
-    call: &Call,
-    dir: DirId,
-    path: &Name,
-    rule: &FileRule,
-) -> Result<()> {
-    let maker = call.look(dir, path, |view| view.info().last_maker()).await?;
-    let Some(maker) = maker.filter(|&maker| is_writer(call, rule, maker)) else { return Ok(()) };
-    let node = &call.fs.node;
-    let any_file = |view: &DirView, is_it: &dyn Fn(&Generation) -> bool| {
-        let mut files =
-            view.entries().filter_map(|(name, it)| Some((name, it.file()?.current.clone())));
-        files.find(|(_, file)| is_it(file))
-    };
-    let grows = |file: &Generation| {
-        file.state == State::Growing
-            && matches!(file.author, Some(Author::Task(author)) if is_writer(call, rule, author))
-    };
-    let has_failed = |file: &Generation| file.failed_attempt() == Some(maker);
-    let finished = async {
-        let mut has_succeeded = None;
-        loop {
-            if let Some((name, file)) = node.look(dir, |view| any_file(view, &grows)).await {
-                await_settled(node, &Place { dir, path: path.join(&name), name }, file.id).await;
-            } else if let Some(has_succeeded) = has_succeeded {
-                let failed = node.look(dir, |view| any_file(view, &has_failed)).await;
-                let is_whole = has_succeeded && failed.is_none();
-                return is_whole.then_some(()).ok_or(Why::MemberFailed.at(path));
-            } else {
-                let has_ended_well = await_end(node, maker).await.is_ok();
-                has_succeeded = Some(
-                    has_ended_well && await_answer(node, Query::Peers(maker.number)).await.is_ok(),
-                );
-                node.sync(Topic::Dir(dir)).await;
-            }
-        }
-    };
-    call.wait_within(path, Awaited::Directory, rule.wait_limit, finished).await
-}
-
-/// Waits until `step` has succeeded, and this node's view of `dir` has all that it wrote.
-pub(crate) async fn await_step(
-    call: &Call,
-    dir: DirId,
-    path: &Name,
-    step: &str,
-    limit: Option<Duration>,
-) -> Result<()> {
-    let (node, source) = (&call.fs.node, Source { writer: Some(step.into()), limit });
-    let ended = async {
-        let why = source.given_up(node, true).await;
-        node.sync(Topic::Dir(dir)).await;
-        match why {
-            awaiting::Why::NeverWritten(_) => Ok(()),
-            why => Err(why.at(path).into()),
-        }
-    };
-    call.wait_within(path, Awaited::Directory, limit, ended).await
 }

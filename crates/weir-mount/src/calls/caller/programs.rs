@@ -82,15 +82,16 @@ pub(crate) async fn is_remover(call: &Call) -> bool {
     runs(call, REMOVER).await
 }
 
-/// Whether the caller is Python, and lists the folder that it stands in by its full path. That is
-/// how it looks for modules there, at its first `import`.
+/// Whether the caller is Python, and calls `listdir` on the folder that it stands in, by its full path. That is
+/// how it looks for modules there, at its first `import`. `glob` and `walk` call `scandir`.
 pub(crate) async fn looks_for_modules(call: &Call) -> bool {
     if executable::is_python(call.process().pid)
         && let Syscall::Open { path_address, .. } = syscall::current(call.tid).await
         && let Some(passed) = syscall::path(call.tid, path_address).await
         && let Ok(here) = std::fs::read_link(format!("/proc/{}/cwd", call.tid))
     {
-        return here.as_os_str().as_encoded_bytes() == passed;
+        return here.as_os_str().as_encoded_bytes() == passed
+            && site::is_python_listdir(call.tid, path_address).await;
     }
     false
 }
