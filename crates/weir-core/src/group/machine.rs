@@ -14,7 +14,7 @@ use crate::root::Root;
 use crate::shard::{Locks, Moves, Shard, UnpackedShard};
 use crate::{
     Answer, Config, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, RootOp, ShardOp,
-    Topic,
+    Topic, Upkeep,
 };
 
 /// One log entry is a list of these.
@@ -100,6 +100,20 @@ impl Machine {
             Command::Lineage(lineage) => Some(lineage),
             _ => None,
         })
+    }
+
+    /// As [`Self::root_version`], for an entry of a shard's.
+    pub fn root_version_in(entry: &[u8]) -> Option<u64> {
+        let version = |command| match command {
+            Command::Own(Request::Shard(_, ShardOp::Upkeep(Upkeep::Follow(it)))) => {
+                Some(it.version)
+            }
+            Command::Asked(_, ask) | Command::AskedWhileFull(_, ask) => {
+                ask.sender.map(Incarnation::ordinal)
+            }
+            Command::Own(_) | Command::Lineage(_) => None,
+        };
+        load::<Vec<Command>>(entry).ok()?.into_iter().filter_map(version).max()
     }
 
     pub fn version(&self, topic: Topic) -> u64 {

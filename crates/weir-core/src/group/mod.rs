@@ -117,9 +117,11 @@ impl Group {
         self.machine.clock
     }
 
-    /// The latest of the root group's versions that has left a trace here.
+    /// The latest of the root group's versions that has left a trace here, even in an entry that may
+    /// never be committed.
     pub fn root_version(&self) -> u64 {
-        self.machine.root_version()
+        let logged = self.replica.unapplied_entries().filter_map(Machine::root_version_in);
+        logged.fold(self.machine.root_version(), u64::max)
     }
 
     pub fn roster(&self) -> Option<&Roster> {
@@ -407,8 +409,8 @@ mod tests {
     use super::*;
     use crate::{Effect, Host, LogWrite, Now};
 
-    #[test]
-    fn a_voter_stops_at_an_entry_that_it_cannot_read_and_keeps_its_log() {
+    /// Runs `test` on a group that this node leads alone.
+    fn with_leader(id: GroupId, test: impl FnOnce(&mut Group, &mut Around<'_>)) {
         let config = &Config {
             node: NodeId(0),
             host: Host::default(),
@@ -425,27 +427,48 @@ mod tests {
         let around =
             &mut Around { config, incarnation: None, limps, is_stalled, client, views, out };
         let seat = Seat::of(Incarnation::new(config.node, 1));
-        let mut group = Group::new(GroupId::Root, seat, &[seat], around.out);
-        let mut settle = |group: &mut Group| {
-            for _ in 0..4 {
-                group.advance(around);
-                group.persisted(u64::MAX);
-            }
-            around.out.take()
-        };
-        settle(&mut group);
+        let mut group = Group::new(id, seat, &[seat], around.out);
+        settle(&mut group, around);
         assert!(group.leader.is_some());
+        test(&mut group, around);
+    }
 
-        let clock = group.clock();
-        let request = crate::Request::Root(crate::RootOp::ForgetIdleSteps);
-        assert!(group.replica.propose(store(&["FromALaterRelease"].as_slice())));
-        assert!(group.replica.propose(store(&vec![machine::Command::Own(request)])));
-        for effect in settle(&mut group) {
-            let Effect::Persist { writes, .. } = effect else { continue };
-            assert!(writes.iter().all(|write| matches!(write, LogWrite::Append(..))));
+    fn settle(group: &mut Group, around: &mut Around<'_>) -> Vec<Effect> {
+        for _ in 0..4 {
+            group.advance(around);
+            group.persisted(u64::MAX);
         }
-        assert!(group.stopped.as_ref().unwrap().contains("FromALaterRelease"));
-        assert!(group.leader.is_none() && group.ended.is_none());
-        assert_eq!(group.clock(), clock);
+        around.out.take().into_iter().collect()
+    }
+
+    #[test]
+    fn a_voter_stops_at_an_entry_that_it_cannot_read_and_keeps_its_log() {
+        with_leader(GroupId::Root, |group, around| {
+            let clock = group.clock();
+            let request = crate::Request::Root(crate::RootOp::ForgetIdleSteps);
+            assert!(group.replica.propose(store(&["FromALaterRelease"].as_slice())));
+            assert!(group.replica.propose(store(&vec![machine::Command::Own(request)])));
+            for effect in settle(group, around) {
+                let Effect::Persist { writes, .. } = effect else { continue };
+                assert!(writes.iter().all(|write| matches!(write, LogWrite::Append(..))));
+            }
+            assert!(group.stopped.as_ref().unwrap().contains("FromALaterRelease"));
+            assert!(group.leader.is_none() && group.ended.is_none());
+            assert_eq!(group.clock(), clock);
+        });
+    }
+
+    #[test]
+    fn a_roster_in_an_entry_that_is_not_committed_counts_as_a_trace() {
+        let (shard, version) = (crate::ShardId(0), 1 << 31);
+        with_leader(GroupId::Shard(shard), |group, around| {
+            let follow =
+                crate::Upkeep::Follow(crate::Following { version, ..Default::default() }.into());
+            let request = crate::Request::Shard(shard, crate::ShardOp::Upkeep(follow));
+            assert!(group.replica.propose(store(&vec![machine::Command::Own(request)])));
+            group.advance(around);
+            assert!(group.machine.root_version() < version);
+            assert_eq!(group.root_version(), version);
+        });
     }
 }
