@@ -139,7 +139,7 @@ impl<H: Host> Fetch<H> {
             self.final_bytes = self.final_bytes.max(range.end);
         }
         self.cache.asked.remove(range);
-        self.search.since = None;
+        self.search.bytes_came();
     }
 
     /// Asks for whatever part of `range` is neither here nor on its way.
@@ -218,11 +218,8 @@ impl<H: Host> Fetch<H> {
             ToFetcher::Redirect { relay, ticket } if upstream.route == Route::Any => {
                 self.connect(cx, relay, None, Route::Ticket(ticket), needs);
             }
-            ToFetcher::Redirect { .. } => self.fail(cx, Fault::Absent),
-            ToFetcher::Absent { damaged } => {
-                self.search.saw_damage |= damaged;
-                self.fail(cx, Fault::Absent);
-            }
+            ToFetcher::Absent { damaged: true } => self.fail(cx, Fault::Damaged),
+            ToFetcher::Redirect { .. } | ToFetcher::Absent { .. } => self.fail(cx, Fault::Absent),
         }
     }
 

@@ -10,6 +10,9 @@ use crate::peers::scatter;
 
 /// How long the catalog may go on naming holders that say they have no copy.
 const ABSENT_LIMIT: Duration = Duration::from_secs(3);
+/// How many rounds in a row may end with every holder unable to read its copy. In the first, one may
+/// have spoken of another part of the file.
+const DAMAGED_ROUNDS: u8 = 2;
 /// How long it may go on naming holders that this node cannot reach, in timeouts of the cluster.
 const UNREACHABLE_TIMEOUTS: u32 = 6;
 
@@ -20,7 +23,8 @@ pub struct Search {
     pub since: Option<Duration>,
     /// Whether a read was waiting when it was last tended.
     pub is_awaited: bool,
-    pub saw_damage: bool,
+    saw_damage: bool,
+    damaged_rounds: u8,
     /// The holders that have failed in this round, which ends when there is nobody left to ask.
     tried: Vec<(Incarnation, Fault)>,
     has_tried_relay: bool,
@@ -33,6 +37,7 @@ pub struct Search {
 pub enum Fault {
     Unreachable,
     Absent,
+    Damaged,
 }
 
 pub enum Next {
@@ -46,7 +51,12 @@ pub enum Next {
 impl Search {
     pub fn failed(&mut self, holder: Option<Incarnation>, fault: Fault, now: Duration) {
         self.tried.extend(holder.map(|holder| (holder, fault)));
+        self.saw_damage |= fault == Fault::Damaged;
         self.since.get_or_insert(now);
+    }
+
+    pub fn bytes_came(&mut self) {
+        (self.since, self.damaged_rounds) = (None, 0);
     }
 
     pub fn is_untried(&self, holder: Incarnation) -> bool {
@@ -127,7 +137,11 @@ impl Search {
         let error = match answer {
             Some(Some(Generation { state: State::Committed(_), holders, .. })) => {
                 let others = holders.iter().filter(|holder| holder.node() != cx.node.settings.id);
-                let is_denied = others.clone().all(|&who| fault_of(who) == Some(Fault::Absent));
+                let faults = || others.clone().map(|&who| fault_of(who));
+                let is_denied =
+                    faults().all(|it| matches!(it, Some(Fault::Absent | Fault::Damaged)));
+                let is_damaged = faults().all(|it| it == Some(Fault::Damaged)) && self.saw_damage;
+                self.damaged_rounds = self.damaged_rounds.saturating_add(1) * u8::from(is_damaged);
                 if others.clone().any(|&who| fault_of(who).is_none()) && !tried.is_empty() {
                     self.retry_at = cx.now;
                 }
@@ -137,7 +151,7 @@ impl Search {
                 let is_hopeless = if holders.is_empty() {
                     !may_be_claimed
                 } else {
-                    is_denied && spent >= ABSENT_LIMIT
+                    is_denied && spent >= ABSENT_LIMIT || self.damaged_rounds >= DAMAGED_ROUNDS
                 };
                 is_hopeless.then_some(lost)
             }

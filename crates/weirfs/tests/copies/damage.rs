@@ -50,3 +50,19 @@ fn damage_that_nobody_reads_is_found_and_mended() {
     cluster.wipe(other);
     cluster.task(damaged, "r", "cmp f $SCRATCH/data").succeeds();
 }
+
+#[test]
+fn a_reader_soon_stops_asking_holders_that_cannot_read_their_copies() {
+    let cluster = cluster(3, "").start();
+    make_data(&cluster, 10_000);
+    cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
+    cluster.restart();
+    cluster.wait_healthy();
+    let held = holders(&cluster, "f");
+    let reader = (0..3).find(|node| !held.contains(node)).unwrap();
+    cluster.task(reader, "r", "cat f > /dev/null").fails_with("Input/output error");
+    let refusals = cluster.logs().matches("cannot read its copy").count();
+    assert!((2..30).contains(&refusals), "{refusals} refusals");
+}
