@@ -11,12 +11,12 @@ Each place that deleted a copy used to decide for itself, and "did not answer", 
 | It is what is left of a failed file, on a node that is drained | A listed holder has as much | The same, and data-io `remains.rs` |
 | It is the second of a growing file, on a node that is drained | The home has had another node confirm as much | data-logic `second/` |
 | It is damaged | The other holder has read all of its own back | data-io `files/mend.rs` |
-| `weir accept` replaces it | Every node that may have more has answered | weirfs `commands/accept.rs`; data-io `salvage.rs` |
+| `weir accept` replaces it | Every node that may have more has answered, and the copy is on disk if any part was | weirfs `commands/accept.rs`; data-io `salvage.rs` |
 
 The catalog still does not know what is on disk. Logging that would cost an entry for each copy, so the holders are asked when it matters, which is seldom.
 
 ## What it leaves out
 
-- A dead node on another host is drained without a look at its disk, which is left as it is.
+- A dead or silent node on another host is drained without a look at its disk, which is left as it is.
 - Nothing repairs a failed file's remains after a crash, and a crash of every node loses those that were only in memory.
 - `ln a b; rm a` in one task removes the committed `a` while `b` still grows. Its bytes are on two nodes by then, but as remains, for `weir accept`.

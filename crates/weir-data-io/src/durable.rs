@@ -27,14 +27,14 @@ const DISK_LIMIT: Duration = Duration::from_secs(60);
 /// How long a growing file's home is given to send it to another second.
 const MOVE_LIMIT: Duration = Duration::from_secs(600);
 
-/// False only if every holder says that it has its copy in memory alone. One that has none has
-/// passed it on.
+/// False only if both of its first holders say that they have it in memory alone. One that has none has
+/// passed it on, and one that is away may come back with it on its disk.
 pub async fn may_be_on_disk(files: &Arc<Files>, id: GenId, holders: &[Incarnation]) -> bool {
     let answers = holders.iter().map(async |holder| {
         let reply = timeout(PATIENCE, ask(files, holder.node(), id, 0, 0)).await;
-        reply.ok().and_then(Reply::remains).is_none_or(|remains| remains.is_on_disk)
+        reply.ok().and_then(Reply::remains).is_none_or(|it| it.is_on_disk || it.is_repair)
     });
-    holders.is_empty() || join_all(answers).await.contains(&true)
+    holders.len() < 2 || join_all(answers).await.contains(&true)
 }
 
 /// Has one of `holders` put it on disk. False if none has room for it.

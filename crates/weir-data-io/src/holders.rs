@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use weir_core::{GenId, NodeId};
 use weir_data_logic::Host;
-use weir_store::{Blob, Damaged};
+use weir_store::{Blob, Class, Damaged};
 
 use crate::files::Files;
 use crate::wire::{Message, Remains, Reply};
@@ -32,7 +32,8 @@ pub async fn answer(files: &Arc<Files>, id: GenId, offset: u64, len: u32) -> Rep
         bytes[(run.start - offset) as usize..][..found.len()].copy_from_slice(&found);
     }
     let (is_on_disk, hole_end) = (blob.is_saved(), blob.hole_end(offset));
-    Reply::Has(Remains { recency, is_on_disk, extent_bytes, bytes, hole_end, sum })
+    let is_repair = blob.class() == Class::Repair;
+    Reply::Has(Remains { recency, is_on_disk, is_repair, extent_bytes, bytes, hole_end, sum })
 }
 
 /// As [`ask`] for no bytes, once the node has read back all that the copy has on disk.

@@ -32,6 +32,8 @@ pub struct Survivor {
     pub bytes: u64,
     /// False if a node that did not answer, or could not read its copy, may have synced bytes beyond these.
     pub is_certain: bool,
+    /// Whether any node has its part on a disk.
+    pub is_on_disk: bool,
 }
 
 impl Salvage {
@@ -109,6 +111,7 @@ impl Salvage {
                 node: copies.get(chosen).map(|(holder, _)| holder.node()),
                 bytes: copies.get(chosen).map_or(0, |(_, remains)| remains.extent_bytes),
                 is_certain: is_certain && copies[..chosen].iter().all(is_spared),
+                is_on_disk: copies.iter().any(|(_, remains)| remains.is_on_disk),
             }
         };
         *self.chosen.get_or_init(|| choose).await

@@ -83,6 +83,8 @@ pub struct Remains {
     pub recency: u64,
     /// Whether a restart would find it.
     pub is_on_disk: bool,
+    /// Whether it was made in place of another node's copy.
+    pub is_repair: bool,
     /// How much survives.
     pub extent_bytes: u64,
     #[serde(with = "serde_bytes")]

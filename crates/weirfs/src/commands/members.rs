@@ -3,13 +3,13 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 use weir_core::{Name, RootOp};
 use weir_net::{Cluster, NodeSpec};
 
-use crate::admin::{Ask, Client, NodeState, Seen, Survey};
+use crate::admin::{Ask, Client, NodeState, Overview, Seen, Survey};
 use crate::commands::up;
 use crate::folder::{self, LEAST_NODES, Place};
 use crate::launch::local::{self, Process};
@@ -89,19 +89,7 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
         text::count(staying, "node")
     );
     let seen = survey.nodes.iter().find(|seen| seen.spec.id == node.id);
-    let is_stopped_here =
-        host::owns(&node.address) && seen.is_some_and(|seen| seen.state == NodeState::Down);
-    // A disk that cannot be read is the usual reason for a drain.
-    if is_stopped_here
-        && !force
-        && let Ok(parts @ 1..) = weir_node::count_remains(&node.data_dir)
-    {
-        bail!(
-            "{name}'s disk holds what survives of {}; start it so that it can pass that on, or add --force",
-            text::count(parts, "unfinished file")
-        );
-    }
-    if seen.is_some_and(|seen| seen.member.as_ref().is_some_and(|member| member.is_live())) {
+    if seen.is_some_and(is_member) {
         client.change(&Ask::Change(RootOp::Drain { node: node.id })).await?;
     }
     if !force {
@@ -110,12 +98,12 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
     let obstacle = |survey: &Survey, seen: &Seen| {
         Ok(work_left(seen).filter(|_| !force).or(copies_left(survey, seen, force)?))
     };
-    hand_over(&client, node, force).await?;
     // No `weir up` may start it again until it is out of the folder. One may have, just before.
     let _lock = loop {
         // A node that does not answer has no mount to close.
         let _ = client.ask_soon::<()>(node.id, &Ask::Unmount).await;
         wait_while(&client, node, obstacle).await?;
+        hand_over(&client, node, force).await?;
         let lock = folder::lock(&client.cluster.dir)?;
         let survey = Survey::take(&client).await;
         let seen = survey.nodes.iter().find(|seen| seen.spec.id == node.id);
@@ -134,8 +122,9 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
     Ok(())
 }
 
-/// The catalog's counts do not say what is on a disk, or what is left of failed files. So the node
-/// itself makes sure of each copy. If it cannot, the others save what may have taken a copy's place.
+/// Follows the repairs. The catalog's counts do not say what is on a disk, or what is left of failed
+/// files. So the node itself makes sure of each copy. If it cannot, the others save what may have taken
+/// a copy's place.
 async fn hand_over(client: &Client, node: &NodeSpec, force: bool) -> Result<()> {
     let (mut fewest, mut since) = (u64::MAX, Instant::now());
     loop {
@@ -157,7 +146,12 @@ async fn hand_over(client: &Client, node: &NodeSpec, force: bool) -> Result<()> 
                     Ok(())
                 })
             }
-            _ => save_repairs(client, &survey, node).await,
+            // It will answer again, or be retired.
+            Some(_) if !force && seen.is_some_and(is_member) => Err(anyhow!("it does not answer")),
+            _ => {
+                seen.filter(|_| !force).map_or(Ok(()), |seen| check_remains(&survey, seen))?;
+                save_repairs(client, &survey, node).await
+            }
         };
         match obstacle {
             Err(_) if since.elapsed() < 2 * client.catalog_limit() => sleep(RETRY).await,
@@ -167,6 +161,33 @@ async fn hand_over(client: &Client, node: &NodeSpec, force: bool) -> Result<()> 
             _ => return Ok(()),
         }
     }
+}
+
+fn is_member(node: &Seen) -> bool {
+    node.member.as_ref().is_some_and(|member| member.is_live())
+}
+
+/// For a node that is no member, and so is not listed for what it has of failed files.
+fn check_remains(survey: &Survey, node: &Seen) -> Result<()> {
+    let (name, is_here) = (&node.spec.name, host::owns(&node.spec.address));
+    let has_no_failure = |it: &Overview| it.is_complete() && it.files().failed == 0;
+    // On another host, the disk of one that does not answer is left as it is.
+    if survey.overview.as_ref().is_some_and(has_no_failure) || !is_here && node.vitals.is_err() {
+        return Ok(());
+    }
+    ensure!(
+        node.state == NodeState::Down,
+        "{name} is {}, and may have what survives of failed files; bring it back so that it can pass that on, or add --force",
+        node.state.word()
+    );
+    // A disk that cannot be read is the usual reason for a drain.
+    let parts = weir_node::count_remains(&node.spec.data_dir).unwrap_or(0);
+    ensure!(
+        parts == 0,
+        "{name}'s disk holds what survives of {}; start it so that it can pass that on, or add --force",
+        text::count(parts, "unfinished file")
+    );
+    Ok(())
 }
 
 async fn save_repairs(client: &Client, survey: &Survey, but: &NodeSpec) -> Result<()> {
@@ -284,7 +305,6 @@ mod tests {
     use weir_core::{Incarnation, NodeId, ShardStats};
 
     use super::*;
-    use crate::admin::Overview;
 
     #[test]
     fn a_shard_that_has_not_heard_of_the_drain_holds_it_up() {

@@ -58,6 +58,9 @@ impl Server {
         let created =
             self.node.create(dir, name.clone(), shape, entry.meta, over, None, rank, author);
         let (writer, _) = created.await?;
+        if survivor.is_on_disk {
+            writer.stand_in_for(&file.current);
+        }
         let mut draft = Draft { node: self.node.clone(), dir, name, writer: Some(writer.clone()) };
         let copied = copy_remains(&from, survivor.bytes, &writer).await;
         match &copied {

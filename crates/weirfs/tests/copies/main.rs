@@ -1,6 +1,7 @@
 //! When a copy may go: only once its user has removed the file, or its successor is as safe.
 
 mod damage;
+mod draining;
 mod kept;
 mod on_disk;
 mod readers;

@@ -141,3 +141,22 @@ fn a_spare_copy_leaves_a_disk_only_for_another() {
     crash_all(&cluster);
     cluster.task(0, "r", "cmp f $SCRATCH/data").succeeds();
 }
+
+#[test]
+fn a_rewrite_goes_to_disk_while_the_only_disk_with_the_old_version_is_away() {
+    let cluster = cluster(4, "").start();
+    cluster.task(0, "w", "seq 100000 | dd of=f conv=fsync status=none").succeeds();
+    cluster.kill(0);
+    wait_until("a repair", || matches!(holders(&cluster, "f")[..], [first, _] if first > 0));
+    cluster.task(1, "w", "seq 200000 > f").succeeds();
+    crash_all(&cluster);
+    cluster.task(2, "r", "cmp f <(seq 200000)").succeeds();
+}
+
+#[test]
+fn an_empty_file_replaces_one_on_disk() {
+    let cluster = with_saved_file(cluster(3, ""));
+    cluster.task(0, "w", ": > f").succeeds();
+    crash_all(&cluster);
+    assert_eq!(cluster.task(1, "r", "wc -c < f").succeeds(), "0\n");
+}

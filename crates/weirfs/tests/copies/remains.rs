@@ -3,10 +3,10 @@
 use weir_testkit::{Cluster, wait_for, wait_until};
 
 use crate::damage::flip;
-use crate::{cluster, holders, make_data};
+use crate::{cluster, crash_all, holders, make_data, save_all};
 
 /// Has node 0 sync `$SCRATCH/data` as `f` and die. Returns the node that has the bytes.
-fn sync_and_die(cluster: &Cluster) -> usize {
+pub fn sync_and_die(cluster: &Cluster) -> usize {
     make_data(cluster, 3_000_000);
     let line = "exec 3> f; cat $SCRATCH/data >&3; sync f; echo synced; read -r";
     cluster.task(0, "w", line).wait_for_output("synced");
@@ -15,7 +15,7 @@ fn sync_and_die(cluster: &Cluster) -> usize {
     wait_for("a claim", || holders(cluster, "f").pop().filter(|_| is_salvaged(cluster)))
 }
 
-fn is_salvaged(cluster: &Cluster) -> bool {
+pub fn is_salvaged(cluster: &Cluster) -> bool {
     let mut compare = cluster.command("bash");
     compare.args(["-c", "$WEIR salvage f - | cmp - $SCRATCH/data"]);
     cluster.spawn(compare).wait().status.success()
@@ -129,4 +129,14 @@ fn salvage_turns_to_the_second_if_the_home_cannot_read_its_copy() {
     cluster.task(0, "w", "exec 3> f; cat $SCRATCH/data >&3; sync f; kill -9 $$").fails();
     flip(&cluster, 0, 1);
     assert!(is_salvaged(&cluster));
+}
+
+#[test]
+fn accept_puts_on_disk_what_was_on_one() {
+    let cluster = cluster(4, "").start();
+    sync_and_die(&cluster);
+    save_all(&cluster);
+    cluster.weir(&["accept", "f"]).succeeds();
+    crash_all(&cluster);
+    cluster.task(0, "r", "cmp f $SCRATCH/data").succeeds();
 }
