@@ -17,8 +17,11 @@ const IDLE_REST: Duration = Duration::from_millis(200);
 const BUSY_REST: Duration = Duration::from_millis(10);
 /// A part of the catalog that is slower than this to show a directory is tried again.
 const LOOK_LIMIT: Duration = Duration::from_secs(5);
-/// How long a node stands still before it refuses a directory that is too large.
-const DIRECTORY_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a node stands still before it refuses a write. Until then `weir status` shows the stall,
+/// and the writer can still be stopped or its file deleted.
+const REFUSE_AFTER: Duration = Duration::from_secs(10);
+/// And how long while it keeps other files too, whose slow readers may yet make just enough room.
+const HOPE_FOR: Duration = Duration::from_secs(600);
 /// A node that gains or loses less than this has stood still.
 const NOTABLE_BYTES: u64 = 1 << 20;
 /// A file that lacks a second copy tries again well within this time.
@@ -43,6 +46,11 @@ impl Refusals {
 
     pub fn stood_still_for(&self) -> Duration {
         self.still_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Whether it is no use to wait for the `other_bytes` that are kept beside what cannot go.
+    pub fn is_past_hope(&self, other_bytes: u64, share_bytes: u64) -> bool {
+        other_bytes < NOTABLE_BYTES.max(share_bytes / 1024) || self.stood_still_for() >= HOPE_FOR
     }
 
     pub fn unplaced(&self) -> Vec<GenId> {
@@ -87,9 +95,9 @@ pub(crate) async fn watch(table: Weak<GrowingFiles>, refusals: Arc<Refusals>) {
         let short = Vec::from_iter(short.into_iter().filter_map(|id| table.get(id)));
         let too_large = timeout(LOOK_LIMIT, table.promote(&short)).await.unwrap_or_default();
         let is_stalled = |growing: &GrowingFile| stalled.contains(&growing.id);
-        if refusals.stood_still_for() >= DIRECTORY_PATIENCE
+        if refusals.stood_still_for() >= REFUSE_AFTER
             && let Some((growing, dir)) = too_large.iter().find(|(it, _)| is_stalled(it))
-            && timeout(LOOK_LIMIT, table.is_too_large(*dir, growing)).await == Ok(true)
+            && timeout(LOOK_LIMIT, table.is_too_large(*dir, growing, &refusals)).await == Ok(true)
         {
             refusals.refuse(growing, DIRECTORY_CAUSE);
         }
@@ -122,10 +130,12 @@ impl GrowingFiles {
         members
     }
 
-    async fn is_too_large(&self, dir: DirId, member: &GrowingFile) -> bool {
+    async fn is_too_large(&self, dir: DirId, member: &GrowingFile, refusals: &Refusals) -> bool {
         let (room, rank) = (self.node.room(), member.writer.rank());
         let kept_for_it = room.writers_share(rank) - room.writers_share(rank.saturating_sub(1));
-        self.node.stored_bytes_of(dir).await >= kept_for_it / 10 * 9
+        let files = self.node.generations_in(dir).await;
+        self.node.room_taken_by(files.iter().copied()) >= kept_for_it / 10 * 9
+            && refusals.is_past_hope(self.node.room_taken_beside(&files), room.writers_share(rank))
     }
 }
 
@@ -135,5 +145,21 @@ impl GrowingFile {
         let authors = self.state.borrow().authors.clone();
         let later = authors.iter().filter(|it| it.task.rank > self.writer.rank());
         later.filter(|it| it.life.is_running()).map(|it| it.task.rank).max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn other_files_put_a_refusal_off_but_not_for_ever() {
+        let refusals = Refusals::default();
+        let began = Instant::now();
+        *refusals.still_since.lock() = Some(began);
+        assert!(refusals.is_past_hope(4096, 1 << 30));
+        assert!(!refusals.is_past_hope(50 << 20, 1 << 30));
+        *refusals.still_since.lock() = Some(began - HOPE_FOR);
+        assert!(refusals.is_past_hope(50 << 20, 1 << 30));
     }
 }

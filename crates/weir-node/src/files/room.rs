@@ -3,6 +3,8 @@
 //! A directory is read, and its files freed, only once it is complete. Quick writers would fill
 //! their step's share with later directories, so the oldest one has [ranks](crate::rank) of its own.
 
+use std::collections::HashSet;
+
 use weir_core::{DirId, DirView, GenId, Kind, Name, State};
 use weir_rules::{DirCommit, DirRule, FileRule, Keep, Pattern, Pipeline, Stream};
 use weir_store::{Class, Shortage};
@@ -157,10 +159,16 @@ impl Node {
         oldest.map(|(dir, path)| Oldest { dir, path, rule: rule.clone(), follows_unread })
     }
 
-    /// What this node stores of a directory's files.
-    pub async fn stored_bytes_of(&self, dir: DirId) -> u64 {
+    pub async fn generations_in(&self, dir: DirId) -> HashSet<GenId> {
         let view = self.look(dir, DirView::snapshot).await;
-        self.room_taken_by(view.entries().filter_map(|(_, it)| Some(it.file()?.current.id)))
+        view.entries().filter_map(|(_, it)| Some(it.file()?.current.id)).collect()
+    }
+
+    /// What this node has to keep of all other generations.
+    pub fn room_taken_beside(&self, ids: &HashSet<GenId>) -> u64 {
+        let store = &self.0.store;
+        let is_kept = |id: &GenId| store.get(*id).is_some_and(|it| it.class() != Class::Cache);
+        self.room_taken_by(store.ids().into_iter().filter(|id| !ids.contains(id) && is_kept(id)))
     }
 
     /// What this node stores of these generations, with the padding of small ones.

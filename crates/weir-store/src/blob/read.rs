@@ -192,3 +192,35 @@ impl State {
         Ok(parts)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use weir_core::{GenId, Incarnation};
+
+    use super::*;
+    use crate::Store;
+
+    /// A rewrite in place checks once, under the lock, that none of its extents is being read.
+    #[tokio::test]
+    async fn a_load_pins_no_shared_block_while_the_blob_is_locked() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, _) = Store::open(dir.path(), 16 << 20, 1 << 20).unwrap();
+        let id = GenId { home: Incarnation(1), serial: 0 };
+        let blob = store.create(id, Class::Home { rank: 0 });
+        blob.write(0, b"tiny").unwrap();
+        blob.seal();
+        store.save(id, 0).await.unwrap();
+
+        let mut block = blob.shared.arena.take(&[8], Claim::Load).unwrap().remove(0);
+        let neighbour = block.split_to(4).filled();
+        let mut state = blob.state.lock();
+        blob.start_load(&mut state.extents.piece_mut(0)[0], block, true);
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_secs(1) {
+            assert!(neighbour.can_change());
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+}

@@ -114,11 +114,38 @@ fn a_writer_waits_for_a_reader_that_has_not_started() {
         cluster.task(0, "ingest", "for n in {1..9}; do head -c 4M /dev/zero > raw$n; done");
     let last = cluster.task(2, "sum", "cksum raw7");
     wait_until_full(&cluster);
-    assert!(
-        poll(Duration::from_secs(13), || (!writer.stderr().is_empty()).then_some(())).is_none()
-    );
+    assert_is_not_refused(&writer);
     (1..=6).for_each(|n| drop(cluster.task(1, "sum", &format!("cksum raw{n}")).succeeds()));
     [writer, last].into_iter().for_each(|task| drop(task.succeeds()));
+}
+
+/// Longer than a node waits where nothing else could make room.
+fn assert_is_not_refused(writer: &Running) {
+    let error = poll(Duration::from_secs(14), || Some(writer.stderr()).filter(|it| !it.is_empty()));
+    assert_eq!(error, None);
+}
+
+#[test]
+fn a_file_that_nearly_fills_its_node_waits_for_the_slow_reader_of_the_last() {
+    let cluster = small(&until_read("close"), "0").start();
+    let write = "head -c 3M /dev/zero > raw1; head -c 22M /dev/zero > raw2";
+    let writer = cluster.task(0, "ingest", write);
+    wait_until_full(&cluster);
+    assert_is_not_refused(&writer);
+    cluster.task(1, "sum", "cksum raw1").succeeds();
+    writer.succeeds();
+}
+
+#[test]
+fn a_directory_that_fits_waits_for_a_later_steps_files_to_go() {
+    let cluster = small(&night(r#""until-read""#), "0").start();
+    cluster.task(0, "image", "head -c 19M /dev/zero > 0.sum").succeeds();
+    let write = "mkdir -p cal/1; head -c 6M /dev/zero > cal/1/0";
+    let writer = cluster.task(0, "calibrate", write);
+    wait_until_full(&cluster);
+    assert_is_not_refused(&writer);
+    cluster.shell(1, "rm 0.sum").succeeds();
+    writer.succeeds();
 }
 
 #[test]

@@ -77,7 +77,8 @@ impl Mount {
         tasks.into_values().map(describe).collect()
     }
 
-    /// Whether `bound` files take nearly all the share of the writes that are stalled here.
+    /// Whether `bound` files take nearly all the share of the writes that are stalled here, and the
+    /// rest is not worth waiting for.
     pub fn is_full_of(&self, bound: &HashSet<GenId>) -> bool {
         let stalled = self.fs.node.stalled_for_room().into_iter();
         let stalled = Vec::from_iter(stalled.filter_map(|id| self.fs.growing_files.get(id)));
@@ -86,7 +87,9 @@ impl Mount {
         let scratch =
             stalled.iter().filter(|it| it.is_deleted()).map(|it| it.writer.stored_bytes());
         let bytes = self.fs.node.room_taken_by(bound.iter().copied()) + scratch.sum::<u64>();
-        bytes >= self.fs.node.room().writers_share(rank).saturating_sub(SLACK_BYTES) / 10 * 9
+        let share_bytes = self.fs.node.room().writers_share(rank);
+        bytes >= share_bytes.saturating_sub(SLACK_BYTES) / 10 * 9
+            && self.refusals.is_past_hope(self.fs.node.room_taken_beside(bound), share_bytes)
     }
 
     /// Gives `ENOSPC` to the stalled write whose task has most here.
