@@ -68,18 +68,28 @@ pub fn rank(pipeline: &Pipeline, step: &str) -> u8 {
     ranks.get(step).copied().unwrap_or(0)
 }
 
-/// The rank of a file that the oldest unfired directory of `rule` needs, if its step's is `own`.
-pub(crate) fn rank_for_oldest(
-    pipeline: &Pipeline,
-    rule: &DirRule,
-    own: u8,
-    is_member: bool,
-) -> Option<u8> {
-    let members = rule.readers.iter().map(|step| rank(pipeline, step)).min()?.checked_sub(1)?;
-    let writer = (0..members).rfind(|&it| it.saturating_add(ranks_for_oldest(it)) <= members)?;
-    match is_member {
-        true => Some(members),
-        false => (own < writer).then(|| (members - (writer - own)).max(writer + 1)),
+/// The ranks that the oldest unfired directory of a rule has.
+pub(crate) struct OldestRanks {
+    pub members: u8,
+    /// That of the step which writes them.
+    writer: u8,
+}
+
+impl OldestRanks {
+    pub fn of(pipeline: &Pipeline, rule: &DirRule) -> Option<Self> {
+        let members = rule.readers.iter().map(|step| rank(pipeline, step)).min()?.checked_sub(1)?;
+        let writer =
+            (0..members).rfind(|&it| it.saturating_add(ranks_for_oldest(it)) <= members)?;
+        Some(Self { members, writer })
+    }
+
+    /// For what a step whose rank is `own` writes for it.
+    pub fn for_step(&self, own: u8) -> Option<u8> {
+        Some((self.members - self.writer.checked_sub(own)?).max(self.least()))
+    }
+
+    pub fn least(&self) -> u8 {
+        self.writer + 1
     }
 }
 
@@ -122,9 +132,9 @@ mod tests {
         "#;
         assert_eq!(ranks(text), ([0, 1, 4, 0], 3, true));
         let pipeline = Pipeline::parse("pipeline.toml", text).unwrap();
-        let raised =
-            |own, is_member| rank_for_oldest(&pipeline, &pipeline.directories[0], own, is_member);
-        assert_eq!([raised(0, false), raised(1, true), raised(1, false)], [Some(2), Some(3), None]);
+        let oldest = OldestRanks::of(&pipeline, &pipeline.directories[0]).unwrap();
+        assert_eq!([0, 1, 4].map(|own| oldest.for_step(own)), [Some(2), Some(3), None]);
+        assert_eq!(oldest.members, 3);
     }
 
     #[test]

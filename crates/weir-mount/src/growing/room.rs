@@ -10,6 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use weir_core::{DirId, GenId};
+use weir_node::Short;
 
 use crate::growing::file::{GrowingFile, GrowingFiles};
 
@@ -116,12 +117,22 @@ impl GrowingFiles {
         let pipeline = self.node.pipeline();
         let all_oldest = self.node.oldest_unfired(&pipeline).await;
         let mut members = Vec::new();
-        for growing in short.iter().filter(|it| !it.is_deleted()) {
-            let (path, own) = (growing.named.path(), growing.first_task().map_or(0, |it| it.rank));
+        for growing in short.iter().filter(|_| !all_oldest.is_empty()) {
+            let task = growing.first_task();
+            let mut file = Short {
+                path: (!growing.is_deleted()).then(|| growing.named.path()),
+                step: task.as_ref().and_then(|it| it.step.as_deref()),
+                rank: task.as_ref().map_or(0, |it| it.rank),
+                input: None,
+            };
+            if let Some(input) = task.as_ref().and_then(|it| it.last_input.lock().clone()) {
+                file.input = self.node.is_kept_at(&input).await.then_some(input.path);
+            }
             for oldest in &all_oldest {
-                let Some(rank) = oldest.rank_for(&pipeline, &path, own) else { continue };
+                let Some(rank) = oldest.rank_for(&pipeline, &file) else { continue };
                 let had_it = growing.writer.rank() >= rank;
-                if had_it && !oldest.follows_unread && path.is_within(&oldest.path) {
+                let is_member = file.path.as_ref().is_some_and(|it| it.is_within(&oldest.path));
+                if had_it && !oldest.follows_unread && is_member {
                     members.push((growing.clone(), oldest.dir));
                 }
                 growing.writer.raise_rank(rank);

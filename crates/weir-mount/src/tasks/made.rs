@@ -42,6 +42,10 @@ impl Made {
         files.extend((files.len() < REMEMBERED).then_some(generation));
     }
 
+    pub fn wrote_already(&self, generation: GenId) -> bool {
+        self.names.lock().files.contains(&generation)
+    }
+
     /// Whether the task made this folder or link, or wrote this file and has seen it end.
     pub fn has(&self, entry: &Entry) -> bool {
         let names = self.names.lock();

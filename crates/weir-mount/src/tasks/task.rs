@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use weir_core::{GenId, Name};
+use weir_node::awaiting::Place;
 use weir_node::coverage::Reads;
 use weir_tasks::Failed;
 
@@ -57,6 +58,8 @@ pub(crate) struct TaskState {
     pub rank: u8,
     pub identity: Identity,
     pub reads: Reads,
+    /// The last that it opened of the files that a rule is to free.
+    pub last_input: Mutex<Option<Place>>,
     pub totals: Arc<Totals>,
     /// Set under `weir run`.
     pub gatherer: OnceLock<weir_node::Gatherer>,
@@ -109,6 +112,7 @@ impl TaskState {
             rank,
             identity,
             reads: Reads::default(),
+            last_input: Mutex::default(),
             totals,
             gatherer,
             locks: Default::default(),

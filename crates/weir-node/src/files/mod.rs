@@ -8,6 +8,7 @@ mod room;
 use std::ops::Deref;
 
 pub use self::open::Reader;
+pub use self::room::Short;
 use crate::Node;
 
 /// A generation that grows on this node. It must be committed or failed: dropping it does neither.

@@ -3,6 +3,7 @@
 //! A directory is read, and its files freed, only once it is complete. Quick writers would fill
 //! their step's share with later directories, so the oldest one has [ranks](crate::rank) of its own.
 
+use std::cmp::Reverse;
 use std::collections::HashSet;
 
 use weir_core::{DirId, DirView, GenId, Kind, Name, State};
@@ -10,7 +11,8 @@ use weir_rules::{DirCommit, DirRule, FileRule, Keep, Pattern, Pipeline, Stream};
 use weir_store::{Class, Shortage};
 
 use crate::Node;
-use crate::rank::{gatherer, rank_for_oldest};
+use crate::awaiting::Place;
+use crate::rank::{OldestRanks, gatherer};
 
 /// Once readers are done with this many later directories, an unfired one is not holding them up.
 const PASSED_BY: usize = 4;
@@ -20,7 +22,7 @@ const SAMPLE: usize = 16;
 const MAX_HOPS: usize = 8;
 const PAGE_BYTES: u64 = 4096;
 
-/// Of the directories that share a rule and a parent, the first made that has files and has not fired.
+/// Of the directories that share a rule and a parent, the first that has files and has not fired.
 pub struct Oldest {
     pub dir: DirId,
     pub path: Name,
@@ -62,29 +64,62 @@ fn implied_rules(pipeline: &Pipeline) -> Vec<DirRule> {
     pipeline.files.iter().filter_map(imply).collect()
 }
 
+/// A file that is short of room.
+pub struct Short<'a> {
+    /// None once it has been deleted.
+    pub path: Option<Name>,
+    pub step: Option<&'a str>,
+    /// Its step's.
+    pub rank: u8,
+    /// What its task is working on.
+    pub input: Option<Name>,
+}
+
 impl Oldest {
-    /// The rank of a file that it needs, and whose step has `rank`.
-    pub fn rank_for(&self, pipeline: &Pipeline, path: &Name, rank: u8) -> Option<u8> {
-        let is_member = path.split().0 == &self.path[..];
-        (is_member || self.is_made_from(pipeline, path))
-            .then(|| rank_for_oldest(pipeline, &self.rule, rank, is_member))?
+    /// The rank of a file that it needs. Its writers cannot go on without their logs and scratch files
+    /// either. Where nothing tells whose such a file is, it gets the least of the ranks.
+    pub fn rank_for(&self, pipeline: &Pipeline, file: &Short) -> Option<u8> {
+        let ranks = OldestRanks::of(pipeline, &self.rule)?;
+        let is_its = |path: &Option<Name>| self.is_made_from(pipeline, path.as_ref()?);
+        let writers = pipeline.files.iter().map(|it| &it.writer).chain([&self.rule.writer]);
+        let is_writer = writers.flatten().any(|writer| Some(&**writer) == file.step);
+        match (is_its(&file.path), is_its(&file.input)) {
+            _ if file.path.as_ref().is_some_and(|it| it.is_within(&self.path)) => {
+                Some(ranks.members)
+            }
+            (Some(true), _) | (None, Some(true)) => ranks.for_step(file.rank),
+            (None, None) if is_writer && file.input.is_none() && is_aside(pipeline, file) => {
+                ranks.for_step(file.rank).and(Some(ranks.least()))
+            }
+            _ => None,
+        }
     }
 
-    /// By the file's `keep` rule, or else because its wildcards begin as this directory's do.
-    fn is_made_from(&self, pipeline: &Pipeline, path: &Name) -> bool {
+    /// By the file's place or `keep` rule, or else because its wildcards begin as this directory's do.
+    /// None if nothing ties it to any such directory.
+    fn is_made_from(&self, pipeline: &Pipeline, path: &Name) -> Option<bool> {
         let freed_by = |path: &Name| {
             let rule = pipeline.file_rule(path)?;
             let Keep::Until(later) = &rule.keep else { return None };
             Some(Name::from(&later.expand(&rule.path, path)[..]))
         };
+        let is_in_any = |path: &Name| {
+            let slashes = path.iter().enumerate().filter(|(_, byte)| **byte == b'/');
+            slashes.map(|(at, _)| &path[..at]).any(|dir| self.rule.path.matches(dir))
+        };
         let mut chain = std::iter::successors(Some(path.clone()), freed_by).take(MAX_HOPS);
-        match chain.find(|path| self.rule.path.matches(path.split().0)) {
-            Some(member) => member.split().0 == &self.path[..],
-            None => pipeline.file_rule(path).is_some_and(|rule| {
-                rule.path.captures(path).starts_with(&self.rule.path.captures(&self.path))
-            }),
+        if let Some(member) = chain.find(is_in_any) {
+            return Some(member.is_within(&self.path));
         }
+        let own = self.rule.path.captures(&self.path);
+        pipeline.file_rule(path)?.path.captures(path).starts_with(&own).then_some(true)
     }
+}
+
+/// Whether no step is to read it.
+fn is_aside(pipeline: &Pipeline, file: &Short) -> bool {
+    let rule = file.path.as_ref().and_then(|path| pipeline.file_rule(path));
+    rule.is_none_or(|rule| rule.readers.is_empty() && rule.keep == Keep::UntilDeleted)
 }
 
 impl Node {
@@ -117,11 +152,11 @@ impl Node {
             let mut dirs = Vec::new();
             for (name, entry) in self.look(parent, DirView::snapshot).await.entries() {
                 if let Kind::Dir(dir) = entry.kind {
-                    dirs.push((entry.inode, dir, above.join(&name)));
+                    dirs.push((entry.inode, entry.meta.ctime_ns, dir, above.join(&name)));
                 }
             }
             // A shard's inodes count up.
-            dirs.sort_unstable_by_key(|(inode, ..)| std::cmp::Reverse(*inode));
+            dirs.sort_unstable_by_key(|(inode, ..)| Reverse(*inode));
             for &rule in &rules {
                 let is_implied = implied.iter().any(|it| std::ptr::eq(it, rule));
                 let is_ruled = |path| match pipeline.dir_rule(path) {
@@ -129,24 +164,41 @@ impl Node {
                     None => is_implied && rule.path.matches(path),
                 };
                 let ruled = dirs.iter().filter(|(.., path)| is_ruled(path));
-                let ruled = ruled.map(|(_, dir, path)| (*dir, path.clone())).collect();
-                found.extend(self.oldest_among(ruled, rule, !is_implied).await);
+                let made_ns = ruled.clone().next().map_or(0, |(_, made_ns, ..)| *made_ns);
+                let ruled = ruled.map(|(.., dir, path)| (*dir, path.clone())).collect();
+                found.extend(self.oldest_among(ruled, made_ns, rule, !is_implied).await);
             }
             let deeper = dirs.into_iter().filter(|(.., path)| leads_to_any(path));
-            parents.extend(deeper.map(|(_, dir, path)| (dir, path)));
+            parents.extend(deeper.map(|(.., dir, path)| (dir, path)));
         }
         found
     }
 
+    /// Directories count in the order in which they were made. Those that got their first file only
+    /// after the last was made, at `made_ns`, were made in advance, and count by that file.
     async fn oldest_among(
         &self,
         newest_first: Vec<(DirId, Name)>,
+        made_ns: i64,
         rule: &DirRule,
         is_ruled: bool,
     ) -> Option<Oldest> {
-        let (mut oldest, mut follows_unread, mut read) = (None, false, 0);
+        let (mut seen, mut read) = (Vec::new(), 0);
         for (dir, path) in newest_first {
-            match self.look(dir, |view| Stage::of(view, is_ruled)).await {
+            let view = self.look(dir, DirView::snapshot).await;
+            let first_ns = view.entries().map(|(_, entry)| entry.meta.atime_ns).min();
+            let (stage, begun_ns) =
+                (Stage::of(&view, is_ruled), made_ns.max(first_ns.unwrap_or(0)));
+            read += usize::from(matches!(stage, Stage::Read) && begun_ns == made_ns);
+            seen.push((begun_ns, stage, dir, path));
+            if read == PASSED_BY {
+                break;
+            }
+        }
+        seen.sort_by_key(|(begun_ns, ..)| Reverse(*begun_ns));
+        let (mut oldest, mut follows_unread, mut read) = (None, false, 0);
+        for (_, stage, dir, path) in seen {
+            match stage {
                 Stage::Empty => {}
                 Stage::Filling => (oldest, follows_unread) = (Some((dir, path)), false),
                 Stage::Unread => follows_unread = true,
@@ -157,6 +209,14 @@ impl Node {
             }
         }
         oldest.map(|(dir, path)| Oldest { dir, path, rule: rule.clone(), follows_unread })
+    }
+
+    /// Whether a file is there, and has not been freed.
+    pub async fn is_kept_at(&self, place: &Place) -> bool {
+        let entry = self.look(place.dir, |view| view.get(&place.name)).await;
+        entry.is_some_and(|it| {
+            it.file().is_some_and(|it| !matches!(it.current.state, State::Freed(_)))
+        })
     }
 
     pub async fn generations_in(&self, dir: DirId) -> HashSet<GenId> {

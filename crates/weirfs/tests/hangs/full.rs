@@ -64,6 +64,45 @@ fn a_scan_that_one_commit_frees_needs_no_directory_rule() {
     drains_after_late_start(night(UNTIL_CAL).split("directories").next().unwrap(), "calibrate");
 }
 
+/// Scan 1 lacks one chunk, and scan 2 has taken all the room that calibrators have on its node.
+fn last_chunk_gets_room(prepare: &str, calibrate: &str) {
+    let cluster = small(&night(UNTIL_CAL), "0").start();
+    cluster.shell(0, prepare).succeeds();
+    cluster.task(0, "ingest", "mkdir -p raw/1; head -c 1M /dev/zero > raw/1/0").succeeds();
+    cluster.task(0, "calibrate", "mkdir -p cal/1; echo > cal/1/1; echo > cal/1/2").succeeds();
+    let _later = cluster.task(0, "calibrate", "mkdir -p cal/2; head -c 30M /dev/zero > cal/2/0");
+    wait_until_full(&cluster);
+    cluster.task(0, "calibrate", calibrate).succeeds();
+    assert_eq!(cluster.task(1, "image", "cat cal/1/* | wc -c").succeeds(), "1048578\n");
+}
+
+#[test]
+fn the_oldest_scans_writer_gets_room_for_its_log() {
+    last_chunk_gets_room("true", "head -c 1M /dev/zero > log; cat raw/1/0 > cal/1/0");
+}
+
+#[test]
+fn the_oldest_scans_writer_gets_room_for_a_file_that_it_will_rename() {
+    last_chunk_gets_room("true", "cat raw/1/0 > tmp; mv tmp cal/1/0");
+}
+
+#[test]
+fn directories_that_were_made_in_advance_count_by_their_first_files() {
+    last_chunk_gets_room("mkdir -p cal/{3,2,1}", "cat raw/1/0 > cal/1/0");
+}
+
+#[test]
+fn a_file_that_is_put_in_place_by_a_link_waits_for_no_slow_reader() {
+    let cluster = small(&until_read("close"), "0").start();
+    let write = "head -c 22M /dev/zero > raw1
+        for n in 2 3 4; do head -c 1M /dev/zero > tmp; ln tmp raw$n; rm tmp; done";
+    let writer = cluster.task(0, "ingest", write);
+    wait_until_full(&cluster);
+    assert_is_not_refused(&writer);
+    cluster.task(1, "sum", "cksum raw1").succeeds();
+    writer.succeeds();
+}
+
 fn until_read(commit: &str) -> String {
     format!(
         r#"files = [{{ path = "raw*", writer = "ingest", readers = ["sum"], commit = "{commit}", keep = "until-read" }}]"#

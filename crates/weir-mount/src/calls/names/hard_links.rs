@@ -58,6 +58,8 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
     let (twin, write_handle) = (hold.growing(), hold.write_handle(call.process()));
     let filled = async {
         if let Some(growing) = growing {
+            // As for a link to its task's committed file.
+            twin.writer.raise_rank(call.process().task.rank.saturating_add(1));
             let copy = async {
                 for offset in (0..growing.len()).step_by(COPY_PIECE_BYTES) {
                     let piece = growing.writer.read(offset, COPY_PIECE_BYTES).await?;

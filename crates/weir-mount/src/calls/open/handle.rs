@@ -228,6 +228,9 @@ impl Opening<'_> {
         reader: Reader,
         rule: Option<&FileRule>,
     ) -> Opened {
+        if rule.is_some_and(|rule| rule.keep != Keep::UntilDeleted) {
+            *self.call.process().task.last_input.lock() = Some(named.place());
+        }
         // Reads from the page cache would not count towards `until-read`.
         let keep_cache = node.role != Role::Private && reader.coverage.is_none();
         let is_cold = node.opens.fetch_add(1, Relaxed) < OPENS_BEFORE_CACHING;

@@ -45,9 +45,13 @@ pub(crate) async fn start(
     // Two names of a link both stay, and each needs room of its own.
     let shares = !matches!(origin, Origin::Linked { .. });
     let is_locked = matches!(origin, Origin::Linked { .. } | Origin::Moved { .. });
-    // The room that such a copy takes here comes back when its source goes.
-    let moves_here = matches!(origin, Origin::Moved { of, .. }
-        if node.incarnation().is_some_and(|me| of.holders.contains(&me)));
+    // The room that such a copy takes here comes back when its source goes. A task that links its
+    // own file is likely to remove the old name next.
+    let moves_here = match origin {
+        Origin::Moved { of, .. } => node.incarnation().is_some_and(|me| of.holders.contains(&me)),
+        Origin::Linked { of, .. } => call.process().task.identity.made.wrote_already(of.id),
+        _ => false,
+    };
     let author = match origin {
         Origin::Moved { of, .. } | Origin::Linked { of, .. } if of.is_cut_short() => {
             Some(Author::CopiedRemains)
