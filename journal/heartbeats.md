@@ -47,3 +47,4 @@ The standby does not go round a cut link.
 A node that runs a tenth of the time is never silent for a second, so it stayed the leader. The core's own lateness cannot tell that from being busy,
 and a busy leader should stay. The standby has nothing else to do, so its lateness can. Its sleeps are random, because a fixed 100 ms falls into step
 with a limp of that period and is never late. A leader that has lately lost 0.7 s hands over to a voter that has not; one pause counts for 0.4 s at most.
+That takes a tick of its core, which may be starved for seconds. So voters that do not limp ignore the heartbeats of a standby that does, and elect another.

@@ -10,7 +10,8 @@
 //! | It is asked that | has a majority of the voters' standbys confirm the term, and then answers as the core would |
 //!
 //! It does nothing else, so when it wakes late, the whole process is being kept from running. That
-//! is how a node knows that it limps.
+//! is how a node knows that it limps. A leader that limps may be too busy to hand over, so voters that
+//! do not limp take no heartbeat from its standby.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::message::{Body, Heartbeat, LeaseVerdict, ToStandby};
+use crate::message::{Body, Heartbeat, LeaseVerdict, ToStandby, ToVoter};
 use crate::root::Leases;
 use crate::seat::Seat;
 use crate::{Config, Incarnation, Input, LEASE_SHARE, Message, NodeId, TICK};
@@ -166,7 +167,7 @@ impl Standby {
 
     /// Whether the process is being kept from running for much of the time.
     pub(crate) fn limps(&self) -> bool {
-        self.0.lock().lost >= LIMPING_LOSS
+        self.0.lock().limps()
     }
 
     /// Call it before any effect of the poll is carried out.
@@ -189,6 +190,10 @@ impl Standby {
 }
 
 impl State {
+    fn limps(&self) -> bool {
+        self.lost >= LIMPING_LOSS
+    }
+
     fn is_stuck(&self, now: Duration) -> bool {
         now > self.core.polled_at + self.timeout * STUCK_TIMEOUTS
     }
@@ -205,7 +210,10 @@ impl State {
     fn beat_if_late(&mut self, now: Duration) {
         if now > self.beat_at + SLACK * 2 {
             self.beaten(now);
-            for (to, body) in self.heartbeats.clone() {
+            for (to, mut body) in self.heartbeats.clone() {
+                if let Body::Voter(_, ToVoter::Raft { limps, .. }) = &mut body {
+                    *limps = self.limps();
+                }
                 self.send(to, ToStandby::ForCore(Box::new(body)), now);
             }
         }
@@ -238,6 +246,12 @@ impl State {
     fn handle(&mut self, now: Duration, from: NodeId, message: ToStandby) {
         match message {
             ToStandby::ForCore(body) => {
+                if let Body::Voter(_, ToVoter::Raft { limps: true, message, .. }) = &*body
+                    && message.is_from_leader()
+                    && !self.limps()
+                {
+                    return;
+                }
                 if let Body::Lease { incarnation, sent, verdict } = *body {
                     self.answered(now, incarnation, sent, verdict);
                 }

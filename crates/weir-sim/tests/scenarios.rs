@@ -458,6 +458,25 @@ fn a_leader_that_limps_hands_over_and_one_that_pauses_once_does_not() {
 }
 
 #[test]
+fn a_leader_that_limps_and_is_too_busy_to_hand_over_is_replaced() {
+    scenario(5, 1, async |night| {
+        let group = GroupId::Shard(ShardId(0));
+        let leader = seats(night, group)[0];
+        for _ in 0..35 {
+            night.sim.world().pause(leader);
+            night.sim.sleep(ms(180)).await;
+            night.sim.world().resume(leader);
+            night.sim.world().hold_up(leader);
+            night.sim.sleep(ms(20)).await;
+        }
+        let other = night.members().into_iter().find(|&node| node != leader).unwrap();
+        let other = night.sim.server(night.sim.with(|it| it.pid(other)).unwrap());
+        assert_ne!(other.core(|core, _| core.roster().seats[&group][0]), leader);
+        night.sim.world().resume(leader);
+    });
+}
+
+#[test]
 fn a_gateway_that_fails_delays_its_neighbours_once_and_briefly() {
     use Fault::*;
     let weather = Weather { latency: ms(1), ..Weather::default() };
