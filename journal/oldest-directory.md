@@ -10,8 +10,10 @@ A cluster with room does none of this.
 |---|---|
 | Ranks of its own, and not the reader's | Directories that have fired and wait for a slow reader would use up that reader's room |
 | Inputs rank below members | One large input would take the room in which its output is written |
-| Oldest by creation, among those with files | Directories that were made in advance say nothing of the order of work |
+| Oldest by creation, among those with files. Those that were made in advance count by their first files | Clocks differ between hosts, so times decide only where the order of creation says nothing |
+| A task's other files follow the input that it last opened, until that is freed | It cannot finish its member without its log, and may write the member under another name. Giving all such files room would let later scans take it |
+| With no such input, a writing step's files that nobody is to read get the least of these ranks | A log is often begun before any input is opened |
 | An unfired directory is passed over once four later ones have been read | A scan that is short for good must not keep the room from all others |
 | Views, and no search of all nodes | Each stalled node would ask all the others, for each scan |
 
-Lowering the share of later directories was rejected: a pipeline whose oldest directory is misjudged would hang where it had worked.
+The new ranks are spread over the same 40% as the steps'. So where two steps write, and the second fills a ruled directory, the first has 54% of a node where it would have 69%.

@@ -4,6 +4,7 @@
 
 **How it showed.** Tasks made 60 folders a second in one parent, while their server ran a tenth of the time for 40 s. The last returned 6 to 8 s after it was well again, where 5 are promised.
 On a crowded machine, and with every `mkdir` waiting for the log, it took 23 s.
+A `mkdir` of a folder that exists queues too, since a task's first look takes a sync: 300 at once took 17 s there.
 
 **Cause.** The kernel holds the parent's lock through each `mkdir`, so the server sees one at a time and cannot batch them. Each takes a sync and two log entries.
 
