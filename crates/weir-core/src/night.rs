@@ -25,10 +25,14 @@ pub(crate) struct Nights {
 pub struct Work {
     /// When a task of its rule's writer started that has added a name. It is renewed once a night.
     pub written_at: u64,
-    /// Likewise, when anyone else added one.
+    /// Likewise, when anyone else added a file that counts.
     pub filled_at: u64,
+    /// Whether anyone else has added a folder or a hidden file. Those may be made nights ahead.
+    pub is_prepared: bool,
     /// The last task that has changed it as a repeat of its maker.
     pub heir: Option<Attempt>,
+    /// The number of a failed maker that no longer answers for it.
+    pub accepted: u64,
     /// How many members its writer has removed since it fired, and has yet to put back.
     pub missing: u64,
 }
@@ -38,7 +42,10 @@ pub struct Work {
 pub enum Note {
     WrittenAt(u64),
     FilledAt(u64),
+    Prepared,
     Heir(Attempt),
+    /// The operator takes it as the attempt with this number left it.
+    Accepted(u64),
     /// A task of its rule's writer is about to remove this member.
     Vacating(Name),
 }
@@ -46,7 +53,7 @@ pub enum Note {
 impl DirInfo {
     /// The task that answers for what is in it.
     pub fn last_maker(&self) -> Option<Attempt> {
-        self.work.heir.or(self.maker)
+        self.work.heir.or(self.maker).filter(|maker| maker.number != self.work.accepted)
     }
 
     /// Whether a member has failed, or has been taken away to be written again.
@@ -66,19 +73,20 @@ impl Roster {
     pub fn has_succeeded_for(&self, rule: &DirRule, dir: &DirInfo, is_empty: bool) -> bool {
         let Some(step) = rule.writer.as_deref() else { return false };
         let made = dir.maker.filter(|maker| maker.is_of(step)).map_or(0, |maker| maker.number);
+        let is_filled = dir.work.filled_at > 0 || !is_empty && !dir.work.is_prepared;
         let worked_at = match dir.work.written_at.max(made) {
-            0 if !is_empty || dir.work.filled_at > 0 => dir.work.filled_at.max(dir.made_at),
+            0 if is_filled => Some(dir.work.filled_at.max(dir.made_at)),
             // It may have been made ahead for another night, unless the rule has no other directory.
             0 if rule.path.wildcards() > 0 => return false,
-            0 => u64::MAX,
-            at => at,
+            0 => None,
+            at => Some(at),
         };
         let is_tonights = self.step(step) == StepState::Succeeded
             && dir.made_at < self.succeeded_at.get(step).copied().unwrap_or(1)
-            && worked_at >= self.night_began(step);
+            && worked_at.is_none_or(|at| at >= self.night_began(step));
         let earlier = self.nights.get(step).and_then(|nights| nights.last_success.as_ref());
-        is_tonights
-            || earlier.is_some_and(|(night, at)| night.contains(&worked_at) && dir.made_at < *at)
+        let is_of = |night: &Range<u64>| worked_at.is_none_or(|at| night.contains(&at));
+        is_tonights || earlier.is_some_and(|(night, at)| is_of(night) && dir.made_at < *at)
     }
 
     /// What `step`'s nights are after a reset at `version`.

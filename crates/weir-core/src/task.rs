@@ -103,6 +103,9 @@ pub struct Started {
     /// Whether it has an id that no task of its step is known to have had.
     #[serde(default)]
     pub is_new_id: bool,
+    /// When its step was last reset. Its node's roster may not show that yet.
+    #[serde(default)]
+    pub night_began: u64,
 }
 
 /// What a task's node says of it at its end.

@@ -56,7 +56,7 @@ impl Root {
                 let is_new_id = launch.as_ref().is_some_and(|it| self.steps.is_new_id(&step, it));
                 let is_retry = self.steps.start(task, step.clone(), launch, output.version);
                 self.publish_step(step.clone(), output);
-                let step = self.roster.step(&step);
+                let (step, night_began) = (self.roster.step(&step), self.roster.night_began(&step));
                 return Ok(Outcome::Started(Started {
                     attempt,
                     is_retry,
@@ -64,6 +64,7 @@ impl Root {
                     is_same_command,
                     has_peers,
                     is_new_id,
+                    night_began,
                 }));
             }
             RootOp::EndTask { task, succeeded, mut ending } => {

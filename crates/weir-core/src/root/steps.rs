@@ -3,6 +3,7 @@
 //! A task that was logged without a [`Launch`], as in log formats 1 to 3, has no identity. It is only
 //! counted, and any task that starts after its failure is taken for its retry.
 
+mod feedback;
 mod peers;
 mod provisional;
 
@@ -186,7 +187,8 @@ impl Steps {
                 has_peers,
             });
         }
-        if succeeded && self.edition > 0 && tasks_of(&name, pipeline).is_some() {
+        let has_peers = tasks_of(&name, pipeline).is_some() && self.edition > 0;
+        if succeeded && has_peers && !feedback::is_fed_back(pipeline, &name) {
             self.note_overlap(&name, number, version);
         }
         Ok(name)

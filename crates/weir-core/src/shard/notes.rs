@@ -23,6 +23,8 @@ impl Shard {
         match note {
             Note::WrittenAt(at) => work.written_at = work.written_at.max(at),
             Note::FilledAt(at) => work.filled_at = work.filled_at.max(at),
+            Note::Prepared => work.is_prepared = true,
+            Note::Accepted(number) => work.accepted = work.accepted.max(number),
             Note::Heir(heir) => {
                 work.heir = work.heir.filter(|it| it.number > heir.number).or(Some(heir))
             }

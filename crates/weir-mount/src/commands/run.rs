@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use weir_core::{Ending, Launch, Outcome, Refusal, Request, RootOp, Started, TaskId};
+use weir_core::{Ending, Launch, Outcome, Refusal, Request, RootOp, Started, TaskId, Topic};
 use weir_node::awaiting::WANTED_FOR;
 use weir_node::coverage::mark;
 
@@ -62,6 +62,9 @@ impl Task {
         let Outcome::Started(started) = fs.node.call(Request::Root(start)).await? else {
             return Err(Refusal::Invalid("the catalog did not say which task it is".into()));
         };
+        if fs.node.roster(|roster| roster.night_began(&step)) < started.night_began {
+            fs.node.sync(Topic::Roster).await;
+        }
         let rank = weir_node::rank(&fs.node.pipeline(), &step);
         let state = TaskState::new(
             Some(step.clone()),

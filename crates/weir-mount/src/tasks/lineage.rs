@@ -24,6 +24,8 @@ struct Known {
     /// Those of which the root group has been told.
     told: BTreeSet<u64>,
     seen: BTreeSet<u64>,
+    /// Makers of folders, of other nights, that did not fail.
+    sound: BTreeSet<u64>,
 }
 
 impl Lineage {
@@ -55,6 +57,15 @@ impl Lineage {
 
     pub fn told(&self, earlier: u64) {
         self.known.lock().told.insert(earlier);
+    }
+
+    pub fn is_sound(&self, maker: u64) -> bool {
+        self.known.lock().sound.contains(&maker)
+    }
+
+    pub fn found_sound(&self, maker: u64) {
+        let sound = &mut self.known.lock().sound;
+        sound.extend((sound.len() < MOST_PATHS).then_some(maker));
     }
 
     pub fn has_changed_any(&self) -> bool {

@@ -60,7 +60,9 @@ pub(super) async fn is_whole(
         Some(Refusal::Busy { .. } | Refusal::Retired) => Ok(false),
         _ if !are_files_settled(node, dir, path, caller).await? => Ok(false),
         Some(cause) => {
-            Err(Why::Unfinished(format!("the task that made it has failed: {cause}")).at(path))
+            let advice = "run that again, or take the folder as it is with `weir accept`";
+            let problem = format!("the task that made it has failed: {cause}; {advice}");
+            Err(Why::Unfinished(problem).at(path))
         }
         None => Ok(true),
     }

@@ -84,3 +84,58 @@ fn a_task_from_before_a_reset_cannot_fail_the_next_night() {
     named(&cluster, 0, "w", "a", "true").succeeds();
     assert_eq!((step(&cluster, "w"), awaited(&cluster)), (("open".into(), 1), 0));
 }
+
+#[test]
+fn folders_and_hidden_files_that_are_made_ahead_belong_to_no_night() {
+    let cluster = Cluster::start(WEIR, NIGHTS);
+    cluster.shell(0, "mkdir -p mon/cal tue/cal/a wed/cal; touch wed/cal/.keep").succeeds();
+    // The shell writes for the task, as it does with a redirection.
+    cluster.shell(0, "mkdir mon/cal/a; echo > mon/cal/a/table").succeeds();
+    cluster.weir(&["finish", "w"]).succeeds();
+    assert_eq!(list(&cluster, "mon").succeeds(), "a\n");
+    for night in ["tue", "wed"] {
+        list(&cluster, night).fails_with(EIO);
+    }
+    cluster.weir(&["reset"]).succeeds();
+    for scan in ["a", "b"] {
+        named(&cluster, 0, "w", scan, &format!("echo | tee {{tue,wed}}/cal/{scan}.vis")).succeeds();
+    }
+    assert_eq!(list(&cluster, "tue").succeeds(), "a\na.vis\nb.vis\n");
+}
+
+#[test]
+fn a_folder_that_is_renamed_into_a_rule_waits_for_tonights_success() {
+    let cluster = Cluster::start(WEIR, NIGHTS);
+    cluster.shell(0, "mkdir -p one old/two/cal tue; touch one/x old/two/cal/x").succeeds();
+    cluster.weir(&["finish", "w"]).succeeds();
+    cluster.weir(&["reset"]).succeeds();
+    cluster.shell(0, "mv one tue/cal; mv old/two wed").succeeds();
+    let mut readers = ["tue", "wed"].map(|night| list(&cluster, night));
+    readers.iter_mut().for_each(Running::assert_blocked);
+    named(&cluster, 0, "w", "a", "echo > tue/cal/a").succeeds();
+    named(&cluster, 0, "w", "b", "true").succeeds();
+    assert_eq!(readers.map(Running::succeeds), ["a\nx\n", "x\n"]);
+}
+
+#[test]
+fn last_nights_success_does_not_fire_a_directory_that_tonights_task_clears() {
+    let cluster = Cluster::start(WEIR, NIGHTS);
+    named(&cluster, 0, "w", "a", "mkdir -p mon/cal; echo > mon/cal/a; exit 1").fails();
+    cluster.weir(&["finish", "w"]).succeeds();
+    cluster.weir(&["reset"]).succeeds();
+    let again = format!("rm mon/cal/a; {PAUSE}; echo > mon/cal/a");
+    let again = paused(named(&cluster, 0, "w", "again", &again));
+    let mut reader = list(&cluster, "mon");
+    reader.assert_blocked();
+    resumed(again).succeeds();
+    named(&cluster, 0, "w", "b", "echo > mon/cal/b").succeeds();
+    assert_eq!(reader.succeeds(), "a\nb\n");
+}
+
+#[test]
+fn a_member_that_went_before_the_firing_cannot_come_back() {
+    let cluster = Cluster::start(WEIR, COUNTED);
+    cluster.task(0, "w", "mkdir -p mon/cal; cd mon/cal; touch c; rm c; touch a b").succeeds();
+    assert_eq!(list(&cluster, "mon").succeeds(), "a\nb\n");
+    cluster.task(0, "w", "touch mon/cal/c").fails_with("not permitted");
+}

@@ -20,7 +20,7 @@ fn frees(cluster: &Cluster, name: &str, bytes: u32, look: &str) -> bool {
     cluster.task(0, "w", &format!("head -c {bytes} /dev/urandom > {name}")).succeeds();
     let open = format!("import mmap; f = open('{name}', 'rb')");
     let look = look.replace("MAP", "mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)");
-    cluster.task(1, "r", &format!("python3 -c \"{open}; {look}\"")).succeeds();
+    cluster.task(1, "r", &format!("/usr/bin/python3 -c \"{open}; {look}\"")).succeeds();
     is_freed(cluster, name)
 }
 
@@ -41,4 +41,18 @@ fn a_buffered_look_at_a_header_frees_nothing() {
         "import os; open(f.fileno(), 'rb', os.fstat(f.fileno()).st_blksize, closefd=False)";
     assert!(!frees(&cluster, "header", 43_200, &format!("{buffered}.read(80)")));
     assert!(frees(&cluster, "whole", 43_200, "f.read()"));
+}
+
+#[test]
+fn what_is_being_made_from_an_input_does_not_free_its_successor() {
+    let cluster =
+        Cluster::start(WEIR, r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }]"#);
+    cluster.task(0, "w", "mkdir raw cal; echo old > raw/a").succeeds();
+    let slow = paused(cluster.task(1, "r", &format!("cp raw/a cal/a; {PAUSE}")));
+    cluster.task(0, "w", "echo new > raw/a; echo > raw/b").succeeds();
+    resumed(slow).succeeds();
+    cluster.task(1, "r", "cp raw/b cal/b").succeeds();
+    wait_until("a later file to be freed", || is_freed(&cluster, "raw/b"));
+    assert_eq!(cluster.task(2, "r", "tee cal/a < raw/a").succeeds(), "new\n");
+    wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
 }

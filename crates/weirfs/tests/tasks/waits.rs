@@ -127,3 +127,27 @@ fn a_folders_wait_lasts_for_a_task_that_starts_after_its_maker_has_ended() {
         cluster.weir(&["wait", "--timeout", "45s", "out/store"]).fails();
     });
 }
+
+#[test]
+fn a_folders_reader_does_not_wait_for_a_task_that_may_need_its_output() {
+    let rules = r#"steps.w.tasks = 2
+        files = [
+            { path = "out/**", writer = "w", readers = ["r"] },
+            { path = "gains", writer = "r", readers = ["w"] },
+        ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let second = paused(named(&cluster, 1, "w", "b", "echo paused; cat gains"));
+    named(&cluster, 0, "w", "a", FIRST_PART).succeeds();
+    cluster.task(2, "r", "ls out/store > gains").succeeds();
+    assert!(second.succeeds().ends_with("a\n"));
+}
+
+#[test]
+fn a_later_nights_task_takes_over_a_folder_whose_maker_failed() {
+    let cluster = Cluster::start(WEIR, "");
+    named(&cluster, 0, "w", "mon", "mkdir -p images/mon; exit 1").fails();
+    cluster.weir(&["reset"]).succeeds();
+    named(&cluster, 1, "w", "tue", "mkdir -p images/tue; echo > images/tue/sky").succeeds();
+    cluster.weir(&["wait", "images"]).succeeds();
+    cluster.spawn_weir(&["wait", "images/mon"]).fails_with("has failed");
+}

@@ -3,32 +3,42 @@
 //! the new one.
 
 use weir_core::{
-    Attempt, DirId, DirInfo, Entry, GenId, Kind, Name, Note, Request, RootOp, ShardOp, State, Topic,
+    Attempt, DirId, DirInfo, DirView, Entry, GenId, Generation, Kind, Name, Note, Query, Refusal,
+    Request, RootOp, ShardOp, State, Topic,
 };
 use weir_node::Node;
 use weir_node::awaiting::{Place, Walk, walk};
-use weir_rules::{DirCommit, Keep};
+use weir_rules::{DirCommit, DirRule, Keep, Pipeline};
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
 use crate::waits::waiters::Awaited;
 
+/// What a change does to a directory above it.
+#[derive(Clone, Copy, PartialEq)]
+enum Effect {
+    Fills,
+    /// It adds a folder, or something under a name that does not count.
+    Prepares,
+    Removes,
+}
+
 pub(crate) async fn will_make_dir(call: &Call, place: &Place) -> Result<()> {
     if call.identity().attempt.is_none() {
         call.identity().folders.will_make(&place.path);
     }
-    Box::pin(will_change(call, place, true)).await
+    Box::pin(will_change(call, place, Effect::Prepares)).await
 }
 
 /// Comes before any other name is made or written over.
 pub(crate) async fn will_add(call: &Call, place: &Place) -> Result<()> {
     call.identity().folders.will_write(&place.path);
-    Box::pin(will_change(call, place, true)).await
+    Box::pin(will_change(call, place, Effect::Fills)).await
 }
 
 /// Comes before a name is removed or renamed.
 pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
-    Box::pin(will_change(call, place, false)).await?;
+    Box::pin(will_change(call, place, Effect::Removes)).await?;
     let pipeline = call.fs.node.pipeline();
     let rule = pipeline.dir_rule(place.path.split().0).filter(|rule| rule.counts(&place.name));
     // A directory whose rule names no writer is filled by whoever does not read it.
@@ -41,7 +51,8 @@ pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
     }
 }
 
-async fn will_change(call: &Call, place: &Place, adds: bool) -> Result<()> {
+async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
+    let adds = effect != Effect::Removes;
     let (node, identity) = (&call.fs.node, call.identity());
     let has_exit_rule = node.pipeline().directories.iter().any(|it| it.commit == DirCommit::Exit);
     if identity.attempt.is_none() && !(adds && has_exit_rule) {
@@ -54,15 +65,13 @@ async fn will_change(call: &Call, place: &Place, adds: bool) -> Result<()> {
         identity.lineage.told(earlier);
     }
     for (dir, info) in call.wait(&place.path, Awaited::Cluster, above(node, place)).await? {
-        if let Some(heir) = identity.attempt.filter(|&own| takes_over(call, &info, own)) {
+        if let Some(heir) = identity.attempt
+            && (repeats_maker(call, &info, heir)
+                || adds && follows_failure(call, place, &info, heir).await?)
+        {
             note(call, place, dir, Note::Heir(heir)).await?;
         }
-        if adds
-            && let Some(stamp) =
-                call.wait(&place.path, Awaited::Cluster, stamp(call, &info)).await?
-        {
-            note(call, place, dir, stamp).await?;
-        }
+        stamp(call, place, dir, &info, effect).await?;
     }
     Ok(())
 }
@@ -82,38 +91,103 @@ async fn above(node: &Node, place: &Place) -> Vec<(DirId, DirInfo)> {
     dirs
 }
 
-/// Whether the caller repeats the task that answers for a directory. A queue's next worker does not.
-fn takes_over(call: &Call, dir: &DirInfo, own: Attempt) -> bool {
-    let (identity, step) = (call.identity(), call.process().task.step.as_deref());
-    let began = || call.fs.node.roster(|roster| roster.night_began(step.unwrap_or_default()));
-    dir.last_maker().is_some_and(|maker| {
+fn night_began(call: &Call) -> u64 {
+    let step = call.process().task.step.as_deref().unwrap_or_default();
+    call.fs.node.roster(|roster| roster.night_began(step))
+}
+
+/// Whether the caller repeats the task that made a directory, or took it over. A queue's next worker
+/// does not.
+fn repeats_maker(call: &Call, dir: &DirInfo, own: Attempt) -> bool {
+    let identity = call.identity();
+    dir.work.heir.or(dir.maker).is_some_and(|maker| {
         maker.precedes(own)
             && (identity.is_retry && !identity.has_peers
                 || identity.lineage.has_changed_any()
-                || maker.number < began())
+                || maker.number < night_began(call))
     })
 }
 
-/// What an unfired directory under `"exit"` has yet to be told of the night that the caller works in.
-async fn stamp(call: &Call, dir: &DirInfo) -> Option<Note> {
+/// Whether a task of the caller's step left a directory unfinished in an earlier night. No retry of that
+/// one is awaited any more, and each night may have its own command lines.
+async fn follows_failure(call: &Call, place: &Place, dir: &DirInfo, own: Attempt) -> Result<bool> {
+    let lineage = &call.identity().lineage;
+    let is_earlier = |maker: &Attempt| {
+        maker.step == own.step && (maker.number..own.number).contains(&night_began(call))
+    };
+    let maker = dir.last_maker().filter(is_earlier).map(|maker| maker.number);
+    let Some(maker) = maker.filter(|&maker| !lineage.is_sound(maker)) else { return Ok(false) };
+    let ending = call.fs.node.call(Request::Query(Query::Attempt(maker)));
+    if let Err(Refusal::Invalid(_)) = call.wait(&place.path, Awaited::Cluster, ending).await? {
+        return Ok(true);
+    }
+    lineage.found_sound(maker);
+    Ok(false)
+}
+
+fn exit_rule<'p>(pipeline: &'p Pipeline, path: &Name) -> Option<&'p DirRule> {
+    pipeline.dir_rule(path).filter(|rule| rule.commit == DirCommit::Exit)
+}
+
+/// Tells an unfired directory under `"exit"` which night the caller works in, if that is news.
+async fn stamp(call: &Call, place: &Place, id: DirId, dir: &DirInfo, effect: Effect) -> Result<()> {
     let (node, pipeline, work) = (&call.fs.node, call.fs.node.pipeline(), dir.work);
-    let rule = pipeline.dir_rule(&dir.path).filter(|it| it.commit == DirCommit::Exit && !dir.fired);
-    let step = rule?.writer.as_deref()?;
+    let rule = exit_rule(&pipeline, &dir.path).filter(|_| !dir.fired);
+    let Some((rule, step)) = rule.and_then(|it| Some((it, it.writer.as_deref()?))) else {
+        return Ok(());
+    };
+    let below = place.path.strip_prefix(&*dir.path.join(b""));
+    let member = below.and_then(|below| below.split(|&byte| byte == b'/').next());
+    let fills = effect == Effect::Fills && member.is_none_or(|member| rule.counts(member));
     let is_old = |at: u64| at == 0 || at < node.roster(|roster| roster.night_began(step));
-    match call.identity().attempt.filter(|attempt| attempt.is_of(step)) {
+    let stamp = match call.identity().attempt.filter(|attempt| attempt.is_of(step)) {
         Some(Attempt { number, .. }) => {
-            (work.written_at < number && is_old(work.written_at)).then_some(Note::WrittenAt(number))
+            // Clearing up after a night does not redo it. But its success must not fire the directory
+            // between the removal of a failed member and its return.
+            let is_work = effect != Effect::Removes
+                || node.roster(|roster| roster.has_succeeded_for(rule, dir, false));
+            (is_work && work.written_at < number && is_old(work.written_at))
+                .then_some(Note::WrittenAt(number))
         }
-        None if work.written_at == 0 => {
-            node.sync(Topic::Roster).await;
+        None if work.written_at > 0 || effect == Effect::Removes => None,
+        None if fills => {
+            call.wait(&place.path, Awaited::Cluster, node.sync(Topic::Roster)).await?;
             is_old(work.filled_at).then(|| Note::FilledAt(node.roster(|roster| roster.version)))
         }
-        None => None,
+        None => (!work.is_prepared).then_some(Note::Prepared),
+    };
+    match stamp {
+        Some(stamp) => note(call, place, id, stamp).await,
+        None => Ok(()),
     }
 }
 
+/// A directory that a rename brings under `"exit"` has been told of no night. It is of this one.
+async fn stamp_arrivals(call: &Call, from: &Place, to: &Place, top: DirId) -> Result<()> {
+    let pipeline = call.fs.node.pipeline();
+    let mut dirs = vec![(top, from.path.clone(), to.path.clone())];
+    let mut rules = pipeline.directories.iter().filter(|rule| rule.commit == DirCommit::Exit);
+    if rules.any(|rule| rule.path.can_match_below(&to.path)) {
+        let walked = call.fs.node.walk(top, |found| {
+            if let Kind::Dir(dir) = found.entry.kind {
+                dirs.push((dir, from.path.join(&found.path), to.path.join(&found.path)));
+            }
+        });
+        call.wait(&from.path, Awaited::Cluster, walked).await?;
+    }
+    for (dir, old, path) in dirs {
+        if exit_rule(&pipeline, &old).is_none() && exit_rule(&pipeline, &path).is_some() {
+            let look = |view: &DirView| (view.info().clone(), view.entries().next().is_none());
+            let (info, is_empty) = call.look(dir, &old, look).await?;
+            let effect = if is_empty { Effect::Prepares } else { Effect::Fills };
+            stamp(call, to, dir, &DirInfo { path, fired: false, ..info }, effect).await?;
+        }
+    }
+    Ok(())
+}
+
 /// What is committed at the path that a file at `path` would be kept until, unless it awaits that at
-/// `from` already.
+/// `from` already. What grows there is included if it may be made from the file that this one replaces.
 pub(crate) async fn outdated(call: &Call, path: &Name, from: Option<&Name>) -> Result<Vec<GenId>> {
     let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
     let awaited = |path: &Name| {
@@ -125,13 +199,18 @@ pub(crate) async fn outdated(call: &Call, path: &Name, from: Option<&Name>) -> R
     else {
         return Ok(Vec::new());
     };
-    Ok(match call.wait(path, Awaited::Cluster, Box::pin(walk(node, &awaited, true))).await? {
-        Ok(Walk::Found(_, entry)) => {
-            let committed = entry.generations().filter(|it| it.state.sum().is_some());
-            committed.map(|generation| generation.id).collect()
-        }
-        _ => Vec::new(),
-    })
+    let versions = async |at: &Name| -> Result<Vec<Generation>> {
+        Ok(match call.wait(path, Awaited::Cluster, Box::pin(walk(node, at, true))).await? {
+            Ok(Walk::Found(_, entry)) => entry.generations().cloned().collect(),
+            _ => Vec::new(),
+        })
+    };
+    let mut earlier = versions(&awaited).await?;
+    let is_readable = |it: &Generation| matches!(it.state, State::Committed(_));
+    let has_other_source = earlier.iter().any(|it| it.state == State::Growing)
+        && versions(path).await?.iter().any(is_readable);
+    earlier.retain(|it| it.state.sum().is_some() || has_other_source);
+    Ok(earlier.iter().map(|generation| generation.id).collect())
 }
 
 /// Keeps `earlier`, which is from [`outdated`], from freeing `kept`.
@@ -158,6 +237,9 @@ pub(crate) async fn will_rename(
 ) -> Result<()> {
     will_remove(call, from).await?;
     will_add(call, to).await?;
+    if let Kind::Dir(dir) = entry.kind {
+        Box::pin(stamp_arrivals(call, from, to, dir)).await?;
+    }
     if call.fs.node.pipeline().files.iter().all(|rule| !matches!(rule.keep, Keep::Until(_))) {
         return Ok(());
     }

@@ -1,0 +1,11 @@
+# A directory that was prepared ahead fired a night early
+
+`mkdir -p wed/cal/{a,b}` or `touch wed/cal/.keep` on Monday let Monday's success fire `wed/cal`. Wednesday's readers listed it at once, and its writers were refused.
+
+**Cause.** Any name that was added gave the directory [a night](../which-night.md).
+
+**Fix.** Folders and names that the rule does not count give it none, unless the writer step adds them. A counted file still does, since a shell opens a task's redirected output.
+
+**Test.** `tasks firing::folders_and_hidden_files_that_are_made_ahead_belong_to_no_night`.
+
+**Cost.** Such a directory, if nothing is written in it, needs `weir expect`.
