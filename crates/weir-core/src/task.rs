@@ -1,5 +1,6 @@
 //! What tells one task from another, and what the root group remembers of one that failed.
 
+use std::collections::BTreeMap;
 use std::hash::Hasher;
 use std::sync::Arc;
 
@@ -198,11 +199,10 @@ impl Launch {
     /// Whether nothing says that `other` was given other work. Only an id makes that sure.
     pub(crate) fn is_like(&self, other: &Self) -> bool {
         let (ours, theirs) = (&self.setting, &other.setting);
-        let agrees = |(name, value)| theirs.variable(name).is_none_or(|other| other == value);
         self.key == other.key
             && (self.id.is_some()
                 || [ours.place, theirs.place].contains(&0)
-                || ours.place == theirs.place && ours.variables().all(agrees))
+                || ours.place == theirs.place && ours.agrees_with(theirs))
     }
 
     /// Whether this could be `other` under another command line.
@@ -214,12 +214,31 @@ impl Launch {
 impl Setting {
     /// Their names, and the digests of their values.
     pub fn variables(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.variables.split(' ').filter_map(|word| word.split_once('='))
+        variables(&self.variables)
     }
 
-    pub fn variable(&self, name: &str) -> Option<&str> {
-        self.variables().find(|variable| variable.0 == name).map(|(_, digest)| digest)
+    /// Whether no variable has another value in `other`. A start may ask this of thousands of failed
+    /// tasks, so it goes straight to the first word that differs, which mostly decides.
+    fn agrees_with(&self, other: &Self) -> bool {
+        const STRIDE: usize = 32;
+        let [ours, theirs] = [self, other].map(|it| it.variables.as_bytes());
+        let strides = ours.chunks_exact(STRIDE).zip(theirs.chunks_exact(STRIDE));
+        let same = STRIDE * strides.take_while(|(ours, theirs)| ours == theirs).count();
+        let from = ours[..same].iter().rposition(|&byte| byte == b' ').unwrap_or(0);
+        let [ours, theirs] = [self, other].map(|it| variables(&it.variables[from..]));
+        match ours.clone().zip(theirs.clone()).find(|(ours, theirs)| ours != theirs) {
+            None => true,
+            Some((ours, theirs)) if ours.0 == theirs.0 => false,
+            Some(_) => {
+                let theirs = BTreeMap::from_iter(theirs);
+                { ours }.all(|(name, value)| theirs.get(name).is_none_or(|&other| other == value))
+            }
+        }
     }
+}
+
+fn variables(words: &str) -> impl Iterator<Item = (&str, &str)> + Clone {
+    words.split(' ').filter_map(|word| word.split_once('='))
 }
 
 impl Signature {

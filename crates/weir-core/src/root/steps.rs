@@ -7,7 +7,8 @@ mod feedback;
 mod peers;
 mod provisional;
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -158,9 +159,11 @@ impl Steps {
             self.pledges.retain(|_, pledge| Some(pledge.success) != success);
         }
         if succeeded && is_tonights {
-            let is_listed = |number| step.failures.tasks.iter().any(|it| it.number == number);
+            let listed = LazyCell::new(|| {
+                BTreeSet::from_iter(step.failures.tasks.iter().map(|failed| failed.number))
+            });
             self.unmended.mend(step.reset_at, |failed, failed_key| {
-                (failed_key == key || ending.mended.contains(&failed)) && !is_listed(failed)
+                (failed_key == key || ending.mended.contains(&failed)) && !listed.contains(&failed)
             });
         } else if !succeeded && self.edition > 0 {
             self.unmended.add(number, key);
@@ -342,10 +345,16 @@ impl Step {
     /// Returns whether it is a retry.
     fn take_place(&mut self, launch: &Launch) -> bool {
         let failures = &mut self.failures;
-        let alike = failures.tasks.iter_mut().filter(|failed| failed.launch.key == launch.key);
-        let order =
-            |it: &FailedTask| (!launch.is_like(&it.launch), it.prospect != Prospect::Awaited);
-        match alike.min_by_key(|failed| order(failed)) {
+        let first = |is_like: bool, is_awaited: bool| {
+            failures.tasks.iter().position(|failed| {
+                failed.launch.key == launch.key
+                    && (failed.prospect == Prospect::Awaited) == is_awaited
+                    && (!is_like || launch.is_like(&failed.launch))
+            })
+        };
+        let best_first = [(true, true), (true, false), (false, true), (false, false)];
+        let best = best_first.into_iter().find_map(|(like, awaited)| first(like, awaited));
+        match best.map(|place| &mut failures.tasks[place]) {
             // Only what it writes will show whose retry it is.
             Some(failed) if failed.has_peers || !launch.is_like(&failed.launch) => {
                 if failed.prospect == Prospect::Awaited {
@@ -423,12 +432,11 @@ impl Step {
         }
         self.failures.remove(|failed| {
             let has_mended = ending.mended.contains(&failed.number);
-            let was_revoked = self.successes.task_of(signed(key, failed.number));
+            let was_revoked = || {
+                repeated.is_some() && self.successes.task_of(signed(key, failed.number)) == repeated
+            };
             match failed.launch.key == key {
-                true => {
-                    has_mended
-                        || succeeded && (has_id || was_revoked.is_some() && was_revoked == success)
-                }
+                true => has_mended || succeeded && (has_id || was_revoked()),
                 false => has_mended && succeeded && launch.may_be(&failed.launch),
             }
         });

@@ -181,3 +181,36 @@ fn failures_past_the_limit_are_counted_and_all_others_are_listed() {
     let listed = std::iter::successors(Some(night.steps.failed_tasks(0)), next).flatten();
     assert_eq!(listed.count(), night.steps.steps["s"].failures.tasks.len());
 }
+
+/// With 150 variables that all tasks share, and then `more`.
+fn set_up(more: &str) -> Launch {
+    let mut launch = plain("work");
+    let shared = String::from_iter((0..150).map(|nth| format!("V{nth}=abcdef ")));
+    (launch.setting.place, launch.setting.variables) = (1, shared + more);
+    launch
+}
+
+#[test]
+fn only_a_variable_with_two_values_tells_tasks_apart() {
+    for (other, is_like) in [
+        ("A=1 B=2 ", true),
+        ("B=2 A=1 C=3 ", true),
+        ("", true),
+        ("A=1 B=3 ", false),
+        ("C=3 B=3 ", false),
+    ] {
+        assert_eq!(set_up("A=1 B=2 ").is_like(&set_up(other)), is_like, "{other}");
+    }
+}
+
+/// It runs into its time limit if each start compares every variable of every failure.
+#[test]
+fn thousands_of_failures_with_one_command_line_do_not_slow_the_next_start() {
+    const FAILURES: usize = 2000;
+    let mut night = Night::of(1 << 20);
+    for job in 0..FAILURES {
+        night.run(set_up(&format!("JOB={job} ")), false, &[]);
+        night.run(set_up(&format!("JOB=other{job} ")), true, &[]);
+    }
+    assert_eq!(night.steps.steps["s"].failures.tasks.len(), FAILURES);
+}
