@@ -4,6 +4,6 @@
 
 **Cause.** Saving had no limit.
 
-**Fix.** A server gives saving up after three timeouts in which nothing was written, and the command names it.
+**Fix.** After three timeouts in which nothing was written, a server says so, and the command names it and stops nothing.
 
 **Tests.** `disks hung::as_root::down_names_a_node_whose_disk_hangs`.

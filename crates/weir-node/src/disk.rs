@@ -63,25 +63,18 @@ impl Node {
         }
     }
 
-    /// Runs `saving`, and gives it up if the disk stops taking writes.
-    pub(crate) async fn unless_hung(
-        &self,
-        saving: impl Future<Output = io::Result<()>>,
-    ) -> io::Result<()> {
+    /// Returns once the disk has long finished no write, which while saving means that it hangs.
+    pub async fn disk_hangs(&self) -> io::Error {
         let patience =
             (self.cluster().settings.timeout() * 3).clamp(SAVE_PATIENCE.0, SAVE_PATIENCE.1);
-        let hung = async {
-            let mut written = None;
-            while written.replace(self.usage().disk_written_bytes) != written {
-                sleep(patience).await;
-            }
-        };
-        tokio::select! {
-            saved = saving => saved,
-            () = hung => Err(io::Error::new(
-                io::ErrorKind::TimedOut,
-                format!("its disk has finished no write for {} s", patience.as_secs()),
-            )),
+        let mut written = None;
+        while written.replace(self.usage().disk_written_bytes) != written {
+            sleep(patience).await;
         }
+        let span = patience.as_secs();
+        io::Error::new(
+            io::ErrorKind::TimedOut,
+            format!("its disk has finished no write for {span} s"),
+        )
     }
 }

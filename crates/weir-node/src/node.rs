@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
@@ -134,16 +133,14 @@ impl Node {
     /// Puts this node's copies and its part of the catalog on disk, and goes on serving.
     pub async fn persist_all(&self) -> io::Result<()> {
         self.0.data.seal_remains();
-        let copies = self.unless_hung(self.0.store.persist_all()).await;
+        let copies = self.0.store.persist_all().await;
         *self.0.repairs_from.lock() = Instant::now() + STOPPING_FOR;
-        match copies {
-            Err(hung) if hung.kind() == io::ErrorKind::TimedOut => Err(hung),
-            copies => self.unless_hung(self.0.log.flush()).await.and(copies),
-        }
+        self.0.log.flush().await.and(copies)
     }
 
     /// Closes the port, which other nodes take for a crash. With `save` it then calls
-    /// [`Self::persist_all`], which no copy can slip past now. It stops even if that fails.
+    /// [`Self::persist_all`], which no copy can slip past now. It stops even if that fails,
+    /// but waits for a disk that hangs, which may yet come back.
     pub async fn shutdown(&self, save: bool) -> io::Result<()> {
         self.0.tasks.stop().await;
         self.0.shell.serving_until_ns.store(0, Ordering::Release);
@@ -151,8 +148,8 @@ impl Node {
         let last = save.then(|| self.0.shell.state.lock().core.last_bookmarks());
         let saved = if save { self.persist_all().await } else { Ok(()) };
         self.0.bookmarks.close(last).await;
-        let stopped = self.unless_hung(self.0.log.stop().map(Ok)).await;
-        saved.and(stopped).and(self.0.data_dir.unlock())
+        self.0.log.stop().await;
+        saved.and(self.0.data_dir.unlock())
     }
 
     /// What an operator should know about this node's disks and its catalog.

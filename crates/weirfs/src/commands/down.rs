@@ -54,7 +54,8 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         if let Some((node, error)) = failures.iter().find(|(_, error)| error.is::<Refused>()) {
             bail!(
                 "{} cannot save its files: {error}. Nothing was stopped: make room on its disk or delete files, \
-                 or give them all up with `weir down --discard`",
+                 or give them all up with `weir down --discard`. If that disk is broken, `kill -9` its server \
+                 and run this again, which saves the other copies",
                 node.name
             );
         }

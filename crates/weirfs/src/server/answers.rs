@@ -29,6 +29,11 @@ impl Reply {
     async fn send<T: Serialize + Sync + ?Sized>(&mut self, value: &T) -> Result<()> {
         Ok(write_frame(&mut self.0, &Ok::<_, &str>(value)).await?)
     }
+
+    async fn refuse(&mut self, error: &anyhow::Error) {
+        // If this cannot be sent either, nobody is left to tell.
+        let _ = write_frame(&mut self.0, &Err::<(), _>(format!("{error:#}"))).await;
+    }
 }
 
 impl Server {
@@ -45,8 +50,7 @@ impl Server {
             _ = hangup.read_u8(), if !is_stop => return,
         };
         if let Err(error) = outcome {
-            // If this cannot be sent either, nobody is left to tell.
-            let _ = write_frame(&mut reply.0, &Err::<(), _>(format!("{error:#}"))).await;
+            reply.refuse(&error).await;
         }
         if is_stop {
             self.dismissed.notify_one();
@@ -81,7 +85,7 @@ impl Server {
             Ask::AcceptLoss => self.node.accept_loss(),
             Ask::GiveUp(node) => self.node.give_up(node),
             Ask::Ready => self.ready().await?,
-            Ask::Persist => self.node.persist_all().await?,
+            Ask::Persist => self.unless_hung(self.node.persist_all()).await??,
             Ask::SaveRepairs => self.node.save_repairs().await?,
             Ask::HoldChanges => {
                 let _held = self.node.hold_changes().await;
@@ -89,7 +93,17 @@ impl Server {
                 std::future::pending().await
             }
             Ask::Unmount => self.unmount().await?,
-            Ask::Stop { discard } => self.stop(discard).await?,
+            Ask::Stop { discard: true } => self.stop(true).await?,
+            Ask::Stop { discard: false } => {
+                let mut stop = std::pin::pin!(self.stop(false));
+                match self.unless_hung(&mut stop).await {
+                    Ok(stopped) => stopped?,
+                    Err(hung) => {
+                        reply.refuse(&hung).await;
+                        return stop.await;
+                    }
+                }
+            }
             Ask::Change(change) => self.change(change).await?,
             Ask::Expect { dir, files } => self.expect(&dir, files).await?,
             Ask::IsFilling { path, is_empty, except } => {
@@ -104,6 +118,13 @@ impl Server {
             }
         }
         reply.send(&()).await
+    }
+
+    async fn unless_hung<T>(&self, saving: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            saved = saving => Ok(saved),
+            hung = self.node.disk_hangs() => Err(hung.into()),
+        }
     }
 
     async fn send_record(&self, reply: &mut Reply) -> Result<()> {

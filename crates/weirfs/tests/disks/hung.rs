@@ -36,6 +36,8 @@ fn servers_go_on_and_save_their_files_while_their_logs_hang() {
 mod as_root {
     use std::os::fd::AsRawFd;
     use std::path::PathBuf;
+    use std::thread;
+    use std::time::Duration;
 
     use super::*;
 
@@ -131,6 +133,20 @@ mod as_root {
     }
 
     #[test]
+    fn changes_wait_while_most_disks_hang_and_then_succeed() {
+        let cluster = three();
+        let disks = own_disks(&cluster);
+        disks[..2].iter().for_each(Disk::hang);
+        let mut changes = [0, 2].map(|node| cluster.shell(node, &format!("echo new > {node}")));
+        for name in ["n1", "n2"] {
+            wait_problem(&cluster, &format!("{name}: its disk has finished no write"));
+        }
+        changes.iter_mut().for_each(|change| change.assert_blocked());
+        disks[1].thaw();
+        changes.into_iter().for_each(|change| drop(change.succeeds()));
+    }
+
+    #[test]
     fn a_voter_whose_disk_is_dead_does_not_count() {
         let cluster = three();
         let (disks, node) = (own_disks(&cluster), follower(&cluster));
@@ -151,6 +167,52 @@ mod as_root {
         disks[node].hang();
         let down = cluster.weir(&["down"]);
         assert!(down.stderr.contains(&format!("{} cannot save", cluster.name(node))), "{down}");
+    }
+
+    #[test]
+    fn servers_that_are_told_to_stop_outwait_a_disk_that_hangs() {
+        let cluster = nodes(3).arg("--timeout=3s").start();
+        cluster.weir(&["down", "--discard"]).succeeds();
+        let disk = Disk::mount(&cluster, cluster.data_dir(0).parent().unwrap());
+        up(&cluster);
+        cluster.task(0, "w", MAKE).succeeds();
+        let wanted = cluster.task(0, "r", LOOK).succeeds();
+        disk.hang();
+        thread::scope(|scope| {
+            let cluster = &cluster;
+            (0..3).for_each(|node| drop(scope.spawn(move || cluster.stop(node))));
+            // Longer than `weir down` waits for such a disk, for the copies and then for the log.
+            thread::sleep(Duration::from_secs(24));
+            disk.thaw();
+        });
+        cluster.restart();
+        assert_eq!(cluster.task(1, "r", LOOK).succeeds(), wanted);
+    }
+
+    #[test]
+    fn a_rename_over_a_saved_file_needs_only_one_holders_disk() {
+        let cluster = three();
+        let disks = own_disks(&cluster);
+        cluster.task(0, "w", "echo old > latest").succeeds();
+        down(&cluster);
+        up(&cluster);
+        let node = follower(&cluster);
+        cluster.task(node, "w", "echo new > draft").succeeds();
+        disks[node].hang();
+        let moved = cluster.task((node + 1) % 3, "w", "mv draft latest; cat latest");
+        assert_eq!(moved.succeeds(), "new\n");
+    }
+
+    #[test]
+    fn a_forced_drain_ends_though_the_nodes_disk_hangs() {
+        let cluster = nodes(4).arg("--shards=1").arg("--timeout=3s").start();
+        let (disks, node) = (own_disks(&cluster), follower(&cluster));
+        disks[node].hang();
+        cluster.task((node + 1) % 4, "w", "echo scan > raw").succeeds();
+        let drain = cluster.weir(&["drain", "--force", cluster.name(node)]);
+        assert!(drain.stderr.contains("disk does not answer"), "{drain}");
+        drain.succeeds();
+        assert_eq!(cluster.task((node + 1) % 4, "r", "cat raw").succeeds(), "scan\n");
     }
 
     #[test]
