@@ -11,7 +11,13 @@ use serde::{Deserialize, Serialize};
 use crate::GroupId;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bookmarks(pub(crate) BTreeMap<GroupId, Bookmark>);
+pub struct Bookmarks {
+    pub(crate) groups: BTreeMap<GroupId, Bookmark>,
+    /// The root group's lineage when this node was last a member, or 0.
+    pub(crate) founding: u64,
+    /// Earlier ones that ended because every disk was empty. Nobody has discarded their files.
+    pub(crate) abandoned: Vec<u64>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bookmark {

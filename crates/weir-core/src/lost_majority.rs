@@ -44,7 +44,7 @@ pub(crate) struct Remains {
     pub is_behind: bool,
     /// One shows that it lacks some entry, as when the servers stopped one after another.
     pub lacks_upkeep: bool,
-    /// If each lost voter has a bookmark, or has been given up: whether all of those are final.
+    /// If each lost voter has a bookmark, or is one of a few that were given up: whether all of those are final.
     pub vouched: Option<bool>,
     pub has_copies: bool,
 }
@@ -261,7 +261,8 @@ impl Call {
             lineage,
             is_behind,
             lacks_upkeep: bookmarks().any(|it| it.lineage == lineage && it.committed > last),
-            vouched: vouched.filter(|_| best.is_some()),
+            // A commit is on most voters. So one that has answered knows of it, unless most are gone.
+            vouched: vouched.filter(|_| best.is_some() && given_up.len() * 2 <= voters().count()),
             has_copies: reports().any(|report| report.has_copies),
         }
     }

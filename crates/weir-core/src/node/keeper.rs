@@ -9,22 +9,46 @@ use crate::{Bookmarks, Config, Effect, GroupId, TICK};
 /// Each node writes its bookmarks once a tick at most, for every so many nodes that share a folder.
 const NODES_A_TICK: usize = 8;
 
+/// A `data_dir` in memory starts empty after every boot.
+const MOST_ABANDONED: usize = 64;
+
 /// A node's bookmarks, and when its shell is given them.
 pub(crate) struct Keeper {
     bookmarks: Bookmarks,
     /// The groups that this process has taken part in.
     followed: Vec<GroupId>,
+    /// This process started with an empty disk.
+    was_blank: bool,
+    /// The root group's lineage, once this process knows it.
+    pub founding: Option<u64>,
     has_changed: bool,
     next_at: Duration,
 }
 
 impl Keeper {
-    pub fn new(bookmarks: Bookmarks) -> Self {
-        Self { bookmarks, followed: Vec::new(), has_changed: false, next_at: Duration::ZERO }
+    pub fn new(bookmarks: Bookmarks, was_blank: bool) -> Self {
+        let (followed, founding, has_changed, next_at) = Default::default();
+        Self { bookmarks, followed, was_blank, founding, has_changed, next_at }
+    }
+
+    /// Whether the cluster has started empty since a disk of this founding was last seen.
+    pub fn is_abandoned(&self, founding: u64) -> bool {
+        self.bookmarks.abandoned.contains(&founding)
+    }
+
+    pub fn note_founding(&mut self, new: u64) {
+        self.founding = Some(new);
+        let Bookmarks { founding, abandoned, .. } = &mut self.bookmarks;
+        let old = std::mem::replace(founding, new);
+        self.has_changed |= old != new;
+        if self.was_blank && old != new && old != 0 {
+            abandoned.insert(0, old);
+            abandoned.truncate(MOST_ABANDONED);
+        }
     }
 
     pub fn get(&self, group: GroupId) -> Option<Bookmark> {
-        self.bookmarks.0.get(&group).copied()
+        self.bookmarks.groups.get(&group).copied()
     }
 
     /// A bookmark goes back only to another lineage.
@@ -35,7 +59,7 @@ impl Keeper {
             new.changed = new.changed.max(old.changed);
         }
         if old != Some(new) {
-            self.bookmarks.0.insert(group, new);
+            self.bookmarks.groups.insert(group, new);
             self.has_changed = true;
         }
         if !self.followed.contains(&group) {
@@ -45,7 +69,7 @@ impl Keeper {
 
     /// The group is being founded, so what is known of an earlier one says nothing about it.
     pub fn forget(&mut self, group: GroupId) {
-        self.has_changed |= self.bookmarks.0.remove(&group).is_some();
+        self.has_changed |= self.bookmarks.groups.remove(&group).is_some();
     }
 
     pub fn advance(&mut self, config: &Config, out: &mut Outbox) {
@@ -59,7 +83,7 @@ impl Keeper {
     /// For a server that will take no further part.
     pub fn last(&self) -> Bookmarks {
         let mut last = self.bookmarks.clone();
-        for (group, bookmark) in &mut last.0 {
+        for (group, bookmark) in &mut last.groups {
             bookmark.is_final |= self.followed.contains(group);
         }
         last

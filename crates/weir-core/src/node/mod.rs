@@ -14,6 +14,7 @@ use std::time::Duration;
 use self::bypass::Bypasses;
 use self::gateway::Gateways;
 use self::keeper::Keeper;
+use self::restarts::{check_founding, marked_lineage, no_seat};
 pub use self::room::Footprint;
 use crate::client::{Asker, Client, Copies, Found, Founding, Membership, Pending, Sizes};
 use crate::group::{Around, Group};
@@ -24,14 +25,9 @@ use crate::seat::Seat;
 use crate::standby::{Handover, Lease, Standby};
 use crate::view::Views;
 use crate::{
-    Config, DirId, DirView, Effect, GenId, GroupId, Incarnation, Input, LogWrite, NodeId, Now,
-    Outcome, Query, Recovered, Refusal, Request, RequestId, Roster, ShardId, Standing, TICK,
-    TaskId, Topic,
+    Config, DirId, DirView, Effect, GenId, GroupId, Incarnation, Input, NodeId, Now, Outcome,
+    Query, Recovered, Refusal, Request, RequestId, Roster, ShardId, Standing, TICK, TaskId, Topic,
 };
-
-/// Stored in place of the root group's log on a member that has no seat in it. Without this, a
-/// cluster whose nodes mostly hold nothing could be founded a second time.
-const MEMBER_MARK: &[u8] = b"member";
 
 /// A tick that is this late is mentioned in the log.
 const LONG_WAIT: Duration = Duration::from_millis(500);
@@ -73,23 +69,25 @@ pub struct Core {
 }
 
 impl Core {
-    /// Fails if the stored records cannot be read.
+    /// Fails if the stored records cannot be read, or must not be given up.
     pub fn new(config: Config, disk: Recovered, now: Now) -> Result<Self, String> {
         let mut out = Outbox::new(config.node, config.seed, now);
-        let has_past = !disk.bookmarks.0.is_empty();
-        let (mut groups, bookmarks) = (BTreeMap::new(), Keeper::new(disk.bookmarks));
+        let has_past = !disk.bookmarks.groups.is_empty();
         let logs = || disk.logs.iter().filter(|(_, records)| !records.is_empty());
-        for (id, records) in logs().filter(|(_, records)| records[..] != [MEMBER_MARK]) {
+        let is_blank = logs().next().is_none() && disk.copies.is_empty();
+        let (mut groups, bookmarks) = (BTreeMap::new(), Keeper::new(disk.bookmarks, is_blank));
+        for (id, records) in logs() {
+            if let Some(lineage) = marked_lineage(records) {
+                check_founding(lineage, &bookmarks)?;
+                continue;
+            }
             let group = Group::recover(*id, records, bookmarks.get(*id), &config, &out)
                 .map_err(|cause| format!("the log of {id:?} is unreadable: {cause}"))?;
+            check_founding(group.survivor().lineage, &bookmarks)?;
             groups.insert(*id, group);
         }
         Ok(Self {
-            founding: Founding::new(
-                logs().next().is_some() || !disk.copies.is_empty(),
-                has_past,
-                &mut out,
-            ),
+            founding: Founding::new(!is_blank, has_past, &mut out),
             membership: Membership::default(),
             client: Client::new(&mut out),
             views: Views::new(&out),
@@ -375,7 +373,7 @@ impl Core {
             let Some(cause) = &group.ended else { return true };
             tracing::info!(group = ?id, "giving up a seat: {cause}");
             self.unseated_at.insert(id, self.out.now);
-            self.out.write(no_seat(id));
+            self.out.write(no_seat(id, &self.bookmarks));
             false
         });
         self.views.advance(&mut self.client, &mut self.out);
@@ -392,7 +390,8 @@ impl Core {
             let is_listed =
                 roster.members.get(&me.node()).is_some_and(|member| member.incarnation == me);
             let has_claimed = self.copies.is_done_claiming(&self.out);
-            self.is_ready = is_listed && !roster.founders.is_empty() && has_claimed;
+            let is_founded = !roster.founders.is_empty() && self.bookmarks.founding.is_some();
+            self.is_ready = is_listed && is_founded && has_claimed;
         }
     }
 
@@ -551,9 +550,10 @@ impl Core {
             (Asker::Proof(topic), _) => self.views.proved(topic, answer.is_ok().then_some(version)),
             (Asker::Join, _) => {
                 if answer.is_ok() && !self.groups.contains_key(&GroupId::Root) {
-                    out.write(no_seat(GroupId::Root));
+                    out.write(no_seat(GroupId::Root, &self.bookmarks));
                 }
                 self.membership.joined(answer, out);
+                self.ask_for_founding();
                 self.follow_roster();
             }
             (Asker::Forwards { from, .. }, Request::Query(Query::Absent(_, _, up_to)))
@@ -598,12 +598,5 @@ impl Core {
             ),
             (Asker::Disown(generation), _) => self.copies.disowned(generation, &answer),
         }
-    }
-}
-
-fn no_seat(group: GroupId) -> LogWrite {
-    match group {
-        GroupId::Root => LogWrite::Replace(group, MEMBER_MARK.to_vec()),
-        GroupId::Shard(_) => LogWrite::Erase(group),
     }
 }

@@ -27,7 +27,15 @@ pub async fn accept(client: &Client) -> Result<()> {
 /// Has the catalog stop waiting for `node`, unless that answers.
 pub async fn give_up(client: &Client, node: &NodeSpec) {
     if client.ask_soon::<Vitals>(node.id, &Ask::Vitals).await.is_err() {
-        tell_until_whole(client, &Ask::GiveUp(node.id)).await;
+        let (ask, nodes) = (Ask::GiveUp(node.id), Vec::from_iter(&client.cluster.nodes));
+        let advise = async {
+            eprintln!("weir: {}", awaited(client, &nodes).await);
+            std::future::pending().await
+        };
+        tokio::select! {
+            _ = tell_until_whole(client, &ask) => {}
+            () = advise => {}
+        }
     }
 }
 

@@ -53,3 +53,48 @@ fn a_node_that_is_gone_for_good_is_drained_from_a_catalog_that_waits_for_it() {
     drain.succeeds();
     assert_eq!(cluster.task(0, "r", "ls").succeeds(), "before\n");
 }
+
+#[test]
+fn draining_most_voters_does_not_vouch_for_a_log_that_missed_changes() {
+    let cluster = nodes(3).start();
+    cluster.task(2, "w", MAKE).succeeds();
+    cluster.stop(2);
+    cluster.task(0, "w", CHANGE).succeeds();
+    let wanted = cluster.task(0, "r", LOOK).succeeds();
+    down(&cluster);
+    cluster.spawn_node(2, &[]);
+    cluster.wait_status("n3's server", |status| status.nodes[2].state == "joining");
+    let drains = ["n1", "n2"].map(|name| cluster.spawn_weir(&["drain", "--force", name]));
+    let status = cluster.wait_status("n3 to serve, or to say why not", |status| {
+        status.nodes[2].state == "up" || status.more["problems"].to_string().contains("accept-loss")
+    });
+    assert_eq!(status.nodes[2].state, "joining");
+    drop(drains);
+    down(&cluster);
+    up(&cluster);
+    assert_eq!(cluster.task(2, "r", LOOK).succeeds(), wanted);
+}
+
+/// With one shard, some of seven nodes hold no seat.
+#[test]
+fn disks_that_were_missing_when_the_cluster_started_empty_keep_their_files() {
+    let cluster = nodes(7).arg("--shards=1").start();
+    cluster.task(6, "w", MAKE).succeeds();
+    let wanted = cluster.task(6, "r", LOOK).succeeds();
+    down(&cluster);
+    for node in 0..7 {
+        back_up(&cluster, node);
+        erase(&cluster, node);
+    }
+    up(&cluster);
+    assert_eq!(cluster.task(0, "r", "ls").succeeds(), "");
+    for node in (0..7).rev() {
+        cluster.stop(node);
+        restore(&cluster, node);
+        let refused = cluster.weir(&["up", "--node", cluster.name(node)]);
+        assert!(refused.stderr.contains("when the cluster started empty"), "{refused}");
+    }
+    fs::remove_dir_all(cluster.folder().join("bookmarks")).unwrap();
+    up(&cluster);
+    assert_eq!(cluster.task(1, "r", LOOK).succeeds(), wanted);
+}
