@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 
 use weir_faults::Trial;
 use weir_faults::record::Fault;
@@ -23,7 +24,20 @@ fn shrink_disk(trial: &Trial, node: usize) {
     trial.revive(node);
 }
 
-/// Takes each byte of the disks as it comes free, until every one of these logs has used up its reserve.
+/// Takes the room that a log has reserved beyond its end, as if it had used that up.
+fn take_reserve(cluster: &Cluster, node: usize, ballast: &mut File) {
+    let path = cluster.data_dir(node).join("catalog/catalog.log");
+    let log = File::options().write(true).open(path).unwrap();
+    let size = log.metadata().unwrap();
+    if size.blocks() * 512 > size.len() + (1 << 20) {
+        cluster.pause(node);
+        log.set_len(log.metadata().unwrap().len()).unwrap();
+        _ = io::copy(&mut io::repeat(1), ballast);
+        cluster.resume(node);
+    }
+}
+
+/// Takes each byte of the disks as it comes free, until every one of these logs has run out.
 fn fill_disks(trial: &Trial, nodes: &[usize]) {
     let path = |&node| trial.cluster.data_dir(node).join("ballast");
     let ballast = |node| File::options().create(true).append(true).open(path(node)).unwrap();
@@ -32,10 +46,13 @@ fn fill_disks(trial: &Trial, nodes: &[usize]) {
                  os.symlink('x' * 4000, name); os.unlink(name)";
     let full = trial.cluster.scratch().join("full");
     drop(fs::remove_file(&full));
-    let line = format!("for _ in {{1..8}}; do python3 -c \"{churn}\" & done; wait");
+    let line = format!("for _ in 1 2; do python3 -c \"{churn}\" & done; wait");
     let _churn = trial.cluster.shell(2, &line);
     wait_until("the logs to fill their disks", || {
-        files.iter_mut().for_each(|file| _ = io::copy(&mut io::repeat(1), file));
+        for (&node, file) in nodes.iter().zip(&mut files) {
+            _ = io::copy(&mut io::repeat(1), file);
+            take_reserve(&trial.cluster, node, file);
+        }
         trial.cluster.weir(&["status"]).stdout.matches(COMPLAINT).count() >= nodes.len()
     });
     fs::write(full, "").unwrap();
@@ -54,11 +71,14 @@ fn the_catalogs_log_outgrows_its_disk_on_most_nodes_and_one_of_them_crashes() {
 
     // With most logs full, changes wait. One of those logs then has to come back whole.
     trial.inflict(Fault::Silence, &[1], |_| fill_disks(&trial, &[0, 1]));
+    let changes =
+        [1, 2].map(|node| trial.cluster.shell(node, &format!("mkdir {node}; rmdir {node}")));
     trial.crash(0);
     trial.heal(&[0, 1], |cluster| {
         [0, 1].into_iter().for_each(|node| empty_disk(&trial, node));
         cluster.spawn_node(0, &[]);
     });
+    changes.into_iter().for_each(|change| drop(change.succeeds()));
     trial.wait_calm();
     wait_until("the logs to return", || {
         !trial.cluster.weir(&["status"]).stdout.contains(COMPLAINT)
