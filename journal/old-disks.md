@@ -22,6 +22,8 @@ A node reads only its own bookmark, and reports it. So the folder need not be sh
 A dormant seat asks the nodes that may hold seats for their last entries and bookmarks. The highest is its *floor*, below which it gives no vote. A bookmark names a committed
 entry, so that part of the floor stays. A last entry may be uncommitted, so that part lapses when its node falls silent. The roll call counts votes by the same floors.
 
+A seat whose log is behind its own bookmark has forgotten entries, and after a crash the bookmark may trail those. It votes for nobody until every node that it asks has answered.
+
 The simulator found two ways in which a seat never woke, though the roll call counted on its vote. It reckoned a majority by its own stale list of voters, and it never asked a
 candidate that the list did not name. It now goes by any reported list, and asks whoever writes to it.
 
@@ -34,7 +36,7 @@ the servers that stop last log the retirement of the first.
 |---|---|
 | Lacks a change that a bookmark or a view shows | On the operator's word |
 | Has half of every list of voters with it | By itself |
-| Reaches a bookmark of each lost voter, and those are final or it never restarted | By itself |
+| Reaches a bookmark of each lost voter that was not drained, those are final or it never restarted, and at most half were drained | By itself |
 | Belongs to a group that was never used | By itself |
 | Anything else | On the operator's word |
 
@@ -50,4 +52,4 @@ quarter to a third of the syncs for small files ([measured then](small-files.md)
 
 ## Not solved
 
-A node that returns with later commits, after its group woke without it and without bookmarks, is given a new seat like any other. Nothing reports what it had.
+A node that returns with later commits, after its group woke without it and without bookmarks, is given a new seat like any other. Nothing reports what it had. See [the bug](bugs/backup-with-its-bookmarks-undoes-commits.md).

@@ -49,6 +49,8 @@ pub(crate) struct Copies {
     disowning: BTreeSet<GenId>,
     /// Where those that a rename took from their first shard were last sought.
     moved: BTreeMap<GenId, ShardId>,
+    /// Those that may be in any shard, with the shards that have disowned each since it was last found.
+    strays: BTreeMap<GenId, BTreeSet<ShardId>>,
     /// The roster's, when it was last looked at.
     floors: u64,
     /// The retired homes whose files have been audited since.
@@ -127,6 +129,27 @@ impl Copies {
         }
     }
 
+    /// Moves strays from `discard` to `elsewhere`, until every shard has disowned them.
+    fn seek_strays(
+        &mut self,
+        from: ShardId,
+        discard: &mut Vec<GenId>,
+        elsewhere: &mut Vec<(GenId, ShardId)>,
+        roster: &Roster,
+    ) {
+        for (id, _) in elsewhere.extract_if(.., |(_, shard)| *shard == ShardId::ANY) {
+            self.strays.entry(id).or_default();
+        }
+        discard.retain(|&id| {
+            let Some(asked) = self.strays.get_mut(&id) else { return true };
+            asked.insert(from);
+            let next = roster.shards().find(|shard| !asked.contains(shard));
+            let next = next.or(roster.founders.is_empty().then_some(from));
+            elsewhere.extend(next.map(|shard| (id, shard)));
+            next.is_none()
+        });
+    }
+
     /// Waits for any claim that is under way, which could otherwise be logged after it.
     fn disown(&self, id: GenId, client: &mut Client) {
         if ![id.shard(), self.shard_of(id)].iter().any(|&it| client.is_asking(Asker::Audit(it))) {
@@ -194,7 +217,14 @@ impl Copies {
 
     pub fn handle(&mut self, message: ToHolder, out: &mut Outbox) {
         match message {
-            ToHolder::Release(ids) => ids.into_iter().for_each(|id| self.discard(id, out)),
+            ToHolder::Release(ids) => {
+                for id in ids {
+                    match self.strays.contains_key(&id) {
+                        true => self.audit([id]),
+                        false => self.discard(id, out),
+                    }
+                }
+            }
             ToHolder::Repair(job) if self.held.get(&job.generation) == Some(&Some(job.sum)) => {
                 self.audit([job.generation])
             }
@@ -245,14 +275,18 @@ impl Copies {
         }
         let (
             Request::Query(Query::Audit(shard, copies)),
-            Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors, elsewhere }),
+            Ok(Outcome::Verdicts { claim, surplus, mut discard, growing, floors, mut elsewhere }),
         ) = (request, answer)
         else {
             return;
         };
+        self.seek_strays(shard, &mut discard, &mut elsewhere, roster);
         self.follow(shard, &elsewhere);
         let elsewhere: BTreeSet<GenId> = elsewhere.iter().map(|&(id, _)| id).collect();
         let copies: Vec<_> = copies.into_iter().filter(|(id, _)| !elsewhere.contains(id)).collect();
+        for (id, _) in &copies {
+            self.strays.entry(*id).and_modify(BTreeSet::clear);
+        }
         // A verdict speaks of a copy as it was when the audit was sent.
         let unchanged: BTreeSet<GenId> = copies
             .iter()
@@ -301,6 +335,7 @@ impl Copies {
         }
         if out.every(SWEEP_EVERY, &mut self.swept_at) {
             self.surplus.retain(|id, _| self.held.contains_key(id));
+            self.strays.retain(|id, _| self.held.contains_key(id));
             self.outlasted.retain(|id| self.held.contains_key(id));
             self.moved.retain(|id, _| self.held.contains_key(id) || self.disowning.contains(id));
             let start = self.cursor.map_or(Bound::Unbounded, Bound::Excluded);

@@ -3,7 +3,8 @@
 //!
 //! With no leader, it asks the other nodes how far they had come. It wakes when all have said, or
 //! most have and the rest have had their time. Until it has caught up, it then votes for no log
-//! that is behind one of theirs, or behind a bookmark.
+//! that is behind one of theirs, or behind a bookmark. One that its own bookmark shows to be old
+//! may need the word of all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -75,7 +76,7 @@ impl Doubt {
     }
 
     /// The entry that is known to have been committed.
-    pub fn committed(&self) -> (u64, u64) {
+    fn committed(&self) -> (u64, u64) {
         self.bookmark.map_or(self.committed, |own| own.committed.max(self.committed))
     }
 
@@ -87,6 +88,11 @@ impl Doubt {
 
     /// The least last entry that it votes for.
     pub fn floor(&self, own: &Survivor) -> (u64, u64) {
+        // It has forgotten entries, and its bookmark may trail those too. A silent node may have them.
+        let is_old = self.bookmark.is_some_and(|it| !it.is_final && own.last < it.committed);
+        if is_old && !self.silent(own).is_empty() {
+            return (u64::MAX, u64::MAX);
+        }
         self.best(own).max(self.committed())
     }
 

@@ -71,11 +71,11 @@ impl Group {
         (takes_part && lineage != 0).then_some(bookmark)
     }
 
-    /// The nodes that have not answered, if no log that it knows of has all that was committed.
+    /// The nodes that have not answered, if it would vote for no log that it knows of.
     pub fn lacks_a_commit(&self, out: &Outbox) -> Option<Vec<NodeId>> {
         let doubt = self.doubt.as_ref().filter(|_| out.since(self.stirred_at) >= QUIET_FOR)?;
         let own = self.survivor();
-        (doubt.best(&own).max(own.last) < doubt.committed()).then(|| doubt.silent(&own))
+        (doubt.best(&own).max(own.last) < own.floor).then(|| doubt.silent(&own))
     }
 
     /// The nodes that it asks for their positions.

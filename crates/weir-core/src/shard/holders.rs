@@ -2,7 +2,7 @@
 
 use super::Shard;
 use crate::output::Output;
-use crate::{Answer, GenId, Incarnation, Outcome, Refusal, State, Sum};
+use crate::{Answer, GenId, Incarnation, Outcome, Refusal, ShardId, State, Sum};
 
 /// What is to become of a copy.
 #[derive(PartialEq)]
@@ -13,6 +13,11 @@ enum Verdict {
     /// It is good, but two others are listed.
     Surplus,
     Discard,
+}
+
+impl ShardId {
+    /// Where a generation may be as well, in a rename that a re-formed shard has forgotten.
+    pub(crate) const ANY: Self = Self(u16::MAX);
 }
 
 impl Shard {
@@ -48,7 +53,11 @@ impl Shard {
                 elsewhere.push((id, shard));
                 continue;
             }
-            match self.verdict(holder, id, held) {
+            let verdict = self.verdict(holder, id, held);
+            if self.reformed_ns.is_some() && matches!(verdict, Verdict::Claim | Verdict::Discard) {
+                elsewhere.push((id, ShardId::ANY));
+            }
+            match verdict {
                 Verdict::Keep
                     if self.generation(id).is_some_and(|kept| kept.state == State::Growing) =>
                 {

@@ -47,6 +47,47 @@ fn an_old_disk_and_a_node_that_lags_wait_for_the_third_however_long() {
     });
 }
 
+/// A restored node and one that lags start without the third. The first has missed a commit by its
+/// disk and by its bookmark, which was written `later` than the backup.
+async fn restore_with_a_bookmark_that_trails(night: &Night, later: std::time::Duration) {
+    let [old, lagging, current] = shuffled(night);
+    let server = night.sim.server(night.sim.with(|world| world.pid(current)).unwrap());
+    let make = async |name: &str| {
+        // The file is in the root directory, and its task in the root group.
+        let task = RootOp::Finish { step: name.into(), succeeded: false };
+        server.call(Request::Root(task)).await.ok();
+        server.create(DirId::ROOT, name.into(), Over::Nothing, None).await.unwrap()
+    };
+    let image = back_up(night, old);
+    if !later.is_zero() {
+        server.commit(make("early").await).await.unwrap();
+        night.sim.sleep(later).await;
+    }
+    let bookmarks = night.sim.with(|world| world.machine(old).bookmarks.clone());
+    stop(night, &[lagging], Stop::Crash);
+    server.commit(make("late").await).await.unwrap();
+    stop(night, &[current], Stop::PowerCut);
+    restore(night, old, image);
+    night.sim.world().machine_mut(old).bookmarks = bookmarks;
+    [old, lagging].into_iter().for_each(|node| night.start(node));
+    night.sim.sleep(ms(40_000)).await;
+    assert!(night.sim.world().serving_as(lagging).is_none(), "it serves without a commit");
+    assert!(obstacles(night, old).contains(&Obstacle::Silent(vec![current])));
+    night.start(current);
+}
+
+#[test]
+fn a_disk_that_is_known_to_be_old_does_not_trust_a_bookmark_that_may_trail() {
+    scenario(3, 0, async |night| restore_with_a_bookmark_that_trails(night, ms(1000)).await);
+}
+
+/// The open bug `backup-with-its-bookmarks-undoes-commits`.
+#[test]
+#[should_panic = "it serves without a commit"]
+fn nor_does_a_disk_that_is_restored_with_its_bookmarks() {
+    scenario(3, 0, async |night| restore_with_a_bookmark_that_trails(night, ms(0)).await);
+}
+
 #[test]
 fn two_old_disks_follow_a_running_node_though_their_bookmarks_are_as_old() {
     scenario(3, 2, async |night| {
@@ -119,46 +160,131 @@ fn nights_that_once_failed_keep_every_promise() {
     });
 }
 
-/// The source's shard forgets a rename that the target's remembers. This bug is open.
+/// Renames `a` to `b` in another shard, and has the first shard forget that, and `a` too unless it
+/// `is_known`. Returns how many holders each name has, after a user who `tidies` has deleted `a`.
+fn forget_a_rename(seed: u64, is_known: bool, tidies: bool) -> [Option<usize>; 2] {
+    let setup = Setup { is_checked: true, ..weir_sim::measure::setup(seed, 3, "") };
+    let ended = Sim::run(setup, async move |sim| {
+        let night = Night::new(sim.clone(), 0);
+        night.start_all().await;
+        night.recover().await;
+        let (writer, from_dir) = (night.operator(), DirId::ROOT);
+        let mut to_dir = from_dir;
+        while to_dir.shard() == from_dir.shard() {
+            to_dir = writer.make_dirs(&format!("d{}", sim.now().as_micros())).await.unwrap();
+        }
+        let log = || back_up(&night, NodeId(0)).logs.remove(&SHARD).unwrap();
+        sim.sleep(ms(500)).await;
+        let before = log();
+        // The node that keeps its disk has a copy.
+        let file = writer.create(from_dir, "a".into(), Over::Nothing, None).await.unwrap();
+        writer.commit(file).await.unwrap();
+        sim.sleep(ms(500)).await;
+        let old = if is_known { log() } else { before };
+        let (from, to) = ("a".into(), "b".into());
+        let (no_replace, replaces_dir, shape) = (false, None, None);
+        let rename = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape };
+        writer.alter(from_dir.shard(), ShardOp::Rename(rename)).await.unwrap();
+        sim.sleep(ms(500)).await;
+        stop(&night, &[NodeId(0)], Stop::Clean);
+        wipe(&night, &[NodeId(1), NodeId(2)]);
+        sim.world().machine_mut(NodeId(0)).disk.logs.insert(SHARD, old);
+        sim.world().ledger.may_forget = true;
+        night.start_all().await;
+        night.recover().await;
+        sim.sleep(ms(20_000)).await;
+        if tidies {
+            let unlink = ShardOp::Unlink { dir: from_dir, name: "a".into() };
+            night.operator().alter(from_dir.shard(), unlink).await.unwrap();
+            sim.sleep(ms(10_000)).await;
+        }
+        let (reader, mut holders) = (night.operator(), [None; 2]);
+        for (count, (dir, name)) in holders.iter_mut().zip([(from_dir, b"a"), (to_dir, b"b")]) {
+            let entry = reader.look(dir, |view| view.get(name)).await;
+            *count = entry.and_then(|entry| Some(entry.file()?.current.holders.len()));
+        }
+        holders
+    });
+    ended.unwrap()
+}
+
+#[test]
+fn a_file_keeps_its_bytes_though_the_shard_that_it_left_has_forgotten_it() {
+    (0..8).into_par_iter().for_each(|seed| {
+        assert_eq!(forget_a_rename(seed, false, false), [None, Some(2)], "seed {seed}");
+        assert_eq!(forget_a_rename(seed, true, true), [None, Some(2)], "seed {seed}");
+    });
+}
+
+/// The open bug `lost-rename-leaves-two-names`.
 #[test]
 #[should_panic = "it has both names"]
 fn a_rename_that_half_of_the_catalog_has_lost_leaves_one_name() {
     (0..8).into_par_iter().for_each(|seed| {
-        let ended = Sim::run(
-            Setup { is_checked: true, ..weir_sim::measure::setup(seed, 3, "") },
-            async move |sim| {
-                let night = Night::new(sim.clone(), 0);
-                night.start_all().await;
-                night.recover().await;
-                let (writer, from_dir) = (night.operator(), DirId::ROOT);
-                let mut to_dir = from_dir;
-                while to_dir.shard() == from_dir.shard() {
-                    to_dir =
-                        writer.make_dirs(&format!("d{}", sim.now().as_micros())).await.unwrap();
-                }
-                let file = writer.create(from_dir, "a".into(), Over::Nothing, None).await.unwrap();
-                writer.commit(file).await.unwrap();
-                sim.sleep(ms(500)).await;
-                let old = back_up(&night, NodeId(0)).logs.remove(&SHARD).unwrap();
-                let (from, to) = ("a".into(), "b".into());
-                let (no_replace, replaces_dir, shape) = (false, None, None);
-                let rename = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape };
-                writer.alter(from_dir.shard(), ShardOp::Rename(rename)).await.unwrap();
-                sim.sleep(ms(500)).await;
-                stop(&night, &[NodeId(0)], Stop::Clean);
-                wipe(&night, &[NodeId(1), NodeId(2)]);
-                sim.world().machine_mut(NodeId(0)).disk.logs.insert(SHARD, old);
-                sim.world().ledger.may_forget = true;
-                night.start_all().await;
-                night.recover().await;
-                sim.sleep(ms(20_000)).await;
-                let reader = night.operator();
-                let old = reader.look(from_dir, |view| view.get(b"a")).await;
-                let new = reader.look(to_dir, |view| view.get(b"b")).await;
-                (old.is_some(), new.is_some())
-            },
-        );
-        let (has_old, has_new) = ended.unwrap();
-        assert!(has_old != has_new, "seed {seed}: it has both names or none");
+        let [old, new] = forget_a_rename(seed, true, false);
+        assert!(old.is_some() != new.is_some(), "seed {seed}: it has both names or none");
     });
+}
+
+/// Stops, backups, restores, wipes and cuts, in any order.
+async fn mix_up_disks(night: &Night) {
+    let nodes = night.members();
+    let mut images = BTreeMap::from_iter(nodes.iter().map(|&it| (it, back_up(night, it))));
+    let draw = |below: usize| night.sim.world().rng.usize(..below);
+    for _ in 0..4 + draw(12) {
+        let node = nodes[draw(nodes.len())];
+        let has_log = |it: &NodeId| !night.sim.world().machine(*it).disk.logs.is_empty();
+        let founders = night.sim.world().founders_first();
+        let can_go = founders.iter().take(5).filter(|it| **it != node).any(has_log);
+        let how = [Stop::Clean, Stop::Crash, Stop::PowerCut][draw(3)];
+        match draw(10) {
+            0 => _ = images.insert(node, back_up(night, node)),
+            1..=3 if can_go => {
+                stop(night, &[node], how);
+                restore(night, node, images[&node].clone());
+            }
+            4 if can_go => {
+                stop(night, &[node], how);
+                wipe(night, &[node]);
+            }
+            5 => stop(night, &[node], how),
+            6 if draw(2) == 0 => stop(night, &nodes, how),
+            7 => night.inflict(Fault::Partition, node).await,
+            8 => night.start_all().await,
+            _ => nodes.iter().filter(|_| draw(2) == 0).for_each(|&it| night.start(it)),
+        }
+        night.sim.sleep_up_to(ms([500, 3000, 15_000][draw(3)])).await;
+    }
+}
+
+#[test]
+fn old_and_empty_disks_in_any_mix_undo_nothing_unless_the_operator_is_asked() {
+    (0..60).into_par_iter().for_each(|seed| {
+        let weather = Weather { latency: ms(1), ..Weather::default() };
+        let nodes = [3, 3, 4, 5, 7][seed as usize % 5];
+        let ended = Sim::run(Setup { nodes, weather, ..night::plan(seed).0 }, async move |sim| {
+            let night = Night::new(sim, 1);
+            night.start_all().await;
+            night.recover().await;
+            night.sim.world().ledger.may_lose = true;
+            mix_up_disks(&night).await;
+            night.start_all().await;
+            night.sim.spawn(accept_if_asked(night.clone()));
+            night.finish().await
+        });
+        // A group that goes on by itself from one log fails its growing files.
+        let is_allowed =
+            |detail: &str| detail.ends_with("failed while its writer was being served");
+        if let Some(broken) = ended.err().filter(|broken| !is_allowed(&broken.detail)) {
+            panic!("seed {seed}: {broken}");
+        }
+    });
+}
+
+async fn accept_if_asked(night: Night) {
+    let asks = |&node: &NodeId| obstacles(&night, node).contains(&Obstacle::MayLackCommits);
+    while !night.members().iter().any(asks) {
+        night.sim.sleep(ms(500)).await;
+    }
+    night.sim.world().ledger.may_forget = true;
 }

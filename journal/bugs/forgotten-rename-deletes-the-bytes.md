@@ -1,0 +1,11 @@
+# A shard that had forgotten a rename had the file's bytes deleted
+
+**How it showed.** In the simulator, after an accepted loss in one shard. A file that had been renamed into another shard, which had lost nothing, lost both copies.
+
+**Cause.** Holders ask the shard that made a file, which keeps a forward to where it went. With the forward lost, that shard did not know the file, or [still listed it](lost-rename-leaves-two-names.md) and released it when the old name was deleted.
+
+**Fix.** A re-formed shard marks the copies that it is asked about as possible *strays*. A holder drops one only after every shard has disowned it.
+
+**Tests.** The simulator's `a_file_keeps_its_bytes_though_the_shard_that_it_left_has_forgotten_it`.
+
+**Cost.** Such copies are freed after a round of audits, and not at once.
