@@ -74,7 +74,8 @@ pub enum Ask {
     Remove { path: Name, recursive: bool },
     /// `Vec<FailedTask>`: the next few whose numbers are above this.
     FailedTasks { after: u64 },
-    /// `Vec<Result<u64, String>>`: each file's size, now that it is committed as cut short.
+    /// `Vec<Result<u64, String>>`: each file's size, now that it is committed as cut short. For a folder,
+    /// how many at or below it no longer wait for a failed task's retry.
     Accept { paths: Vec<Name>, force: bool },
     /// `Vec<Option<u64>>`: how much survives of each failed generation, if a holder says so in time.
     Survivors(Vec<Generation>),

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use weir_core::{File, Name, NodeId, State};
 
-use crate::admin::{Ask, Client, NodeState, Seen, Survey};
+use crate::admin::{Ask, Client, Facts, NodeState, Seen, Survey};
 use crate::{paths, text};
 
 /// How long a lost node's second copies may go without any of them being claimed.
@@ -30,8 +30,8 @@ pub struct Args {
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let client = Client::load(dir)?;
     let tops = args.paths.iter().map(|path| paths::inside(&client.cluster, path));
-    let node = client.serving_node().await?;
-    let failed = settled_failures(&client, node, &tops.collect::<Result<Vec<_>>>()?).await?;
+    let (node, tops) = (client.serving_node().await?, tops.collect::<Result<Vec<_>>>()?);
+    let failed = settled_failures(&client, node, &tops).await?;
     if !args.force {
         check_away(&client, &failed).await?;
     }
@@ -63,6 +63,22 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     }
     let refused = answers.len() - sizes.len();
     ensure!(refused == 0, "{} could not be accepted", text::count(refused, "file"));
+    accept_folders(&client, node, tops).await
+}
+
+async fn accept_folders(client: &Client, node: NodeId, tops: Vec<Name>) -> Result<()> {
+    let mut paths = Vec::new();
+    for top in tops {
+        if let Facts::Dir(_) = client.ask_catalog(node, &Ask::Inspect(top.clone())).await? {
+            paths.push(top);
+        }
+    }
+    let ask = Ask::Accept { paths, force: false };
+    let counts: Vec<Result<u64, String>> = client.while_alive(node, client.ask(node, &ask)).await?;
+    let folders = counts.into_iter().sum::<Result<u64, _>>().map_err(anyhow::Error::msg)?;
+    if folders > 0 {
+        println!("Accepted {} that failed tasks left unfinished.", text::count(folders, "folder"));
+    }
     Ok(())
 }
 

@@ -29,7 +29,7 @@ impl Server {
         join_all(failed.iter().map(each)).await
     }
 
-    /// Each file's size, or why it is still failed.
+    /// See [`Ask::Accept`](crate::admin::Ask::Accept).
     pub(super) async fn accept(&self, paths: Vec<Name>, force: bool) -> Vec<Result<u64, String>> {
         let each = |path: Name| async move {
             self.accept_one(&path, force).await.map_err(|error| format!("{error:#}"))
@@ -39,7 +39,11 @@ impl Server {
 
     async fn accept_one(&self, path: &Name, force: bool) -> Result<u64> {
         let (dir, entry) = self.node.resolve(path, true).await?;
-        let Kind::File(file) = entry.kind else { bail!("it is not a file") };
+        let file = match entry.kind {
+            Kind::File(file) => file,
+            Kind::Dir(dir) => return self.accept_folders(dir).await,
+            Kind::Symlink(_) | Kind::Pipe => bail!("it is not a file"),
+        };
         ensure!(matches!(file.current.state, State::Failed(_)), "it has been written again");
         ensure!(
             file.previous.is_none(),

@@ -1,10 +1,11 @@
-//! `weir wait` for a folder that a process outside `weir run` is filling. Only its node knows of that.
+//! Folders whose makers have not finished them: `weir wait` for one that a process outside `weir run` is
+//! filling, of which only its node knows, and `weir accept` for one whose task has failed.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use tokio::time::{sleep, timeout};
-use weir_core::{Attempt, DirId, Entry, Kind, Name};
+use weir_core::{Attempt, DirId, Entry, Kind, Name, Note, Query, Refusal, Request, ShardOp, Topic};
 use weir_net::{Lane, write_frame};
 
 use super::Server;
@@ -39,6 +40,29 @@ impl Server {
         }
         // Its maker may have added files, and ended, since the first look.
         self.wait(path, saved, caller).await
+    }
+
+    /// Releases the folders at and below `top` from their makers' failures, and counts them.
+    pub(super) async fn accept_folders(&self, top: DirId) -> Result<u64> {
+        let (mut dirs, mut accepted) = (vec![top], 0);
+        let visit = |found: weir_node::Walked| {
+            if let Kind::Dir(dir) = found.entry.kind {
+                dirs.push(dir);
+            }
+        };
+        self.node.walk(top, visit).await;
+        for dir in dirs {
+            self.node.sync(Topic::Dir(dir)).await;
+            let maker = self.node.look(dir, |view| view.info().last_maker()).await;
+            let Some(Attempt { number, .. }) = maker else { continue };
+            let ending = self.node.call(Request::Query(Query::Attempt(number))).await;
+            if let Err(Refusal::Invalid(_)) = ending {
+                let note = ShardOp::Note(dir, Note::Accepted(number));
+                self.node.call(Request::Shard(dir.shard(), note)).await?;
+                accepted += 1;
+            }
+        }
+        Ok(accepted)
     }
 
     /// `None` if the node that made it does not say.

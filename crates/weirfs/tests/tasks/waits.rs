@@ -151,3 +151,16 @@ fn a_later_nights_task_takes_over_a_folder_whose_maker_failed() {
     cluster.weir(&["wait", "images"]).succeeds();
     cluster.spawn_weir(&["wait", "images/mon"]).fails_with("has failed");
 }
+
+#[test]
+fn a_failed_tasks_folder_can_be_accepted() {
+    let cluster = Cluster::start(WEIR, STORE);
+    named(&cluster, 0, "w", "a", &format!("{FIRST_PART}; exit 1")).fails();
+    cluster.weir(&["accept", "out/store/a"]).succeeds();
+    cluster.spawn_weir(&["wait", "out/store"]).fails_with("weir accept");
+    assert!(cluster.weir(&["accept", "out"]).succeeds().contains("2 folders"));
+    cluster.weir(&["wait", "out/store"]).succeeds();
+    assert_eq!(cluster.task(1, "r", "ls out/store").succeeds(), "a\n");
+    named(&cluster, 0, "w", "a", "mkdir out/store/more; exit 1").fails();
+    cluster.spawn_weir(&["wait", "out/store"]).fails_with("has failed");
+}
