@@ -36,7 +36,7 @@ the servers that stop last log the retirement of the first.
 |---|---|
 | Lacks a change that a bookmark or a view shows | On the operator's word |
 | Has half of every list of voters with it | By itself |
-| Reaches a bookmark of each lost voter that was not drained, those are final or it never restarted, and at most half were drained | By itself |
+| Has the bookmarks or logs of half of the voters, and either it never restarted or each lost voter was drained or has a final bookmark | By itself |
 | Belongs to a group that was never used | By itself |
 | Anything else | On the operator's word |
 

@@ -44,7 +44,8 @@ pub(crate) struct Remains {
     pub is_behind: bool,
     /// One shows that it lacks some entry, as when the servers stopped one after another.
     pub lacks_upkeep: bool,
-    /// If each lost voter has a bookmark, or is one of a few that were given up: whether all of those are final.
+    /// If survivors and bookmarks speak for half of the voters: whether each lost one that has not
+    /// been given up has a final bookmark.
     pub vouched: Option<bool>,
     pub has_copies: bool,
 }
@@ -244,9 +245,11 @@ impl Call {
             || voters().filter_map(bookmark_of).any(|it| it.lineage != lineage);
         let is_lost =
             |seat: &&Seat| kin().all(|it| it.seat != **seat) && !given_up.contains(&seat.node());
-        let vouched = voters()
-            .filter(is_lost)
-            .try_fold(true, |is_final, seat| Some(bookmark_of(seat)?.is_final && is_final));
+        let lost = || voters().filter(is_lost).map(bookmark_of);
+        // A commit is on most voters, so a survivor or a bookmark knows of it unless most have neither.
+        let unknown = given_up.len() + lost().filter(Option::is_none).count();
+        let vouched = (best.is_some() && unknown * 2 <= voters().count())
+            .then(|| lost().all(|bookmark| bookmark.is_some_and(|it| it.is_final)));
         let (term, index) = latest.map_or((0, 0), |bookmark| bookmark.committed);
         let mut above =
             |it: Option<u64>| it.unwrap_or(0).saturating_add(out.rng.u64(LEAP..LEAP * 2));
@@ -261,8 +264,7 @@ impl Call {
             lineage,
             is_behind,
             lacks_upkeep: bookmarks().any(|it| it.lineage == lineage && it.committed > last),
-            // A commit is on most voters. So one that has answered knows of it, unless most are gone.
-            vouched: vouched.filter(|_| best.is_some() && given_up.len() * 2 <= voters().count()),
+            vouched,
             has_copies: reports().any(|report| report.has_copies),
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::dormancy::{Dormancy, Doubt};
-use super::machine::Machine;
+use super::machine::{Machine, State};
 use super::{Around, CAMPAIGN_GAP, Group};
 use crate::bookmark::Bookmark;
 use crate::consensus::{Replica, Replicated};
@@ -124,7 +124,11 @@ impl Group {
         let is_behind = machine.clock < remains.highest_version || remains.is_behind;
         let has_restarted = old.is_none_or(|old| old.doubt.is_some());
         let is_vouched_for = remains.vouched.is_some_and(|is_final| is_final || !has_restarted);
-        let is_unused = machine.clock <= 1 && !remains.has_copies;
+        let is_unused = !remains.has_copies
+            && match &machine.state {
+                State::Root(root) => root.roster.founders.is_empty(),
+                State::Shard(_) => machine.clock <= 1,
+            };
         let is_doubtful = is_behind || !(is_whole || is_vouched_for || is_unused);
         Estate { machine, is_whole: is_whole && !is_behind && !remains.lacks_upkeep, is_doubtful }
     }

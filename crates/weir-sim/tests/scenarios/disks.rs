@@ -135,6 +135,24 @@ fn wiped_founders_do_not_found_another_cluster_while_the_rest_are_away() {
 }
 
 #[test]
+fn one_wipe_beside_a_founder_that_never_took_its_seat_needs_no_operator() {
+    from_the_start(3, 0, async |night| {
+        let [first, wiped, unseated] = night.sim.world().founders_first()[..] else { panic!() };
+        night.members().into_iter().for_each(|node| night.start(node));
+        while night.sim.with(|world| world.machine(first).disk.unsynced_bytes() == 0) {
+            night.sim.sleep(ms(1) / 100).await;
+        }
+        stop(night, &[unseated], Stop::Crash);
+        night.sim.sleep(ms(5000)).await;
+        wipe(night, &[wiped]);
+        if night.sim.world().rng.bool() {
+            stop(night, &[first], Stop::PowerCut);
+        }
+        night.start_all().await;
+    });
+}
+
+#[test]
 fn a_hung_disk_stops_nothing_takes_on_nothing_and_does_not_count() {
     scenario(3, 4, async |night| {
         let node = seats(night, SHARD)[night.sim.with(|world| world.setup.seed) as usize % 2];
