@@ -138,7 +138,8 @@ fn tar_waits_for_a_folder_of_inputs() {
 fn a_glob_waits_for_a_later_task_of_a_step_without_a_count() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.task(0, "w", "mkdir open; echo a > open/a.vis").succeeds();
-    let reader = lister(&cluster, "open", "cat open/*.vis");
+    let mut reader = cluster.task(1, "r", "cat open/*.vis");
+    wait_until("it to end", || !reader.is_running());
     cluster.task(0, "w", "echo b > open/b.vis").succeeds();
     cluster.weir(&["finish", "w"]).succeeds();
     let read = reader.succeeds();

@@ -27,6 +27,14 @@ fn a_file_that_moves_with_its_folder_must_meet_its_new_rule() {
 }
 
 #[test]
+fn a_folders_rename_that_is_refused_leaves_its_files_committed() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "w", "mkdir -p stage out/d; echo a > stage/a; echo b > out/d/b").succeeds();
+    cluster.task(1, "w", "mv -T stage out/d").fails_with("Directory not empty");
+    assert_eq!(cluster.task(2, "r", "cat stage/a").succeeds(), "a\n");
+}
+
+#[test]
 fn a_folders_rename_does_not_sleep() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     // Load only ever adds time, so the quickest shows what a rename must cost.

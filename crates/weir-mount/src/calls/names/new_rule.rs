@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{DirId, DirView, Generation, Kind, Name, Refusal, State};
+use weir_core::{DirId, DirView, Entry, Generation, Kind, Name, Refusal, State, Topic};
 use weir_node::awaiting::{Place, are_committed};
 use weir_rules::FileCommit;
 use weir_tasks::Terms;
@@ -13,6 +13,7 @@ use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::growing::file::{GrowingFile, Hold};
+use crate::waits::waiters::Awaited;
 
 /// Another step's task must not take a growing file from its rule, and so have it commit early.
 pub(crate) fn may_change_rule(call: &Call, growing: &GrowingFile, path: &Name) -> bool {
@@ -66,12 +67,20 @@ pub(crate) async fn hold_below(
     top: DirId,
     from: &Name,
     to: &Name,
+    replaced: Option<&Entry>,
 ) -> Result<Vec<Hold>> {
     let pipeline = call.fs.node.pipeline();
     let has_rules = |path: &Name| {
         let mut rules = pipeline.files.iter().filter(|rule| rule.commit != FileCommit::Close);
         rules.any(|rule| rule.path.can_match_below(path))
     };
+    // If the rename is refused, what has begun to grow again would fail with its task.
+    if let Some(&Entry { kind: Kind::Dir(other), .. }) = replaced.filter(|_| has_rules(to)) {
+        call.wait(to, Awaited::Cluster, call.fs.node.sync(Topic::Dir(other))).await?;
+        if call.look(other, to, |view| view.entries().next().is_some()).await? {
+            return Err(Why::from(Refusal::NotEmpty).at(to));
+        }
+    }
     let (mut holds, mut pending) = (Vec::new(), vec![(top, from.clone(), to.clone())]);
     while let Some((dir, from, to)) = pending.pop() {
         if !has_rules(&to) {

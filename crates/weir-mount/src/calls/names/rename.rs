@@ -36,7 +36,9 @@ pub(crate) async fn rename(
     notes::will_rename(call, &from, &to, &entry).await?;
     let replaced = replaced.filter(|_| !no_replace);
     let _held_below = match entry.kind {
-        Kind::Dir(dir) => new_rule::hold_below(call, dir, &from.path, &to.path).await?,
+        Kind::Dir(dir) => {
+            new_rule::hold_below(call, dir, &from.path, &to.path, replaced.as_ref()).await?
+        }
         _ => Vec::new(),
     };
     let mut terms = call.terms(&to.path);
