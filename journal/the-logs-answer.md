@@ -8,3 +8,13 @@ Refusing only the blind overwrite would have failed a healthy task, and still le
 
 Deleted: creates, `mkdir`s and lookups ahead of the log, creates that were kept back in a series of small files, the crowd's shared round trip, and the
 names that the kernel was allowed to remember. A crowded directory still leaves its creates to OPEN, which changes no answer.
+
+## What it costs
+
+Five local nodes, optimised debug builds, on 24 cores with a load average of about 130, which stretches every round trip:
+
+| One task | 0.4.0 | Now |
+|---|---|---|
+| Writes 2,000 files of 100 bytes with no rule, in three runs | 1,313 to 1,641 a second | 142 to 178 a second |
+| The median create of a streamed `"close"` file, in 16 runs | 0.9 to 2.6 ms | 4.8 to 8.9 ms |
+| Its longest create, while one other node is paused for 3 s | 15 ms | 1.2 s in 5 of the 16 runs, and otherwise 25 ms |
