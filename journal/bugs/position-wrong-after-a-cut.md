@@ -1,9 +1,12 @@
 # The position after an append is wrong once the file has been cut
 
-**Open.** If the file has been shortened under another node id, an append lands at the true end, but the position follows the old one.
+An append landed at the true end, but the position followed the old one.
 
 **Cause.** The kernel places an append by the size that it knows, and asks nobody. A server can raise that size, with a store, but not lower it.
 
-**Test.** `handles appends::the_position_after_an_append_to_a_file_that_was_cut_is_the_end`.
+**Fix.** The library asks for the size after each lock on a handle that only appends.
 
-Refusing such an append would fail a logger whose log is emptied. Left to try: having the library ask for the size after each lock.
+**Test.** `handles appends::the_position_after_an_append_to_a_file_that_was_cut_is_the_end`, and for what is left, `the_position_after_a_cut_is_the_end_without_the_library`.
+
+**Open.** Without the library, or without a lock on that write-only handle, the position after an append is too far on once another handle has shortened the file. The bytes are right. `fstat` or `SEEK_END` before the write avoids it.
+Refusing such an append would fail a logger whose log is emptied.

@@ -233,7 +233,7 @@ pub unsafe extern "C" fn exit(status: c_int) -> ! {
 
 macro_rules! departures {
     ($($name:ident $original:ident ($($argument:ident: $type:ty),*);)*) => {$(
-        /// It ends the process's other threads, and runs no handler.
+        /// It ends the process's other threads, and runs none of `exit`'s handlers.
         #[cfg_attr(preloaded, unsafe(no_mangle))]
         #[allow(non_snake_case)]
         pub unsafe extern "C" fn $name($($argument: $type),*) -> c_int {
@@ -247,6 +247,7 @@ macro_rules! departures {
 departures! {
     _exit exit_now(status: c_int);
     _Exit exit_now(status: c_int);
+    quick_exit quick_exit(status: c_int);
     execv execv(path: usize, arguments: usize);
     execvp execvp(name: usize, arguments: usize);
     execve execve(path: usize, arguments: usize, variables: usize);

@@ -5,7 +5,7 @@
 
 use core::ffi::c_int;
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
-use core::sync::atomic::{AtomicBool, AtomicI32, AtomicU32};
+use core::sync::atomic::{AtomicI32, AtomicU32};
 
 use super::guarded::Lazy;
 use super::kernel;
@@ -21,7 +21,8 @@ struct Claims {
     pid: AtomicU32,
     count: AtomicU32,
     last_fd: AtomicI32,
-    is_leaving: AtomicBool,
+    /// The last process to have begun to leave.
+    leaver: AtomicU32,
 }
 
 static CLAIMS: Lazy<Claims> = Lazy::new();
@@ -34,7 +35,7 @@ pub fn begin(fd: c_int) -> bool {
     }
     claims.last_fd.store(fd, Relaxed);
     claims.count.fetch_add(1, SeqCst);
-    let is_leaving = claims.is_leaving.load(SeqCst);
+    let is_leaving = claims.leaver.load(SeqCst) == claims.pid.load(Relaxed);
     if is_leaving {
         end();
     }
@@ -49,10 +50,19 @@ pub fn end() {
 
 /// Comes before whatever ends the process's threads. If a write does not finish, its task fails.
 pub extern "C" fn settle() {
-    let Some(claims) = CLAIMS.get().filter(|it| it.pid.load(SeqCst) == kernel::pid()) else {
+    // Another thread may yet begin its first such write.
+    let may_begin = super::device().is_some() && !super::has_one_thread();
+    let Some(claims) = (if may_begin { CLAIMS.get_or_make() } else { CLAIMS.get() }) else {
         return;
     };
-    claims.is_leaving.store(true, SeqCst);
+    let pid = kernel::pid();
+    if ![0, pid].contains(&claims.pid.load(SeqCst)) {
+        return;
+    }
+    claims.leaver.store(pid, SeqCst);
+    if claims.pid.load(SeqCst) != pid {
+        return;
+    }
     let until_ns = sys::steady_ns() + if super::has_one_thread() { 0 } else { PATIENCE_NS };
     while let count @ 1.. = claims.count.load(SeqCst) {
         if sys::steady_ns() >= until_ns {

@@ -7,6 +7,7 @@ use crate::sys;
 
 const FIONREAD: u32 = 0x541b;
 const LOCK_UN: c_int = 8;
+const F_UNLCK: i16 = 2;
 const F_SETFL: c_int = 4;
 const F_SETLK: c_int = 6;
 const F_SETLKW: c_int = 7;
@@ -64,7 +65,21 @@ pub unsafe fn run(
     {
         kernel::refresh_size(fd);
     }
+    if result == 0
+        && matches!(command, F_SETLK | F_SETLKW | F_OFD_SETLK | F_OFD_SETLKW)
+        // SAFETY: the kernel has just read it.
+        && unsafe { (argument as *const Request).as_ref() }.is_some_and(|it| it.kind != F_UNLCK)
+    {
+        locked(fd);
+    }
     result
+}
+
+/// The lock's last holder may have cut the file, and a server can only raise the kernel's size.
+fn locked(fd: c_int) {
+    if kernel::appends(fd) && kernel::is_write_only(fd) && is_mounts(fd) {
+        kernel::refresh_size(fd);
+    }
 }
 
 /// The kernel orders one node's locks on a directory, and then the server is told.
@@ -78,6 +93,9 @@ pub fn flock(fd: c_int, operation: c_int, ask_kernel: impl Fn(c_int) -> c_int) -
         ask_kernel(LOCK_UN);
         sys::set_errno(errno);
         return -1;
+    }
+    if result == 0 && operation & LOCK_UN == 0 {
+        locked(fd);
     }
     result
 }

@@ -120,6 +120,7 @@ originals! {
     close = c"close"(fd: c_int) -> c_int;
     exit = c"exit"(status: c_int) -> c_int;
     exit_now = c"_exit"(status: c_int) -> c_int;
+    quick_exit = c"quick_exit"(status: c_int) -> c_int;
     execv = c"execv"(path: usize, arguments: usize) -> c_int;
     execvp = c"execvp"(name: usize, arguments: usize) -> c_int;
     execve = c"execve"(path: usize, arguments: usize, variables: usize) -> c_int;

@@ -50,16 +50,26 @@ fn large_appends_by_two_steps_stay_whole() {
     }
 }
 
-#[test]
-fn the_position_after_an_append_to_a_file_that_was_cut_is_the_end() {
-    let cluster = start();
+fn position_after_a_cut(no_library: &str, lock: &str) -> String {
+    let cluster = Cluster::builder(WEIR, PIPELINE).env("WEIR_NO_PRELOAD", no_library).start();
     make(&cluster, "printf 0123456789 > log");
     let mut task = Python::start(&cluster, 0, "a");
     task.run("f = open('log', 'ab', 0)");
     make(&cluster, ": > log");
-    let position = task.run("flock(f, LOCK_EX); f.write(b'12345')").ask("f.tell()");
+    let position = task.run(&format!("{lock}(f, LOCK_EX); f.write(b'12345')")).ask("f.tell()");
     task.exit().succeeds();
     assert_eq!(look(&cluster, "cat log"), "12345");
+    position
+}
+
+#[test]
+fn the_position_after_an_append_to_a_file_that_was_cut_is_the_end() {
+    assert_eq!(["flock", "lockf"].map(|lock| position_after_a_cut("0", lock)), ["5", "5"]);
+}
+
+#[test]
+fn the_position_after_a_cut_is_the_end_without_the_library() {
+    let position = position_after_a_cut("1", "flock");
     weir_testkit::known_bug("position-wrong-after-a-cut", || assert_eq!(position, "5"));
 }
 
@@ -81,21 +91,47 @@ os.lseek(fd, 0, 0); {turn_on}; os.write(fd, b'END')"
     }
 }
 
-#[test]
-fn a_thread_that_is_ended_in_a_write_leaves_no_gap() {
+/// Runs a program that leaves beside a thread that writes, 20 times in each of its `ways`.
+fn zeros_left_by(ways: &str) -> String {
     let source = r#"#include <pthread.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 static volatile int lines;
+static char path[100000];
 static void *chatter(void *unused) { while (write(1, "a line of a log\n", 16) > 0) lines++; return 0; }
 int main(int count, char **words) {
     pthread_t thread;
+    int way = atoi(words[1]);
+    if (way == 3) {
+        // The search for the program begins before the thread has a ring, and ends after.
+        for (int at = 0; at < 99000; at++) path[at] = "/x:"[at % 3];
+        strcat(path, getenv("PATH"));
+        setenv("PATH", path, 1);
+    }
     pthread_create(&thread, 0, chatter, 0);
-    while (lines < 300) usleep(100);
-    if (*words[1] == '1') _exit(0);
-    if (*words[1] == '2') execvp("true", words);
+    while (way != 3 && lines < 300) usleep(100);
+    if (way == 1) _exit(0);
+    if (way == 2 || way == 3) execvp("true", words);
+    if (way == 4) quick_exit(0);
+    if (way == 5) syscall(SYS_exit_group, 0);
 }"#;
     let cluster = start();
     let program = compile(&cluster, source);
-    make(&cluster, &format!("for n in {{1..60}}; do {{ {program} $((n % 3)); echo; }} > $n; done"));
-    assert_eq!(look(&cluster, r"cat * | tr -cd '\0' | wc -c"), "0\n");
+    make(&cluster, &format!("for n in {ways}.{{1..20}}; do {{ {program} $n; echo; }} > $n; done"));
+    look(&cluster, r"cat * | tr -cd '\0' | wc -c")
+}
+
+#[test]
+fn a_thread_that_is_ended_in_a_write_leaves_no_gap() {
+    assert_eq!(zeros_left_by("{0..4}"), "0\n");
+}
+
+#[test]
+fn a_thread_that_a_raw_exit_ends_leaves_no_gap() {
+    let zeros = zeros_left_by("5");
+    weir_testkit::racing_bug("exit-beside-writing-thread-leaves-zeros", || {
+        assert_eq!(zeros, "0\n")
+    });
 }
