@@ -157,23 +157,20 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
     let stale = || Error::plain(libc::ESTALE);
     let id = node.generation().ok_or_else(stale)?;
     let growing = call.fs.growing_files.get(id);
-    if let Some(growing) = growing.as_ref().filter(|growing| sharing::sees_size(call, growing)) {
-        return match node.role {
-            Role::Private => Ok(stat_named(call, named).await?.of_growing(growing)),
-            // Readers go by this node id's size.
-            _ => Err(stale()),
-        };
-    }
-    let (mut entry, mut safe_bytes) = measure(call, named, id).await?;
     let pipeline = call.fs.node.pipeline();
     let rule = pipeline.file_rule(&place.path);
-    let need = match entry.generation(id).filter(|found| found.state.sum().is_none()) {
-        // SQLite looks for a journal under a shared lock, while its writer polls for an exclusive one.
-        Some(Generation { state: State::Growing, .. })
-            if place.name.ends_with(b"-journal") && may_be_in_the_way(call, &place, id, rule) =>
-        {
-            Need::SoFar
+    let is_journal = is_locked_journal(call, &place, id, rule);
+    if let Some(growing) = growing.as_ref().filter(|growing| sharing::sees_size(call, growing)) {
+        match node.role {
+            Role::Private => return Ok(stat_named(call, named).await?.of_growing(growing)),
+            _ if is_journal => {}
+            // Readers go by this node id's size.
+            _ => return Err(stale()),
         }
+    }
+    let (mut entry, mut safe_bytes) = measure(call, named, id).await?;
+    let need = match entry.generation(id).filter(|found| found.state.sum().is_none()) {
+        Some(Generation { state: State::Growing, .. }) if is_journal => Need::SoFar,
         Some(unfinished) => size_need(call, unfinished, rule).await,
         None => Need::Nothing,
     };
@@ -251,11 +248,21 @@ async fn size_need(call: &Call, unfinished: &Generation, rule: Option<&FileRule>
     }
 }
 
+fn locks_beside(call: &Call, place: &Place, rule: Option<&FileRule>) -> bool {
+    call.process().task.locks.holds(|claim| claim.is_record_in(place.dir))
+        && !rule.is_some_and(|rule| call.is_step(|step| rule.is_reader(step)))
+}
+
+/// SQLite looks for its journals under a shared lock, while their writer may poll for an exclusive one.
+/// A generation that has only just started here is not yet known to be written under that lock.
+fn is_locked_journal(call: &Call, place: &Place, id: GenId, rule: Option<&FileRule>) -> bool {
+    let is_log = place.name.ends_with(b"-wal") && call.fs.node.incarnation() == Some(id.home);
+    (is_log || place.name.ends_with(b"-journal")) && locks_beside(call, place, rule)
+}
+
 /// Whether the caller holds a lock that another node's writer of generation `id` may be waiting for.
 fn may_be_in_the_way(call: &Call, place: &Place, id: GenId, rule: Option<&FileRule>) -> bool {
-    !rule.is_some_and(|rule| call.is_step(|step| rule.is_reader(step)))
-        && call.process().task.locks.holds(|claim| claim.is_record_in(place.dir))
-        && call.fs.node.incarnation() != Some(id.home)
+    locks_beside(call, place, rule) && call.fs.node.incarnation() != Some(id.home)
 }
 
 /// Waits until generation `id` has committed or failed, or has lost its name.
