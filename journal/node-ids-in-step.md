@@ -8,11 +8,14 @@ so the ids stay, and the mount keeps them in step (`calls/pages.rs`).
 | A write past the page cache | To drop those pages under every id on the generation, and the new size under the others |
 | A write-back or a truncation | The same for the other ids, waiting at most 1 s: two of them could wait for each other |
 | An `open` or a lock moves a handle | To drop all of its pages, and the new size |
-| A lock | First to write back the pages of ids whose tasks have unlocked |
+| A lock, or an `open` or truncation under one | First to write back the pages of ids whose tasks have unlocked |
+| An `open`, write or truncation by a task that has mapped the file under another id | First to write back those pages |
+
+A task's read-write handles on a generation all get one id, so its mappings show each other's changes.
 
 A size is given by storing the file's last byte, and dropping that page again. That can only raise it. A size that is too large is cut by the next short read.
 
-Two ids that have both changed a page are not merged: the later write-back is refused, and fails each task that could have changed it. An exclusive lock makes an id's pages current again.
+Two ids that have both changed a page are not merged: the later write-back is refused, and fails each task that could have changed it. An exclusive lock makes an id's pages current again, and a task's own writes leave them so.
 A shared one does not, since LMDB writes under that.
 
 ## What it costs

@@ -8,52 +8,112 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use fuser::{INodeNo, Notifier};
 use futures_util::future::join_all;
 
 use crate::calls::call::Call;
+use crate::calls::caller::sharing;
+use crate::files::named::NamedFile;
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
-use crate::handles::handle::{Content, Handle, OpenFile};
+use crate::handles::handle::{Content, Handle, OpenFile, Openers};
 use crate::ids::inode::{FileNode, Inode, Role};
+use crate::tasks::task::TaskState;
 
 /// How long a change waits for another node id, where that may in turn be waiting for the change.
 const MUTUAL_PATIENCE: Duration = Duration::from_secs(1);
 const ALL: Range<u64> = 0..i64::MAX as u64;
 
-/// After a write past the page cache. The kernel has dropped its pages before it, and may have read
-/// them again too soon.
-pub(crate) async fn written(fs: &Arc<Fs>, file: &OpenFile, growing: &GrowingFile, at: Range<u64>) {
-    tell(fs, file, at.clone(), false).await;
-    tell_peers(fs, file, growing, at).await;
+/// Before a write through `by`, at an offset or else at the end. What its task has changed in a mapping
+/// under another node id came first.
+pub(crate) async fn will_write(fs: &Arc<Fs>, by: &Handle, offset: Option<u64>, len: u64) {
+    let is_first = by.write_handle.get().is_none();
+    for file in by.file.openers.mapped_by(by.opener.task.key) {
+        // An append takes its own node id's pages to a generation that they may not have seen.
+        if file.node_id != by.file.node_id || is_first && offset.is_none() {
+            let at = offset.map_or(by.size()..ALL.end, |at| at..at.saturating_add(len));
+            let at = if is_first || file.seen.is_misled.load(SeqCst) { ALL } else { at };
+            in_kernel(fs, file.node_id, move |kernel, id| forget(kernel, id, at)).await;
+        }
+    }
 }
 
-/// After a change that the kernel knows of under `file`'s node id, and for which it holds up that
-/// id's pages: a write-back, or with `None` a truncation.
-pub(crate) async fn changed_in_kernel(
+/// After a write past the page cache. The kernel has dropped its pages before it, and may have read
+/// them again too soon.
+pub(crate) async fn written(fs: &Arc<Fs>, by: &Handle, growing: &GrowingFile, at: Range<u64>) {
+    tell(fs, &by.file, at.clone(), false).await;
+    tell_peers(fs, &by.file, growing, at, Some(by.opener.task.key)).await;
+}
+
+/// After a write-back.
+pub(crate) async fn written_back(
     fs: &Arc<Fs>,
     file: &Arc<OpenFile>,
     growing: &Arc<GrowingFile>,
-    at: Option<Range<u64>>,
+    at: Range<u64>,
 ) {
-    if !file.peers(growing.id).is_empty() {
-        let (fs, file, growing) = (fs.clone(), file.clone(), growing.clone());
-        let told = async move { tell_peers(&fs, &file, &growing, at.unwrap_or(ALL)).await };
-        drop(tokio::time::timeout(MUTUAL_PATIENCE, tokio::spawn(told)).await);
+    let mut tasks = file.mappable_handles().into_iter().map(|handle| handle.opener.task.key);
+    // Of several tasks, nothing says whose change it is.
+    let task = tasks.next().filter(|&first| tasks.all(|task| task == first));
+    tell_peers_briefly(fs, file, growing, at, task).await;
+}
+
+/// Before a task opens or resizes a file through node id `id`, which has `own` open. What it has left
+/// in a mapping under another is part of the file. Under a lock, so is what the last holder has.
+pub(crate) async fn will_use(
+    fs: &Arc<Fs>,
+    task: &TaskState,
+    inode: u64,
+    (id, own): (u64, Option<Arc<OpenFile>>),
+) {
+    let Some(openers) = fs.sharing.openers_of(inode) else { return };
+    let (fs, mapped, is_locked) =
+        (fs.clone(), openers.mapped_by(task.key), task.locks.holds(|_| true));
+    if mapped.is_empty() && !is_locked {
+        return;
     }
+    let dropped = async move {
+        for file in mapped.iter().filter(|file| file.node_id != id) {
+            fs.drop_pages(file.node_id).await;
+        }
+        if is_locked {
+            collect(&fs, &openers, id).await;
+        }
+    };
+    // A truncation holds up its own node id's pages, and the other's may be doing the same.
+    match own.is_some_and(|file| file.has_pages()) {
+        true => drop(tokio::time::timeout(MUTUAL_PATIENCE, tokio::spawn(dropped)).await),
+        false => dropped.await,
+    }
+}
+
+/// After a change of size, which the kernel knows of under the handle's own node id.
+pub(crate) async fn resized(fs: &Arc<Fs>, by: &Handle, growing: &Arc<GrowingFile>) {
+    tell_peers_briefly(fs, &by.file, growing, ALL, Some(by.opener.task.key)).await;
 }
 
 /// After an `open`, which may have moved other handles to a new generation, or emptied this one.
-pub(crate) async fn opened(fs: &Arc<Fs>, file: &Arc<OpenFile>, has_emptied: bool) {
-    let Content::Growing(growing) = file.content() else { return };
-    if !has_emptied {
-        tell(fs, file, 0..0, false).await;
+pub(crate) async fn opened(fs: &Arc<Fs>, handle: &Handle, has_emptied: bool) {
+    let file = &handle.file;
+    // It has come too late for the lock to renew its pages.
+    if !has_emptied
+        && handle.may_write
+        && file.has_outdated_pages()
+        && handle.opener.task.locks.holds(|claim| claim.is_exclusive)
+    {
+        locked(fs, file, true).await;
     }
-    changed_in_kernel(fs, file, &growing, (!has_emptied).then_some(0..0)).await;
+    let Content::Growing(growing) = file.content() else { return };
+    if has_emptied {
+        return resized(fs, handle, &growing).await;
+    }
+    tell(fs, file, 0..0, false).await;
+    tell_peers_briefly(fs, file, &growing, 0..0, None).await;
 }
 
-/// Before a lock: what its last holder has left in a mapping is part of the file.
-pub(crate) async fn collect(fs: &Arc<Fs>, file: &OpenFile) {
-    for other in file.handed_on() {
+/// Before a lock's holder uses node id `id`: what the last one has left in a mapping is part of the file.
+pub(crate) async fn collect(fs: &Arc<Fs>, openers: &Openers, id: u64) {
+    for other in openers.handed_on().iter().filter(|other| other.node_id != id) {
         let unlocks = other.seen.unlocks.load(SeqCst);
         fs.drop_pages(other.node_id).await;
         let _ = other.seen.unlocks.compare_exchange(unlocks, 0, SeqCst, SeqCst);
@@ -67,9 +127,37 @@ pub(crate) async fn locked(fs: &Arc<Fs>, file: &OpenFile, is_exclusive: bool) {
     if is_exclusive && at == ALL { file.renew_pages(told).await } else { told.await }
 }
 
-async fn tell_peers(fs: &Arc<Fs>, file: &OpenFile, growing: &GrowingFile, at: Range<u64>) {
-    let (peers, may_have_grown) = (file.peers(growing.id), !at.is_empty());
-    join_all(peers.iter().map(|peer| tell(fs, peer, at.clone(), may_have_grown))).await;
+/// For a change that holds up its own node id's pages.
+async fn tell_peers_briefly(
+    fs: &Arc<Fs>,
+    file: &Arc<OpenFile>,
+    growing: &Arc<GrowingFile>,
+    at: Range<u64>,
+    task: Option<u64>,
+) {
+    if !file.peers(growing.id).is_empty() {
+        let (fs, file, growing) = (fs.clone(), file.clone(), growing.clone());
+        let told = async move { tell_peers(&fs, &file, &growing, at, task).await };
+        drop(tokio::time::timeout(MUTUAL_PATIENCE, tokio::spawn(told)).await);
+    }
+}
+
+/// With the key of the `task` that has made one change, that task's own pages stay up to date.
+async fn tell_peers(
+    fs: &Arc<Fs>,
+    file: &OpenFile,
+    growing: &GrowingFile,
+    at: Range<u64>,
+    task: Option<u64>,
+) {
+    // A size that is stored in vain could land in a page that has been changed.
+    let may_have_grown = !at.is_empty() && at.end >= growing.len();
+    let tell_one = async |peer: Arc<OpenFile>| {
+        let is_own = peer.handles().iter().any(|it| Some(it.opener.task.key) == task);
+        let told = tell(fs, &peer, at.clone(), may_have_grown);
+        if is_own { peer.mend_pages(told).await } else { told.await }
+    };
+    join_all(file.peers(growing.id).into_iter().map(tell_one)).await;
 }
 
 /// Has the kernel drop a node id's pages `at` some bytes, and learn how far the file reaches.
@@ -80,21 +168,27 @@ async fn tell(fs: &Arc<Fs>, file: &OpenFile, at: Range<u64>, may_have_grown: boo
     if at.is_none() && last.is_none() {
         return;
     }
-    let (fs, id) = (fs.clone(), fuser::INodeNo(file.node_id));
-    let told = tokio::task::spawn_blocking(move || {
-        let Some(kernel) = fs.kernel.get() else { return };
-        let forget = |at: Range<u64>| {
-            let len = if at == ALL { 0 } else { at.end - at.start };
-            drop(kernel.inval_inode(id, at.start as i64, len as i64));
-        };
-        at.into_iter().for_each(forget);
+    let told = in_kernel(fs, file.node_id, move |kernel, id| {
+        at.into_iter().for_each(|at| forget(kernel, id, at));
         // The only way to give the kernel a size is to store a byte there.
         if let Some((offset, byte)) = last {
             drop(kernel.store(id, offset, &[byte]));
-            forget(offset..offset + 1);
+            forget(kernel, id, offset..offset + 1);
         }
     });
-    drop(told.await);
+    told.await
+}
+
+/// On a thread that may wait for a page.
+async fn in_kernel(fs: &Arc<Fs>, id: u64, tell: impl FnOnce(&Notifier, INodeNo) + Send + 'static) {
+    let fs = fs.clone();
+    let told = move || fs.kernel.get().map(|kernel| tell(kernel, INodeNo(id)));
+    drop(tokio::task::spawn_blocking(told).await);
+}
+
+fn forget(kernel: &Notifier, id: INodeNo, at: Range<u64>) {
+    let len = if at.end >= ALL.end { 0 } else { at.end - at.start };
+    drop(kernel.inval_inode(id, at.start as i64, len as i64));
 }
 
 /// With its offset.
@@ -114,6 +208,28 @@ async fn last_byte(fs: &Fs, file: &OpenFile) -> Option<(u64, u8)> {
     Some((offset, *bytes.first()?))
 }
 
+/// Before a task that holds a lock writes a file: its read-only handles are to go along, as on a disk.
+pub(crate) async fn enlist_readers(call: &Call, task: &TaskState, named: &Arc<NamedFile>) {
+    if !task.locks.holds(|_| true) || sharing::is_listed_for(call, named) {
+        return;
+    }
+    for handle in call.fs.sharing.handles_of(task.key) {
+        let file = &handle.file;
+        if !handle.may_write
+            && Arc::ptr_eq(&file.named, named)
+            && !file.is_left_behind()
+            && (is_private(call, file) || make_private(call, file.node_id, |_| true).await)
+        {
+            handle.note_sharer();
+        }
+    }
+}
+
+pub(crate) fn is_private(call: &Call, file: &OpenFile) -> bool {
+    matches!(call.fs.inodes.get(file.node_id).as_deref(),
+        Ok(Inode::File(node)) if node.role == Role::Private)
+}
+
 /// Takes a committed generation's node id away from other readers, so that its pages and size can
 /// follow the file. That is possible only if its handles are one task's, and that `suits`.
 pub(crate) async fn make_private(
@@ -124,7 +240,8 @@ pub(crate) async fn make_private(
     // A reader that has just closed the file may not have been heard of yet.
     weir_process::takers::caught_up().await;
     call.fs.inodes.replace_if_idle(node_id, |inode| {
-        let named = inode.committed()?;
+        let Inode::File(shared) = inode else { return None };
+        let named = inode.committed().filter(|_| shared.expected.lock().is_empty())?;
         let handles = call.fs.handles.matching(|it| it.file.node_id == node_id);
         let handle = handles.first()?;
         let is_akin = |it: &Arc<Handle>| it.opener.task.key == handle.opener.task.key;

@@ -13,7 +13,7 @@ use crate::calls::pages;
 use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::handles::handle::{Content, Handle, OpenFile, Pace};
-use crate::ids::inode::{Inode, Key, Role};
+use crate::ids::inode::Key;
 use crate::processes::process::Process;
 use crate::waits::waiters::Awaited;
 
@@ -78,11 +78,10 @@ pub(crate) async fn renew(
         return Ok(Renewal::Current);
     }
     if !is_listed {
-        call.wait(&path, Awaited::Room, pages::collect(&call.fs, file)).await?;
+        call.wait(&path, Awaited::Room, pages::collect(&call.fs, &file.openers, file.node_id))
+            .await?;
     }
-    let is_private = matches!(call.fs.inodes.get(file.node_id).as_deref(),
-        Ok(Inode::File(node)) if node.role == Role::Private);
-    if !is_private && !leaves_shared_id(call, handle, is_locked).await? {
+    if !pages::is_private(call, file) && !leaves_shared_id(call, handle, is_locked).await? {
         return Ok(Renewal::Current);
     }
     if !is_listed {

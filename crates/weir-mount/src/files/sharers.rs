@@ -6,6 +6,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use parking_lot::Mutex;
 use weir_core::GenId;
 
+/// A file is taken to be guarded by at most this many of its writers' latest locks.
+pub(crate) const GUARDS_REMEMBERED: usize = 16;
+
 /// Who shares one file on this node.
 #[derive(Default)]
 pub(crate) struct Sharers {
@@ -25,6 +28,20 @@ impl Sharers {
     /// A shared `flock` says nothing: HDF5 takes one on whatever it reads.
     pub fn is_kept_under_lock(&self) -> bool {
         self.has_had_record_lock.load(Relaxed) || self.has_had_exclusive_lock.load(Relaxed)
+    }
+
+    /// A generation has been written under the locks on these inodes.
+    pub fn guard(&self, generation: GenId, inodes: Vec<u64>) {
+        let (guarded, guards) = &mut *self.guards.lock();
+        if guarded.replace(generation) != Some(generation) {
+            guards.clear();
+        }
+        for inode in inodes {
+            if !guards.contains(&inode) {
+                guards.insert(0, inode);
+                guards.truncate(GUARDS_REMEMBERED);
+            }
+        }
     }
 
     pub fn is_guarded_by(&self, generation: GenId, inode: u64) -> bool {

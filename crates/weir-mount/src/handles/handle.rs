@@ -61,7 +61,7 @@ pub(crate) struct Mapping {
 #[derive(Default)]
 pub(crate) struct Sharing {
     pub(super) by_task: WeakMap<Siblings>,
-    by_inode: WeakMap<Openers>,
+    pub(super) by_inode: WeakMap<Openers>,
     pub unlisted: Unlisted,
     /// The `flock`s on directories, by inode.
     pub directory_locks: WeakMap<Locks>,
@@ -261,6 +261,8 @@ pub(crate) struct Seen {
     pub cached_at: Mutex<Option<u64>>,
     /// How many locks those who may have changed its pages have given up, since those were collected.
     pub unlocks: AtomicU64,
+    /// The inodes of the locks that were held before the last of those.
+    pub given_up: Mutex<Vec<u64>>,
     /// The kernel's pages and size may be out of date anywhere.
     pub is_misled: AtomicBool,
     /// Bytes that are being written past the page cache. A page that was read just before they arrived

@@ -4,16 +4,23 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
+
 use crate::growing::file::{GrowingFile, Hold};
 use crate::handles::handle::{Handle, Mapping, OpenFile};
 use crate::processes::process::Process;
 use crate::weak_collections::push_pruning;
 
+/// A ring may keep a handle for a while after its RELEASE.
+pub(super) fn still_open(handles: &Mutex<Vec<Weak<Handle>>>) -> Vec<Arc<Handle>> {
+    let mut handles = Vec::from_iter(handles.lock().iter().filter_map(Weak::upgrade));
+    handles.retain(|handle| !handle.mapping.lock().is_released);
+    handles
+}
+
 impl OpenFile {
     pub fn handles(&self) -> Vec<Arc<Handle>> {
-        let mut handles = Vec::from_iter(self.handles.lock().iter().filter_map(Weak::upgrade));
-        handles.retain(|handle| !handle.mapping.lock().is_released);
-        handles
+        still_open(&self.handles)
     }
 
     /// Those through which a program could change its pages.
@@ -21,8 +28,12 @@ impl OpenFile {
         self.handles().into_iter().filter(|handle| handle.may_read && handle.may_write).collect()
     }
 
-    /// Makes writers of all who may have changed a page that is being written back.
+    /// Makes writers of all who may have changed a page that is being written back, perhaps under a lock
+    /// that they have given up since.
     pub fn enlist_mappers(&self, growing: &Arc<GrowingFile>) {
+        if self.seen.unlocks.load(Relaxed) > 0 {
+            self.named.sharers.guard(growing.id, self.seen.given_up.lock().clone());
+        }
         for handle in self.mappable_handles() {
             let mut mapping = handle.mapping.lock();
             let is_leftover = handle.write_handle.get().is_none() && handle.opener.task.is_over();

@@ -6,13 +6,13 @@ use std::sync::{Arc, Weak};
 
 use weir_core::GenId;
 
-use crate::handles::handle::{Content, Handle, OpenFile};
+use crate::handles::handle::{Content, Handle, OpenFile, Openers};
 use crate::weak_collections::push_pruning;
 
 impl OpenFile {
     pub(super) fn foreign_changes(&self) -> u64 {
         let changes = self.named.sharers.changes.lock();
-        *changes - self.seen.own_changes.load(Relaxed)
+        changes.wrapping_sub(self.seen.own_changes.load(Relaxed))
     }
 
     /// A program reads it, or asks where it ends.
@@ -42,6 +42,21 @@ impl OpenFile {
             *cached_at = changes.max(*cached_at);
         }
         dropped
+    }
+
+    /// As [`OpenFile::renew_pages`], where `drop_some` makes up for one change alone.
+    pub async fn mend_pages(&self, drop_some: impl Future<Output = ()>) {
+        let changes = self.foreign_changes();
+        drop_some.await;
+        let mut cached_at = self.seen.cached_at.lock();
+        if let Some(at) = cached_at.as_mut().filter(|at| **at < changes) {
+            *at += 1;
+        }
+    }
+
+    /// Counts a change that no other node id here has made, or has to know of.
+    pub(super) fn outdate_pages(&self) {
+        self.seen.own_changes.fetch_sub(1, Relaxed);
     }
 
     /// Whether the kernel's pages and size may be another generation's. The caller is to mend that.
@@ -86,17 +101,6 @@ impl OpenFile {
         is_alone.then_some(followers)
     }
 
-    /// What is open of its file under other node ids, if a lock's last holder may have changed its pages.
-    /// Pages that are still in use are left alone: they may hold a locked mutex.
-    pub fn handed_on(&self) -> Vec<Arc<Self>> {
-        let mut open =
-            Vec::from_iter(self.openers.tasks.lock().iter().filter_map(|it| it.0.upgrade()));
-        open.retain(|it| it.node_id != self.node_id && it.seen.unlocks.load(SeqCst) > 0);
-        open.sort_unstable_by_key(|it| it.node_id);
-        open.dedup_by_key(|it| it.node_id);
-        open
-    }
-
     /// Old pages are on their way into a node id. A handle that a lock has left behind on it could
     /// read them without asking, so its task has failed.
     pub fn note_refill(&self) {
@@ -109,6 +113,35 @@ impl OpenFile {
                  open it again after taking the lock"
             ));
         }
+    }
+}
+
+impl Openers {
+    fn files(&self, suits: impl Fn(&OpenFile, u64) -> bool) -> Vec<Arc<OpenFile>> {
+        let open = self.tasks.lock().clone();
+        let open =
+            open.iter().filter_map(|(file, task)| file.upgrade().filter(|it| suits(it, *task)));
+        let mut open = Vec::from_iter(open);
+        open.sort_unstable_by_key(|it| it.node_id);
+        open.dedup_by_key(|it| it.node_id);
+        open
+    }
+
+    /// What a task has open in a way that lets it change pages.
+    pub fn mappable_by(&self, task: u64) -> Vec<Arc<OpenFile>> {
+        let is_own = |handle: &Arc<Handle>| handle.opener.task.key == task;
+        self.files(|file, by| by == task && file.mappable_handles().iter().any(is_own))
+    }
+
+    /// Those of [`Openers::mappable_by`] that have pages.
+    pub fn mapped_by(&self, task: u64) -> Vec<Arc<OpenFile>> {
+        self.mappable_by(task).into_iter().filter(|file| file.has_pages()).collect()
+    }
+
+    /// Where a lock's last holder may have changed pages. Those that are still in use are left alone:
+    /// they may hold a locked mutex.
+    pub fn handed_on(&self) -> Vec<Arc<OpenFile>> {
+        self.files(|file, _| file.seen.unlocks.load(SeqCst) > 0)
     }
 }
 

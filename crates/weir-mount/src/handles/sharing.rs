@@ -9,17 +9,19 @@ use std::sync::{Arc, Weak};
 
 use weir_core::GenId;
 
+use crate::files::sharers::GUARDS_REMEMBERED;
 use crate::growing::file::GrowingFile;
-use crate::handles::handle::{Content, Handle, OpenFile, Sharing};
-use crate::weak_collections::push_pruning;
-
-/// A file is taken to be guarded by at most this many of its writers' latest locks.
-const GUARDS_REMEMBERED: usize = 16;
+use crate::handles::handle::{Content, Handle, OpenFile, Openers, Sharing};
+use crate::handles::mappers::still_open;
+use crate::weak_collections::{Member, push_pruning};
 
 impl Sharing {
+    pub fn openers_of(&self, inode: u64) -> Option<Arc<Member<Openers>>> {
+        self.by_inode.get(inode)
+    }
+
     pub fn handles_of(&self, task: u64) -> Vec<Arc<Handle>> {
-        let handles = self.by_task.get(task);
-        handles.map_or_else(Vec::new, |it| it.lock().iter().filter_map(Weak::upgrade).collect())
+        self.by_task.get(task).map_or_else(Vec::new, |handles| still_open(&handles))
     }
 }
 
@@ -42,7 +44,7 @@ impl OpenFile {
 
     pub fn move_to(self: &Arc<Self>, content: Content) {
         if let Content::Reader(_) = content {
-            *self.named.sharers.changes.lock() += 1;
+            self.outdate_pages();
         }
         let generation = content.generation();
         let old = std::mem::replace(&mut *self.content.write(), content);
@@ -78,7 +80,7 @@ impl Handle {
     }
 
     pub fn task_handles(&self) -> Vec<Arc<Handle>> {
-        self.siblings.lock().iter().filter_map(Weak::upgrade).collect()
+        still_open(&self.siblings)
     }
 
     /// Its task's handles that any lock on it is likely to be meant for: those beside it, and
@@ -97,7 +99,10 @@ impl Handle {
     pub fn before_unlock(&self) {
         for handle in self.task_handles().iter().filter(|handle| handle.may_write) {
             handle.write_handle.get().inspect(|writer| _ = writer.growing.ring_slot.catch_up());
-            handle.file.seen.unlocks.fetch_add(handle.file.has_pages().into(), SeqCst);
+            if handle.file.has_pages() {
+                *handle.file.seen.given_up.lock() = handle.guards();
+                handle.file.seen.unlocks.fetch_add(1, SeqCst);
+            }
         }
     }
 
@@ -139,23 +144,17 @@ impl Handle {
         self.note_guards(growing);
     }
 
-    /// An exclusive lock may guard any file. A shared one is taken to if it is a record lock beside
-    /// the file, as SQLite's is while it makes its journals.
     fn note_guards(&self, growing: &GrowingFile) {
-        let locks = &self.opener.task.locks;
-        if !locks.is_used.load(Relaxed) {
-            return;
+        if self.opener.task.locks.is_used.load(Relaxed) {
+            growing.named.sharers.guard(growing.id, self.guards());
         }
-        let (dir, claims) = (growing.named.dir(), locks.claims.lock());
-        let (guarded, guards) = &mut *growing.named.sharers.guards.lock();
-        if guarded.replace(growing.id) != Some(growing.id) {
-            guards.clear();
-        }
-        for claim in claims.iter().rev().filter_map(Weak::upgrade).take(GUARDS_REMEMBERED) {
-            if (claim.is_exclusive || claim.is_record_in(dir)) && !guards.contains(&claim.inode) {
-                guards.insert(0, claim.inode);
-                guards.truncate(GUARDS_REMEMBERED);
-            }
-        }
+    }
+
+    /// The inodes of its task's locks that may be meant for it. An exclusive lock may guard any file. A
+    /// shared one is taken to if it is a record lock beside the file, as SQLite's is while it makes its journals.
+    fn guards(&self) -> Vec<u64> {
+        let (dir, claims) = (self.file.named.dir(), self.opener.task.locks.claims.lock());
+        let latest = claims.iter().rev().filter_map(Weak::upgrade).take(GUARDS_REMEMBERED);
+        latest.filter(|it| it.is_exclusive || it.is_record_in(dir)).map(|it| it.inode).collect()
     }
 }

@@ -39,6 +39,8 @@ pub(crate) struct FileNode {
     /// It is private, and was given out under [`Key::LockedReaders`].
     pub is_for_readers: bool,
     pub opens: AtomicU64,
+    /// The threads whose second walk has led here, until they open it. They cannot be sent elsewhere.
+    pub expected: Mutex<Vec<u32>>,
     /// Set once its bytes have been offered to the page cache, to whether it took them.
     pub filled: tokio::sync::OnceCell<bool>,
     /// What was last opened through it, while that is open.
@@ -137,8 +139,8 @@ impl Dir {
 
 impl FileNode {
     pub fn new(named: Arc<NamedFile>, role: Role, final_size: Option<u64>) -> Self {
-        let (is_for_readers, opens, filled, open) = Default::default();
-        Self { named, role, final_size, is_for_readers, opens, filled, open }
+        let (is_for_readers, opens, expected, filled, open) = Default::default();
+        Self { named, role, final_size, is_for_readers, opens, expected, filled, open }
     }
 
     /// Which generation it stands for while nothing is open through it.

@@ -44,6 +44,32 @@ fn pages_that_another_reader_has_filled_are_not_taken_for_new_under_a_lock() {
 }
 
 #[test]
+fn a_locks_holder_reads_its_own_write_through_a_handle_that_only_reads() {
+    let cluster = start();
+    for mode in ["ab", "r+b", "wb"] {
+        make(&cluster, "rm -f f; : > f; touch lock");
+        let mut task = Python::start(&cluster, 0, "w");
+        task.run("lock = open('lock'); flock(lock, LOCK_EX); fd = os.open('f', O_RDONLY)");
+        assert_eq!(task.run(&format!("put('f', b'new', '{mode}')")).ask("os.read(fd, 9)"), "new");
+        task.exit().succeeds();
+    }
+}
+
+/// SQLite's reader does this while the writer polls for the lock that it is in the way of.
+#[test]
+fn a_shared_locks_holder_does_not_wait_for_a_journal_that_has_just_begun() {
+    let cluster = start();
+    make(&cluster, "printf rows > db");
+    let [mut writer, mut reader] = ["w", "r"].map(|step| Python::start(&cluster, 0, step));
+    reader.run("db = open('db'); lockf(db, LOCK_SH, 510, 2**30 + 2)");
+    for journal in ["db-journal", "db-wal"] {
+        writer.run(&format!("f = open('{journal}', 'wb', 0); f.write(b'old')"));
+        assert_eq!(reader.ask(&format!("os.stat('{journal}').st_size")), "3");
+    }
+    drop([writer, reader].map(|task| task.exit().succeeds()));
+}
+
+#[test]
 fn a_reader_with_no_lock_does_not_follow_the_next_holder() {
     let cluster = start();
     // The second range is SQLite's.

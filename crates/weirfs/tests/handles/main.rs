@@ -21,6 +21,10 @@ path = "*.close"
 commit = "close"
 
 [[files]]
+path = "*.exit"
+commit = "exit"
+
+[[files]]
 path = "*.bytes"
 commit = { bytes = 65536 }
 

@@ -25,6 +25,94 @@ for _ in range(10): os.pwrite(second, b'%8d' % (int(view[:]) + 1), 0)"
 }
 
 #[test]
+fn a_task_changes_its_mapping_before_and_after_a_change_through_another_descriptor() {
+    let cluster = start();
+    let changes = [
+        ("put('f', b'one')", "Nne"),
+        ("put('f', b'o', 'r+b')", "NlD"),
+        ("put('f', b'!', 'ab')", "NlD!"),
+        ("os.write(early, b'!')", "NlD!"),
+        ("os.truncate('f', 4)", "NlD\0"),
+    ];
+    for (change, left) in changes {
+        make(&cluster, "printf old > f");
+        let mut task = Python::start(&cluster, 0, "w");
+        task.run("early = os.open('f', O_WRONLY | O_APPEND)").run(MAP).run("m[2:] = b'D'");
+        task.run(change).run("m[:1] = b'N'; m.flush()");
+        task.exit().succeeds();
+        assert_eq!(look(&cluster, "cat f"), left, "{change}");
+    }
+}
+
+/// As with `numpy.load`, once with `mmap_mode="r+"` and once without.
+#[test]
+fn an_open_finds_what_has_been_left_in_a_mapping() {
+    let cluster = start();
+    make(&cluster, "printf 0 > f; touch lock");
+    let [mut mapper, mut next] = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
+    assert_eq!(mapper.run(MAP).run("m[:] = b'1'").ask("get('f')"), "1");
+    mapper.exit().succeeds();
+    let (mut mapper, lock) =
+        (Python::start(&cluster, 0, "a"), "lock = open('lock'); flock(lock, LOCK_EX)");
+    mapper.run(lock).run(MAP).run("m[:] = b'2'; flock(lock, LOCK_UN)");
+    assert_eq!(next.run(lock).ask("get('f')"), "2");
+    drop([mapper, next].map(|task| task.exit().succeeds()));
+}
+
+#[test]
+fn a_handle_that_was_open_before_shows_what_its_task_has_left_in_a_mapping() {
+    let cluster = start();
+    make(&cluster, "printf 0 > f");
+    let mut task = Python::start(&cluster, 0, "w");
+    task.run("fd = os.open('f', O_RDONLY); flock(fd, LOCK_EX)").run(MAP).run("m[:] = b'1'");
+    let unsynced = task.ask("os.pread(fd, 9, 0)");
+    assert_eq!(task.run("m.flush()").ask("os.pread(fd, 9, 0)"), "1");
+    task.exit().succeeds();
+    weir_testkit::known_bug("older-handle-misses-an-unsynced-page", || assert_eq!(unsynced, "1"));
+}
+
+/// As astropy's `mode="update"` does, in turns.
+#[test]
+fn a_mapping_that_was_closed_is_not_held_against_its_task() {
+    let cluster = Cluster::builder(WEIR, PIPELINE).env("WEIR_NO_PRELOAD", "0").start();
+    make(&cluster, "head -c 65536 /dev/zero > f; touch lock");
+    let mut tasks = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
+    for turn in 0..6 {
+        let task = tasks[turn % 2].run("lock = open('lock'); flock(lock, LOCK_EX)").run(MAP);
+        task.run("for _ in range(500): f.seek(5000); f.read(8); f.seek(0); f.read(8)");
+        task.run("m[0] += 1; m.flush(); m.close(); f.close(); lock.close()");
+    }
+    drop(tasks.map(|task| task.exit().succeeds()));
+    assert_eq!(look(&cluster, "head -c 1 f"), "\x06");
+}
+
+#[test]
+fn two_mappings_of_a_task_show_the_same_across_a_commit() {
+    let cluster = start();
+    make(&cluster, "printf old > f.close");
+    let (mut task, map) = (Python::start(&cluster, 0, "w"), MAP.replace("'f'", "'f.close'"));
+    task.run(&map).run("m[0]; first = m; put('f.close', b'!', 'ab')");
+    cluster.wait_state(0, "f.close", "committed");
+    assert_eq!(task.run(&map).run("first[:1] = b'O'; m[1:2] = b'L'").ask("m[:]"), "OLd!");
+    task.exit().succeeds();
+    assert_eq!(look(&cluster, "cat f.close"), "OLd!");
+}
+
+#[test]
+fn an_append_does_not_carry_an_old_page_over_another_nodes_update() {
+    let cluster = start();
+    make(&cluster, "head -c 8192 /dev/zero | tr '\\0' . > f");
+    let mut task = Python::start(&cluster, 0, "w");
+    task.run("fd = os.open('f', O_RDWR | O_APPEND); m = mmap.mmap(fd, 0); m[1:2] = b'b'");
+    cluster.task(1, "patch", "printf a | dd of=f conv=notrunc").succeeds();
+    task.ask("os.write(fd, b'!')");
+    task.exit().fails();
+    // The append may have begun a generation, which has failed with its task.
+    cluster.weir(&["salvage", "--restore", "f"]);
+    assert_eq!(look(&cluster, "tr -s . < f"), "a.");
+}
+
+#[test]
 fn a_read_only_mapping_shows_each_update_under_a_lock() {
     let cluster = start();
     make(&cluster, "printf 0 > f; flock f true");

@@ -13,7 +13,8 @@ use super::*;
 
 const CALLS: &str = "
 import zlib
-FLAGS = {'both': O_RDWR, 'other': O_RDWR, 'read': O_RDONLY, 'write': O_WRONLY, 'append': O_WRONLY | O_APPEND}
+FLAGS = {'both': O_RDWR, 'other': O_RDWR, 'read': O_RDONLY, 'write': O_WRONLY, 'append': O_WRONLY | O_APPEND,
+    'tail': O_RDWR | O_APPEND}
 fds, views = {}, {}
 def fd(way):
     if way not in fds: fds[way] = os.open(NAME, FLAGS[way])
@@ -41,11 +42,12 @@ fn call() -> impl Strategy<Value = Call> {
     let bytes = || prop_oneof![1..20usize, select(&[4096, 4097, 8192][..]), 1..40_000usize];
     let what = prop_oneof![
         4 => on("pwrite pwrite run truncate fallocate", "both other write"),
-        2 => on("poke", "both"),
-        1 => on("append", "append"),
-        1 => on("replace", "write"),
-        6 => on("pread sendfile peek", "both other read"),
-        2 => on("close", "both other read write append"),
+        3 => on("poke", "both other"),
+        2 => on("append", "append tail"),
+        1 => on("replace cut", "write"),
+        6 => on("pread sendfile peek fstat", "both other tail read"),
+        1 => on("get", "read"),
+        2 => on("close", "both other read write append tail"),
     ];
     (what, bytes(), bytes(), b'a'..=b'z')
         .prop_map(|((name, way), at, count, byte)| (name, way, at, count, byte))
@@ -89,6 +91,10 @@ fn apply(file: &mut Vec<u8>, (name, way, at, count, byte): Call) -> (String, Str
             file.resize(at, 0);
             format!("os.ftruncate({fd}, {at})")
         }
+        "cut" => {
+            file.resize(at, 0);
+            format!("os.truncate(NAME, {at})")
+        }
         "fallocate" => {
             file.resize(size.max(at), 0);
             format!("os.posix_fallocate({fd}, 0, {at})")
@@ -98,6 +104,8 @@ fn apply(file: &mut Vec<u8>, (name, way, at, count, byte): Call) -> (String, Str
             format!("put(NAME, {data})")
         }
         "pread" => return (format!("sum_of(os.pread({fd}, 1 << 20, 0))"), sum_of(file)),
+        "get" => return ("sum_of(get(NAME))".into(), sum_of(file)),
+        "fstat" => return (format!("os.fstat({fd}).st_size"), size.to_string()),
         "sendfile" => return (format!("sum_of(send({fd}))"), sum_of(file)),
         "peek" if size > 0 => return (format!("sum_of(view('{way}', {size})[:])"), sum_of(file)),
         _ => format!("close('{way}')"),
@@ -109,7 +117,7 @@ fn apply(file: &mut Vec<u8>, (name, way, at, count, byte): Call) -> (String, Str
 fn tasks_that_lock_see_one_file() {
     let cluster = start();
     let turn = (0..3usize, prop::collection::vec(call(), 1..5));
-    let story = (select(&["", ".close"][..]), prop::collection::vec(turn, 1..16));
+    let story = (select(&["", ".close", ".exit"][..]), prop::collection::vec(turn, 1..16));
     let mut config =
         Config { failure_persistence: None, max_shrink_time: 20_000, ..Config::default() };
     if std::env::var_os("PROPTEST_CASES").is_none() {

@@ -95,6 +95,16 @@ pub(crate) fn writers_key(call: &Call, named: &NamedFile, generation: GenId) -> 
     }
 }
 
+/// The node id under which the caller's task can map a generation already. Two would each have pages.
+pub(crate) fn mappers_id(call: &Call, named: &NamedFile, generation: GenId) -> Option<u64> {
+    let mut open = call.fs.sharing.openers_of(named.inode)?.mappable_by(call.process().task.key);
+    open.retain(|file| {
+        let is_waiting = file.reader().is_some_and(|reader| reader.try_size().is_none());
+        file.content().generation() == Some(generation) && !is_waiting
+    });
+    open.iter().max_by_key(|file| file.has_pages()).map(|file| file.node_id)
+}
+
 /// The node id of those who have a file open only to append. The kernel cuts a large write into
 /// pieces, and keeps them together only against writers with the same id.
 pub(crate) fn appenders_id(call: &Call, named: &NamedFile) -> Option<u64> {

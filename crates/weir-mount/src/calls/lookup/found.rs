@@ -76,22 +76,26 @@ fn file_id(
 ) -> u64 {
     let id = current.id;
     let growing = call.fs.growing_files.get(id);
-    if want == Some(Want::Append)
-        && (growing.is_some() || current.state.sum().is_some())
-        && let Some(node_id) = sharing::appenders_id(call, &named)
-        && call.fs.inodes.look_up_again(node_id)
-    {
-        *size = growing.map_or(*size, |growing| growing.size_for_kernel());
-        return node_id;
-    }
     let joins = |growing: &GrowingFile| match want {
         Some(Want::Write | Want::Append | Want::Rewrite) => true,
         // A reader's second walk is its last, and it must not end among the writers.
         Some(_) => sharing::shares(call, growing),
         None => sharing::sees_size(call, growing),
     };
+    let is_joined = growing.as_deref().is_some_and(joins);
+    let is_committed = current.state.sum().is_some();
+    let in_use = match want {
+        Some(Want::Append) if is_joined || is_committed => sharing::appenders_id(call, &named),
+        Some(Want::Write) if is_joined || is_committed => sharing::mappers_id(call, &named, id),
+        None if is_joined => sharing::mappers_id(call, &named, id),
+        _ => None,
+    };
+    if let Some(node_id) = in_use.filter(|&node_id| call.fs.inodes.look_up_again(node_id)) {
+        *size = growing.map_or(*size, |growing| growing.size_for_kernel());
+        return node_id;
+    }
     let (role, key) = match (growing, &current.state, want) {
-        (Some(growing), ..) if joins(&growing) => {
+        (Some(growing), ..) if is_joined => {
             *size = growing.size_for_kernel();
             let has_own = want == Some(Want::Rewrite)
                 || want == Some(Want::Follow) && growing.ring_slot.has_misled.load(Relaxed);
@@ -129,7 +133,13 @@ fn file_id(
     };
     let final_size = current.state.sum().map(|sum| sum.bytes).or(current.shape.declared_bytes);
     let final_size = final_size.filter(|_| role != Role::Private);
-    call.fs.inodes.look_up(key, || Inode::file(named, role, final_size))
+    let node_id = call.fs.inodes.look_up(key, || Inode::file(named, role, final_size));
+    if want == Some(Want::Read)
+        && let Ok(Inode::File(node)) = call.fs.inodes.get(node_id).as_deref()
+    {
+        node.expected.lock().push(call.tid);
+    }
+    node_id
 }
 
 /// A new private id, if the caller is about to follow this file.

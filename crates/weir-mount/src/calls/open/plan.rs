@@ -39,6 +39,7 @@ impl Opening<'_> {
         if let Some(FileNode { role: Role::Committed(id), .. }) = self.node
             && let Some(seen) = entry.generation(*id).filter(|seen| committed_bytes(seen).is_ok())
             && !access.may_write()
+            && !call.fs.growing_here(entry).is_some_and(|growing| sharing::shares(call, &growing))
         {
             return Ok(Some(Plan::Read(seen.clone(), Pace::FullCount)));
         }

@@ -25,9 +25,23 @@ pub(crate) async fn open(call: &Call, node_id: u64, access: Access) -> Result<Op
         };
         pages::make_private(call, node_id, suits).await;
     }
-    let opened = open_node(call, node_id, access, false).await?;
+    if access.will_write()
+        && let Some(named) = call.fs.inodes.get(node_id).map(|inode| inode.named().cloned())?
+    {
+        pages::enlist_readers(call, &call.process().task, &named).await;
+    }
+    // One that can map the file is given the node id of its task's mappings.
+    if let Inode::File(node) = &*call.fs.inodes.get(node_id)?
+        && (access.will_write() || !access.may_write() || call.process().task.locks.holds(|_| true))
+    {
+        let (task, own) = (&call.process().task, (node_id, node.open_file()));
+        pages::will_use(&call.fs, task, node.named.inode, own).await;
+    }
+    let mut opened = open_node(call, node_id, access, false).await?;
     if let Ok(handle) = call.fs.handles.get(opened.handle) {
-        pages::opened(&call.fs, &handle.file, access.truncates()).await;
+        // The handles that had read any pages may have been closed meanwhile.
+        opened.keep_cache &= handle.file.has_pages() || !pages::is_private(call, &handle.file);
+        pages::opened(&call.fs, &handle, access.truncates()).await;
     }
     small::fill_cache(call, node_id, &opened).await;
     Ok(opened)
@@ -66,6 +80,7 @@ pub(crate) async fn open_node(
         Inode::Placeholder(placeholder) => (None, placeholder.path.clone()),
         _ => return Err(Error::plain(libc::EISDIR)),
     };
+    node.inspect(|node| node.expected.lock().retain(|&tid| tid != call.tid));
     let second_walk = call.take_second_walk().filter(|second_walk| second_walk.leads_to(&path));
     let is_second_walk = second_walk.is_some();
     let (path, fetched) = match second_walk {

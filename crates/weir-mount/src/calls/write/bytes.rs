@@ -98,6 +98,9 @@ pub(crate) async fn write(
     bytes: &Held,
 ) -> Result<()> {
     let len = bytes.len() as u64;
+    if !write.from_cache {
+        Box::pin(pages::will_write(&call.fs, handle, write.offset, len)).await;
+    }
     let write_handle = match write.from_cache && handle.file.has_outdated_pages() {
         true => Err(Why::Outdated.at(&handle.file.named.path())),
         false => {
@@ -123,7 +126,7 @@ pub(crate) async fn write(
             growing.judge(&handle.opener, exit);
         }
         handle.wrote(growing, bytes.len());
-        pages::changed_in_kernel(&call.fs, &handle.file, growing, Some(offset..offset + len)).await;
+        pages::written_back(&call.fs, &handle.file, growing, offset..offset + len).await;
         return Ok(());
     }
     write_handle.sign(call.process(), call.tid);
@@ -143,7 +146,7 @@ pub(crate) async fn write(
     let written = call.wait(&path, Awaited::Room, written).await.flatten();
     if let Ok(at) = &written {
         handle.wrote(growing, bytes.len());
-        Box::pin(pages::written(&call.fs, &handle.file, growing, at.clone())).await;
+        Box::pin(pages::written(&call.fs, handle, growing, at.clone())).await;
     }
     if passing.read().await.is_some() {
         *passing.write().await = None;
@@ -216,6 +219,7 @@ pub(crate) async fn truncate(
 }
 
 async fn resize(call: &Call, handle: &Handle, size: u64) -> Result<()> {
+    will_resize(call, handle).await;
     let is_first = handle.write_handle.get().is_none();
     let write_handle = first_write::write_handle(call, handle, Edit::Resize(size)).await?;
     let growing = &write_handle.growing;
@@ -226,11 +230,16 @@ async fn resize(call: &Call, handle: &Handle, size: u64) -> Result<()> {
         // It may have been cut as it was copied.
         if is_first {
             handle.note_change(growing);
-            pages::changed_in_kernel(&call.fs, &handle.file, growing, Some(0..0)).await;
+            pages::resized(&call.fs, handle, growing).await;
         }
         return Ok(());
     }
     set_size(call, handle, write_handle, size, growing.writer.truncate(size)).await
+}
+
+async fn will_resize(call: &Call, Handle { file, opener, .. }: &Handle) {
+    let own = (file.node_id, Some(file.clone()));
+    pages::will_use(&call.fs, &opener.task, file.named.inode, own).await;
 }
 
 async fn set_size(
@@ -246,12 +255,13 @@ async fn set_size(
     let changed = call.wait(&growing.named.path(), Awaited::Room, change).await?;
     changed.map_err(|error| growing.refuse(error.into()))?;
     handle.wrote(growing, 0);
-    pages::changed_in_kernel(&call.fs, &handle.file, growing, None).await;
+    pages::resized(&call.fs, handle, growing).await;
     Ok(())
 }
 
 /// No room is set aside: writes stall instead of failing when there is none.
 pub(crate) async fn fallocate(call: &Call, handle: &Handle, end: u64) -> Result<()> {
+    will_resize(call, handle).await;
     // The handle may be on an older generation, whose size says nothing.
     if handle.write_handle.get().is_none() {
         let entry = call.entry_of(&handle.file.named).await?;
