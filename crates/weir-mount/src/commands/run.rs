@@ -120,7 +120,7 @@ impl Task {
         self.fs.growing_files.clone().end_resting(self.state.clone()).await;
         let mut unfinished = self.settle(self.growing_files()).await;
         if end == TaskEnd::Exited(0) && misled.is_none() {
-            join_all(unfinished.iter().filter(|it| it.is_shared()).map(|it| self.share(it))).await;
+            join_all(unfinished.iter().filter(|it| it.leave()).map(|it| self.share(it))).await;
         }
         unfinished.retain(|growing| !growing.is_deleted());
         let mut report = report(&self.fs, &self.state).await;

@@ -76,8 +76,9 @@ impl GrowingFile {
     }
 
     /// Lets a task's retries start clean, should the file fail. A program outside `weir run` has no
-    /// retry, and has been told that its bytes are safe, so then nobody's may.
+    /// retry, and has been told that its bytes are safe, so then nobody's may. Nor once a task has left it.
     pub async fn log_joiner(&self, node: &Node, joiner: Option<Attempt>) {
+        let joiner = joiner.filter(|_| !self.state.borrow().is_left);
         let op = joiner.map_or(ShardOp::Share(self.id), |joiner| ShardOp::Join(self.id, joiner));
         // Only a retired node is refused.
         drop(node.call(Request::Shard(self.id.shard(), op)).await);

@@ -90,6 +90,8 @@ pub(super) struct State {
     /// How many of its holds are for [`super::unwinding`].
     pub unwinding: u32,
     pub tasks: Vec<Arc<TaskState>>,
+    /// One of them is to be told 0 although it grows on.
+    pub is_left: bool,
     /// Other tasks, which have written through an inherited descriptor.
     pub borrowers: Vec<Arc<TaskState>>,
     /// Follows what its rule needs from the rest of the cluster, if anything.
@@ -307,6 +309,7 @@ impl State {
             suspects: Vec::new(),
             unwinding: 0,
             tasks: Vec::new(),
+            is_left: false,
             borrowers: Vec::new(),
             watcher: None,
         }

@@ -21,6 +21,12 @@ impl GrowingFile {
         self.state.borrow().tasks.len() > 1
     }
 
+    /// For a task that is to be told 0. Says whether others write it: any that join later will know.
+    pub fn leave(&self) -> bool {
+        self.state.send_modify(|state| state.is_left = true);
+        self.is_shared()
+    }
+
     pub fn has_task(&self, is_it: impl Fn(&TaskState) -> bool) -> bool {
         self.state.borrow().tasks.iter().any(|task| is_it(task))
     }

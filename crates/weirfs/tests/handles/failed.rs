@@ -45,3 +45,18 @@ fn a_step_that_polls_is_told_no_size_for_a_failed_file_with_no_bytes() {
     cluster.task(0, "w", ": > f.polled; exit 1").fails();
     cluster.task(1, "watch", "stat f.polled").fails_with(EIO);
 }
+
+#[test]
+fn a_retry_does_not_drop_the_bytes_of_a_task_that_had_gone_before_it_joined() {
+    let cluster = start();
+    let task = |id| Python::with(&cluster, 0, "add", &["--task", id]);
+    let [mut first, mut second] = ["A", "B"].map(task);
+    first.run("put('f.after', b'A', 'ab')");
+    first.exit().succeeds();
+    second.run("f = open('f.after', 'ab', 0); f.write(b'B')");
+    second.kill();
+    let mut retry = task("B");
+    assert_eq!(retry.ask("put('f.after', b'B', 'ab')"), "EIO");
+    retry.exit().fails();
+    cluster.wait_state(2, "f.after", "failed");
+}

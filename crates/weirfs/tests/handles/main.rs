@@ -25,6 +25,10 @@ path = "*.exit"
 commit = "exit"
 
 [[files]]
+path = "*.after"
+commit = { after = ["go"] }
+
+[[files]]
 path = "*.bytes"
 commit = { bytes = 65536 }
 
