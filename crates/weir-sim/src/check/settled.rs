@@ -56,6 +56,7 @@ impl World {
             }
         }
         self.check_copies(&listed, pids)?;
+        self.check_reached(tree)?;
         for (dir, listing) in trees.iter().flatten() {
             require(*listing == tree[dir], || format!("views of {} differ", listing.info.path))?;
         }
@@ -92,6 +93,20 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// What no path leads to is counted and kept, and cannot be removed.
+    fn check_reached(&self, tree: &Tree) -> Unsettled {
+        let (mut left, mut next) = (BTreeMap::from_iter(tree), vec![DirId::ROOT]);
+        while let Some(dir) = next.pop() {
+            for entry in left.remove(&dir).into_iter().flat_map(|it| it.entries.values()) {
+                if let Kind::Dir(child) = entry.kind {
+                    next.push(child);
+                }
+            }
+        }
+        let orphan = left.values().find(|it| !it.entries.is_empty() && !self.ledger.may_forget);
+        orphan.map_or(Ok(()), |it| Err(format!("no path leads to {}", it.info.path)))
     }
 
     fn check_holders(&self, generation: &Generation, pids: &[Pid]) -> Unsettled {
