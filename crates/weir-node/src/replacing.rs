@@ -24,7 +24,7 @@ const LOCATE_LIMIT: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Replacing(Mutex<FxHashMap<GenId, Duties>>);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Duties {
     /// The committed generations that it succeeds, with their holders.
     olds: Vec<(GenId, Vec<Incarnation>)>,
@@ -48,6 +48,12 @@ impl Replacing {
 
     pub fn note_sync(&self, id: GenId) {
         self.0.lock().entry(id).or_default().is_synced = true;
+    }
+
+    /// Gives `new` the duties of `original`, and says whether that had any.
+    pub fn share(&self, original: GenId, new: GenId) -> bool {
+        let mut all = self.0.lock();
+        all.get(&original).cloned().map(|duties| all.insert(new, duties)).is_some()
     }
 
     pub fn take(&self, id: GenId) -> Duties {

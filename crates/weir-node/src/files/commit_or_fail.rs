@@ -25,6 +25,15 @@ impl Writer {
         self.node.0.replacing.add(self.id(), original);
     }
 
+    /// Likewise for a copy of a growing file. If that has been synced or replaces a committed one, this
+    /// is synced too.
+    pub async fn stand_in_for_growing(&self, original: &Self) -> Result<(), WriteError> {
+        match self.node.0.replacing.share(original.id(), self.id()) {
+            true => self.sync().await,
+            false => Ok(()),
+        }
+    }
+
     /// Returns once the bytes so far are on two members. A node that was cut off meanwhile may hear
     /// from its second before it hears that it has been retired, and its files failed.
     pub async fn sync(&self) -> Result<(), WriteError> {

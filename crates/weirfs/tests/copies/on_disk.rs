@@ -160,3 +160,12 @@ fn an_empty_file_replaces_one_on_disk() {
     crash_all(&cluster);
     assert_eq!(cluster.task(1, "r", "wc -c < f").succeeds(), "0\n");
 }
+
+#[test]
+fn a_link_to_a_synced_file_that_has_not_committed_goes_to_disk() {
+    let cluster = cluster(3, "").start();
+    let line = "seq 100000 | dd of=draft conv=fsync status=none; ln draft f; rm draft";
+    cluster.task(0, "w", line).succeeds();
+    crash_all(&cluster);
+    cluster.task(1, "r", "cmp f <(seq 100000)").succeeds();
+}
