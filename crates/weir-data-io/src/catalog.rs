@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use weir_core::{GenId, Generation, Incarnation, Sum};
+use weir_core::{GenId, Generation, Incarnation, Name, Sum};
 
 /// The node's knowledge of the cluster.
 ///
-/// All methods but the last are called under locks, so they must not wait, or call into [`Data`](crate::Data).
+/// All methods but the last two are called under locks, so they must not wait, or call into [`Data`](crate::Data).
 pub trait Catalog: Send + Sync + 'static {
     /// None while this node is not a member.
     fn me(&self) -> Option<Incarnation>;
@@ -26,6 +26,10 @@ pub trait Catalog: Send + Sync + 'static {
     fn dropped(&self, generation: GenId);
     /// The catalog's current record, if it has one.
     fn locate(&self, generation: GenId) -> BoxFuture<'_, Option<Generation>>;
+    /// For telling the operator.
+    fn path_of(&self, _generation: GenId) -> BoxFuture<'_, Option<Name>> {
+        Box::pin(async { None })
+    }
 }
 
 /// What the catalog said about a generation when it was opened.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
-use weir_core::{Fate, GenId, Generation, Incarnation, NodeId, Progress, Shape, Sum};
+use weir_core::{Fate, GenId, Generation, Incarnation, Name, NodeId, Progress, Shape, Sum};
 use weir_data_logic::{Gather, Host, RepairError, Resting};
 use weir_net::{Conn, Net};
 use weir_store::Store;
@@ -201,6 +201,13 @@ impl Data {
             repair_lacks_room: node.repair_lacks_room(now),
             exposed_files: rescue::exposed(&self.0).len() as u64,
         }
+    }
+
+    /// The files whose copies here are damaged, and that no other holder has been shown to have whole.
+    pub fn unreadable(&self) -> Vec<Name> {
+        let mut unreadable = self.0.unreadable.lock();
+        unreadable.retain(|&id, _| self.0.host.store.get(id).is_some());
+        unreadable.values().cloned().collect()
     }
 
     /// Closes every connection, and fails the reads that are waiting.

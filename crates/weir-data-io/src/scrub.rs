@@ -43,4 +43,5 @@ async fn check(files: &Arc<Files>, id: weir_core::GenId) {
         sleep(Duration::from_secs_f64(bytes as f64 / BYTES_PER_S).max(began.elapsed() * SHARE))
             .await;
     }
+    files.unreadable.lock().remove(&id);
 }

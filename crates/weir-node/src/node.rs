@@ -163,6 +163,14 @@ impl Node {
             )
         });
         let mut problems = Vec::from_iter(full.into_iter().chain(self.disk_problems()));
+        let unreadable = self.0.data.unreadable();
+        problems.extend(unreadable.iter().min().map(|path| {
+            format!(
+                "it cannot read {} of its copies, such as that of {path}, and knows of no sound \
+                 one; mend the disk, or delete those files",
+                unreadable.len()
+            )
+        }));
         problems.extend(self.0.links.rejection());
         problems.extend(self.0.shell.state.lock().core.stopped_seats().map(|(group, cause)| {
             format!("its part of the catalog ({group:?}) has stopped, because {cause}; restart it")

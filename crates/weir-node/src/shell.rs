@@ -275,6 +275,10 @@ impl weir_data_io::Catalog for Shell {
     fn locate(&self, generation: GenId) -> BoxFuture<'_, Option<Generation>> {
         Box::pin(async move { Some(Self::locate(self, generation).await?.generation) })
     }
+
+    fn path_of(&self, generation: GenId) -> BoxFuture<'_, Option<weir_core::Name>> {
+        Box::pin(async move { Some(Self::locate(self, generation).await?.path) })
+    }
 }
 
 /// The readers of one growing generation share this.

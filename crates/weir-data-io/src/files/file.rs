@@ -250,6 +250,8 @@ impl File {
         let may_go = is_sound_elsewhere(&self.files.host, blob, sum).await;
         if may_go {
             self.update(|file, cx| file.give_up_damaged(cx, blob));
+        } else if let Some(path) = self.files.host.catalog.path_of(self.id).await {
+            self.files.unreadable.lock().insert(self.id, path);
         }
         may_go
     }

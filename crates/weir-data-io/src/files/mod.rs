@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use weir_core::{GenId, Incarnation, Sum};
+use weir_core::{GenId, Incarnation, Name, Sum};
 use weir_data_logic::{Host, ReadError, RepairError, Resting, Timer};
 
 pub use self::file::{Context, Decider, File, State, deliver};
@@ -28,14 +28,17 @@ pub struct Files {
     pub resting_sizes: Mutex<HashMap<GenId, u64>>,
     /// Rung when the members have changed.
     pub roster_changed: Notify,
+    /// The copies that could be neither mended nor given up, until they are next read back whole.
+    pub unreadable: Mutex<HashMap<GenId, Name>>,
     table: Table<File>,
     timers: Timers,
 }
 
 impl Files {
     pub fn new(host: Server, tasks: Tasks, timers: Timers) -> Self {
-        let (growing, resting_sizes, roster_changed) = Default::default();
-        Self { host, tasks, growing, resting_sizes, roster_changed, table: Table::new(), timers }
+        let (growing, resting_sizes, roster_changed, unreadable) = Default::default();
+        let table = Table::new();
+        Self { host, tasks, growing, resting_sizes, roster_changed, unreadable, table, timers }
     }
 
     pub fn shutdown(&self) {

@@ -265,7 +265,9 @@ fn copies_left(survey: &Survey, node: &Seen, force: bool) -> Result<Option<Strin
     } else if let short @ 1.. =
         (files.under_replicated - files.lost).max(listed).max(survey.exposed_files())
     {
-        Some(format!("{} to be copied to other nodes", text::count(short, "file")))
+        let has_problems = survey.answering().any(|(_, vitals)| !vitals.problems.is_empty());
+        let hint = if has_problems { " (`weir status` shows what may hold that up)" } else { "" };
+        Some(format!("{} to be copied to other nodes{hint}", text::count(short, "file")))
     } else {
         overview
             .seats

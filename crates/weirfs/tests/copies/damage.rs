@@ -66,3 +66,20 @@ fn a_reader_soon_stops_asking_holders_that_cannot_read_their_copies() {
     let refusals = cluster.logs().matches("cannot read its copy").count();
     assert!((2..30).contains(&refusals), "{refusals} refusals");
 }
+
+#[test]
+fn status_names_a_file_that_holds_up_a_drain_because_no_holder_can_read_it() {
+    let cluster = cluster(4, "").start();
+    make_data(&cluster, 10_000);
+    cluster.task(0, "w", "cp $SCRATCH/data spoilt").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    (0..4).for_each(|node| flip(&cluster, node, usize::MAX));
+    cluster.restart();
+    cluster.wait_healthy();
+    let drain = cluster.spawn_weir(&["drain", cluster.name(0)]);
+    let is_named = || cluster.status().more["problems"].to_string().contains("that of spoilt");
+    wait_until("the file to be named", is_named);
+    cluster.weir(&["rm", "spoilt"]).succeeds();
+    drain.succeeds();
+    wait_until("the problem to go", || !is_named());
+}
