@@ -312,6 +312,20 @@ async fn fired_under(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -> Re
     }
 }
 
+/// Why the `paths` that `dir` fires after will never all be there, if so. Through links they can lead
+/// to any number of such directories, or back to this one. So each has a task, and a stack, of its own.
+async fn cannot_come(node: &Node, dir: DirId, paths: Vec<Name>) -> Option<Why> {
+    tokio::task_local!(static WAITING: Vec<DirId>);
+    let mut waiting = WAITING.try_with(Vec::clone).unwrap_or_default();
+    if waiting.contains(&dir) {
+        return Some(Why::Unfinished("it is to fire after itself".into()));
+    }
+    waiting.push(dir);
+    let (node, mut task) = (node.clone(), tokio::task::JoinSet::new());
+    task.spawn(WAITING.scope(waiting, async move { await_all(&node, &paths).await }));
+    Some(task.join_next().await?.ok()?.err()?.why)
+}
+
 async fn cannot_fire(node: &Node, dir: DirId, path: &Name, rule: &DirRule, source: &Source) -> Why {
     match &rule.commit {
         DirCommit::Exit => loop {
@@ -331,7 +345,7 @@ async fn cannot_fire(node: &Node, dir: DirId, path: &Name, rule: &DirRule, sourc
         DirCommit::After(templates) => {
             let paths = expand(templates, &rule.path, path);
             tokio::select! {
-                Err(error) = await_all(node, &paths) => error.why,
+                Some(why) = cannot_come(node, dir, paths) => why,
                 why = source.given_up(node, false) => why,
             }
         }

@@ -81,6 +81,17 @@ fn a_deep_tree_is_removed() {
 }
 
 #[test]
+fn a_directory_that_is_to_fire_after_itself_gives_an_error() {
+    let rules = r#"directories = [
+        { path = "scan*", writer = "write", readers = ["read"], commit = { after = ["last{1}"] } },
+    ]"#;
+    let cluster = small(rules, "1GiB").start();
+    cluster.task(0, "write", "mkdir scan1; ln -s scan1 last1").succeeds();
+    cluster.task(1, "read", "ls scan1").fails_with("Input/output error");
+    cluster.wait_healthy();
+}
+
+#[test]
 fn a_link_that_finds_no_room_lets_go_of_its_folder() {
     let cluster = small("", "0").start();
     cluster.task(0, "make", "head -c 20M /dev/urandom > old; echo x > other").succeeds();
