@@ -8,6 +8,10 @@
 A first attempt had the node infer that from being asked twice. The next restart asked it again for the same file, and it filled as before.
 Second copies of a later step filled a reader's node in the same way, so they too go elsewhere from that point.
 
-**Test.** `repair_spares_a_node_that_is_filling_up`, and the one after it.
+**Open.** Where all the nodes that are left are that full, repair fills them still. Their writers then stall until files are freed, though nodes that have come back are empty.
+To refuse such repairs would leave files with one copy. A full fix moves copies back, which nothing does yet. `weir drain` of the full node does it by hand.
+
+**Test.** `repair_spares_a_node_that_is_filling_up`, `a_later_steps_copies_leave_a_readers_node_room_for_its_own_writers`.
+`a_node_that_repair_had_to_fill_gets_room_once_others_are_back` is expected to fail.
 
 **Cost.** Where all nodes are that full, some repairs start up to 2 s later. A job has a new field, `insists`. A reader on a node that full fetches bytes that would have been pushed to it.

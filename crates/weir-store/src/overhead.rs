@@ -18,6 +18,8 @@ const RECORD_BYTES: usize = 160;
 const FREE_RECORD_BYTES: usize = 16 << 20;
 /// The allowance, less what the heap may grow by before it is measured again.
 const ALLOWED_BYTES: usize = OVERHEAD_BYTES as usize - (24 << 20);
+/// A crowd of tasks can outgrow that before anything is spilled. With spill to spare, this is added.
+const WIDER_MARGIN_BYTES: usize = 16 << 20;
 /// The part of that margin which an expected burst may use.
 const FREE_BURST_BYTES: usize = 12 << 20;
 /// The heap's free pages go back to the kernel each time that the excess has grown by this.
@@ -49,7 +51,11 @@ impl Overhead {
         let (queued_bytes, _) =
             *self.sockets.get_or_insert_with(|| (socket_bytes(), Instant::now()));
         let touched_bytes = shared.arena.free.lock().touched_bytes();
-        let allowed_bytes = touched_bytes - self.withheld.len() * PIECE_BYTES + ALLOWED_BYTES;
+        let budget = &shared.budget;
+        let can_spare =
+            budget.room_bytes(Class::Home { rank: 0 }) >= 2 * budget.memory_bytes as u64;
+        let allowed_bytes = touched_bytes - self.withheld.len() * PIECE_BYTES + ALLOWED_BYTES
+            - WIDER_MARGIN_BYTES * usize::from(can_spare);
         let burst_bytes = shared.burst_bytes.load(Relaxed).saturating_sub(FREE_BURST_BYTES);
         let unseen_bytes = queued_bytes + burst_bytes;
         let excess_bytes =

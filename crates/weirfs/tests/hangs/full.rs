@@ -224,6 +224,28 @@ fn repair_spares_a_node_that_is_filling_up() {
 }
 
 #[test]
+fn a_node_that_repair_had_to_fill_gets_room_once_others_are_back() {
+    let cluster = small("", "0").nodes(4).start();
+    let write = |node| format!("for n in {{1..8}}; do head -c 1M /dev/zero > {node}-$n; done");
+    (1..4).for_each(|node| drop(cluster.task(node, "write", &write(node)).succeeds()));
+    cluster.kill(3);
+    cluster.wait_status("the loss", |status| status.nodes[3].state != "up");
+    cluster.wait_status("repair", |status| status.files.under_replicated == 0);
+    cluster.kill(2);
+    cluster.wait_status("a copy of everything", |status| {
+        status.nodes[0].more["kept_memory_bytes"].as_u64() >= Some(24 << 20)
+    });
+    cluster.weir(&["up"]).succeeds();
+    let mut writer = cluster.task(0, "write", "head -c 4M /dev/zero > new");
+    weir_testkit::known_bug("repairs-fill-one-node", || {
+        let ended = poll(Duration::from_secs(5), || (!writer.is_running()).then_some(()));
+        assert!(ended.is_some(), "it is stalled beside two empty nodes");
+    });
+    cluster.shell(1, "rm 1-*").succeeds();
+    writer.succeeds();
+}
+
+#[test]
 fn a_later_steps_copies_leave_a_readers_node_room_for_its_own_writers() {
     let rules = r#"files = [
         { path = "raw*", writer = "ingest", readers = ["calibrate"] },

@@ -40,12 +40,13 @@ for n in range(4500): threading.Thread(target=wait, args=[f'in{n}']).start()";
 
 #[test]
 fn open_files_are_refused_before_they_outgrow_the_cap() {
-    let rules = r#"files = [{ path = "*", writer = "w", readers = ["r"], commit = "close", stream = true }]"#;
+    let rules = r#"files = [{ path = "*/*", writer = "w", readers = ["r"], commit = "close", stream = true }]"#;
     let cluster = small(rules, "1GiB").memory("128MiB").start();
     let open = "
 files = []
+os.mkdir(str(os.getpid()))
 try:
-    for n in range(1000): files.append(os.open(f'{os.getpid()}-{n}', os.O_WRONLY | os.O_CREAT))
+    for n in range(1000): files.append(os.open(f'{os.getpid()}/{n}', os.O_WRONLY | os.O_CREAT))
 except OSError as error: assert error.errno == 28
 for file in files: os.write(file, bytes(16384))
 print(len(files), flush=True), input()";
@@ -53,6 +54,26 @@ print(len(files), flush=True), input()";
     let counts = tasks.iter_mut().map(|it| it.wait_for_output("\n").trim().parse::<u64>().unwrap());
     assert!(counts.sum::<u64>() >= 12_000);
     assert_within_cap(&cluster, 128);
+}
+
+/// Its store can give up no memory for them.
+#[test]
+fn a_full_node_with_all_the_open_files_that_it_takes_stays_within_the_cap() {
+    let rules = r#"files = [
+        { path = "raw", writer = "ingest", readers = ["w"] },
+        { path = "*/*", writer = "w", readers = ["r"], commit = "close", stream = true },
+    ]"#;
+    let cluster = small(rules, "64MiB").start();
+    cluster.task(0, "ingest", "head -c 56M /dev/zero > raw").succeeds();
+    let open = "
+os.mkdir(str(os.getpid()))
+try:
+    for n in range(510): os.write(os.open(f'{os.getpid()}/{n}', os.O_WRONLY | os.O_CREAT), b'x')
+except OSError as error: assert error.errno == 28
+print(flush=True), input()";
+    let mut tasks = Vec::from_iter((0..20).map(|_| python(&cluster, 0, "w", open)));
+    tasks.iter_mut().for_each(|task| drop(task.wait_for_output("\n")));
+    weir_testkit::racing_bug("busy-server-passes-its-cap", || assert_within_cap(&cluster, 32));
 }
 
 #[test]
