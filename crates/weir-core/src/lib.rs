@@ -62,7 +62,7 @@ pub use request::*;
 pub use roster::*;
 pub use shard::{
     Action, Debts, ERRANDS_SHARD, Errand, ErrandId, NewFolder, OwedFile, Rank, SavingOp,
-    SavingQuery, Seen, Transfer, Unsaved, finish_move, take_number,
+    SavingQuery, Seen, Site, Transfer, Unsaved, finish_move, take_number,
 };
 pub use standby::{Standby, StandbyEffect};
 pub use task::*;

@@ -94,9 +94,13 @@ pub struct Debts {
     pub site: Option<Site>,
 }
 
-/// The mount point of a `save_to` folder's file system, and the folder's inode. `None` if the rules have
-/// changed since it was found.
-pub type Site = Option<(String, u64)>;
+/// Where a `save_to` folder was found.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Site {
+    pub mount_point: String,
+    /// Of the folder, and then of those above it on its file system, but for `/`.
+    pub inodes: Vec<(String, u64)>,
+}
 
 /// A debt's directory's number, and then its kind. At one path, a lower rank goes first.
 pub type Rank = (u64, u8);

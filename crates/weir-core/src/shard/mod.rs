@@ -29,7 +29,7 @@ use weir_rules::{DirCommit, Keep};
 
 use self::debts::Saving;
 pub use self::debts::{
-    Debts, ERRANDS_SHARD, OwedFile, Rank, SavingOp, SavingQuery, Unsaved, take_number,
+    Debts, ERRANDS_SHARD, OwedFile, Rank, SavingOp, SavingQuery, Site, Unsaved, take_number,
 };
 pub(crate) use self::duties::Duties;
 use self::errands::Errands;

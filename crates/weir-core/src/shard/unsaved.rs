@@ -167,10 +167,7 @@ impl Shard {
     /// Follows a change of rules. What they send to another folder is owed there.
     pub(super) fn follow_targets(&mut self, old: &Pipeline, output: &mut Output) {
         let new = self.rules.pipeline.clone();
-        self.saving.targets.retain(|save_to, site| {
-            *site = None;
-            new.targets().contains(&save_to[..])
-        });
+        self.saving.targets.retain(|save_to, _| new.targets().contains(&save_to[..]));
         if !self.keeps_debts() || saves_alike(old, &new) {
             return self.drop_all_settled(output);
         }

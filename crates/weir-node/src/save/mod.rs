@@ -7,6 +7,7 @@
 mod fence;
 mod order;
 mod round;
+mod site;
 mod target;
 mod versions;
 

@@ -5,8 +5,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::fs::{File, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -34,39 +33,6 @@ pub(super) struct Target {
     pub rules: Arc<Pipeline>,
     /// The folders whose changes are yet to be synced.
     pub changed: Mutex<BTreeSet<Name>>,
-}
-
-/// Finds the folder, and gives its mount point and inode. One that has been reached before is not made
-/// again, nor taken for the bare mount point of its disk.
-pub(super) fn reach(
-    save_to: &Path,
-    known: Option<Option<(String, u64)>>,
-) -> io::Result<(String, u64)> {
-    match known {
-        None => create_dirs(save_to)?,
-        Some(_) if !save_to.try_exists()? => {
-            return Err(io::Error::other("it has gone; mount its disk, or make it again"));
-        }
-        Some(_) => {}
-    }
-    let real = save_to.canonicalize()?;
-    let found = real.metadata()?;
-    if !found.is_dir() {
-        return Err(ErrorKind::NotADirectory.into());
-    }
-    let is_alike = |path: &&Path| path.metadata().is_ok_and(|it| it.dev() == found.dev());
-    let mount_point = real.ancestors().take_while(is_alike).last().unwrap_or(&real);
-    match known.flatten() {
-        // The host that exports it may have no mount there, but it sees the same inode.
-        Some((was, inode))
-            if real.starts_with(&was) && !mount_point.starts_with(&was) && found.ino() != inode =>
-        {
-            Err(io::Error::other(format!(
-                "nothing is mounted at {was:?} any more; mount it, or apply rules with another save_to"
-            )))
-        }
-        _ => Ok((mount_point.to_string_lossy().into_owned(), found.ino())),
-    }
 }
 
 /// Whether a path begins with one of the names that the saver keeps for itself.
@@ -342,14 +308,4 @@ fn descend(mut dir: OwnedFd, path: &[u8]) -> io::Result<Option<OwnedFd>> {
 
 fn place_aside(path: &Name, at_ns: i64) -> Name {
     path.join(at_ns.to_string().as_bytes())
-}
-
-/// Like `create_dir_all`, but the new directories survive a power cut.
-fn create_dirs(dir: &Path) -> io::Result<()> {
-    if dir.as_os_str().is_empty() || dir.is_dir() {
-        return Ok(());
-    }
-    dir.parent().map_or(Ok(()), create_dirs)?;
-    std::fs::create_dir_all(dir)?;
-    File::open(Path::new(".").join(dir.parent().unwrap_or(dir)))?.sync_all()
 }

@@ -28,6 +28,34 @@ fn a_folder_that_has_gone_is_not_made_again() {
 }
 
 #[test]
+fn a_folder_that_is_removed_or_moved_between_nights_is_made_again() {
+    let cluster = Cluster::start(WEIR, "[[files]]\npath = 'out/*'\nsave_to = 'results/images'");
+    let results = cluster.root().join("results");
+    for night in 0..3 {
+        cluster.task(0, "image", &format!("mkdir -p out; echo a > out/{night}")).succeeds();
+        cluster.weir(&["wait", "--saved", "--timeout", "20s"]).succeeds();
+        assert_eq!(contents(&results.join("images")), [format!("out/{night}: a")]);
+        cluster.weir(&["apply", "pipeline.toml"]).succeeds();
+        let gone = if night == 0 { results.join("images") } else { results.clone() };
+        fs::rename(gone, cluster.root().join(format!("night{night}"))).unwrap();
+    }
+}
+
+#[test]
+fn a_file_is_drafted_outside_its_product() {
+    let cluster = cluster();
+    let write = cluster.task(0, "image", "mkdir out/z; head -c 40M /dev/zero > out/z/a");
+    let (product, began) = (archive(&cluster).join("out/z"), std::time::Instant::now());
+    while !product.join("a").exists() {
+        assert!(began.elapsed() < weir_testkit::PATIENCE, "nothing was saved");
+        for found in fs::read_dir(&product).into_iter().flatten() {
+            assert_eq!(found.unwrap().file_name(), "a", "a power cut would leave it there");
+        }
+    }
+    write.succeeds();
+}
+
+#[test]
 fn rules_with_another_folder_send_everything_there() {
     let cluster = cluster();
     let make =
@@ -153,7 +181,8 @@ fn a_saved_file_that_is_named_as_a_note_stays() {
 
 #[test]
 fn two_names_for_one_folder_do_not_get_in_each_others_way() {
-    let cluster = with_logs_in(Path::new("archive"));
+    let cluster = with_logs_in(Path::new("logs"));
+    symlink("archive", cluster.root().join("logs")).unwrap();
     cluster.task(0, "image", "echo a > out/1.log").succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
     begin_outage(&cluster);
@@ -161,4 +190,30 @@ fn two_names_for_one_folder_do_not_get_in_each_others_way() {
     end_outage(&cluster);
     assert_eq!(saved(&cluster, "out").len(), 200);
     assert!(!cluster.logs().contains("another node has taken over"));
+}
+
+mod as_root {
+    use super::*;
+
+    #[test]
+    fn new_rules_do_not_make_a_bare_mount_point_pass_for_its_disk() {
+        let cluster = Cluster::start(WEIR, PIPELINE);
+        let results = cluster.root().join("results");
+        let run = |program: &str, arguments: &[&str]| {
+            let mut command = cluster.command(program);
+            command.args(arguments).arg(&results);
+            cluster.spawn(command).succeeds();
+        };
+        fs::write(cluster.root().join("more.toml"), format!("{PIPELINE}[steps.more]")).unwrap();
+        fs::create_dir(&results).unwrap();
+        run("mount", &["-t", "tmpfs", "archive"]);
+        cluster.task(0, "image", "mkdir out; echo a > out/a").succeeds();
+        cluster.weir(&["wait", "--saved"]).succeeds();
+        run("umount", &["--lazy"]);
+        cluster.weir(&["apply", "more.toml"]).succeeds();
+        cluster.task(0, "image", "echo b > out/b").succeeds();
+        let is_saved = || results.join("out/b").exists();
+        wait_until("a report", || is_saved() || problems(&cluster).contains("nothing is mounted"));
+        assert!(!is_saved());
+    }
 }

@@ -14,12 +14,13 @@ use futures_util::future::{join_all, try_join_all};
 use tokio::time::Instant;
 use weir_core::{
     Debts, ERRANDS_SHARD, ErrandId, GenId, Name, Outcome, Query, Request, SavingOp, SavingQuery,
-    ShardId, ShardOp, digest,
+    ShardId, ShardOp, Site, digest,
 };
 
 use super::fence::Fence;
 use super::order::{Debt, Key, merge, order};
-use super::target::{Target, reach};
+use super::site::{reach, site_of};
+use super::target::Target;
 use crate::Node;
 
 /// How many changes are made in one call, which is reported if it is slow.
@@ -56,8 +57,6 @@ struct Settled {
     done: Vec<ErrandId>,
 }
 
-/// As in [`Debts::site`].
-type Site = Option<(String, u64)>;
 type Change<T> = Box<dyn FnOnce(&Target) -> io::Result<T> + Send>;
 
 impl Saver {
@@ -76,7 +75,7 @@ impl Saver {
         let Some(first) = debts.iter().find(|debt| !is_idle(debt)) else {
             // So that a disk which goes before the first copy is missed.
             if !std::mem::replace(&mut self.has_looked, true) && known.is_none() {
-                drop(self.reach(Some(None)).await);
+                drop(self.locate(|save_to| site_of(save_to).map(Some)).await);
             }
             return Report::default();
         };
@@ -90,7 +89,7 @@ impl Saver {
     }
 
     async fn work(&mut self, known: Option<Site>, before: &[Debt]) -> io::Result<Report> {
-        self.reach(known).await?;
+        self.locate(move |save_to| reach(save_to, known.as_ref())).await?;
         let (save_to, rules) = (self.save_to.clone(), self.node.pipeline());
         // Two rules may have different names for one folder, and must not fence each other out.
         let cluster = digest(self.node.cluster().fingerprint(), [save_to.as_bytes()]);
@@ -115,17 +114,18 @@ impl Saver {
         Ok(Report { has_advanced, problem })
     }
 
-    /// Finds the folder, and has its site logged unless that is `known`. With `None` it may be made.
-    async fn reach(&self, known: Option<Site>) -> io::Result<()> {
-        let is_logged = matches!(known, Some(Some(_)));
+    /// Has the site logged that `find` gives.
+    async fn locate(
+        &self,
+        find: impl FnOnce(&Path) -> io::Result<Option<Site>> + Send + 'static,
+    ) -> io::Result<()> {
         let (node, save_to) = (self.node.clone(), self.save_to.clone());
         let find = move || match node.cluster().mount_of(Path::new(&save_to)) {
             // It would count as safe, and be in memory only.
             Some(_) => Err(io::Error::other("that is inside a mount of this cluster")),
-            None => reach(Path::new(&save_to), known),
+            None => find(Path::new(&save_to)),
         };
-        let site = Some(self.node.on_target(&self.save_to, find).await?);
-        if !is_logged {
+        if let Some(site) = self.node.on_target(&self.save_to, find).await? {
             let save_to = self.save_to.clone();
             self.tell(ERRANDS_SHARD, SavingOp::Reached { save_to, site }).await?;
         }

@@ -1,0 +1,69 @@
+//! Finding a `save_to` folder, and telling one that has been removed from one whose disk is away.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use weir_core::Site;
+
+/// Finds the folder, or makes it, and gives its site if that is news. One that is `known` is made again
+/// only in the very folder that it was in, and is not taken for the bare mount point of its disk.
+pub(super) fn reach(save_to: &Path, known: Option<&Site>) -> io::Result<Option<Site>> {
+    let is_missing = !save_to.try_exists()?;
+    if is_missing {
+        if known.is_some_and(|known| !was_removed(save_to, known)) {
+            return Err(io::Error::other("it has gone; mount its disk, or make it again"));
+        }
+        create_dirs(save_to)?;
+    }
+    let found = site_of(save_to)?;
+    let Some(known) = known.filter(|_| !is_missing) else { return Ok(Some(found)) };
+    let was = &known.mount_point;
+    // The host that exports it may have no mount there, but it sees the same inode.
+    let [inode, known_inode] = [&found, known].map(|site| site.inodes.first().map(|it| it.1));
+    if save_to.canonicalize()?.starts_with(was)
+        && !Path::new(&found.mount_point).starts_with(was)
+        && inode != known_inode
+    {
+        return Err(io::Error::other(format!(
+            "nothing is mounted at {was:?} any more; mount it, or apply rules with another save_to"
+        )));
+    }
+    Ok(None)
+}
+
+pub(super) fn site_of(folder: &Path) -> io::Result<Site> {
+    let real = folder.canonicalize()?;
+    let found = real.metadata()?;
+    if !found.is_dir() {
+        return Err(ErrorKind::NotADirectory.into());
+    }
+    let inode_of = |path: &Path| {
+        let above = path.metadata().ok().filter(|it| it.dev() == found.dev())?;
+        Some((path.to_string_lossy().into_owned(), above.ino()))
+    };
+    let mut inodes = Vec::from_iter(real.ancestors().map_while(inode_of));
+    let mount_point = inodes.last().ok_or(ErrorKind::NotFound)?.0.clone();
+    // Its inode is the same on hosts that share nothing.
+    inodes.retain(|(path, _)| path != "/");
+    Ok(Site { mount_point, inodes })
+}
+
+/// Whether the nearest name on the way to a missing folder is one that it was below. A link that leads
+/// nowhere is not.
+fn was_removed(save_to: &Path, known: &Site) -> bool {
+    let nearest = save_to.ancestors().find(|path| path.symlink_metadata().is_ok());
+    let site = nearest.and_then(|path| site_of(path).ok());
+    site.is_some_and(|site| site.inodes.first().is_some_and(|it| known.inodes.contains(it)))
+}
+
+/// Like `create_dir_all`, but the new directories survive a power cut.
+fn create_dirs(dir: &Path) -> io::Result<()> {
+    if dir.as_os_str().is_empty() || dir.is_dir() {
+        return Ok(());
+    }
+    dir.parent().map_or(Ok(()), create_dirs)?;
+    std::fs::create_dir_all(dir)?;
+    File::open(Path::new(".").join(dir.parent().unwrap_or(dir)))?.sync_all()
+}
