@@ -33,6 +33,6 @@ The fence needs no proof of leadership. Of two savers that each make a folder an
 - A target must be one file system, with a top that can be written and no links on the way down.
 - `mkdir` of a saved folder takes two more log entries. A change of mode or time copies the file again.
 - Programs outside `weir run` count as one writer, since the catalog cannot tell them apart.
-- Edition 2 of the shards' logs. Pending withdrawals and replacements of edition 1 are dropped.
+- Edition 2 of the shards' logs. The saver keeps code for the withdrawals and replacements of edition 1.
 
 `tests/saving/model.rs` runs random nights under every commit rule, with outages, kills and pauses, and compares the archive with a model.

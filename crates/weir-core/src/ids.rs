@@ -159,6 +159,12 @@ impl Name {
         top.is_empty() || below.is_some_and(|below| matches!(below, [] | [b'/', ..]))
     }
 
+    /// From the top down to the path itself.
+    pub fn ancestors(&self) -> impl Iterator<Item = &[u8]> {
+        let ends = (0..self.len()).filter(|&end| self[end] == b'/');
+        ends.chain([self.len()]).map(|end| &self[..end])
+    }
+
     /// This path's directory and last name.
     pub fn split(&self) -> (&[u8], &[u8]) {
         match self.iter().rposition(|&byte| byte == b'/') {

@@ -61,7 +61,7 @@ pub use racks::Racks;
 pub use request::*;
 pub use roster::*;
 pub use shard::{
-    Action, Debts, ERRANDS_SHARD, Errand, ErrandId, NewFolder, OwedFile, Rank, SavingOp,
+    Action, Debts, Departure, ERRANDS_SHARD, Errand, ErrandId, NewFolder, OwedFile, Rank, SavingOp,
     SavingQuery, Seen, Site, Transfer, Unsaved, finish_move, take_number,
 };
 pub use standby::{Standby, StandbyEffect};

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
-use super::errands::{Action, Errand, ErrandId, Seen};
+use super::errands::{Action, Departure, Errand, ErrandId, Seen};
 use super::index::{Owing, target_key};
 use crate::output::Output;
 use crate::{
@@ -86,6 +86,9 @@ pub enum SavingQuery {
 pub struct Debts {
     pub files: Vec<OwedFile>,
     pub errands: Vec<(ErrandId, Errand)>,
+    /// The copies in this folder from which renamed files are yet to be saved, to any folder.
+    pub departures: Vec<Departure>,
+    pub rules_version: u64,
     /// Some of this rank or above are left out.
     pub horizon: Option<Rank>,
     /// Whether a directory's rename is half done, which may bring more.
@@ -102,8 +105,9 @@ pub struct Site {
     pub inodes: Vec<(String, u64)>,
 }
 
-/// A debt's directory's number, and then its kind. At one path, a lower rank goes first.
-pub type Rank = (u64, u8);
+/// A debt's directory's number, and then its time there: the version at which a file left or came, with
+/// a new folder before all and a file that is still there after all. At one path, a lower rank goes first.
+pub type Rank = (u64, u64);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OwedFile {
@@ -160,19 +164,20 @@ impl Saving {
 
 impl OwedFile {
     pub fn rank(&self) -> Rank {
-        (self.number, if self.left_at.is_some() { 1 } else { 3 })
+        (self.number, self.left_at.unwrap_or(u64::MAX))
     }
 }
 
 impl Errand {
     pub fn rank(&self) -> Rank {
         match self.action {
-            Action::NewFolder(_) => (self.number, 0),
+            Action::NewFolder(_) | Action::ReplaceFolder { .. } => (self.number, 0),
+            Action::Carry { arrived_at, .. } => (self.number, arrived_at),
             // These may have to wait for any other debt.
             Action::Withdraw { .. } | Action::WithdrawFolder | Action::WithdrawLink { .. } => {
-                (u64::MAX, 2)
+                (u64::MAX, 0)
             }
-            _ => (self.number, 2),
+            _ => (self.number, u64::MAX - 1),
         }
     }
 }
@@ -333,15 +338,27 @@ impl Shard {
         files.extend(deleted.filter_map(|it| self.owed(it.id)));
 
         let errands = self.errands.0.iter().filter(|(_, errand)| errand.save_to == save_to);
-        let (dormant, mut errands): (Vec<_>, Vec<_>) = errands.partition(|(_, errand)| {
+        // Debts of any rank may depend on these.
+        let (all_listed, mut errands): (Vec<_>, Vec<_>) = errands.partition(|(_, errand)| {
             matches!(errand.action, Action::NewFolder(folder) if folder.seen.reviews > 0)
+                || matches!(errand.action, Action::Carry { .. })
         });
         errands.sort_by_key(|(_, errand)| errand.rank());
         errands.truncate(MOST_LISTED);
         let errands_end = errands.get(MOST_LISTED - 1).map(|(_, errand)| errand.rank());
+        let departures = self.errands.0.values().filter_map(|errand| match &errand.action {
+            Action::Carry { from, .. } if from.save_to == save_to => Some(from.clone()),
+            _ => None,
+        });
         Debts {
             files,
-            errands: errands.into_iter().chain(dormant).map(|(&id, it)| (id, it.clone())).collect(),
+            departures: departures.collect(),
+            rules_version: self.rules.version,
+            errands: errands
+                .into_iter()
+                .chain(all_listed)
+                .map(|(&id, it)| (id, it.clone()))
+                .collect(),
             horizon: files_end.into_iter().chain(errands_end).min(),
             has_moves: !self.moves.open.is_empty(),
             site: self.saving.targets.get(save_to).cloned(),

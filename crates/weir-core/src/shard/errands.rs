@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
 
 use super::Shard;
-use crate::{Attempt, DirId, DirInfo, Entry, GenId, Generation, Kind, Name, Refusal, Sum};
+use crate::{Attempt, DirId, DirInfo, Entry, GenId, Generation, Kind, Name, Rank, Refusal, Sum};
 
 /// How many errands a log of edition 1 could hold.
 const MOST_IN_EDITION_1: usize = 1 << 16;
@@ -38,7 +38,7 @@ pub enum Action {
     MakeLink {
         target: Name,
     },
-    /// In logs of edition 1, as is `ReplaceFolder`. Neither is run.
+    /// In logs of edition 1, as is `ReplaceFolder`.
     WithdrawFile {
         bytes: u64,
         mtime_ns: i64,
@@ -64,13 +64,25 @@ pub enum Action {
     SetAside,
     /// A freed file has been renamed, so its copy is all that there is to save.
     Carry {
-        from: Name,
-        from_save_to: String,
+        from: Departure,
         bytes: u64,
+        /// The version at which it came.
+        arrived_at: u64,
     },
     /// A directory has come to this path. It stays open until it is known whether what is saved
     /// there is an earlier version.
     NewFolder(NewFolder),
+}
+
+/// Where a freed file was before its rename, and so where its only copy is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Departure {
+    pub path: Name,
+    pub save_to: String,
+    /// The debts at that path that came after it have higher ones.
+    pub rank: Rank,
+    /// Names the place to which the copy is moved if one of those needs its path first.
+    pub at_ns: i64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -79,6 +91,8 @@ pub struct NewFolder {
     pub maker: Option<Attempt>,
     /// Its maker removed the folder that was there, so what is saved is an earlier version.
     pub is_sure: bool,
+    /// New rules send it to a folder that may have this very version.
+    pub is_resent: bool,
     pub seen: Seen,
 }
 
@@ -192,11 +206,19 @@ impl Shard {
             return;
         };
         let seen = Seen { is_moving: true, ..Seen::default() };
-        let folder = NewFolder { maker, is_sure: false, seen };
+        let folder = NewFolder { maker, seen, ..NewFolder::default() };
         self.add_errand(Errand::new(path, number, Action::NewFolder(folder)), version);
         if is_empty {
             self.owe_folder(id, version);
         }
+    }
+
+    /// Follows new rules that send a directory to another folder. Its number is the least, since what
+    /// was made in it while no rule saved it has none.
+    pub(super) fn owe_resent_dir(&mut self, id: DirId, info: &DirInfo, version: u64) {
+        let folder = NewFolder { maker: info.maker, is_resent: true, ..NewFolder::default() };
+        self.add_errand(Errand::new(info.path.clone(), 0, Action::NewFolder(folder)), version);
+        self.owe_folder(id, version);
     }
 
     /// Sends each errand to the folder that these rules give its path, or drops it.

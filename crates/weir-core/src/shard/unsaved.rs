@@ -7,7 +7,7 @@
 use weir_rules::Pipeline;
 
 use super::Shard;
-use super::errands::{Action, Errand};
+use super::errands::{Action, Departure, Errand};
 use super::index::{Debt, Judged};
 use crate::output::Output;
 use crate::{
@@ -84,9 +84,13 @@ impl Shard {
         let is_saved_here = self.save_to(&path).is_some();
         let left = current.owed_at.take_if(|_| is_saved_here).filter(|left| left.path != path);
         if let (Some(left), State::Freed(sum)) = (left, &current.state)
-            && let Some(from_save_to) = self.save_to(&left.path).map(str::to_owned)
+            && let Some(save_to) = self.save_to(&left.path).map(str::to_owned)
         {
-            let carry = Action::Carry { from: left.path, from_save_to, bytes: sum.bytes };
+            // Versions start again in the next cluster that saves there.
+            let at_ns = self.following.at_ns.wrapping_add_unsigned(left.left_at);
+            let (path_left, rank) = (left.path, (left.number, left.left_at));
+            let from = Departure { path: path_left, save_to, rank, at_ns };
+            let carry = Action::Carry { from, bytes: sum.bytes, arrived_at: at };
             self.add_errand(Errand::new(path, number, carry), at);
         }
         if is_saved_here || current.owed_at.is_some() {
@@ -174,15 +178,20 @@ impl Shard {
         self.reindex();
         self.drop_all_settled(output);
         self.redirect_errands(&new);
-        let is_sent_anew =
-            |path: &[u8]| new.save_to(path).is_some_and(|it| old.save_to(path) != Some(it));
+        // All that a folder has there is owed with it, since an earlier version may be set aside.
+        let is_sent_anew = |path: &Name| {
+            new.save_to(path).is_some_and(|now| {
+                let mut folders = path.ancestors();
+                folders.any(|it| new.save_to(it) == Some(now) && old.save_to(it) != Some(now))
+            })
+        };
         for id in Vec::from_iter(self.dirs.keys().copied()) {
             let (info, entries) = (self.dirs[&id].info.clone(), self.dirs[&id].entries.clone());
             if !info.exists || !new.saves_within(&info.path) {
                 continue;
             }
             if is_sent_anew(&info.path) {
-                self.owe_folder(id, output.version);
+                self.owe_resent_dir(id, &info, output.version);
             }
             let first_change = output.changes.len();
             let mut has_changed = false;

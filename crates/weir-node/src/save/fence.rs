@@ -57,7 +57,7 @@ impl Fence {
         let was_up = self.remove_work(self.names[1].as_bytes())?;
         // Another saver's folder may be in it.
         let _ = fs::unlinkat(&self.top, &self.names[0], AtFlags::REMOVEDIR);
-        if was_up { Ok(()) } else { Err(io::Error::other("another node has taken over")) }
+        if was_up { Ok(()) } else { Err(taken_over()) }
     }
 
     /// A name that is new in the work folder.
@@ -84,8 +84,9 @@ impl Fence {
 
     /// Moves `name` to `place` below [`ASIDE`]. If that is cut short, the next saver finishes it.
     pub fn set_aside(&self, dir: impl AsFd, name: &[u8], place: &[u8]) -> io::Result<()> {
-        let (item, (aside, last)) = (self.new_name(), self.way_aside(place)?);
+        let item = self.new_name();
         self.create(&format!("{item}{BOUND_FOR}"))?.write_all(place)?;
+        let (aside, last) = self.way_aside(place)?;
         let kept = format!("{item}{KEPT}");
         fs::renameat(dir, name, &self.work, &kept)?;
         deliver(&self.work, kept.as_bytes(), &aside, last)
@@ -133,6 +134,10 @@ impl Fence {
         }
         Ok(())
     }
+}
+
+pub(super) fn taken_over() -> io::Error {
+    io::Error::other("another node has taken over")
 }
 
 /// Renames `name` into a folder of things set aside, over nothing.

@@ -4,7 +4,9 @@
 //! asks the shards what they owe, `order` and `versions` decide what may be done now, and `target`
 //! does it behind the `fence`.
 
+mod carry;
 mod fence;
+mod inherited;
 mod order;
 mod round;
 mod site;

@@ -61,19 +61,20 @@ pub(super) fn merge(answers: Vec<(ShardId, Debts)>, before: &HashSet<Key>) -> Ve
 
 pub(super) fn order(debts: &[Debt]) -> Order {
     let (at, mut order) = (by_path(debts), Order::default());
-    let above = |path| ancestors(path).filter_map(|path| at.get(path)).flatten().copied();
+    let above = |path| Name::ancestors(path).filter_map(|path| at.get(path)).flatten().copied();
     for (index, debt) in debts.iter().enumerate().filter(|(_, debt)| !debt.is_overtaken()) {
         for other in above(debt.path()).filter(|&other| other != index) {
             order.consider(debts, index, other);
             order.consider(debts, other, index);
         }
         if let Some(Action::Carry { from, .. }) = debt.action() {
-            for other in above(from) {
-                // The copy must have come to `from`, and nothing may have taken its place.
-                if debt.turn() < debts[other].turn() {
+            for other in above(&from.path).filter(|&other| other != index) {
+                if debts[other].rank() < from.rank {
+                    // That may bring the copy.
+                    order.waiting.extend(debts[other].is_carry().then_some(index));
+                } else if debt.turn() < debts[other].turn() {
+                    // One of a lower rank may hide this from the saver, so it moves the copy aside.
                     order.waiting.insert(other);
-                } else if matches!(debts[other].action(), Some(Action::Carry { .. })) {
-                    order.waiting.insert(index);
                 }
             }
         }
@@ -81,15 +82,23 @@ pub(super) fn order(debts: &[Debt]) -> Order {
     order
 }
 
-/// The links for which it matters whether the mount still has them.
-pub(super) fn contested_links(debts: &[Debt]) -> BTreeSet<usize> {
+/// The links and freed files for which it matters whether the mount still has them. Of the freed files
+/// that came to one path, it can have only the last.
+pub(super) fn contested_names(debts: &[Debt]) -> BTreeSet<usize> {
     let at = by_path(debts);
     let above = |(index, debt): (usize, &Debt)| {
-        let above = ancestors(debt.path()).filter_map(|path| at.get(path)).flatten().copied();
+        let above = debt.path().ancestors().filter_map(|path| at.get(path)).flatten().copied();
         Vec::from_iter(above.filter(|&other| other != index))
     };
-    let is_link = |&index: &usize| matches!(debts[index].action(), Some(Action::MakeLink { .. }));
-    debts.iter().enumerate().flat_map(above).filter(is_link).collect()
+    let may_be_present = |&index: &usize| match debts[index].action() {
+        Some(Action::MakeLink { .. }) => true,
+        Some(Action::Carry { .. }) => {
+            let mut here = at[&debts[index].path()[..]].iter();
+            here.rfind(|&&it| debts[it].is_carry()) == Some(&index)
+        }
+        _ => false,
+    };
+    debts.iter().enumerate().flat_map(above).filter(may_be_present).collect()
 }
 
 fn by_path(debts: &[Debt]) -> BTreeMap<&[u8], Vec<usize>> {
@@ -100,17 +109,13 @@ fn by_path(debts: &[Debt]) -> BTreeMap<&[u8], Vec<usize>> {
     at
 }
 
-/// From the top down to the path itself.
-pub(super) fn ancestors(path: &Name) -> impl Iterator<Item = &[u8]> {
-    let ends = (0..path.len()).filter(|&end| path[end] == b'/');
-    ends.chain([path.len()]).map(|end| &path[..end])
-}
-
 impl Order {
     /// For two debts of which one is at or below the other's path.
     fn consider(&mut self, debts: &[Debt], index: usize, other_index: usize) {
         let (debt, other) = (&debts[index], &debts[other_index]);
-        if let (Some(&Action::Withdraw { generation, .. }), Some(file)) =
+        if let Some(waits) = replacement_order(debts, debt, other) {
+            self.waiting.extend(waits.then_some(index));
+        } else if let (Some(&Action::Withdraw { generation, .. }), Some(file)) =
             (other.action(), debt.file())
             && debt.path() == other.path()
             && (!debt.is_lost() || file.generation.id == generation)
@@ -127,6 +132,30 @@ impl Order {
                 self.to_overtake.insert(other_index);
             }
         }
+    }
+}
+
+/// Whether `debt` waits for `other`, if either is an [`Action::ReplaceFolder`] from a log of edition 1.
+/// That follows the errands before it, and the files that it or one of those names as earlier.
+fn replacement_order(debts: &[Debt], debt: &Debt, other: &Debt) -> Option<bool> {
+    let replacement = |debt: &Debt| match debt.errand()? {
+        (id, Errand { action: Action::ReplaceFolder { .. }, .. }) => Some(id),
+        _ => None,
+    };
+    let precedes = |debt: &Debt, id: ErrandId| match &debt.what {
+        What::Errand(own, _) => debt.shard == ERRANDS_SHARD && *own < id && !debt.is_withdrawal(),
+        What::File(file) => debts.iter().filter_map(Debt::errand).any(|(own, errand)| {
+            matches!(&errand.action, Action::ReplaceFolder { earlier, .. }
+                if own <= id && earlier.binary_search(&file.generation.id).is_ok())
+        }),
+    };
+    match (replacement(debt), replacement(other)) {
+        // One that is not ripe may stay so until the files that wait for this are saved.
+        (Some(id), _) => {
+            Some(precedes(other, id) && !other.is_lost() && (other.is_ripe || !other.is_known))
+        }
+        (_, Some(id)) => Some(!precedes(debt, id)),
+        _ => None,
     }
 }
 
@@ -176,7 +205,7 @@ impl Debt {
     /// Within a rank, the errands that a rename brought come before those of tasks.
     fn turn(&self) -> (Rank, bool, ErrandId) {
         match &self.what {
-            What::File(file) => (file.rank(), false, (file.left_at.unwrap_or(u64::MAX), 0)),
+            What::File(file) => (file.rank(), false, (0, 0)),
             What::Errand(id, errand) => (errand.rank(), self.shard == ERRANDS_SHARD, *id),
         }
     }
@@ -217,6 +246,10 @@ impl Debt {
     /// Whether it puts a file or a link at its path.
     pub fn is_leaf(&self) -> bool {
         matches!(self.action(), None | Some(Action::MakeLink { .. } | Action::Carry { .. }))
+    }
+
+    pub fn is_carry(&self) -> bool {
+        matches!(self.action(), Some(Action::Carry { .. }))
     }
 
     fn is_withdrawal(&self) -> bool {

@@ -16,9 +16,8 @@ use weir_core::{Meta, Name, Sum, digest};
 use weir_rules::Pipeline;
 
 use super::fence::{
-    ASIDE, Fence, WORK, deliver, enter, kind_of, list, open_dir, open_file, unless,
+    ASIDE, Fence, WORK, deliver, enter, kind_of, list, open_dir, open_file, taken_over, unless,
 };
-use super::order::ancestors;
 use crate::wall_ns;
 
 /// Ends the name of the note beside a copy of what `weir accept` has committed. Not every storage
@@ -45,6 +44,16 @@ pub(super) fn name_key(below: &[u8]) -> u64 {
     digest(0, [below])
 }
 
+/// The same for a file of this size and time.
+pub(super) fn file_key(below: &[u8], bytes: u64, mtime_ns: i64) -> u64 {
+    digest(1, [below, &bytes.to_le_bytes(), &mtime_ns.to_le_bytes()])
+}
+
+/// The same for a link to `target`.
+pub(super) fn link_key(below: &[u8], target: &[u8]) -> u64 {
+    digest(2, [below, target])
+}
+
 /// Where it is said that the copy at `path` is cut short.
 pub(super) fn note_of(path: &Name) -> Name {
     let (dir, name) = path.split();
@@ -63,6 +72,7 @@ pub(super) fn finish_draft(draft: &File, meta: Meta) -> io::Result<()> {
 impl Target {
     /// Puts a file or link of the work folder in place.
     pub fn install(&self, draft: &str, path: &Name, is_aside: bool) -> io::Result<()> {
+        let kind = kind_of(&self.fence.work, draft.as_bytes())?.ok_or_else(taken_over)?;
         if is_aside || is_reserved(path) {
             let place = place_aside(path, wall_ns());
             let (aside, name) = self.fence.way_aside(&place)?;
@@ -71,8 +81,7 @@ impl Target {
         }
         let (above, name) = path.split();
         let dir = self.make_way(above)?;
-        let kind = kind_of(&self.fence.work, draft.as_bytes())?;
-        if kind_of(&dir, name)?.is_some_and(|found| Some(found) != kind) {
+        if kind_of(&dir, name)?.is_some_and(|found| found != kind) {
             self.set_aside(path, &place_aside(path, wall_ns()))?;
         }
         self.changed.lock().insert(above.into());
@@ -105,30 +114,6 @@ impl Target {
 
     pub fn make_folder(&self, path: &Name) -> io::Result<()> {
         if is_reserved(path) { Ok(()) } else { self.make_way(path).map(drop) }
-    }
-
-    /// Saves under `path` what is saved under `from`, if that has these many bytes.
-    pub fn carry(&self, path: &Name, (save_to, from): (&str, &Name), bytes: u64) -> io::Result<()> {
-        let (above, name) = from.split();
-        let source = match descend(File::open(save_to)?.into(), above)? {
-            Some(dir) if kind_of(&dir, name)? == Some(FileType::RegularFile) => Some(dir),
-            _ => None,
-        };
-        let size =
-            |dir| fs::statat(dir, name, AtFlags::SYMLINK_NOFOLLOW).map(|it| it.st_size as u64);
-        let Some(dir) = source.as_ref().filter(|&dir| size(dir) == Ok(bytes)) else {
-            tracing::warn!("{path} has been freed, and {save_to:?} has no copy of it at {from}");
-            return Ok(());
-        };
-        let draft = self.fence.new_name();
-        if fs::linkat(dir, name, &self.fence.work, &draft, AtFlags::empty()).is_err() {
-            let (mut source, mut copy) = (open_file(dir, name)?, self.fence.create(&draft)?);
-            io::copy(&mut source, &mut copy)?;
-            copy.set_modified(source.metadata()?.modified()?)?;
-            copy.set_permissions(source.metadata()?.permissions())?;
-            copy.sync_all()?;
-        }
-        self.install(&draft, path, false)
     }
 
     /// Removes the file at `path` if it has this sum. Any other is set aside.
@@ -186,6 +171,25 @@ impl Target {
         Ok(names)
     }
 
+    /// The [`file_key`] or [`link_key`] of what is `below` a folder.
+    pub fn copy_key(&self, folder: &Name, below: &Name) -> io::Result<Option<u64>> {
+        let path = folder.join(below);
+        Ok(match self.find(&path)? {
+            Some((dir, FileType::Symlink)) => {
+                Some(link_key(below, fs::readlinkat(dir, path.split().1, [])?.as_bytes()))
+            }
+            Some((dir, FileType::RegularFile)) => {
+                let found = fs::statat(dir, path.split().1, AtFlags::SYMLINK_NOFOLLOW)?;
+                let mtime_ns = found
+                    .st_mtime
+                    .wrapping_mul(1_000_000_000)
+                    .wrapping_add(found.st_mtime_nsec as i64);
+                Some(file_key(below, found.st_size as u64, mtime_ns))
+            }
+            _ => None,
+        })
+    }
+
     /// Sets aside the `earlier` names of a folder, or with `None` all of it.
     pub fn replace_folder(
         &self,
@@ -197,7 +201,18 @@ impl Target {
         tracing::info!(
             "a new version takes the place of {folder}, which is kept as {ASIDE}/{place}"
         );
-        let Some(earlier) = earlier else { return self.set_aside(folder, &place) };
+        match earlier {
+            Some(earlier) => self.set_aside_from(folder, earlier, &place),
+            None => self.set_aside(folder, &place),
+        }
+    }
+
+    pub fn set_aside_from(
+        &self,
+        folder: &Name,
+        earlier: &HashSet<u64>,
+        place: &Name,
+    ) -> io::Result<()> {
         for (below, kind) in self.names_below(folder)? {
             match kind {
                 _ if !earlier.contains(&name_key(&below)) => {}
@@ -229,7 +244,7 @@ impl Target {
         Ok(())
     }
 
-    fn set_aside(&self, path: &Name, place: &[u8]) -> io::Result<()> {
+    pub fn set_aside(&self, path: &Name, place: &[u8]) -> io::Result<()> {
         let Some((dir, _)) = self.find(path)? else { return Ok(()) };
         self.changed.lock().insert(path.split().0.into());
         self.note_aside(place);
@@ -239,7 +254,7 @@ impl Target {
     /// Any folder on the way to `place` may be new.
     fn note_aside(&self, place: &[u8]) {
         let path = Name::from(ASIDE).join(place);
-        let above = ancestors(&path).map(|path| Name::from(Name::from(path).split().0));
+        let above = path.ancestors().map(|path| Name::from(Name::from(path).split().0));
         self.changed.lock().extend(above);
     }
 
@@ -262,11 +277,19 @@ impl Target {
     }
 
     /// The folder that has `path`, and what that is.
-    fn find(&self, path: &Name) -> io::Result<Option<(OwnedFd, FileType)>> {
+    pub fn find(&self, path: &Name) -> io::Result<Option<(OwnedFd, FileType)>> {
         let (above, name) = path.split();
         let dir = descend(self.fence.top.try_clone()?, above)?;
         let Some(dir) = dir.filter(|_| !is_reserved(path)) else { return Ok(None) };
         Ok(kind_of(&dir, name)?.map(|kind| (dir, kind)))
+    }
+
+    /// The folder that has `place`, among what has been set aside.
+    pub fn find_aside(&self, place: &Name) -> io::Result<Option<OwnedFd>> {
+        let (above, name) = place.split();
+        let dir = descend(self.fence.top.try_clone()?, &Name::from(ASIDE).join(above))?;
+        let Some(dir) = dir else { return Ok(None) };
+        Ok(kind_of(&dir, name)?.map(|_| dir))
     }
 
     /// Makes a folder. A link or file on the way is set aside if weir may have saved it.
@@ -296,7 +319,7 @@ impl Target {
 }
 
 /// `None` unless only folders are on the way.
-fn descend(mut dir: OwnedFd, path: &[u8]) -> io::Result<Option<OwnedFd>> {
+pub(super) fn descend(mut dir: OwnedFd, path: &[u8]) -> io::Result<Option<OwnedFd>> {
     for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
         if kind_of(&dir, name)? != Some(FileType::Directory) {
             return Ok(None);
@@ -306,6 +329,26 @@ fn descend(mut dir: OwnedFd, path: &[u8]) -> io::Result<Option<OwnedFd>> {
     Ok(Some(dir))
 }
 
-fn place_aside(path: &Name, at_ns: i64) -> Name {
+pub(super) fn place_aside(path: &Name, at_ns: i64) -> Name {
     path.join(at_ns.to_string().as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_saver_whose_drafts_are_being_cleared_leaves_the_copies_in_place() {
+        let top = tempfile::tempdir().unwrap();
+        std::fs::write(top.path().join("a"), "saved").unwrap();
+        let fence = Fence::raise(File::open(top.path()).unwrap().into(), 7).unwrap();
+        let (save_to, rules, changed) = Default::default();
+        let target = Target { fence, save_to, rules, changed };
+        target.fence.create("draft").unwrap();
+        fs::unlinkat(&target.fence.work, "draft", AtFlags::empty()).unwrap();
+
+        assert!(target.install("draft", &"a".into(), false).is_err());
+        assert_eq!(std::fs::read_to_string(top.path().join("a")).unwrap(), "saved");
+        assert!(!top.path().join(ASIDE).exists());
+    }
 }

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, HashSet};
 
 use weir_core::{Action, Name, NewFolder, Seen};
 
-use super::order::{Debt, Order, ancestors};
-use super::target::name_key;
+use super::order::{Debt, Order};
+use super::target::{file_key, link_key, name_key};
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Verdict {
@@ -38,7 +38,7 @@ pub(super) fn members(debts: &[Debt], order: &Order) -> BTreeMap<usize, Vec<usiz
         let brings_name = debt.is_leaf() || debt.action() == Some(&Action::MakeFolder);
         let is_due = debt.is_ripe && !debt.is_lost() && !debt.is_overtaken();
         if brings_name && is_due && !order.unlisted.contains(&index) {
-            for &folder in ancestors(debt.path()).filter_map(|path| at.get(path)).flatten() {
+            for &folder in debt.path().ancestors().filter_map(|path| at.get(path)).flatten() {
                 if debts[folder].rank().0 <= debt.rank().0 {
                     members.entry(folder).or_default().push(index);
                 }
@@ -46,6 +46,21 @@ pub(super) fn members(debts: &[Debt], order: &Order) -> BTreeMap<usize, Vec<usiz
         }
     }
     members
+}
+
+/// How a copy of this very file or link would be listed, by storage with a clock of any usual grain.
+fn copy_keys(debt: &Debt, below: &Name) -> Vec<u64> {
+    match (debt.file(), debt.action()) {
+        (Some(file), _) => {
+            let (bytes, at_ns) =
+                (file.generation.state.sum().map_or(0, |sum| sum.bytes), file.meta.mtime_ns);
+            let key =
+                |grain: i64| file_key(below, bytes, at_ns.wrapping_sub(at_ns.rem_euclid(grain)));
+            [1, 100, 1_000, 1_000_000_000].map(key).into()
+        }
+        (_, Some(Action::MakeLink { target })) => vec![link_key(below, target)],
+        _ => Vec::new(),
+    }
 }
 
 /// `earlier` are the listed names that no new one has taken yet.
@@ -60,16 +75,17 @@ pub(super) fn review<'a>(
     for debt in members {
         (seen.has_joined, is_idle) = (true, false);
         let below = Name::from(debt.path().get(top.len() + 1..).unwrap_or_default());
-        joined.extend(ancestors(&below).map(name_key).filter(|name| earlier.contains(name)));
+        joined.extend(below.ancestors().map(name_key).filter(|name| earlier.contains(name)));
         if !seen.is_moving && debt.file().is_some_and(|it| !it.generation.is_by(folder.maker)) {
             is_shared = true;
         } else if debt.is_leaf() {
-            if earlier.contains(&name_key(&below)) {
+            let same = copy_keys(debt, &below).into_iter().find(|key| earlier.contains(key));
+            joined.extend(same);
+            if same.is_none() && earlier.contains(&name_key(&below)) {
                 seen.has_taken_name = true;
                 namesakes.push(below.clone());
             }
-            let carried =
-                matches!(debt.action(), Some(Action::Carry { .. })).then(|| name_key(&below));
+            let carried = debt.is_carry().then(|| name_key(&below));
             if let Some(inode) = debt.file().map(|file| file.inode).or(carried) {
                 seen.has_two_files |= *seen.first.get_or_insert(inode) != inode;
             }

@@ -6,6 +6,7 @@ mod folders;
 mod model;
 mod names;
 mod targets;
+mod upgrade;
 mod waits;
 
 use std::fs;

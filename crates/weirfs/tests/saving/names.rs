@@ -25,6 +25,74 @@ fn a_freed_files_copy_follows_its_folders_rename() {
     assert_eq!(saved(&cluster, "part"), ["freed.vis: sky"]);
 }
 
+/// Each file in `raw/in` has its name for its text, and is saved and freed. `results` is then out of reach.
+fn with_freed_files(names: &str) -> Cluster {
+    let rule = |top, save_to| {
+        format!(
+            "[[files]]\npath = '{top}/**'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
+             commit = 'close'\nkeep = 'until-read'\nsave_to = '{save_to}'\n"
+        )
+    };
+    let cluster = start(Cluster::builder(WEIR, &(rule("raw", "results") + &rule("other", "bad"))));
+    fs::write(cluster.root().join("bad"), "in the way").unwrap();
+    let line = format!("mkdir -p raw/{{first,in}}; for n in {names}; do echo $n > raw/in/$n; done");
+    cluster.task(0, "ingest", &line).succeeds();
+    cluster.task(1, "calibrate", &format!("cd raw/in; cat {names}")).succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    let count = names.split(' ').count();
+    cluster.wait_status("freed files", |status| status.files.more["freed"] == count);
+    begin_outage(&cluster);
+    cluster
+}
+
+#[test]
+fn a_freed_files_copy_outlasts_a_new_file_under_its_old_name() {
+    let cluster = with_freed_files("a b");
+    cluster.task(1, "tidy", "cd raw; mkdir done; mv in/a done; mv in/b in/b.1").succeeds();
+    cluster.task(0, "ingest", "echo 2 | tee raw/in/{a,b}").succeeds();
+    cluster.weir(&["rm", "raw/in/b"]).succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "raw"), ["done/a: a", "first/", "in/a: 2", "in/b.1: b", "in/b: 2"]);
+}
+
+#[test]
+fn a_freed_files_copy_is_kept_for_another_folder_that_is_out_of_reach() {
+    let cluster = with_freed_files("a");
+    cluster.task(1, "tidy", "mv raw/in/a other").succeeds();
+    cluster.task(0, "ingest", "echo 2 > raw/in/a").succeeds();
+    end_outage(&cluster);
+    cluster.weir(&["wait", "--saved", "raw"]).succeeds();
+    fs::remove_file(cluster.root().join("bad")).unwrap();
+    assert_eq!(saved(&cluster, "raw/in"), ["a: 2"]);
+    assert_eq!(contents(&cluster.root().join("bad")), ["other/a: a"]);
+}
+
+#[test]
+fn a_freed_file_takes_a_folders_place_and_leaves_one_that_a_file_replaces() {
+    let cluster = with_freed_files("a b");
+    cluster.task(0, "ingest", "mkdir raw/z; echo 2 | tee raw/z/{1,2}").succeeds();
+    let line = "cd raw; rm -r z; mv in/a z; mkdir last; mv in/b last; rmdir in";
+    cluster.task(1, "tidy", line).succeeds();
+    cluster.task(0, "ingest", "echo 3 > raw/in").succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "raw"), ["first/", "in: 3", "last/b: b", "z: a"]);
+}
+
+#[test]
+fn freed_files_are_saved_through_any_chain_of_renames() {
+    let cluster = with_freed_files("a b c d");
+    let line = "cd raw; mkdir last; mv in/a last; mv last/a first
+        cd in; mv b t; mv c b; mv t c; mv d e; mv e f";
+    cluster.task(1, "tidy", line).succeeds();
+    cluster.task(0, "ingest", "echo 2 > raw/in/e").succeeds();
+    cluster.weir(&["rm", "raw/in/e"]).succeeds();
+    end_outage(&cluster);
+    let saved = saved(&cluster, "raw");
+    for file in ["first/a: a", "in/b: c", "in/c: b", "in/e: 2", "in/f: d"] {
+        assert!(saved.iter().any(|it| it == file), "{file:?} is not in {saved:?}");
+    }
+}
+
 #[test]
 fn a_renamed_files_copy_stays_until_the_new_name_has_one() {
     let rules = format!("{PIPELINE}[[files]]\npath = 'other/*'\ncommit = 'close'\nsave_to = 'bad'");

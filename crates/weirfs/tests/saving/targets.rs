@@ -72,6 +72,28 @@ fn rules_with_another_folder_send_everything_there() {
     }
 }
 
+#[test]
+fn rules_that_go_back_to_a_folder_mix_no_versions_there() {
+    let cluster = cluster();
+    let apply = |rules: &str| {
+        fs::write(cluster.root().join("next.toml"), rules).unwrap();
+        cluster.weir(&["apply", "next.toml"]).succeeds();
+        cluster.weir(&["wait", "--saved"]).succeeds();
+    };
+    let line = "cd out; mkdir -p {same,z}/c; echo old | tee {same,z}/{1,2,c/3}; ln -s 1 same/link";
+    cluster.task(0, "image", line).succeeds();
+    cluster.weir(&["rm", "out/same/2"]).succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    apply(&PIPELINE.replace("results", "spare"));
+    cluster
+        .task(1, "image", "rm -r out/z; mkdir -p out/z/d; echo new | tee out/z/{1,d/4}")
+        .succeeds();
+    apply(PIPELINE);
+    assert_eq!(saved(&cluster, "out/z"), ["1: new", "d/4: new"]);
+    assert_eq!(saved(&cluster, "out/same"), ["1: old", "2: old", "c/3: old", "link -> 1"]);
+    assert_eq!(set_aside(&cluster, "out/z"), ["1: old", "2: old", "c/3: old"]);
+}
+
 /// Logs go to `folder`, and the rest of `out` to `results`.
 fn with_logs_in(folder: &Path) -> Cluster {
     let rules = format!("[[files]]\npath = 'out/*.log'\nsave_to = {folder:?}\n{PIPELINE}");

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use weir_core::{Action, GenId, Kind, Name, Query, Refusal, Request, SavingOp, State};
 
 use super::{Change, Round};
-use crate::save::order::{Debt, Order, contested_links};
+use crate::save::order::{Debt, Order, contested_names};
 
 const LOOKS_AT_ONCE: usize = 64;
 
@@ -34,15 +34,20 @@ impl Round<'_> {
         }
     }
 
-    pub(super) async fn find_present_links(&self, debts: &mut [Debt]) {
-        for index in contested_links(debts) {
+    pub(super) async fn find_present(&self, debts: &mut [Debt]) {
+        for index in contested_names(debts) {
             let debt = &mut debts[index];
             let found =
                 self.saver.node.resolve(debt.path(), true).await.map(|(_, entry)| entry.kind);
-            debt.is_present = matches!(
-                (found, debt.action()),
-                (Ok(Kind::Symlink(link)), Some(Action::MakeLink { target })) if link.target == *target
-            );
+            debt.is_present = match (found, debt.action()) {
+                (Ok(Kind::Symlink(link)), Some(Action::MakeLink { target })) => {
+                    link.target == *target
+                }
+                (Ok(Kind::File(file)), Some(Action::Carry { .. })) => {
+                    matches!(file.current.state, State::Freed(_))
+                }
+                _ => false,
+            };
         }
     }
 
@@ -83,17 +88,22 @@ impl Round<'_> {
         let path = path.clone();
         Step::Make(match action.clone() {
             Action::NewFolder(_) => return Step::Wait,
-            Action::WithdrawFile { .. } | Action::ReplaceFolder { .. } => return Step::Drop,
+            Action::ReplaceFolder { if_it_has, at_ns, stays, is_alone, .. } => {
+                Box::new(move |it| {
+                    it.replace_if_taken(&path, [&if_it_has, &stays], is_alone, at_ns)
+                })
+            }
             Action::MakeFolder => Box::new(move |it| it.make_folder(&path)),
             Action::MakeLink { target } => Box::new(move |it| it.make_link(&path, &target)),
-            Action::Carry { from, from_save_to, bytes } => {
-                Box::new(move |it| it.carry(&path, (&from_save_to, &from), bytes))
-            }
+            Action::Carry { from, bytes, .. } => Box::new(move |it| it.carry(&path, &from, bytes)),
             _ if self.has_name(&path).await => return Step::Drop,
             Action::Withdraw { generation, sum } => match self.why_keep(generation).await {
                 Some(step) => return step,
                 None => Box::new(move |it| it.withdraw(&path, sum)),
             },
+            Action::WithdrawFile { bytes, mtime_ns } => {
+                Box::new(move |it| it.withdraw_dated(&path, bytes, mtime_ns))
+            }
             Action::WithdrawLink { target } => Box::new(move |it| it.withdraw_link(&path, &target)),
             Action::WithdrawFolder => Box::new(move |it| it.withdraw_folder(&path)),
             Action::SetAside => Box::new(move |it| it.retire(&path)),

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use weir_core::{Kind, Name, Outcome, SavingOp, SavingQuery, Seen, Topic};
 
 use super::{Change, Round};
-use crate::save::order::{Debt, Key, Order, ancestors};
+use crate::save::order::{Debt, Key, Order};
 use crate::save::target::name_key;
 use crate::save::versions::{Verdict, members, review};
 use crate::wall_ns;
@@ -78,7 +78,7 @@ impl Round<'_> {
                 continue;
             }
             order.waiting.extend(&members[&index]);
-            if order.waiting.contains(&index) || ancestors(&top).any(|path| busy.contains(path)) {
+            if order.waiting.contains(&index) || top.ancestors().any(|path| busy.contains(path)) {
                 continue;
             }
             busy.insert(debt.path());
@@ -108,7 +108,7 @@ impl Round<'_> {
         let mut unlisted = BTreeMap::from_iter(unlisted.map(|&it| (&it.path()[..], Some(it))));
         let numbers = BTreeMap::from_iter(unlisted.iter().map(|(&path, &debt)| (path, debt)));
         for old in debts.iter().filter(|debt| is_listed(debt) == Some(true)) {
-            let above = ancestors(old.path()).filter_map(|path| *numbers.get(path)?);
+            let above = old.path().ancestors().filter_map(|path| *numbers.get(path)?);
             for new in above.filter(|new| old.rank() < new.rank()) {
                 unlisted.insert(new.path(), None);
                 let is_sure = |debt: &Debt| debt.folder().is_some_and(|folder| folder.is_sure);
@@ -123,8 +123,11 @@ impl Round<'_> {
         let list = |debt: &Debt| -> Option<Change<_>> {
             let (id, folder, top) = (debt.errand()?.0, debt.folder()?, Name::clone(debt.path()));
             Some(Box::new(move |target| {
-                let listed = target.names_below(&top)?;
-                let listed = Vec::from_iter(listed.iter().map(|(below, _)| name_key(below)));
+                let names = target.names_below(&top)?;
+                let mut listed = Vec::from_iter(names.iter().map(|(below, _)| name_key(below)));
+                for (below, _) in names.iter().filter(|_| folder.is_resent) {
+                    listed.extend(target.copy_key(&top, below)?);
+                }
                 let seen = Seen { reviews: 1, at_ns: wall_ns(), ..folder.seen };
                 let joined = Vec::new();
                 Ok((!listed.is_empty()).then_some(SavingOp::Review { id, seen, listed, joined }))

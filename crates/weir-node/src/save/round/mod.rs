@@ -17,6 +17,7 @@ use weir_core::{
     ShardId, ShardOp, Site, digest,
 };
 
+use super::carry::Departures;
 use super::fence::Fence;
 use super::order::{Debt, Key, merge, order};
 use super::site::{reach, site_of};
@@ -45,6 +46,7 @@ pub(super) struct Report {
 struct Round<'a> {
     saver: &'a mut Saver,
     target: Arc<Target>,
+    departures: Departures,
     /// What the shards are to be told once it is safe on the disk.
     ops: Vec<(ShardId, SavingOp)>,
     settled: BTreeMap<ShardId, Settled>,
@@ -67,6 +69,10 @@ impl Saver {
 
     pub async fn round(&mut self) -> Report {
         let Ok(answers) = self.ask().await else { return Report::default() };
+        // New rules may bring a folder's debts in several shards, and none is to be saved before all are known.
+        if answers.iter().any(|(_, debts)| debts.rules_version != answers[0].1.rules_version) {
+            return Report::default();
+        }
         let savers = answers.iter().find(|(shard, _)| *shard == ERRANDS_SHARD);
         let known = savers.and_then(|(_, debts)| debts.site.clone());
         let debts = merge(answers, &HashSet::new());
@@ -98,8 +104,9 @@ impl Saver {
             Ok(Arc::new(Target { fence, save_to, rules, changed: Default::default() }))
         };
         let target = self.node.on_target(&self.save_to, raise).await?;
-        let (ops, settled) = Default::default();
-        let mut round = Round { saver: self, target: target.clone(), ops, settled, problem: None };
+        let (departures, ops, settled) = Default::default();
+        let mut round =
+            Round { saver: self, target: target.clone(), departures, ops, settled, problem: None };
         let ran = round.run(before).await;
         let Round { mut ops, settled, problem, .. } = round;
         let lower = move || target.sync().and(target.fence.lower());
@@ -160,10 +167,11 @@ impl Round<'_> {
     async fn run(&mut self, before: &[Debt]) -> io::Result<()> {
         let gone = self.folders_gone(before).await;
         let answers = self.saver.ask().await?;
+        self.departures = Departures::of(&answers);
         let has_moves = answers.iter().any(|(_, debts)| debts.has_moves);
         let mut debts = merge(answers, &before.iter().map(Debt::key).collect());
         self.drop_void(&mut debts).await;
-        self.find_present_links(&mut debts).await;
+        self.find_present(&mut debts).await;
         let mut order = order(&debts);
         for debt in order.to_overtake.iter().map(|&index| &debts[index]) {
             let deleted = debt.file().filter(|file| file.left_at.is_some());
@@ -189,7 +197,15 @@ impl Round<'_> {
         while changes.peek().is_some() {
             let (debts, some): (Vec<_>, Vec<_>) = changes.by_ref().take(CHANGES_AT_ONCE).unzip();
             let target = self.target.clone();
-            let make = move || Ok(Vec::from_iter(some.into_iter().map(|change| change(&target))));
+            let in_the_way =
+                Vec::from_iter(debts.iter().map(|it| self.departures.in_the_way_of(it)));
+            let make = move || {
+                let each = some.into_iter().zip(in_the_way).map(|(change, copies)| {
+                    copies.iter().try_for_each(|copy| target.shelter(copy))?;
+                    change(&target)
+                });
+                Ok(Vec::from_iter(each))
+            };
             let outcomes = self.saver.node.on_target(&self.saver.save_to, make).await;
             for (debt, outcome) in debts.into_iter().zip(outcomes.unwrap_or_default()) {
                 match outcome {

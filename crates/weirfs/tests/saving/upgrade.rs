@@ -1,0 +1,24 @@
+//! What 0.4.0 had yet to save. `stored/make` writes the archive, and says what is in it.
+
+use super::*;
+
+#[test]
+fn what_the_last_release_had_yet_to_save_is_saved_as_it_would_have_been() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.weir(&["down"]).succeeds();
+    fs::remove_dir_all(cluster.folder().join("data")).unwrap();
+    let stored = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saving/stored/unsaved.tar.gz");
+    let mut tar = cluster.command("tar");
+    tar.args(["--no-same-owner", "-xzf", stored, "-C"]).arg(cluster.folder());
+    cluster.spawn(tar).succeeds();
+    fs::rename(cluster.folder().join("archive"), archive(&cluster)).unwrap();
+    // The stored rules name it through the folder that each server runs in.
+    (0..3).for_each(|node| cluster.spawn_node(node, &[]));
+    cluster.wait_healthy();
+
+    assert_eq!(saved(&cluster, "out/z"), ["1: 3", "2: 3", "E/", "link -> 1"]);
+    assert_eq!(set_aside(&cluster, "out/z"), ["1: 1", "2: 1", "3: 1", "4: 2"]);
+    assert_eq!(saved(&cluster, "closed"), ["final: draft", "z/1: 2", "z/2: 2"]);
+    assert_eq!(set_aside(&cluster, "closed/z"), ["1: 1", "2: 1", "3: 1"]);
+    assert_eq!(saved(&cluster, "out/all"), ["1: 1", "2: 1", "3: 2", "4: 2", "deleted: 2"]);
+}
