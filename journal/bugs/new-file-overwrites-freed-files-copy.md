@@ -9,5 +9,6 @@
 
 **Turned down.** Making the new files wait. A shard lists only its first 2,048, so they could hide what they wait for.
 
-**Tests.** In `saving names`: `a_freed_files_copy_outlasts_a_new_file_under_its_old_name`, `a_freed_files_copy_is_kept_for_another_folder_that_is_out_of_reach`,
+**Tests.** In `saving names`: `a_freed_file_is_saved_when_its_folder_is_renamed_within_a_product`,
+`a_freed_files_copy_outlasts_a_new_file_under_its_old_name`, `a_freed_files_copy_is_kept_for_another_folder_that_is_out_of_reach`,
 `a_freed_file_takes_a_folders_place_and_leaves_one_that_a_file_replaces` and `freed_files_are_saved_through_any_chain_of_renames`.

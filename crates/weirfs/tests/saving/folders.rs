@@ -123,6 +123,25 @@ fn a_file_and_a_folder_take_each_others_place() {
 }
 
 #[test]
+fn a_file_or_link_that_replaces_a_folder_stays_however_much_is_owed() {
+    let cluster = start(Cluster::builder(WEIR, PIPELINE).arg("--shards=1"));
+    begin_outage(&cluster);
+    cluster.task(0, "image", "mkdir out/{y,z}; echo old | tee out/{y,z}/1").succeeds();
+    cluster.task(0, "tidy", "rm -r out/{y,z}; echo new > out/z; ln -s z out/y").succeeds();
+    // More than a shard lists at a time.
+    let fill = |part| format!("for name in out/f{part}{{1..257}}; do : > $name; done");
+    let fillers = Vec::from_iter((1..=8).map(|part| cluster.task(0, "fill", &fill(part))));
+    fillers.into_iter().for_each(|task| drop(task.succeeds()));
+    end_outage(&cluster);
+    let mut saved = saved(&cluster, "out");
+    saved.retain(|it| !it.starts_with('f'));
+    assert_eq!(saved, ["y -> z", "z: new"]);
+    for folder in ["out/y", "out/z"] {
+        assert_says(&set_aside(&cluster, folder).concat(), ": old");
+    }
+}
+
+#[test]
 fn a_folder_that_many_tasks_write_joins_what_is_saved() {
     let cluster = cluster();
     cluster.task(0, "image", "mkdir out/all; echo 1 | tee out/all/{a,b,c}").succeeds();

@@ -79,6 +79,20 @@ fn a_freed_file_takes_a_folders_place_and_leaves_one_that_a_file_replaces() {
 }
 
 #[test]
+fn a_freed_file_is_saved_when_its_folder_is_renamed_within_a_product() {
+    let cluster = with_freed_files("a");
+    cluster.task(1, "ingest", "mkdir -p raw/p/in; echo 1 | tee raw/p/{meta,in/b}").succeeds();
+    end_outage(&cluster);
+    cluster.task(1, "calibrate", "cat raw/p/in/b").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.wait_status("two freed files", |status| status.files.more["freed"] == 2);
+    begin_outage(&cluster);
+    cluster.task(2, "ingest", "cd raw/p; mv in done; echo 2 > meta").succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "raw/p"), ["done/b: 1", "meta: 2"]);
+}
+
+#[test]
 fn freed_files_are_saved_through_any_chain_of_renames() {
     let cluster = with_freed_files("a b c d");
     let line = "cd raw; mkdir last; mv in/a last; mv last/a first

@@ -78,9 +78,9 @@ pub(crate) async fn moved(call: &Call, from: &Place, to: &Place, entry: &Entry) 
     if node.pipeline().saves_within(&from.path) {
         // Only now, since files may have committed under their old paths until the rename was over.
         let tree = tree(node, from.dir, &from.path, entry);
-        for Walked { path, entry, .. } in call.wait(&to.path, Awaited::Cluster, tree).await? {
+        for Walked { dir, path, entry } in call.wait(&to.path, Awaited::Cluster, tree).await? {
             errands.extend(to_withdraw(call, &path, &entry));
-            note_thinned(call, from, &path, &entry).await?;
+            note_thinned_in(call, from, dir, &path, &entry).await?;
         }
     }
     errands.reverse();
@@ -105,6 +105,17 @@ pub(crate) async fn note_thinned(
     path: &Name,
     entry: &Entry,
 ) -> Result<()> {
+    note_thinned_in(call, place, place.dir, path, entry).await
+}
+
+/// The same for a name in `dir`. One that has moved has a number beyond those of its old path's debts.
+async fn note_thinned_in(
+    call: &Call,
+    place: &Place,
+    dir: DirId,
+    path: &Name,
+    entry: &Entry,
+) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
     if task.step.is_none()
         || node.save_to(place.path.split().0).is_none()
@@ -112,8 +123,8 @@ pub(crate) async fn note_thinned(
     {
         return Ok(());
     }
-    let found = call.wait(path, Awaited::Cluster, product_of(node, place)).await?;
-    let (top, maker, number) = found;
+    let (top, maker) = call.wait(path, Awaited::Cluster, product_of(node, place)).await?;
+    let number = call.wait(path, Awaited::Cluster, node.number_of(dir)).await?;
     let action = match entry.kind {
         Kind::Dir(_) => Action::WithdrawFolder,
         _ => Action::SetAside,
@@ -128,11 +139,10 @@ pub(crate) async fn note_thinned(
     Ok(())
 }
 
-/// The topmost saved folder above `place` down from which one task has made all, and that task. The
-/// number is that of `place`'s own directory.
-async fn product_of(node: &Node, place: &Place) -> (DirId, Option<Attempt>, u64) {
-    let info = async |dir| node.look(dir, |view| (view.info().maker, view.info().number)).await;
-    let ((maker, number), mut top) = (info(place.dir).await, place.dir);
+/// The topmost saved folder above `place` down from which one task has made all, and that task.
+async fn product_of(node: &Node, place: &Place) -> (DirId, Option<Attempt>) {
+    let maker_of = async |dir| node.look(dir, |view| view.info().maker).await;
+    let (maker, mut top) = (maker_of(place.dir).await, place.dir);
     let mut path = Name::from(place.path.split().0);
     loop {
         path = path.split().0.into();
@@ -140,11 +150,11 @@ async fn product_of(node: &Node, place: &Place) -> (DirId, Option<Attempt>, u64)
             Ok(Kind::Dir(dir))
                 if !path.is_empty()
                     && node.save_to(&path).is_some()
-                    && info(dir).await.0.map(|it| it.key) == maker.map(|it| it.key) =>
+                    && maker_of(dir).await.map(|it| it.key) == maker.map(|it| it.key) =>
             {
                 top = dir
             }
-            _ => return (top, maker, number),
+            _ => return (top, maker),
         }
     }
 }

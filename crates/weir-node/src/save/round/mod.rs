@@ -3,6 +3,7 @@
 mod copies;
 mod errands;
 mod folders;
+mod outdated;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
@@ -183,6 +184,7 @@ impl Round<'_> {
             debt.is_ripe && !debt.is_lost() && !order.waiting.contains(index)
         };
         let due = Vec::from_iter(debts.iter().enumerate().filter(is_due).map(|(_, debt)| debt));
+        let due = self.divert_outdated(due).await?;
         self.list_folders(&debts, &due).await;
         self.run_errands(&due).await;
         self.copy_files(&due).await
