@@ -9,3 +9,6 @@
 **Test.** `tasks firing::folders_and_hidden_files_that_are_made_ahead_belong_to_no_night`.
 
 **Cost.** Such a directory, if nothing is written in it, needs `weir expect`.
+
+**Open.** A file that counts, such as a `README`, still lets the night in which it was added fire the directory: `a_file_that_is_added_ahead_does_not_fire_a_later_nights_directory`.
+It cannot be told from the output of a program outside `weir run`. Give it a name that starts with a dot.

@@ -139,3 +139,23 @@ fn a_member_that_went_before_the_firing_cannot_come_back() {
     assert_eq!(list(&cluster, "mon").succeeds(), "a\nb\n");
     cluster.task(0, "w", "touch mon/cal/c").fails_with("not permitted");
 }
+
+#[test]
+fn an_unusual_temporary_name_does_not_fire_a_directory() {
+    let cluster = Cluster::start(WEIR, COUNTED);
+    let line = format!("mkdir -p mon/cal; cd mon/cal; echo > a; echo > bXk3f; {PAUSE}; mv bXk3f b");
+    let _writer = paused(cluster.task(0, "w", &line));
+    let waited = cluster.weir(&["wait", "--timeout", "45s", "mon/cal"]);
+    weir_testkit::known_bug("temporary-name-fires-a-directory", || drop(waited.fails()));
+}
+
+#[test]
+fn a_file_that_is_added_ahead_does_not_fire_a_later_nights_directory() {
+    let cluster = Cluster::start(WEIR, NIGHTS);
+    cluster.shell(0, "mkdir -p mon/cal tue/cal; echo > tue/cal/README").succeeds();
+    for scan in ["a", "b"] {
+        named(&cluster, 0, "w", scan, &format!("echo > mon/cal/{scan}")).succeeds();
+    }
+    let listed = list(&cluster, "tue").wait();
+    weir_testkit::known_bug("prepared-directory-fires-a-night-early", || drop(listed.fails()));
+}

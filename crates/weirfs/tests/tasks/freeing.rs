@@ -56,3 +56,26 @@ fn what_is_being_made_from_an_input_does_not_free_its_successor() {
     assert_eq!(cluster.task(2, "r", "tee cal/a < raw/a").succeeds(), "new\n");
     wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
 }
+
+#[test]
+fn what_is_being_made_from_a_removed_input_does_not_free_its_successor() {
+    let cluster =
+        Cluster::start(WEIR, r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }]"#);
+    cluster.task(0, "w", "mkdir raw cal; echo old > raw/a").succeeds();
+    let slow = paused(cluster.task(1, "r", &format!("cp raw/a cal/a; {PAUSE}")));
+    cluster.task(0, "w", "rm raw/a; echo new > raw/a; echo > raw/b").succeeds();
+    resumed(slow).succeeds();
+    cluster.task(1, "r", "cp raw/b cal/b").succeeds();
+    wait_until("a later file to be freed", || is_freed(&cluster, "raw/b"));
+    weir_testkit::racing_bug("until-frees-for-last-nights-output", || {
+        assert_eq!(cluster.task(2, "r", "cat raw/a").succeeds(), "new\n");
+    });
+}
+
+#[test]
+fn a_look_at_a_header_through_a_large_buffer_frees_nothing() {
+    let cluster = Cluster::start(WEIR, UNTIL_READ);
+    let look = "open(f.fileno(), 'rb', 65536, closefd=False).read(80)";
+    let is_freed = frees(&cluster, "header", 43_200, look);
+    weir_testkit::known_bug("header-peek-frees-an-input", || assert!(!is_freed));
+}

@@ -101,3 +101,13 @@ fn a_worker_that_was_not_shown_a_failed_file_fails_even_if_it_writes_nothing() {
     }
     assert_eq!(awaited(&cluster), 1);
 }
+
+#[test]
+fn a_run_that_learns_elsewhere_that_its_work_is_done_is_not_counted() {
+    let cluster = Cluster::start(WEIR, RULES);
+    for _ in 0..2 {
+        cluster.task(0, "w", "test -e $SCRATCH/done || echo | tee a $SCRATCH/done").succeeds();
+    }
+    let (_, counted) = step(&cluster, "w");
+    weir_testkit::known_bug("idle-repeat-counts-twice", || assert_eq!(counted, 1));
+}
