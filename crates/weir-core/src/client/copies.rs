@@ -140,6 +140,10 @@ impl Copies {
         for (id, _) in elsewhere.extract_if(.., |(_, shard)| *shard == ShardId::ANY) {
             self.strays.entry(id).or_default();
         }
+        // A forward is followed even to a shard that was asked, which must not send it back here.
+        for (id, _) in elsewhere.iter().filter(|(_, shard)| *shard != from) {
+            self.strays.entry(*id).and_modify(|asked| _ = asked.insert(from));
+        }
         discard.retain(|&id| {
             let Some(asked) = self.strays.get_mut(&id) else { return true };
             asked.insert(from);
@@ -370,6 +374,26 @@ impl Copies {
 mod tests {
     use super::*;
     use crate::{NodeId, Now};
+
+    #[test]
+    fn the_search_for_a_stray_ends_though_a_forward_leads_back() {
+        let id = GenId { home: Incarnation(1), serial: 1 << 16 };
+        let mut roster = Roster::default();
+        roster.founders = vec![Vec::new(); 3].into();
+        let mut copies = Copies::default();
+        let mut ask = |&shard: &ShardId| {
+            let (mut discard, mut elsewhere) = match shard.0 {
+                0 => (vec![], vec![(id, ShardId(1))]),
+                1 => (vec![id], vec![(id, ShardId::ANY)]),
+                _ => (vec![id], vec![]),
+            };
+            copies.seek_strays(shard, &mut discard, &mut elsewhere, &roster);
+            elsewhere.pop().map(|(_, next)| next)
+        };
+        let asked = Vec::from_iter(std::iter::successors(Some(ShardId(0)), &mut ask).take(9));
+        // It is not yet known for a stray when the first shard is first asked.
+        assert_eq!(asked, [0, 1, 0, 1, 2].map(ShardId));
+    }
 
     #[test]
     fn claiming_is_waited_for_as_long_as_it_gets_further() {
