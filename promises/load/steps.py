@@ -44,7 +44,13 @@ class Scan(Round):
     def done(self) -> None:
         if "after" in self.rules:
             time.sleep(self.rng.uniform(0, 2))
-            self.put("ingest", f"{self.raw}/done", size=64, pause=100, doom=0.05)
+
+            def attempt() -> bool:
+                script = self.writer(f"{self.raw}/done", size=64, pause=100, doom=0.05)
+                return bool(self.run("ingest", *script, lasting=True)["rc"] == 0)
+
+            # Even in a round that is over: the audit reads the file that waits for this one.
+            self.retry(attempt, lasting=True)
 
     def calibrate(self, rule: str) -> None:
         source, target = f"{self.raw}/{rule}.vis", f"{self.cal}/{rule}.vis"
