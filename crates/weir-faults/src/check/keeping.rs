@@ -82,7 +82,14 @@ fn check_not_overdue(
         Rule::Once => attempts.get(id).surely_read_ns,
         Rule::Until => {
             let (kept, awaited) = (attempts.get(id), successor(&handle.path));
-            let is_later = |next: &&Attempt| !next.may_be_committed(history, kept.create.ended_ns);
+            let named_ns = kept.create.ended_ns;
+            let replaces = (attempts.at(&handle.path))
+                .any(|old| old.handle.id != id && old.may_be_committed(history, named_ns));
+            // An output that was already growing may be made from the version that this replaces.
+            let is_later = |next: &&Attempt| match replaces {
+                true => history.surely_precedes(named_ns, next.create.began_ns),
+                false => !next.may_be_committed(history, named_ns),
+            };
             let first = attempts.at(&awaited).filter(is_later).map(|next| next.proved_ns).min();
             first.unwrap_or(NEVER).max(kept.proved_ns)
         }

@@ -539,6 +539,15 @@ fn a_file_that_is_freed_early_or_never_is_caught() {
     assert_eq!(is_gone(&mut late(), until), [FreedByRule], "by an earlier output");
     assert_eq!(is_there(late().pass(6), until), []);
     assert_eq!(is_there(late().committed(4, "a/b/c.close", 9).pass(6), until), [FreedByRule]);
+
+    let overlapping = |before: &mut Story| {
+        before.writer(3, "a/b/c.close", 9).committed(1, until, 100).close(3).end(3, 0).clone()
+    };
+    let first = || overlapping(&mut Story::default());
+    let rewritten = || overlapping(Story::default().committed(2, until, 9));
+    assert_eq!(is_there(first().pass(6), until), [FreedByRule]);
+    assert_eq!(is_there(rewritten().pass(6), until), []);
+    assert_eq!(is_there(rewritten().committed(4, "a/b/c.close", 9).pass(6), until), [FreedByRule]);
 }
 
 #[test]
