@@ -34,6 +34,19 @@ lock = open("state/lock"); fcntl.lockf(lock, fcntl.LOCK_SH); os.path.exists("sta
 }
 
 #[test]
+fn sqlites_look_at_another_nodes_journals_fails_no_task() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "prepare", "mkdir state; : > state/db").succeeds();
+    let write = "exec 3> state/db-wal 4> state/db-journal; echo a >&3; echo ab >&4; echo; read -r";
+    let writer = started(&cluster, 0, "add", write);
+    let look = r#"import fcntl
+lock = open("state/db"); fcntl.lockf(lock, fcntl.LOCK_SH)
+print(os.path.getsize("state/db-wal"), os.path.getsize("state/db-journal"))"#;
+    assert_eq!(cluster.task(1, "sum", &python(look)).succeeds(), "2 3\n");
+    finish(writer);
+}
+
+#[test]
 fn a_busy_file_fails_a_task_that_renames_it_and_not_one_that_opens_it() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let writer = started(&cluster, 0, "w", "exec 3> a; echo; read -r");

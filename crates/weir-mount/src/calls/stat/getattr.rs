@@ -159,7 +159,7 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
     let growing = call.fs.growing_files.get(id);
     let pipeline = call.fs.node.pipeline();
     let rule = pipeline.file_rule(&place.path);
-    let is_journal = is_locked_journal(call, &place, id, rule);
+    let is_journal = is_locked_journal(call, &place, rule);
     if let Some(growing) = growing.as_ref().filter(|growing| sharing::sees_size(call, growing)) {
         match node.role {
             Role::Private => return Ok(stat_named(call, named).await?.of_growing(growing)),
@@ -255,9 +255,9 @@ fn locks_beside(call: &Call, place: &Place, rule: Option<&FileRule>) -> bool {
 
 /// SQLite looks for its journals under a shared lock, while their writer may poll for an exclusive one.
 /// A generation that has only just started here is not yet known to be written under that lock.
-fn is_locked_journal(call: &Call, place: &Place, id: GenId, rule: Option<&FileRule>) -> bool {
-    let is_log = place.name.ends_with(b"-wal") && call.fs.node.incarnation() == Some(id.home);
-    (is_log || place.name.ends_with(b"-journal")) && locks_beside(call, place, rule)
+fn is_locked_journal(call: &Call, place: &Place, rule: Option<&FileRule>) -> bool {
+    (place.name.ends_with(b"-wal") || place.name.ends_with(b"-journal"))
+        && locks_beside(call, place, rule)
 }
 
 /// Whether the caller holds a lock that another node's writer of generation `id` may be waiting for.
