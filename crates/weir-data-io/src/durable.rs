@@ -37,7 +37,8 @@ pub async fn may_be_on_disk(files: &Arc<Files>, id: GenId, holders: &[Incarnatio
     holders.len() < 2 || join_all(answers).await.contains(&true)
 }
 
-/// Has one of `holders` put it on disk. False if none has room for it.
+/// Has one of `holders` put it on disk. False if none has room for it. The other follows unawaited, within
+/// its allowance, so that the loss of the first's disk does not leave it in memory alone.
 pub async fn put_on_disk(
     files: &Arc<Files>,
     id: GenId,
@@ -48,7 +49,15 @@ pub async fn put_on_disk(
     loop {
         asking.extend(untried.next().map(|it| put_on_disk_at(files, it.node(), id, spare_bytes)));
         match timeout(STAGGER, asking.next()).await {
-            Ok(Some(true)) => return true,
+            Ok(Some(true)) => {
+                for node in untried.map(|holder| holder.node()) {
+                    let ours = files.clone();
+                    files.tasks.spawn(async move {
+                        _ = timeout(DISK_LIMIT, put_on_disk_at(&ours, node, id, 0)).await;
+                    });
+                }
+                return true;
+            }
             Ok(None) => return false,
             Ok(Some(false)) | Err(_) => {}
         }

@@ -2,6 +2,7 @@
 
 use weir_testkit::wait_until;
 
+use crate::on_disk::with_file_on_one_disk;
 use crate::remains::{is_salvaged, sync_and_die};
 use crate::{cluster, crash_all, holders, make_data};
 
@@ -28,8 +29,7 @@ fn a_drain_waits_for_a_copy_that_is_slow_to_be_made() {
 
 #[test]
 fn a_dead_node_with_the_only_copy_on_disk_leaves_one_on_another() {
-    let cluster = cluster(5, "").arg("--timeout=60s").start();
-    cluster.task(0, "w", "seq 100000 | dd of=f conv=fsync status=none").succeeds();
+    let cluster = with_file_on_one_disk(cluster(5, "").arg("--timeout=60s"));
     // Nothing is repaired until the drain is well under way.
     let second = holders(&cluster, "f")[1];
     cluster.pause(second);

@@ -12,6 +12,13 @@ fn with_saved_file(builder: weir_testkit::Builder) -> Cluster {
     cluster
 }
 
+/// `f` is `seq 100000`, and only node 0 has it on disk: it went beyond the allowance to replace a saved file.
+pub fn with_file_on_one_disk(builder: weir_testkit::Builder) -> Cluster {
+    let cluster = with_saved_file(builder.spill("0"));
+    cluster.task(0, "w", "seq 100000 > f").succeeds();
+    cluster
+}
+
 /// A node that was no holder, and so is still in the cluster.
 fn drain_holders(cluster: &Cluster, before: impl Fn(usize)) -> usize {
     let drained = holders(cluster, "f");
@@ -144,8 +151,7 @@ fn a_spare_copy_leaves_a_disk_only_for_another() {
 
 #[test]
 fn a_rewrite_goes_to_disk_while_the_only_disk_with_the_old_version_is_away() {
-    let cluster = cluster(4, "").start();
-    cluster.task(0, "w", "seq 100000 | dd of=f conv=fsync status=none").succeeds();
+    let cluster = with_file_on_one_disk(cluster(4, ""));
     cluster.kill(0);
     wait_until("a repair", || matches!(holders(&cluster, "f")[..], [first, _] if first > 0));
     cluster.task(1, "w", "seq 200000 > f").succeeds();
@@ -168,4 +174,14 @@ fn a_link_to_a_synced_file_that_has_not_committed_goes_to_disk() {
     cluster.task(0, "w", line).succeeds();
     crash_all(&cluster);
     cluster.task(1, "r", "cmp f <(seq 100000)").succeeds();
+}
+
+#[test]
+fn a_synced_file_goes_to_both_holders_disks() {
+    let cluster = cluster(3, "").start();
+    cluster.task(0, "w", "seq 100000 | dd of=f conv=fsync status=none").succeeds();
+    let second = holders(&cluster, "f")[1];
+    // Otherwise it goes there a minute after the commit.
+    let is_written = || (cluster.status().nodes[second].more["spill_bytes"] != 0).then_some(());
+    assert!(weir_testkit::poll(std::time::Duration::from_secs(45), is_written).is_some());
 }
