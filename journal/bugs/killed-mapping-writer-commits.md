@@ -6,6 +6,7 @@ Half of a file committed.
 
 **Fix.** Once pages have been written back, a process is judged if it has asked for a page or synced. So is one that forked from a process with the mapping and ran no new program, unless SIGTERM ended it: pools send their workers away with that, whether or not they know of the mapping.
 
-**Test.** `handles mappings::a_forked_worker_that_is_killed…`.
+**Test.** `handles mappings::a_forked_worker_that_is_killed…`, and for what is left, `a_worker_that_is_sent_away_after…`.
 
-A worker that touched only pages which others had read in, never synced, and got SIGTERM or had closed its descriptor, is still not seen.
+**Open.** A forked worker that touched only pages which others had read in, never synced, and got SIGTERM or had closed its descriptor, is not seen, so its half-made change can commit. It sends no request that tells it from an idle worker
+of a pool. A parent that checks its workers' statuses avoids it, under `"exit"`.

@@ -6,6 +6,6 @@ Records of 3 MiB from two steps were mixed.
 
 **Fix.** All write-only handles that append to a file share one id, through its generations.
 
-**Test.** `handles appends::large_appends_by_two_steps_stay_whole`.
+**Test.** `handles appends::large_appends_by_two_steps_stay_whole`, and for what is left, `large_appends_through_read_write_handles_stay_whole`.
 
-Read-write handles of different steps still have different ids, or an idle one would read uncommitted bytes.
+**Open.** Appends of more than 252 KiB through read-write handles of different steps can still be mixed, unless they take a lock. Those handles have different ids. One id for all was tried, and showed an idle one uncommitted bytes.

@@ -27,27 +27,37 @@ fn the_position_after_an_append_beside_a_run_of_writes_is_the_end() {
     task.exit().succeeds();
 }
 
+/// Two steps open a file with `access`, and a line is run before each does.
+fn are_large_appends_whole(cluster: &Cluster, access: &str, between: &str) -> bool {
+    make(cluster, ": > records");
+    let mut tasks = ["a", "b"].map(|step| {
+        let mut task = Python::start(cluster, 0, step);
+        make(cluster, between);
+        task.run(&format!("fd = os.open('records', {access} | O_APPEND); it = b'{step}' * 2**21"));
+        task
+    });
+    tasks.iter_mut().for_each(|task| task.send("for _ in range(6): os.write(fd, it)"));
+    tasks.iter_mut().for_each(|task| assert_eq!(task.answer(), "None"));
+    drop(tasks.map(|task| task.exit().succeeds()));
+    let records = std::fs::read(cluster.path(2, "records")).unwrap();
+    assert_eq!(records.len(), 12 << 21);
+    let is_whole = |record: &[u8]| record.iter().step_by(4096).all(|&byte| byte == record[0]);
+    records.chunks(1 << 21).all(is_whole)
+}
+
 #[test]
 fn large_appends_by_two_steps_stay_whole() {
     let cluster = start();
     for between in ["true", ": > records"] {
-        make(&cluster, ": > records");
-        let mut tasks = ["a", "b"].map(|step| {
-            let mut task = Python::start(&cluster, 0, step);
-            make(&cluster, between);
-            task.run(&format!(
-                "fd = os.open('records', O_WRONLY | O_APPEND); it = b'{step}' * 2**21"
-            ));
-            task
-        });
-        tasks.iter_mut().for_each(|task| task.send("for _ in range(6): os.write(fd, it)"));
-        tasks.iter_mut().for_each(|task| assert_eq!(task.answer(), "None"));
-        drop(tasks.map(|task| task.exit().succeeds()));
-        let records = std::fs::read(cluster.path(2, "records")).unwrap();
-        assert_eq!(records.len(), 12 << 21);
-        let is_whole = |record: &[u8]| record.iter().step_by(4096).all(|&byte| byte == record[0]);
-        assert!(records.chunks(1 << 21).all(is_whole), "with {between:?} between the opens");
+        let is_whole = are_large_appends_whole(&cluster, "O_WRONLY", between);
+        assert!(is_whole, "with {between:?} between the opens");
     }
+}
+
+#[test]
+fn large_appends_through_read_write_handles_stay_whole() {
+    let is_whole = are_large_appends_whole(&start(), "O_RDWR", "true");
+    weir_testkit::racing_bug("large-appends-interleave", || assert!(is_whole));
 }
 
 fn position_after_a_cut(no_library: &str, lock: &str) -> String {

@@ -71,19 +71,30 @@ fn a_handle_that_was_open_before_shows_what_its_task_has_left_in_a_mapping() {
     weir_testkit::known_bug("older-handle-misses-an-unsynced-page", || assert_eq!(unsynced, "1"));
 }
 
-/// As astropy's `mode="update"` does, in turns.
+/// The header outgrows its block on the way, so that astropy writes the file anew.
 #[test]
 fn a_mapping_that_was_closed_is_not_held_against_its_task() {
     let cluster = Cluster::builder(WEIR, PIPELINE).env("WEIR_NO_PRELOAD", "0").start();
-    make(&cluster, "head -c 65536 /dev/zero > f; touch lock");
-    let mut tasks = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
-    for turn in 0..6 {
-        let task = tasks[turn % 2].run("lock = open('lock'); flock(lock, LOCK_EX)").run(MAP);
-        task.run("for _ in range(500): f.seek(5000); f.read(8); f.seek(0); f.read(8)");
-        task.run("m[0] += 1; m.flush(); m.close(); f.close(); lock.close()");
+    make(&cluster, "touch lock");
+    let mut tasks = ["a", "b", "c", "d"].map(|step| Python::start(&cluster, 0, step));
+    for task in &mut tasks {
+        task.run("from astropy.io import fits; import numpy; lock = open('lock')");
+    }
+    for name in ["f", "g", "h", "i"] {
+        let update = format!(
+            "for _ in range(9):
+    flock(lock, LOCK_EX)
+    with fits.open('{name}', mode='update') as it: it[0].data += 1; it[0].header['K%d' % len(it)] = 1
+    fits.append('{name}', numpy.ones(5)); flock(lock, LOCK_UN)"
+        );
+        tasks[0].run("flock(lock, LOCK_EX)");
+        tasks[0].run(&format!("fits.writeto('{name}', numpy.zeros((50, 50)))"));
+        tasks.iter_mut().for_each(|task| task.send(&update));
+        tasks.iter_mut().for_each(|task| assert_eq!(task.answer(), "None"));
+        tasks[0].run("flock(lock, LOCK_EX)");
+        assert_eq!(tasks[0].ask(&format!("fits.getdata('{name}').min()")), "36.0");
     }
     drop(tasks.map(|task| task.exit().succeeds()));
-    assert_eq!(look(&cluster, "head -c 1 f"), "\x06");
 }
 
 #[test]
@@ -208,6 +219,19 @@ os.wait(); m.close(); f.close()"
         assert_eq!(task.exit().status.success(), state == "committed", "{name}");
         cluster.wait_state(1, &name, state);
     }
+}
+
+#[test]
+fn a_worker_that_is_sent_away_after_changing_a_cached_page_fails_the_file() {
+    let cluster = start();
+    let mut task = Python::start(&cluster, 0, "fill");
+    task.ask(
+        "f = open('f.close', 'w+b'); f.truncate(16384); m = mmap.mmap(f.fileno(), 0); m[:] = m[:]
+if not os.fork(): m[0] = 1; os.kill(os.getpid(), 15)
+os.wait(); m.close(); f.close()",
+    );
+    let end = task.exit();
+    weir_testkit::known_bug("killed-mapping-writer-commits", || assert!(!end.status.success()));
 }
 
 #[test]
