@@ -337,6 +337,33 @@ server that was a minute old had 39 and 27. So it is part fragmentation and part
 
 [Queues at a directory](queues-at-a-directory.md) has what was done about P38. It is not cured.
 
+## The seventh check
+
+Each run had 4 cores of a machine at a load average of 100, and a debug build. "Narrow" is an earlier form of [the outside check](../promises/README.md), with fewer faults and rules.
+On release 0.4.0 it gives 300 to 500 violations a run.
+
+| Commit | Check and seed | Faults; tasks | Violations |
+|---|---|---|---|
+| 6e97729 | Narrow, 4711 | 42; 66,754 | `crowd` 290, `fresh` 64, `memory` 1 |
+| 7b3619b | Full, 30049 | 54; 85,117 | `crowd` 199, `dirlock` 96, `fresh` 47, `memory` 4, `live` 2, `durable` 1, `room` 1, `update` 1 |
+| 48a0c9e | Narrow, 4711 | 42; 58,789 | `crowd` 264, `clean` 25 |
+| cd94b76 | Full, 16584 | 54; 79,843 | `dirlock` 74, `clean` 31, `crowd` 18, `memory` 6, `durable` 2, `update` 1 |
+| After 8d0bc89 | Narrow, 17841 | 42; 55,872 | `clean` 32, `memory` 1, `writer` 1 |
+
+- `fresh`: after its rename over a growing file, a retry read the version from before a write that got 0. b318626 mended that, and left `clean`.
+- `update`: a task joined a file as another ended, and its retry dropped that one's bytes. 8d0bc89 is the fix.
+- `durable` in the fourth run: two synced files were on their home's disk alone. That was wiped, and every node crashed 29 s later. 16c7165 is the fix, and no run has followed it.
+- `writer`: a rename between folders on a sound node gave `EINVAL` after 5 s, while two others were cut off, one of them a shard's leader. It changed nothing. The cause is not known.
+- `live` and `durable` in the second run were false alarms. The load had skipped writing a file that another waited for, and had rewritten one that a full node kept from committing.
+
+| Commit | Soak, seed 1550 with racks | What broke |
+|---|---|---|
+| 6e97729 | Ended itself after 5 minutes | P26: a removed `save_to` folder was not made again. Mended in 6d7b406 |
+| 6e97729 | 19 minutes, with that folder made again from outside | P38, up to 18 s, and tasks passed their time limit. Comparing each new task with every failed one took 73% of the servers' time. Mended in 09e0f6a |
+| cd94b76 | 27 minutes, likewise; 90 faults; 73,933 tasks | P13 and P5 from minute 18: with the list of failures full, a failure whose retry had succeeded counted as another task, and failed its step. P37, with 166 MiB of 160 |
+
+The soaks also broke P25, where the checker still demanded that an older output free a rewritten input. weir now keeps such an input, and the checker was changed to match.
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.
