@@ -1,7 +1,7 @@
 # Journal
 
 One file for each key decision: the problem, the options with their numbers, and the wrong guesses. Each tells of the code as it
-then was; [the manual](../README.md#manual) describes it now. [The thresholds that were settled on](thresholds.md) are in one place.
+then was; [the manual](../README.md#manual) describes it now. [The thresholds that were settled on](thresholds.md) are in one place, and [each bug](bugs/README.md) has a file of its own.
 
 ## The protocol
 
@@ -17,12 +17,14 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [The Raft log: sync before acknowledging, or write behind](raft-log.md) | Write behind: e23daaf |
 | [Creates: wait for the log, or return under a lease](creates.md) | Creates under a lease: 8ccc029 |
 | [Writers that do not wait](writers-that-do-not-wait.md) | Always waiting, and never waiting: 6681936 |
+| [Every create gets the log's answer](the-logs-answer.md) | Going ahead of the log: 965d4d2 |
 | [Queues at a directory](queues-at-a-directory.md) | A round trip that serves any first use: 1269609 |
 | [What a small file costs](small-files.md) | Commits that wait for a create: f69eea6 |
 | [Who leads a shard](who-leads-a-shard.md) | The lead follows the busiest writer: f69eea6 |
 | [The catalog at a scan's start and end](scans-on-500-nodes.md) |  |
 | [What heartbeats wait behind](heartbeats.md) |  |
 | [A group whose majority is gone for good](lost-majorities.md) |  |
+| [Old and empty disks](old-disks.md) |  |
 | [Connections between nodes](links.md) |  |
 | [Racks](racks.md) |  |
 | [One cut link](cut-links.md) |  |
@@ -47,6 +49,8 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Readers that fall behind: how spill shares the disk with the log](readers-that-fall-behind.md) | A queue with two depths: e7ab439 |
 | [Where a server's heap goes](heap.md) |  |
 | [Closed files that wait for their task](closed-files.md) |  |
+| [When a copy may go](when-a-copy-may-go.md) |  |
+| [Room for the oldest directory](oldest-directory.md) |  |
 | [What survives the crash of every node](power-cuts.md) |  |
 | [The cost of a byte: copies, wake-ups and encryption](the-cost-of-a-byte.md) | Encrypted records of weir's own: bfb9304 |
 | [A budget for each byte](a-budget-for-each-byte.md) | Unbuffered rustls: cbea66e, and its 0.24: bf2f9af. Batched writes: 757760e |
@@ -61,6 +65,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | Decision | The design that lost, and its commit |
 |---|---|
 | [Which node id a caller gets](node-ids.md) |  |
+| [Keeping a file's node ids in step](node-ids-in-step.md) |  |
 | [The shape of the mount](shape-of-the-mount.md) | Layers: f921c99 |
 | [How few requests a committed file needs](requests-for-a-committed-file.md) | Filling the page cache ahead: 3773812 |
 | [Does lingering pay on a real night?](lingering.md) |  |
@@ -84,9 +89,11 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Matching paths to rules](pattern-matching.md) |  |
 | [Translating CAPIO-CL](capio-translation.md) |  |
 | [Which task is which](which-task-is-which.md) |  |
+| [Which night a directory belongs to](which-night.md) |  |
 | [Circles of waits](circles-of-waits.md) |  |
 | [Finishing a night after a failure](finishing-a-night.md) |  |
 | [Saving what was committed](saving.md) |  |
+| [One saver](one-saver.md) | Each shard's leader saves: 965d4d2 |
 | [Commands and launching](commands-and-launching.md) |  |
 | [Launching over ssh and in Slurm](launching-on-many-hosts.md) |  |
 | [The night's report](the-night-report.md) |  |
@@ -99,7 +106,8 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Checking the promises from outside](checking-the-promises.md) |  |
 | [What broke on 500 machines](five-hundred-machines.md) |  |
 | [Benchmarks that do not flatter weir](benchmark-design.md) |  |
-| [Against the last release](against-the-last-release.md) |  |
+| [What the fixes of 0.5.0 cost](what-the-fixes-cost.md) |  |
+| [0.4.0 against 0.3.0](against-the-last-release.md) |  |
 | [The road from `baseline`](from-the-baseline.md) |  |
 | [Reading the finished code against its promises](review.md) |  |
 | [Reading it against the sources of what it relies on](reading-the-sources.md) |  |

@@ -1,0 +1,277 @@
+# Bugs
+
+One file for each bug of release 0.4.0, and for each that was found while those were fixed: how it showed, its cause, the fix, the test and the cost.
+A file is named like the case that first showed the bug. One marked open is fixed in part or not at all, and is among the [known issues](../../README.md#known-issues).
+
+## Copies
+
+| Bug | What happened | Also seen as |
+|---|---|---|
+| [accept-commits-unwritten-zeros](accept-commits-unwritten-zeros.md) | `weir accept` committed zeros that nobody wrote |  |
+| [accept-drops-synced-bytes](accept-drops-synced-bytes.md) | `weir accept` took silence for absence | `accept-empties-a-file-that-survives` |
+| [damaged-copy-counts-as-healthy](damaged-copy-counts-as-healthy.md) | Damage that nobody read was never found |  |
+| [down-and-drain-drop-synced-bytes](down-and-drain-drop-synced-bytes.md) | `weir down` and `weir drain` dropped a failed file's synced bytes | `remains-lost-by-down-or-drain` |
+| [down-gives-0-after-losing-files](down-gives-0-after-losing-files.md) | `weir down` promised files that it had lost |  |
+| [down-kills-servers-that-are-saving](down-kills-servers-that-are-saving.md) | `weir down` killed servers that held every file | `down-kills-servers-it-cannot-reach` |
+| [drain-wipes-before-copying](drain-wipes-before-copying.md) | Two drains wiped both copies |  |
+| [drain-wipes-last-disk-copy](drain-wipes-last-disk-copy.md) | Copies on disk went while their successors were in memory | `restarts-leave-saved-files-in-memory`, `drain-leaves-saved-files-in-memory` |
+| [edit-then-rename-drops-commit](edit-then-rename-drops-commit.md) | A rename dropped a committed file | `rename-then-death-loses-committed` |
+| [fsync-after-commit-does-nothing](fsync-after-commit-does-nothing.md) | `fsync` did not put a file on disk | `synced-file-is-lost-when-all-servers-die` |
+| [idle-reader-gets-eio](idle-reader-gets-eio.md) | An idle reader got `EIO` for a healthy file |  |
+| [interrupted-accept-never-finishes](interrupted-accept-never-finishes.md) | An interrupted `weir accept` left copies growing for ever | `accept-fills-two-nodes` |
+| [one-write-error-stops-saving](one-write-error-stops-saving.md) | One failed spill stopped saving for good |  |
+| [read-error-deletes-last-copy](read-error-deletes-last-copy.md) | A passing read error deleted both copies |  |
+| [replace-drops-disk-version](replace-drops-disk-version.md) | Replacing a file on disk lost both versions in a crash |  |
+| [restore-deletes-retrys-files](restore-deletes-retrys-files.md) | `weir salvage --restore` deleted a running retry's files |  |
+| [resume-wipes-synced-bytes](resume-wipes-synced-bytes.md) | A broken connection wiped the second's synced bytes |  |
+| [retry-sees-old-bytes-with-new-time](retry-sees-old-bytes-with-new-time.md) | A retry saw old bytes with the failed attempt's time |  |
+| [salvage-ignores-good-copy](salvage-ignores-good-copy.md) | Salvage asked only the writer's node |  |
+| [spilled-files-die-in-a-crash](spilled-files-die-in-a-crash.md) | Files that were nearly all spilled were lost in a crash |  |
+| [two-drains-wait-for-ever](two-drains-wait-for-ever.md) | Two drains at once never ended |  |
+| [unnamed-open-file-is-not-repaired](unnamed-open-file-is-not-repaired.md) | An open file that had lost its name was never repaired |  |
+
+## Disks
+
+| Bug | What happened | Also seen as |
+|---|---|---|
+| [disk-from-before-discard-takes-over](disk-from-before-discard-takes-over.md) | A disk from before a discard replaced the next night |  |
+| [drain-cannot-end-lost-majority](drain-cannot-end-lost-majority.md) | A dead node could not be drained from a catalog that waited for it |  |
+| [full-disk-erases-saved-catalog](full-disk-erases-saved-catalog.md) | A failed write erased the catalog's log | `short-of-descriptors-erases-catalog` |
+| [hosts-disagree-on-timeout](hosts-disagree-on-timeout.md) | Nodes with different timeouts formed one cluster |  |
+| [hung-disk-hangs-down](hung-disk-hangs-down.md) | `weir down` waited in silence for a hung disk |  |
+| [hung-disk-hangs-drain](hung-disk-hangs-drain.md) | `weir drain --force` waited in silence for a hung disk |  |
+| [hung-disk-hangs-rename-elsewhere](hung-disk-hangs-rename-elsewhere.md) | A hung disk held up a rename on another node |  |
+| [hung-log-folder-stops-cluster](hung-log-folder-stops-cluster.md) | A hung log folder stopped every server | `hung-log-folder-stops-saving-at-term`, `stalled-log-disk-stops-saving` |
+| [leaders-dead-disk-stops-cluster](leaders-dead-disk-stops-cluster.md) | A dead or hung disk went on counting | `dead-disk-voter-counts-as-healthy`, `hung-leader-disk-stops-cluster`, `hung-disk-outgrows-memory` |
+| [lost-majority-serves-old-files](lost-majority-serves-old-files.md) | A group that had lost most of its disks served older files | `wiped-voters-bring-old-bytes-back` |
+| [old-disk-votes-and-loses-commits](old-disk-votes-and-loses-commits.md) | A disk from a backup voted, and commits were undone | `old-majority-outvotes-live-node`, `old-disk-undoes-commits` |
+| [paused-rename-fails-but-happens](paused-rename-fails-but-happens.md) | A rename between shards gave `EINVAL`, and happened |  |
+| [power-cut-undoes-discard](power-cut-undoes-discard.md) | A power cut undid `weir down --discard` |  |
+| [refused-link-retires-node-under-lease](refused-link-retires-node-under-lease.md) | `fsync` returned 0 on a file that had failed |  |
+
+## Saving
+
+| Bug | What happened | Also seen as |
+|---|---|---|
+| [apply-new-target-says-saved](apply-new-target-says-saved.md) | A new `save_to` folder got only later files |  |
+| [cut-rename-leaves-links-unsaved](cut-rename-leaves-links-unsaved.md) | A crash in a folder's rename left its links and empty folders unsaved |  |
+| [deleted-lost-result-is-hidden](deleted-lost-result-is-hidden.md) | The loss of a deleted, unsaved result was not counted |  |
+| [deleted-older-version-lands-last](deleted-older-version-lands-last.md) | A deleted older version was saved over the new one |  |
+| [deleted-while-holders-away-is-never-saved](deleted-while-holders-away-is-never-saved.md) | A file deleted while its holders were away was never saved | `rm-drops-unsaved-file-of-absent-holders` |
+| [discard-deletes-unsaved-results](discard-deletes-unsaved-results.md) | `down --discard` deleted unsaved results after servers had died |  |
+| [discard-drops-late-result](discard-drops-late-result.md) | `down --discard` deleted a result that committed while it ran |  |
+| [draft-shows-private-file](draft-shows-private-file.md) | A private file could be read while it was being saved |  |
+| [file-over-saved-folder-hangs](file-over-saved-folder-hangs.md) | A file could not replace a saved folder |  |
+| [job-end-drops-confirmed-results](job-end-drops-confirmed-results.md) | A Slurm job completed without its results |  |
+| [large-saved-folder-mixes-two-versions](large-saved-folder-mixes-two-versions.md) | A new version of a folder joined the old | `retry-mixes-saved-folder` |
+| [last-file-of-folder-set-aside](last-file-of-folder-set-aside.md) | A new folder's own files were set aside as an earlier version | `new-folder-is-set-aside-as-old` |
+| [missing-target-counts-as-saved](missing-target-counts-as-saved.md) | An unmounted archive was made anew under its mount point |  |
+| [one-bad-target-stops-another](one-bad-target-stops-another.md) | A failing or hung target held up the others | `hung-target-stops-all-saving` |
+| [paused-leader-unsaves-results](paused-leader-unsaves-results.md) | A paused leader took saved folders away |  |
+| [rename-and-back-unsaves](rename-and-back-unsaves.md) | A file that was renamed and renamed back was never saved |  |
+| [rename-deletes-archive-of-freed-files](rename-deletes-archive-of-freed-files.md) | Renaming a folder deleted the only copies of its freed files |  |
+| [renamed-folder-leaves-old-name](renamed-folder-leaves-old-name.md) | A renamed folder left its old name in the archive |  |
+| [renamed-result-is-never-saved](renamed-result-is-never-saved.md) | A result that left its path unsaved was lost, or held up its node | `waiting-rename-stops-other-writers` |
+| [replacing-unsaved-folder-deadlocks](replacing-unsaved-folder-deadlocks.md) | Replacing a folder that was still being saved stopped saving |  |
+| [rm-during-rename-saves-nothing](rm-during-rename-saves-nothing.md) | Clearing a folder just after its rename saved few of its files |  |
+| [rule-on-folder-saves-nothing](rule-on-folder-saves-nothing.md) | A rule that matched a folder saved nothing in it |  |
+| [save-follows-saved-link](save-follows-saved-link.md) | The saver followed links out of its folder | `link-named-as-draft-empties-folder` |
+| [saved-copy-misses-mode-and-time](saved-copy-misses-mode-and-time.md) | A copy missed a later mode or time |  |
+| [saved-folder-mixes-two-versions](saved-folder-mixes-two-versions.md) | A store that was changed in place kept its deleted chunks |  |
+| [saving-deletes-saved-mark](saving-deletes-saved-mark.md) | Saving `x` deleted a saved `x.weir-cut-short` |  |
+| [second-night-drops-unsaved-folder](second-night-drops-unsaved-folder.md) | A second night dropped the first's unsaved files |  |
+| [wait-saved-for-unsaved-name](wait-saved-for-unsaved-name.md) | `wait --saved` gave 0 for a file that no rule saves |  |
+| [wait-saved-misses-renamed-file](wait-saved-misses-renamed-file.md) | `wait --saved` missed a file that changed shards |  |
+| [wait-saved-takes-last-weeks-copy](wait-saved-takes-last-weeks-copy.md) | `wait --saved` took last week's copy for tonight's |  |
+
+## Tasks and steps
+
+| Bug | What happened | Also seen as |
+|---|---|---|
+| [apply-leaves-waiters-hanging](apply-leaves-waiters-hanging.md) | Waits kept the rules that they began under |  |
+| [cancelled-job-saves-half-results](cancelled-job-saves-half-results.md) | A cancelled Slurm job saved half a result |  |
+| [circle-through-after-never-ends](circle-through-after-never-ends.md) | A circle through `after` never ended |  |
+| [failed-repeat-keeps-success](failed-repeat-keeps-success.md) | A repeat without `--task` was not recognised | `resumed-task-counts-twice` |
+| [header-peek-frees-an-input](header-peek-frees-an-input.md) **(open)** | A buffered look at a header freed a file |  |
+| [header-read-frees-whole-file](header-read-frees-whole-file.md) | Read-ahead counted as reading | `skipped-bytes-count-as-read` |
+| [idle-repeat-counts-twice](idle-repeat-counts-twice.md) **(open)** | A second `make` counted as another task |  |
+| [killed-run-counts-as-success](killed-run-counts-as-success.md) | A killed `weir run` counted as a success |  |
+| [lost-task-destroys-its-retrys-result](lost-task-destroys-its-retrys-result.md) | A lost task overwrote its retry's results |  |
+| [other-nights-success-fires-directory](other-nights-success-fires-directory.md) | One night's success fired another night's directory |  |
+| [queue-worker-is-shown-no-failed-file](queue-worker-is-shown-no-failed-file.md) | A queue's next worker summed without a failed part |  |
+| [remnant-commits-under-a-lock-limit](remnant-commits-under-a-lock-limit.md) | Under `ulimit -x`, a failed task's child committed |  |
+| [rename-forgets-expect](rename-forgets-expect.md) | A rename dropped `weir expect` |  |
+| [repeat-counts-twice-after-apply](repeat-counts-twice-after-apply.md) | A success beyond `tasks` left no mark |  |
+| [rerun-empties-fired-directory](rerun-empties-fired-directory.md) | A retry emptied a fired directory |  |
+| [rerun-outside-job-script-counts-twice](rerun-outside-job-script-counts-twice.md) | A job script's rank was taken for a task's |  |
+| [retries-forgets-failed-task](retries-forgets-failed-task.md) | Another task passed for a retry, and the failure was forgotten | `second-array-passes-for-a-retry` |
+| [retries-script-drops-input](retries-script-drops-input.md) | A line from `weir retries` did other work than its task | `retry-line-loses-slurm-rank`, `retry-runs-outside-its-mount`, `retries-fail-after-drain` |
+| [retry-gets-eio-for-good](retry-gets-eio-for-good.md) **(open)** | A retry gets `EIO` for good from a file that it shared |  |
+| [run-exits-0-with-file-still-open](run-exits-0-with-file-still-open.md) | `weir run` exited 0 with a file still open | `run-exits-0-before-delayed-release` |
+| [sleeping-thread-gets-false-deadlock](sleeping-thread-gets-false-deadlock.md) | A thread on a timer was taken to be stuck |  |
+| [srun-in-a-script-leaves-its-step](srun-in-a-script-leaves-its-step.md) | `srun` in a task's script left the step |  |
+| [stale-view-frees-new-file](stale-view-frees-new-file.md) | A stale view freed new files and fired empty directories | `stale-view-fires-directory` |
+| [succeeded-task-loses-its-file](succeeded-task-loses-its-file.md) | A success outlived its output | `input-freed-before-output-commits` |
+| [task-from-before-reset-fails-new-night](task-from-before-reset-fails-new-night.md) | Last night's straggler failed tonight's step | `last-nights-task-fails-tonights-step` |
+| [temporary-name-fires-a-directory](temporary-name-fires-a-directory.md) **(open)** | A temporary name fired a directory |  |
+| [until-frees-for-last-nights-output](until-frees-for-last-nights-output.md) **(open)** | Last night's output freed tonight's input |  |
+| [wait-ends-during-retry](wait-ends-during-retry.md) | `weir wait` passed a half-written folder | `half-written-folder-passes-wait` |
+| [wait-for-retries-gives-up-early](wait-for-retries-gives-up-early.md) | `--wait-for-retries` gave up between two retries |  |
+| [wait-passes-folder-being-written](wait-passes-folder-being-written.md) | A folder that was being filled counted as whole |  |
+| [wait-passes-symlink](wait-passes-symlink.md) | A link counted as committed |  |
+| [wait-returns-for-a-half-filled-folder](wait-returns-for-a-half-filled-folder.md) **(open)** | A folder that two tasks fill passed for whole after the first |  |
+
+## Handles
+
+| Bug | What happened | Also seen as |
+|---|---|---|
+| [append-flag-missed-by-library](append-flag-missed-by-library.md) | The library missed `O_APPEND` |  |
+| [copy-of-own-file-gets-zeros](copy-of-own-file-gets-zeros.md) **(open)** | `sendfile` beside a write gives zeros |  |
+| [directory-flock-has-two-holders](directory-flock-has-two-holders.md) **(open)** | Without the library, a directory's lock has a holder on each node |  |
+| [directory-flock-held-twice](directory-flock-held-twice.md) | A streamed directory's lock had two holders on one node |  |
+| [exit-beside-writing-thread-leaves-zeros](exit-beside-writing-thread-leaves-zeros.md) **(open)** | The library left zeros when a writing thread was ended |  |
+| [failed-file-looks-empty-and-is-replaced](failed-file-looks-empty-and-is-replaced.md) | A failed file looked empty, and a write at its start replaced it | `patch-of-failed-file-drops-the-rest` |
+| [fallocate-cuts-file](fallocate-cuts-file.md) | `fallocate` cut a file |  |
+| [fresh-open-gets-old-generation](fresh-open-gets-old-generation.md) | A fresh `open` read the old generation |  |
+| [hard-links-diverge](hard-links-diverge.md) | Two names of a growing file diverged |  |
+| [hidden-noappend-appends](hidden-noappend-appends.md) | A hidden program's `RWF_NOAPPEND` was appended |  |
+| [killed-mapping-writer-commits](killed-mapping-writer-commits.md) **(open)** | A forked worker's death did not fail the file that it had mapped |  |
+| [large-appends-interleave](large-appends-interleave.md) **(open)** | Large appends were shuffled together |  |
+| [lock-with-dirty-page-deadlocks](lock-with-dirty-page-deadlocks.md) | A lock with a changed page deadlocked |  |
+| [locked-file-tells-a-size-so-far](locked-file-tells-a-size-so-far.md) | One `fcntl` lock showed a file's size so far to every task on its node |  |
+| [mapped-slice-of-other-task-lost](mapped-slice-of-other-task-lost.md) | A mapping's writer was not counted |  |
+| [mapped-writer-commits-unwritten-bytes](mapped-writer-commits-unwritten-bytes.md) | Written-back pages met a `bytes` rule |  |
+| [mapping-misses-its-own-write](mapping-misses-its-own-write.md) | A mapping did not show what was written under another node id | `lmdb-loses-keys-across-nodes`, `sqlite-reader-stays-old`, `mapping-stays-old-under-lock` |
+| [old-pages-read-under-lock](old-pages-read-under-lock.md) | A handle read old pages under a lock, or got `ESTALE` for no need | `first-shared-lock-reader-gets-estale`, `reopen-through-dev-fd-fails` |
+| [pwrite-beside-mapping-lost](pwrite-beside-mapping-lost.md) | A page was written back over a `pwrite` |  |
+| [reader-gets-next-writers-half](reader-gets-next-writers-half.md) | A reader with no lock followed the next writer |  |
+| [run-gives-0-for-update-that-is-then-lost](run-gives-0-for-update-that-is-then-lost.md) | The next lock holder's death took back a finished update | `next-lock-holders-death-fails-finished-update` |
+| [sendfile-copies-old-size](sendfile-copies-old-size.md) | A node id kept an old size | `position-wrong-after-append` |
+| [shell-reads-old-value-under-flock](shell-reads-old-value-under-flock.md) | A lock left a view as it was | `fresh-lock-file-shows-old-data` |
+| [size-zero-under-lock-loses-update](size-zero-under-lock-loses-update.md) | A lock's holder was told a size that trailed |  |
+| [unlinked-file-emptied-by-write](unlinked-file-emptied-by-write.md) | A write to an unlinked file emptied it |  |
+
+## Short cuts and guesses
+
+| Bug | What happened | Also seen as |
+|---|---|---|
+| [append-after-raced-rename-lost](append-after-raced-rename-lost.md) | A live file was taken for deleted |  |
+| [crowd-finds-a-removed-directory](crowd-finds-a-removed-directory.md) | A task in a crowd went by another's round trip |  |
+| [direct-read-of-input-is-refused](direct-read-of-input-is-refused.md) | An `O_DIRECT` read was refused as read-ahead |  |
+| [error-outside-run-fails-nothing-later](error-outside-run-fails-nothing-later.md) | A process outside `weir run` committed after an error |  |
+| [fionread-tells-a-false-size](fionread-tells-a-false-size.md) **(open)** | `FIONREAD` told a false size |  |
+| [forgotten-freed-name-looks-absent](forgotten-freed-name-looks-absent.md) **(open)** | A forgotten name looked absent |  |
+| [fortran-appends-at-stand-in-size](fortran-appends-at-stand-in-size.md) | gfortran used the stand-in size | `fortran-tells-stand-in-size` |
+| [growing-file-looks-empty-and-is-deleted](growing-file-looks-empty-and-is-deleted.md) | A growing file looked empty |  |
+| [large-read-hides-a-failure](large-read-hides-a-failure.md) | A large read gave a short count for a failed file |  |
+| [listing-misses-inputs-still-to-come](listing-misses-inputs-still-to-come.md) **(open)** | A listing gave a part of the inputs | `mv-of-unfinished-folder-loses-files` |
+| [optional-part-is-denied-early](optional-part-is-denied-early.md) | An optional part came after a reader was told that it was missing |  |
+| [python-exception-commits-half](python-exception-commits-half.md) **(open)** | A Python exception committed half a file |  |
+| [renamed-folder-keeps-its-old-rule](renamed-folder-keeps-its-old-rule.md) | Files that moved with their folder kept their old rule |  |
+| [repeated-name-gives-enotdir](repeated-name-gives-enotdir.md) | A missing folder was taken for the file of the same name |  |
+| [size-so-far-cuts-an-archive](size-so-far-cuts-an-archive.md) **(open)** | An archive was cut at the size so far |  |
+| [slow-follower-fails-at-a-rotation](slow-follower-fails-at-a-rotation.md) | A slow follower failed at a later rotation |  |
+| [stale-read-fails-no-task](stale-read-fails-no-task.md) | Some of weir's errors failed no task | `busy-stat-loses-update`, `stat-under-a-lock-denies-a-file`, `refused-write-after-bytes-rule-fails-nothing` |
+| [two-nodes-write-one-file](two-nodes-write-one-file.md) | Writers went ahead of the log | `late-create-replaces-a-protected-file`, `writer-follows-stale-folder`, `mkdir-claim-is-won-twice`, `listing-misses-own-files` |
+| [waiting-listing-ends-empty](waiting-listing-ends-empty.md) | A reader's folder was removed or moved under it | `listing-waits-on-a-folder-moved-aside` |
+
+## Hangs and memory
+
+| Bug | What happened | Also seen as |
+|---|---|---|
+| [crowd-of-renames-waits](crowd-of-renames-waits.md) | Each rename of a folder slept for 30 ms |  |
+| [deep-rm-aborts-server](deep-rm-aborts-server.md) | Deep trees overflowed a server's stack | `retry-in-deep-folder-kills-server` |
+| [earlier-signal-hides-sigint](earlier-signal-hides-sigint.md) | An earlier signal hid one that should have ended a wait |  |
+| [edits-on-full-disk-hang-reads](edits-on-full-disk-hang-reads.md) | Edits in place used up the memory that is kept for reads |  |
+| [full-cluster-never-drains](full-cluster-never-drains.md) | A task that wrote more than fits waited for ever |  |
+| [open-files-outgrow-memory](open-files-outgrow-memory.md) | The documented number of open files did not fit |  |
+| [prefetch-of-growing-file-stops-mount](prefetch-of-growing-file-stops-mount.md) | Read-ahead waited for writers | `page-fault-waits-for-read-ahead` |
+| [removed-folders-leak](removed-folders-leak.md) | Each folder that a task made and removed leaked 850 bytes |  |
+| [repairs-fill-one-node](repairs-fill-one-node.md) **(open)** | Repair filled one node, whose writers then stalled for good |  |
+| [rewrites-deadlock-the-spill](rewrites-deadlock-the-spill.md) | Many rewrites at once deadlocked a spilling node, and kept their buffers | `rewrites-keep-scratch-buffers` |
+| [shared-log-deadlocks-full-cluster](shared-log-deadlocks-full-cluster.md) | A stalled append to a shared log stopped the step that makes room |  |
+| [slow-imager-fills-cluster-for-ever](slow-imager-fills-cluster-for-ever.md) | Later scans took the room that the oldest needed | `late-calibrator-fills-cluster-for-ever` |
+| [slowed-node-queues-mkdirs](slowed-node-queues-mkdirs.md) **(open)** | `mkdir`s that queued behind a slow server take long to drain |  |
+| [small-files-take-later-steps-room](small-files-take-later-steps-room.md) | Small files grew into the next step's room |  |
+| [sparse-append-cannot-be-killed](sparse-append-cannot-be-killed.md) | An append to a huge sparse file read every zero | `append-to-sparse-file-never-ends` |
+| [stalled-link-locks-its-folder](stalled-link-locks-its-folder.md) | A stalled `ln` kept its folder locked |  |
+| [strided-writes-outgrow-memory](strided-writes-outgrow-memory.md) | Scattered small writes outgrew memory, and hung reads | `scattered-file-hangs-disk-reads` |
+| [waiting-calls-outgrow-memory](waiting-calls-outgrow-memory.md) | Each waiting call took 80 KB |  |
+
+## Commands and other users
+
+| Bug | What happened | Also seen as |
+|---|---|---|
+| [discard-brings-back-other-rules](discard-brings-back-other-rules.md) | A discard changed the rules |  |
+| [discard-wipes-other-cluster](discard-wipes-other-cluster.md) | `down --discard` wiped another cluster |  |
+| [file-size-limit-kills-servers](file-size-limit-kills-servers.md) | A result above `ulimit -f` killed its holders |  |
+| [idle-callers-keep-nodes-out](idle-callers-keep-nodes-out.md) | Idle callers kept nodes and commands out |  |
+| [idle-metrics-callers-abort-servers](idle-metrics-callers-abort-servers.md) | Callers for metrics cost without bound | `idle-metrics-callers-stop-tasks`, `metrics-request-outgrows-memory` |
+| [lazily-unmounted-folder-takes-writes](lazily-unmounted-folder-takes-writes.md) | A detached mount became a local folder |  |
+| [library-path-outlives-its-folder](library-path-outlives-its-folder.md) | Another user's library was preloaded |  |
+| [lingering-does-not-keep-servers](lingering-does-not-keep-servers.md) | Lingering did not keep servers past their login |  |
+| [logs-are-open-in-own-folder](logs-are-open-in-own-folder.md) | Other users could read logs |  |
+| [long-line-aborts-check](long-line-aborts-check.md) | A long line aborted `weir check` |  |
+| [misspelt-step-is-silent](misspelt-step-is-silent.md) | A mistyped step got none of its rules, and no word |  |
+| [mount-with-slash-never-restarts](mount-with-slash-never-restarts.md) | `--mount DIR/` could not start again |  |
+| [moved-folder-loses-files](moved-folder-loses-files.md) | Renaming the project's folder lost every file |  |
+| [refused-store-is-wiped](refused-store-is-wiped.md) | `weir up` replaced a secret, and wiped the store that it then refused | `up-overwrites-own-secret` |
+| [restarting-mount-is-a-bare-folder](restarting-mount-is-a-bare-folder.md) **(open)** | Without namespaces, a restarting mount was a bare folder |  |
+| [rm-dots-after-link-removes-other-folder](rm-dots-after-link-removes-other-folder.md) | `link/..` was dropped as text |  |
+| [rm-removes-another-folder](rm-removes-another-folder.md) | `weir rm` removed a folder of the same name elsewhere |  |
+| [salvage-writes-through-link](salvage-writes-through-link.md) | `weir salvage --force` wrote outside its destination |  |
+| [slips-pass-check](slips-pass-check.md) | Everyday slips passed `weir check` |  |
+| [slurm-term-warning-discards-files](slurm-term-warning-discards-files.md) | SIGTERM was taken for a job's end | `preemption-grace-discards-files` |
+| [snakemake-rerun-waits-for-ever](snakemake-rerun-waits-for-ever.md) | The Snakemake example waited for ever after a failure |  |
+| [stopped-drain-leaves-node-unmounted](stopped-drain-leaves-node-unmounted.md) | An interrupted drain gave false advice |  |
+| [stopped-job-loses-its-folder](stopped-job-loses-its-folder.md) | A second job took a stopped job's folder |  |
+| [strangers-mount-stops-up-and-down](strangers-mount-stops-up-and-down.md) | A mount whose name is not UTF-8 stopped `up` and `down` |  |
+| [tmp-cleaning-deletes-saved-files](tmp-cleaning-deletes-saved-files.md) | The cleaning of `/var/tmp` deleted saved files |  |
+| [translated-rules-are-refused](translated-rules-are-refused.md) | weir refused its own translation of CAPIO-CL |  |
+| [up-during-drain-leaves-ghost](up-during-drain-leaves-ghost.md) | `weir up` during a drain left a member that no command could name |  |
+| [up-fails-in-heterogeneous-job](up-fails-in-heterogeneous-job.md) | One `srun` named hosts that Slurm would not give it | `lost-host-stops-restart-of-another` |
+| [up-uses-another-users-folder](up-uses-another-users-folder.md) | Another user's folders were trusted | `commands-trust-another-users-scratch` |
+| [warning-signal-kills-task](warning-signal-kills-task.md) | A scheduler's warning killed `weir run` |  |
+
+## Found while fixing those
+
+| Bug | What happened | Also seen as |
+|---|---|---|
+| [a-pin-leaves-a-file-open](a-pin-leaves-a-file-open.md) | A holder kept a file open for a reader that had gone |  |
+| [apply-and-back-mixes-two-versions](apply-and-back-mixes-two-versions.md) | Going back to a target mixed two versions of a folder |  |
+| [backup-with-its-bookmarks-undoes-commits](backup-with-its-bookmarks-undoes-commits.md) **(open)** | A backup that its bookmarks do not give away can undo commits |  |
+| [busy-server-passes-its-cap](busy-server-passes-its-cap.md) **(open)** | A busy server can pass its cap by a few MiB |  |
+| [circle-of-after-rules-aborts-server](circle-of-after-rules-aborts-server.md) | A directory that fired after itself aborted a server |  |
+| [closed-handle-refuses-an-update](closed-handle-refuses-an-update.md) | A handle that had been closed got its task's write refused |  |
+| [deleted-folder-lands-on-its-successor](deleted-folder-lands-on-its-successor.md) | A deleted folder pushed aside the file or link that had replaced it |  |
+| [failed-folder-stays-failed](failed-folder-stays-failed.md) | A failed task's folder could never be used again |  |
+| [fenced-saver-sets-good-copies-aside](fenced-saver-sets-good-copies-aside.md) | A saver that was being fenced out moved good copies aside |  |
+| [first-lock-of-two-readers-gets-estale](first-lock-of-two-readers-gets-estale.md) **(open)** | Two tasks that opened a file before its first lock get `ESTALE` |  |
+| [folder-reader-waits-for-its-own-reader](folder-reader-waits-for-its-own-reader.md) | A folder's reader waited for a task that was waiting for it |  |
+| [forced-drains-vouch-for-an-old-log](forced-drains-vouch-for-an-old-log.md) | Forced drains let an old log go on without `--accept-loss` |  |
+| [forgotten-rename-deletes-the-bytes](forgotten-rename-deletes-the-bytes.md) | A shard that had forgotten a rename had the file's bytes deleted |  |
+| [gathered-copy-meets-a-reused-node-id](gathered-copy-meets-a-reused-node-id.md) | A gathered copy could have filled a later generation's pages |  |
+| [last-nights-success-fires-tonights-directory](last-nights-success-fires-tonights-directory.md) | Last night's success fired a directory that was in use tonight |  |
+| [late-joiners-retry-drops-an-update](late-joiners-retry-drops-an-update.md) | A late joiner's retry dropped a finished task's bytes |  |
+| [listing-waits-for-stalled-writer](listing-waits-for-stalled-writer.md) **(open)** | A listing waits for a writer that only its reader can give room |  |
+| [lock-holder-misses-its-own-write](lock-holder-misses-its-own-write.md) | A lock's holder did not read its own write |  |
+| [lost-rename-leaves-two-names](lost-rename-leaves-two-names.md) **(open)** | A rename that half of the catalog has lost leaves two names |  |
+| [many-failures-slow-every-start](many-failures-slow-every-start.md) | Thousands of failed tasks stalled the catalog |  |
+| [missing-disks-are-erased-on-return](missing-disks-are-erased-on-return.md) | Disks that were missing at a start were erased when they came back |  |
+| [new-file-overwrites-freed-files-copy](new-file-overwrites-freed-files-copy.md) | A new file overwrote the only copy of a freed file that had been renamed |  |
+| [old-disk-trusts-a-trailing-bookmark](old-disk-trusts-a-trailing-bookmark.md) | A disk that was known to be old voted by a bookmark that trailed |  |
+| [older-handle-misses-an-unsynced-page](older-handle-misses-an-unsynced-page.md) **(open)** | A read-only handle misses what its task has not synced in a mapping |  |
+| [own-mapping-and-second-descriptor-disagree](own-mapping-and-second-descriptor-disagree.md) | One task's mapping and its other descriptors disagreed |  |
+| [position-wrong-after-a-cut](position-wrong-after-a-cut.md) **(open)** | The position after an append is wrong once the file has been cut |  |
+| [power-cut-leaves-drafts-in-products](power-cut-leaves-drafts-in-products.md) | Power cuts left empty `.weir-*` folders in saved products |  |
+| [prepared-directory-fires-a-night-early](prepared-directory-fires-a-night-early.md) **(open)** | A directory that was prepared ahead fired a night early |  |
+| [read-ahead-fails-a-task](read-ahead-fails-a-task.md) | A task failed for an error that it never saw |  |
+| [second-re-forming-repeats-versions](second-re-forming-repeats-versions.md) | A shard ignored the roster after a second re-forming |  |
+| [sqlite-waits-for-a-new-journal](sqlite-waits-for-a-new-journal.md) | SQLite hung in `stat` of its journal, on one node |  |
+| [starved-leader-stalls-every-node](starved-leader-stalls-every-node.md) | A starved leader kept its place, and every node waited |  |
+| [stopping-node-hides-files](stopping-node-hides-files.md) | A task on a stopping node took committed files for absent |  |
+| [term-gives-up-on-a-hung-disk](term-gives-up-on-a-hung-disk.md) | A server that was told to stop gave up on a disk that hung for a while |  |
+| [timer-ends-wait-when-short-of-descriptors](timer-ends-wait-when-short-of-descriptors.md) | A timer ended a wait while the server was short of descriptors |  |
+| [two-dead-seconds-in-a-row](two-dead-seconds-in-a-row.md) | A lost rack delayed a scan by over three seconds |  |
+| [upgrade-mixes-unsaved-folder](upgrade-mixes-unsaved-folder.md) | An upgrade mixed a folder that was yet to be saved with its last version |  |
+| [wipe-during-founding-asks-the-operator](wipe-during-founding-asks-the-operator.md) | One wiped disk during the first start asked for `--accept-loss` |  |
