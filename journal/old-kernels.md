@@ -34,8 +34,8 @@ Root unmounts the two, since `pivot_root` fails on a diskless host. That replace
 a mount that is alone in its parent is replaced while a link that leads nowhere stands in for that parent, and hosts' default mount is now alone. The folder beneath
 has mode 000 once it is covered, which closes the gap at a stop on any host.
 
-A mount that shares its parent, as in a cluster on one machine, is still a bare folder while `fusermount3` runs, and a server refuses to start over files that
-were written then. That cannot be mended: `fusermount3` demands a writable folder under the final name, and to move the parent would fail the other nodes' programs.
+Nodes on one machine [get a parent each](bugs/restarting-mount-is-a-bare-folder.md). A mount that shares its parent is still a bare folder while `fusermount3` runs, and a server refuses to start over files that
+were written then. That cannot be mended: `fusermount3` demands a writable folder under the final name, and to move the parent would fail the programs that use it.
 Mode 300 would at least refuse a listing, but fuser opens the folder for reading.
 
 ## A death that nobody saw

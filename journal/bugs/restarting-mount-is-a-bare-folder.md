@@ -1,11 +1,13 @@
 # Without namespaces, a restarting mount was a bare folder
 
-**Open.** On a host without namespaces, the moment remains for a mount that shares its parent: `--mount` in a folder with other names, or a local cluster that was made by 0.4.0. `fusermount3` needs the folder writable and will not cover a dead mount. Making the mount's path a link would change what `find` and `cp -r` do with `$WEIR_MOUNT`. Left to try: moving a stopped cluster's mounts to the new layout.
+**Open.** On a host without namespaces, the moment remains for a `--mount` whose parent folder has other names in it, and for a `--mount-dir` on several hosts in a cluster that was made with namespaces or by 0.4.0. `fusermount3` needs the folder writable and will not cover a dead mount, and to move that parent would take other people's files away. Making the given path a link would have `find` and `cp -r` see nothing in it, and exit 0. Give `--mount` a parent folder of its own.
 
 **How it showed.** A write returned 0 into the folder beneath the mount, and the node then refused to start.
 
 **Cause.** A mount point can be renamed only from another namespace. Without one, its parent is swapped for a dead link, which is impossible if other nodes mount there.
 
-**Fix.** A cluster that is made on such a host gives each mount a parent of its own, `mnt/NAME.mount/weir`, with `mnt/NAME` as a link. Root also covers a dead mount without taking it away.
+**Fix.** On such a host each mount gets a parent of its own, `mnt/NAME.mount/weir`, with `mnt/NAME` as a link. `weir up` moves the stopped nodes of an older local cluster there. Root covers a dead mount without taking it away. A stop puts the parent aside too, since no mode keeps root out of the folder beneath.
 
-**Test.** `guards`: `without_namespaces_a_restarting_mount_is_never_a_bare_folder`, `root_covers_a_dead_mount_that_shares_its_parent`, and for the open case `a_stopped_mount_that_shares_its_parent_is_never_a_bare_folder`.
+**Test.** `guards`: `without_namespaces_a_restarting_mount_is_never_a_bare_folder`, `without_namespaces_a_stopping_mount_is_never_a_bare_folder`, `root_covers_a_dead_mount_that_shares_its_parent`, `a_stopped_mount_that_shares_its_parent_is_never_a_bare_folder`, and for the open case `a_given_mount_among_other_names_is_never_a_bare_folder`.
+
+**Cost.** Once moved, `mnt/NAME` is a link: `find` needs `mnt/NAME/`. `$WEIR_MOUNT` is the mount itself.

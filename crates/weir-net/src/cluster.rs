@@ -155,6 +155,9 @@ impl Cluster {
         if matches!(dir.join(CLUSTER_FILE).try_exists(), Ok(false)) {
             return Err(ClusterError::Missing(dir.into()));
         }
+        // Another user's link could lead a command to a cluster that it was not meant for.
+        let named = PathBuf::from_iter(dir.components()).symlink_metadata();
+        named.and_then(|found| trust::check_owner(&found)).map_err(failed(dir))?;
         let dir = fs::canonicalize(dir).map_err(failed(dir))?;
         let Document { settings, mut nodes, next_id, .. } =
             read(&dir.join(CLUSTER_FILE), parse_document)?;

@@ -30,6 +30,9 @@ pub(crate) struct Shared {
     pub settings: Settings,
     pub acceptor: TlsAcceptor,
     connector: TlsConnector,
+    /// The server name in a caller's hello. It comes from the secret, and earns a place in the queue
+    /// for handshakes. It is sent in the clear, so it admits nobody.
+    pub ticket: String,
     addresses: RwLock<HashMap<NodeId, String>>,
 }
 
@@ -53,7 +56,9 @@ impl Net {
         let (connector, acceptor) = tls::endpoints(&cluster.secret).map_err(io::Error::other)?;
         let addresses = cluster.nodes.iter().map(|node| (node.id, node.address.clone())).collect();
         let (settings, addresses) = (cluster.settings.clone(), RwLock::new(addresses));
-        Ok(Self(Arc::new(Shared { me, settings, acceptor, connector, addresses })))
+        let bytes = cluster.secret.derive("weir ticket");
+        let ticket = format!("w{:032x}", u128::from_le_bytes(std::array::from_fn(|at| bytes[at])));
+        Ok(Self(Arc::new(Shared { me, settings, acceptor, connector, ticket, addresses })))
     }
 
     pub fn me(&self) -> Option<NodeId> {
@@ -89,11 +94,12 @@ impl Net {
             }
             Err(cause) => return Err(DialError::Failed { address, cause }),
         };
-        let Shared { me, settings, connector, .. } = &*self.0;
+        let Shared { me, settings, connector, ticket, .. } = &*self.0;
         let plain = greeting::is_plain(lane, settings.encryption);
         let hello = Hello { from: *me, to: node, lane, plain, timeout_ms: settings.timeout_ms };
         let greet = async {
-            let tls = connector.connect(tcp.peer_addr()?.ip().into(), conn::buffered(tcp)).await?;
+            let name = ticket.clone().try_into().map_err(io::Error::other)?;
+            let tls = connector.connect(name, conn::buffered(tcp)).await?;
             let conn = greeting::offer(tls.into(), version, hello).await?;
             conn.tune(lane, settings.timeout())?;
             Ok(conn)

@@ -23,12 +23,12 @@ const BACKLOG: u32 = 4096;
 const MAX_HANDSHAKES: usize = 256;
 /// When all places are taken, a handshake this old makes way, so idlers cannot keep nodes out.
 const HANDSHAKE_GRACE: Duration = Duration::from_secs(1);
-/// Callers that come without a word have places of their own, and make way at once.
-const MAX_SILENT: usize = 32;
+/// Callers that come without the ticket have places of their own, and make way at once.
+const MAX_STRANGERS: usize = 32;
 /// For so long, the kernel holds back a caller that has sent nothing.
 const SILENCE_SECONDS: libc::c_int = 1;
-/// Fewer than any TLS hello has.
-const LEAST_HELLO_BYTES: usize = 64;
+/// More than weir's TLS hello has.
+const MOST_HELLO_BYTES: usize = 1024;
 const REFUSALS_LOGGED_A_MINUTE: u32 = 20;
 
 pub struct Listener {
@@ -73,10 +73,10 @@ fn defer_accept(socket: &TcpSocket) -> io::Result<()> {
     }
 }
 
-fn has_spoken(tcp: &TcpStream) -> bool {
-    let mut start = [0; LEAST_HELLO_BYTES];
+fn shows(tcp: &TcpStream, ticket: &[u8]) -> bool {
+    let mut start = [0; MOST_HELLO_BYTES];
     let peeked = rustix::net::recv(tcp, &mut start[..], RecvFlags::PEEK | RecvFlags::DONTWAIT);
-    peeked.is_ok_and(|(bytes, _)| bytes == LEAST_HELLO_BYTES)
+    peeked.is_ok_and(|(bytes, _)| start[..bytes].windows(ticket.len()).any(|it| it == ticket))
 }
 
 impl Listener {
@@ -89,10 +89,10 @@ impl Listener {
     pub async fn serve(self, handler: impl Fn(Lane, Option<NodeId>, Conn) + Send + Sync + 'static) {
         let handler = Arc::new(handler);
         let refusals = Arc::new(Refusals(Mutex::new((Instant::now(), 0))));
-        let (mut handshakes, mut silent) = (VecDeque::new(), VecDeque::new());
+        let (mut handshakes, mut strangers) = (VecDeque::new(), VecDeque::new());
         loop {
             make_room(&mut handshakes, MAX_HANDSHAKES, HANDSHAKE_GRACE).await;
-            make_room(&mut silent, MAX_SILENT, Duration::ZERO).await;
+            make_room(&mut strangers, MAX_STRANGERS, Duration::ZERO).await;
             let (tcp, caller) = match self.socket.accept().await {
                 Ok(accepted) => accepted,
                 Err(cause) => {
@@ -101,7 +101,8 @@ impl Listener {
                     continue;
                 }
             };
-            let places = if has_spoken(&tcp) { &mut handshakes } else { &mut silent };
+            let is_known = shows(&tcp, self.net.0.ticket.as_bytes());
+            let places = if is_known { &mut handshakes } else { &mut strangers };
             let greeted = within(HANDSHAKE_LIMIT, greet(self.net.clone(), self.me, tcp));
             let (handler, refusals) = (handler.clone(), refusals.clone());
             let task = tokio::spawn(async move {

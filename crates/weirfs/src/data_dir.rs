@@ -1,6 +1,7 @@
 //! A node's `data_dir`, whose lock says whether its server runs here, and as which process.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -86,11 +87,17 @@ pub fn serve_sentence(cluster: &Cluster, node: &NodeSpec) -> Result<()> {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
         sentence => sentence?,
     };
-    if std::fs::read_to_string(&served).ok().as_ref() != Some(&sentence) {
+    let last = match std::fs::read(&served) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
+        last => Some(last.with_context(|| format!("cannot read {}", text::path(&served)))?),
+    };
+    if last.as_deref() != Some(sentence.as_bytes()) {
         check(cluster, node)?;
         weir_node::discard(&node.data_dir)?;
         private::write(&served, &sentence)?;
     }
+    // Were a cleaning of /var/tmp to take it, the files stored since would be discarded too.
+    let _ = std::fs::set_permissions(&served, Permissions::from_mode(weir_store::PRIVATE_MODE));
     Ok(())
 }
 

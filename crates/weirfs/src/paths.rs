@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use weir_core::Name;
 use weir_net::Cluster;
 
-use crate::text;
+use crate::{mountpoint, text};
 
 /// Takes a path through any node's mount, or one that starts from the top of the mount.
 pub fn inside(cluster: &Cluster, path: &Path) -> Result<Name> {
@@ -43,13 +43,21 @@ pub fn inside(cluster: &Cluster, path: &Path) -> Result<Name> {
     }
 }
 
-/// Refuses a current directory in a mount whose name has passed to another, as the kernel may not know.
+/// Refuses a current directory in a mount whose name has passed to another, as the kernel may not know,
+/// and one in a mount that is not at this cluster's paths.
 pub fn check_current_dir(cluster: &Cluster) -> Result<()> {
     let Ok(name) = std::env::current_dir() else { return Ok(()) };
     let identity = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
     let is_named_so = || identity(&name).is_some_and(|it| Some(it) == identity(".".as_ref()));
+    if cluster.mount_of(&name).is_none() {
+        ensure!(
+            !mountpoint::is_weirs(".".as_ref()),
+            "the current directory is in another cluster's mount, or a bind mount; start the path with / for the top of this cluster"
+        );
+        return Ok(());
+    }
     ensure!(
-        cluster.mount_of(&name).is_none() || is_named_so(),
+        is_named_so(),
         "the current directory is not {} any more; `cd` again",
         text::path(&name)
     );

@@ -118,6 +118,9 @@ pub struct Vitals {
     pub repair_lacks_room: bool,
     /// How many files are open here that one more loss could take from their readers.
     pub exposed_files: u64,
+    /// It has been told to stop, and will.
+    #[serde(default)]
+    pub is_stopping: bool,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -63,9 +63,13 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         }
         let is_parent = dest.is_dir() && !path.is_empty();
         let dest = if is_parent { dest.join(OsStr::from_bytes(path.split().1)) } else { dest };
+        // The copy of a file would take the link's place, even that of /dev/stdout.
+        ensure!(
+            !dest.is_symlink() || is_folder && !is_parent,
+            "{} is a link; name another place, or give - to write to standard output",
+            text::path(&dest)
+        );
         if is_folder {
-            let shown = text::path(&dest);
-            ensure!(!(is_parent && dest.is_symlink()), "{shown} is a link; name another place");
             return salvage.folder(&path, &dest).await;
         }
         let (mut conn, salvaged) = salvage.open(&path).await?;

@@ -13,7 +13,7 @@ use crate::launch::ports::{self, Ports};
 use crate::launch::remote::slurm::Job;
 use crate::launch::remote::{self, Launcher, Means};
 use crate::launch::{self, local};
-use crate::{data_dir, record_files, server, text};
+use crate::{data_dir, mountpoint, record_files, server, text};
 
 const OTHERS_ASKED: usize = 3;
 
@@ -150,7 +150,8 @@ async fn start_elsewhere(
     let mut stopped = nodes.to_vec();
     if !is_new {
         let survey = Survey::take(client).await;
-        stopped.retain(|node| survey.answering().all(|(running, _)| running.id != node.id));
+        let staying = || survey.answering().filter(|(_, vitals)| !vitals.is_stopping);
+        stopped.retain(|node| staying().all(|(running, _)| running.id != node.id));
     }
     let started = async {
         launcher.start(&client.cluster, &stopped).await?;
@@ -214,6 +215,9 @@ async fn revise(
     if is_all_down && !cluster.nodes.iter().all(|node| ports::is_free(&node.address)) {
         move_to_free_ports(&mut cluster, ports)?;
     }
+    if is_local(&cluster) {
+        part_mounts(&mut cluster, &args.only)?;
+    }
     while cluster.nodes.len() < count {
         Place::unnamed(ports.next(&addresses(&cluster))?).add_to(&mut cluster)?;
     }
@@ -223,6 +227,26 @@ async fn revise(
         cluster.save()?;
     }
     Ok(cluster)
+}
+
+/// Without namespaces, a mount that shares its parent would be a bare folder while its server starts.
+fn part_mounts(cluster: &mut Cluster, only: &[String]) -> Result<()> {
+    let needs_parent = |node: &&mut NodeSpec| {
+        (only.is_empty() || only.contains(&node.name))
+            && node.mount.ends_with(&node.name)
+            && mountpoint::short_name(&node.mount).is_none()
+            && data_dir::holder(&node.data_dir).is_none()
+    };
+    let nodes = Vec::from_iter(cluster.nodes.iter_mut().filter(needs_parent));
+    if nodes.is_empty() || mountpoint::can_exchange().is_ok() {
+        return Ok(());
+    }
+    for node in nodes {
+        if let Some(mount) = mountpoint::move_to_own_parent(&node.mount)? {
+            node.mount = mount;
+        }
+    }
+    Ok(())
 }
 
 /// Another program has taken a port while the whole cluster was down.

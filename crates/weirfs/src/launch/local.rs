@@ -25,6 +25,10 @@ const SAVE_PATIENCE: Duration = Duration::from_secs(45);
 /// A server that `is_kept` is left to the caller to end when its job does.
 pub async fn start(client: &Client, node: &NodeSpec, is_kept: bool) -> Result<()> {
     data_dir::check(&client.cluster, node)?;
+    let stays = async || {
+        let vitals = client.ask_soon::<Vitals>(node.id, &Ask::Vitals).await;
+        vitals.is_ok_and(|vitals| !vitals.is_stopping)
+    };
     let mut child = None;
     let mut pause = Duration::from_millis(5);
     loop {
@@ -36,9 +40,7 @@ pub async fn start(client: &Client, node: &NodeSpec, is_kept: bool) -> Result<()
                         .unwrap_or(anyhow!("its server ended with {status}")));
                 }
             }
-            (_, Some(_)) if client.ask_soon::<Vitals>(node.id, &Ask::Vitals).await.is_ok() => {
-                return Ok(());
-            }
+            (_, Some(_)) if stays().await => return Ok(()),
             (_, Some(_)) => {}
         }
         sleep(pause).await;

@@ -28,7 +28,7 @@ use rustix::mount::{
 use rustix::thread::UnshareFlags;
 
 use self::table::is_mounted;
-pub use self::table::{Changes, Device, device, find};
+pub use self::table::{Changes, Device, device, find, is_weirs};
 use crate::{private, text};
 
 /// Nobody can make this, not even root with `mkdir -p`.
@@ -56,6 +56,11 @@ pub fn take_over<T>(
             private::make(folder)?;
         }
         // It is only a convenience, and usually there already.
+        if leads_nowhere(&link) {
+            let next = staging_path(&link);
+            let _ = clear(&next);
+            let _ = symlink(&target, &next).and_then(|()| fs::rename(&next, &link));
+        }
         let _ = symlink(target, link);
     }
     // A server may have died with the parent out of the way.
@@ -87,6 +92,20 @@ pub fn take_over<T>(
 /// mounts. `usual` becomes a link to it.
 pub fn with_own_parent(usual: &Path) -> PathBuf {
     usual.with_added_extension(OWN_PARENT).join(OWN_NAME)
+}
+
+/// Makes ready a stopped node's mount [`with_own_parent`], if `usual` can give way without being bare.
+pub fn move_to_own_parent(usual: &Path) -> Result<Option<PathBuf>> {
+    // Root covers a dead mount where it is.
+    if is_served(usual)? || is_mounted(usual)? && rustix::process::geteuid().is_root() {
+        return Ok(None);
+    }
+    remove(usual)?;
+    let path = with_own_parent(usual);
+    if !leads_nowhere(usual) || private::make(parent_of(&path)).is_err() {
+        return Ok(None);
+    }
+    remove(&path).map(|()| Some(path))
 }
 
 /// The inverse of [`with_own_parent`], and what that link holds.
@@ -143,6 +162,15 @@ pub fn is_served(path: &Path) -> Result<bool> {
 
 /// Unmounts `path`, whether its server is alive, paused or dead, and leaves the link in its place.
 pub fn remove(path: &Path) -> Result<()> {
+    put_back(parent_of(path))?;
+    let can_hide = path.ends_with(OWN_NAME) && is_mounted(path)? && can_exchange().is_err();
+    let aside = can_hide.then(|| put_parent_aside(path)).flatten();
+    let removed = replace_by_link(aside.as_deref().unwrap_or(path));
+    put_back(parent_of(path))?;
+    removed
+}
+
+fn replace_by_link(path: &Path) -> Result<()> {
     let staging = staging_path(path);
     clear(&staging)?;
     let mut is_swapped = false;
@@ -241,8 +269,10 @@ fn in_child(work: impl Fn() -> rustix::io::Result<()>) -> io::Result<()> {
 
 pub fn clear(path: &Path) -> Result<()> {
     uncover(path)?;
-    // A folder that holds files, or that an administrator provided, may stay.
-    let _ = fs::remove_dir(path);
+    // A folder that holds files, or that an administrator provided, may stay. Another user's must.
+    if private::check(path).is_ok() {
+        let _ = fs::remove_dir(path);
+    }
     Ok(())
 }
 

@@ -39,7 +39,7 @@ pub fn find(path: &Path, Device(major, minor): Device) -> Option<PathBuf> {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             let Ok(mounts) = fuse_mounts() else { return Some(path.into()) };
             let device = format!("{major}:{minor}");
-            mounts.into_iter().find(|(number, _)| *number == device).map(|(_, place)| place)
+            mounts.into_iter().find(|mount| mount.device == device).map(|mount| mount.place)
         }
         Err(_) => Some(path.into()),
     }
@@ -54,16 +54,35 @@ pub(super) fn is_mounted(path: &Path) -> Result<bool> {
             return Err(error).with_context(|| format!("cannot reach {}", text::path(parent)));
         }
     };
-    Ok(fuse_mounts()?.iter().any(|(_, place)| *place == path))
+    Ok(fuse_mounts()?.iter().any(|mount| mount.place == path))
 }
 
-/// Each with its device. Any user can mount at a path that is not text, so the table is read as bytes.
-fn fuse_mounts() -> io::Result<Vec<(String, PathBuf)>> {
+/// Whether `path` is anywhere in a mount of any cluster.
+pub fn is_weirs(path: &Path) -> bool {
+    let (Ok(Device(major, minor)), Ok(mounts)) = (device(path), fuse_mounts()) else {
+        return false;
+    };
+    mounts.iter().any(|mount| mount.is_weirs && mount.device == format!("{major}:{minor}"))
+}
+
+struct Listed {
+    device: String,
+    place: PathBuf,
+    is_weirs: bool,
+}
+
+/// Any user can mount at a path that is not text, so the table is read as bytes.
+fn fuse_mounts() -> io::Result<Vec<Listed>> {
     let parse = |line: &[u8]| {
         let mut words = line.split(|byte| *byte == b' ');
         let (device, place) = (words.nth(2)?, words.nth(1)?);
-        let kind = words.skip_while(|word| *word != b"-").nth(1)?;
-        kind.starts_with(b"fuse").then(|| (String::from_utf8_lossy(device).into(), unescape(place)))
+        let mut words = words.skip_while(|word| *word != b"-");
+        let (kind, source) = (words.nth(1)?, words.next()?);
+        kind.starts_with(b"fuse").then(|| Listed {
+            device: String::from_utf8_lossy(device).into(),
+            place: unescape(place),
+            is_weirs: source == b"weir",
+        })
     };
     Ok(fs::read(TABLE)?.split(|byte| *byte == b'\n').filter_map(parse).collect())
 }

@@ -57,6 +57,7 @@ struct Server {
     running_tasks: AtomicU64,
     /// Set once the mount is going, so that no task starts without one.
     is_leaving: AtomicBool,
+    is_stopping: AtomicBool,
     /// How stopping went.
     stopped: OnceCell<Result<(), String>>,
     /// A command has stopped the server and has been told how that went.
@@ -155,6 +156,7 @@ async fn serve(
         circles: Default::default(),
         running_tasks: 0.into(),
         is_leaving: false.into(),
+        is_stopping: false.into(),
         stopped: OnceCell::new(),
         dismissed: Notify::new(),
     });
@@ -189,6 +191,7 @@ async fn serve(
 impl Server {
     /// Unmounts, leaves the cluster, and saves or discards this node's files. It happens once.
     async fn stop(&self, discard: bool) -> Result<()> {
+        self.is_stopping.store(true, Ordering::SeqCst);
         let stop = async || {
             tracing::info!(
                 "stopping, and {} this node's files",

@@ -64,6 +64,7 @@ impl Server {
             version: env!("CARGO_PKG_VERSION").into(),
             incarnation: self.node.incarnation(),
             serving: self.node.is_serving(),
+            is_stopping: self.is_stopping.load(Ordering::SeqCst),
             usage,
             waits,
             steps: self.mount.steps().into_iter().map(traffic).collect(),

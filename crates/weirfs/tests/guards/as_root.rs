@@ -45,7 +45,21 @@ fn commands_refuse_a_scratch_folder_that_another_user_made() {
 #[test]
 fn a_mount_is_not_made_on_another_users_folder() {
     let line = "mkdir -m 1777 mounts; other mkdir mounts/n1; up --mount-dir mounts";
-    assert_says(&with_other(&sandbox(), line).fails(), "belongs to another user");
+    let sandbox = sandbox();
+    assert_says(&with_other(&sandbox, line).fails(), "belongs to another user");
+    // The first refusal has left the folder as it was.
+    assert_says(&bash(&sandbox, "up").fails(), "belongs to another user");
+    assert!(sandbox.root().join("mounts/n1").is_dir());
+}
+
+#[test]
+fn another_users_link_leads_no_command_to_a_cluster() {
+    let sandbox = sandbox();
+    let line = r#"up --cluster night; echo kept >night/mnt/n1/a; mkdir -m 777 shared; cd shared
+        other ln -s ../night .weir; weir down --discard"#;
+    assert_says(&with_other(&sandbox, line).fails(), "belongs to another user");
+    let line = "ln -s night .weir; weir status >&2; cat night/mnt/n2/a";
+    assert_eq!(bash(&sandbox, line).succeeds(), "kept\n");
 }
 
 #[test]
@@ -128,7 +142,46 @@ fn root_covers_a_dead_mount_that_shares_its_parent() {
 /// A cluster that was made with namespaces, or by an earlier release, has no parent for each mount.
 #[test]
 fn a_stopped_mount_that_shares_its_parent_is_never_a_bare_folder() {
+    restarts_without_namespaces("", "TERM TERM TERM TERM");
+}
+
+/// Fails if it ever finds a local folder at its argument.
+const STRAY: &str = r#"
+import os, sys
+local = os.stat(".").st_dev
+while not os.path.exists("over"):
+    try:
+        if os.stat(sys.argv[1]).st_dev == local:
+            sys.exit("it was a bare folder")
+    except OSError:
+        pass
+"#;
+
+/// Runs `first`, and then `line` while a program looks at `mount`.
+fn is_never_bare(first: &str, mount: &str, line: &str) {
+    let sandbox = sandbox();
+    std::fs::write(sandbox.root().join("confine.c"), CONFINE).unwrap();
+    std::fs::write(sandbox.root().join("stray.py"), STRAY).unwrap();
+    let line = format!(
+        r#"cc -o confine confine.c; weir() {{ ./confine "$WEIR" "$@"; }}; {first}
+        trap 'touch over' EXIT; python3 stray.py {mount} &
+        {line}; touch over; wait $!"#
+    );
+    bash(&sandbox, &line).succeeds();
+}
+
+#[test]
+fn without_namespaces_a_stopping_mount_is_never_a_bare_folder() {
+    is_never_bare("up", ".weir/mnt/n1", "weir down; up; weir down; up; weir down");
+}
+
+#[test]
+fn a_given_mount_among_other_names_is_never_a_bare_folder() {
+    let net = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
+    let first = format!(
+        "weir init --host {net}.1,{net}.2,{net}.3 --mount $PWD/place --memory 64MiB; weir up --node n1"
+    );
     weir_testkit::racing_bug("restarting-mount-is-a-bare-folder", || {
-        restarts_without_namespaces("", "TERM TERM TERM TERM");
+        is_never_bare(&first, "place", "weir down || true; weir up --node n1");
     });
 }

@@ -41,14 +41,17 @@ fn an_endless_request_for_metrics_is_cut_off() {
 }
 
 const IDLERS: &str = r#"
-import resource, selectors, socket, sys
+import contextlib, resource, selectors, socket, sys
 resource.setrlimit(resource.RLIMIT_NOFILE, (3000, 3000))
 host, port = sys.argv[1].split(":")
 waiting = selectors.DefaultSelector()
+hello = bytes([22, 3, 1, 2, 0]).ljust(517, bytes(1))[:int(sys.argv[2])]
 def call():
     caller = socket.socket()
     caller.setblocking(False)
     caller.connect_ex((host, int(port)))
+    with contextlib.suppress(OSError):
+        caller.send(hello)
     waiting.register(caller, selectors.EVENT_READ)
 for _ in range(2500):
     call()
@@ -63,11 +66,21 @@ for round in range(50000):
 
 #[test]
 fn idle_callers_keep_no_command_out() {
+    a_command_gets_past("0");
+}
+
+#[test]
+fn callers_that_stall_in_their_hello_keep_no_command_out() {
+    a_command_gets_past("200");
+}
+
+/// Callers that each send so many `bytes` of a longer TLS record.
+fn a_command_gets_past(bytes: &str) {
     let cluster = Cluster::start(WEIR, "");
     let status = cluster.weir(&["status", "--json"]).succeeds();
     let status: serde_json::Value = serde_json::from_str(&status).unwrap();
     let mut idlers = cluster.command("python3");
-    idlers.args(["-c", IDLERS, status["nodes"][0]["address"].as_str().unwrap()]);
+    idlers.args(["-c", IDLERS, status["nodes"][0]["address"].as_str().unwrap(), bytes]);
     let mut idlers = cluster.spawn(idlers);
     idlers.wait_for_output("calling again");
     assert_eq!(cluster.status().nodes[0].state, "up");

@@ -130,3 +130,32 @@ fn a_discard_keeps_the_rules_that_were_in_force() {
         weir down --discard; up; weir status";
     assert_says(&bash(&sandbox(), line).succeeds(), "tonight");
 }
+
+#[test]
+fn rm_removes_nothing_from_within_another_clusters_mount() {
+    let sandbox = sandbox();
+    let line = r#"up; up --cluster second; export WEIR_CLUSTER=$PWD/.weir
+        mkdir .weir/mnt/n1/cal second/mnt/n1/cal; cd second/mnt/n1; weir rm -r cal"#;
+    assert_says(&bash(&sandbox, line).fails(), "another cluster's mount");
+    bash(&sandbox, "test -d .weir/mnt/n2/cal; weir rm -r cal").succeeds();
+}
+
+#[test]
+fn salvage_replaces_no_link_that_it_is_given() {
+    let sandbox = sandbox();
+    let line =
+        "up; echo half >.weir/mnt/n1/a; ln -s /proc/self/fd/1 stdout; weir salvage a stdout >copy";
+    assert_says(&bash(&sandbox, line).fails(), "is a link");
+    assert!(sandbox.root().join("stdout").is_symlink());
+}
+
+#[test]
+fn the_cleaning_of_var_tmp_repeats_no_old_discard() {
+    // The word that `weir down --discard` leaves for nodes that it cannot reach.
+    let line = r#"up; weir down >&2; for id in 0 1 2; do (umask 077; echo 7 >.weir/discarded-$id); done
+        up; seq 100000 >.weir/mnt/n1/a; weir down >&2; echo >.weir/data/old
+        echo "d $PWD/.weir/data - - - 1s" >clean.conf; sleep 2
+        systemd-tmpfiles --clean "$PWD/clean.conf"; test ! -e .weir/data/old
+        up; seq 100000 | cmp - .weir/mnt/n2/a"#;
+    bash(&sandbox(), line).succeeds();
+}

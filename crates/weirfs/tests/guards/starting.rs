@@ -109,3 +109,15 @@ fn the_snakemake_example_runs_again_after_a_failure() {
     );
     assert_eq!(bash(&sandbox(), &line).succeeds(), "4\n");
 }
+
+/// A `weir down` that is killed leaves its servers so.
+#[test]
+fn up_starts_a_node_again_that_is_still_stopping() {
+    // A record that takes no more holds the server up for a moment, after its mount has gone.
+    let line = r#"mkdir -p .weir/logs; record=.weir/logs/n1.record; mkfifo $record; up
+        server=$(weir status --json | python3 -c 'import json, sys; print(json.load(sys.stdin)["nodes"][0]["pid"])')
+        dd if=/dev/zero of=$record bs=1 oflag=nonblock || true; rm $record
+        kill $server; until test -L .weir/mnt/n1; do sleep 0.01; done
+        up; weir run --node n1 --step s -- true"#;
+    bash(&sandbox(), line).succeeds();
+}
