@@ -9,3 +9,5 @@
 **Test.** `guards`: `discarding_spares_another_cluster_in_the_same_data_dirs`.
 
 **Cost.** A store of a later format cannot be discarded by this release, since its owner cannot be read.
+
+**The same kind.** A discard removed the whole of `bookmarks/` in the cluster's folder, with any files of the user's. It removes only the nodes' numbered files: `a_discard_spares_the_users_files_in_the_clusters_folder`.

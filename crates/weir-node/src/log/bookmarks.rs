@@ -83,7 +83,7 @@ impl BookmarkFile {
             drop(next);
             let written = match bookmarks {
                 Some(bookmarks) => write(&path, owner, &bookmarks),
-                None => remove(&path, |path| fs::remove_file(path)),
+                None => remove(&path),
             };
             if let (false, Err(cause)) = (has_failed, &written) {
                 tracing::warn!("cannot write {path:?}, by which an old disk is known: {cause}");
@@ -96,13 +96,31 @@ impl BookmarkFile {
     }
 }
 
-/// Deletes every node's bookmarks, once the catalog that they speak of is discarded.
+/// Deletes every node's bookmarks, once the catalog that they speak of is discarded. The cluster's
+/// folder may be one that its user had, so what no node is numbered like stays.
 pub fn discard_bookmarks(cluster_dir: &Path) -> io::Result<()> {
-    remove(&cluster_dir.join(DIR), |path| fs::remove_dir_all(path))
+    let dir = cluster_dir.join(DIR);
+    let entries = match fs::read_dir(&dir) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(()),
+        entries => entries?,
+    };
+    for entry in entries {
+        let entry = entry?;
+        let is_numbered = entry.file_name().to_str().is_some_and(|it| it.parse::<u16>().is_ok());
+        if is_numbered && !entry.path().is_dir() {
+            match fs::remove_file(entry.path()) {
+                Err(cause) if cause.kind() != ErrorKind::NotFound => return Err(cause),
+                _ => {}
+            }
+        }
+    }
+    File::open(&dir)?.sync_all()?;
+    let _ = fs::remove_dir(dir);
+    Ok(())
 }
 
-fn remove(path: &Path, how: fn(&Path) -> io::Result<()>) -> io::Result<()> {
-    match how(path).and_then(|()| File::open(path.with_file_name(""))?.sync_all()) {
+fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path).and_then(|()| File::open(path.with_file_name(""))?.sync_all()) {
         Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
         done => done,
     }

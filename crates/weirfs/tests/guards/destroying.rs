@@ -159,3 +159,10 @@ fn the_cleaning_of_var_tmp_repeats_no_old_discard() {
         up; seq 100000 | cmp - .weir/mnt/n2/a"#;
     bash(&sandbox(), line).succeeds();
 }
+
+#[test]
+fn a_discard_spares_the_users_files_in_the_clusters_folder() {
+    let line = "mkdir -p .weir/{bookmarks,data,logs,mnt}; for folder in .weir/*; do echo mine >$folder/notes; done
+        up; weir down --discard >&2; cat .weir/*/notes; ls .weir/bookmarks";
+    assert_eq!(bash(&sandbox(), line).succeeds(), format!("{}notes\n", "mine\n".repeat(4)));
+}
