@@ -4,6 +4,7 @@
 //! counted, and any task that starts after its failure is taken for its retry.
 
 mod feedback;
+mod overflow;
 mod peers;
 mod provisional;
 
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
 
+use self::overflow::Overflow;
 use self::provisional::Pledge;
 use super::successes::{Successes, signed};
 use super::unmended::Unmended;
@@ -24,6 +26,8 @@ use crate::{
 
 /// For the records of failed tasks: some thousands. Any more are only counted.
 const FAILURE_BYTES: usize = 8 << 20;
+/// For the ids of those that are only counted.
+const OVERFLOW_BYTES: usize = 1 << 20;
 const PAGE_BYTES: usize = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -49,9 +53,9 @@ pub(super) struct Steps {
 struct Step {
     running: u64,
     succeeded: u64,
-    /// Failed tasks that are not among `failures`.
+    /// Failed tasks that have no [`Launch`], and in edition 0 those of `overflow` too.
     unlisted: u64,
-    /// Those of them after which no other has started.
+    /// The failed tasks outside `failures` after which no other has started.
     unreplaced: u64,
     /// The verdict of `weir finish`.
     finished: Option<bool>,
@@ -71,6 +75,8 @@ struct Step {
     /// The numbers of the successes beside which a task that still runs may have run, and their ends.
     #[serde(default, deserialize_with = "crate::added")]
     overlaps: std::collections::VecDeque<(u64, u64)>,
+    #[serde(default, deserialize_with = "crate::added")]
+    overflow: Overflow,
 }
 
 /// Oldest first.
@@ -107,6 +113,7 @@ impl Steps {
     pub fn is_new_id(&self, step: &str, launch: &Launch) -> bool {
         let may_have_had = |step: &Step| {
             step.unlisted > 0
+                || step.overflow.may_have(launch)
                 || step.successes.has_id(launch.key)
                 || step.failures.tasks.iter().any(|it| it.launch.key == launch.key)
         };
@@ -205,13 +212,19 @@ impl Steps {
             return;
         }
         let used_bytes: usize = self.steps.values().map(|step| step.failures.heap_bytes).sum();
+        let id_bytes: usize = self.steps.values().map(|step| step.overflow.heap_bytes()).sum();
         let step = self.steps.entry(failed.step.clone()).or_default();
+        step.overflow.forget(&failed.launch);
         step.failures.remove(|other| has_id && other.launch.key == key);
         match used_bytes + failed.heap_bytes() {
             // Another with its id ran beside it, and has succeeded.
             _ if has_id && step.successes.has_id(key) => {}
             ..=FAILURE_BYTES => step.failures.push(failed),
-            _ => step.count_unlisted(1),
+            _ if self.edition == 0 => step.count_unlisted(1),
+            _ => {
+                step.overflow.add(&failed.launch, id_bytes < OVERFLOW_BYTES);
+                step.unreplaced += 1;
+            }
         }
     }
 
@@ -287,7 +300,10 @@ impl Steps {
                 state: self.state(name, pipeline),
                 running: step.running,
                 succeeded: step.succeeded,
-                failed: step.unlisted + step.failures.tasks.len() as u64,
+                failed: step.unlisted
+                    + step.overflow.distinct()
+                    + step.overflow.unsure()
+                    + step.failures.tasks.len() as u64,
             };
             (name.clone(), report)
         };
@@ -325,7 +341,10 @@ impl Steps {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.steps.values().map(|step| step.successes.heap_bytes() + step.failures.heap_bytes).sum()
+        let bytes = |step: &Step| {
+            step.successes.heap_bytes() + step.failures.heap_bytes + step.overflow.heap_bytes()
+        };
+        self.steps.values().map(bytes).sum()
     }
 }
 
@@ -344,6 +363,7 @@ impl Step {
     /// Puts a task that starts in the place of the one that it repeats, where that shows already.
     /// Returns whether it is a retry.
     fn take_place(&mut self, launch: &Launch) -> bool {
+        self.overflow.forget(launch);
         let failures = &mut self.failures;
         let first = |is_like: bool, is_awaited: bool| {
             failures.tasks.iter().position(|failed| {
@@ -427,6 +447,9 @@ impl Step {
             let paths = marks_of(launch, ending).take(ending.outputs.len().max(1));
             self.successes.add(signature.into_iter().chain(paths).take(room), success);
         }
+        if succeeded {
+            self.overflow.forget(launch);
+        }
         if succeeded && !has_id {
             self.last_success = Some(key);
         }
@@ -451,14 +474,16 @@ impl Step {
     fn state(&self, tasks: Option<u64>) -> StepState {
         let except =
             |prospect| self.failures.tasks.iter().filter(move |failed| failed.prospect != prospect);
-        let ended =
-            || self.succeeded + self.unlisted + except(Prospect::MaybeRetried).count() as u64;
+        let counted = self.succeeded + self.unlisted + self.overflow.distinct();
+        let ended = || counted + except(Prospect::MaybeRetried).count() as u64;
+        let may_have_ended =
+            || (ended() + self.overflow.unsure()).max(self.succeeded + self.doubtful);
         match (self.finished, tasks) {
             (Some(true), _) => StepState::Succeeded,
             (Some(false), _) => StepState::Failed,
             (None, Some(tasks)) if self.succeeded >= tasks => StepState::Succeeded,
             (None, Some(tasks)) if self.running == 0 && ended() >= tasks => StepState::Failed,
-            (None, Some(tasks)) if self.running == 0 && self.succeeded + self.doubtful >= tasks => {
+            (None, Some(tasks)) if self.running == 0 && may_have_ended() >= tasks => {
                 StepState::Troubled
             }
             _ if self.unreplaced > 0 || except(Prospect::WrittenOff).next().is_some() => {

@@ -182,6 +182,22 @@ fn failures_past_the_limit_are_counted_and_all_others_are_listed() {
     assert_eq!(listed.count(), night.steps.steps["s"].failures.tasks.len());
 }
 
+#[test]
+fn a_failure_past_the_limit_is_not_counted_beside_its_retry() {
+    for (launch, state) in [(named as fn(&str) -> _, Open), (plain, Troubled), (ranked, Troubled)] {
+        let (mut night, mut other) = (Night::of(3), Step::default());
+        other.failures.heap_bytes = FAILURE_BYTES;
+        night.steps.steps.insert("other".into(), other);
+
+        assert_eq!(night.run(launch("1"), false, &[]), Troubled);
+        assert_eq!(night.run(launch("1"), true, &["a"]), Open);
+        assert_eq!(night.run(launch("2"), true, &["b"]), state);
+        let last = if state == Open { Failed } else { Troubled };
+        assert_eq!(night.run(launch("3"), false, &[]), last);
+        assert_eq!(night.run(launch("3"), true, &["c"]), Succeeded);
+    }
+}
+
 /// With 150 variables that all tasks share, and then `more`.
 fn set_up(more: &str) -> Launch {
     let mut launch = plain("work");
