@@ -164,3 +164,22 @@ fn a_failed_tasks_folder_can_be_accepted() {
     named(&cluster, 0, "w", "a", "mkdir out/store/more; exit 1").fails();
     cluster.spawn_weir(&["wait", "out/store"]).fails_with("has failed");
 }
+
+#[test]
+fn a_folders_reader_does_not_wait_for_a_task_that_polls_for_its_output() {
+    let rules = r#"steps.w.tasks = 2
+        files = [{ path = "out/**", writer = "w", readers = ["r"] }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let polls = "echo paused; until [ -e gains ]; do sleep 0.1; done";
+    let second = paused(named(&cluster, 1, "w", "b", polls));
+    named(&cluster, 0, "w", "a", FIRST_PART).succeeds();
+    let mut reader = cluster.task(2, "r", "ls out/store; echo > gains");
+    let has_ended = || (!reader.is_running()).then_some(());
+    let ended = weir_testkit::poll(std::time::Duration::from_secs(3), has_ended);
+    weir_testkit::known_bug("folder-reader-and-peer-wait-for-each-other", || {
+        assert!(ended.is_some());
+    });
+    cluster.shell(0, "echo > gains").succeeds();
+    second.succeeds();
+    assert_eq!(reader.succeeds(), "a\n");
+}
