@@ -96,6 +96,10 @@ pub struct Generation {
     /// [`File::previous`]. They too are kept until a commit, and only a current one has any.
     #[serde(default, deserialize_with = "crate::added")]
     pub brought: Vec<Generation>,
+    /// The digests of the paths that were kept until its commit, and have lost their files since it
+    /// began. It may be made from those. The commit forgets them.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub lost_inputs: Vec<u64>,
 }
 
 /// The name and attributes that a kept generation had while it was current.
@@ -275,7 +279,22 @@ impl Pack for Entry {
     }
 }
 
+/// A generation that has lost this many inputs is taken to have lost any.
+const MOST_LOST_INPUTS: usize = 64;
+
 impl Generation {
+    /// See [`Self::lost_inputs`].
+    pub fn has_lost_input(&self, path: &Name) -> bool {
+        self.lost_inputs.len() >= MOST_LOST_INPUTS
+            || self.lost_inputs.contains(&crate::digest(0, [&path[..]]))
+    }
+
+    pub(crate) fn lose_input(&mut self, path: &Name) {
+        if self.state == State::Growing && !self.has_lost_input(path) {
+            self.lost_inputs.push(crate::digest(0, [&path[..]]));
+        }
+    }
+
     pub(crate) fn growing(id: GenId, shape: Shape, author: Option<Author>) -> Self {
         Self {
             id,
@@ -289,6 +308,7 @@ impl Generation {
             joiners: Vec::new(),
             former: None,
             brought: Vec::new(),
+            lost_inputs: Vec::new(),
             signature: None,
             outdated: Vec::new(),
             owed_at: None,

@@ -214,6 +214,8 @@ pub enum ShardOp {
     },
     /// What is owed to `save_to`, or has been saved.
     Saving(SavingOp),
+    /// Adds this path to the generation's [`Generation::lost_inputs`].
+    LoseInput(GenId, Name),
 }
 
 /// What a lock covers.

@@ -39,6 +39,7 @@ impl Shard {
         if let Kind::File(file) = &mut entry.kind {
             file.current.state = State::Committed(sum);
             file.current.holders = vec![home, second];
+            file.current.lost_inputs = Vec::new();
             (file.previous, file.current.brought) = Default::default();
             if let Some(Author::Remains(failed)) = file.current.author {
                 return self.accept((dir, name), file.clone(), failed, output);

@@ -267,6 +267,9 @@ impl Shard {
             ShardOp::Join(generation, joiner) => self.join(generation, joiner, output),
             ShardOp::SetTwinMeta(twin, change) => return self.set_twin_meta(twin, change, output),
             ShardOp::Note(dir, note) => self.note(dir, note),
+            ShardOp::LoseInput(generation, path) => {
+                self.edit(generation, output, |generation| generation.lose_input(&path))
+            }
             ShardOp::Outdate(generation, earlier) => {
                 self.edit(generation, output, |generation| generation.outdated.extend(earlier))
             }

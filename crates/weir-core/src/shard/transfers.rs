@@ -167,6 +167,7 @@ impl Shard {
             | ShardOp::Share(generation)
             | ShardOp::Join(generation, _)
             | ShardOp::Outdate(generation, _)
+            | ShardOp::LoseInput(generation, _)
             | ShardOp::SetTwinMeta(generation, _)
             | ShardOp::Upkeep(Upkeep::Disown(generation)) => {
                 self.check_here(*generation)?;

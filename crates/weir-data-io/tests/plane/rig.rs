@@ -101,6 +101,7 @@ impl Catalog for View {
                 owed_at: None,
                 former: None,
                 brought: Vec::new(),
+                lost_inputs: Vec::new(),
             }
         });
         Box::pin(async { found })

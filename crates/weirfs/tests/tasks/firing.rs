@@ -159,3 +159,19 @@ fn a_file_that_is_added_ahead_does_not_fire_a_later_nights_directory() {
     let listed = list(&cluster, "tue").wait();
     weir_testkit::known_bug("prepared-directory-fires-a-night-early", || drop(listed.fails()));
 }
+
+#[test]
+fn a_directory_fires_for_a_writer_that_only_removes_files() {
+    let rules = r#"steps.w.tasks = 1
+        directories = [
+            { path = "good", writer = "w", readers = ["r"], commit = "exit" },
+            { path = "*/good", writer = "w", readers = ["r"], commit = "exit" },
+        ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "stage", "mkdir -p good mon/good; touch {.,mon}/good/{a,b}").succeeds();
+    cluster.weir(&["reset"]).succeeds();
+    cluster.task(0, "w", "rm good/a mon/good/a").succeeds();
+    assert_eq!(cluster.task(1, "r", "ls good").succeeds(), "b\n");
+    let seen = cluster.task(1, "r", "ls mon/good").wait().stdout;
+    weir_testkit::known_bug("thinned-directory-never-fires", || assert_eq!(seen, "b\n"));
+}

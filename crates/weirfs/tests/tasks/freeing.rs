@@ -57,19 +57,46 @@ fn what_is_being_made_from_an_input_does_not_free_its_successor() {
     wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
 }
 
-#[test]
-fn what_is_being_made_from_a_removed_input_does_not_free_its_successor() {
-    let cluster =
-        Cluster::start(WEIR, r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }]"#);
-    cluster.task(0, "w", "mkdir raw cal; echo old > raw/a").succeeds();
-    let slow = paused(cluster.task(1, "r", &format!("cp raw/a cal/a; {PAUSE}")));
-    cluster.task(0, "w", "rm raw/a; echo new > raw/a; echo > raw/b").succeeds();
+/// Whether a new `raw/a` outlives a task that does `before` and `after` it takes the place of the old.
+fn survives(cluster: &Cluster, before: &str, removal: &str, after: &str) -> bool {
+    cluster.task(0, "w", "rm -rf raw cal old; mkdir raw cal; echo old > raw/a").succeeds();
+    let slow = paused(cluster.task(1, "r", &format!("{before}; {PAUSE}; {after}")));
+    cluster.task(0, "w", &format!("{removal}; echo new > raw/a; echo > raw/b")).succeeds();
     resumed(slow).succeeds();
     cluster.task(1, "r", "cp raw/b cal/b").succeeds();
-    wait_until("a later file to be freed", || is_freed(&cluster, "raw/b"));
-    weir_testkit::racing_bug("until-frees-for-last-nights-output", || {
-        assert_eq!(cluster.task(2, "r", "cat raw/a").succeeds(), "new\n");
+    wait_until("a later file to be freed", || is_freed(cluster, "raw/b"));
+    !is_freed(cluster, "raw/a")
+}
+
+const UNTIL_CAL: &str = r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }]"#;
+
+#[test]
+fn what_is_being_made_from_a_removed_input_does_not_free_its_successor() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    for removal in ["rm raw/a", "mv raw/a old", "rm -r raw; mkdir raw", "mv raw old; mkdir raw"] {
+        assert!(survives(&cluster, "cp raw/a cal/a", removal, "true"), "{removal}");
+        assert_eq!(cluster.task(2, "r", "tee cal/a < raw/a").succeeds(), "new\n");
+        wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
+    }
+}
+
+#[test]
+fn an_output_that_has_lost_one_input_frees_its_others() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "raw/*", keep = { until = "sum" } }]"#);
+    let sum = paused(cluster.task(1, "r", &format!("echo > sum; {PAUSE}")));
+    cluster.task(0, "w", "mkdir raw; echo > raw/bad; echo > raw/next").succeeds();
+    cluster.task(0, "w", "rm raw/bad; mv raw/next raw/a; echo > raw/next").succeeds();
+    resumed(sum).succeeds();
+    wait_until("both to be freed", || {
+        is_freed(&cluster, "raw/a") && is_freed(&cluster, "raw/next")
     });
+}
+
+#[test]
+fn an_output_that_is_begun_late_from_an_old_input_does_not_free_its_successor() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    let is_kept = survives(&cluster, "old=$(cat raw/a)", "true", "echo $old > cal/a");
+    weir_testkit::racing_bug("until-frees-for-last-nights-output", || assert!(is_kept));
 }
 
 #[test]

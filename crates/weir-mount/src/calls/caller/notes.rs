@@ -142,9 +142,10 @@ async fn stamp(call: &Call, place: &Place, id: DirId, dir: &DirInfo, effect: Eff
     let is_old = |at: u64| at == 0 || at < node.roster(|roster| roster.night_began(step));
     let stamp = match call.identity().attempt.filter(|attempt| attempt.is_of(step)) {
         Some(Attempt { number, .. }) => {
-            // Clearing up after a night does not redo it. But its success must not fire the directory
-            // between the removal of a failed member and its return.
+            // Clearing up after a night does not redo it, where each has its own directory. But its
+            // success must not fire the directory between the removal of a failed member and its return.
             let is_work = effect != Effect::Removes
+                || rule.path.wildcards() == 0
                 || node.roster(|roster| roster.has_succeeded_for(rule, dir, false));
             (is_work && work.written_at < number && is_old(work.written_at))
                 .then_some(Note::WrittenAt(number))
@@ -186,31 +187,56 @@ async fn stamp_arrivals(call: &Call, from: &Place, to: &Place, top: DirId) -> Re
     Ok(())
 }
 
-/// What is committed at the path that a file at `path` would be kept until, unless it awaits that at
-/// `from` already. What grows there is included if it may be made from the file that this one replaces.
-pub(crate) async fn outdated(call: &Call, path: &Name, from: Option<&Name>) -> Result<Vec<GenId>> {
-    let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
-    let awaited = |path: &Name| {
+/// The path that a file at `path` is kept until, unless a file at `other` is kept until that too.
+fn awaited(call: &Call, path: &Name, other: Option<&Name>) -> Option<Name> {
+    let pipeline = call.fs.node.pipeline();
+    let of = |path: &Name| {
         let rule = pipeline.file_rule(path)?;
         let Keep::Until(template) = &rule.keep else { return None };
         Some(Name::from(&template.expand(&rule.path, path)[..]))
     };
-    let Some(awaited) = awaited(path).filter(|it| from.and_then(awaited).as_ref() != Some(it))
-    else {
-        return Ok(Vec::new());
-    };
-    let versions = async |at: &Name| -> Result<Vec<Generation>> {
-        Ok(match call.wait(path, Awaited::Cluster, Box::pin(walk(node, at, true))).await? {
-            Ok(Walk::Found(_, entry)) => entry.generations().cloned().collect(),
-            _ => Vec::new(),
-        })
-    };
-    let mut earlier = versions(&awaited).await?;
-    let is_readable = |it: &Generation| matches!(it.state, State::Committed(_));
-    let has_other_source = earlier.iter().any(|it| it.state == State::Growing)
-        && versions(path).await?.iter().any(is_readable);
-    earlier.retain(|it| it.state.sum().is_some() || has_other_source);
+    of(path).filter(|it| other.and_then(of).as_ref() != Some(it))
+}
+
+/// What the log has at `at`, for a call that changes `path`.
+async fn versions(call: &Call, path: &Name, at: &Name) -> Result<Vec<Generation>> {
+    Ok(match call.wait(path, Awaited::Cluster, Box::pin(walk(&call.fs.node, at, true))).await? {
+        Ok(Walk::Found(_, entry)) => entry.generations().cloned().collect(),
+        _ => Vec::new(),
+    })
+}
+
+async fn is_readable(call: &Call, path: &Name) -> Result<bool> {
+    Ok(versions(call, path, path).await?.iter().any(|it| matches!(it.state, State::Committed(_))))
+}
+
+/// What is committed at the path that a file at `path` would be kept until, unless it awaits that at
+/// `from` already. What grows there is included if it may be made from an earlier file at `path`.
+pub(crate) async fn outdated(call: &Call, path: &Name, from: Option<&Name>) -> Result<Vec<GenId>> {
+    let Some(awaited) = awaited(call, path, from) else { return Ok(Vec::new()) };
+    let mut earlier = versions(call, path, &awaited).await?;
+    let replaces =
+        earlier.iter().any(|it| it.state == State::Growing) && is_readable(call, path).await?;
+    earlier.retain(|it| it.state.sum().is_some() || replaces || it.has_lost_input(path));
     Ok(earlier.iter().map(|generation| generation.id).collect())
+}
+
+/// Comes before the file at `path` is removed, or moved `to` another. What is being made from it must
+/// not free the next file there.
+pub(crate) async fn will_vacate(
+    call: &Call,
+    place: &Place,
+    path: &Name,
+    to: Option<&Name>,
+) -> Result<()> {
+    let Some(awaited) = awaited(call, path, to) else { return Ok(()) };
+    let outputs = versions(call, path, &awaited).await?;
+    match outputs.iter().find(|it| it.state == State::Growing && !it.has_lost_input(path)) {
+        Some(&Generation { id, .. }) if is_readable(call, path).await? => {
+            log(call, place, Request::Shard(id.shard(), ShardOp::LoseInput(id, path.clone()))).await
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Keeps `earlier`, which is from [`outdated`], from freeing `kept`.
@@ -256,6 +282,7 @@ pub(crate) async fn will_rename(
         call.wait(&from.path, Awaited::Cluster, walked).await?;
     }
     for (id, from, path) in files {
+        Box::pin(will_vacate(call, to, &from, Some(&path))).await?;
         outdate(call, to, id, outdated(call, &path, Some(&from)).await?).await?;
     }
     Ok(())
