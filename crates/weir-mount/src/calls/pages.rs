@@ -58,14 +58,15 @@ pub(crate) async fn written_back(
     tell_peers_briefly(fs, file, growing, at, task).await;
 }
 
-/// Before a task opens or resizes a file through node id `id`, which has `own` open. What it has left
-/// in a mapping under another is part of the file. Under a lock, so is what the last holder has.
+/// Before a task opens or resizes a file. What it has left in a mapping is part of the file. Under a
+/// lock, so is what the last holder has. The pages of `own`, which the call goes through, are left alone.
 pub(crate) async fn will_use(
     fs: &Arc<Fs>,
     task: &TaskState,
     inode: u64,
-    (id, own): (u64, Option<Arc<OpenFile>>),
+    own: Option<Arc<OpenFile>>,
 ) {
+    let id = own.as_ref().map(|file| file.node_id);
     let Some(openers) = fs.sharing.openers_of(inode) else { return };
     let (fs, mapped, is_locked) =
         (fs.clone(), openers.mapped_by(task.key), task.locks.holds(|_| true));
@@ -73,7 +74,7 @@ pub(crate) async fn will_use(
         return;
     }
     let dropped = async move {
-        for file in mapped.iter().filter(|file| file.node_id != id) {
+        for file in mapped.iter().filter(|file| Some(file.node_id) != id) {
             fs.drop_pages(file.node_id).await;
         }
         if is_locked {
@@ -112,8 +113,8 @@ pub(crate) async fn opened(fs: &Arc<Fs>, handle: &Handle, has_emptied: bool) {
 }
 
 /// Before a lock's holder uses node id `id`: what the last one has left in a mapping is part of the file.
-pub(crate) async fn collect(fs: &Arc<Fs>, openers: &Openers, id: u64) {
-    for other in openers.handed_on().iter().filter(|other| other.node_id != id) {
+pub(crate) async fn collect(fs: &Arc<Fs>, openers: &Openers, id: Option<u64>) {
+    for other in openers.handed_on().iter().filter(|other| Some(other.node_id) != id) {
         let unlocks = other.seen.unlocks.load(SeqCst);
         fs.drop_pages(other.node_id).await;
         let _ = other.seen.unlocks.compare_exchange(unlocks, 0, SeqCst, SeqCst);

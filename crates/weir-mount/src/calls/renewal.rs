@@ -78,8 +78,12 @@ pub(crate) async fn renew(
         return Ok(Renewal::Current);
     }
     if !is_listed {
-        call.wait(&path, Awaited::Room, pages::collect(&call.fs, &file.openers, file.node_id))
-            .await?;
+        call.wait(
+            &path,
+            Awaited::Room,
+            pages::collect(&call.fs, &file.openers, Some(file.node_id)),
+        )
+        .await?;
     }
     if !pages::is_private(call, file) && !leaves_shared_id(call, handle, is_locked).await? {
         return Ok(Renewal::Current);

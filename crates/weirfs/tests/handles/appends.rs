@@ -140,8 +140,7 @@ fn a_thread_that_is_ended_in_a_write_leaves_no_gap() {
 
 #[test]
 fn a_thread_that_a_raw_exit_ends_leaves_no_gap() {
-    let zeros = zeros_left_by("5");
     weir_testkit::racing_bug("exit-beside-writing-thread-leaves-zeros", || {
-        assert_eq!(zeros, "0\n")
+        assert_eq!(zeros_left_by("5"), "0\n")
     });
 }

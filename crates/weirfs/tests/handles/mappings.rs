@@ -64,11 +64,54 @@ fn a_handle_that_was_open_before_shows_what_its_task_has_left_in_a_mapping() {
     let cluster = start();
     make(&cluster, "printf 0 > f");
     let mut task = Python::start(&cluster, 0, "w");
-    task.run("fd = os.open('f', O_RDONLY); flock(fd, LOCK_EX)").run(MAP).run("m[:] = b'1'");
-    let unsynced = task.ask("os.pread(fd, 9, 0)");
-    assert_eq!(task.run("m.flush()").ask("os.pread(fd, 9, 0)"), "1");
+    task.run("fd = os.open('f', O_RDONLY); flock(fd, LOCK_EX)").run(MAP);
+    // The kernel may write any one page back early.
+    let values = ["1", "2", "3", "4", "5"];
+    let unsynced = values.map(|value| {
+        task.run(&format!("m[:] = b'{value}'; unsynced = os.pread(fd, 9, 0); m.flush()"));
+        assert_eq!(task.ask("os.pread(fd, 9, 0)"), value);
+        task.ask("unsynced")
+    });
     task.exit().succeeds();
-    weir_testkit::known_bug("older-handle-misses-an-unsynced-page", || assert_eq!(unsynced, "1"));
+    let name = "older-handle-misses-an-unsynced-page";
+    weir_testkit::known_bug(name, || assert_eq!(unsynced, values));
+}
+
+/// Each mapping closes the one before it, so that a commit runs beside the copy's `open`.
+#[test]
+fn a_copy_beside_a_commit_has_what_its_task_has_left_in_a_mapping() {
+    let cluster = start();
+    make(&cluster, "touch lock");
+    for (name, lock) in [("a.close", "pass"), ("b.close", "flock(lock, LOCK_EX)")] {
+        let mut task = Python::start(&cluster, 0, "w");
+        task.run(&format!(
+            "import shutil; lock = open('lock'); {lock}; put('{name}', bytes(9000)); copies = []
+for _ in range(30):
+    with open('{name}', 'r+b') as f: m = mmap.mmap(f.fileno(), 0)
+    m[0] += 1; shutil.copy('{name}', 'copy'); copies.append(get('copy')[0])"
+        ));
+        assert_eq!(task.ask("copies"), format!("{:?}", Vec::from_iter(1..=30)), "{name}");
+        task.exit().succeeds();
+    }
+}
+
+#[test]
+fn a_task_resizes_a_file_beside_its_own_busy_mapping() {
+    let cluster = start();
+    let mut task = Python::start(&cluster, 0, "w");
+    task.send(
+        "import time; lock = open('lock', 'w'); flock(lock, LOCK_EX)
+for name in [f'{n}.close' for n in range(10)]:
+    put(name, bytes(65536)); f = open(name, 'r+b', 0); m = mmap.mmap(f.fileno(), 0)
+    end = time.time() + 0.2
+    if not os.fork():
+        while time.time() < end: m[0] = 1
+        os._exit(0)
+    while time.time() < end: os.truncate(name, 65536); put(name, b'x', 'r+b')
+    os.wait()",
+    );
+    let end = task.exit();
+    weir_testkit::racing_bug("busy-mapping-refused-beside-own-change", || _ = end.succeeds());
 }
 
 /// The header outgrows its block on the way, so that astropy writes the file anew.

@@ -34,8 +34,9 @@ pub(crate) async fn open(call: &Call, node_id: u64, access: Access) -> Result<Op
     if let Inode::File(node) = &*call.fs.inodes.get(node_id)?
         && (access.will_write() || !access.may_write() || call.process().task.locks.holds(|_| true))
     {
-        let (task, own) = (&call.process().task, (node_id, node.open_file()));
-        pages::will_use(&call.fs, task, node.named.inode, own).await;
+        // A commit may yet send a reader to another node id, with a generation that is chosen here.
+        let own = node.open_file().filter(|_| access.may_write());
+        pages::will_use(&call.fs, &call.process().task, node.named.inode, own).await;
     }
     let mut opened = open_node(call, node_id, access, false).await?;
     if let Ok(handle) = call.fs.handles.get(opened.handle) {

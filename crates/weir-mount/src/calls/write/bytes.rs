@@ -238,8 +238,7 @@ async fn resize(call: &Call, handle: &Handle, size: u64) -> Result<()> {
 }
 
 async fn will_resize(call: &Call, Handle { file, opener, .. }: &Handle) {
-    let own = (file.node_id, Some(file.clone()));
-    pages::will_use(&call.fs, &opener.task, file.named.inode, own).await;
+    pages::will_use(&call.fs, &opener.task, file.named.inode, Some(file.clone())).await;
 }
 
 async fn set_size(
