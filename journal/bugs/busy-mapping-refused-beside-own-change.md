@@ -6,4 +6,4 @@ One process keeps changing a mapped `"close"` file, while another of the same ta
 
 **Test.** `handles mappings::a_task_resizes_a_file_beside_its_own_busy_mapping`.
 
-**Open.** The task fails, where on a disk it would work; no wrong byte has been seen. No fix has been tried: letting such a page through could undo the other write. Make the change through the descriptor that was mapped, or while nothing changes the mapping. It has not been seen on a file with no rule.
+**Open.** The task fails, where on a disk it would work; no wrong byte has been seen. No fix has been tried: letting such a page through could undo the other write. Make the change through the descriptor that was mapped, or while nothing changes the mapping.
