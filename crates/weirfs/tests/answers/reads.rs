@@ -111,6 +111,34 @@ print(sum(len({read}) for at in range(0, 100000, 10000)))"#
 }
 
 #[test]
+fn an_unbuffered_read_gets_its_full_count_after_a_look() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let write = "exec 3> a; echo header >&3; echo; read -r; head -c 99993 /dev/zero >&3";
+    let writer = started(&cluster, 0, "w", write);
+    let read =
+        r#"os.path.realpath("a"); print(); print(len(os.read(os.open("a", os.O_RDONLY), 100000)))"#;
+    let mut reader = cluster.shell(1, &python(read));
+    reader.wait_for_output("\n");
+    finish(writer);
+    assert_eq!(reader.succeeds(), "\n100000\n");
+}
+
+#[test]
+fn a_header_can_be_read_after_the_path_was_resolved() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let write = "exec 3> a; echo header >&3; echo; read -r; head -c 99993 /dev/zero >&3";
+    let writer = started(&cluster, 0, "w", write);
+    let header = r#"os.path.realpath("a"); print()
+with open("a", "rb") as file: file.readline()"#;
+    let mut reader = cluster.shell(1, &python(header));
+    reader.wait_for_output("\n");
+    finish(writer);
+    let read = reader.wait();
+    // Older kernels have no such guard.
+    weir_testkit::racing_bug("header-after-lstat-gets-an-error", || drop(read.succeeds()));
+}
+
+#[test]
 fn an_archiver_that_follows_links_fails_too() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let writer = started(&cluster, 0, "w", "exec 3> a; echo one >&3; echo; read -r; echo two >&3");

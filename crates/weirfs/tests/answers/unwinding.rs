@@ -61,6 +61,24 @@ with futures.{kind}PoolExecutor(1) as pool: list(pool.map(save, sys.argv[1:]))"#
 }
 
 #[test]
+fn an_exception_that_a_pools_worker_catches_fails_no_file() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import multiprocessing, signal
+saved = multiprocessing.Event()
+def save():
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    try:
+        with open("a", "w") as file: file.write("whole"); raise StopIteration
+    except StopIteration: saved.set()
+    signal.pause()
+worker = multiprocessing.get_context("fork").Process(target=save); worker.start()
+saved.wait(); worker.terminate(); worker.join()"#;
+    cluster.shell(0, &python(code)).succeeds();
+    let read = cluster.task(1, "r", "cat a").wait();
+    weir_testkit::racing_bug("caught-exception-fails-a-workers-file", || drop(read.succeeds()));
+}
+
+#[test]
 fn a_file_with_no_rule_is_not_committed_by_any_program_that_dies_after_its_close() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let line = r#"exec perl -e '$| = 1; open F, ">", $ENV{F}; print F "half"; print "\n"; <STDIN>;

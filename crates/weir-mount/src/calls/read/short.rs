@@ -18,6 +18,8 @@ use crate::handles::handle::{Handle, Pace, Reader};
 
 /// The kernel splits a call into pieces of no less than this.
 const PIECE_BYTES: usize = 124 << 10;
+/// What Python fills its buffer with: either of the mount's block sizes, or its own least since 3.14.
+const BUFFER_BYTES: [u64; 3] = [4 << 10, 64 << 10, 128 << 10];
 
 /// Follows a `stat` that gave the size so far. Archivers use `lstat`. A program that only looks
 /// whether a file is there does not, and may well read no more than its header.
@@ -71,6 +73,7 @@ impl ReadRequest {
         if let Some(left) = left.filter(|left| (1..len as u64).contains(left) && !self.for_cache)
             && executable::is_python(tid)
             && !syscall::is_other_than_read(tid).await
+            && syscall::read_count(tid).await.is_none_or(|count| BUFFER_BYTES.contains(&count))
         {
             *uncut_end.lock() = Some(self.offset.saturating_add(len as u64));
             len = left as usize;
