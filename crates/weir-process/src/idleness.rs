@@ -58,6 +58,20 @@ pub fn is_idle(top: u32, is_run: bool, waiting: &[u32], waited: Duration) -> boo
     false
 }
 
+/// Whether a process has one child, and unless it `is_run` does nothing but wait for that to end.
+pub fn only_awaits_child(pid: u32, is_run: bool) -> bool {
+    let Ok(threads) = fs::read_dir(format!("/proc/{pid}/task")) else { return false };
+    let mut children = 0;
+    for thread in threads.flatten() {
+        let read = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
+        if !is_run && !read("wchan").contains("do_wait") {
+            return false;
+        }
+        children += read("children").split_whitespace().count();
+    }
+    children == 1
+}
+
 /// Whether a call that sleeps is known to have been given no time limit.
 fn has_no_timer(Raw { number, arguments, .. }: Raw) -> bool {
     let is_negative = |at: usize| (arguments[at] as i32) < 0;

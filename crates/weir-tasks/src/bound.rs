@@ -7,12 +7,16 @@ use std::collections::HashSet;
 use serde::{Deserialize, Serialize};
 use weir_core::{GenId, Name};
 
+use crate::listers::Progress;
+
 /// What one node says of its tasks that have waited for a while.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Standstill {
     /// Whether it found itself full of bound files, the last time that it looked.
     pub is_bound: bool,
     pub tasks: Vec<Binding>,
+    /// Of all its running tasks.
+    pub progress: Vec<Progress>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -72,8 +76,8 @@ mod tests {
             keeps: vec![id(serial)],
         };
         let tasks = vec![task(0, "cal", "sum"), task(1, "raw", "cal"), task(2, "other", "log")];
-        let stalled = Standstill { is_bound: false, tasks: vec![task(3, "", "raw")] };
-        let nodes = [Standstill { is_bound: true, tasks }, stalled];
+        let stalled = Standstill { tasks: vec![task(3, "", "raw")], ..Standstill::default() };
+        let nodes = [Standstill { is_bound: true, tasks, progress: Vec::new() }, stalled];
         assert_eq!(bound(&nodes, |_| true), HashSet::from([0, 1, 3].map(id)));
         assert_eq!(bound(&nodes, |node| node.is_bound), HashSet::new());
     }

@@ -4,11 +4,13 @@
 //! - [`Growth`] follows one file from its create until it commits or fails.
 //! - [`Policy`] says which errors fail a task, and which signals may end its waits.
 //! - [`circles`] finds tasks that wait for each other, and [`bound`] the files that such waits keep.
+//! - [`Stuck`] finds the listings that wait for a writer which has no room.
 //! - [`by_folder`] sums up a failed task's files for people.
 
 mod bound;
 mod circles;
 mod failure_messages;
+mod listers;
 mod policy;
 mod signals;
 mod terms;
@@ -17,6 +19,7 @@ mod when_to_commit;
 pub use bound::{Binding, Standstill, bound};
 pub use circles::{Blocked, Circle, Lack, Need, Output, circles};
 pub use failure_messages::{Failed, by_folder};
+pub use listers::{Progress, StepWait, Stuck};
 pub use policy::Policy;
 pub use signals::{Pending, SignalSets};
 pub use terms::{Terms, expand};

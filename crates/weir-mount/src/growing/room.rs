@@ -22,7 +22,7 @@ const LOOK_LIMIT: Duration = Duration::from_secs(5);
 /// and the writer can still be stopped or its file deleted.
 const REFUSE_AFTER: Duration = Duration::from_secs(10);
 /// And how long while it keeps other files too, whose slow readers may yet make just enough room.
-const HOPE_FOR: Duration = Duration::from_secs(600);
+pub(crate) const HOPE_FOR: Duration = Duration::from_secs(600);
 /// A node that gains or loses less than this has stood still.
 const NOTABLE_BYTES: u64 = 1 << 20;
 /// A file that lacks a second copy tries again well within this time.

@@ -224,6 +224,23 @@ impl Node {
         view.entries().filter_map(|(_, it)| Some(it.file()?.current.id)).collect()
     }
 
+    /// The generations under these rules, as far as this node's views know.
+    pub async fn generations_under(&self, pipeline: &Pipeline, rules: &[&FileRule]) -> Vec<GenId> {
+        let (mut found, mut pending) = (Vec::new(), vec![(DirId::ROOT, Name::default())]);
+        while let Some((dir, above)) = pending.pop() {
+            for (name, entry) in self.look(dir, DirView::snapshot).await.entries() {
+                let path = above.join(&name);
+                if let Kind::Dir(dir) = entry.kind {
+                    let may_hold_any = rules.iter().any(|rule| rule.path.can_match_below(&path));
+                    pending.extend(may_hold_any.then_some((dir, path)));
+                } else if pipeline.file_rule(&path).is_some_and(|rule| rules.contains(&rule)) {
+                    found.extend(entry.file().map(|file| file.current.id));
+                }
+            }
+        }
+        found
+    }
+
     /// What this node has to keep of all other generations.
     pub fn room_taken_beside(&self, ids: &HashSet<GenId>) -> u64 {
         let store = &self.0.store;

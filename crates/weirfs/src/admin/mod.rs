@@ -70,6 +70,8 @@ pub enum Ask {
     Blocked,
     /// `Standstill`: which files this server's waiting tasks keep.
     Standstill,
+    /// `()`, once those of these listings that are this server's have got `EDEADLK`.
+    EndListings(Vec<(NodeId, u64)>),
     /// `u64`: how many names it has removed.
     Remove { path: Name, recursive: bool },
     /// `Vec<FailedTask>`: the next few whose numbers are above this.

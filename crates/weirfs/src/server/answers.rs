@@ -82,6 +82,7 @@ impl Server {
             Ask::Remove { path, recursive } => {
                 return reply.send(&self.remove(&path, recursive).await?).await;
             }
+            Ask::EndListings(listings) => self.end_listings(&listings),
             Ask::AcceptLoss => self.node.accept_loss(),
             Ask::GiveUp(node) => self.node.give_up(node),
             Ask::Ready => self.ready().await?,

@@ -45,6 +45,13 @@ pub(super) struct Circles {
 type Signature = Vec<(NodeId, u64)>;
 
 impl Circles {
+    fn tell(&self, circle: &str, who: &str) {
+        let at = text::moment(text::to_ns(SystemTime::now()));
+        let mut broken = self.broken.lock();
+        broken.insert(0, (Instant::now(), format!("{circle}. {who} got EDEADLK at {at}")));
+        broken.truncate(MOST_TOLD);
+    }
+
     pub fn problems(&self) -> Vec<String> {
         let mut broken = self.broken.lock();
         broken.retain(|(at, _)| at.elapsed() < TOLD_FOR);
@@ -125,10 +132,7 @@ impl Server {
     fn break_up(&self, circle: &Circle) {
         let told = self.describe(circle);
         if self.mount.break_circle(circle[0].1.request, &told) {
-            let at = text::moment(text::to_ns(SystemTime::now()));
-            let mut broken = self.circles.broken.lock();
-            broken.insert(0, (Instant::now(), format!("{told}. The first got EDEADLK at {at}")));
-            broken.truncate(MOST_TOLD);
+            self.circles.tell(&told, "The first");
         }
     }
 

@@ -109,6 +109,44 @@ fn a_glob_waits_for_the_running_tasks_of_a_step_without_a_count() {
 }
 
 #[test]
+fn a_glob_does_not_wait_for_a_writer_that_started_it_and_waits_for_it() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let run = "$WEIR run --step r --node n1 -- sh -c 'cat open/*.vis'";
+    let write = format!("mkdir open; echo a > open/a.vis; {run}; echo b > open/b.vis; {run}");
+    assert_eq!(cluster.task(0, "w", &write).succeeds(), "a\na\nb\n");
+    let write = format!("{run} & read -r; echo c > open/c.vis; wait");
+    let mut writer = cluster.task(0, "w", &write);
+    wait_ended_or_waiting(&cluster, &mut writer, "open");
+    let early = || Some(writer.stdout()).filter(|it| !it.is_empty());
+    assert_eq!(weir_testkit::poll(std::time::Duration::from_secs(2), early), None);
+    assert_eq!(finish(writer), "a\nb\nc\n");
+}
+
+#[test]
+fn a_glob_ends_though_a_writer_with_a_count_waits_for_it() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let write = "mkdir ping; echo a > ping/a; $WEIR run --step r --node n1 -- sh -c 'cat ping/*'";
+    let mut writer = cluster.task(0, "one", write);
+    wait_ended_or_waiting(&cluster, &mut writer, "ping");
+    known_bug("listing-waits-for-its-launcher", || {
+        let ended = || (!writer.is_running()).then_some(());
+        assert!(weir_testkit::poll(std::time::Duration::from_secs(5), ended).is_some());
+    });
+}
+
+#[test]
+fn a_glob_outlives_the_failure_of_a_task_that_writes_elsewhere() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "w", "mkdir open; echo a > open/a.vis").succeeds();
+    let mut other = started(&cluster, 0, "w", "echo > b.dat; echo; read -r; exit 1");
+    let reader = lister(&cluster, "open", "cat open/*.vis");
+    other.send_line("");
+    other.fails();
+    let read = reader.wait();
+    weir_testkit::racing_bug("listing-fails-for-another-scans-task", || drop(read.succeeds()));
+}
+
+#[test]
 fn a_folder_outlives_the_failure_of_the_task_that_made_it() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     for (step, folder) in [("w", "open"), ("one", "ping")] {

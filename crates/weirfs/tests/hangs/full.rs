@@ -208,19 +208,6 @@ fn a_stalled_append_to_a_shared_log_lets_the_step_that_makes_room_through() {
 }
 
 #[test]
-fn a_reader_that_lists_its_inputs_does_not_wait_for_their_stalled_writer() {
-    let cluster = small(&until_read("close"), "0").start();
-    let write = "for n in {1..8}; do head -c 4M /dev/zero > raw$n; done";
-    let _writer = cluster.task(0, "ingest", write);
-    wait_until_full(&cluster);
-    let mut reader = cluster.task(1, "sum", "echo raw*");
-    weir_testkit::racing_bug("listing-waits-for-stalled-writer", || {
-        let ended = poll(Duration::from_secs(15), || (!reader.is_running()).then_some(()));
-        assert!(ended.is_some(), "each waits for the other");
-    });
-}
-
-#[test]
 fn repair_spares_a_node_that_is_filling_up() {
     let cluster = small("", "0").nodes(5).start();
     // It has no name, and so takes room on this node alone: 21 MiB of the 26 that writers may have.

@@ -3,6 +3,7 @@
 mod calls;
 mod full;
 mod heap;
+mod listings;
 
 use std::time::Duration;
 

@@ -8,6 +8,7 @@ use weir_core::{
 };
 use weir_node::Node;
 use weir_node::awaiting::{self, Place, Source, Walk, await_settled, walk};
+use weir_process::idleness;
 use weir_rules::{FileRule, Filler, Filling, Pipeline};
 
 use crate::calls::call::Call;
@@ -15,6 +16,10 @@ use crate::calls::caller::inputs::{self, LONGEST_PAUSE, is_writer_for};
 use crate::error::{Result, Why};
 use crate::tasks::task::TaskState;
 use crate::waits::waiters::Awaited;
+
+/// One look at a task's processes can fall between two of its commands.
+const IDLE_LOOKS: u32 = 3;
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// Whom a task's listing of a folder waits for.
 pub(crate) struct Fillers<'a> {
@@ -33,6 +38,12 @@ impl<'a> Fillers<'a> {
 
     pub fn are_none(&self) -> bool {
         self.steps.is_empty() && self.rule.is_none()
+    }
+
+    /// The steps that it may wait for, each with whether that is for all of its running tasks.
+    pub fn writers(&self) -> impl Iterator<Item = (&str, bool)> {
+        let steps = self.steps.iter().map(|it| (it.step, it.filling != Filling::OneTask));
+        steps.chain(self.rule.and_then(|rule| Some((rule.writer.as_deref()?, false))))
     }
 
     async fn maker(&self, node: &Node, dir: DirId) -> Option<(Attempt, &'a FileRule)> {
@@ -136,7 +147,33 @@ impl Folder<'_> {
             Err(Refusal::Busy { .. }) => self.check_may_wait()?,
             answer => return Ok(answer.is_ok()),
         }
-        Ok(inputs::await_answer(self.node(), query).await.is_ok())
+        let Query::Attempt(number) = query else {
+            return Ok(inputs::await_answer(self.node(), query).await.is_ok());
+        };
+        tokio::select! {
+            answer = inputs::await_answer(self.node(), query) => Ok(answer.is_ok()),
+            () = self.until_awaited_by(number) => Ok(true),
+        }
+    }
+
+    /// Returns once task `number`, if it has started the caller's, does nothing but wait for that.
+    /// What it writes later is meant to come after this listing.
+    async fn until_awaited_by(&self, number: u64) {
+        let tasks = &self.call.fs.callers.tasks;
+        let parent = |&pid: &u32| Some(weir_process::family(pid).ok()?.1).filter(|&it| it > 0);
+        let ancestors = std::iter::successors(Some(self.call.process().pid), parent);
+        let above = Vec::from_iter(ancestors.skip_while(|pid| !tasks.contains_key(pid)).skip(1));
+        let number_of = |pid| Some(tasks.get(pid)?.identity.attempt?.number);
+        let Some(at) = above.iter().position(|pid| number_of(pid) == Some(number)) else {
+            return std::future::pending().await;
+        };
+        let mut looks = 0;
+        while looks < IDLE_LOOKS {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let waits = |pid: &u32| idleness::only_awaits_child(*pid, tasks.contains_key(pid));
+            let is_idle = above[..=at].iter().all(waits);
+            looks = if is_idle { looks + 1 } else { 0 };
+        }
     }
 
     async fn await_step(&self, filler: &Filler<'_>) -> Result<()> {

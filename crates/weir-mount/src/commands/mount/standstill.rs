@@ -4,10 +4,14 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_core::GenId;
-use weir_tasks::Binding;
+use weir_core::{GenId, NodeId};
+use weir_node::awaiting::Source;
+use weir_rules::Keep;
+use weir_tasks::{Binding, Progress, Standstill, StepWait, Stuck, bound};
 
 use super::Mount;
+use crate::calls::caller::fillers::Fillers;
+use crate::growing::room::HOPE_FOR;
 use crate::tasks::task::TaskState;
 use crate::waits::waiters::{Awaited, Waiter};
 
@@ -75,6 +79,79 @@ impl Mount {
             binding
         };
         tasks.into_values().map(describe).collect()
+    }
+
+    pub fn progress(&self) -> Vec<Progress> {
+        let (fs, _runtime) = (&self.fs, self.fs.runtime.enter());
+        let new = |task: &TaskState| {
+            Some((task.key, Progress { step: task.step.as_deref()?.into(), ..Progress::default() }))
+        };
+        let mut tasks =
+            BTreeMap::from_iter(fs.callers.tasks.iter().filter_map(|it| new(it.value())));
+        let stalled = fs.node.stalled_for_room().into_iter();
+        for task in stalled.filter_map(|id| fs.growing_files.get(id)?.first_task()) {
+            tasks.entry(task.key).and_modify(|it| it.stalled_for = self.stood_still_for());
+        }
+        let pipeline = fs.node.pipeline();
+        let waits = fs.waiters.waiting.iter().filter(|it| it.since.elapsed() >= LEAST_WAIT);
+        let waits =
+            Vec::from_iter(waits.map(|it| (*it.key(), it.tid, it.awaited, it.path.clone())));
+        for (request, tid, awaited, path) in waits {
+            let task = fs.callers.process(tid).task.clone();
+            let Some(Progress { step, waits, .. }) = tasks.get_mut(&task.key) else { continue };
+            let is_ruled = pipeline.dir_rule(&path).is_some_and(|rule| rule.is_reader(step));
+            match awaited {
+                Awaited::Directory if !is_ruled => {
+                    let listing = Some((fs.node.spec().id, request));
+                    for (step, needs_all) in Fillers::of(&task, &pipeline, &path).writers() {
+                        waits.push(StepWait { step: step.into(), needs_all, listing });
+                    }
+                }
+                Awaited::Directory
+                | Awaited::Missing
+                | Awaited::Bytes
+                | Awaited::Commit
+                | Awaited::Size => {
+                    let writers =
+                        Source::all(&fs.node, &path).into_iter().filter_map(|it| it.writer);
+                    waits.extend(writers.map(|step| StepWait {
+                        step,
+                        needs_all: false,
+                        listing: None,
+                    }));
+                }
+                _ => {}
+            }
+        }
+        tasks.into_values().collect()
+    }
+
+    /// The listings whose writers will get no room before they end. It looks so once stalls have
+    /// lasted for `least`, if this node is full of the listers' inputs and nobody who frees files is at work.
+    pub async fn hopeless_listings(
+        &self,
+        all: &[Standstill],
+        least: Duration,
+    ) -> Vec<(NodeId, u64)> {
+        let tasks = Vec::from_iter(all.iter().flat_map(|node| &node.progress));
+        let mut listings = Stuck::among(tasks.iter().copied(), HOPE_FOR).listings();
+        let (stuck, pipeline) = (Stuck::among(tasks.into_iter(), least), self.fs.node.pipeline());
+        let freed_by = |step: &str| {
+            let rules = pipeline.files.iter().filter(|rule| rule.keep != Keep::UntilDeleted);
+            Vec::from_iter(rules.filter(|rule| rule.is_reader(step)))
+        };
+        let mut suspects = stuck.listings();
+        suspects.retain(|(step, _)| !freed_by(step).is_empty());
+        if !suspects.is_empty() && stuck.at_work().all(|step| freed_by(step).is_empty()) {
+            let steps = HashSet::<_>::from_iter(suspects.iter().map(|(step, _)| *step));
+            let rules = Vec::from_iter(steps.into_iter().flat_map(freed_by));
+            let mut kept = bound(all, |_| true);
+            kept.extend(self.fs.node.generations_under(&pipeline, &rules).await);
+            if self.is_full_of(&kept) {
+                listings.extend(suspects);
+            }
+        }
+        listings.into_iter().map(|(_, listing)| listing).collect()
     }
 
     /// Whether `bound` files take nearly all the share of the writes that are stalled here, and the

@@ -1,0 +1,75 @@
+//! A reader lists its inputs while their writer waits for room.
+
+use super::*;
+
+const FILL: &str = "for n in {1..8}; do head -c 4M /dev/zero > raw$n; done";
+
+fn rules(more: &str) -> String {
+    format!(
+        r#"files = [
+            {{ path = "raw*", writer = "ingest", readers = ["sum"], commit = "close", keep = "until-read" }},
+            {more}
+        ]"#
+    )
+}
+
+#[test]
+fn a_listing_fails_if_its_writer_needs_the_room_that_it_would_free() {
+    let cluster = small(&rules(""), "0").start();
+    let writer = cluster.task(0, "ingest", FILL);
+    wait_until_full(&cluster);
+    // The shell drops the error of a glob.
+    let glob = cluster.task(0, "sum", "echo raw*");
+    cluster.task(1, "sum", "ls").fails_with("Resource deadlock avoided");
+    glob.fails();
+    let status = cluster.weir(&["status"]).stdout;
+    assert!(status.contains("got EDEADLK") && status.contains("poll"), "{status}");
+    (1..=8).for_each(|n| drop(cluster.task(1, "sum", &format!("cksum raw{n}")).succeeds()));
+    writer.succeeds();
+}
+
+#[test]
+fn so_does_one_whose_writer_waits_for_the_stalled_step() {
+    let cal = r#"{ path = "cal/*", writer = "sum", readers = ["image"], commit = "close", keep = "until-read" }"#;
+    let cluster = small(&rules(cal), "0").start();
+    cluster.task(0, "sum", "mkdir cal; head -c 15M /dev/zero > cal/0").succeeds();
+    let mut middle = cluster.task(2, "sum", "echo started; cksum raw2");
+    middle.wait_for_output("started");
+    let _writer = cluster.task(0, "ingest", "head -c 12M /dev/zero > raw2");
+    wait_until_full(&cluster);
+    cluster.task(1, "image", "ls cal").fails_with("Resource deadlock avoided");
+}
+
+#[test]
+fn a_listing_waits_on_if_another_step_is_to_make_the_room() {
+    let notes = r#"{ path = "notes/*", writer = "ingest", readers = ["report"], commit = "close", keep = "until-read" }"#;
+    let cluster = small(&rules(notes), "0").start();
+    let write = format!("mkdir notes; echo > notes/a; {FILL}; echo > notes/b");
+    let writer = cluster.task(0, "ingest", &write);
+    wait_until_full(&cluster);
+    let mut report = cluster.task(1, "report", "ls notes");
+    assert_waits_on(&mut report);
+    (1..=8).for_each(|n| drop(cluster.task(1, "sum", &format!("cksum raw{n}")).succeeds()));
+    writer.succeeds();
+    assert_eq!(report.succeeds(), "a\nb\n");
+}
+
+#[test]
+fn a_listing_waits_on_while_another_task_of_its_step_is_at_work() {
+    let cluster = small(&rules(""), "0").start();
+    let mut slow = cluster.task(2, "sum", "cksum raw{1..4}; echo read; read");
+    let writer = cluster.task(0, "ingest", FILL);
+    slow.wait_for_output("read");
+    wait_until_full(&cluster);
+    let mut lister = cluster.task(1, "sum", "echo raw[5-8]");
+    assert_waits_on(&mut lister);
+    slow.send_line("");
+    [slow, writer].into_iter().for_each(|task| drop(task.succeeds()));
+    assert_eq!(lister.succeeds(), "raw5 raw6 raw7 raw8\n");
+}
+
+/// Longer than a node waits where nothing else could make room.
+fn assert_waits_on(lister: &mut Running) {
+    let ended = poll(Duration::from_secs(14), || (!lister.is_running()).then_some(()));
+    assert_eq!(ended, None, "{}", lister.stderr());
+}
