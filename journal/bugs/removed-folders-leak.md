@@ -4,6 +4,6 @@
 
 **Cause.** The table of names that the kernel may remember kept an entry whose record a task still held, and never looked again.
 
-**Fix.** That table is gone, with the short cut that it served. The reproducer shows 8 bytes a folder.
+**Fix.** That table is gone, with the short cut that it served. The reproducer shows under 30 bytes a folder.
 
-**Test.** None of its own: the leak takes 100,000 folders to show above the noise.
+**Test.** `hangs heap::folders_that_tasks_make_and_remove_leave_nothing_in_memory`. It demands that the growth levels off within 30,000 folders.

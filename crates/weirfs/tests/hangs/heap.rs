@@ -77,6 +77,28 @@ print(flush=True), input()";
 }
 
 #[test]
+fn folders_that_tasks_make_and_remove_leave_nothing_in_memory() {
+    const ROUND: u64 = 1000;
+    const WINDOW: usize = 3;
+    let cluster = small(r#"files = [{ path = "images/*", save_to = "results" }]"#, "1GiB").start();
+    let churn = "
+os.mkdir(top := str(os.getpid()))
+for n in range(50): os.mkdir(f'{top}/{n}'), os.rmdir(f'{top}/{n}')
+os.rmdir(top)";
+    let mut sizes = Vec::new();
+    // The catalog's log takes about ten rounds to reach its full size. A leak never levels off.
+    let levels_off = (0..30).any(|_| {
+        let tasks = Vec::from_iter((0..ROUND / 50).map(|_| python(&cluster, 0, "w", churn)));
+        tasks.into_iter().for_each(|task| drop(task.succeeds()));
+        sizes.push(cluster.resident_bytes(0));
+        let rounds = sizes.windows(2).map(|pair| pair[1].saturating_sub(pair[0]));
+        let flat = rounds.rev().take_while(|&grown| grown < 500 * ROUND);
+        flat.count() >= WINDOW
+    });
+    assert!(levels_off, "the server keeps growing: {sizes:?}");
+}
+
+#[test]
 fn a_column_of_small_writes_stays_within_the_cap() {
     let cluster = small("", "1GiB").start();
     let write = "
