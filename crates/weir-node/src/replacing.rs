@@ -95,7 +95,9 @@ impl Node {
 
     /// For an `fsync` of a committed generation: puts it on a disk, if one has room for it.
     pub async fn sync_committed(&self, id: GenId) {
-        if let Some(found) = self.0.shell.locate(id).await {
+        if let Some(found) = self.0.shell.locate(id).await
+            && matches!(found.generation.state, State::Committed(_))
+        {
             self.0.data.put_on_disk(id, &found.generation.holders, 0).await;
         }
     }

@@ -185,3 +185,29 @@ fn a_synced_file_goes_to_both_holders_disks() {
     let is_written = || (cluster.status().nodes[second].more["spill_bytes"] != 0).then_some(());
     assert!(weir_testkit::poll(std::time::Duration::from_secs(45), is_written).is_some());
 }
+
+#[test]
+fn a_file_that_is_synced_while_it_commits_goes_to_disk() {
+    let rules = r#"files = [{ path = "*", writer = "w", commit = { bytes = 8000 } }]"#;
+    let cluster = cluster(3, rules).start();
+    make_data(&cluster, 8000);
+    // The last write begins the commit.
+    let write = "for n in $(seq 10); do dd if=$SCRATCH/data of=$n bs=8000 conv=fsync; done";
+    cluster.task(0, "w", write).succeeds();
+    crash_all(&cluster);
+    cluster.task(1, "r", "for n in $(seq 10); do cmp $n $SCRATCH/data; done").succeeds();
+}
+
+#[test]
+fn a_sync_reaches_the_other_names_of_a_file() {
+    let rules = r#"files = [{ path = "closed*", writer = "w", commit = "close" }]"#;
+    let cluster = cluster(3, rules).start();
+    let write = "for f in closed growing; do
+        seq 100000 > $f-a; ln $f-a $f-b; sync $f-a; rm $f-a
+        seq 100000 > $f-c; ln $f-c $f-d; sync $f-d; rm $f-d
+    done";
+    cluster.task(0, "w", write).succeeds();
+    crash_all(&cluster);
+    let check = "for f in {closed,growing}-{b,c}; do cmp $f <(seq 100000); done";
+    cluster.task(1, "r", check).succeeds();
+}

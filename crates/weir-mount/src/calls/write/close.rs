@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use weir_core::{Refusal, Topic};
+use weir_core::{GenId, Refusal, Topic};
 use weir_node::awaiting;
 use weir_process::exit::Exit;
 use weir_process::mappings;
@@ -123,10 +123,30 @@ pub(crate) async fn fsync(call: &Call, handle: &Handle) -> Result<()> {
     if handle.may_write && handle.file.has_pages() {
         handle.note_user(call.process());
     }
+    sync_own(call, handle).await?;
+    // A file that is open for writing has no other names.
+    if !handle.may_write
+        && let Some(entry) = call.entry_of(&handle.file.named).await?
+    {
+        for &twin in entry.file().iter().flat_map(|file| &file.current.twins) {
+            call.wait(&handle.file.named.path(), Awaited::Cluster, sync_twin(call, twin)).await?;
+        }
+    }
+    Ok(())
+}
+
+/// For the generation that the handle shows.
+async fn sync_own(call: &Call, handle: &Handle) -> Result<()> {
     match handle.file.content() {
         Content::Growing(growing) => {
-            growing.writer.hurry_to_disk();
-            sync(call, &growing).await
+            let is_left_to_commit = have_commit_put_on_disk(&growing);
+            sync(call, &growing).await?;
+            if !is_left_to_commit {
+                let path = growing.named.path();
+                call.wait(&path, Awaited::Cluster, sync_ended(call, &growing)).await?;
+                growing.failure().map_or(Ok(()), |why| Err(why.at_output(&path)))?;
+            }
+            Ok(())
         }
         Content::Reader(reader) => match reader.try_size() {
             Some(Err(why @ Why::Failed(_))) => Err(why.at(&handle.file.named.path())),
@@ -138,6 +158,26 @@ pub(crate) async fn fsync(call: &Call, handle: &Handle) -> Result<()> {
         },
         Content::Unreadable(why @ Why::Failed(_)) => Err(why.at(&handle.file.named.path())),
         Content::Unreadable(_) => Ok(()),
+    }
+}
+
+/// False if it is too late, as when the last write has met a `bytes` rule.
+fn have_commit_put_on_disk(growing: &Arc<GrowingFile>) -> bool {
+    growing.hold().map(|hold| hold.growing().writer.hurry_to_disk()).is_some()
+}
+
+/// For a file whose commit or failure has begun.
+async fn sync_ended(call: &Call, growing: &GrowingFile) {
+    growing.ended().await;
+    call.fs.node.sync_committed(growing.id).await;
+}
+
+/// The name that was synced may be removed next. A twin that fails does so by its own rule.
+async fn sync_twin(call: &Call, twin: GenId) {
+    match call.fs.growing_files.get(twin) {
+        Some(growing) if have_commit_put_on_disk(&growing) => _ = growing.writer.sync().await,
+        Some(growing) => sync_ended(call, &growing).await,
+        None => call.fs.node.sync_committed(twin).await,
     }
 }
 
