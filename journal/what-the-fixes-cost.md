@@ -1,0 +1,35 @@
+# What the fixes of 0.5.0 cost
+
+**Small files are a third as fast, and the image of a scan of 1,600 chunks comes about 0.4 s later.** Both follow from [waiting for the log](the-logs-answer.md), by their shape; no fix was timed alone.
+Paced nights are level, and streams are level or up to a fifth slower, within a wide spread. Flat out, the last image comes sooner and writers stall longer.
+
+965d4d2 (0.4.0) and 5a01f6b ran in turn, three times each, as release builds on a virtual machine with 32 AMD EPYC cores that ran nothing else. Figures are in the order of the runs, and bold is worse in every run.
+
+```sh
+weir bench night --only scans --scan-rounds 1 --scan-seconds 3
+weir bench night --only paced,flat-out --cores 8
+weir bench small-files --cores 8
+weir bench pairs --run-ms 300 --cores 8
+weir bench latency --cores 8
+```
+
+| | 965d4d2 | 5a01f6b |
+|---|---|---|
+| Real scans, last close to the image, s: listed | 1.12, 1.10, 1.02 | **1.36, 1.43, 1.55** |
+| Sorted | 1.13, 1.01, 1.13 | **1.47, 1.58, 1.42** |
+| Shuffled | 1.12, 1.19, 1.16 | **1.61, 1.63, 1.49** |
+| Pool | 0.62, 0.42, 0.39 | **0.74, 0.78, 0.61** |
+| Real scans, longest create, s | 0.81, 0.78, 0.86 | **2.46, 1.40, 2.15** |
+| Paced: last close to last image, s | 0.55, 0.47, 0.65 | 0.82, 0.51, 0.61 |
+| Paced: longest writer stall, ms | 22, 18, 19 | **37, 32, 29** |
+| Flat out, GB/s | 0.87, 0.91, 1.01 | 1.02, 0.99, 1.01 |
+| Flat out: last close to last image, s | 1.20, 1.51, 1.13 | 0.44, 0.54, 0.49 |
+| Flat out: longest writer stall, ms | 51, 35, 33 | **67, 62, 67** |
+| Small files a second | 4,927, 5,364, 4,613 | **1,570, 1,608, 1,601** |
+| Four pairs, encrypted, GB/s: 4 KiB | 1.98, 3.01, 3.01 | 2.78, 2.73, 2.85 |
+| 64 KiB | 2.59, 3.38, 3.11 | **2.56, 2.73, 2.53** |
+| 1 MiB | 2.36, 3.17, 2.94 | 2.40, 3.02, 2.34 |
+| Four pairs, plain, 64 KiB | 4.43, 5.03, 4.77 | 4.83, 4.17, 4.42 |
+| A small record to a remote reader, p50, µs | 128, 120, 129 | **133, 144, 137** |
+
+Nothing was measured on separate hosts, where each round trip to the log costs more. Costs in availability are in each [bug's file](bugs/README.md).
