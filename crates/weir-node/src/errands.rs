@@ -82,6 +82,14 @@ impl Node {
         self.look(dir, |view| view.info().number).await
     }
 
+    /// A version of this shard that is later than all that it has logged.
+    pub async fn next_version(&self, shard: ShardId) -> Result<u64, Refusal> {
+        match self.tell_saver(shard, SavingOp::TakeNumber).await? {
+            Outcome::Numbers(numbers) if let [number] = numbers[..] => Ok(number),
+            _ => Err(Refusal::Invalid("the catalog gave no number".into())),
+        }
+    }
+
     /// What each shard has yet to save at or below `top`.
     pub async fn unsaved(&self, top: &Name) -> Vec<Unsaved> {
         join_all(self.shards().into_iter().map(|shard| self.unsaved_in(shard, top))).await

@@ -14,7 +14,7 @@ use super::index::{Owing, target_key};
 use crate::output::Output;
 use crate::{
     Answer, DirId, GenId, Generation, Incarnation, Meta, Name, Outcome, OwedAt, Refusal, Request,
-    ShardId, ShardOp,
+    ShardId, ShardOp, digest,
 };
 
 /// The shard whose leader is the saver. It gives the numbers, and holds tasks' errands.
@@ -79,6 +79,9 @@ pub enum SavingQuery {
     Earlier(ErrandId),
     /// Answered with [`Outcome::Unsaved`].
     Unsaved { top: Name },
+    /// Answered with [`Outcome::Debts`], which has only the first withdrawal of a file at each of the
+    /// paths with these digests.
+    Withdrawals { save_to: String, paths: BTreeSet<u64> },
 }
 
 /// The first of a shard's debts to one folder.
@@ -88,6 +91,8 @@ pub struct Debts {
     pub errands: Vec<(ErrandId, Errand)>,
     /// The copies in this folder from which renamed files are yet to be saved, to any folder.
     pub departures: Vec<Departure>,
+    /// The renamed files that are yet to be carried to other folders, by their new paths.
+    pub arrivals: Vec<(Name, Rank)>,
     pub rules_version: u64,
     /// Some of this rank or above are left out.
     pub horizon: Option<Rank>,
@@ -177,7 +182,7 @@ impl Errand {
             Action::Withdraw { .. } | Action::WithdrawFolder | Action::WithdrawLink { .. } => {
                 (u64::MAX, 0)
             }
-            _ => (self.number, u64::MAX - 1),
+            _ => (self.number, self.at.unwrap_or(u64::MAX - 1)),
         }
     }
 }
@@ -290,6 +295,16 @@ impl Shard {
                 self.saving.earlier.get(id).into_iter().flatten().copied().collect(),
             ),
             SavingQuery::Unsaved { top } => Outcome::Unsaved(self.unsaved(top)),
+            SavingQuery::Withdrawals { save_to, paths } => {
+                let mut paths = paths.clone();
+                let asked_for = self.errands.0.iter().filter(|(_, it)| {
+                    matches!(it.action, Action::Withdraw { .. })
+                        && it.save_to == *save_to
+                        && paths.remove(&digest(0, [&it.path[..]]))
+                });
+                let errands = asked_for.map(|(&id, it)| (id, it.clone())).collect();
+                Outcome::Debts(Box::new(Debts { errands, ..Debts::default() }))
+            }
         }
     }
 
@@ -350,8 +365,12 @@ impl Shard {
             Action::Carry { from, .. } if from.save_to == save_to => Some(from.clone()),
             _ => None,
         });
+        let arrivals = self.errands.0.values();
+        let arrivals = arrivals
+            .filter(|it| matches!(it.action, Action::Carry { .. }) && it.save_to != save_to);
         Debts {
             files,
+            arrivals: arrivals.map(|it| (it.path.clone(), it.rank())).collect(),
             departures: departures.collect(),
             rules_version: self.rules.version,
             errands: errands

@@ -30,6 +30,9 @@ pub struct Errand {
     /// It is void while the task with this number runs, which brings its own once it succeeds.
     #[serde(default, deserialize_with = "crate::added")]
     pub unless_running: Option<u64>,
+    /// A version of its directory's shard at which its link was there, or its name was gone.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub at: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,7 +68,7 @@ pub enum Action {
     /// A freed file has been renamed, so its copy is all that there is to save.
     Carry {
         from: Departure,
-        bytes: u64,
+        sum: Sum,
         /// The version at which it came.
         arrived_at: u64,
     },
@@ -134,7 +137,7 @@ impl Generation {
 
 impl Errand {
     pub fn new(path: Name, number: u64, action: Action) -> Self {
-        Self { path, save_to: String::new(), action, number, unless_running: None }
+        Self { path, save_to: String::new(), action, number, unless_running: None, at: None }
     }
 
     /// Whether `save_to` is behind until it is run.
@@ -186,7 +189,7 @@ impl Shard {
             let action = Action::MakeLink { target: link.target.clone() };
             let errand = Errand::new(info.path.join(name), info.number, action);
             let unless_running = link.maker.map(|maker| maker.number);
-            self.add_errand(Errand { unless_running, ..errand }, version);
+            self.add_errand(Errand { unless_running, at: Some(version), ..errand }, version);
         }
     }
 

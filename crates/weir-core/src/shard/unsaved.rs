@@ -90,7 +90,7 @@ impl Shard {
             let at_ns = self.following.at_ns.wrapping_add_unsigned(left.left_at);
             let (path_left, rank) = (left.path, (left.number, left.left_at));
             let from = Departure { path: path_left, save_to, rank, at_ns };
-            let carry = Action::Carry { from, bytes: sum.bytes, arrived_at: at };
+            let carry = Action::Carry { from, sum: *sum, arrived_at: at };
             self.add_errand(Errand::new(path, number, carry), at);
         }
         if is_saved_here || current.owed_at.is_some() {

@@ -32,8 +32,8 @@ pub(crate) struct Names {
 pub(crate) struct Thinned {
     /// Whether one of the names that went was a file of the folder's maker.
     pub had_makers_file: bool,
-    /// What takes those names out of its copy.
-    pub errands: Vec<Errand>,
+    /// What takes those names out of its copy, each with the directory that it was in.
+    pub errands: Vec<(DirId, Errand)>,
 }
 
 impl Made {

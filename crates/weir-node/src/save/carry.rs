@@ -5,11 +5,11 @@ use std::fs::File;
 use std::io;
 
 use rustix::fs::{self, AtFlags, FileType};
-use weir_core::{Debts, Departure, Name, ShardId};
+use weir_core::{Action, Debts, Departure, Name, Rank, ShardId, Sum};
 
 use super::fence::{ASIDE, kind_of, open_file};
 use super::order::Debt;
-use super::target::{Target, descend, place_aside};
+use super::target::{Target, descend, has_sum, place_aside};
 
 /// The copies that are yet to be carried, by their paths.
 #[derive(Default)]
@@ -42,6 +42,22 @@ impl Departures {
     }
 }
 
+/// The indexes of the debts whose copy another folder's round has yet to bring to their old path.
+pub(super) fn awaiting_copies(debts: &[Debt], arrivals: &[(Name, Rank)]) -> Vec<usize> {
+    let mut first = BTreeMap::new();
+    for (path, rank) in arrivals {
+        let first = first.entry(path).or_insert(rank);
+        *first = rank.min(*first);
+    }
+    let waits = |&index: &usize| match debts[index].action() {
+        Some(Action::Carry { from, .. }) => {
+            first.get(&from.path).is_some_and(|it| **it < from.rank)
+        }
+        _ => false,
+    };
+    (0..debts.len()).filter(waits).collect()
+}
+
 impl Target {
     /// Moves a copy aside, to where [`Self::carry`] finds it.
     pub fn shelter(&self, copy: &Departure) -> io::Result<()> {
@@ -53,10 +69,10 @@ impl Target {
         }
     }
 
-    /// Saves under `path` the copy that `from` has left, if that has these many bytes.
-    pub fn carry(&self, path: &Name, from: &Departure, bytes: u64) -> io::Result<()> {
+    /// Saves under `path` the copy that `from` has left, if that has this sum.
+    pub fn carry(&self, path: &Name, from: &Departure, sum: Sum) -> io::Result<()> {
         let shelter = Name::from(ASIDE).join(&place_aside(&from.path, from.at_ns));
-        let fetch = |source| self.fetch(&from.save_to, source, bytes);
+        let fetch = |source| self.fetch(&from.save_to, source, sum);
         let draft = match fetch(&shelter)? {
             Some(draft) => Some(draft),
             None => {
@@ -73,12 +89,14 @@ impl Target {
         self.install(&draft, path, false)
     }
 
-    /// Makes a draft of the file at `path` in `save_to`, if it has these many bytes.
-    fn fetch(&self, save_to: &str, path: &Name, bytes: u64) -> io::Result<Option<String>> {
+    /// Makes a draft of the file at `path` in `save_to`, if it has this sum.
+    fn fetch(&self, save_to: &str, path: &Name, sum: Sum) -> io::Result<Option<String>> {
         let (above, name) = path.split();
         let Some(dir) = descend(File::open(save_to)?.into(), above)? else { return Ok(None) };
         if kind_of(&dir, name)? != Some(FileType::RegularFile)
-            || fs::statat(&dir, name, AtFlags::SYMLINK_NOFOLLOW)?.st_size as u64 != bytes
+            || fs::statat(&dir, name, AtFlags::SYMLINK_NOFOLLOW)?.st_size as u64 != sum.bytes
+            // A condensed name has kept only its size.
+            || sum.crc != 0 && has_sum(&dir, name, sum)? == Some(false)
         {
             return Ok(None);
         }
@@ -91,5 +109,26 @@ impl Target {
             copy.sync_all()?;
         }
         Ok(Some(draft))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::fence::Fence;
+    use super::*;
+
+    #[test]
+    fn a_copy_is_known_by_its_sum_or_for_a_condensed_name_by_its_size() {
+        let top = tempfile::tempdir().unwrap();
+        std::fs::write(top.path().join("a"), "sky").unwrap();
+        let fence = Fence::raise(File::open(top.path()).unwrap().into(), 7).unwrap();
+        let (save_to, (rules, changed)) = (top.path().display().to_string(), Default::default());
+        let from = Departure { path: "a".into(), save_to: save_to.clone(), rank: (1, 1), at_ns: 1 };
+        let target = Target { fence, save_to, rules, changed };
+        let [same, other] = [b"sky", b"sea"].map(|bytes| weir_store::crc(bytes));
+        for (name, crc) in [("same", same), ("other", other), ("condensed", 0)] {
+            target.carry(&name.into(), &from, Sum { bytes: 3, crc }).unwrap();
+            assert_eq!(top.path().join(name).exists(), name != "other", "{name}");
+        }
     }
 }

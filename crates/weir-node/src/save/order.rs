@@ -115,14 +115,14 @@ impl Order {
         let (debt, other) = (&debts[index], &debts[other_index]);
         if let Some(waits) = replacement_order(debts, debt, other) {
             self.waiting.extend(waits.then_some(index));
-        } else if let (Some(&Action::Withdraw { generation, .. }), Some(file)) =
-            (other.action(), debt.file())
+        } else if let Some(&Action::Withdraw { generation, .. }) = other.action()
             && debt.path() == other.path()
-            && (!debt.is_lost() || file.generation.id == generation)
+            && let is_its_own = debt.file().is_some_and(|file| file.generation.id == generation)
+            && (is_its_own || debt.is_carry() || debt.file().is_some() && !debt.is_lost())
         {
             self.waiting.extend([index, other_index]);
             let contested = self.contested.entry(other_index).or_insert(index);
-            if file.generation.id == generation {
+            if is_its_own {
                 *contested = index;
             }
         } else if must_wait(debt, other) {

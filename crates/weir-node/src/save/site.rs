@@ -30,7 +30,8 @@ pub(super) fn reach(save_to: &Path, known: Option<&Site>) -> io::Result<Option<S
             "nothing is mounted at {was:?} any more; mount it, or apply rules with another save_to"
         )));
     }
-    Ok(None)
+    // A disk that has been mounted there since is to be missed too.
+    Ok((!Path::new(was).starts_with(&found.mount_point)).then_some(found))
 }
 
 pub(super) fn site_of(folder: &Path) -> io::Result<Site> {

@@ -260,20 +260,7 @@ impl Target {
 
     fn holds(&self, path: &Name, sum: Sum) -> io::Result<bool> {
         let Some((dir, FileType::RegularFile)) = self.find(path)? else { return Ok(false) };
-        let mut file = match open_file(dir, path.split().1) {
-            Err(cause) if cause.kind() == ErrorKind::PermissionDenied => return Ok(false),
-            file => file?,
-        };
-        if file.metadata()?.len() != sum.bytes {
-            return Ok(false);
-        }
-        let (mut crc, mut buffer) = (weir_store::crc(&[]), vec![0; 1 << 18]);
-        loop {
-            match file.read(&mut buffer)? {
-                0 => return Ok(crc == sum.crc),
-                len => crc = weir_store::crc_join(crc, weir_store::crc(&buffer[..len]), len as u64),
-            }
-        }
+        Ok(has_sum(&dir, path.split().1, sum)? == Some(true))
     }
 
     /// The folder that has `path`, and what that is.
@@ -315,6 +302,24 @@ impl Target {
             dir = enter(dir, name)?;
         }
         Ok(dir)
+    }
+}
+
+/// `None` if the file's mode does not let it be read.
+pub(super) fn has_sum(dir: &OwnedFd, name: &[u8], sum: Sum) -> io::Result<Option<bool>> {
+    let mut file = match open_file(dir, name) {
+        Err(cause) if cause.kind() == ErrorKind::PermissionDenied => return Ok(None),
+        file => file?,
+    };
+    if file.metadata()?.len() != sum.bytes {
+        return Ok(Some(false));
+    }
+    let (mut crc, mut buffer) = (weir_store::crc(&[]), vec![0; 1 << 18]);
+    loop {
+        match file.read(&mut buffer)? {
+            0 => return Ok(Some(crc == sum.crc)),
+            len => crc = weir_store::crc_join(crc, weir_store::crc(&buffer[..len]), len as u64),
+        }
     }
 }
 

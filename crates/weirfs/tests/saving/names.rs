@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::MetadataExt;
 
-use weir_testkit::wait_until;
+use weir_testkit::{known_bug, wait_until};
 
 use super::*;
 
@@ -21,6 +21,7 @@ fn a_freed_files_copy_follows_its_folders_rename() {
     ingest.send_line("");
     ingest.succeeds();
     end_outage(&cluster);
+    cluster.weir(&["wait", "--saved", "night"]).succeeds();
     assert_eq!(saved(&cluster, "night"), ["freed.vis: sky", "kept.vis: sky"]);
     assert_eq!(saved(&cluster, "part"), ["freed.vis: sky"]);
 }
@@ -33,7 +34,8 @@ fn with_freed_files(names: &str) -> Cluster {
              commit = 'close'\nkeep = 'until-read'\nsave_to = '{save_to}'\n"
         )
     };
-    let cluster = start(Cluster::builder(WEIR, &(rule("raw", "results") + &rule("other", "bad"))));
+    let rules = rule("raw", "results") + &rule("other", "bad") + &rule("closed", "third");
+    let cluster = start(Cluster::builder(WEIR, &rules));
     fs::write(cluster.root().join("bad"), "in the way").unwrap();
     let line = format!("mkdir -p raw/{{first,in}}; for n in {names}; do echo $n > raw/in/$n; done");
     cluster.task(0, "ingest", &line).succeeds();
@@ -65,6 +67,47 @@ fn a_freed_files_copy_is_kept_for_another_folder_that_is_out_of_reach() {
     fs::remove_file(cluster.root().join("bad")).unwrap();
     assert_eq!(saved(&cluster, "raw/in"), ["a: 2"]);
     assert_eq!(contents(&cluster.root().join("bad")), ["other/a: a"]);
+}
+
+#[test]
+fn a_freed_files_copy_is_carried_through_a_second_folder_to_a_third() {
+    let cluster = with_freed_files("a");
+    let [second, third] = ["bad", "third"].map(|name| cluster.root().join(name));
+    fs::remove_file(&second).unwrap();
+    fs::create_dir(&second).unwrap();
+    cluster.task(1, "tidy", "mv raw/in/a other; mv other/a closed").succeeds();
+    // The round that saves this has seen the renames.
+    cluster.task(0, "ingest", "echo b > closed/b").succeeds();
+    cluster.weir(&["wait", "--saved", "closed/b"]).succeeds();
+    end_outage(&cluster);
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    assert_eq!(contents(&third), ["closed/a: a", "closed/b: b"]);
+}
+
+#[test]
+fn a_freed_files_copy_is_not_withdrawn_for_an_earlier_file_under_its_new_name() {
+    let cluster = with_freed_files("a");
+    cluster.task(0, "ingest", "echo own > raw/b; $WEIR wait raw/b; rm raw/b").succeeds();
+    cluster.task(1, "tidy", "mv raw/in/a raw/b").succeeds();
+    cluster.weir(&["rm", "raw/b"]).succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "raw"), ["b: a", "first/", "in/a: a"]);
+}
+
+#[test]
+fn a_freed_file_that_comes_back_from_an_unsaved_name_is_not_given_its_successors_bytes() {
+    let cluster = with_freed_files("a");
+    end_outage(&cluster);
+    cluster.task(1, "tidy", "mv raw/in/a out").succeeds();
+    cluster.task(0, "ingest", "echo 2 > raw/in/a").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.task(1, "tidy", "mv out/a raw/in/b").succeeds();
+    let saved = saved(&cluster, "raw/in");
+    assert!(saved == ["a: 2"] || saved == ["a: 2", "b: a"], "{saved:?}");
+    if saved == ["a: 2"] {
+        assert_says(&cluster.weir(&["wait", "--saved", "raw/in"]).fails(), "has no copy");
+    }
+    known_bug("parked-freed-file-loses-its-copy", || assert_eq!(saved, ["a: 2", "b: a"]));
 }
 
 #[test]

@@ -218,6 +218,23 @@ mod as_root {
     use super::*;
 
     #[test]
+    fn a_disk_that_is_mounted_after_the_first_copy_is_missed_when_it_goes() {
+        let cluster = Cluster::start(WEIR, PIPELINE);
+        let results = cluster.root().join("results");
+        for (name, disk) in [("a", "mount -t tmpfs archive"), ("b", "umount --lazy")] {
+            cluster.task(0, "image", &format!("mkdir -p out; echo a > out/{name}")).succeeds();
+            cluster.weir(&["wait", "--saved"]).succeeds();
+            let mut command = cluster.command("env");
+            command.args(disk.split(' ')).arg(&results);
+            cluster.spawn(command).succeeds();
+        }
+        cluster.task(0, "image", "echo c > out/c").succeeds();
+        let is_saved = || results.join("out/c").exists();
+        wait_until("a report", || is_saved() || problems(&cluster).contains("nothing is mounted"));
+        assert!(!is_saved());
+    }
+
+    #[test]
     fn new_rules_do_not_make_a_bare_mount_point_pass_for_its_disk() {
         let cluster = Cluster::start(WEIR, PIPELINE);
         let results = cluster.root().join("results");

@@ -3,7 +3,7 @@
 //! A task's links and empty folders are saved when it succeeds, under the names that they have by
 //! then. Outside `weir run` they are saved at once, and taken back if their maker renames them.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -134,7 +134,7 @@ async fn note_thinned_in(
         names.thinned_names += 1;
         let thinned = names.thinned.entry(top).or_default();
         thinned.had_makers_file |= entry.generations().any(|it| it.is_by(maker));
-        thinned.errands.push(Errand::new(path.clone(), number, action));
+        thinned.errands.push((dir, Errand::new(path.clone(), number, action)));
     }
     Ok(())
 }
@@ -241,11 +241,33 @@ pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Resu
         node.walk(top, visit).await;
         if is_written && thinned.had_makers_file {
             // A folder goes once it is empty.
-            thinned.errands.sort_by(|one, other| other.path.cmp(&one.path));
-            errands.extend(thinned.errands);
+            thinned.errands.sort_by(|(_, one), (_, other)| other.path.cmp(&one.path));
+            errands.extend(still_thinned(fs, task, thinned.errands).await?);
         }
     }
     node.add_errands(&errands).await
+}
+
+/// Leaves out the names that have been used again, and ranks the others before any file that comes later.
+async fn still_thinned(
+    fs: &Fs,
+    task: &TaskState,
+    thinned: Vec<(DirId, Errand)>,
+) -> std::result::Result<Vec<Errand>, Refusal> {
+    let (mut versions, mut errands) = (BTreeMap::new(), Vec::new());
+    for (dir, errand) in thinned {
+        let at = match versions.get(&dir.shard()) {
+            Some(&at) => at,
+            None => fs.node.next_version(dir.shard()).await?,
+        };
+        versions.insert(dir.shard(), at);
+        let is_used = fs.node.resolve(&errand.path, false).await.is_ok_and(|(_, entry)| {
+            let is_saved = |it: &Generation| it.state.sum().is_some() || has_written(fs, task, it);
+            matches!(entry.kind, Kind::Symlink(_)) || entry.generations().any(is_saved)
+        });
+        errands.extend((!is_used).then_some(Errand { at: Some(at), ..errand }));
+    }
+    Ok(errands)
 }
 
 /// `entry`, which is in `dir`, and all below it, parents first, by their paths if it is at `top`.
@@ -259,10 +281,15 @@ async fn tree(node: &Node, dir: DirId, top: &Name, entry: &Entry) -> Vec<Walked>
 
 async fn to_make(node: &Node, parent: DirId, path: &Name, entry: &Entry) -> Option<Errand> {
     node.save_to(path)?;
-    let (dir, action) = match &entry.kind {
-        &Kind::Dir(dir) => (dir, Action::MakeFolder),
-        Kind::Symlink(link) => (parent, Action::MakeLink { target: link.target.clone() }),
+    let (dir, action, at) = match &entry.kind {
+        &Kind::Dir(dir) => (dir, Action::MakeFolder, None),
+        Kind::Symlink(link) => {
+            // `entry` may be from before a rename. One that has gone since goes before all else there.
+            let now = node.look(parent, |view| view.get(path.split().1)).await;
+            let at = now.filter(|it| it.inode == entry.inode).map_or(1, |it| it.version);
+            (parent, Action::MakeLink { target: link.target.clone() }, Some(at))
+        }
         _ => return None,
     };
-    Some(Errand::new(path.clone(), node.number_of(dir).await, action))
+    Some(Errand { at, ..Errand::new(path.clone(), node.number_of(dir).await, action) })
 }

@@ -95,7 +95,7 @@ impl Round<'_> {
             }
             Action::MakeFolder => Box::new(move |it| it.make_folder(&path)),
             Action::MakeLink { target } => Box::new(move |it| it.make_link(&path, &target)),
-            Action::Carry { from, bytes, .. } => Box::new(move |it| it.carry(&path, &from, bytes)),
+            Action::Carry { from, sum, .. } => Box::new(move |it| it.carry(&path, &from, sum)),
             _ if self.has_name(&path).await => return Step::Drop,
             Action::Withdraw { generation, sum } => match self.why_keep(generation).await {
                 Some(step) => return step,

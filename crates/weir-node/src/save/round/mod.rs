@@ -5,7 +5,7 @@ mod errands;
 mod folders;
 mod outdated;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::path::Path;
@@ -14,11 +14,11 @@ use std::sync::Arc;
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::Instant;
 use weir_core::{
-    Debts, ERRANDS_SHARD, ErrandId, GenId, Name, Outcome, Query, Request, SavingOp, SavingQuery,
-    ShardId, ShardOp, Site, digest,
+    Action, Debts, ERRANDS_SHARD, ErrandId, GenId, Name, Outcome, Query, Request, SavingOp,
+    SavingQuery, ShardId, ShardOp, Site, digest,
 };
 
-use super::carry::Departures;
+use super::carry::{Departures, awaiting_copies};
 use super::fence::Fence;
 use super::order::{Debt, Key, merge, order};
 use super::site::{reach, site_of};
@@ -141,14 +141,34 @@ impl Saver {
     }
 
     async fn ask(&self) -> io::Result<Vec<(ShardId, Debts)>> {
-        let ask = async |shard| match self
-            .query(shard, SavingQuery::Debts { save_to: self.save_to.clone() })
-            .await?
-        {
+        let ask = |shard| self.debts(shard, SavingQuery::Debts { save_to: self.save_to.clone() });
+        let mut answers = try_join_all(self.node.shards().into_iter().map(ask)).await?;
+        let is_cut = |it: &(ShardId, Debts)| it.0 == ERRANDS_SHARD && it.1.horizon.is_some();
+        if let Some(cut) = answers.iter().position(is_cut) {
+            // They are listed last, and one that ran after a later file was saved would take that away.
+            let asks = Vec::from_iter(answers.iter().map(|(_, it)| self.withdrawals_beside(it)));
+            let more = try_join_all(asks).await?.into_iter().flat_map(|(_, debts)| debts.errands);
+            let errands = &mut answers[cut].1.errands;
+            let mut listed = BTreeSet::from_iter(errands.iter().map(|(id, _)| *id));
+            errands.extend(more.filter(|(id, _)| listed.insert(*id)));
+        }
+        Ok(answers)
+    }
+
+    /// The withdrawals at the paths where these debts would put a file.
+    async fn withdrawals_beside(&self, debts: &Debts) -> io::Result<(ShardId, Debts)> {
+        let carried = debts.errands.iter().filter(|it| matches!(it.1.action, Action::Carry { .. }));
+        let paths = debts.files.iter().map(|it| &it.path).chain(carried.map(|it| &it.1.path));
+        let paths = paths.map(|path| digest(0, [&path[..]])).collect();
+        let save_to = self.save_to.clone();
+        self.debts(ERRANDS_SHARD, SavingQuery::Withdrawals { save_to, paths }).await
+    }
+
+    async fn debts(&self, shard: ShardId, query: SavingQuery) -> io::Result<(ShardId, Debts)> {
+        match self.query(shard, query).await? {
             Outcome::Debts(debts) => Ok((shard, *debts)),
             _ => Err(io::Error::other("the catalog gave no debts")),
-        };
-        try_join_all(self.node.shards().into_iter().map(ask)).await
+        }
     }
 
     async fn query(&self, shard: ShardId, query: SavingQuery) -> io::Result<Outcome> {
@@ -170,10 +190,12 @@ impl Round<'_> {
         let answers = self.saver.ask().await?;
         self.departures = Departures::of(&answers);
         let has_moves = answers.iter().any(|(_, debts)| debts.has_moves);
+        let arrivals = Vec::from_iter(answers.iter().flat_map(|(_, it)| it.arrivals.clone()));
         let mut debts = merge(answers, &before.iter().map(Debt::key).collect());
         self.drop_void(&mut debts).await;
         self.find_present(&mut debts).await;
         let mut order = order(&debts);
+        order.waiting.extend(awaiting_copies(&debts, &arrivals));
         for debt in order.to_overtake.iter().map(|&index| &debts[index]) {
             let deleted = debt.file().filter(|file| file.left_at.is_some());
             self.ops.extend(deleted.map(|it| (debt.shard, SavingOp::Overtake(it.generation.id))));

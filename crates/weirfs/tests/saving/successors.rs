@@ -1,0 +1,67 @@
+//! Names that are used again, and deleted before the saver comes to them.
+
+use weir_testkit::known_bug;
+
+use super::*;
+
+#[test]
+fn a_withdrawal_behind_a_backlog_leaves_a_later_files_copy() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    let line = "echo sky | tee closed/{a,b}; $WEIR wait closed/{a,b}; rm closed/{a,b}";
+    cluster.task(0, "image", line).succeeds();
+    cluster.task(1, "image", "echo sky > closed/a; echo new > closed/b").succeeds();
+    cluster.task(2, "tidy", "rm closed/{a,b}").succeeds();
+    // More errands than a shard lists at a time.
+    let fill = |part| {
+        format!(
+            "python3 -c 'import os\nfor n in range(257): os.symlink(\"a\", f\"closed/f{part}-{{n}}\")'"
+        )
+    };
+    let fillers = Vec::from_iter((0..8).map(|part| cluster.task(part % 3, "fill", &fill(part))));
+    fillers.into_iter().for_each(|task| drop(task.succeeds()));
+    end_outage(&cluster);
+    let mut saved = saved(&cluster, "closed");
+    saved.retain(|it| !it.starts_with('f'));
+    assert_eq!(saved, ["a: sky", "b: new"]);
+}
+
+#[test]
+fn a_name_that_is_deleted_from_a_product_and_written_again_stays_in_its_copy() {
+    let cluster = cluster();
+    for top in ["out", "closed"] {
+        let line = format!("mkdir {top}/z; echo 1 | tee {top}/z/{{a,b,c,d}}");
+        cluster.task(0, "image", &line).succeeds();
+        cluster.weir(&["wait", "--saved"]).succeeds();
+        begin_outage(&cluster);
+        cluster.task(1, "image", &format!("cd {top}/z; rm a b c; echo 2 > a")).succeeds();
+        cluster.task(2, "image", &format!("echo 3 > {top}/z/b")).succeeds();
+        cluster.weir(&["rm", "-r", &format!("{top}/z")]).succeeds();
+        end_outage(&cluster);
+        assert_eq!(saved(&cluster, &format!("{top}/z")), ["a: 2", "b: 3", "d: 1"], "in {top}");
+    }
+}
+
+#[test]
+fn of_a_deleted_link_and_a_deleted_file_the_later_is_in_place() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "ln -s x out/a; echo old > out/b").succeeds();
+    cluster.task(1, "image", "rm out/{a,b}; echo new > out/a; ln -s x out/b").succeeds();
+    cluster.task(2, "tidy", "rm out/{a,b}").succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "out"), ["a: new", "b -> x"]);
+}
+
+#[test]
+fn of_a_deleted_folder_and_a_deleted_file_the_later_is_in_place() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "mkdir out/a; echo old > out/a/1").succeeds();
+    cluster.task(1, "image", "rm -r out/a; echo new > out/a").succeeds();
+    cluster.task(2, "tidy", "rm out/a").succeeds();
+    end_outage(&cluster);
+    let saved = saved(&cluster, "out");
+    assert_says(&contents(&archive(&cluster)).concat(), ": new");
+    known_bug("deleted-folder-lands-on-deleted-file", || assert_eq!(saved, ["a: new"]));
+}
