@@ -1,4 +1,4 @@
-//! Names that are used again, and deleted before the saver comes to them.
+//! Names that are used again after a deletion.
 
 use weir_testkit::known_bug;
 
@@ -40,6 +40,35 @@ fn a_name_that_is_deleted_from_a_product_and_written_again_stays_in_its_copy() {
         end_outage(&cluster);
         assert_eq!(saved(&cluster, &format!("{top}/z")), ["a: 2", "b: 3", "d: 1"], "in {top}");
     }
+}
+
+#[test]
+fn a_folder_that_another_task_publishes_by_a_rename_is_a_new_version() {
+    let cluster = cluster();
+    let old = "mkdir -p out/{1..24}/{c,d}; echo 1 | tee out/{1..24}/{meta,c/0,d/0}";
+    cluster.task(0, "image", old).succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.shell(1, "rm -r out/*").succeeds();
+    let new = "mkdir -p other/{1..24}/c; echo 2 | tee other/{1..24}/{meta,c/7}";
+    cluster.task(1, "image", new).succeeds();
+    for nth in 1..=24 {
+        cluster.task(2, "publish", &format!("mv other/{nth} out")).succeeds();
+        assert_eq!(saved(&cluster, &format!("out/{nth}")), ["c/7: 2", "meta: 2"]);
+    }
+}
+
+#[test]
+fn a_saved_folder_that_waits_for_its_movers_exit_is_a_new_version() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir out/z; echo 1 | tee out/z/{meta,0}").succeeds();
+    cluster.task(1, "image", "mkdir closed/z; echo 2 | tee closed/z/{meta,7}").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.shell(1, "rm -r out/z").succeeds();
+    // Each wait takes a round of the saver.
+    let line =
+        "mv closed/z out; for n in {1..4}; do echo > closed/$n; $WEIR wait --saved closed/$n; done";
+    cluster.task(2, "publish", line).succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["7: 2", "meta: 2"]);
 }
 
 #[test]

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use tokio::time::Instant;
-use weir_core::{Kind, Name, Outcome, SavingOp, SavingQuery, Seen, Topic};
+use weir_core::{File, Kind, Name, Outcome, SavingOp, SavingQuery, Seen, State, Topic};
 
 use super::{Change, Round};
 use crate::save::order::{Debt, Key, Order};
 use crate::save::target::name_key;
 use crate::save::versions::{Verdict, members, review};
-use crate::wall_ns;
+use crate::{Walked, wall_ns};
 
 /// How often a listed folder is looked for in the mount, and how many are in a round.
 const LOOK_EVERY: Duration = Duration::from_secs(30);
@@ -72,8 +72,14 @@ impl Round<'_> {
             let debt = &debts[index];
             let (Some((id, _)), Some(folder)) = (debt.errand(), debt.folder()) else { continue };
             let (top, at_ns) = (debt.path().clone(), folder.seen.at_ns);
+            let is_coming = |it: &Debt| it.is_leaf() && !it.is_lost() && it.path().is_within(&top);
+            let may_bring_more = has_moves
+                || !debt.is_ripe
+                || folder.seen.is_moving
+                    && members[&index].is_empty()
+                    && (debts.iter().any(is_coming) || self.has_unsaved(&top).await);
             let own = members[&index].iter().map(|&member| &debts[member]);
-            let verdict = review((&top, folder), &earlier, own, has_moves || !debt.is_ripe);
+            let verdict = review((&top, folder), &earlier, own, may_bring_more);
             if verdict == Verdict::Known {
                 continue;
             }
@@ -145,6 +151,26 @@ impl Round<'_> {
                 None => self.finish_errand(debt),
             }
         }
+    }
+
+    /// Whether the mount has a file below `top` that is yet to be saved. One that a rename has brought
+    /// may not be due yet, or may wait for the mover to commit it as its own.
+    async fn has_unsaved(&self, top: &Name) -> bool {
+        let node = &self.saver.node;
+        let Ok(Kind::Dir(dir)) = node.resolve(top, true).await.map(|it| it.1.kind) else {
+            return false;
+        };
+        let (rules, mut has_unsaved) = (node.pipeline(), false);
+        let visit = |Walked { path, entry, .. }| {
+            has_unsaved |= entry.file().is_some_and(|File { current, .. }| {
+                matches!(current.state, State::Growing | State::Committed(_))
+                    && !current.saved
+                    && !current.is_lost()
+                    && rules.save_to(&top.join(&path)) == Some(&self.saver.save_to)
+            })
+        };
+        node.walk(dir, visit).await;
+        has_unsaved
     }
 
     async fn earlier(&self, folder: &Debt) -> io::Result<HashSet<u64>> {

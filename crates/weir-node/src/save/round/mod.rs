@@ -36,6 +36,8 @@ pub(super) struct Saver {
     /// When each listed new folder was last known to exist.
     seen_at: HashMap<Key, Instant>,
     has_looked: bool,
+    /// Whether a rename was half done when this round began. The shards do not answer at one moment.
+    had_moves: bool,
 }
 
 #[derive(Default)]
@@ -65,7 +67,14 @@ type Change<T> = Box<dyn FnOnce(&Target) -> io::Result<T> + Send>;
 impl Saver {
     pub fn new(node: Node, save_to: &str) -> Self {
         let (failed, seen_at) = Default::default();
-        Self { node, save_to: save_to.to_owned(), failed, seen_at, has_looked: false }
+        Self {
+            node,
+            save_to: save_to.to_owned(),
+            failed,
+            seen_at,
+            has_looked: false,
+            had_moves: false,
+        }
     }
 
     pub async fn round(&mut self) -> Report {
@@ -74,6 +83,7 @@ impl Saver {
         if answers.iter().any(|(_, debts)| debts.rules_version != answers[0].1.rules_version) {
             return Report::default();
         }
+        self.had_moves = answers.iter().any(|(_, debts)| debts.has_moves);
         let savers = answers.iter().find(|(shard, _)| *shard == ERRANDS_SHARD);
         let known = savers.and_then(|(_, debts)| debts.site.clone());
         let debts = merge(answers, &HashSet::new());
@@ -189,7 +199,7 @@ impl Round<'_> {
         let gone = self.folders_gone(before).await;
         let answers = self.saver.ask().await?;
         self.departures = Departures::of(&answers);
-        let has_moves = answers.iter().any(|(_, debts)| debts.has_moves);
+        let has_moves = self.saver.had_moves || answers.iter().any(|(_, debts)| debts.has_moves);
         let arrivals = Vec::from_iter(answers.iter().flat_map(|(_, it)| it.arrivals.clone()));
         let mut debts = merge(answers, &before.iter().map(Debt::key).collect());
         self.drop_void(&mut debts).await;
