@@ -294,6 +294,32 @@ fn what_a_task_read_is_freed_though_its_node_dies_as_its_success_is_logged() {
 }
 
 #[test]
+fn a_restore_returns_what_a_failed_file_brought_along_to_its_old_name() {
+    scenario(3, 0, async |night| {
+        let (server, dir) = (night.operator(), DirId::ROOT);
+        let create =
+            async |name: &str| server.create(dir, name.into(), Over::Anything, None).await.unwrap();
+        let shown = async |name: &[u8]| {
+            server.call(Request::Query(Query::Sync(Topic::Dir(dir)))).await.unwrap();
+            server.look(dir, |view| Some(view.get(name)?.file()?.current.id)).await
+        };
+        let (a, b) = (create("a").await, create("b").await);
+        for file in [a, b] {
+            server.commit(file).await.unwrap();
+        }
+        assert_eq!(shown(b"a").await, Some(a));
+        server.fail(create("a").await).await.unwrap();
+        let (from, to, no_replace) = ("a".into(), "b".into(), false);
+        let (from_dir, to_dir, replaces_dir, shape) = (dir, dir, None, None);
+        let rename = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape };
+        server.alter(dir.shard(), ShardOp::Rename(rename)).await.unwrap();
+        assert_eq!(shown(b"a").await, None);
+        server.alter(dir.shard(), ShardOp::Restore { dir, name: "b".into() }).await.unwrap();
+        assert_eq!([shown(b"a").await, shown(b"b").await], [Some(a), Some(b)]);
+    });
+}
+
+#[test]
 fn whoever_syncs_after_a_files_new_name_was_seen_does_not_see_its_old_one() {
     (0..8).into_par_iter().for_each(|seed| {
         let ended = Sim::run(weir_sim::measure::setup(seed, 8, ""), async move |sim| {

@@ -14,6 +14,9 @@ impl World {
         let next = self.ledger.next();
         let ask = &mut self.ledger.asks[ticket.0];
         (ask.answered, ask.is_refused) = (Some(next), answer.is_err());
+        if let (Some(_), Ok(Outcome::Entry(entry))) = (&ask.target, answer) {
+            ask.carried = Some(entry.generations().map(|generation| generation.id).collect());
+        }
         if let (Act::Moves(id) | Act::Regrows { source: id, .. }, Ok(Outcome::Entry(entry))) =
             (ask.act, answer)
         {

@@ -59,6 +59,9 @@ struct Ask {
     has_moved: bool,
     /// Whether a rewrite under the old name overtook it, and was moved too.
     is_rewritten: bool,
+    /// For a rename: its target, and the generations that its answer showed there.
+    target: Option<Slot>,
+    carried: Option<Vec<GenId>>,
     act: Act,
 }
 
@@ -191,6 +194,7 @@ impl Ledger {
                 if let Act::Moves(id) = act {
                     self.edit(id, |record| record.names.push((ticket, to.clone())));
                 }
+                self.asks[ticket.0].target = Some(to.clone());
                 self.touch(from, ticket, act);
                 self.touch(to, ticket, act);
             }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use weir_core::{DirId, Entry, Fate, GenId, Generation, Incarnation, Name, NodeId, State, Sum};
 
-use super::{Act, Ledger, Ticket, rules};
+use super::{Act, Ledger, Slot, Ticket, rules};
 use crate::world::{Pid, World};
 
 /// What one process has seen so far.
@@ -204,7 +204,30 @@ impl Ledger {
     /// A restore under any of a generation's names can return it to the one that it was renamed from.
     fn may_come_back(&self, dir: DirId, name: &Name, id: GenId) -> bool {
         let mut names = self.generations.get(&id).into_iter().flat_map(|it| &it.names);
-        self.may_restore(dir, name) || names.any(|(_, (dir, name))| self.may_restore(*dir, name))
+        self.may_restore(dir, name)
+            || names.any(|(_, (dir, name))| self.may_restore(*dir, name))
+            || self.may_be_brought_back(&(dir, name.clone()), id)
+    }
+
+    /// Whether renames may have carried `id` from `origin`, behind a failed generation, to a name
+    /// that was then restored.
+    fn may_be_brought_back(&self, origin: &Slot, id: GenId) -> bool {
+        let (mut pending, mut seen) = (vec![origin], BTreeSet::new());
+        while let Some(slot) = pending.pop() {
+            for &ticket in self.slots.get(slot).into_iter().flat_map(|it| &it.asks) {
+                let ask = &self.asks[ticket.0];
+                let may_carry =
+                    !ask.is_refused && ask.carried.as_ref().is_none_or(|ids| ids.contains(&id));
+                let Some(to) = ask.target.as_ref().filter(|&to| may_carry && to != slot) else {
+                    continue;
+                };
+                if self.acts_since(to, ticket).any(|act| act == Act::Restores) {
+                    return true;
+                }
+                pending.extend(seen.insert(to).then_some(to));
+            }
+        }
+        false
     }
 
     fn may_restore(&self, dir: DirId, name: &Name) -> bool {
@@ -247,5 +270,44 @@ impl Ledger {
         if record.fate.get_or_insert((is_committed, next)).0 != is_committed {
             self.forgot("fate", format!("{id} was seen both committed and failed"));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::{Rename, Request, ShardId, ShardOp};
+
+    use super::*;
+
+    const FILE: GenId = GenId { home: Incarnation::new(NodeId(0), 2), serial: 1 << 16 };
+
+    /// Whether `FILE` may be seen at `a` again after these requests. Each rename is from `a` to `b`.
+    fn may_return(requests: &[&str]) -> bool {
+        let (mut ledger, dir) = (Ledger::default(), DirId::ROOT);
+        for &request in requests {
+            let (from, to, no_replace) = ("a".into(), "b".into(), false);
+            let (from_dir, to_dir, replaces_dir, shape) = (dir, dir, None, None);
+            let rename = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape };
+            let op = match request.strip_prefix("restore ") {
+                Some(name) => ShardOp::Restore { dir, name: name.into() },
+                None => ShardOp::Rename(rename),
+            };
+            let ticket = ledger.asked(&Request::Shard(ShardId(0), op));
+            let next = ledger.next();
+            let ask = &mut ledger.asks[ticket.0];
+            (ask.answered, ask.is_refused) = (Some(next), request == "refused rename");
+            ask.carried = Some(Vec::from_iter((request != "rename of another").then_some(FILE)));
+        }
+        ledger.may_come_back(dir, &"a".into(), FILE)
+    }
+
+    #[test]
+    fn only_a_restore_where_a_rename_took_it_brings_a_file_back() {
+        assert!(!may_return(&["rename"]));
+        assert!(!may_return(&["rename", "restore c"]));
+        assert!(!may_return(&["restore b", "rename"]));
+        assert!(!may_return(&["refused rename", "restore b"]));
+        assert!(!may_return(&["rename of another", "restore b"]));
+        assert!(may_return(&["rename", "restore b"]));
     }
 }
