@@ -8,7 +8,7 @@
 The new name is then counted as lost. Deleting the new one can free the bytes of both.
 
 **So far.** A log that lacks the rename now goes on only after `weir up --accept-loss`, and the seed's night passes. [Deleting the old name](forgotten-rename-deletes-the-bytes.md) no longer
-frees the bytes, and makes the new one readable. That attempt does not remove the old name by itself. Nor does it cover a file that had moved between shards before: the shard that made it may drop its forward.
+frees the bytes, and makes the new one readable. That attempt does not remove the old name by itself. Nor does it cover [a file that had moved between shards before](forgotten-stopover-deletes-the-bytes.md).
 
 **Left to try.** The target's leader could ask where each holderless generation of another shard is, and drop its own name if the source has it outside any open
 transfer. The answer must be tied to both entries' versions: while an ordinary transfer is open both shards list the file too, and dropping the name then would lose it.

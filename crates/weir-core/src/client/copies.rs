@@ -51,6 +51,8 @@ pub(crate) struct Copies {
     moved: BTreeMap<GenId, ShardId>,
     /// Those that may be in any shard, with the shards that have disowned each since it was last found.
     strays: BTreeMap<GenId, BTreeSet<ShardId>>,
+    /// How often each has been sent on to another shard since its last verdict or pause.
+    hops: BTreeMap<GenId, usize>,
     /// The roster's, when it was last looked at.
     floors: u64,
     /// The retired homes whose files have been audited since.
@@ -117,10 +119,14 @@ impl Copies {
         self.moved.get(&id).copied().unwrap_or(id.shard())
     }
 
-    /// Follows copies that `from` no longer decides about.
-    fn follow(&mut self, from: ShardId, elsewhere: &[(GenId, ShardId)]) {
+    /// Follows copies that `from` no longer decides about. Forwards form a ring if a shard has
+    /// forgotten a file's return, so it pauses after going twice round all shards.
+    fn follow(&mut self, from: ShardId, elsewhere: &[(GenId, ShardId)], roster: &Roster) {
         for &(id, shard) in elsewhere {
-            if shard == from {
+            let hops = self.hops.entry(id).or_default();
+            *hops += 1;
+            if shard == from || *hops > 2 * roster.shards().count().max(1) {
+                self.hops.remove(&id);
                 self.undecided.insert(id);
             } else {
                 self.moved.insert(id, shard);
@@ -140,9 +146,12 @@ impl Copies {
         for (id, _) in elsewhere.extract_if(.., |(_, shard)| *shard == ShardId::ANY) {
             self.strays.entry(id).or_default();
         }
-        // A forward is followed even to a shard that was asked, which must not send it back here.
-        for (id, _) in elsewhere.iter().filter(|(_, shard)| *shard != from) {
-            self.strays.entry(*id).and_modify(|asked| _ = asked.insert(from));
+        // The shard that a forward names may have got the file since it was asked.
+        for (id, to) in elsewhere.iter() {
+            if let Some(asked) = self.strays.get_mut(id) {
+                asked.insert(from);
+                asked.remove(to);
+            }
         }
         discard.retain(|&id| {
             let Some(asked) = self.strays.get_mut(&id) else { return true };
@@ -275,7 +284,7 @@ impl Copies {
     ) {
         self.disowning.iter().for_each(|&id| self.disown(id, client));
         if let (Request::Shard(shard, _), Ok(Outcome::Elsewhere(moved))) = (&request, &answer) {
-            return self.follow(*shard, moved);
+            return self.follow(*shard, moved, roster);
         }
         let (
             Request::Query(Query::Audit(shard, copies)),
@@ -285,11 +294,12 @@ impl Copies {
             return;
         };
         self.seek_strays(shard, &mut discard, &mut elsewhere, roster);
-        self.follow(shard, &elsewhere);
+        self.follow(shard, &elsewhere, roster);
         let elsewhere: BTreeSet<GenId> = elsewhere.iter().map(|&(id, _)| id).collect();
         let copies: Vec<_> = copies.into_iter().filter(|(id, _)| !elsewhere.contains(id)).collect();
         for (id, _) in &copies {
             self.strays.entry(*id).and_modify(BTreeSet::clear);
+            self.hops.remove(id);
         }
         // A verdict speaks of a copy as it was when the audit was sent.
         let unchanged: BTreeSet<GenId> = copies
@@ -340,6 +350,7 @@ impl Copies {
         if out.every(SWEEP_EVERY, &mut self.swept_at) {
             self.surplus.retain(|id, _| self.held.contains_key(id));
             self.strays.retain(|id, _| self.held.contains_key(id));
+            self.hops.retain(|id, _| self.held.contains_key(id));
             self.outlasted.retain(|id| self.held.contains_key(id));
             self.moved.retain(|id, _| self.held.contains_key(id) || self.disowning.contains(id));
             let start = self.cursor.map_or(Bound::Unbounded, Bound::Excluded);
@@ -393,6 +404,25 @@ mod tests {
         let asked = Vec::from_iter(std::iter::successors(Some(ShardId(0)), &mut ask).take(9));
         // It is not yet known for a stray when the first shard is first asked.
         assert_eq!(asked, [0, 1, 0, 1, 2].map(ShardId));
+    }
+
+    #[test]
+    fn a_stray_that_moves_behind_the_search_is_kept_through_a_second_audit() {
+        let id = GenId { home: Incarnation(1), serial: 1 << 16 };
+        let mut roster = Roster::default();
+        roster.founders = vec![Vec::new(); 3].into();
+        let mut copies = Copies::default();
+        let mut is_discarded = |from, mut discard, mut elsewhere| {
+            copies.seek_strays(ShardId(from), &mut discard, &mut elsewhere, &roster);
+            !discard.is_empty()
+        };
+        assert!(!is_discarded(0, vec![id], vec![(id, ShardId::ANY)]));
+        assert!(!is_discarded(1, vec![id], vec![]));
+        // It is renamed from shard 2 to shard 1, and a sweep asks shard 0 before shard 1 answers.
+        assert!(!is_discarded(2, vec![], vec![(id, ShardId(1))]));
+        assert!(!is_discarded(0, vec![id], vec![(id, ShardId::ANY)]));
+        // It is deleted.
+        assert!(is_discarded(1, vec![id], vec![]));
     }
 
     #[test]

@@ -173,7 +173,7 @@ fn a_hung_disk_stops_nothing_takes_on_nothing_and_does_not_count() {
 
 #[test]
 fn nights_that_once_failed_keep_every_promise() {
-    [77_000_002, 77_021_725, 77_016_089].into_par_iter().for_each(|seed| {
+    [77_000_002, 77_021_725, 77_016_089, 93_010_670, 93_013_613].into_par_iter().for_each(|seed| {
         night::run(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
 }
@@ -199,11 +199,7 @@ fn forget_a_rename(seed: u64, is_known: bool, tidies: bool) -> [Option<usize>; 2
         writer.commit(file).await.unwrap();
         sim.sleep(ms(500)).await;
         let old = if is_known { log() } else { before };
-        let (from, to) = ("a".into(), "b".into());
-        let (no_replace, replaces_dir, shape) = (false, None, None);
-        let rename = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape };
-        writer.alter(from_dir.shard(), ShardOp::Rename(rename)).await.unwrap();
-        sim.sleep(ms(500)).await;
+        rename(&night, (from_dir, "a"), (to_dir, "b")).await;
         stop(&night, &[NodeId(0)], Stop::Clean);
         wipe(&night, &[NodeId(1), NodeId(2)]);
         sim.world().machine_mut(NodeId(0)).disk.logs.insert(SHARD, old);
@@ -241,6 +237,125 @@ fn a_rename_that_half_of_the_catalog_has_lost_leaves_one_name() {
     (0..8).into_par_iter().for_each(|seed| {
         let [old, new] = forget_a_rename(seed, true, false);
         assert!(old.is_some() != new.is_some(), "seed {seed}: it has both names or none");
+    });
+}
+
+async fn rename(night: &Night, (from_dir, from): (DirId, &str), (to_dir, to): (DirId, &str)) {
+    let (from, to) = (from.into(), to.into());
+    let (no_replace, replaces_dir, shape) = (false, None, None);
+    let rename = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape };
+    night.operator().alter(from_dir.shard(), ShardOp::Rename(rename)).await.unwrap();
+    night.sim.sleep(ms(500)).await;
+}
+
+/// The open bug `forgotten-stopover-deletes-the-bytes`.
+#[test]
+#[should_panic = "its copies are gone"]
+fn a_file_keeps_its_bytes_though_a_shard_that_it_passed_through_has_forgotten_it() {
+    let setup = Setup { is_checked: true, shards: 3, ..weir_sim::measure::setup(0, 9, "") };
+    let ended = Sim::run(setup, async move |sim| {
+        let night = Night::new(sim.clone(), 0);
+        night.start_all().await;
+        night.recover().await;
+        let mut dirs = [DirId::ROOT; 3];
+        for (shard, dir) in (0..).map(ShardId).zip(&mut dirs) {
+            while dir.shard() != shard {
+                let name = format!("d{}", sim.now().as_micros());
+                *dir = night.operator().make_dirs(&name).await.unwrap();
+            }
+        }
+        let file = night.operator().create(dirs[0], "a".into(), Over::Nothing, None).await.unwrap();
+        night.operator().commit(file).await.unwrap();
+        rename(&night, (dirs[0], "a"), (dirs[1], "b")).await;
+        rename(&night, (dirs[1], "b"), (dirs[2], "c")).await;
+        sim.world().ledger.may_forget = true;
+        // The second start ends what the holders remember of their search.
+        for loses_a_shard in [true, false] {
+            stop(&night, &night.members(), Stop::Clean);
+            for node in night.members().into_iter().filter(|_| loses_a_shard) {
+                sim.world().machine_mut(node).disk.logs.remove(&GroupId::Shard(ShardId(1)));
+            }
+            night.start_all().await;
+            night.recover().await;
+            sim.sleep(ms(60_000)).await;
+        }
+        let entry = night.operator().look(dirs[2], |view| view.get(b"c")).await.unwrap();
+        entry.file().unwrap().current.holders.len()
+    });
+    assert!(ended.unwrap() == 2, "its copies are gone");
+}
+
+/// Each of two shards then has a forward to the other.
+#[test]
+fn holders_do_not_chase_a_file_whose_return_was_forgotten() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let setup = Setup { is_checked: true, ..weir_sim::measure::setup(seed, 3, "") };
+        let ended = Sim::run(setup, async move |sim| {
+            let night = Night::new(sim.clone(), 0);
+            night.start_all().await;
+            night.recover().await;
+            let (writer, home) = (night.operator(), DirId::ROOT);
+            let mut away = home;
+            while away.shard() == home.shard() {
+                away = writer.make_dirs(&format!("d{}", sim.now().as_micros())).await.unwrap();
+            }
+            let file = writer.create(home, "a".into(), Over::Nothing, None).await.unwrap();
+            writer.commit(file).await.unwrap();
+            let mut logs = Vec::new();
+            for (from, to) in [((home, "a"), (away, "b")), ((away, "b"), (home, "c"))] {
+                rename(&night, from, to).await;
+                logs.extend(back_up(&night, NodeId(0)).logs.remove(&SHARD));
+            }
+            let events_in_5_s = async || {
+                let before = sim.world().events;
+                sim.sleep(ms(5000)).await;
+                sim.world().events - before
+            };
+            let idle = events_in_5_s().await;
+            stop(&night, &[NodeId(0)], Stop::Clean);
+            wipe(&night, &[NodeId(1), NodeId(2)]);
+            sim.world().machine_mut(NodeId(0)).disk.logs.insert(SHARD, logs.remove(0));
+            sim.world().ledger.may_forget = true;
+            night.start_all().await;
+            night.recover().await;
+            sim.sleep(ms(10_000)).await;
+            (idle, events_in_5_s().await)
+        });
+        let (idle, after) = ended.unwrap();
+        assert!(after < idle * 3, "seed {seed}: {after} events, against {idle} before");
+    });
+}
+
+/// No disk is old, though each may have lost what it had not synced.
+#[test]
+fn two_of_three_start_by_themselves_after_a_power_cut_on_slow_disks() {
+    scenario(3, 6, async |night| {
+        night.sim.world().ledger.may_lose = true;
+        let [slow, other, absent] = shuffled(night);
+        night.sim.world().machine_mut(slow).sync_limit = ms(1500);
+        night.sim.sleep(ms(3000)).await;
+        stop(night, &night.members(), Stop::PowerCut);
+        night.sim.world().machine_mut(slow).sync_limit = ms(5);
+        [slow, other].into_iter().for_each(|node| night.start(node));
+        night.sim.sleep(ms(30_000)).await;
+        assert_eq!([slow, other].map(|node| obstacles(night, node)), [[], []]);
+        assert!(night.sim.world().serving_as(slow).is_some());
+        night.start(absent);
+    });
+}
+
+#[test]
+fn a_node_without_a_seat_learns_the_founding_round_a_cut_link() {
+    scenario(7, 0, async |night| {
+        let voters = seats(night, GroupId::Root);
+        let node = night.members().into_iter().rfind(|it| !voters.contains(it)).unwrap();
+        wipe(night, &[node]);
+        night.sim.world().network.cut(voters[0], node);
+        night.sim.world().network.cut(node, voters[0]);
+        night.start(node);
+        night.sim.sleep(ms(20_000)).await;
+        assert!(night.sim.world().serving_as(node).is_some());
+        night.sim.world().heal_cuts();
     });
 }
 
