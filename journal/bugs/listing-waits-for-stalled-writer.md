@@ -6,6 +6,7 @@
 
 **Fix.** A node that stands still asks what each running task waits for. A listing that waits for a stalled step, or for one that waits for such a step, gets `EDEADLK`. That is after 10 s if the node is
 full of the lister's inputs under `keep` rules and no reader under such a rule is at work, and otherwise after 10 minutes.
+A shell then passes the pattern on as a name, so a wait for a missing name with a wildcard in it is ended likewise.
 
 Listing what is there so far was turned down. The stalled writer may have more for this folder, and the reader's success would free its inputs for good.
 

@@ -18,8 +18,8 @@ fn a_listing_fails_if_its_writer_needs_the_room_that_it_would_free() {
     let cluster = small(&rules(""), "0").start();
     let writer = cluster.task(0, "ingest", FILL);
     wait_until_full(&cluster);
-    // The shell drops the error of a glob.
-    let glob = cluster.task(0, "sum", "echo raw*");
+    // The shell drops the error of a glob, and `cat` then waits for a file called `raw*`.
+    let glob = cluster.task(0, "sum", "cat raw*");
     cluster.task(1, "sum", "ls").fails_with("Resource deadlock avoided");
     glob.fails();
     let status = cluster.weir(&["status"]).stdout;

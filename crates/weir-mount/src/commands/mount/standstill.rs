@@ -114,10 +114,14 @@ impl Mount {
                 | Awaited::Size => {
                     let writers =
                         Source::all(&fs.node, &path).into_iter().filter_map(|it| it.writer);
+                    // A shell whose glob has failed passes the pattern on as a name.
+                    let is_glob =
+                        awaited == Awaited::Missing && path.iter().any(|it| b"*?[".contains(it));
+                    let listing = is_glob.then_some((fs.node.spec().id, request));
                     waits.extend(writers.map(|step| StepWait {
                         step,
-                        needs_all: false,
-                        listing: None,
+                        needs_all: is_glob,
+                        listing,
                     }));
                 }
                 _ => {}
