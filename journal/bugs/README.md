@@ -240,20 +240,35 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [a-pin-leaves-a-file-open](a-pin-leaves-a-file-open.md) | A holder kept a file open for a reader that had gone |  |
 | [apply-and-back-mixes-two-versions](apply-and-back-mixes-two-versions.md) | Going back to a target mixed two versions of a folder |  |
 | [backup-with-its-bookmarks-undoes-commits](backup-with-its-bookmarks-undoes-commits.md) **(open)** | A backup that its bookmarks do not give away can undo commits |  |
+| [busy-mapping-refused-beside-own-change](busy-mapping-refused-beside-own-change.md) **(open)** | A busy mapping is refused beside its own task's change |  |
 | [busy-server-passes-its-cap](busy-server-passes-its-cap.md) **(open)** | A busy server can pass its cap by a few MiB |  |
+| [caught-exception-fails-a-workers-file](caught-exception-fails-a-workers-file.md) **(open)** | A caught exception fails a worker's file |  |
+| [checker-misjudges-a-restore](checker-misjudges-a-restore.md) | The simulator's checker took a restore for a view that went back |  |
 | [circle-of-after-rules-aborts-server](circle-of-after-rules-aborts-server.md) | A directory that fired after itself aborted a server |  |
+| [cleaning-repeats-old-discard](cleaning-repeats-old-discard.md) | The cleaning of `/var/tmp` repeated an old discard |  |
 | [closed-handle-refuses-an-update](closed-handle-refuses-an-update.md) | A handle that had been closed got its task's write refused |  |
+| [copy-misses-a-mapped-change](copy-misses-a-mapped-change.md) | A copy missed what its task had just changed in a mapping |  |
+| [deleted-folder-lands-on-deleted-file](deleted-folder-lands-on-deleted-file.md) **(open)** | A deleted folder takes the place of the deleted file that followed it |  |
 | [deleted-folder-lands-on-its-successor](deleted-folder-lands-on-its-successor.md) | A deleted folder pushed aside the file or link that had replaced it |  |
+| [disk-mounted-late-is-not-missed](disk-mounted-late-is-not-missed.md) | A disk that was mounted after the saver's first look was not missed when it went |  |
 | [failed-folder-stays-failed](failed-folder-stays-failed.md) | A failed task's folder could never be used again |  |
 | [fenced-saver-sets-good-copies-aside](fenced-saver-sets-good-copies-aside.md) | A saver that was being fenced out moved good copies aside |  |
 | [first-lock-of-two-readers-gets-estale](first-lock-of-two-readers-gets-estale.md) **(open)** | Two tasks that opened a file before its first lock get `ESTALE` |  |
+| [folder-reader-and-peer-wait-for-each-other](folder-reader-and-peer-wait-for-each-other.md) **(open)** | A folder's reader and a task of its writer wait for each other |  |
 | [folder-reader-waits-for-its-own-reader](folder-reader-waits-for-its-own-reader.md) | A folder's reader waited for a task that was waiting for it |  |
 | [forced-drains-vouch-for-an-old-log](forced-drains-vouch-for-an-old-log.md) | Forced drains let an old log go on without `--accept-loss` |  |
 | [forgotten-rename-deletes-the-bytes](forgotten-rename-deletes-the-bytes.md) | A shard that had forgotten a rename had the file's bytes deleted |  |
+| [forgotten-stopover-deletes-the-bytes](forgotten-stopover-deletes-the-bytes.md) **(open)** | A shard that forgets a file that passed through it has the bytes deleted |  |
+| [freed-file-misses-third-target](freed-file-misses-third-target.md) | A freed file that was renamed twice never reached the third `save_to` folder |  |
 | [gathered-copy-meets-a-reused-node-id](gathered-copy-meets-a-reused-node-id.md) | A gathered copy could have filled a later generation's pages |  |
+| [header-after-lstat-gets-an-error](header-after-lstat-gets-an-error.md) **(open)** | Reading a header after `lstat` gets an error |  |
+| [holders-chase-a-ring-of-forwards](holders-chase-a-ring-of-forwards.md) | Holders chased a file round a ring of forwards |  |
 | [last-nights-success-fires-tonights-directory](last-nights-success-fires-tonights-directory.md) | Last night's success fired a directory that was in use tonight |  |
 | [late-joiners-retry-drops-an-update](late-joiners-retry-drops-an-update.md) | A late joiner's retry dropped a finished task's bytes |  |
-| [listing-waits-for-stalled-writer](listing-waits-for-stalled-writer.md) **(open)** | A listing waits for a writer that only its reader can give room |  |
+| [late-withdrawal-removes-later-copy](late-withdrawal-removes-later-copy.md) | A withdrawal took away the copy of a later file |  |
+| [listing-fails-for-another-scans-task](listing-fails-for-another-scans-task.md) **(open)** | A listing fails with another scan's task |  |
+| [listing-waits-for-its-launcher](listing-waits-for-its-launcher.md) **(open)** | A listing waited for the writer that had started it |  |
+| [listing-waits-for-stalled-writer](listing-waits-for-stalled-writer.md) | A listing waited for a writer that only its reader could give room |  |
 | [lock-holder-misses-its-own-write](lock-holder-misses-its-own-write.md) | A lock's holder did not read its own write |  |
 | [lost-rename-leaves-two-names](lost-rename-leaves-two-names.md) **(open)** | A rename that half of the catalog has lost leaves two names |  |
 | [many-failures-slow-every-start](many-failures-slow-every-start.md) | Thousands of failed tasks stalled the catalog |  |
@@ -262,16 +277,22 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [old-disk-trusts-a-trailing-bookmark](old-disk-trusts-a-trailing-bookmark.md) | A disk that was known to be old voted by a bookmark that trailed |  |
 | [older-handle-misses-an-unsynced-page](older-handle-misses-an-unsynced-page.md) **(open)** | A read-only handle misses what its task has not synced in a mapping |  |
 | [own-mapping-and-second-descriptor-disagree](own-mapping-and-second-descriptor-disagree.md) | One task's mapping and its other descriptors disagreed |  |
+| [parked-freed-file-loses-its-copy](parked-freed-file-loses-its-copy.md) **(open)** | A freed file that came back from an unsaved name was saved with another file's bytes, or not at all |  |
 | [position-wrong-after-a-cut](position-wrong-after-a-cut.md) **(open)** | The position after an append is wrong once the file has been cut |  |
 | [power-cut-leaves-drafts-in-products](power-cut-leaves-drafts-in-products.md) | Power cuts left empty `.weir-*` folders in saved products |  |
 | [prepared-directory-fires-a-night-early](prepared-directory-fires-a-night-early.md) **(open)** | A directory that was prepared ahead fired a night early |  |
+| [published-folder-mixes-two-versions](published-folder-mixes-two-versions.md) | A folder that another task published by a rename was mixed with its last version |  |
 | [read-ahead-fails-a-task](read-ahead-fails-a-task.md) | A task failed for an error that it never saw |  |
+| [rewritten-name-leaves-saved-product](rewritten-name-leaves-saved-product.md) | A name that was deleted from a product and written again was missing from its copy |  |
 | [second-re-forming-repeats-versions](second-re-forming-repeats-versions.md) | A shard ignored the roster after a second re-forming |  |
 | [sqlite-waits-for-a-new-journal](sqlite-waits-for-a-new-journal.md) | SQLite hung in `stat` of its journal, on one node |  |
 | [starved-leader-stalls-every-node](starved-leader-stalls-every-node.md) | A starved leader kept its place, and every node waited |  |
 | [stopping-node-hides-files](stopping-node-hides-files.md) | A task on a stopping node took committed files for absent |  |
 | [term-gives-up-on-a-hung-disk](term-gives-up-on-a-hung-disk.md) | A server that was told to stop gave up on a disk that hung for a while |  |
+| [thinned-directory-never-fires](thinned-directory-never-fires.md) **(open)** | A directory whose writer only removed files did not fire |  |
 | [timer-ends-wait-when-short-of-descriptors](timer-ends-wait-when-short-of-descriptors.md) | A timer ended a wait while the server was short of descriptors |  |
 | [two-dead-seconds-in-a-row](two-dead-seconds-in-a-row.md) | A lost rack delayed a scan by over three seconds |  |
+| [unlisted-failure-counts-twice](unlisted-failure-counts-twice.md) | A step failed though all its failed tasks had been retried |  |
+| [up-after-killed-down-fails](up-after-killed-down-fails.md) | `weir up` failed once after a killed `weir down` |  |
 | [upgrade-mixes-unsaved-folder](upgrade-mixes-unsaved-folder.md) | An upgrade mixed a folder that was yet to be saved with its last version |  |
 | [wipe-during-founding-asks-the-operator](wipe-during-founding-asks-the-operator.md) | One wiped disk during the first start asked for `--accept-loss` |  |
