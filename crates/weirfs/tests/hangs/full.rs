@@ -34,8 +34,11 @@ fn drains_after_late_start(pipeline: &str, late: &str) {
             cluster.shell(k, &each_scan(&run))
         }
     };
-    let image = "ls cal/$s &> /dev/null || true; n=$(cat cal/$s/{0,1,2} | wc -c); echo $n > $s.sum";
-    let mut tasks = vec![cluster.task(1, "image", &each_scan(image))];
+    // Without a directory rule, a listing would wait for the calibrators of later scans too.
+    let list =
+        if pipeline.contains("directories") { "ls cal/$s &> /dev/null || true;" } else { "" };
+    let image = format!("{list} n=$(cat cal/$s/{{0,1,2}} | wc -c); echo $n > $s.sum");
+    let mut tasks = vec![cluster.task(1, "image", &each_scan(&image))];
     let all = (0..3).flat_map(|k| [("ingest", k), ("calibrate", k)]);
     tasks.extend(all.filter(|&it| it != (late, 0)).map(|(step, k)| start(step, k)));
     wait_until_full(&cluster);

@@ -198,7 +198,7 @@ fn a_last_step_whose_results_do_not_fit_is_named() {
     let cluster = start(small(rules, "16MiB"));
     let _ingest = task(&cluster, 0, "ingest", "for n in $(seq 30); do bytes $n 2M > $n.raw; done");
     wait_until_full(&cluster, 1);
-    let _sum = task(&cluster, 0, "sum", "cat [1-9].raw > all");
+    let _sum = task(&cluster, 0, "sum", "cat {1..9}.raw > all");
     wait_until_full(&cluster, 2);
     let status = cluster.weir(&["status"]).stdout;
     assert!(status.contains("Step sum is stalled too"), "{status}");

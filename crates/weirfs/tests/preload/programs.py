@@ -407,17 +407,24 @@ def interrupt_reads(path: str, size: int) -> None:
     def on_alarm(*_: object) -> None:
         raise Alarm
 
-    signal.signal(signal.SIGALRM, on_alarm)
-    for delay in [0.002, 0.005, 0.01, 0.3]:
-        fd = reading(path)
+    def first_alarm_ends_read(delay: float) -> bool:
         while os.lseek(fd, 0, os.SEEK_CUR) < size:
             take(fd)
+        start, second_alarm = time.monotonic(), 5
         try:
-            signal.setitimer(signal.ITIMER_REAL, delay)
+            signal.setitimer(signal.ITIMER_REAL, delay, second_alarm)
             os.read(fd, PAGE)
             raise AssertionError("the read returned")
         except Alarm:
+            signal.setitimer(signal.ITIMER_REAL, 0)
             assert os.lseek(fd, 0, os.SEEK_CUR) == size
+        return time.monotonic() - start < second_alarm
+
+    signal.signal(signal.SIGALRM, on_alarm)
+    for delay in [0.002, 0.005, 0.01, 0.3]:
+        fd = reading(path)
+        # As on a pipe, a signal ends nothing if it is handled just before the call sleeps.
+        assert any(first_alarm_ends_read(delay) for _ in range(3))
     print("interrupted")
     while take(fd):
         pass
