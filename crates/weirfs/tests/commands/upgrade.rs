@@ -51,6 +51,11 @@ fn a_cluster_stored_in_format_4_comes_back_whole() {
     comes_back_whole(4);
 }
 
+#[test]
+fn a_cluster_stored_in_format_5_comes_back_whole() {
+    comes_back_whole(5);
+}
+
 fn comes_back_whole(format: u32) {
     let cluster = Cluster::start(WEIR, "");
     cluster.weir(&["down"]).succeeds();
