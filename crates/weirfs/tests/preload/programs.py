@@ -423,12 +423,37 @@ def interrupt_reads(path: str, size: int) -> None:
     signal.signal(signal.SIGALRM, on_alarm)
     for delay in [0.002, 0.005, 0.01, 0.3]:
         fd = reading(path)
-        # As on a pipe, a signal ends nothing if it is handled just before the call sleeps.
-        assert any(first_alarm_ends_read(delay) for _ in range(3))
+        # A thread that is kept off its core meets the bug signal-lost-between-two-waits.
+        assert any(first_alarm_ends_read(delay) for _ in range(3 if delay < 0.02 else 1))
     print("interrupted")
     while take(fd):
         pass
     print(os.lseek(fd, 0, os.SEEK_CUR))
+
+
+def count_lost_alarms(path: str, size: int) -> None:
+    """Sends itself a signal just as the library hands a read's wait to the mount."""
+
+    class Alarm(Exception):
+        pass
+
+    def on_alarm(*_: object) -> None:
+        raise Alarm
+
+    signal.signal(signal.SIGALRM, on_alarm)
+    lost, second_alarm = 0, 2
+    for _ in range(3):
+        fd = reading(path)
+        while os.lseek(fd, 0, os.SEEK_CUR) < size:
+            take(fd)
+        start = time.monotonic()
+        try:
+            signal.setitimer(signal.ITIMER_REAL, 0.02, second_alarm)
+            os.read(fd, PAGE)
+        except Alarm:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+        lost += time.monotonic() - start >= second_alarm
+    print(lost)
 
 
 def write_for_ever(path: str, count: int) -> None:

@@ -115,6 +115,15 @@ fn a_signal_interrupts_a_blocked_read() {
 }
 
 #[test]
+fn a_signal_is_not_lost_between_two_waits() {
+    let cluster = crate::builder_with("handles_errors = true\ninterrupts = ['ALRM']").start();
+    let mut writer = python(&cluster, 0, "w", "fill(writing('a.stream'), 4 * MIB); pause()");
+    writer.wait_for_output("paused");
+    let lost = python(&cluster, 1, "r", "count_lost_alarms('a.stream', 4 * MIB)").succeeds();
+    weir_testkit::racing_bug("signal-lost-between-two-waits", || assert_eq!(lost, "0\n"));
+}
+
+#[test]
 fn handlers_may_write_and_restart_reads_and_threads_may_be_cancelled() {
     let cluster = cluster();
     std::fs::write(cluster.scratch().join("signals.c"), include_str!("signals.c")).unwrap();
