@@ -4,7 +4,7 @@
 //! rename that a dying node leaves half done is finished by the shard's leader, and anything else by
 //! whoever next uses the directory.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use weir_core::{
     DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, Request, ShardOp, State,
@@ -18,6 +18,7 @@ use crate::Node;
 /// cut both off from the top, and no one shard need see that. No file has this inode.
 const MOVING_DIRECTORIES: LockSpan =
     LockSpan { inode: 0, is_flock: true, first: 0, last: 0, is_shared: false };
+const ASK_DISKS_EVERY: Duration = Duration::from_millis(500);
 
 impl Node {
     pub async fn mkdir(
@@ -151,15 +152,20 @@ impl Node {
             let entry = self.look(dir, |view| view.get(name)).await?;
             entry.generations().find(|it| matches!(it.state, State::Committed(_))).cloned()
         };
-        if !rename.no_replace
+        // Holders that are silent have not refused. By then they have answered, or been replaced.
+        let deadline = Instant::now() + 2 * self.cluster().settings.timeout();
+        while !rename.no_replace
             && let Some(old) = committed(rename.to_dir, &rename.to).await
             && let Some(new) = committed(rename.from_dir, &rename.from).await
             && !new.is_lost()
             && !self.outlast(&old, new.id, &new.holders).await
         {
-            return Err(Refusal::Invalid(
-                "what it replaces is on a disk, and no disk of its own holders takes it".into(),
-            ));
+            if Instant::now() > deadline {
+                return Err(Refusal::Invalid(
+                    "what it replaces is on a disk, and no disk of its own holders takes it".into(),
+                ));
+            }
+            tokio::time::sleep(ASK_DISKS_EVERY).await;
         }
         Ok(())
     }

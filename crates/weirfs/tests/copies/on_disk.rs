@@ -46,6 +46,26 @@ fn so_does_one_that_is_drained_while_it_is_dead() {
 }
 
 #[test]
+fn a_rename_over_a_synced_file_waits_for_paused_holders() {
+    let cluster = cluster(7, "").arg("--timeout").arg("60s").start();
+    cluster.shell(0, "mkdir d; echo old > d/old; sync d/old").succeeds();
+    let mut names = (0..50).map(|n| {
+        cluster.shell(1 + n % 6, &format!("echo new > d/{n}")).succeeds();
+        (format!("d/{n}"), holders(&cluster, &format!("d/{n}")))
+    });
+    let (new, away) = names.find(|(_, nodes)| nodes.len() == 2 && !nodes.contains(&0)).unwrap();
+    let mut mover = cluster.shell(0, &format!("ls -l d; echo ready; read; mv {new} d/old"));
+    mover.wait_for_output("ready");
+    away.iter().for_each(|&node| cluster.pause(node));
+    mover.send_line("");
+    // Longer than a link waits for its handshake.
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    away.iter().for_each(|&node| cluster.resume(node));
+    mover.succeeds();
+    assert_eq!(cluster.task(0, "r", "cat d/old").succeeds(), "new\n");
+}
+
+#[test]
 fn two_drains_at_once_both_end() {
     let cluster = cluster(7, "").start();
     for node in [5, 6] {
