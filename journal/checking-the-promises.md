@@ -349,11 +349,13 @@ On release 0.4.0 it gives 300 to 500 violations a run.
 | 48a0c9e | Narrow, 4711 | 42; 58,789 | `crowd` 264, `clean` 25 |
 | cd94b76 | Full, 16584 | 54; 79,843 | `dirlock` 74, `clean` 31, `crowd` 18, `memory` 6, `durable` 2, `update` 1 |
 | After 8d0bc89 | Narrow, 17841 | 42; 55,872 | `clean` 32, `memory` 1, `writer` 1 |
+| 1edc30e, a release build | Narrow, 4711 | 42; 61,307 | `clean` 23, `crowd` 13, `writer` 2 |
+| The same | Full, 16518 | 54; 81,289 | `crowd` 300, `dirlock` 80, `clean` 28, `why` 1 |
 
 - `fresh`: after its rename over a growing file, a retry read the version from before a write that got 0. b318626 mended that, and left `clean`.
 - `update`: a task joined a file as another ended, and its retry dropped that one's bytes. 8d0bc89 is the fix.
-- `durable` in the fourth run: two synced files were on their home's disk alone. That was wiped, and every node crashed 29 s later. 16c7165 is the fix, and no run has followed it.
-- `writer`: a rename between folders on a sound node gave `EINVAL` after 5 s, while two others were cut off, one of them a shard's leader. It changed nothing. The cause is not known.
+- `durable` in the fourth run: two synced files were on their home's disk alone. That was wiped, and every node crashed 29 s later. 16c7165 is the fix.
+- `writer`: a rename between folders on a sound node gave `EINVAL` after 5 s, while two others were cut off, one of them a shard's leader. It changed nothing. [The likely cause](bugs/rename-refused-beside-silent-holders.md) was fixed after the last run.
 - `live` and `durable` in the second run were false alarms. The load had skipped writing a file that another waited for, and had rewritten one that a full node kept from committing.
 
 | Commit | Soak, seed 1550 with racks | What broke |

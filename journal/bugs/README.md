@@ -297,4 +297,5 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [unlisted-failure-counts-twice](unlisted-failure-counts-twice.md) | A step failed though all its failed tasks had been retried |  |
 | [up-after-killed-down-fails](up-after-killed-down-fails.md) | `weir up` failed once after a killed `weir down` |  |
 | [upgrade-mixes-unsaved-folder](upgrade-mixes-unsaved-folder.md) | An upgrade mixed a folder that was yet to be saved with its last version |  |
+| [why-asks-only-a-mute-node](why-asks-only-a-mute-node.md) **(open)** | `weir why` gave up with one node cut off |  |
 | [wipe-during-founding-asks-the-operator](wipe-during-founding-asks-the-operator.md) | One wiped disk during the first start asked for `--accept-loss` |  |

@@ -132,3 +132,21 @@ fn a_partly_cached_file_opened_during_a_short_cut_survives_being_replaced() {
     let size = reader.succeeds();
     assert!(["20971520\n", "4\n"].contains(&size.as_str()), "{size:?}");
 }
+
+#[test]
+fn why_answers_while_one_node_is_cut_off() {
+    let cluster = weir_testkit::Cluster::builder(crate::WEIR, "").separate_networks().start();
+    cluster.task(0, "w", "echo a > f").succeeds();
+    cluster.weir(&["why", "f"]).succeeds();
+    cluster.network().partition(&[2], &[0, 1]);
+    // Each asks a node at random.
+    let asking = Vec::from_iter((0..20).map(|_| {
+        let mut why = cluster.command(crate::WEIR);
+        why.args(["why", "f"]);
+        cluster.spawn(why)
+    }));
+    weir_testkit::racing_bug("why-asks-only-a-mute-node", || {
+        asking.into_iter().for_each(|why| drop(why.succeeds()));
+    });
+    cluster.network().heal();
+}
