@@ -335,7 +335,7 @@ pub struct Following {
     /// Which rules the later entries of the log go by, so that the earlier ones replay as they ran.
     /// From 1 on, a deleted file is still saved, a rename keeps what it replaces until the commit and
     /// may cross shards, and a failed file may have any number of holders.
-    /// Edition 2 came with format 5 of the log.
+    /// Edition 2 came with format 5 of the log, and edition 3 with format 6.
     #[serde(default, deserialize_with = "crate::added")]
     pub edition: u32,
     #[serde(default, deserialize_with = "crate::added")]

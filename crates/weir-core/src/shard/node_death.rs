@@ -107,7 +107,7 @@ impl Following {
             rules_version: roster.rules.version,
             rules: roster.rules.text.clone(),
             at_ns,
-            edition: 2,
+            edition: 3,
             racks: roster.racks(),
         }
     }
