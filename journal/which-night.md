@@ -8,6 +8,7 @@ Before a name is added in or below it, the mount logs a note there, once a night
 | A task of the writer step made it, or added a name | That task's, so a straggler does not move it |
 | Only others added files, as before `weir finish` | That of the last of them |
 | A rename brought it under its rule, not empty | That of the rename |
+| New rules brought it under `"exit"`, not empty | That of its latest file |
 | It is empty, and its rule has no wildcard | Any: there is no other night's directory to mistake it for |
 | It is empty, and its rule has a wildcard | None. It may have been made ahead |
 

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use super::Shard;
+use weir_rules::{DirCommit, Pipeline};
+
+use super::{Dir, Shard};
 use crate::output::Output;
-use crate::{Failure, Following, Generation, Refusal, Roster, Rules, Standing, State};
+use crate::{Entry, Failure, Following, Generation, Refusal, Roster, Rules, Standing, State};
 
 impl Shard {
     /// Whether this shard has acted on all that `roster` says.
@@ -42,10 +44,30 @@ impl Shard {
         if new_rules {
             self.follow_targets(&old_rules, output);
         }
+        if new_rules && self.following.edition >= 3 {
+            self.date_directories(&old_rules);
+        }
         if old.floors != self.following.floors {
             self.retire(output);
         }
         Ok(())
+    }
+
+    /// A directory that new rules bring under `"exit"` has been told of no night. It is of that of its
+    /// latest file, or of this one if no task's commit says when a name came.
+    fn date_directories(&mut self, old: &Pipeline) {
+        let now = self.following.version;
+        for Dir { info, entries, .. } in self.dirs.values_mut() {
+            let [before, writer] = [old, &self.rules.pipeline].map(|pipeline| {
+                let rule = pipeline.dir_rule(&info.path);
+                rule.filter(|rule| rule.commit == DirCommit::Exit)?.writer.as_ref()
+            });
+            if writer.is_some() && writer != before && !info.fired {
+                let began = |entry: Entry| Some(entry.file()?.current.signature?.number);
+                let latest = entries.iter().map(|(_, entry)| began(entry).unwrap_or(now)).max();
+                info.work.written_at = latest.unwrap_or(0).max(info.work.written_at);
+            }
+        }
     }
 
     /// Fails the growing files of retired incarnations, frees their locks, and strikes them from all

@@ -175,3 +175,20 @@ fn a_directory_fires_for_a_writer_that_only_removes_files() {
     let seen = cluster.task(1, "r", "ls mon/good").wait().stdout;
     weir_testkit::known_bug("thinned-directory-never-fires", || assert_eq!(seen, "b\n"));
 }
+
+#[test]
+fn a_rule_that_is_applied_tonight_fires_each_directory_for_its_own_night() {
+    let cluster = Cluster::start(WEIR, &NIGHTS.replace("*/cal", "other"));
+    cluster.shell(0, "mkdir -p {mon,tue}/cal").succeeds();
+    for scan in ["a", "b"] {
+        named(&cluster, 0, "w", scan, &format!("echo > mon/cal/{scan}")).succeeds();
+    }
+    cluster.weir(&["reset"]).succeeds();
+    named(&cluster, 0, "w", "a", "echo > tue/cal/a").succeeds();
+    apply(&cluster, NIGHTS);
+    assert_eq!(list(&cluster, "mon").succeeds(), "a\nb\n");
+    let mut reader = list(&cluster, "tue");
+    reader.assert_blocked();
+    named(&cluster, 0, "w", "b", "echo > tue/cal/b").succeeds();
+    assert_eq!(reader.succeeds(), "a\nb\n");
+}
