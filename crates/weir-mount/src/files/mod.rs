@@ -5,4 +5,5 @@ pub mod locks;
 pub mod named;
 pub mod sharers;
 pub mod sizes;
+pub mod sources;
 pub mod told_sizes;

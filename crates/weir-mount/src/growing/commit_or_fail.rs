@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
-use weir_core::{Attempt, Refusal, Request, ShardOp};
+use weir_core::{Attempt, GenId, Name, Refusal, Request, ShardOp};
 use weir_node::Node;
 use weir_node::awaiting::denied_by;
 use weir_tasks::{Ending, Event};
 
 use crate::error::describe_rule;
+use crate::files::sources::spare_successors;
 use crate::growing::file::{GrowingFile, GrowingFiles, State};
 use crate::growing::night_record::FileEvent;
 use crate::tasks::task::TaskState;
@@ -72,7 +73,16 @@ impl GrowingFile {
                 "a reader was told that {main} has no such part; write both in one task"
             )));
         }
+        if !self.is_deleted() {
+            Box::pin(spare_successors(node, self.id, self.inputs(&place.path))).await?;
+        }
         self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await.map(drop)
+    }
+
+    /// What its tasks have opened of the files that its commit at `path` would free.
+    fn inputs(&self, path: &Name) -> Vec<(Name, GenId)> {
+        let State { tasks, borrowers, .. } = &*self.state.borrow();
+        tasks.iter().chain(borrowers).flat_map(|it| it.identity.sources.kept_until(path)).collect()
     }
 
     /// Lets a task's retries start clean, should the file fail. A program outside `weir run` has no

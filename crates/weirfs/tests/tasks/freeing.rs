@@ -95,8 +95,19 @@ fn an_output_that_has_lost_one_input_frees_its_others() {
 #[test]
 fn an_output_that_is_begun_late_from_an_old_input_does_not_free_its_successor() {
     let cluster = Cluster::start(WEIR, UNTIL_CAL);
-    let is_kept = survives(&cluster, "old=$(cat raw/a)", "true", "echo $old > cal/a");
-    weir_testkit::racing_bug("until-frees-for-last-nights-output", || assert!(is_kept));
+    for removal in ["true", "rm raw/a", "$WEIR rm -r raw; mkdir raw"] {
+        for output in ["echo $old > cal/a", "echo $old > cal/new; mv cal/new cal/a"] {
+            assert!(survives(&cluster, "old=$(cat raw/a)", removal, output), "{removal}; {output}");
+        }
+    }
+    assert!(survives(&cluster, "cp raw/a cal/a", "$WEIR rm raw/a", "true"));
+}
+
+#[test]
+fn a_task_that_reads_the_new_input_too_frees_it() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    survives(&cluster, "old=$(cat raw/a)", "true", "cat raw/a > cal/a");
+    wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
 }
 
 #[test]

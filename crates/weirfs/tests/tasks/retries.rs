@@ -110,3 +110,13 @@ fn a_retry_can_append_to_a_log_that_a_successful_task_shared() {
         assert!(cluster.task(1, "r", "cat log").succeeds().contains('b'));
     });
 }
+
+#[test]
+fn a_retry_may_list_the_folder_in_which_it_left_a_random_temporary_name() {
+    let cluster = Cluster::start(WEIR, "");
+    let job =
+        format!("mkdir -p out; t=$(mktemp out/a.XXXX); echo 1 > $t; {BROKEN}; mv $t out/a; ls out");
+    cluster.task(0, "w", &job).fails();
+    touch(&cluster, "mended");
+    assert_eq!(cluster.task(0, "w", &job).succeeds(), "a\n");
+}

@@ -181,6 +181,7 @@ pub(crate) async fn roll_back_ends(
     no_replace: bool,
 ) -> Result<()> {
     will_write_over(call, to);
+    will_give_up(call, from).await?;
     if !no_replace {
         commit_displaced(call, to).await?;
     }
@@ -197,6 +198,21 @@ pub(crate) async fn roll_back_ends(
     }
     let is_in_the_way = if no_replace { call.entry_at(to).await?.is_none() } else { !is_file };
     if is_in_the_way { roll_back(call, to).await } else { Ok(()) }
+}
+
+/// Comes before a name is removed or renamed.
+pub(crate) async fn will_give_up(call: &Call, place: &Place) -> Result<()> {
+    if call.identity().attempt.is_none() {
+        return Ok(());
+    }
+    let Some(entry) = raw_entry(call, place).await? else { return Ok(()) };
+    let growing = call.fs.growing_here(&entry);
+    if call.identity().made.has(&entry)
+        || growing.is_some_and(|it| it.is_written_by(call.process()))
+    {
+        call.identity().gives_up(&place.path);
+    }
+    Ok(())
 }
 
 /// Empties a directory, if all that is below it is absent to the caller.

@@ -49,6 +49,7 @@ pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
 pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     let (place, process) = (places::new_place(call, parent, name.clone()).await?, call.process());
     notes::will_remove(call, &place).await?;
+    Box::pin(retry::will_give_up(call, &place)).await?;
     // Readers that have it open are owed the commit of a file that was closed before this.
     let (entry, hold) = current_entry::held_entry(call, &place, false).await?;
     let has_bytes = |entry: &Entry| {

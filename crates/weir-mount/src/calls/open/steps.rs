@@ -12,6 +12,7 @@ use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{new_file, small};
 use crate::calls::pages;
 use crate::error::{Error, Result};
+use crate::files::sources::awaited_by;
 use crate::handles::handle::Handle;
 use crate::ids::inode::{Inode, OnStat, Placeholder};
 use crate::processes::second_walk::{SecondWalk, Want};
@@ -91,7 +92,19 @@ pub(crate) async fn open_node(
         _ => (path, None),
     };
     let opening = Opening { call, access, node_id, node, is_second_walk, in_create, fetched };
-    opening.run(path).await
+    let opened = opening.run(path).await?;
+    if access.reads() && !access.truncates() {
+        call.fs.handles.get(opened.handle).iter().for_each(|handle| note_source(call, handle));
+    }
+    Ok(opened)
+}
+
+fn note_source(call: &Call, Handle { file, .. }: &Handle) {
+    let path = file.named.path();
+    let until = awaited_by(&call.fs.node.pipeline(), &path);
+    if let Some((until, version)) = until.zip(file.content().generation()) {
+        call.identity().sources.opened_kept(path, until, version);
+    }
 }
 
 impl Opening<'_> {

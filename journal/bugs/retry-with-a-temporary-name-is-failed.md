@@ -1,0 +1,9 @@
+# A retry was failed for listing its own temporary file's folder
+
+A task died with a file from `mktemp` open. Its retry listed that folder, and got 125. A tester of ordinary programs found it.
+
+**Cause.** A task without `--task` fails if a listing hid a failed file from it and it writes none of that attempt's files again. No retry writes a random name again.
+
+**Fix.** A hidden name is excused if the task has written and given up one like it, in the same folder.
+
+**Test.** `tasks retries::a_retry_may_list_the_folder_in_which_it_left_a_random_temporary_name`.
