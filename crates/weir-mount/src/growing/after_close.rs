@@ -104,6 +104,10 @@ impl GrowingFile {
         true
     }
 
+    pub async fn decided_or_open(&self) {
+        self.until(|state| !state.growth.is_growing() || state.is_open()).await;
+    }
+
     /// Returns once the log has its end.
     pub async fn ended(&self) {
         self.until(|state| matches!(state.growth.phase(), Phase::Logged(_))).await;

@@ -120,6 +120,26 @@ fn the_next_holders_death_leaves_a_closed_update_committed() {
     }
 }
 
+/// Its commit is held back until it has gone on, which a process that never sleeps takes a while to show.
+#[test]
+fn the_next_holders_death_leaves_a_busy_writers_update_committed() {
+    let cluster = start();
+    make(&cluster, "printf old > f");
+    let [mut first, mut second] = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
+    let open = "fd = os.open('f', O_RDWR | O_APPEND)";
+    first.run(open).run("flock(fd, LOCK_EX); os.write(fd, b'+first')");
+    second.run(open).send("flock(fd, LOCK_EX); os.write(fd, b'+second')");
+    let gate = cluster.scratch().join("gate");
+    first.send(&format!("os.close(fd)\nwhile not os.path.exists({gate:?}): pass"));
+    assert_eq!(second.answer(), "None");
+    std::fs::write(gate, "").unwrap();
+    first.exit().succeeds();
+    second.kill();
+    cluster.wait_state(0, "f", "failed");
+    cluster.weir(&["salvage", "--restore", "f"]).succeeds();
+    assert_eq!(look(&cluster, "cat f"), "old+first");
+}
+
 #[test]
 fn a_streamed_directorys_lock_has_one_holder_on_a_node() {
     let cluster = Cluster::builder(WEIR, PIPELINE).env("WEIR_NO_PRELOAD", "0").start();

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use weir_core::{Entry, Kind, Outcome, Query, Request, State};
 use weir_node::awaiting::{Place, WANTED_FOR, await_settled, wanting_to_write};
+use weir_rules::{FileCommit, FileRule};
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
@@ -14,6 +15,9 @@ use crate::waits::waiters::Awaited;
 
 /// A commit is logged just after `close` returns, so a file that looks busy gets this long.
 pub(crate) const BUSY_GRACE: Duration = Duration::from_millis(500);
+
+/// Longer than a commit is held back, unless its writer's exit status is hidden.
+const HAND_OVER_LIMIT: Duration = Duration::from_secs(30);
 
 /// What is at a place once any `close` that came just before has taken effect there.
 pub(crate) async fn settled_entry(call: &Call, place: &Place) -> Result<Option<Entry>> {
@@ -32,18 +36,30 @@ pub(crate) async fn settled_entry(call: &Call, place: &Place) -> Result<Option<E
     }
 }
 
-/// Commits another task's closed file with no rule, before a lock's next holder uses it. That update
-/// is finished, and must not depend on how this one ends.
+/// Commits another task's closed file, if it has no rule or a close meets that, before a lock's next
+/// holder uses it. That update is finished, and must not depend on how this one ends.
 pub(crate) async fn hand_over(call: &Call, to: &Arc<Process>, place: &Place) -> Result<()> {
-    if !to.task.locks.holds(|_| true) || call.fs.node.pipeline().file_rule(&place.path).is_some() {
+    let pipeline = call.fs.node.pipeline();
+    let is_finished = |rule: &FileRule| rule.commit == FileCommit::Close;
+    if !to.task.locks.holds(|_| true) || !pipeline.file_rule(&place.path).is_none_or(is_finished) {
         return Ok(());
     }
     let growing = call.entry_at(place).await?.and_then(|entry| call.fs.growing_here(&entry));
     let Some(growing) = growing.filter(|growing| !growing.is_written_by(to)) else { return Ok(()) };
     call.wait(&place.path, Awaited::Cluster, growing.await_release()).await?;
-    if !growing.is_open() {
-        growing.want(tokio::time::Instant::now() + WANTED_FOR);
-        call.wait(&place.path, Awaited::Cluster, growing.catch_up()).await?;
+    let deadline = tokio::time::Instant::now() + HAND_OVER_LIMIT;
+    // Its commit is held back while its writer may be on its way to a bad end.
+    while !growing.is_open() && !growing.is_decided() {
+        let now = tokio::time::Instant::now();
+        if now >= deadline {
+            return Err(Why::Busy.at(&place.path));
+        }
+        growing.want(now + WANTED_FOR);
+        let is_over = tokio::time::timeout(WANTED_FOR / 2, growing.decided_or_open());
+        drop(call.wait(&place.path, Awaited::Cluster, is_over).await?);
+    }
+    if growing.is_decided() {
+        call.wait(&place.path, Awaited::Cluster, growing.ended()).await?;
     }
     Ok(())
 }
