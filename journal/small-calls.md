@@ -59,8 +59,8 @@ being judged, so a missed hook would delay a commit and not cut a file short.
 The kernel does not see a ring's bytes, so its idea of the size lags, and `mmap`, `sendfile` and `O_APPEND` trust that. Hence
 rings only for a file's one `O_WRONLY` handle. Programs that open `O_RDWR` gain nothing.
 
-An ordinary futex wait with a time limit always returns `EINTR` after a handler, whatever `SA_RESTART` says. `futex_waitv`
-restarts as a pipe does, which is why rings need Linux 5.16.
+Rings wait with `futex_waitv`, and so need Linux 5.16. They wait only for room, or for bytes that exist:
+[a wait for a writer is the mount's](bugs/signal-lost-between-two-waits.md).
 
 ## Copies, and the target that is missed
 

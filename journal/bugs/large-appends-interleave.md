@@ -6,6 +6,10 @@ Records of 3 MiB from two steps were mixed.
 
 **Fix.** All write-only handles that append to a file share one id, through its generations.
 
-**Test.** `handles appends::large_appends_by_two_steps_stay_whole`, and for what is left, `large_appends_through_read_write_handles_stay_whole`.
+Read-write handles of different steps cannot: one id for all was tried, and showed an idle one uncommitted bytes. For them the server reads the length of the caller's system call,
+and keeps the file's turn to append from one piece to the next. If a piece that is due has not come in 10 s, others go on, and it is refused if they have.
+Where the call is hidden, the turn is kept for 1 s after each piece of 252 KiB or more.
 
-**Open.** Appends of more than 252 KiB through read-write handles of different steps can still be mixed, unless they take a lock. Those handles have different ids. One id for all was tried, and showed an idle one uncommitted bytes.
+**Test.** `handles appends::large_appends_by_two_steps_stay_whole` and `large_appends_through_read_write_handles_stay_whole`.
+
+**Cost.** A look in `/proc` for each append of 252 KiB or more, and for each append beside an appender with another id. Not measured.

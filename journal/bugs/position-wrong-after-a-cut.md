@@ -4,9 +4,12 @@ An append landed at the true end, but the position followed the old one.
 
 **Cause.** The kernel places an append by the size that it knows, and asks nobody. A server can raise that size, with a store, but not lower it.
 
-**Fix.** The library asks for the size after each lock on a handle that only appends.
+**Fix.** The library asks for the size after each lock on a handle that only appends. Before each seek on a descriptor that appends, it also asks the server where the last append really ended,
+and moves the offset there. That covers cuts with no lock, and appends on other nodes.
 
-**Test.** `handles appends::the_position_after_an_append_to_a_file_that_was_cut_is_the_end`, and for what is left, `the_position_after_a_cut_is_the_end_without_the_library`.
+**Test.** `handles appends::the_position_after_an_append_to_a_file_that_was_cut_is_the_end` and `…_with_no_lock`, and for what is left, `the_position_after_a_cut_is_the_end_without_the_library`.
 
-**Open.** Without the library, or without a lock on that write-only handle, the position after an append is too far on once another handle has shortened the file. The bytes are right. `fstat` or `SEEK_END` before the write avoids it.
+**Open.** Without the library, the position after an append is too far on once another handle has shortened the file. The bytes are right. `fstat` or `SEEK_END` before the write avoids it.
 Refusing such an append would fail a logger whose log is emptied.
+
+**Cost.** One more system call for each seek on a descriptor with no ring, and a request if it appends to a file in the mount.

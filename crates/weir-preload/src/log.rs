@@ -5,7 +5,7 @@
 //! they are overwritten, which is sound because any other change to the file closes the ring.
 
 use core::ops::Range;
-use core::sync::atomic::Ordering::{Relaxed, SeqCst};
+use core::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 use core::sync::atomic::{AtomicU32, AtomicU64};
 
 pub const RUNS: u64 = 512;
@@ -38,6 +38,9 @@ pub struct Log {
     /// The program keeps this current.
     pub size: AtomicU64,
     pub lock: HeldLock,
+    /// Odd while a write may have moved the file's offset, and has not handed over its bytes. It counts
+    /// on from one file to the next.
+    claims: AtomicU64,
     /// How many runs there have been, and how many the server has finished with.
     pub count: AtomicU64,
     pub taken: AtomicU64,
@@ -80,6 +83,19 @@ impl Log {
         self.count.store(0, Relaxed);
         self.taken.store(0, Relaxed);
         self.is_on.store(1, SeqCst);
+    }
+
+    pub fn begin_claim(&self) {
+        self.claims.fetch_or(1, SeqCst);
+    }
+
+    pub fn end_claim(&self) {
+        self.claims.store(self.claims.load(Relaxed).wrapping_add(1) & !1, Release);
+    }
+
+    /// The number of the claim that has begun and not ended.
+    pub fn open_claim(&self) -> Option<u64> {
+        Some(self.claims.load(SeqCst)).filter(|number| number & 1 != 0)
     }
 
     pub fn admits(&self, write: Range<u64>) -> bool {

@@ -19,7 +19,7 @@ use crate::{Address, sys};
 
 pub const HEADER_BYTES: usize = size_of::<Header>().next_multiple_of(4096);
 /// The `ioctl` that takes an [`Order`] and fills in its ring. A new layout takes a new number.
-pub const LEND: u32 = 3 << 30 | (size_of::<Order>() as u32) << 16 | (b'w' as u32) << 8 | 0xe4;
+pub const LEND: u32 = 3 << 30 | (size_of::<Order>() as u32) << 16 | (b'w' as u32) << 8 | 0xe5;
 /// On AMD processors glibc copies at half the speed once a run is as large as a core's cache.
 const COPY_BYTES: usize = 256 << 10;
 const CLOSED: u64 = 1 << 63;
@@ -40,8 +40,8 @@ pub struct Order {
 impl Order {
     pub const READS: u64 = 0;
     pub const WRITES: u64 = 1;
-    /// Asks for no ring, and says that a signal has ended a read's wait in one.
-    pub const INTERRUPTED: u64 = 2;
+    /// Asks for no ring. The answer has where an append has ended that the kernel ended at `offset`.
+    pub const POSITION: u64 = 2;
     /// Reads, in no order that the server could foresee.
     pub const SEEKS: u64 = 3;
 
@@ -111,8 +111,6 @@ pub struct Header {
     pub valid_until_ns: AtomicU64,
     /// How much of the memory is in use. A small ring stays in the processor's cache.
     pub capacity: AtomicU64,
-    /// The signals that may end a wait for a growing file's bytes, as the kernel's mask.
-    pub interrupts: AtomicU64,
     /// Not 0 if a read may return fewer bytes than it asked for.
     pub short_reads: AtomicU32,
     /// Not 0 once a reader's file is committed, so that its bytes are only on their way.

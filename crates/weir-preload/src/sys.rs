@@ -27,7 +27,7 @@ numbers! {
     CLOSE 3 57  LSEEK 8 62  MMAP 9 222  MUNMAP 11 215  IOCTL 16 29  MADVISE 28 233  FCNTL 72 25
     GETRLIMIT 97 163  FUTEX 202 98  CLOCK_GETTIME 228 113  OPENAT 257 56
     GETCWD 79 17  LGETXATTR 192 9  STATX 332 291  FUTEX_WAITV 449 449
-    PREADV 295 69  SET_ROBUST_LIST 273 99  MPROTECT 10 226  SIGPROCMASK 14 135
+    PREADV 295 69  SET_ROBUST_LIST 273 99  MPROTECT 10 226
     GETPID 39 172  PWRITE 18 68
 }
 
@@ -104,24 +104,6 @@ pub fn futex_wait(word: &AtomicU32, seen: u32, until_ns: u64) -> Result<(), c_in
         Ok(_) | Err(EAGAIN) => Ok(()),
         Err(errno) => Err(errno),
     }
-}
-
-/// Runs `wait` with every signal held back but `allowed`, whose handlers may end it.
-pub fn allowing<T>(allowed: u64, wait: impl FnOnce() -> T) -> T {
-    const BLOCK: usize = 0;
-    const SET: usize = 2;
-    let change = |how, mask: u64| {
-        let mut before = 0u64;
-        // SAFETY: the call reads one mask and fills in the other, and is told their size.
-        let _ = unsafe {
-            call(SIGPROCMASK, [how, &raw const mask as usize, &raw mut before as usize, 8])
-        };
-        before
-    };
-    let before = change(BLOCK, !allowed);
-    let waited = wait();
-    change(SET, before);
-    waited
 }
 
 pub fn futex_wake(word: &AtomicU32) {

@@ -10,6 +10,8 @@ use super::sight;
 
 const QUICK_TRIES: u32 = 20;
 const SLOW_TRIES: u32 = 500;
+/// No call moves more.
+const MOST_BYTES: u64 = 0x7fff_f000;
 /// Where the linker puts a program that is not position-independent. Descriptors stay far below.
 const LOWEST_ADDRESS: u64 = 1 << 21;
 
@@ -150,11 +152,25 @@ pub async fn is_other_than_read(tid: u32) -> bool {
 
 /// How many bytes the thread's `read` or `pread` asks for.
 pub async fn read_count(tid: u32) -> Option<u64> {
-    /// No call moves more.
-    const MOST_BYTES: u64 = 0x7fff_f000;
     let call = Raw::of(tid).await?;
     matches!(call.number, libc::SYS_read | libc::SYS_pread64)
         .then_some(call.arguments[2].min(MOST_BYTES))
+}
+
+/// How many bytes the thread's write has in all.
+pub async fn write_count(tid: u32) -> Option<u64> {
+    let Raw { number, arguments: [_, address, count, ..], .. } = Raw::of(tid).await?;
+    let bytes = match number {
+        libc::SYS_write | libc::SYS_pwrite64 => count,
+        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
+            let len = (count as usize).checked_mul(size_of::<libc::iovec>())?;
+            let parts = sight::memory(tid, address, len).await.filter(|it| it.len() == len)?;
+            let lengths = parts.as_chunks().0.iter().skip(1).step_by(2);
+            lengths.map(|&word| u64::from_ne_bytes(word)).fold(0, u64::saturating_add)
+        }
+        _ => return None,
+    };
+    Some(bytes.min(MOST_BYTES))
 }
 
 /// Whether the thread's write sets `O_APPEND` aside, which its request does not show.

@@ -31,12 +31,14 @@ impl Edge {
         &self,
         request: &Request,
         fh: FileHandle,
-        (read, flags): (ReadRequest, OpenFlags),
+        (mut read, flags): (ReadRequest, OpenFlags),
         reply: ReplyData,
     ) {
         let _turn = self.turn(read.len);
         let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let tid = request.pid();
+        read.is_probe =
+            read.len == 1 && handle.file.reader().is_some_and(|it| it.ring_slot.is_filling());
         handle.file.note_look(read.for_cache);
         if read.for_cache {
             self.note_page_request(&handle, tid);
@@ -93,7 +95,9 @@ impl Edge {
         if !from_cache {
             handle.appends.store(appends, Relaxed);
         }
-        let mut write = WriteRequest { offset: (!appends).then_some(offset), from_cache };
+        let kernels_end = offset.saturating_add(bytes.len() as u64);
+        let mut write =
+            WriteRequest { offset: (!appends).then_some(offset), kernels_end, from_cache };
         let (len, is_off_end) = (bytes.len() as u32, appends && offset != handle.size());
         let least_end = handle.file.kernel_end.wrote(offset, len, appends);
         let tid = request.pid();

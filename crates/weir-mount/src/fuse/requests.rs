@@ -231,7 +231,7 @@ impl Filesystem for Edge {
         &self, request: &Request, _: INodeNo, fh: FileHandle, offset: u64, len: u32, flags: OpenFlags,
         owner: Option<LockOwner>, reply: ReplyData,
     ) {
-        let read = ReadRequest { offset, len: len as usize, for_cache: owner.is_none() };
+        let read = ReadRequest { offset, len: len as usize, for_cache: owner.is_none(), is_probe: false };
         self.read_bytes(request, fh, (read, flags), reply);
     }
 
@@ -423,7 +423,7 @@ Box::pin(growing.look_at_closer(callers, call.process(), call.tid)).await;
         let Some((order, handle)) = order.zip(self.fs.handles.get(fh.0).ok()) else {
             return reply.error(Errno::ENOTTY);
         };
-        if order.kind != ring::Order::WRITES {
+        if matches!(order.kind, ring::Order::READS | ring::Order::SEEKS) {
             handle.file.note_look(false);
         }
         let rings = self.rings.clone();

@@ -63,7 +63,7 @@ pub(crate) struct GrowingFile {
     pub named: Arc<NamedFile>,
     pub mtime_ns: AtomicI64,
     /// Held from finding the end of the file until an append has been made there.
-    pub appending: tokio::sync::Mutex<()>,
+    pub appending: Arc<tokio::sync::Mutex<()>>,
     /// Writes that have returned may still be in here.
     pub ring_slot: RingSlot,
     /// The end of the last zeros that were left as a hole when it was copied, or 0. They count as
@@ -137,7 +137,7 @@ impl GrowingFile {
             writer,
             named,
             mtime_ns: wall_ns().into(),
-            appending: tokio::sync::Mutex::default(),
+            appending: Arc::default(),
             ring_slot: Default::default(),
             zeros_end: 0.into(),
             table: Arc::downgrade(table),

@@ -5,6 +5,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use parking_lot::Mutex;
+
 use crate::shared_memory::flow::MAX_OFFSET;
 
 pub(crate) const UNSEEN: &str = "RWF_NOAPPEND from a program that the server may not inspect";
@@ -41,4 +43,19 @@ impl KernelEnd {
 pub(crate) fn is_plausible(offset: u64, least_end: u64, size: u64) -> bool {
     let has_been_cut = least_end > size;
     has_been_cut || (least_end..=size).contains(&offset) || offset >= MAX_OFFSET
+}
+
+/// Where a handle's last append has left its offset, and where that append has really ended.
+#[derive(Default)]
+pub(crate) struct Position(Mutex<Option<(u64, u64)>>);
+
+impl Position {
+    pub fn appended(&self, kernels_end: u64, end: u64) {
+        *self.0.lock() = Some((kernels_end, end));
+    }
+
+    /// What the handle's offset should be. The library asks before each seek.
+    pub fn correct(&self, offset: u64) -> u64 {
+        self.0.lock().take().filter(|last| last.0 == offset).map_or(offset, |last| last.1)
+    }
 }

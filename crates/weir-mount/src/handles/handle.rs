@@ -17,8 +17,10 @@ use crate::files::locks::{Lock, Locks};
 use crate::files::named::NamedFile;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::growing::write_handle::WriteHandle;
-use crate::handles::appends::KernelEnd;
+use crate::handles::appends::{KernelEnd, Position};
+use crate::handles::claims::Claims;
 use crate::handles::guards::Guards;
+use crate::handles::long_appends::LongAppend;
 use crate::handles::unlisted::Unlisted;
 use crate::processes::process::Process;
 use crate::shared_memory::flow::Voucher;
@@ -37,6 +39,8 @@ pub(crate) struct Handle {
     pub may_write: bool,
     /// It had `O_APPEND` when it last wrote, or else when it was opened.
     pub appends: AtomicBool,
+    pub position: Position,
+    pub claims: Claims,
     pub mapping: Mutex<Mapping>,
     /// All of its task's.
     pub siblings: Arc<Member<Siblings>>,
@@ -86,6 +90,7 @@ pub(crate) struct OpenFile {
     pub content: RwLock<Content>,
     pub seen: Seen,
     pub kernel_end: KernelEnd,
+    pub long_append: LongAppend,
     pub openers: Arc<Member<Openers>>,
     pub(super) handles: Mutex<Vec<Weak<Handle>>>,
 }
@@ -144,6 +149,8 @@ impl Handle {
             may_read: false,
             may_write,
             appends: false.into(),
+            position: Position::default(),
+            claims: Claims::default(),
             mapping: Mutex::default(),
             uring: Default::default(),
             write_handle: OnceLock::new(),
@@ -168,6 +175,7 @@ impl OpenFile {
             named,
             node_id,
             kernel_end: KernelEnd::new(known_size.unwrap_or(0)),
+            long_append: LongAppend::default(),
             content: content.into(),
             seen: Default::default(),
         });

@@ -1,9 +1,11 @@
 //! Open files and directories.
 
 pub mod appends;
+pub mod claims;
 pub mod guards;
 pub mod handle;
 pub mod listing;
+pub mod long_appends;
 pub mod mappers;
 pub mod pages;
 pub mod sharing;

@@ -15,9 +15,7 @@ use weir_preload::Memory;
 use weir_preload::ring::Order;
 
 use crate::calls::call::Call;
-use crate::calls::give_error;
 use crate::calls::read::bookkeeping::ReadRequest;
-use crate::error::Why;
 use crate::fs::Fs;
 use crate::handles::handle::Handle;
 use crate::ids::inode::Inode;
@@ -63,9 +61,8 @@ pub(crate) async fn lend_ring(
     order: Order,
 ) -> Option<Order> {
     let (fs, process, tid, uid) = (&call.fs, call.process(), call.tid, call.uid);
-    if order.kind == Order::INTERRUPTED {
-        give_error::report_read(fs, tid, &Why::Interrupted.at(&handle.file.named.path()));
-        return Some(order);
+    if order.kind == Order::POSITION {
+        return Some(Order { offset: handle.position.correct(order.offset), ..order });
     }
     let (ring_bytes, most_rings) = limits(fs);
     let (offset, len) = (order.offset, order.call_bytes as usize);
@@ -79,7 +76,7 @@ pub(crate) async fn lend_ring(
         flow.close();
         tokio::time::timeout(IDLE_LIMIT, flow.finished.wait()).await.ok()?;
     }
-    let read = ReadRequest { offset, len, for_cache: false };
+    let read = ReadRequest { offset, len, for_cache: false, is_probe: false };
     let is_log = Inlet::admits(fs, handle);
     let reader = match order.kind {
         Order::READS => Outlet::admit(fs, handle),
@@ -99,7 +96,6 @@ pub(crate) async fn lend_ring(
     };
     let lent = rings.get_mut(&inode)?;
     let capacity = (4 * len).next_power_of_two().max(LEAST_USED_BYTES) as u64;
-    lent.memory.ring().header.interrupts.store(fs.policy(&process.task).interrupts, Relaxed);
     let space = Space { memory: lent.memory.clone(), capacity };
     let job = match reader {
         Some(reader) => Job::Out(Outlet::open(handle, reader, read, space)?),

@@ -61,6 +61,11 @@ impl RingSlot {
         self.flow().map(|flow| flow.close());
     }
 
+    /// Whether it has one that the server fills, and that is open.
+    pub fn is_filling(&self) -> bool {
+        self.log().is_none() && self.flow().is_some_and(|flow| !flow.position().is_final)
+    }
+
     /// For a read through the mount, which moves the offset past a ring that the server fills.
     pub fn close_unless_log(&self) {
         if self.log().is_none() {

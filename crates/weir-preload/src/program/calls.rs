@@ -11,7 +11,7 @@ use super::originals::{is_last, original};
 use super::polls::{Question, STAT, STATX};
 use super::slots::{self, Stream};
 use super::transfer::Transfer;
-use super::{claims, controls, is_mounts};
+use super::{claims, controls, is_mounts, sizes};
 use crate::sys;
 
 macro_rules! transfers {
@@ -87,6 +87,7 @@ macro_rules! seeks {
     ($($name:ident)*) => {$(
         #[cfg_attr(preloaded, unsafe(no_mangle))]
         pub unsafe extern "C" fn $name(fd: c_int, offset: i64, whence: c_int) -> i64 {
+            sizes::correct_offset(fd);
             // SAFETY: the call takes no pointer.
             let moved = unsafe { original::$name(fd, offset, whence) };
             slots::has_moved(fd, moved as u64);
@@ -96,6 +97,25 @@ macro_rules! seeks {
 }
 
 seeks!(lseek lseek64);
+
+macro_rules! copies {
+    ($($name:ident ($($argument:ident: $type:ty),*) $from:ident $offset:ident $len:ident;)*) => {$(
+        #[cfg_attr(preloaded, unsafe(no_mangle))]
+        pub unsafe extern "C" fn $name($($argument: $type),*) -> isize {
+            // SAFETY: passed on to the caller.
+            unsafe {
+                let $len = sizes::safe_to_copy($from, $offset, $len);
+                original::$name($($argument),*)
+            }
+        }
+    )*};
+}
+
+copies! {
+    sendfile(to: c_int, fd: c_int, at: *mut i64, len: usize) fd at len;
+    sendfile64(to: c_int, fd: c_int, at: *mut i64, len: usize) fd at len;
+    splice(fd: c_int, at: *mut i64, to: c_int, to_at: *mut i64, len: usize, flags: u32) fd at len;
+}
 
 macro_rules! maps {
     ($($name:ident)*) => {$(

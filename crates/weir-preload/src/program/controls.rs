@@ -55,7 +55,7 @@ pub unsafe fn run(
     let result = ask_kernel();
     // A ring knows nothing of `O_APPEND`, and the server cannot tell the two kinds of record lock apart.
     if matches!(command, F_SETFL | F_OFD_SETLK | F_OFD_SETLKW) {
-        slots::with_ring(fd, |_, _| None::<()>);
+        slots::close_ring(fd);
     }
     // An append's position follows from the kernel's size, which any ring on the file makes false.
     if command == F_SETFL

@@ -101,6 +101,12 @@ impl Transfer {
     ) -> Option<u64> {
         let offset = match self.offset {
             Some(offset) => u64::try_from(offset).ok()?,
+            None if self.stream.writes => {
+                ring.header.log.begin_claim();
+                // The server looks for the mark once it has closed the ring.
+                (!ring.header.position().1).then_some(())?;
+                self.claim(len, claimed)?
+            }
             None => self.claim(len, claimed)?,
         };
         let runs_on = offset == cursor.end;

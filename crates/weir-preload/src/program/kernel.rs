@@ -37,7 +37,7 @@ pub struct Statx {
     _before: [u16; 14],
     mode: u16,
     pub inode: u64,
-    size: u64,
+    pub size: u64,
     _between: [u64; 11],
     device: [u32; 2],
     _after: [u64; 14],
@@ -46,6 +46,10 @@ pub struct Statx {
 impl Statx {
     pub fn is_dir(&self) -> bool {
         self.mode >> 12 == 4
+    }
+
+    pub fn is_file(&self) -> bool {
+        self.mode >> 12 == 8
     }
 
     pub fn device(&self) -> u64 {
@@ -162,10 +166,10 @@ pub fn is_marked(fd: c_int) -> bool {
     fcntl(fd, F_GETSIG, 0) == Some(MARK)
 }
 
-pub fn order_ring(fd: c_int, mut order: Order) -> Option<Address> {
+pub fn order_ring(fd: c_int, mut order: Order) -> Option<Order> {
     // SAFETY: the call reads and fills in `order`, whose size is part of the command.
     unsafe { call(sys::IOCTL, [fd as usize, LEND as usize, &raw mut order as usize]) }.ok()?;
-    Some(order.ring)
+    Some(order)
 }
 
 pub fn lock_directory(fd: c_int, operation: c_int) -> Result<usize, c_int> {

@@ -12,6 +12,7 @@ mod guarded;
 mod kernel;
 mod originals;
 mod polls;
+mod sizes;
 mod slots;
 mod stdio;
 mod transfer;

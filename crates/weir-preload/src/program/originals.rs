@@ -98,6 +98,9 @@ originals! {
     pwritev64v2 = c"pwritev64v2"(fd: c_int, parts: *const Part, count: c_int, offset: i64, flags: c_int) -> isize;
     readv = c"readv"(fd: c_int, parts: *const Part, count: c_int) -> isize;
     writev = c"writev"(fd: c_int, parts: *const Part, count: c_int) -> isize;
+    sendfile = c"sendfile"(to: c_int, fd: c_int, at: *mut i64, len: usize) -> isize;
+    sendfile64 = c"sendfile64"(to: c_int, fd: c_int, at: *mut i64, len: usize) -> isize;
+    splice = c"splice"(fd: c_int, at: *mut i64, to: c_int, to_at: *mut i64, len: usize, flags: u32) -> isize;
     file_read = c"_IO_file_read"(file: *mut c_void, buffer: *mut u8, len: isize) -> isize;
     file_write = c"_IO_file_write"(file: *mut c_void, buffer: *mut u8, len: isize) -> isize;
     file_seek = c"_IO_file_seek"(file: *mut c_void, offset: i64, whence: c_int) -> i64;

@@ -168,7 +168,7 @@ impl Stream {
     }
 
     fn borrow(self, lease: &mut Lease, order: Order) -> Option<()> {
-        let address = kernel::order_ring(self.fd, Order { ring: lease.address, ..order })?;
+        let address = kernel::order_ring(self.fd, Order { ring: lease.address, ..order })?.ring;
         (lease.fd, lease.calls) = (self.fd, 0);
         if address != lease.address && lease.replace(address).is_none() {
             super::turn_off();
@@ -183,4 +183,13 @@ pub fn has_moved(fd: c_int, offset: u64) {
         cursor.offset = offset;
         (ring.is_log() || ring.header.position().0 == offset).then_some(())
     });
+}
+
+pub fn close_ring(fd: c_int) {
+    with_ring(fd, |_, _| None::<()>);
+}
+
+/// A hint.
+pub fn has_ring(fd: c_int) -> bool {
+    habit(fd).slot.load(Relaxed) != 0
 }

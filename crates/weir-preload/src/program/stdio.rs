@@ -97,7 +97,10 @@ unsafe extern "C" fn empty(file: *mut File, start: *mut u8, len: isize) -> isize
 
 unsafe extern "C" fn seek(file: *mut File, offset: i64, whence: c_int) -> i64 {
     // SAFETY: stdio passes a stream that this thread may use.
-    let (fd, moved) = unsafe { ((*file).fd, file_seek(file.cast(), offset, whence)) };
+    let fd = unsafe { (*file).fd };
+    super::sizes::correct_offset(fd);
+    // SAFETY: as above.
+    let moved = unsafe { file_seek(file.cast(), offset, whence) };
     slots::has_moved(fd, moved as u64);
     moved
 }

@@ -12,10 +12,10 @@ use super::claims;
 use super::kernel::{self, Part};
 use super::originals::original::pread;
 use super::slots::{self, Stream};
-use crate::ring::{Order, Ring};
+use crate::ring::Ring;
 use crate::sys;
 
-/// A longer wait is handed to the mount, where `weir status` shows it and `wait_limit` ends it.
+/// For room, or for bytes that exist. A longer wait is handed to the mount.
 const WAIT_NS: u64 = 20_000_000;
 
 #[derive(Clone, Copy)]
@@ -34,7 +34,8 @@ pub enum Outcome {
     Done(usize),
     /// The call is for the kernel, and leaves the ring as it is.
     Passed,
-    Interrupted,
+    /// The read needs the file to reach this far, and it may not yet.
+    Early(u64),
 }
 
 impl Transfer {
@@ -43,46 +44,53 @@ impl Transfer {
     /// # Safety
     /// The parts must be valid for that call.
     pub unsafe fn run(self, ask_kernel: impl FnOnce() -> isize) -> isize {
-        let (mut claimed, mut is_counted) = (None, false);
+        let (mut claimed, mut finished, mut reach) = (None, None, 0);
         super::originals::test_cancel();
-        // SAFETY: passed on to the caller.
-        let outcome = slots::with_ring(self.stream.fd, |ring, cursor| unsafe {
-            match (self.len()?, ring.is_log(), self.stream.writes) {
-                (len, true, true) => {
-                    is_counted = self.offset.is_none() && claims::begin(self.stream.fd);
-                    (is_counted || self.offset.is_some()).then_some(())?;
-                    self.write_log(ring, cursor, len, &mut claimed)
-                }
-                (len, true, false) => self.read_log(ring, cursor, len, &mut claimed),
-                (len, false, false) => self.read_in_order(ring, len, &mut claimed),
-                (_, false, true) => None,
-            }
-        });
-        let finished = claimed.filter(|_| outcome.is_none()).map(|(offset, len)| {
+        loop {
             // SAFETY: passed on to the caller.
-            unsafe { self.finish_claimed(offset, len) }
-        });
-        if is_counted {
-            claims::end();
-        }
-        match outcome {
-            Some(Outcome::Done(len)) => return len as isize,
-            Some(Outcome::Passed) => return ask_kernel(),
-            Some(Outcome::Interrupted) => {
-                // Its task must have failed before the program can close what it has written.
-                let order = Order { kind: Order::INTERRUPTED, ..Order::default() };
-                kernel::order_ring(self.stream.fd, order);
-                sys::set_errno(sys::EINTR);
-                return -1;
+            let outcome = slots::with_ring(self.stream.fd, |ring, cursor| unsafe {
+                match (self.len()?, ring.is_log(), self.stream.writes) {
+                    (len, true, true) if self.offset.is_some() => {
+                        self.write_log(ring, cursor, len, &mut claimed)
+                    }
+                    (len, true, true) => claims::around(ring, || {
+                        let outcome = self.write_log(ring, cursor, len, &mut claimed);
+                        let left = claimed.take().filter(|_| outcome.is_none());
+                        finished = left.map(|(offset, len)| self.finish_claimed(offset, len));
+                        outcome
+                    }),
+                    (len, true, false) => self.read_log(ring, cursor, len, &mut claimed),
+                    (len, false, false) => self.read_in_order(ring, len, reach, &mut claimed),
+                    (_, false, true) => None,
+                }
+            });
+            match outcome {
+                Some(Outcome::Done(len)) => return len as isize,
+                Some(Outcome::Passed) => return ask_kernel(),
+                Some(Outcome::Early(end)) => match self.await_writer(end) {
+                    ..0 => return -1,
+                    0 => break slots::close_ring(self.stream.fd),
+                    _ => reach = end,
+                },
+                None => break,
             }
-            None => {}
         }
+        // SAFETY: passed on to the caller.
+        let finish = |(offset, len)| unsafe { self.finish_claimed(offset, len) };
+        let finished = finished.or_else(|| claimed.map(finish));
         let result = finished.unwrap_or_else(ask_kernel);
         if result > 0 {
             let end = self.offset.map(|offset| offset as u64 + result as u64);
             self.stream.count(result as usize, end);
         }
         result
+    }
+
+    /// Reads the byte before `end` through the mount, which leaves the ring open for that. So the whole
+    /// wait is one call: a signal that came between two would end neither.
+    fn await_writer(self, end: u64) -> isize {
+        // SAFETY: there is room for the byte.
+        unsafe { pread(self.stream.fd, &mut 0, 1, (end - 1) as i64) }
     }
 
     /// How many bytes the call asks for. `None` if it asks for none, or the kernel would refuse it.
@@ -109,10 +117,12 @@ impl Transfer {
         })
     }
 
+    /// The file is known to `reach` that far.
     unsafe fn read_in_order(
         self,
         ring: Ring<'_>,
         len: usize,
+        reach: u64,
         claimed: &mut Claim,
     ) -> Option<Outcome> {
         let (position, _) = ring.header.position();
@@ -121,10 +131,16 @@ impl Transfer {
         {
             return None;
         }
-        let len = match self.await_bound(ring, position, len) {
-            Ok(len) => len,
-            Err(errno) => return (errno == sys::EINTR).then_some(Outcome::Interrupted),
-        };
+        let wanted = position + least_bytes(ring, len);
+        if wanted > reach.max(ring.header.bound.load(SeqCst))
+            && ring.header.is_committed.load(Relaxed) == 0
+        {
+            let is_here = || {
+                self.offset.is_some() || kernel::move_offset(self.stream.fd, 0) == Some(position)
+            };
+            return (self.may_use(ring, false) && is_here()).then_some(Outcome::Early(wanted));
+        }
+        let len = self.await_bound(ring, position, len).ok()?;
         if !self.may_use(ring, true)
             || self.offset.is_none() && self.claim(len, claimed)? != position
         {
@@ -156,8 +172,7 @@ impl Transfer {
     /// Waits until the ring has the bytes or the room, and returns how many to move.
     pub fn await_bound(self, ring: Ring<'_>, position: u64, len: usize) -> Result<usize, c_int> {
         let header = ring.header;
-        let least = if header.short_reads.load(Relaxed) != 0 { 1 } else { len as u64 };
-        let (wanted, mut until_ns) = (position + least, None);
+        let (wanted, mut until_ns) = (position + least_bytes(ring, len), None);
         let is_hopeless = || header.position().1 || wanted > header.end.load(SeqCst);
         loop {
             let (end, bound) = (header.end.load(SeqCst), header.bound.load(SeqCst));
@@ -171,13 +186,9 @@ impl Transfer {
             }
             let until_ns = *until_ns.get_or_insert_with(|| sys::steady_ns() + WAIT_NS);
             let is_over = || header.bound.load(SeqCst) >= wanted || is_hopeless();
-            let wait = || header.program_bell.wait(wanted, until_ns, is_over);
-            if !ring.is_log() && header.is_committed.load(Relaxed) == 0 {
-                sys::allowing(header.interrupts.load(Relaxed), wait)?;
-            } else {
-                // Room, and a committed file's bytes, are only on their way, as with a disk.
-                wait().or_else(|errno| if errno == sys::EINTR { Ok(()) } else { Err(errno) })?;
-            }
+            // They are only on their way, as with a disk, so no signal ends this.
+            let waited = header.program_bell.wait(wanted, until_ns, is_over);
+            waited.or_else(|errno| if errno == sys::EINTR { Ok(()) } else { Err(errno) })?;
         }
     }
 
@@ -204,4 +215,9 @@ impl Transfer {
         }
         done as isize
     }
+}
+
+/// How much a call of `len` bytes waits for.
+fn least_bytes(ring: Ring<'_>, len: usize) -> u64 {
+    if ring.header.short_reads.load(Relaxed) != 0 { 1 } else { len as u64 }
 }

@@ -27,8 +27,8 @@ fn the_position_after_an_append_beside_a_run_of_writes_is_the_end() {
     task.exit().succeeds();
 }
 
-/// Two steps open a file with `access`, and a line is run before each does.
-fn are_large_appends_whole(cluster: &Cluster, access: &str, between: &str) -> bool {
+/// Two steps open a file with `access`, and a line is run before each does. Each makes a `write` of `it`.
+fn are_large_appends_whole(cluster: &Cluster, access: &str, between: &str, write: &str) -> bool {
     make(cluster, ": > records");
     let mut tasks = ["a", "b"].map(|step| {
         let mut task = Python::start(cluster, 0, step);
@@ -36,7 +36,7 @@ fn are_large_appends_whole(cluster: &Cluster, access: &str, between: &str) -> bo
         task.run(&format!("fd = os.open('records', {access} | O_APPEND); it = b'{step}' * 2**21"));
         task
     });
-    tasks.iter_mut().for_each(|task| task.send("for _ in range(6): os.write(fd, it)"));
+    tasks.iter_mut().for_each(|task| task.send(&format!("for _ in range(6): {write}")));
     tasks.iter_mut().for_each(|task| assert_eq!(task.answer(), "None"));
     drop(tasks.map(|task| task.exit().succeeds()));
     let records = std::fs::read(cluster.path(2, "records")).unwrap();
@@ -49,15 +49,18 @@ fn are_large_appends_whole(cluster: &Cluster, access: &str, between: &str) -> bo
 fn large_appends_by_two_steps_stay_whole() {
     let cluster = start();
     for between in ["true", ": > records"] {
-        let is_whole = are_large_appends_whole(&cluster, "O_WRONLY", between);
+        let is_whole = are_large_appends_whole(&cluster, "O_WRONLY", between, "os.write(fd, it)");
         assert!(is_whole, "with {between:?} between the opens");
     }
 }
 
 #[test]
 fn large_appends_through_read_write_handles_stay_whole() {
-    let is_whole = are_large_appends_whole(&start(), "O_RDWR", "true");
-    weir_testkit::racing_bug("large-appends-interleave", || assert!(is_whole));
+    let cluster = start();
+    let in_parts = |count| format!("os.writev(fd, [it[:2**21 // {count}]] * {count})");
+    for write in ["os.write(fd, it)".into(), in_parts(2), in_parts(1024)] {
+        assert!(are_large_appends_whole(&cluster, "O_RDWR", "true", &write), "{write}");
+    }
 }
 
 fn position_after_a_cut(no_library: &str, lock: &str) -> String {
@@ -75,6 +78,31 @@ fn position_after_a_cut(no_library: &str, lock: &str) -> String {
 #[test]
 fn the_position_after_an_append_to_a_file_that_was_cut_is_the_end() {
     assert_eq!(["flock", "lockf"].map(|lock| position_after_a_cut("0", lock)), ["5", "5"]);
+}
+
+#[test]
+fn the_position_after_an_append_is_the_end_with_no_lock() {
+    let cluster = with_library();
+    let ways = [
+        ("f = open('log', 'ab', 0)", "f.write(b'12345')", "f.tell()"),
+        ("f = open('log', 'a+b')", "f.write(b'12345'); f.flush()", "f.tell()"),
+        (
+            "from ctypes import *; c = CDLL(None); c.fopen.restype = c_void_p
+f = c_void_p(c.fopen(b'log', b'a'))",
+            "c.fputs(b'12345', f); c.fflush(f)",
+            "c.ftell(f)",
+        ),
+    ];
+    for (open, append, tell) in ways {
+        for (node, change, end) in [(0, "truncate -s 2 log", "7"), (1, "echo >> log", "16")] {
+            make(&cluster, "printf 0123456789 > log");
+            let mut task = Python::start(&cluster, 0, "a");
+            task.run(open);
+            cluster.task(node, "change", change).succeeds();
+            assert_eq!(task.run(append).ask(tell), end, "{open}; {change}");
+            task.exit().succeeds();
+        }
+    }
 }
 
 #[test]
@@ -101,8 +129,8 @@ os.lseek(fd, 0, 0); {turn_on}; os.write(fd, b'END')"
     }
 }
 
-/// Runs a program that leaves beside a thread that writes, 20 times in each of its `ways`.
-fn zeros_left_by(ways: &str) -> String {
+/// Builds a program that leaves beside a thread that writes, in the way that its argument names.
+fn leaver(cluster: &Cluster) -> &'static str {
     let source = r#"#include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
@@ -127,20 +155,53 @@ int main(int count, char **words) {
     if (way == 4) quick_exit(0);
     if (way == 5) syscall(SYS_exit_group, 0);
 }"#;
-    let cluster = start();
-    let program = compile(&cluster, source);
-    make(&cluster, &format!("for n in {ways}.{{1..20}}; do {{ {program} $n; echo; }} > $n; done"));
-    look(&cluster, r"cat * | tr -cd '\0' | wc -c")
+    compile(cluster, source)
 }
 
 #[test]
 fn a_thread_that_is_ended_in_a_write_leaves_no_gap() {
-    assert_eq!(zeros_left_by("{0..4}"), "0\n");
+    let cluster = start();
+    let line = format!("{{ {} $n; echo; }} > $n", leaver(&cluster));
+    make(&cluster, &format!("for n in {{0..4}}.{{1..20}}; do {line}; done"));
+    assert_eq!(look(&cluster, r"cat * | tr -cd '\0' | wc -c"), "0\n");
 }
 
 #[test]
-fn a_thread_that_a_raw_exit_ends_leaves_no_gap() {
-    weir_testkit::racing_bug("exit-beside-writing-thread-leaves-zeros", || {
-        assert_eq!(zeros_left_by("5"), "0\n")
-    });
+fn a_thread_that_a_raw_exit_ends_leaves_no_gap_unless_its_file_fails() {
+    let cluster = start();
+    let program = leaver(&cluster);
+    for name in 1..=20 {
+        let end = cluster.task(0, "make", &format!("{{ {program} 5; echo; }} > {name}")).wait();
+        match end.status.success() {
+            true => assert_eq!(look(&cluster, &format!(r"tr -cd '\0' < {name} | wc -c")), "0\n"),
+            false => assert!(end.stderr.contains("has left a gap"), "{}", end.stderr),
+        }
+    }
+}
+
+/// The library meets the bad address once it has moved the offset.
+#[test]
+fn a_write_that_is_left_half_made_fails_its_file_only_if_more_follows() {
+    let source = r#"#include <signal.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void leave(int signal) { syscall(SYS_exit_group, 0); }
+int main(void) {
+    char *unreadable = mmap(0, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    signal(SIGSEGV, leave);
+    for (int tried = 0; tried < 100; tried++) {
+        for (int line = 0; line < 500; line++) if (write(1, "a line\n", 7) != 7) return 1;
+        // With no ring, the kernel would refuse it, and so fail nothing.
+        if (write(1, unreadable, 7) >= 0) return 2;
+    }
+    return 3;
+}"#;
+    let cluster = with_library();
+    let program = compile(&cluster, source);
+    make(&cluster, &format!("{program} > last"));
+    assert_eq!(look(&cluster, "uniq last"), "a line\n");
+    let line = format!("{{ {program}; echo; }} > followed");
+    cluster.task(0, "make", &line).fails_with("has left a gap");
+    cluster.task(2, "look", "cat followed").fails_with(EIO);
 }

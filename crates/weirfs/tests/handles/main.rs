@@ -51,6 +51,11 @@ fn start() -> Cluster {
     Cluster::start(WEIR, PIPELINE)
 }
 
+/// Even in a run of the suite that has it off.
+fn with_library() -> Cluster {
+    Cluster::builder(WEIR, PIPELINE).env("WEIR_NO_PRELOAD", "0").start()
+}
+
 /// Runs a task of step `make` on node 0.
 fn make(cluster: &Cluster, line: &str) {
     cluster.task(0, "make", line).succeeds();

@@ -78,10 +78,10 @@ fn sendfile_gives_what_was_written_through_another_descriptor() {
     task.exit().succeeds();
 }
 
-#[test]
-fn sendfile_beside_its_tasks_writes_gives_no_zeros() {
-    let cluster = start();
-    let mut task = Python::start(&cluster, 0, "w");
+/// How many of 60 copies have zeros, of a file that their task is writing.
+fn copies_with_zeros(options: &[&str]) -> u32 {
+    let cluster = with_library();
+    let mut task = Python::with(&cluster, 0, "w", options);
     // A head start gives the writer a ring.
     task.run(
         "def zeros(head_start):
@@ -97,7 +97,17 @@ fn sendfile_beside_its_tasks_writes_gives_no_zeros() {
     os.unlink('log')
     return 0 in copy",
     );
-    let spoilt: u32 = task.ask("sum(zeros(n % 2 * 100) for n in range(60))").parse().unwrap();
+    task.ask("sum(zeros(n % 2 * 100) for n in range(60))").parse().unwrap()
+}
+
+#[test]
+fn sendfile_beside_its_tasks_writes_gives_no_zeros() {
+    assert_eq!(copies_with_zeros(&[]), 0);
+}
+
+#[test]
+fn sendfile_beside_its_tasks_writes_gives_no_zeros_without_the_library() {
+    let spoilt = copies_with_zeros(&["--no-preload"]);
     // A copier that is held up between two of the kernel's instructions can still get some.
     assert!(spoilt <= 2, "{spoilt} of 60 copies had zeros");
     weir_testkit::racing_bug("copy-of-own-file-gets-zeros", || assert_eq!(spoilt, 0));

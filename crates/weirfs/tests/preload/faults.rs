@@ -54,8 +54,10 @@ fn programs_get_errors_when_their_server_dies() {
     writer.wait_for_output("writing");
     reader.wait_for_output("reading");
     cluster.kill(0);
-    writer.fails_with("OSError");
-    reader.fails_with("OSError");
+    // A call that is in the mount just then is aborted, and a later one finds it gone.
+    for said in [writer.fails(), reader.fails()] {
+        assert!(["[Errno 103]", "[Errno 107]"].iter().any(|errno| said.contains(errno)), "{said}");
+    }
 }
 
 #[test]

@@ -23,6 +23,7 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 RAW_READ, RAW_WRITE, RAW_CLOSE, RAW_SEEK = (
     (0, 1, 3, 8) if platform.machine() == "x86_64" else (63, 64, 57, 62)
 )
+RAW_PREAD, RAW_FUTEX_WAITV = 17 if platform.machine() == "x86_64" else 67, 449
 CREATE = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
 
 
@@ -398,33 +399,46 @@ def share_an_offset(path: str) -> None:
         assert own == [record(writer, index) for index in range(count)]
 
 
-def interrupt_reads(path: str, size: int) -> None:
-    """Signals end a read that waits at the end of what has come, and lose no byte."""
+class Alarm(Exception):
+    pass
 
-    class Alarm(Exception):
-        pass
+
+def first_alarm_ends_read(path: str, size: int, delay: float) -> tuple[int, bool]:
+    """Reads to the end of what has come, and on. The alarm is never set before that read sleeps: as on a pipe,
+    one that is handled sooner ends nothing. Also returns the descriptor."""
 
     def on_alarm(*_: object) -> None:
         raise Alarm
 
-    def first_alarm_ends_read(delay: float) -> bool:
-        while os.lseek(fd, 0, os.SEEK_CUR) < size:
-            take(fd)
-        start, second_alarm = time.monotonic(), 5
-        try:
-            signal.setitimer(signal.ITIMER_REAL, delay, second_alarm)
-            os.read(fd, PAGE)
-            raise AssertionError("the read returned")
-        except Alarm:
-            signal.setitimer(signal.ITIMER_REAL, 0)
-            assert os.lseek(fd, 0, os.SEEK_CUR) == size
-        return time.monotonic() - start < second_alarm
+    def set_alarm() -> None:
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+        with open(f"/proc/self/task/{os.getpid()}/syscall", "rb", 0) as call:
+            while os.pread(call.fileno(), 99, 0).split()[0] not in sleeps:
+                time.sleep(0.0001)
+        signal.setitimer(signal.ITIMER_REAL, max(start + delay - time.monotonic(), 1e-6), second_alarm)
 
     signal.signal(signal.SIGALRM, on_alarm)
+    sleeps = [b"%d" % number for number in (RAW_READ, RAW_PREAD, RAW_FUTEX_WAITV)]
+    fd, second_alarm, setter = reading(path), 5, threading.Thread(target=set_alarm)
+    while os.lseek(fd, 0, os.SEEK_CUR) < size:
+        take(fd)
+    setter.start()
+    start = time.monotonic()
+    try:
+        os.read(fd, PAGE)
+        raise AssertionError("the read returned")
+    except Alarm:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+    setter.join()
+    assert os.lseek(fd, 0, os.SEEK_CUR) == size
+    return fd, time.monotonic() - start < second_alarm
+
+
+def interrupt_reads(path: str, size: int) -> None:
+    """Signals end a read that waits at the end of what has come, and lose no byte."""
     for delay in [0.002, 0.005, 0.01, 0.3]:
-        fd = reading(path)
-        # A thread that is kept off its core meets the bug signal-lost-between-two-waits.
-        assert any(first_alarm_ends_read(delay) for _ in range(3 if delay < 0.02 else 1))
+        fd, has_ended = first_alarm_ends_read(path, size, delay)
+        assert has_ended, delay
     print("interrupted")
     while take(fd):
         pass
@@ -432,28 +446,8 @@ def interrupt_reads(path: str, size: int) -> None:
 
 
 def count_lost_alarms(path: str, size: int) -> None:
-    """Sends itself a signal just as the library hands a read's wait to the mount."""
-
-    class Alarm(Exception):
-        pass
-
-    def on_alarm(*_: object) -> None:
-        raise Alarm
-
-    signal.signal(signal.SIGALRM, on_alarm)
-    lost, second_alarm = 0, 2
-    for _ in range(3):
-        fd = reading(path)
-        while os.lseek(fd, 0, os.SEEK_CUR) < size:
-            take(fd)
-        start = time.monotonic()
-        try:
-            signal.setitimer(signal.ITIMER_REAL, 0.02, second_alarm)
-            os.read(fd, PAGE)
-        except Alarm:
-            signal.setitimer(signal.ITIMER_REAL, 0)
-        lost += time.monotonic() - start >= second_alarm
-    print(lost)
+    """Sends itself a signal just as a wait in the library would be handed to the mount."""
+    print(sum(not first_alarm_ends_read(path, size, 0.02 + late)[1] for late in (0, 3e-5, 6e-5, 1e-4)))
 
 
 def write_for_ever(path: str, count: int) -> None:

@@ -120,7 +120,7 @@ fn a_signal_is_not_lost_between_two_waits() {
     let mut writer = python(&cluster, 0, "w", "fill(writing('a.stream'), 4 * MIB); pause()");
     writer.wait_for_output("paused");
     let lost = python(&cluster, 1, "r", "count_lost_alarms('a.stream', 4 * MIB)").succeeds();
-    weir_testkit::racing_bug("signal-lost-between-two-waits", || assert_eq!(lost, "0\n"));
+    assert_eq!(lost, "0\n");
 }
 
 #[test]

@@ -15,6 +15,8 @@ pub(crate) struct ReadRequest {
     pub len: usize,
     /// The kernel is filling its page cache, and takes a short answer for the end of the file.
     pub for_cache: bool,
+    /// The library waits for a writer so, and will then take the bytes from its ring.
+    pub is_probe: bool,
 }
 
 impl ReadRequest {
@@ -28,7 +30,7 @@ impl ReadRequest {
     }
 
     pub fn part(self, tid: u32) -> Option<Part> {
-        let Self { offset, len, for_cache } = self;
+        let Self { offset, len, for_cache, .. } = self;
         (!for_cache).then_some(Part { tid, offset, len, is_read: true })
     }
 
@@ -72,8 +74,8 @@ impl Handle {
         match got {
             Ok(len) => {
                 let (totals, end) = (&self.opener.task.totals, read.offset + len as u64);
-                totals.bytes_read.fetch_add(len as u64, Relaxed);
-                if !read.for_cache {
+                totals.bytes_read.fetch_add(if read.is_probe { 0 } else { len as u64 }, Relaxed);
+                if !read.for_cache && !read.is_probe {
                     totals.note_read_call(read.len as u64);
                 }
                 if let Some(coverage) = &reader.coverage {

@@ -33,7 +33,9 @@ pub(crate) async fn read(call: &Call, handle: &Handle, read: ReadRequest) -> Res
             return growing.failure().map_or(bytes, Err).map_err(|why| why.at(&path));
         }
     };
-    reader.ring_slot.close_unless_log();
+    if !read.is_probe {
+        reader.ring_slot.close_unless_log();
+    }
     let bytes = async {
         if read.is_misled(&reader) {
             return Err(Why::SizeUnknown);

@@ -55,7 +55,9 @@ pub(crate) fn read_direct(
     read: ReadRequest,
     answer: impl FnOnce(Result<&[IoSlice<'_>]>) + Send + 'static,
 ) {
-    reader.ring_slot.close_unless_log();
+    if !read.is_probe {
+        reader.ring_slot.close_unless_log();
+    }
     // Whichever takes the answer first, the bytes or a signal, gives it.
     let pending = Arc::new(Mutex::new((Some(answer), None::<Arc<Waiters>>)));
     let (for_bytes, on, by) = (pending.clone(), handle.clone(), reader.clone());

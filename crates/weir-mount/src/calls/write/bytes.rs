@@ -1,6 +1,7 @@
 //! WRITE, `truncate` and `fallocate`.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_node::{Held, WriteError};
@@ -15,6 +16,7 @@ use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::handle::{Content, Handle, OpenFile};
+use crate::handles::long_appends::{PIECE_BYTES, Piece};
 use crate::ids::inode::{Inode, Role};
 use crate::processes::second_walk::{SecondWalk, Want};
 use crate::waits::waiters::Awaited;
@@ -23,6 +25,8 @@ use crate::waits::waiters::Awaited;
 pub(crate) struct WriteRequest {
     /// `None` appends.
     pub offset: Option<u64>,
+    /// Where the kernel takes it to end.
+    pub kernels_end: u64,
     /// The kernel is writing back a mapped page, on nobody's behalf.
     pub from_cache: bool,
 }
@@ -42,7 +46,10 @@ pub(crate) fn try_write(
     let is_routine = !write.from_cache
         && write_handle.last_tid.load(Relaxed) == tid
         && !growing.ring_slot.is_attached();
+    let may_be_a_piece =
+        || bytes.len() as u64 >= PIECE_BYTES || handle.file.long_append.is_under_way();
     if !is_routine
+        || write.offset.is_none() && may_be_a_piece()
         || growing.check_offset(write.offset).is_err()
         || growing.is_decided()
         || !fs.node.is_serving()
@@ -57,8 +64,14 @@ pub(crate) fn try_write(
     if write_handle.flushed.load(Relaxed) {
         growing.set_flushed(write_handle, false);
     }
-    let is_written = growing.writer.try_write(write.offset.unwrap_or_else(|| growing.len()), bytes);
-    is_written.map(|()| handle.wrote(growing, bytes.len())).is_ok()
+    let offset = write.offset.unwrap_or_else(|| growing.len());
+    let is_written = growing.writer.try_write(offset, bytes).is_ok();
+    if is_written {
+        appending
+            .inspect(|_| handle.position.appended(write.kernels_end, offset + bytes.len() as u64));
+        handle.wrote(growing, bytes.len());
+    }
+    is_written
 }
 
 impl Handle {
@@ -132,16 +145,24 @@ pub(crate) async fn write(
     write_handle.sign(call.process(), call.tid);
     let passing = &handle.file.seen.passing;
     let written = async {
-        let _appending = match write.offset {
-            None => Some(growing.appending.lock().await),
+        let piece = match write.offset {
+            None => Some(Box::pin(begin_piece(call, handle, growing, len)).await),
             Some(_) => None,
         };
         let offset = write.offset.unwrap_or_else(|| growing.len());
         let at = offset..offset.saturating_add(len);
         growing.check_open(at.end)?;
+        if piece.as_ref().is_some_and(|piece| !piece.fits_at(offset)) {
+            return Err(growing.refuse(Why::Outdated));
+        }
         *passing.write().await = Some(at.clone());
         let written = growing.writer.write_held(offset, bytes).await;
-        written.map(|()| at).map_err(|error| growing.refuse(error.into()))
+        written.map_err(|error| growing.refuse(error.into()))?;
+        if let Some(piece) = piece {
+            handle.position.appended(write.kernels_end, at.end);
+            handle.file.long_append.finish(piece, at.end);
+        }
+        Ok(at)
     };
     let written = call.wait(&path, Awaited::Room, written).await.flatten();
     if let Ok(at) = &written {
@@ -152,6 +173,12 @@ pub(crate) async fn write(
         *passing.write().await = None;
     }
     written.map(drop)
+}
+
+async fn begin_piece(call: &Call, handle: &Handle, growing: &GrowingFile, len: u64) -> Piece {
+    let is_rival = |peer: &Arc<OpenFile>| peer.handles().iter().any(|it| it.appends.load(Relaxed));
+    let has_rivals = handle.file.peers(growing.id).iter().any(is_rival);
+    handle.file.long_append.begin(&growing.appending, (call.tid, len), has_rivals).await
 }
 
 /// Writes the kernel's pages, except for any bytes that are passing them by.

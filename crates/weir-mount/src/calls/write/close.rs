@@ -18,6 +18,7 @@ use crate::error::{Result, Why};
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
 use crate::growing::write_handle::{Close, WriteHandle};
+use crate::handles::claims;
 use crate::handles::handle::{Content, Handle};
 use crate::waits::waiters::Awaited;
 
@@ -214,6 +215,9 @@ pub(crate) fn release(fs: &Arc<Fs>, number: u64) {
     let Some(write_handle) = handle.write_handle.get() else {
         return recycle::recycle_pages(fs, &handle);
     };
+    if handle.claims.have_left_a_gap(handle.file.seen.own_changes.load(Relaxed)) {
+        write_handle.growing.fail(claims::LEFT_A_GAP);
+    }
     handle.judge_release(write_handle);
     write_handle.growing.release(write_handle);
 }
