@@ -10,7 +10,7 @@ reproducers lost results, mixed versions or hung, most of them with no fault and
 | Part | How |
 |---|---|
 | Debts | A shard owes a file if a rule saves it, with or without holders. One that leaves its path unsaved remembers the path. Renames and new rules add their own errands, in the same log entry |
-| Order | A directory that comes to a saved path takes a number from the first shard. A path's debts go by that number, whatever shards they are in |
+| Order | A directory that comes to a saved path takes a number from the first shard. A path's debts go by that number, whatever shards they are in. One that leaves [raises its parent's floor](bugs/deleted-folder-lands-on-deleted-file.md) |
 | The saver | The first shard's leader. In a round it asks every shard twice, and acts only on what both answers have, so all that came before is in the second. It takes one step at each path, and logs that before the next |
 | The fence | It makes a work folder, removes the cluster's others, and only then asks again. Every change is a rename into or out of that folder |
 | Versions | `mkdir` and a folder's rename log an errand. The saver lists what is saved there before the first copy, keeps the names' digests in the shard, and sets aside only those |

@@ -1,16 +1,19 @@
-# A freed file that came back from an unsaved name was saved with another file's bytes, or not at all
+# A freed file under an unsaved name lost its only copy
 
-**How it showed.** A freed `in/a` was renamed to a name that no rule saves. A new `in/a` of the same size was saved, and the freed file was renamed to `in/b`. The archive's `in/b` had the new bytes.
-A file that was freed under an unsaved name and then given a saved one got no copy. `weir wait --saved PATH` gave 0 for both.
+**How it showed.** A freed `in/a` was renamed to a name that no rule saves, and a new `in/a` was saved over its copy. Renamed to `in/b`, the freed file got no copy, or at first the new file's bytes. Found by a review of the saver.
 
-**Cause.** A freed file is saved from its old copy, which was known only by its size. Nothing noticed if there was none.
+**Cause.** Nothing told the saver that the copy at `in/a` was another name's now.
 
-**Fix.** The copy must have the file's checksum. `weir wait --saved PATH` looks in the archive for each file that was renamed after it was freed, and gives 1 if that is missing.
+**Fix.** Such a rename logs an errand, which leaves a mark in `.weir-replaced/.weir-protected`. A marked copy is set aside where it would be overwritten or removed. When the file comes to a saved name, its copy is sought by its checksum,
+in place and among all that has been set aside.
 
-**Tests.** `saving names::a_freed_file_that_comes_back_from_an_unsaved_name_is_not_given_its_successors_bytes`, and the unit test in `save/carry.rs`.
+| Turned down | Why |
+|---|---|
+| The shards list such files | They would have to keep each one whole for good, and a rename between two shards could hide it from a round |
+| Set aside all that is not proved to be an earlier version | The catalog forgets a deleted name. So each file that is deleted and written again would stay in the archive for good |
+| A hard link in `.weir-replaced` at once | It holds the room after the copy has been moved out, and some storage has no links |
 
-**Cost.** Such a copy is read once for each rename. The wait also gives 1 if that copy has since been moved out of the archive.
+**Tests.** `saving parked::`, but for the two about a copy of the same size and about new rules.
 
-**Open.** The old copy is still overwritten while the freed file has an unsaved name, and the first test is expected to fail on that. `weir wait --saved` with no path, and `weir down --discard`,
-do not miss it. A name that has been condensed keeps neither its checksum nor the mark of a rename, so it goes by its size and is not looked for.
-To keep the copy, a shard would have to list every freed file that has left a saved name, in every round and for good. That has not been tried. Rename freed files straight to their last names.
+**Cost.** An errand and an empty file for each such rename, and a look for the mark whenever a copy is overwritten. A name that has been [condensed](../freed-names.md) forgets where it came from.
+Its copy stays in the archive, but is not given the new name, and `weir wait --saved` gives 1.

@@ -36,6 +36,9 @@ pub(crate) struct Trace {
     seed: u64,
     mode: u16,
     bytes: u64,
+    /// See [`Entry::uncopied`].
+    #[serde(default, deserialize_with = "crate::added")]
+    is_uncopied: bool,
 }
 
 /// `count` names that end with `last`.
@@ -47,10 +50,10 @@ struct Run {
 
 impl Entry {
     /// What is kept of it, if it is a freed file's. The entry is that of `name` in `dir`.
-    pub(crate) fn condensed(&self, dir: DirId, name: &[u8]) -> Option<Self> {
+    pub(crate) fn condensed(&self, dir: DirId, name: &[u8], is_uncopied: bool) -> Option<Self> {
         let State::Freed(Sum { bytes, .. }) = self.file()?.current.state else { return None };
         let seed = 1 << 62 | FxBuildHasher.hash_one(dir) & HASHED | u64::from(dir.shard().0);
-        Some(Trace { seed, mode: self.meta.mode, bytes }.entry(name))
+        Some(Trace { seed, mode: self.meta.mode, bytes, is_uncopied }.entry(name))
     }
 
     /// Such an entry has no times, no version, and a generation that no node ever had.
@@ -63,7 +66,8 @@ impl Entry {
 impl Trace {
     fn of(entry: &Entry, name: &[u8]) -> Option<Self> {
         let bytes = entry.file().filter(|_| entry.is_condensed())?.current.state.sum()?.bytes;
-        Some(Self { seed: entry.inode ^ hash(name), mode: entry.meta.mode, bytes })
+        let is_uncopied = entry.uncopied().is_some();
+        Some(Self { seed: entry.inode ^ hash(name), mode: entry.meta.mode, bytes, is_uncopied })
     }
 
     fn entry(self, name: &[u8]) -> Entry {
@@ -71,7 +75,7 @@ impl Trace {
         let id = GenId { home: Incarnation(0), serial: inode };
         let current = Generation {
             state: State::Freed(Sum { bytes: self.bytes, crc: 0 }),
-            saved: true,
+            saved: !self.is_uncopied,
             ..Generation::growing(id, Default::default(), None)
         };
         let meta = Meta { mode: self.mode, ..Meta::default() };
@@ -132,7 +136,12 @@ impl Entries {
     /// How many are condensed, and their names.
     pub fn condensed(&self) -> (u64, impl Iterator<Item = Name>) {
         let count = self.runs.values().map(|(_, count)| u64::from(count)).sum();
-        (count, self.runs_from(&[]).flat_map(|run| (0..run.count).map(move |nth| run.name(nth))))
+        (count, self.runs_from(&[]).flat_map(Run::names))
+    }
+
+    /// The condensed names that are [`Entry::uncopied`].
+    pub fn uncopied(&self) -> impl Iterator<Item = Name> {
+        self.runs_from(&[]).filter(|run| run.trace.is_uncopied).flat_map(Run::names)
     }
 
     pub fn condensed_bytes(&self) -> usize {
@@ -203,6 +212,10 @@ impl Entries {
 }
 
 impl Run {
+    fn names(self) -> impl Iterator<Item = Name> {
+        (0..self.count).map(move |nth| self.name(nth))
+    }
+
     fn name(&self, nth: u32) -> Name {
         counted_back(&self.last, self.count - 1 - nth).unwrap_or_else(|| self.last.clone())
     }
@@ -262,7 +275,7 @@ mod tests {
     use super::*;
 
     fn condensed(name: &str, bytes: u64) -> Entry {
-        Trace { seed: 1 << 62, mode: 0o644, bytes }.entry(name.as_bytes())
+        Trace { seed: 1 << 62, mode: 0o644, bytes, is_uncopied: false }.entry(name.as_bytes())
     }
 
     #[test]

@@ -69,7 +69,7 @@ pub struct Generation {
     pub holders: Vec<Incarnation>,
     /// The reading steps that are done with it, under `keep = "until-read"`.
     pub read_by: Vec<Arc<str>>,
-    /// Whether its `save_to` copy is in place.
+    /// Whether its `save_to` copy is in place or, once it is freed, on its way there.
     pub saved: bool,
     #[serde(default, deserialize_with = "crate::added")]
     pub author: Option<Author>,
@@ -100,6 +100,9 @@ pub struct Generation {
     /// began. It may be made from those. The commit forgets them.
     #[serde(default, deserialize_with = "crate::added")]
     pub lost_inputs: Vec<u64>,
+    /// The [`DirInfo::floor`] of its directory when it came to be owed there, or 0.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub number: u64,
 }
 
 /// The name and attributes that a kept generation had while it was current.
@@ -117,7 +120,8 @@ pub struct OwedAt {
     pub number: u64,
     /// That directory's version when it left.
     pub left_at: u64,
-    /// Something newer has been saved there, so it is to be saved aside.
+    /// Something newer has been saved there, so it is to be saved aside. For a freed file, something
+    /// newer may be, so its copy has been protected.
     pub is_overtaken: bool,
 }
 
@@ -209,6 +213,9 @@ pub struct DirInfo {
     /// Of two directories that have had one saved path, the later has the greater.
     #[serde(default, deserialize_with = "crate::added")]
     pub number: u64,
+    /// Greater than the numbers of all directories that have left a saved name in this one, or 0.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub floor: u64,
 }
 
 /// Files by state. A freed file counts as committed.
@@ -312,7 +319,17 @@ impl Generation {
             signature: None,
             outdated: Vec::new(),
             owed_at: None,
+            number: 0,
         }
+    }
+
+    /// Keeps [`Self::number`], in a directory with this floor.
+    pub(crate) fn take_number(&mut self, floor: u64) {
+        self.number = match self.state {
+            State::Committed(_) if !self.saved && (1..floor).contains(&self.number) => self.number,
+            State::Committed(_) if !self.saved => floor,
+            _ => 0,
+        };
     }
 
     /// The task that started it, if it has failed.
@@ -347,6 +364,13 @@ impl State {
             Self::Committed(sum) | Self::Freed(sum) => Some(*sum),
             Self::Growing | Self::Failed(_) => None,
         }
+    }
+}
+
+impl DirInfo {
+    /// The number by which a file or link that comes now is ranked.
+    pub fn next_number(&self) -> u64 {
+        self.number.max(self.floor)
     }
 }
 

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
+use tokio::task::spawn_blocking;
 use weir_core::{
-    Action, Answer, Attempt, DirId, ERRANDS_SHARD, Errand, Name, NewFolder, Outcome, Query,
-    Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Standing, Topic, Unsaved,
-    finish_move, take_number,
+    Action, Answer, Attempt, DirId, DirView, ERRANDS_SHARD, Entry, Errand, Name, NewFolder,
+    Outcome, Query, Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Standing, Topic,
+    Unsaved, finish_move, take_number,
 };
 
 use crate::Node;
+use crate::save::has_copy;
 
 const ASK_EVERY: Duration = Duration::from_millis(20);
 
@@ -62,6 +64,19 @@ impl Node {
         Ok(ShardOp::Saving(SavingOp::Link(Box::new((link, Errand::new(path, number, folder))))))
     }
 
+    /// Comes before a directory leaves `name`. A file or link that takes its place is then saved after all
+    /// that it held.
+    pub(crate) async fn raise_floor(&self, dir: DirId, name: &Name) -> Result<(), Refusal> {
+        let pipeline = self.pipeline();
+        if !pipeline.targets().is_empty()
+            && pipeline.save_to(&self.path_of(dir, name).await).is_some()
+        {
+            let number = take_number(|request| self.call(request)).await?;
+            self.tell_saver(dir.shard(), SavingOp::RaiseFloor { dir, number }).await?;
+        }
+        Ok(())
+    }
+
     /// What is saved at `path` is an earlier version of `dir`, which is in `parent`.
     pub async fn mark_replacing(
         &self,
@@ -70,16 +85,16 @@ impl Node {
         path: &Name,
     ) -> Result<(), Refusal> {
         self.sync(Topic::Dir(dir)).await;
-        let number = self.number_of(dir).await;
+        let number = self.look(dir, |view| view.info().number).await;
         let tell = |dir: DirId| {
             self.tell_saver(dir.shard(), SavingOp::MakeSure { path: path.clone(), number })
         };
         try_join_all([parent, dir].map(tell)).await.map(drop)
     }
 
-    /// See [`weir_core::DirInfo::number`].
+    /// See [`weir_core::DirInfo::next_number`].
     pub async fn number_of(&self, dir: DirId) -> u64 {
-        self.look(dir, |view| view.info().number).await
+        self.look(dir, |view| view.info().next_number()).await
     }
 
     /// A version of this shard that is later than all that it has logged.
@@ -110,6 +125,33 @@ impl Node {
                 return unsaved.into_iter().find_map(|it| it.lost).map_or(Ok(()), Err);
             }
         }
+    }
+
+    /// A freed file at or below `top` that its `save_to` folder is not known to have. One that was freed
+    /// under another name, or under other rules, can have no copy but an earlier one.
+    pub async fn find_uncopied(&self, top: &Name) -> Option<Name> {
+        for dir in self.unsaved(top).await.into_iter().flat_map(|it| it.uncopied) {
+            self.sync(Topic::Dir(dir)).await;
+            let list = |view: &DirView| {
+                let uncopied = |(name, entry): (Name, Entry)| {
+                    entry.uncopied().map(|sum| (view.info().path.join(&name), sum))
+                };
+                Vec::from_iter(view.entries().filter_map(uncopied))
+            };
+            for (path, sum) in self.look(dir, list).await {
+                let Some(save_to) = self.save_to(&path).filter(|_| path.is_within(top)) else {
+                    continue;
+                };
+                let copy = path.clone();
+                let has_copy = spawn_blocking(move || has_copy(&save_to, &copy, sum)).await;
+                if !matches!(has_copy, Ok(Ok(true)))
+                    && self.resolve(&path, true).await.is_ok_and(|now| now.1.uncopied().is_some())
+                {
+                    return Some(path);
+                }
+            }
+        }
+        None
     }
 
     /// Ends the renames of directories that are half done. Until then, what is below one goes by its

@@ -109,6 +109,7 @@ impl Node {
 
     /// The second half of an `rmdir`, which [`Self::mend_dir`] may have done already.
     async fn unlink_dir(&self, dir: DirId, name: Name, child: DirId) -> Result<(), Refusal> {
+        self.raise_floor(dir, &name).await?;
         match self.alter(dir, ShardOp::UnlinkDir { dir, name, child }).await {
             Ok(_) | Err(Refusal::NotFound | Refusal::Changed | Refusal::NotDir) => Ok(()),
             Err(refusal) => Err(refusal),
@@ -132,6 +133,7 @@ impl Node {
                     node.drop_dir(replaced).await?;
                     rename.replaces_dir = Some(replaced);
                 }
+                node.raise_floor(rename.from_dir, &rename.from).await?;
             }
             node.outlast_target(&rename).await?;
             let (dir, name) = (rename.to_dir, rename.to.clone());
@@ -221,7 +223,7 @@ impl Node {
         .await
     }
 
-    async fn path_of(&self, dir: DirId, name: &[u8]) -> Name {
+    pub(crate) async fn path_of(&self, dir: DirId, name: &[u8]) -> Name {
         self.look(dir, |view| view.info().path.join(name)).await
     }
 

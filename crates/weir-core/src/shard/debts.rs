@@ -2,19 +2,20 @@
 //!
 //! A path's debts may be in several shards, since its directory may have been replaced by another.
 //! So a directory that comes to a saved path takes a *number* from the [`ERRANDS_SHARD`], and debts are
-//! ranked by their directory's.
+//! ranked by their directory's. One that leaves a saved path raises its parent's *floor*, so that a file
+//! which takes its place is ranked after all that it held.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
-use super::errands::{Action, Departure, Errand, ErrandId, Seen};
+use super::errands::{Action, Departure, Errand, ErrandId, Seen, file_subject};
 use super::index::{Owing, target_key};
 use crate::output::Output;
 use crate::{
     Answer, DirId, GenId, Generation, Incarnation, Meta, Name, Outcome, OwedAt, Refusal, Request,
-    ShardId, ShardOp, digest,
+    ShardId, ShardOp,
 };
 
 /// The shard whose leader is the saver. It gives the numbers, and holds tasks' errands.
@@ -44,6 +45,9 @@ pub enum SavingOp {
         save_to: String,
         saved: Vec<(GenId, u64)>,
         done: Vec<ErrandId>,
+        /// Errands that are over too, though they found no copy to carry.
+        #[serde(default, deserialize_with = "crate::added")]
+        missed: Vec<ErrandId>,
     },
     /// It counts only as the next review. Names are given by their digests.
     Review {
@@ -67,6 +71,11 @@ pub enum SavingOp {
         save_to: String,
         site: Site,
     },
+    /// A directory is about to leave a saved name in `dir`. See [`DirInfo::floor`](crate::DirInfo::floor).
+    RaiseFloor {
+        dir: DirId,
+        number: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,9 +88,9 @@ pub enum SavingQuery {
     Earlier(ErrandId),
     /// Answered with [`Outcome::Unsaved`].
     Unsaved { top: Name },
-    /// Answered with [`Outcome::Debts`], which has only the first withdrawal of a file at each of the
-    /// paths with these digests.
-    Withdrawals { save_to: String, paths: BTreeSet<u64> },
+    /// Answered with [`Outcome::Debts`], which has only the first withdrawal with each
+    /// [`Errand::subject`].
+    Withdrawals { save_to: String, subjects: BTreeSet<u64> },
 }
 
 /// The first of a shard's debts to one folder.
@@ -140,6 +149,8 @@ pub struct Unsaved {
     pub moves: Vec<(DirId, Name)>,
     /// The version at which a rename last brought a debt.
     pub arrived_at: u64,
+    /// The directories that may have an [`uncopied`](crate::Entry::uncopied) file there.
+    pub uncopied: Vec<DirId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -168,6 +179,11 @@ impl Saving {
 }
 
 impl OwedFile {
+    /// See [`Errand::subject`].
+    pub fn subject(&self) -> u64 {
+        file_subject(&self.path)
+    }
+
     pub fn rank(&self) -> Rank {
         (self.number, self.left_at.unwrap_or(u64::MAX))
     }
@@ -179,9 +195,7 @@ impl Errand {
             Action::NewFolder(_) | Action::ReplaceFolder { .. } => (self.number, 0),
             Action::Carry { arrived_at, .. } => (self.number, arrived_at),
             // These may have to wait for any other debt.
-            Action::Withdraw { .. } | Action::WithdrawFolder | Action::WithdrawLink { .. } => {
-                (u64::MAX, 0)
-            }
+            _ if self.is_withdrawal() => (u64::MAX, 0),
             _ => (self.number, self.at.unwrap_or(u64::MAX - 1)),
         }
     }
@@ -218,7 +232,20 @@ impl Shard {
                     }
                 }
             }
-            SavingOp::Report { save_to, saved, done } => self.report(&save_to, saved, done, output),
+            SavingOp::RaiseFloor { dir, number } => {
+                if let Some(parent) = self.dirs.get_mut(&dir) {
+                    parent.info.floor = number.max(parent.info.floor);
+                    self.touched.push(dir);
+                }
+            }
+            SavingOp::Report { save_to, saved, mut done, missed } => {
+                for id in missed {
+                    let errand =
+                        self.errands.0.get(&id).filter(|it| it.save_to == save_to).cloned();
+                    done.extend(errand.is_some_and(|it| self.miss_copy(&it, output)).then_some(id));
+                }
+                self.report(&save_to, saved, done, output)
+            }
             SavingOp::Review { id, seen, listed, joined } => {
                 if let Some(Errand { action: Action::NewFolder(folder), .. }) =
                     self.errands.0.get_mut(&id)
@@ -295,12 +322,12 @@ impl Shard {
                 self.saving.earlier.get(id).into_iter().flatten().copied().collect(),
             ),
             SavingQuery::Unsaved { top } => Outcome::Unsaved(self.unsaved(top)),
-            SavingQuery::Withdrawals { save_to, paths } => {
-                let mut paths = paths.clone();
+            SavingQuery::Withdrawals { save_to, subjects } => {
+                let mut subjects = subjects.clone();
                 let asked_for = self.errands.0.iter().filter(|(_, it)| {
-                    matches!(it.action, Action::Withdraw { .. })
+                    it.is_withdrawal()
                         && it.save_to == *save_to
-                        && paths.remove(&digest(0, [&it.path[..]]))
+                        && it.subject().is_some_and(|it| subjects.remove(&it))
                 });
                 let errands = asked_for.map(|(&id, it)| (id, it.clone())).collect();
                 Outcome::Debts(Box::new(Debts { errands, ..Debts::default() }))
@@ -362,7 +389,9 @@ impl Shard {
         errands.truncate(MOST_LISTED);
         let errands_end = errands.get(MOST_LISTED - 1).map(|(_, errand)| errand.rank());
         let departures = self.errands.0.values().filter_map(|errand| match &errand.action {
-            Action::Carry { from, .. } if from.save_to == save_to => Some(from.clone()),
+            Action::Carry { from, .. } if from.save_to == save_to && !from.is_protected => {
+                Some(from.clone())
+            }
             _ => None,
         });
         let arrivals = self.errands.0.values();
@@ -400,6 +429,7 @@ impl Shard {
             lost: self.lost_debts().find(is_within).map(|it| (it.path, it.left_at.is_some())),
             moves: self.moves.open.keys().cloned().collect(),
             arrived_at: self.saving.arrived_at,
+            uncopied: self.uncopied_within(top),
         }
     }
 }

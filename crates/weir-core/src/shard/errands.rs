@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
 
 use super::Shard;
-use crate::{Attempt, DirId, DirInfo, Entry, GenId, Generation, Kind, Name, Rank, Refusal, Sum};
+use crate::{
+    Attempt, DirId, DirInfo, Entry, GenId, Generation, Kind, Name, Rank, Refusal, Sum, digest,
+};
 
 /// How many errands a log of edition 1 could hold.
 const MOST_IN_EDITION_1: usize = 1 << 16;
@@ -71,10 +73,15 @@ pub enum Action {
         sum: Sum,
         /// The version at which it came.
         arrived_at: u64,
+        /// The directory that it came to.
+        #[serde(default, deserialize_with = "crate::added")]
+        dir: Option<DirId>,
     },
     /// A directory has come to this path. It stays open until it is known whether what is saved
     /// there is an earlier version.
     NewFolder(NewFolder),
+    /// A freed file has left this path for one that no rule saves, so its copy must never be overwritten.
+    Protect,
 }
 
 /// Where a freed file was before its rename, and so where its only copy is.
@@ -86,6 +93,9 @@ pub struct Departure {
     pub rank: Rank,
     /// Names the place to which the copy is moved if one of those needs its path first.
     pub at_ns: i64,
+    /// An [`Action::Protect`] sees to that, and the path may have another file's copy by now.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub is_protected: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -140,6 +150,24 @@ impl Errand {
         Self { path, save_to: String::new(), action, number, unless_running: None, at: None }
     }
 
+    /// Names its path, and which kind of thing it makes or withdraws there.
+    pub fn subject(&self) -> Option<u64> {
+        let kind = match self.action {
+            Action::Carry { .. } | Action::Withdraw { .. } => {
+                return Some(file_subject(&self.path));
+            }
+            Action::MakeLink { .. } | Action::WithdrawLink { .. } => 1,
+            Action::MakeFolder | Action::WithdrawFolder => 2,
+            _ => return None,
+        };
+        Some(digest(kind, [&self.path[..]]))
+    }
+
+    pub fn is_withdrawal(&self) -> bool {
+        use Action::{Withdraw, WithdrawFolder, WithdrawLink};
+        matches!(self.action, Withdraw { .. } | WithdrawFolder | WithdrawLink { .. })
+    }
+
     /// Whether `save_to` is behind until it is run.
     pub fn is_owed(&self) -> bool {
         match self.action {
@@ -153,6 +181,10 @@ impl Errand {
         !self.is_owed()
             && matches!(self.action, Action::NewFolder(it) if it.seen.reviews > 0 && !it.seen.is_moving)
     }
+}
+
+pub(super) fn file_subject(path: &Name) -> u64 {
+    digest(0, [&path[..]])
 }
 
 impl Errands {
@@ -187,7 +219,7 @@ impl Shard {
     pub(super) fn owe_link(&mut self, info: &DirInfo, name: &Name, entry: &Entry, version: u64) {
         if let Kind::Symlink(link) = &entry.kind {
             let action = Action::MakeLink { target: link.target.clone() };
-            let errand = Errand::new(info.path.join(name), info.number, action);
+            let errand = Errand::new(info.path.join(name), info.next_number(), action);
             let unless_running = link.maker.map(|maker| maker.number);
             self.add_errand(Errand { unless_running, at: Some(version), ..errand }, version);
         }

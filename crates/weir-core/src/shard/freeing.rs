@@ -47,7 +47,9 @@ impl Shard {
     pub(super) fn condense(&mut self, generations: &[GenId], output: &mut Output) {
         for &id in generations {
             if let Some((dir, name, entry)) = self.place(id)
-                && let Some(condensed) = entry.condensed(dir, &name)
+                && let is_uncopied = entry.uncopied().is_some()
+                && self.follows_freed_copies()
+                && let Some(condensed) = entry.condensed(dir, &name, is_uncopied)
             {
                 self.replace(dir, &name, Some(condensed), output);
             }

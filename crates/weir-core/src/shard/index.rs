@@ -24,6 +24,8 @@ pub(super) struct Index {
     pub failed: BTreeSet<GenId>,
     /// What is owed to `save_to`, in the order in which the saver is given it.
     pub unsaved: BTreeSet<Owing>,
+    /// Directories that have had an [`Entry::uncopied`] file under a saved name.
+    pub uncopied: BTreeSet<DirId>,
     /// Freed and not condensed, in the order of their last change.
     pub lately_freed: BTreeSet<(u64, GenId)>,
     /// Files under `keep = { until = … }`, by the directory and the name that they wait for.
@@ -114,7 +116,12 @@ impl<'a> Judged<'a> {
             None => self.pipeline.save_to(&self.path).filter(|_| self.following.edition >= 2),
         }?;
         let (path, left_at) = (self.path.clone(), (!self.has_name).then_some(0));
-        Some(Debt { save_to, path, number: self.number, left_at, is_overtaken: false })
+        let number = self.number.max(generation.number);
+        Some(Debt { save_to, path, number, left_at, is_overtaken: false })
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.has_name && self.pipeline.save_to(&self.path).is_some()
     }
 
     /// The path whose commit frees `generation`, once nothing else holds it back.

@@ -5,6 +5,7 @@ mod debts;
 mod duties;
 mod errands;
 mod format_1;
+mod freed_copies;
 mod freeing;
 mod holders;
 mod index;
@@ -353,6 +354,12 @@ impl Shard {
         {
             freeing::free(&mut file.current, output);
         }
+        if let Some(Entry { kind: Kind::File(file), .. }) = &mut entry {
+            file.current.take_number(dir.info.floor);
+        }
+        if entry.as_ref().is_some_and(|it| it.uncopied().is_some()) && judged.is_saved() {
+            self.index.uncopied.insert(id);
+        }
         let entry = entry.map(|entry| {
             Arc::new(Entry {
                 version: if entry.is_condensed() { 0 } else { output.version },
@@ -529,6 +536,13 @@ impl Shard {
             for (name, entry) in dir.entries.whole().iter() {
                 let judged = Judged::new(&self.rules.pipeline, &self.following, &dir.info, &name);
                 self.index.account(&judged, Some(&entry), true, &mut dir.info.tally);
+                self.index.uncopied.extend(entry.uncopied().and(judged.is_saved().then_some(id)));
+            }
+            let (pipeline, path) = (&self.rules.pipeline, &dir.info.path);
+            if pipeline.saves_within(path)
+                && dir.entries.uncopied().any(|name| pipeline.save_to(&path.join(&name)).is_some())
+            {
+                self.index.uncopied.insert(id);
             }
             self.index.account_dir(&self.rules.pipeline, id, &dir.info);
         }

@@ -39,6 +39,7 @@ impl Shard {
         if let Some(dropped) = self.dirs.remove(&dir) {
             self.content_bytes -= dropped.content_bytes();
             self.index.unfired.remove(&dir);
+            self.index.uncopied.remove(&dir);
             self.moves.placed_at.remove(&dir);
             self.dropped_at = output.version;
             output.changes.push((Topic::Dir(dir), Change::Info(DirInfo::default())));
@@ -454,7 +455,7 @@ fn as_meant(over: Over, author: Option<Author>, old: &File) -> Over {
 fn moved(mut entry: Entry) -> Entry {
     if let Kind::File(file) = &mut entry.kind {
         file.current.read_by.clear();
-        file.current.saved = false;
+        (file.current.saved, file.current.number) = (false, 0);
     }
     entry
 }

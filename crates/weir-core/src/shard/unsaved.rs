@@ -7,7 +7,6 @@
 use weir_rules::Pipeline;
 
 use super::Shard;
-use super::errands::{Action, Departure, Errand};
 use super::index::{Debt, Judged};
 use crate::output::Output;
 use crate::{
@@ -52,16 +51,17 @@ impl Shard {
     pub(super) fn leaving(&self, from: &DirInfo, name: &Name, mut entry: Entry, at: u64) -> Entry {
         let path = from.path.join(name);
         if from.exists && self.save_to(&path).is_some() {
-            let owed_at = OwedAt { path, number: from.number, left_at: at, is_overtaken: false };
+            // Another file's copy may have that size, which is all that is known of it.
+            let is_unknown = entry.is_condensed() && entry.uncopied().is_some();
             each_generation(&mut entry, |generation| {
-                let remembers = match generation.state {
-                    State::Committed(_) => !generation.saved,
-                    State::Freed(_) => true,
-                    State::Growing | State::Failed(_) => false,
+                let number = match generation.state {
+                    State::Committed(_) if !generation.saved => from.number.max(generation.number),
+                    State::Freed(_) if !is_unknown => from.next_number(),
+                    _ => return,
                 };
-                if remembers && generation.owed_at.is_none() {
-                    generation.owed_at = Some(owed_at.clone().into());
-                }
+                let owed_at =
+                    OwedAt { path: path.clone(), number, left_at: at, is_overtaken: false };
+                generation.owed_at.get_or_insert(owed_at.into());
             });
         }
         entry
@@ -77,22 +77,17 @@ impl Shard {
 
     /// An entry that a rename is about to give this name.
     pub(super) fn arriving(&mut self, dir: DirId, name: &Name, mut entry: Entry, at: u64) -> Entry {
+        let was_saved = entry.is_condensed() && !self.follows_freed_copies();
         let (Kind::File(File { current, .. }), Ok(to)) = (&mut entry.kind, self.dir(dir)) else {
             return entry;
         };
-        let (path, number) = (to.info.path.join(name), to.info.number);
-        let is_saved_here = self.save_to(&path).is_some();
-        let left = current.owed_at.take_if(|_| is_saved_here).filter(|left| left.path != path);
-        if let (Some(left), State::Freed(sum)) = (left, &current.state)
-            && let Some(save_to) = self.save_to(&left.path).map(str::to_owned)
-        {
-            // Versions start again in the next cluster that saves there.
-            let at_ns = self.following.at_ns.wrapping_add_unsigned(left.left_at);
-            let (path_left, rank) = (left.path, (left.number, left.left_at));
-            let from = Departure { path: path_left, save_to, rank, at_ns };
-            let carry = Action::Carry { from, sum: *sum, arrived_at: at };
-            self.add_errand(Errand::new(path, number, carry), at);
+        let is_saved_here = self.save_to(&to.info.path.join(name)).is_some();
+        if !matches!(current.state, State::Freed(_)) {
+            current.owed_at.take_if(|_| is_saved_here);
+        } else if let Some(errand) = self.freed_arrival((&to.info, name), dir, current, at) {
+            self.add_errand(errand, at);
         }
+        current.saved |= was_saved;
         if is_saved_here || current.owed_at.is_some() {
             self.saving.arrived_at = at;
         }
@@ -195,12 +190,19 @@ impl Shard {
             }
             let first_change = output.changes.len();
             let mut has_changed = false;
-            for (name, mut entry) in entries.whole().iter() {
+            for (name, mut entry) in entries.iter() {
                 if !is_sent_anew(&info.path.join(&name)) {
                     continue;
                 }
                 self.owe_link(&info, &name, &entry, output.version);
-                if entry.file().is_some_and(|it| it.current.saved) && !self.is_leaving(id, &name) {
+                let follows = self.follows_freed_copies();
+                if (follows || !entry.is_condensed())
+                    && let Kind::File(File { current, .. }) = &mut entry.kind
+                    && current.saved
+                    && !self.is_leaving(id, &name)
+                {
+                    // A freed file's copy is in the old folder.
+                    current.saved = !follows || !matches!(current.state, State::Freed(_));
                     self.owe_again(&mut entry);
                     self.put(id, &name, Some(entry), output);
                     output.changes.truncate(first_change);

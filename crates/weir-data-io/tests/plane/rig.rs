@@ -102,6 +102,7 @@ impl Catalog for View {
                 former: None,
                 brought: Vec::new(),
                 lost_inputs: Vec::new(),
+                number: 0,
             }
         });
         Box::pin(async { found })

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::os::fd::OwnedFd;
 
 use rustix::fs::{self, AtFlags, FileType};
 use weir_core::{Action, Debts, Departure, Name, Rank, ShardId, Sum};
 
-use super::fence::{ASIDE, kind_of, open_file};
+use super::fence::{ASIDE, kind_of, list, open_file};
 use super::order::Debt;
 use super::target::{Target, descend, has_sum, place_aside};
 
@@ -31,7 +32,7 @@ impl Departures {
         let below = self.0.range(inside.to_vec()..);
         let below = below.take_while(|(path, _)| may_replace && path.starts_with(&inside));
         let above = debt.path().ancestors().filter_map(|path| self.0.get(path));
-        // A file has its parent's number, which is less than that of a folder that it replaces.
+        // In a log of edition 2, a file has a lower number than a folder that it replaces.
         let is_before = |it: &&Departure| {
             it.rank < debt.rank() || debt.is_leaf() && it.path.starts_with(&inside)
         };
@@ -69,37 +70,48 @@ impl Target {
         }
     }
 
-    /// Saves under `path` the copy that `from` has left, if that has this sum.
-    pub fn carry(&self, path: &Name, from: &Departure, sum: Sum) -> io::Result<()> {
+    /// Saves under `path` the copy that `from` has left. False if none has this sum.
+    pub fn carry(&self, path: &Name, from: &Departure, sum: Sum) -> io::Result<bool> {
+        let is_back = (path, &self.save_to) == (&from.path, &from.save_to);
+        if is_back && self.holds(path, sum)? {
+            return Ok(true);
+        }
+        let top = OwnedFd::from(File::open(&from.save_to)?);
         let shelter = Name::from(ASIDE).join(&place_aside(&from.path, from.at_ns));
-        let fetch = |source| self.fetch(&from.save_to, source, sum);
-        let draft = match fetch(&shelter)? {
-            Some(draft) => Some(draft),
-            None => {
-                // Another folder's round may give the path to a newer file meanwhile.
-                let in_place = fetch(&from.path)?;
-                fetch(&shelter)?.or(in_place)
-            }
-        };
+        let fetch = |source| self.fetch(&top, source, sum, from.is_protected);
+        let mut draft = fetch(&shelter)?;
+        if draft.is_none() {
+            // Another folder's round may give the path to a newer file meanwhile.
+            let in_place = fetch(&from.path)?;
+            draft = fetch(&shelter)?.or(in_place);
+        }
+        if draft.is_none() {
+            let places = places_aside(&top, &from.path)?;
+            let mut drafts = places.iter().map(|place| self.fetch(&top, place, sum, true));
+            draft = drafts.find_map(Result::transpose).transpose()?;
+        }
         let Some(draft) = draft else {
             let Departure { save_to, path: from, .. } = from;
             tracing::warn!("{path} has been freed, and {save_to:?} has no copy of it at {from}");
-            return Ok(());
+            return Ok(false);
         };
-        self.install(&draft, path, false)
+        self.install(&draft, path, false).map(|()| true)
     }
 
-    /// Makes a draft of the file at `path` in `save_to`, if it has this sum.
-    fn fetch(&self, save_to: &str, path: &Name, sum: Sum) -> io::Result<Option<String>> {
-        let (above, name) = path.split();
-        let Some(dir) = descend(File::open(save_to)?.into(), above)? else { return Ok(None) };
-        if kind_of(&dir, name)? != Some(FileType::RegularFile)
-            || fs::statat(&dir, name, AtFlags::SYMLINK_NOFOLLOW)?.st_size as u64 != sum.bytes
-            // A condensed name has kept only its size.
-            || sum.crc != 0 && has_sum(&dir, name, sum)? == Some(false)
-        {
+    /// Makes a draft of the file at `path` below `top`, if it has this sum. Unless that `needs_proof`, the
+    /// size will do for a file that cannot be read or a checksum that is not known.
+    fn fetch(
+        &self,
+        top: &OwnedFd,
+        path: &Name,
+        sum: Sum,
+        needs_proof: bool,
+    ) -> io::Result<Option<String>> {
+        let found = compare(top, path, sum)?;
+        let Some((dir, _)) = found.filter(|(_, is_proved)| *is_proved || !needs_proof) else {
             return Ok(None);
-        }
+        };
+        let name = path.split().1;
         let draft = self.fence.new_name();
         if fs::linkat(&dir, name, &self.fence.work, &draft, AtFlags::empty()).is_err() {
             let (mut source, mut copy) = (open_file(&dir, name)?, self.fence.create(&draft)?);
@@ -110,6 +122,40 @@ impl Target {
         }
         Ok(Some(draft))
     }
+}
+
+/// Whether the folder `save_to` is proved to have a file with this sum at `path`.
+pub(crate) fn has_copy(save_to: &str, path: &Name, sum: Sum) -> io::Result<bool> {
+    Ok(compare(&File::open(save_to)?.into(), path, sum)?.is_some_and(|(_, is_proved)| is_proved))
+}
+
+/// If the file at `path` may have this sum, its folder, and whether it is proved to.
+fn compare(top: &OwnedFd, path: &Name, sum: Sum) -> io::Result<Option<(OwnedFd, bool)>> {
+    let (above, name) = path.split();
+    let Some(dir) = descend(top.try_clone()?, above)? else { return Ok(None) };
+    if kind_of(&dir, name)? != Some(FileType::RegularFile)
+        || fs::statat(&dir, name, AtFlags::SYMLINK_NOFOLLOW)?.st_size as u64 != sum.bytes
+    {
+        return Ok(None);
+    }
+    // A condensed name has kept only its size.
+    let is_known = sum.crc != 0 || sum.bytes == 0;
+    let has_sum = if is_known { has_sum(&dir, name, sum)? } else { None };
+    Ok((has_sum != Some(false)).then_some((dir, has_sum.is_some())))
+}
+
+/// Where a file at `path` may have been set aside, alone or with a folder that it was in.
+fn places_aside(top: &OwnedFd, path: &Name) -> io::Result<Vec<Name>> {
+    let mut places = Vec::new();
+    for above in path.ancestors().filter(|above| !above.is_empty()) {
+        let versions = Name::from(ASIDE).join(above);
+        let Some(dir) = descend(top.try_clone()?, &versions)? else { continue };
+        for time in list(dir)? {
+            places
+                .push([&versions.join(time.as_bytes()), &path[above.len()..]].concat()[..].into());
+        }
+    }
+    Ok(places)
 }
 
 #[cfg(test)]
@@ -123,7 +169,13 @@ mod tests {
         std::fs::write(top.path().join("a"), "sky").unwrap();
         let fence = Fence::raise(File::open(top.path()).unwrap().into(), 7).unwrap();
         let (save_to, (rules, changed)) = (top.path().display().to_string(), Default::default());
-        let from = Departure { path: "a".into(), save_to: save_to.clone(), rank: (1, 1), at_ns: 1 };
+        let from = Departure {
+            path: "a".into(),
+            save_to: save_to.clone(),
+            rank: (1, 1),
+            at_ns: 1,
+            is_protected: false,
+        };
         let target = Target { fence, save_to, rules, changed };
         let [same, other] = [b"sky", b"sea"].map(|bytes| weir_store::crc(bytes));
         for (name, crc) in [("same", same), ("other", other), ("condensed", 0)] {

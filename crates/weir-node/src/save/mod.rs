@@ -7,6 +7,7 @@
 mod carry;
 mod fence;
 mod inherited;
+mod marks;
 mod order;
 mod round;
 mod site;
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::carry::has_copy;
 use self::round::Saver;
 use crate::Node;
 

@@ -37,7 +37,7 @@ pub(super) struct Order {
     pub unlisted: HashSet<usize>,
     /// The files without a holder that others wait for.
     pub to_overtake: BTreeSet<usize>,
-    /// Each withdrawal, with a file that is owed at its path.
+    /// Each withdrawal, with a debt at its path that it must not undo.
     pub contested: BTreeMap<usize, usize>,
 }
 
@@ -125,6 +125,9 @@ impl Order {
             if is_its_own {
                 *contested = index;
             }
+        } else if debt.makes_again(other) {
+            self.waiting.extend([index, other_index]);
+            self.contested.insert(other_index, index);
         } else if must_wait(debt, other) {
             self.waiting.insert(index);
             self.unlisted.extend(other.folder().map(|_| index));
@@ -253,6 +256,17 @@ impl Debt {
     }
 
     fn is_withdrawal(&self) -> bool {
-        self.rank().0 == u64::MAX
+        self.errand().is_some_and(|(_, errand)| errand.is_withdrawal())
+    }
+
+    /// Whether it is a link or empty folder that came after `withdrawal` of its like. The version that
+    /// logged that is of the shard that gives the numbers.
+    fn makes_again(&self, withdrawal: &Self) -> bool {
+        self.errand().zip(withdrawal.errand()).is_some_and(|((id, made), (gone_at, gone))| {
+            matches!(made.action, Action::MakeLink { .. } | Action::MakeFolder)
+                && gone.is_withdrawal()
+                && made.subject() == gone.subject()
+                && (made.number > gone_at.0 || self.shard == ERRANDS_SHARD && id > gone_at)
+        })
     }
 }

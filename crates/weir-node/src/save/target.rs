@@ -81,8 +81,10 @@ impl Target {
         }
         let (above, name) = path.split();
         let dir = self.make_way(above)?;
-        if kind_of(&dir, name)?.is_some_and(|found| found != kind) {
-            self.set_aside(path, &place_aside(path, wall_ns()))?;
+        match kind_of(&dir, name)? {
+            Some(found) if found != kind => self.set_aside(path, &place_aside(path, wall_ns()))?,
+            Some(_) => self.spare(path)?,
+            None => {}
         }
         self.changed.lock().insert(above.into());
         Ok(fs::renameat(&self.fence.work, draft, dir, name)?)
@@ -149,6 +151,7 @@ impl Target {
     }
 
     pub fn remove(&self, path: &Name) -> io::Result<()> {
+        self.spare(path)?;
         let Some((dir, _)) = self.find(path)? else { return Ok(()) };
         self.changed.lock().insert(path.split().0.into());
         self.fence.remove(dir, path.split().1)
@@ -252,13 +255,13 @@ impl Target {
     }
 
     /// Any folder on the way to `place` may be new.
-    fn note_aside(&self, place: &[u8]) {
+    pub fn note_aside(&self, place: &[u8]) {
         let path = Name::from(ASIDE).join(place);
         let above = path.ancestors().map(|path| Name::from(Name::from(path).split().0));
         self.changed.lock().extend(above);
     }
 
-    fn holds(&self, path: &Name, sum: Sum) -> io::Result<bool> {
+    pub fn holds(&self, path: &Name, sum: Sum) -> io::Result<bool> {
         let Some((dir, FileType::RegularFile)) = self.find(path)? else { return Ok(false) };
         Ok(has_sum(&dir, path.split().1, sum)? == Some(true))
     }

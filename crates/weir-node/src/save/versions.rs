@@ -39,7 +39,8 @@ pub(super) fn members(debts: &[Debt], order: &Order) -> BTreeMap<usize, Vec<usiz
         let is_due = debt.is_ripe && !debt.is_lost() && !debt.is_overtaken();
         if brings_name && is_due && !order.unlisted.contains(&index) {
             for &folder in debt.path().ancestors().filter_map(|path| at.get(path)).flatten() {
-                if debts[folder].rank().0 <= debt.rank().0 {
+                let is_successor = debt.is_leaf() && debt.path() == debts[folder].path();
+                if debts[folder].rank().0 <= debt.rank().0 && !is_successor {
                     members.entry(folder).or_default().push(index);
                 }
             }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use weir_core::{Action, Attempt, Errand, Kind, Name, Outcome, Query, Request, State, StepState};
+use weir_core::{Action, Attempt, Errand, Kind, Name, Outcome, Query, Request, StepState};
 use weir_node::Walked;
 use weir_rules::{FileRule, Pipeline};
 
@@ -37,13 +37,12 @@ impl Server {
     /// The top of the mount stands for all that is committed by now.
     pub(super) async fn wait_saved(&self, path: &Name, caller: Option<Attempt>) -> Result<()> {
         ensure!(self.node.pipeline().saves_within(path), NO_RULE);
-        let mut renamed = Vec::new();
         if !path.is_empty() && !self.is_deleted_for_saving(path, caller).await? {
             Box::pin(self.wait(path, false, caller)).await?;
-            renamed = self.prepare(path).await?;
+            self.prepare(path).await?;
         }
         match self.node.await_saved(path).await {
-            Ok(()) => self.check_copies(renamed).await,
+            Ok(()) => self.check_copies(path).await,
             Err((lost, false)) => {
                 bail!("the nodes that held {lost} were lost before they had saved it")
             }
@@ -55,28 +54,18 @@ impl Server {
         }
     }
 
-    /// A file that came to its name once it was freed can be saved only from an earlier copy, and there
-    /// may have been none.
-    async fn check_copies(&self, freed: Vec<Walked>) -> Result<()> {
-        for Walked { path, entry, .. } in freed {
-            let Some(folder) = self.node.save_to(&path) else { continue };
-            let bytes = entry.file().and_then(|it| it.current.state.sum()).map(|sum| sum.bytes);
-            let copy = Path::new(&folder).join(paths::as_path(&path));
-            let copy = tokio::fs::symlink_metadata(copy).await;
-            ensure!(
-                copy.is_ok_and(|it| it.is_file() && Some(it.len()) == bytes)
-                    || !self.node.resolve(&path, true).await.is_ok_and(|now| now.1 == entry),
-                "{path} was freed before it was saved under that name, and {folder:?} has no copy \
-                 of it; write it again, or remove it"
-            );
-        }
-        Ok(())
+    async fn check_copies(&self, top: &Name) -> Result<()> {
+        let Some(path) = self.node.find_uncopied(top).await else { return Ok(()) };
+        let folder = self.node.save_to(&path).unwrap_or_default();
+        bail!(
+            "{path} was freed before it was saved to {folder:?} under that name, and weir has no copy \
+             that it can put there; write it again, or remove it"
+        )
     }
 
     /// Refuses a file that no rule saves, and a folder that has only such files. Links and empty folders
-    /// whose tasks have not succeeded are owed from here on. Gives the freed files that were not saved
-    /// under their names.
-    async fn prepare(&self, path: &Name) -> Result<Vec<Walked>> {
+    /// whose tasks have not succeeded are owed from here on.
+    async fn prepare(&self, path: &Name) -> Result<()> {
         let pipeline = self.node.pipeline();
         let (dir, entry) = match self.node.resolve(path, true).await {
             Ok(found) => found,
@@ -84,21 +73,19 @@ impl Server {
                 bail!("{missing}: give the path that the link on the way leads to")
             }
             // It has been deleted since.
-            Err(_) => return Ok(Vec::new()),
+            Err(_) => return Ok(()),
         };
         ensure!(entry.kind != Kind::Pipe, "a pipe is not saved");
         let (mut has_files, mut has_saved) = (false, false);
-        let (mut others, mut freed, mut filled) = (Vec::new(), Vec::new(), HashSet::new());
+        let (mut others, mut filled) = (Vec::new(), HashSet::new());
         let mut visit = |found: Walked| {
             let is_saved = pipeline.save_to(&found.path).is_some();
             filled.insert(found.dir);
             if matches!(found.entry.kind, Kind::File(_) | Kind::Symlink(_)) {
                 (has_files, has_saved) = (true, has_saved || is_saved);
             }
-            match found.entry.file().map(|file| (&file.current.state, file.current.saved)) {
-                None if is_saved => others.push(found),
-                Some((State::Freed(_), false)) if is_saved => freed.push(found),
-                _ => {}
+            if is_saved && found.entry.file().is_none() {
+                others.push(found);
             }
         };
         visit(Walked { dir, path: path.clone(), entry: entry.clone() });
@@ -126,8 +113,7 @@ impl Server {
                 errands.push(Errand { at, ..errand });
             }
         }
-        self.node.add_errands(&errands).await?;
-        Ok(freed)
+        Ok(self.node.add_errands(&errands).await?)
     }
 
     /// Whether what was at `path` has been deleted, and is or will be in its `save_to` folder. A copy

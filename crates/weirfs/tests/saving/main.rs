@@ -5,6 +5,7 @@ mod faults;
 mod folders;
 mod model;
 mod names;
+mod parked;
 mod successors;
 mod targets;
 mod upgrade;

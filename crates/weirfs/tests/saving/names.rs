@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::MetadataExt;
 
-use weir_testkit::{known_bug, wait_until};
+use weir_testkit::wait_until;
 
 use super::*;
 
@@ -21,13 +21,13 @@ fn a_freed_files_copy_follows_its_folders_rename() {
     ingest.send_line("");
     ingest.succeeds();
     end_outage(&cluster);
-    cluster.weir(&["wait", "--saved", "night"]).succeeds();
     assert_eq!(saved(&cluster, "night"), ["freed.vis: sky", "kept.vis: sky"]);
+    cluster.weir(&["wait", "--saved", "night"]).succeeds();
     assert_eq!(saved(&cluster, "part"), ["freed.vis: sky"]);
 }
 
 /// Each file in `raw/in` has its name for its text, and is saved and freed. `results` is then out of reach.
-fn with_freed_files(names: &str) -> Cluster {
+pub fn with_freed_files(names: &str) -> Cluster {
     let rule = |top, save_to| {
         format!(
             "[[files]]\npath = '{top}/**'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
@@ -92,22 +92,6 @@ fn a_freed_files_copy_is_not_withdrawn_for_an_earlier_file_under_its_new_name() 
     cluster.weir(&["rm", "raw/b"]).succeeds();
     end_outage(&cluster);
     assert_eq!(saved(&cluster, "raw"), ["b: a", "first/", "in/a: a"]);
-}
-
-#[test]
-fn a_freed_file_that_comes_back_from_an_unsaved_name_is_not_given_its_successors_bytes() {
-    let cluster = with_freed_files("a");
-    end_outage(&cluster);
-    cluster.task(1, "tidy", "mv raw/in/a out").succeeds();
-    cluster.task(0, "ingest", "echo 2 > raw/in/a").succeeds();
-    cluster.weir(&["wait", "--saved"]).succeeds();
-    cluster.task(1, "tidy", "mv out/a raw/in/b").succeeds();
-    let saved = saved(&cluster, "raw/in");
-    assert!(saved == ["a: 2"] || saved == ["a: 2", "b: a"], "{saved:?}");
-    if saved == ["a: 2"] {
-        assert_says(&cluster.weir(&["wait", "--saved", "raw/in"]).fails(), "has no copy");
-    }
-    known_bug("parked-freed-file-loses-its-copy", || assert_eq!(saved, ["a: 2", "b: a"]));
 }
 
 #[test]

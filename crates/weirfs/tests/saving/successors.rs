@@ -1,17 +1,15 @@
 //! Names that are used again after a deletion.
 
-use weir_testkit::known_bug;
-
 use super::*;
 
 #[test]
 fn a_withdrawal_behind_a_backlog_leaves_a_later_files_copy() {
     let cluster = cluster();
     begin_outage(&cluster);
-    let line = "echo sky | tee closed/{a,b}; $WEIR wait closed/{a,b}; rm closed/{a,b}";
+    let line = "cd closed; echo sky | tee a b; ln -s x c; $WEIR wait a b; rm a b c";
     cluster.task(0, "image", line).succeeds();
-    cluster.task(1, "image", "echo sky > closed/a; echo new > closed/b").succeeds();
-    cluster.task(2, "tidy", "rm closed/{a,b}").succeeds();
+    cluster.task(1, "image", "cd closed; echo sky > a; echo new > b; ln -s x c").succeeds();
+    cluster.task(2, "tidy", "rm closed/{a,b,c}").succeeds();
     // More errands than a shard lists at a time.
     let fill = |part| {
         format!(
@@ -23,7 +21,7 @@ fn a_withdrawal_behind_a_backlog_leaves_a_later_files_copy() {
     end_outage(&cluster);
     let mut saved = saved(&cluster, "closed");
     saved.retain(|it| !it.starts_with('f'));
-    assert_eq!(saved, ["a: sky", "b: new"]);
+    assert_eq!(saved, ["a: sky", "b: new", "c -> x"]);
 }
 
 #[test]
@@ -90,7 +88,43 @@ fn of_a_deleted_folder_and_a_deleted_file_the_later_is_in_place() {
     cluster.task(1, "image", "rm -r out/a; echo new > out/a").succeeds();
     cluster.task(2, "tidy", "rm out/a").succeeds();
     end_outage(&cluster);
-    let saved = saved(&cluster, "out");
-    assert_says(&contents(&archive(&cluster)).concat(), ": new");
-    known_bug("deleted-folder-lands-on-deleted-file", || assert_eq!(saved, ["a: new"]));
+    assert_eq!(saved(&cluster, "out"), ["a: new"]);
+    assert_eq!(set_aside(&cluster, "out/a"), ["1: old"]);
+}
+
+#[test]
+fn so_it_is_after_any_turns_of_folders_files_and_links() {
+    let cluster = cluster();
+    let turn = |kind, nth| match kind {
+        'd' => format!("mkdir -p $p/sub; echo {nth} > $p/sub/1"),
+        'f' => format!("echo {nth} > $p"),
+        _ => format!("ln -s {nth} $p"),
+    };
+    let names = ["dfd", "dlf", "fdf", "fdl", "ldl"];
+    begin_outage(&cluster);
+    for nth in 0..3 {
+        let make = |name: &str| format!("p=out/{name}; {}", turn(name.as_bytes()[nth].into(), nth));
+        cluster.task(nth, "image", &names.map(make).join("; ")).succeeds();
+        let line = if nth == 1 { "mv out/* other" } else { "rm -r out/*" };
+        cluster.task((nth + 1) % 3, "tidy", line).succeeds();
+    }
+    end_outage(&cluster);
+    let wanted = ["dfd/sub/1: 2", "dlf: 2", "fdf: 2", "fdl -> 2", "ldl -> 2"];
+    assert_eq!(saved(&cluster, "out"), wanted);
+}
+
+#[test]
+fn a_link_or_empty_folder_that_is_made_again_after_its_withdrawal_is_saved() {
+    let cluster = cluster();
+    let make = "ln -s x out/link; mkdir out/empty";
+    begin_outage(&cluster);
+    cluster.task(0, "image", &format!("{make}; rm -r out/*")).succeeds();
+    cluster.task(1, "image", make).succeeds();
+    cluster.task(2, "tidy", "rm -r out/*").succeeds();
+    // These are owed at once, and withdrawn after each making.
+    let line = "python3 -c 'import os\nfor n in 1, 2: os.symlink(\"x\", \"l\"); os.remove(\"l\")'";
+    cluster.shell(0, &format!("cd closed; {line}")).succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "out"), ["empty/", "link -> x"]);
+    assert_eq!(saved(&cluster, "closed"), [""; 0]);
 }

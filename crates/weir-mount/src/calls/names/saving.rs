@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Action, Attempt, DirId, Entry, Errand, Generation, Kind, Name, Refusal, State};
+use weir_core::{
+    Action, Attempt, DirId, DirView, Entry, Errand, Generation, Kind, Name, Refusal, State, Topic,
+};
 use weir_node::awaiting::Place;
 use weir_node::{Node, Walked};
 
@@ -125,6 +127,8 @@ async fn note_thinned_in(
     }
     let (top, maker) = call.wait(path, Awaited::Cluster, product_of(node, place)).await?;
     let number = call.wait(path, Awaited::Cluster, node.number_of(dir)).await?;
+    // The view may not have the floor yet that its file came at.
+    let number = entry.generations().map(|it| it.number).fold(number, u64::max);
     let action = match entry.kind {
         Kind::Dir(_) => Action::WithdrawFolder,
         _ => Action::SetAside,
@@ -281,15 +285,19 @@ async fn tree(node: &Node, dir: DirId, top: &Name, entry: &Entry) -> Vec<Walked>
 
 async fn to_make(node: &Node, parent: DirId, path: &Name, entry: &Entry) -> Option<Errand> {
     node.save_to(path)?;
-    let (dir, action, at) = match &entry.kind {
-        &Kind::Dir(dir) => (dir, Action::MakeFolder, None),
+    let (action, number, at) = match &entry.kind {
+        &Kind::Dir(dir) => (Action::MakeFolder, node.number_of(dir).await, None),
         Kind::Symlink(link) => {
             // `entry` may be from before a rename. One that has gone since goes before all else there.
-            let now = node.look(parent, |view| view.get(path.split().1)).await;
-            let at = now.filter(|it| it.inode == entry.inode).map_or(1, |it| it.version);
-            (parent, Action::MakeLink { target: link.target.clone() }, Some(at))
+            let rank = |view: &DirView| match view.get(path.split().1) {
+                Some(now) if now.inode == entry.inode => (view.info().next_number(), now.version),
+                _ => (view.info().number, 1),
+            };
+            node.sync(Topic::Dir(parent)).await;
+            let (number, at) = node.look(parent, rank).await;
+            (Action::MakeLink { target: link.target.clone() }, number, Some(at))
         }
         _ => return None,
     };
-    Some(Errand { at, ..Errand::new(path.clone(), node.number_of(dir).await, action) })
+    Some(Errand { at, ..Errand::new(path.clone(), number, action) })
 }

@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use weir_core::{Action, GenId, Kind, Name, Query, Refusal, Request, SavingOp, State};
 
-use super::{Change, Round};
+use super::{Change, Round, Settled};
 use crate::save::order::{Debt, Order, contested_names};
 
 const LOOKS_AT_ONCE: usize = 64;
@@ -15,6 +15,8 @@ enum Step {
     Wait,
     Drop,
     Make(Change<()>),
+    /// It says whether there was a copy.
+    Carry(Change<bool>),
 }
 
 impl Round<'_> {
@@ -51,7 +53,8 @@ impl Round<'_> {
         }
     }
 
-    /// A withdrawal cancels what is owed of its own file. Any other file at its path cancels it.
+    /// A withdrawal cancels what is owed of its own file. Any other file at its path cancels it, and
+    /// a later link or empty folder cancels that of its like.
     pub(super) fn end_contests(&mut self, debts: &[Debt], order: &Order) {
         for (&withdrawal, &file) in &order.contested {
             let (withdrawal, shard) = (&debts[withdrawal], debts[file].shard);
@@ -71,16 +74,18 @@ impl Round<'_> {
         let errands = Vec::from_iter(due.iter().filter_map(|&debt| Some((debt, debt.action()?))));
         let steps = Vec::from_iter(errands.iter().map(|(debt, it)| self.step(debt.path(), it)));
         let steps: Vec<_> = stream::iter(steps).buffered(LOOKS_AT_ONCE).collect().await;
-        let mut changes = Vec::new();
+        let mut changes = Vec::<(_, Change<_>)>::new();
         for ((debt, _), step) in errands.into_iter().zip(steps) {
             match step {
                 Step::Wait => {}
                 Step::Drop => self.finish_errand(debt),
-                Step::Make(change) => changes.push((debt, change)),
+                Step::Make(make) => changes.push((debt, Box::new(|it| make(it).map(|()| true)))),
+                Step::Carry(carry) => changes.push((debt, carry)),
             }
         }
-        for (debt, ()) in self.change(changes).await {
-            self.finish_errand(debt);
+        for (debt, is_made) in self.change(changes).await {
+            let Settled { done, missed, .. } = self.settled.entry(debt.shard).or_default();
+            if is_made { done } else { missed }.extend(debt.errand().map(|(id, _)| id));
         }
     }
 
@@ -95,7 +100,10 @@ impl Round<'_> {
             }
             Action::MakeFolder => Box::new(move |it| it.make_folder(&path)),
             Action::MakeLink { target } => Box::new(move |it| it.make_link(&path, &target)),
-            Action::Carry { from, sum, .. } => Box::new(move |it| it.carry(&path, &from, sum)),
+            Action::Carry { from, sum, .. } => {
+                return Step::Carry(Box::new(move |it| it.carry(&path, &from, sum)));
+            }
+            Action::Protect => Box::new(move |it| it.protect(&path)),
             _ if self.has_name(&path).await => return Step::Drop,
             Action::Withdraw { generation, sum } => match self.why_keep(generation).await {
                 Some(step) => return step,

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::Instant;
 use weir_core::{
-    Action, Debts, ERRANDS_SHARD, ErrandId, GenId, Name, Outcome, Query, Request, SavingOp,
+    Debts, ERRANDS_SHARD, ErrandId, GenId, Name, Outcome, OwedFile, Query, Request, SavingOp,
     SavingQuery, ShardId, ShardOp, Site, digest,
 };
 
@@ -60,6 +60,7 @@ struct Round<'a> {
 struct Settled {
     saved: Vec<(GenId, u64)>,
     done: Vec<ErrandId>,
+    missed: Vec<ErrandId>,
 }
 
 type Change<T> = Box<dyn FnOnce(&Target) -> io::Result<T> + Send>;
@@ -123,8 +124,9 @@ impl Saver {
         let lower = move || target.sync().and(target.fence.lower());
         ran.and(self.node.on_target(&self.save_to, lower).await)?;
 
-        for (shard, Settled { saved, done }) in settled {
-            ops.push((shard, SavingOp::Report { save_to: self.save_to.clone(), saved, done }));
+        for (shard, Settled { saved, done, missed }) in settled {
+            let save_to = self.save_to.clone();
+            ops.push((shard, SavingOp::Report { save_to, saved, done, missed }));
         }
         let has_advanced = !ops.is_empty();
         // What is refused is listed again.
@@ -165,13 +167,13 @@ impl Saver {
         Ok(answers)
     }
 
-    /// The withdrawals at the paths where these debts would put a file.
+    /// The withdrawals at the paths where these debts would put something.
     async fn withdrawals_beside(&self, debts: &Debts) -> io::Result<(ShardId, Debts)> {
-        let carried = debts.errands.iter().filter(|it| matches!(it.1.action, Action::Carry { .. }));
-        let paths = debts.files.iter().map(|it| &it.path).chain(carried.map(|it| &it.1.path));
-        let paths = paths.map(|path| digest(0, [&path[..]])).collect();
+        let errands = debts.errands.iter().filter(|(_, errand)| !errand.is_withdrawal());
+        let subjects = errands.filter_map(|(_, errand)| errand.subject());
+        let subjects = subjects.chain(debts.files.iter().map(OwedFile::subject)).collect();
         let save_to = self.save_to.clone();
-        self.debts(ERRANDS_SHARD, SavingQuery::Withdrawals { save_to, paths }).await
+        self.debts(ERRANDS_SHARD, SavingQuery::Withdrawals { save_to, subjects }).await
     }
 
     async fn debts(&self, shard: ShardId, query: SavingQuery) -> io::Result<(ShardId, Debts)> {

@@ -1,0 +1,83 @@
+//! Freed files that change their names. The copy under the old one is all that there is to save.
+//!
+//! One that is at a saved path and is not [`Generation::saved`] may have no copy there.
+
+use super::errands::{Action, Departure, Errand};
+use super::{Dir, Shard};
+use crate::output::Output;
+use crate::{DirId, DirInfo, Entry, Generation, Kind, Name, OwedAt, State, Sum};
+
+impl Shard {
+    /// Before edition 3, a copy was not protected, and one that was missing was not noted.
+    pub(super) fn follows_freed_copies(&self) -> bool {
+        self.following.edition >= 3
+    }
+
+    /// Gives the errand, if any, that is needed once a freed file has come to `name` in `to`.
+    pub(super) fn freed_arrival(
+        &self,
+        (to, name): (&DirInfo, &Name),
+        dir: DirId,
+        freed: &mut Generation,
+        at: u64,
+    ) -> Option<Errand> {
+        let (path, follows) = (to.path.join(name), self.follows_freed_copies());
+        if self.save_to(&path).is_none() {
+            let left = freed.owed_at.as_deref_mut().filter(|it| follows && !it.is_overtaken)?;
+            left.is_overtaken = true;
+            let protect = Errand::new(left.path.clone(), left.number, Action::Protect);
+            return Some(Errand { at: Some(left.left_at), ..protect });
+        }
+        let OwedAt { path: path_left, number, left_at, is_overtaken } =
+            *freed.owed_at.take().filter(|left| follows || left.path != path)?;
+        let from = Departure {
+            save_to: self.save_to(&path_left)?.to_owned(),
+            path: path_left,
+            rank: (number, left_at),
+            // Versions start again in the next cluster that saves there.
+            at_ns: self.following.at_ns.wrapping_add_unsigned(left_at),
+            is_protected: is_overtaken,
+        };
+        freed.saved = follows;
+        let (sum, dir) = (freed.state.sum()?, follows.then_some(dir));
+        Some(Errand::new(path, to.next_number(), Action::Carry { from, sum, arrived_at: at, dir }))
+    }
+
+    /// Notes that this errand has found no copy to carry. False if that must be tried again.
+    pub(super) fn miss_copy(&mut self, errand: &Errand, output: &mut Output) -> bool {
+        let Action::Carry { sum, dir: Some(dir), .. } = errand.action else { return true };
+        let name = Name::from(errand.path.split().1);
+        if self.is_leaving(dir, &name) {
+            return false;
+        }
+        if let Ok(mut entry) = self.entry(dir, &name)
+            && let Kind::File(file) = &mut entry.kind
+            && let State::Freed(Sum { bytes, crc }) = file.current.state
+            // A condensed name has kept only its size.
+            && bytes == sum.bytes
+            && [0, sum.crc].contains(&crc)
+        {
+            file.current.saved = false;
+            self.put(dir, &name, Some(entry), output);
+        }
+        true
+    }
+
+    /// The directories that may have such a file at or below `top`.
+    pub(super) fn uncopied_within(&self, top: &Name) -> Vec<DirId> {
+        let is_near =
+            |Dir { info, .. }: &Dir| info.path.is_within(top) || info.path[..] == *top.split().0;
+        let dirs = self.index.uncopied.iter().copied();
+        dirs.filter(|dir| self.dirs.get(dir).is_some_and(is_near)).collect()
+    }
+}
+
+impl Entry {
+    /// The length and checksum of a freed file that is not known to be saved under its name.
+    pub fn uncopied(&self) -> Option<Sum> {
+        match self.file()?.current {
+            Generation { state: State::Freed(sum), saved: false, .. } => Some(sum),
+            _ => None,
+        }
+    }
+}

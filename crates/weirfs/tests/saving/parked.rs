@@ -1,0 +1,106 @@
+//! Freed files under names that no rule saves, and those that have no copy.
+
+use std::os::unix::fs::MetadataExt;
+
+use weir_testkit::wait_until;
+
+use super::names::with_freed_files;
+use super::*;
+
+const RULES: &str = "[[files]]\npath = 'raw/**'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
+                     commit = 'close'\nkeep = 'until-read'\nsave_to = 'results'\n";
+
+#[track_caller]
+fn assert_lacks(cluster: &Cluster, path: &str) {
+    for asked in [&["wait", "--saved", path][..], &["wait", "--saved"]] {
+        assert_says(&cluster.weir(asked).fails(), &format!("{path} was freed before"));
+    }
+}
+
+#[test]
+fn a_freed_file_that_comes_back_from_an_unsaved_name_is_not_given_its_successors_bytes() {
+    let cluster = with_freed_files("a");
+    end_outage(&cluster);
+    cluster.task(1, "tidy", "mv raw/in/a out").succeeds();
+    for text in [2, 3] {
+        cluster.task(0, "ingest", &format!("echo {text} > raw/in/a")).succeeds();
+        cluster.weir(&["wait", "--saved"]).succeeds();
+    }
+    assert_eq!(set_aside(&cluster, "raw/in/a"), [": a"]);
+    cluster.task(1, "tidy", "mv out/a raw/in/b").succeeds();
+    assert_eq!(saved(&cluster, "raw/in"), ["a: 3", "b: a"]);
+}
+
+#[test]
+fn it_gets_its_own_copy_back_under_its_old_name_and_after_a_withdrawal() {
+    let cluster = with_freed_files("a b c");
+    cluster.task(1, "tidy", "mv raw/in/* out").succeeds();
+    cluster.task(0, "ingest", "cd raw/in; echo 2 > a; echo b > b; $WEIR wait b; rm b").succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "raw/in"), ["a: 2", "c: c"]);
+    cluster.task(1, "tidy", "mv out/* raw/in").succeeds();
+    assert_eq!(saved(&cluster, "raw/in"), ["a: a", "b: b", "c: c"]);
+}
+
+#[test]
+fn its_copy_is_found_in_a_folder_that_has_been_set_aside() {
+    let cluster = with_freed_files("a b");
+    end_outage(&cluster);
+    cluster.task(0, "ingest", "mv raw/in out; mkdir raw/in; echo 2 | tee raw/in/{a,c}").succeeds();
+    assert_eq!(saved(&cluster, "raw/in"), ["a: 2", "c: 2"]);
+    cluster.task(1, "tidy", "mv out/in raw/old").succeeds();
+    assert_eq!(saved(&cluster, "raw/old"), ["a: a", "b: b"]);
+}
+
+#[test]
+fn another_files_copy_of_the_same_size_does_not_pass_for_a_freed_files() {
+    let scratch = "[[files]]\npath = 'other/*'\nreaders = ['calibrate']\nkeep = 'until-read'";
+    let cluster = start(Cluster::builder(WEIR, &format!("{PIPELINE}{scratch}")));
+    cluster.task(0, "image", "echo 1 > out/a; echo 2 > other/a").succeeds();
+    cluster.task(1, "calibrate", "cat other/a").succeeds();
+    cluster.wait_status("a freed file", |status| status.files.more["freed"] == 1);
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.task(1, "tidy", "mv other/a out").succeeds();
+    assert_lacks(&cluster, "out/a");
+    cluster.task(1, "tidy", "mv out/a out/b").succeeds();
+    assert_lacks(&cluster, "out/b");
+    cluster.weir(&["rm", "out/b"]).succeeds();
+    assert_eq!(saved(&cluster, "out"), ["a: 1"]);
+}
+
+#[test]
+fn a_freed_file_does_not_count_as_saved_in_a_folder_that_new_rules_name() {
+    let cluster = with_freed_files("a");
+    end_outage(&cluster);
+    let rules = cluster.root().join("new.toml");
+    fs::write(&rules, RULES.replace("'results'", &format!("{:?}", cluster.root().join("new"))))
+        .unwrap();
+    cluster.weir(&["apply", rules.to_str().unwrap()]).succeeds();
+    assert_lacks(&cluster, "raw/in/a");
+    fs::create_dir_all(cluster.root().join("new/raw/in")).unwrap();
+    fs::copy(archive(&cluster).join("raw/in/a"), cluster.root().join("new/raw/in/a")).unwrap();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+}
+
+#[test]
+fn a_condensed_name_keeps_its_copy_and_is_missed_when_it_comes_back() {
+    let cluster = start(Cluster::builder(WEIR, RULES).arg("--shards=1"));
+    cluster.task(0, "ingest", "mkdir raw; echo 1 > raw/a").succeeds();
+    cluster.task(1, "calibrate", "cat raw/a").succeeds();
+    cluster.wait_status("a freed file", |status| status.files.more["freed"] == 1);
+    // More than a shard keeps whole.
+    let fill =
+        |part: usize| cluster.task(part % 3, "ingest", &format!("touch raw/{part}-{{1..129}}"));
+    Vec::from_iter((0..8).map(fill)).into_iter().for_each(|task| drop(task.succeeds()));
+    cluster.task(1, "calibrate", "cat raw/*-*").succeeds();
+    let is_condensed = || cluster.path(0, "raw/a").metadata().is_ok_and(|it| it.mtime() == 0);
+    wait_until("a condensed name", is_condensed);
+
+    cluster.task(1, "tidy", "mv raw/a out").succeeds();
+    cluster.task(0, "ingest", "echo 2 > raw/a").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    assert_eq!(set_aside(&cluster, "raw/a"), [": 1"]);
+    cluster.task(1, "tidy", "mv out/a raw/a; mv raw/a raw/b").succeeds();
+    assert_lacks(&cluster, "raw/b");
+    assert!(!archive(&cluster).join("raw/b").exists());
+}
