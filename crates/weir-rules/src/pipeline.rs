@@ -22,8 +22,14 @@ pub struct Pipeline {
 pub struct Step {
     /// The step succeeds when this many tasks have exited 0. Never zero.
     pub tasks: Option<u64>,
+    // Off by default, since many programs take an error for the end of a file and exit 0. It lets a
+    // task succeed without a failed input; no gain in speed was measured. Turn it on for programs
+    // that check every call. See journal/when-a-task-fails.md.
     /// Its programs deal with errors on their inputs, so meeting one does not fail a task.
     pub handles_errors: bool,
+    // Empty by default, since most programs take an interrupted read for a short file. It lets a
+    // program time its own reads out; no gain in speed was measured. Name a signal only if the
+    // program's handler is meant to end a call. See journal/when-a-task-fails.md.
     /// The signals that may end its waits, beside those that ask any program to end.
     pub interrupts: Vec<Signal>,
 }
@@ -37,12 +43,28 @@ pub struct FileRule {
     pub commit: FileCommit,
     /// The rule leaves `commit` out, so outside `weir run` it is `"close"`.
     pub commit_is_default: bool,
+    // Off by default, since a streamed file cannot be rewritten, and its readers meet its writer's
+    // failure. Readers work beside the writer: a paced night's last image came 4.5 to 6.5 times
+    // sooner than staged (docs/performance.md). Turn it on for files that are written once, from
+    // start to end. See journal/the-end-of-a-night.md.
     pub stream: Stream,
+    // Empty by default, since a program that goes by the size takes a part for the whole. With it
+    // 14 more of 122 ways of reading follow a growing file. Name monitors, and readers that ask for
+    // a size but read to the end. See journal/sizes-of-growing-files.md.
     /// The steps whose `stat` gets the size so far. They need not be readers.
     pub poll: Vec<String>,
+    // Off by default, since many programs take a short read for the end. With it a small record
+    // reaches a remote reader in 130 to 140 µs (docs/performance.md); the gain over waiting for a
+    // full buffer was not measured. Turn it on for followers that read until they get 0. See
+    // journal/small-calls.md.
     /// A streaming `read` returns what has arrived, without waiting for its full count.
     pub short_reads: bool,
+    // Freeing is off by default, since a freed file cannot be read again. It lets a night be larger
+    // than memory and spill together; no gain in speed was measured. Turn it on for files that only
+    // their listed readers need. See journal/freed-names.md and journal/which-task-is-which.md.
     pub keep: Keep,
+    // Off by default, since only the user knows where results belong. The copy outlives the
+    // cluster; it gains no speed. Set it for every result that must last. See journal/one-saver.md.
     /// A directory on ordinary storage that gets a copy once the file is committed.
     pub save_to: Option<String>,
     pub wait_limit: Option<Duration>,
@@ -84,6 +106,9 @@ pub struct DirRule {
     pub writer: Option<String>,
     pub readers: Vec<String>,
     pub commit: DirCommit,
+    // Off by default, since a listing then gives names before the set is known to be whole. Readers
+    // start on the first members; that gain was not measured. Turn it on for a reader that handles
+    // each name as it comes. See journal/open-listings.md.
     pub stream: Stream,
     pub wait_limit: Option<Duration>,
 }

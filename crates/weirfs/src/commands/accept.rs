@@ -22,6 +22,9 @@ pub struct Args {
     /// Failed files, or directories with failed files anywhere below them
     #[arg(value_name = "PATH", required = true)]
     paths: Vec<PathBuf>,
+    // Off by default, since an absent node may hold more of the file. It ends the wait for that
+    // node, and gains no speed. Give it when the node will not come back. See
+    // journal/bugs/accept-drops-synced-bytes.md.
     /// Go on without the nodes that are away, and give up whatever they have of these files
     #[arg(long)]
     force: bool,

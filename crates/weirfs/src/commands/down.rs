@@ -28,6 +28,9 @@ const GRACE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
+    // Off by default, since it deletes committed files. It spares the time and the disk that saving
+    // takes; that gain was not measured. Give it when all that matters is in `save_to`. See
+    // journal/commands-and-launching.md.
     /// Delete every file instead of saving it, unless save_to still lacks some
     #[arg(long)]
     discard: bool,

@@ -32,6 +32,9 @@ pub struct DrainArgs {
     /// The node to take out
     #[arg(value_name = "NAME")]
     node: String,
+    // Off by default, since it can drop a file's last copy. It ends the wait for a dead or hung
+    // node, and gains no speed. Give it for a node that will not come back. See
+    // journal/when-a-copy-may-go.md and journal/bugs/drain-cannot-end-lost-majority.md.
     /// Do not wait for its tasks, which fail, and give up what no other node can be shown to have
     #[arg(long)]
     force: bool,

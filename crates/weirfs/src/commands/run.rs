@@ -41,16 +41,26 @@ pub struct Args {
     /// [default: its command line, and its launcher's rank or array index]
     #[arg(long, value_name = "ID")]
     task: Option<OsString>,
+    // Empty by default, since only the task knows its inputs, and a wrong pattern fetches files for
+    // nothing. A flat-out night sent 1.02 to 1.08 bytes for each written with it, and 1.1 to 1.2
+    // without. Give it to a task that reads many files and is busy while they are written. See
+    // journal/sending-each-byte-once.md.
     /// Files or directories that the task will read, to be brought to its node as they are written.
     /// A pattern as in the pipeline file, in quotes. Give the flag again for more
     #[arg(long, value_name = "PATTERN")]
     will_read: Vec<PathBuf>,
+    // Off by default, since a reader is promised a failed input's error at once. It saves running
+    // the reader again; that gain was not measured. Turn it on when failed tasks and their readers
+    // are retried together. See journal/bugs/wait-for-retries-gives-up-early.md.
     /// Wait for failed inputs to be written again, for 10 minutes or their rule's wait_limit
     #[arg(long)]
     wait_for_retries: bool,
     /// Refuse to run without this variable or input, which `weir retries` found that a failed task had
     #[arg(long, value_name = "WORD")]
     needs: Vec<String>,
+    // Off outside Slurm, since it makes every task that much longer. It keeps a cancelled task from
+    // committing half a result, and gains no speed. Set it under any launcher that signals a task's
+    // processes one by one. See journal/bugs/cancelled-job-saves-half-results.md.
     /// After the command has exited 0, wait this long for a signal that cancels the task [default: 0.5s
     /// in a Slurm job, and otherwise 0]
     #[arg(long, value_name = "TIME", env = "WEIR_STOP_GRACE", value_parser = folder::parse_time)]
@@ -58,6 +68,9 @@ pub struct Args {
     /// The node to run on, where this host has several [default: the first that runs]
     #[arg(long, value_name = "NAME", env = "WEIR_NODE")]
     node: Option<String>,
+    // Off by default, since calls of 4 KiB are 15 to 20 times as fast with the library. It gains no
+    // speed. Turn it on for a program that does not work with a preloaded library, or to rule the
+    // library out. See journal/small-calls.md.
     /// Send every file call through the mount, with no library preloaded
     #[arg(long, env = "WEIR_NO_PRELOAD", value_parser = clap::builder::FalseyValueParser::new())]
     no_preload: bool,

@@ -31,6 +31,8 @@ pub struct Args {
     /// Put the last committed version back in place of a failed rewrite
     #[arg(long, conflicts_with_all = ["dest", "partial", "renamed"])]
     restore: bool,
+    // Off by default, since it destroys what is there. It spares removing DEST first, and gains no
+    // speed. Give it to repeat a salvage. See journal/bugs/salvage-writes-through-link.md.
     /// Replace DEST if it holds something
     #[arg(long)]
     force: bool,

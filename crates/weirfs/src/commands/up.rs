@@ -25,6 +25,9 @@ pub struct Args {
     /// Start only this node of an existing cluster
     #[arg(long = "node", value_name = "NAME", conflicts_with = "nodes")]
     only: Vec<String>,
+    // Off by default, since it can undo commits. It ends the wait for a newer catalog, and gains no
+    // speed. Give it only when the nodes that `weir status` waits for are lost for good. See
+    // journal/old-disks.md.
     /// If most of the catalog's disks are old or lost, go on from what is left. Deleted and older
     /// files may come back
     #[arg(long)]

@@ -17,6 +17,9 @@ const FILE_NAME: &str = "servers.toml";
 #[serde(default, deny_unknown_fields)]
 #[command(next_help_heading = "Servers")]
 pub struct Options {
+    // Off by default, since it opens a port that needs no secret. It gains monitoring; its cost was
+    // not measured. Turn it on where Prometheus collects. See
+    // journal/bugs/idle-metrics-callers-abort-servers.md.
     /// Serve Prometheus metrics at /metrics, on loopback unless IP is given. The nodes of a
     /// local cluster take the ports that follow
     #[arg(long, value_name = "[IP:]PORT", value_parser = parse_metrics)]
@@ -27,6 +30,9 @@ pub struct Options {
     /// The most that one node's log files take together [default: 64MiB]
     #[arg(long = "log-size", value_name = "SIZE", value_parser = weir_rules::parse_size)]
     pub log_bytes: Option<u64>,
+    // Off by default, since every user then has the owner's rights in the mount. It lets other
+    // accounts use the files, and gains no speed. Turn it on where all of a host's users are
+    // trusted. No journal entry is about it; docs/install.md has the rules.
     /// Let the host's other users into the mount. Only its owner can start tasks
     #[arg(long)]
     pub allow_other: bool,
