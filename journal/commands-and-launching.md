@@ -11,7 +11,7 @@ that asks "the cluster" hangs. A command is therefore a client that dials nodes 
 | Read the roster only | After a crash the roster is wrong until the retirement is logged, and after a pause for 10 s. `healthy` would lie just when scripts ask |
 | **Ask every node, and compare with the roster** | Chosen. It costs one TLS handshake a node |
 
-The catalog is asked through the first node that says it is serving, and through two more at 250 ms
+`weir status` asks the catalog through the first node that says it is serving, and through two more at 250 ms
 gaps if that gives no full answer. So silent nodes' 2 s run alongside the catalog's 1.5 s, and not before.
 Counts from a catalog that answered in part are given with `catalog.complete = false`. `null` would be more
 honest, but breaks every script that compares a number.

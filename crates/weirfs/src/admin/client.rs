@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
-use weir_core::{Kind, Name, NodeId};
+use weir_core::{FailedTask, Kind, Name, NodeId};
 use weir_net::{Cluster, Conn, DialError, Lane, Net, read_frame, write_frame};
 
 use super::{Ask, FRAME_BYTES, Facts, Listed, Overview, Vitals};
@@ -84,7 +84,7 @@ impl Client {
         matches!(error.downcast_ref(), Some(DialError::Refused(_)))
     }
 
-    /// A node that is a member now. One that has just lost its leader is given a moment.
+    /// A member that has just reached the catalog. One that has lost its leader is given a moment.
     pub async fn serving_node(&self) -> Result<NodeId> {
         let search = async {
             loop {
@@ -102,11 +102,9 @@ impl Client {
         fastrand::shuffle(&mut ids);
         let (mut asking, mut all_down) = (FuturesUnordered::new(), true);
         while !(ids.is_empty() && asking.is_empty()) {
-            asking.extend(
-                ids.pop().map(async |id| (id, self.ask_soon::<Vitals>(id, &Ask::Vitals).await)),
-            );
+            asking.extend(ids.pop().map(async |id| (id, self.reaches_catalog(id).await)));
             match timeout(STAGGER, asking.next()).await {
-                Ok(Some((id, Ok(vitals)))) if vitals.serving => return Ok(Some(id)),
+                Ok(Some((id, Ok(true)))) => return Ok(Some(id)),
                 Ok(Some((_, Err(error)))) if Self::is_down(&error) => {}
                 Ok(Some(_)) => all_down = false,
                 Ok(None) | Err(_) => {}
@@ -119,6 +117,15 @@ impl Client {
             );
         }
         Ok(None)
+    }
+
+    /// A node that is cut off says that it serves until its lease ends, so it is put to the test.
+    async fn reaches_catalog(&self, node: NodeId) -> Result<bool> {
+        if !self.ask_soon::<Vitals>(node, &Ask::Vitals).await?.serving {
+            return Ok(false);
+        }
+        let empty_page = Ask::FailedTasks { after: u64::MAX };
+        self.ask::<Vec<FailedTask>>(node, &empty_page).await.map(|_| true)
     }
 
     /// Asks the catalog through `node`, and does not wait for ever for a group without a leader.

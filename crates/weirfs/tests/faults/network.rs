@@ -140,13 +140,7 @@ fn why_answers_while_one_node_is_cut_off() {
     cluster.weir(&["why", "f"]).succeeds();
     cluster.network().partition(&[2], &[0, 1]);
     // Each asks a node at random.
-    let asking = Vec::from_iter((0..20).map(|_| {
-        let mut why = cluster.command(crate::WEIR);
-        why.args(["why", "f"]);
-        cluster.spawn(why)
-    }));
-    weir_testkit::racing_bug("why-asks-only-a-mute-node", || {
-        asking.into_iter().for_each(|why| drop(why.succeeds()));
-    });
+    let asking = Vec::from_iter((0..20).map(|_| cluster.spawn_weir(&["why", "f"])));
+    asking.into_iter().for_each(|why| drop(why.succeeds()));
     cluster.network().heal();
 }
