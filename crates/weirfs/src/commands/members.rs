@@ -96,10 +96,10 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
         client.change(&Ask::Change(RootOp::Drain { node: node.id })).await?;
     }
     if !force {
-        wait_while(&client, node, |_, seen| Ok(work_left(seen))).await?;
+        wait_while(&client, node, |survey, seen| Ok(work_left(survey, seen))).await?;
     }
     let obstacle = |survey: &Survey, seen: &Seen| {
-        Ok(work_left(seen).filter(|_| !force).or(copies_left(survey, seen, force)?))
+        Ok(work_left(survey, seen).filter(|_| !force).or(copies_left(survey, seen, force)?))
     };
     // No `weir up` may start it again until it is out of the folder. One may have, just before.
     let _lock = loop {
@@ -242,7 +242,11 @@ async fn wait_while(
     }
 }
 
-fn work_left(node: &Seen) -> Option<String> {
+fn work_left(survey: &Survey, node: &Seen) -> Option<String> {
+    // A silent node's tasks go on when it answers again, unless it has been retired.
+    if node.state == NodeState::Unreachable && (is_member(node) || survey.overview.is_none()) {
+        return Some("it to answer, or to be retired (--force fails its tasks)".into());
+    }
     let usage = node.vitals.as_ref().ok()?.usage;
     let (tasks, files) =
         (text::count(usage.tasks, "task"), text::count(usage.growing_files, "growing file"));

@@ -64,6 +64,25 @@ fn a_drain_waits_for_the_nodes_tasks_and_takes_no_new_ones() {
 }
 
 #[test]
+fn a_drain_waits_for_the_tasks_of_a_node_that_pauses() {
+    let cluster = Cluster::builder(WEIR, "").nodes(4).arg("--timeout=120s").start();
+    let mut task = cluster.task(3, "s", "exec 3> late; echo ready; read -r; echo all >&3");
+    task.wait_for_output("ready");
+    let mut drain = cluster.spawn_weir(&["drain", "n4"]);
+    cluster.wait_status("the drain to begin", |status| status.nodes[3].state == "draining");
+    cluster.pause(3);
+    weir_testkit::wait_until("the drain to notice", || {
+        let said = drain.stderr();
+        said.lines().any(|line| !line.contains("1 task")) || !drain.is_running()
+    });
+    cluster.resume(3);
+    task.send_line("");
+    task.succeeds();
+    drain.succeeds();
+    assert_eq!(cluster.task(0, "s", "cat late").succeeds(), "all\n");
+}
+
+#[test]
 fn a_dead_node_can_be_taken_out() {
     let cluster = Cluster::builder(WEIR, "").nodes(4).start();
     write_files(&cluster, 1, "f", 10);
