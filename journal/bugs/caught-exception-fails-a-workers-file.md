@@ -1,10 +1,12 @@
-# A caught exception fails a worker's file
+# A caught exception failed a worker's file
 
-**Open.** An exception leaves a Python `with` block, and the program catches it and means to keep the file. If the process is killed or exits with an error within 10 s, the file fails.
-`with multiprocessing.Pool()` kills its workers when it ends. This is under `"close"`, and outside `weir run`.
+**How it showed.** In a review of [the hold after an exception](python-exception-commits-half.md): an exception left a `with` block in a pool's worker, which caught it and meant to keep the file.
+`with multiprocessing.Pool()` then ended its workers with `SIGTERM`, and the file failed.
 
-**Cause.** Such a `close` [waits for its process](python-exception-commits-half.md), since nothing shows whether the exception will be caught.
+**Cause.** Such a `close` waits for its process, since nothing shows whether the exception will be caught, and any bad end failed the file.
 
-**To avoid it,** catch the exception inside the `with`, or call the pool's `close` and `join`.
+**Fix.** A worker's `SIGTERM` does not count. Its owner is waited for too, and ends badly if the exception reached it.
 
-**Test.** `an_exception_that_a_pools_worker_catches_fails_no_file`, which is expected to fail.
+**Test.** `answers unwinding`: `an_exception_that_a_pools_worker_catches_fails_no_file`, and `a_worker_that_is_terminated_for_its_exception_commits_nothing`.
+
+**Cost.** A program that catches such an exception, and fails for another reason within 10 s, still loses the file.

@@ -2,6 +2,8 @@
 //!
 //! Python closes its files before it exits, and those requests look like any other `close`.
 
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use procfs::process::{Process, Stat};
@@ -10,39 +12,101 @@ use super::{sight, signals, syscall};
 
 /// From `close` up to the interpreter's loop, through a few layers of file objects.
 const STACK_BYTES: usize = 8 << 10;
+/// From `close` up to the outermost of those.
+const FILE_LAYERS_BYTES: usize = 2 << 10;
 const MOST_CANDIDATES: usize = 32;
 /// No object lies this close to the first thread's stack, or to 0. Other stacks lie among the objects.
 const MARGIN_BYTES: u64 = 1 << 20;
 
-/// Whether Python may be closing what its program left open. It gives up `SIGINT` before that.
-pub fn may_be_finalizing(tid: u32) -> bool {
-    let interrupt = 1 << (libc::SIGINT - 1);
-    signals::of(tid).is_some_and(|sets| (sets.caught | sets.ignored) & interrupt == 0)
+/// Why Python closes a file.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Closing {
+    /// An exception is leaving a `with`.
+    ForException,
+    /// The program has not asked: it has dropped the file, or the interpreter may be shutting down.
+    Unasked,
+    Asked,
 }
 
-/// Whether a waiting Python thread is leaving a `with` for an exception. `None` if it cannot be seen.
-///
-/// The interpreter then has the arguments of `__exit__` side by side on its stack: a type, an object
-/// of that type, and a traceback.
-pub async fn has_exception(pid: u32, tid: u32) -> Option<bool> {
-    let top = syscall::Raw::of(tid).await?.stack;
-    let stack = sight::memory(tid, top, STACK_BYTES).await?;
-    let words = Vec::from_iter(stack.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)));
-    let margin_bytes = if tid == pid { MARGIN_BYTES } else { STACK_BYTES as u64 };
-    let may_point = |word: u64, alignment| {
+/// What a Python thread that waits in `close` is doing. `None` if it cannot be seen.
+pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
+    let interrupt = 1 << (libc::SIGINT - 1);
+    let sets = signals::of(tid)?;
+    // Python gives up `SIGINT` before it closes what its program left open.
+    let is_finalizing = (sets.caught | sets.ignored) & interrupt == 0;
+    let Some(stack) = Stack::of(pid, tid).await else {
+        return is_finalizing.then_some(Closing::Unasked);
+    };
+    if stack.has_exception().await {
+        return Some(Closing::ForException);
+    }
+    // A shell has what it starts with `&` ignore the signal, which then tells nothing.
+    let is_unasked =
+        is_finalizing || stack.drops_file().await.unwrap_or(sets.ignored & interrupt != 0);
+    Some(if is_unasked { Closing::Unasked } else { Closing::Asked })
+}
+
+/// The top of a waiting thread's stack.
+struct Stack {
+    tid: u32,
+    top: u64,
+    margin_bytes: u64,
+    words: Vec<u64>,
+}
+
+impl Stack {
+    async fn of(pid: u32, tid: u32) -> Option<Self> {
+        let top = syscall::Raw::of(tid).await?.stack;
+        let bytes = sight::memory(tid, top, STACK_BYTES).await?;
+        let words = bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect();
+        let margin_bytes = if tid == pid { MARGIN_BYTES } else { STACK_BYTES as u64 };
+        Some(Self { tid, top, margin_bytes, words })
+    }
+
+    fn may_point(&self, word: u64, alignment: u64) -> bool {
         word.is_multiple_of(alignment)
             && (MARGIN_BYTES..1 << 48).contains(&word)
-            && word.abs_diff(top) > margin_bytes
-    };
-    let candidates = words.array_windows().filter(|&&[kind, value, traceback]| {
-        may_point(kind, 8) && may_point(value, 16) && may_point(traceback, 16) && value != traceback
-    });
-    for &[kind, value, traceback] in candidates.take(MOST_CANDIDATES) {
-        if type_of(tid, value).await == Some(kind) && is_traceback(tid, traceback).await.is_some() {
-            return Some(true);
-        }
+            && word.abs_diff(self.top) > self.margin_bytes
     }
-    Some(false)
+
+    /// The arguments of `__exit__` lie side by side: a type, an object of that type, and a traceback.
+    async fn has_exception(&self) -> bool {
+        let candidates = self.words.array_windows().filter(|&&[kind, value, traceback]| {
+            self.may_point(kind, 8)
+                && self.may_point(value, 16)
+                && self.may_point(traceback, 16)
+                && value != traceback
+        });
+        for &[kind, value, traceback] in candidates.take(MOST_CANDIDATES) {
+            if type_of(self.tid, value).await == Some(kind)
+                && let Some(kind) = type_of(self.tid, traceback).await
+                && has_name(self.tid, kind, b"traceback\0").await
+            {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Whether a file object closes itself because its last reference has gone. `None` if there is
+    /// no file object, as when a C library closes a file.
+    async fn drops_file(&self) -> Option<bool> {
+        let (mut objects, mut flags, mut answer) = (HashSet::new(), HashMap::new(), None);
+        let words = self.words.iter().take(FILE_LAYERS_BYTES / 8).copied();
+        for object in words.filter(|&word| self.may_point(word, 16) && objects.insert(word)) {
+            let Some(kind) = type_of(self.tid, object).await else { continue };
+            let offset = match flags.entry(kind) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(new) => *new.insert(finalizing_flag(self.tid, kind).await),
+            };
+            let Some(offset) = offset else { continue };
+            if sight::memory(self.tid, object + offset, 1).await == Some(vec![1]) {
+                return Some(true);
+            }
+            answer = Some(false);
+        }
+        answer
+    }
 }
 
 /// The process to which a worker of `multiprocessing` passes its exceptions on.
@@ -65,10 +129,22 @@ async fn type_of(tid: u32, object: u64) -> Option<u64> {
 }
 
 /// A type's fourth word points to its name.
-async fn is_traceback(tid: u32, object: u64) -> Option<()> {
-    const NAME: &[u8] = b"traceback\0";
-    let [.., name] = words::<4>(tid, type_of(tid, object).await?).await?;
-    (sight::memory(tid, name, NAME.len()).await? == NAME).then_some(())
+async fn has_name(tid: u32, kind: u64, start: &[u8]) -> bool {
+    let Some([.., name]) = words::<4>(tid, kind).await else { return false };
+    sight::memory(tid, name, start.len()).await.is_some_and(|name| name == start)
+}
+
+/// Where the objects of a type of `io` keep `_finalizing`, their only member that is a writable `bool`.
+/// A type's 31st word points to its members, each a name, a type, an offset, flags and a description.
+async fn finalizing_flag(tid: u32, kind: u64) -> Option<u64> {
+    const BOOL: u32 = 14;
+    has_name(tid, kind, b"_io.").await.then_some(())?;
+    let [.., members] = words::<31>(tid, kind).await?;
+    let members = words::<40>(tid, members).await?;
+    let named = members.as_chunks::<5>().0.iter().take_while(|[name, ..]| *name != 0);
+    let mut flags =
+        named.filter(|[_, kind, _, flags, _]| (*kind as u32, *flags as u32) == (BOOL, 0));
+    flags.next().map(|[_, _, offset, ..]| *offset)
 }
 
 /// What a thread has done so far.

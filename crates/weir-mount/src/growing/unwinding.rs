@@ -3,9 +3,11 @@
 //! | It is closed | The commit waits until the process | If that ends badly |
 //! |---|---|---|
 //! | by Python, for an exception | has ended, and its pool's owner too | the file fails |
-//! | by Python, as it shuts down; or unseen, where no rule chose `commit` | has ended or gone on | the file fails |
+//! | by Python unasked, as when it shuts down; or unseen, where no rule chose `commit` | has ended or gone on | the file fails |
 //! | with no rule, while another task waits for it | has ended or gone on | its task is given time to fail |
 
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use weir_core::GenId;
 use weir_process::executable;
 use weir_process::exit::{Exit, mishap};
-use weir_process::unwinding::{self, Activity};
+use weir_process::unwinding::{self, Activity, Closing};
 use weir_rules::FileCommit;
 
 use crate::growing::file::{GrowingFile, State};
@@ -32,6 +34,8 @@ const TASK_LAG: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, PartialEq)]
 enum Sign {
     Exception,
+    /// A pool's owner ends its workers with `SIGTERM`, and its own end tells how things went.
+    WorkersException,
     Python,
     Wanted,
 }
@@ -56,17 +60,19 @@ impl GrowingFile {
         }
         let mut sign = None;
         if executable::is_python(process.pid) {
-            sign = match unwinding::has_exception(process.pid, tid).await {
-                Some(true) => Some(Sign::Exception),
-                None if is_default && commits => Some(Sign::Python),
-                _ => unwinding::may_be_finalizing(tid).then_some(Sign::Python),
+            sign = match unwinding::closing(process.pid, tid).await {
+                Some(Closing::ForException) => Some(Sign::Exception),
+                Some(Closing::Unasked) => Some(Sign::Python),
+                Some(Closing::Asked) => None,
+                None => (is_default && commits).then_some(Sign::Python),
             };
         }
-        if let Some(sign) = sign.or(is_wanted.then_some(Sign::Wanted)) {
+        if let Some(mut sign) = sign.or(is_wanted.then_some(Sign::Wanted)) {
             if sign == Sign::Exception
                 && let Some(owner) = unwinding::pool_owner(process.pid)
             {
                 self.hold_for(callers.process(owner), owner, sign);
+                sign = Sign::WorkersException;
             }
             self.hold_for(process.clone(), tid, sign);
         }
@@ -123,6 +129,10 @@ impl State {
 /// How `process` ends, if badly. `None` also once it has gone on, which is not looked for after an
 /// exception. Its task was writing `files`.
 async fn mishap_of(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Option<String> {
+    let mishap = |status: ExitStatus| {
+        mishap(status)
+            .filter(|_| sign != Sign::WorkersException || status.signal() != Some(libc::SIGTERM))
+    };
     let (mut first, mut last) = (None::<Activity>, None::<Activity>);
     loop {
         match process.life.now() {
@@ -133,7 +143,7 @@ async fn mishap_of(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> 
                 return process.life.status().and_then(mishap);
             }
         }
-        if sign != Sign::Exception {
+        if matches!(sign, Sign::Python | Sign::Wanted) {
             // Its process outlives a thread that has ended.
             let now = match unwinding::activity(tid).await {
                 None => unwinding::activity(process.pid).await,

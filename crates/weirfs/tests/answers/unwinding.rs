@@ -46,6 +46,37 @@ fn a_python_exception_commits_nothing() {
 }
 
 #[test]
+fn a_file_that_python_drops_on_its_way_out_commits_nothing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let ways = [
+        r#"file = open(sys.argv[1], "w"); file.write("half"); raise ValueError"#,
+        r#"def save(): file = open(sys.argv[1], "w"); file.write("half"); sys.exit("bad")
+save()"#,
+        r#"import pickle; pickle.dump([bytes(200000), lambda: 0], open(sys.argv[1], "wb"))"#,
+        r#"open(sys.argv[1], "w").writelines(["half", None])"#,
+        r#"open(sys.argv[1], "wb", 0).writelines([b"half", None])"#,
+    ];
+    for (number, way) in ways.iter().enumerate() {
+        for handler in ["default_int_handler", "SIG_IGN"] {
+            let code = format!("import signal; signal.signal(2, signal.{handler})\n{way}");
+            let path = format!("{number}-{handler}.close");
+            cluster.task(0, "w", &format!("{} {path}", python(&code))).fails();
+            cluster.task(1, "r", &format!("cat {path}")).fails_with(EIO);
+        }
+    }
+}
+
+#[test]
+fn a_file_that_python_drops_commits_when_the_program_goes_on() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"open("a.close", "w").write("whole"); input(); raise ValueError"#;
+    let mut writer = cluster.task(0, "w", &python(code));
+    assert_eq!(cluster.task(1, "r", "cat a.close").succeeds(), "whole");
+    writer.send_line("");
+    writer.fails_with("ValueError");
+}
+
+#[test]
 fn an_exception_in_a_pools_worker_commits_nothing() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     for kind in ["Thread", "Process"] {
@@ -74,8 +105,18 @@ def save():
 worker = multiprocessing.get_context("fork").Process(target=save); worker.start()
 saved.wait(); worker.terminate(); worker.join()"#;
     cluster.shell(0, &python(code)).succeeds();
-    let read = cluster.task(1, "r", "cat a").wait();
-    weir_testkit::racing_bug("caught-exception-fails-a-workers-file", || drop(read.succeeds()));
+    assert_eq!(cluster.task(1, "r", "cat a").succeeds(), "whole");
+}
+
+#[test]
+fn a_worker_that_is_terminated_for_its_exception_commits_nothing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import multiprocessing
+def save(name):
+    with open(name, "w") as file: file.write("half"); raise ValueError
+with multiprocessing.get_context("fork").Pool(1) as pool: pool.map(save, ["a"])"#;
+    cluster.shell(0, &python(code)).fails_with("ValueError");
+    cluster.task(1, "r", "cat a").fails_with(EIO);
 }
 
 #[test]
@@ -105,6 +146,11 @@ with open("a.close", "w") as file: file.write("whole")
 raise ValueError"#;
     let signals = "import signal; signal.signal(2, signal.default_int_handler)";
     cluster.task(0, "w", &python(&format!("{signals}\n{code}"))).fails();
+    let code = r#"import signal; signal.signal(2, signal.SIG_IGN)
+open("/dev/null").read()
+file = open("c.close", "w"); file.write("whole"); file.close(); raise ValueError"#;
+    cluster.task(0, "w", &python(code)).fails();
+    assert_eq!(cluster.task(1, "r", "cat c.close").succeeds(), "whole");
     let code = r#"with open("b.close", "w") as file: file.write("whole"); sys.exit(0)"#;
     cluster.task(0, "w", &python(code)).succeeds();
     assert_eq!(cluster.task(1, "r", "cat a.close b.close").succeeds(), "wholewhole");
