@@ -4,10 +4,11 @@ Two updates under `flock DIR` left a counter at 1.
 
 **Cause.** The kernel tells a FUSE server nothing of a directory's lock.
 
-**Fix.** While a directory is open and not listed, each use of a name by its opener or a descendant looks for a lock in `/proc/PID/fdinfo`, and takes it in the catalog first. So the updates take turns.
+**Fix.** While a directory is open, each use of a name by its opener or a descendant looks for a lock in `/proc/PID/fdinfo`, and takes it in the catalog first. So the updates take turns.
+One that was opened as `opendir` and `fts` do, with `O_NONBLOCK`, is left alone once it has been listed, or each name in a walk of a tree would cost a look for each level.
 
-**Test.** `handles locks::a_directorys_lock_holds_between_nodes_without_the_library`, and for what is left, `a_directorys_lock_is_refused_at_once_without_the_library`.
+**Test.** `handles locks::a_directorys_lock_holds_between_nodes_without_the_library` and `…_although_it_was_listed_first`, and for what is left, `a_directorys_lock_is_refused_at_once_without_the_library`.
 
-**Open.** The `flock` call itself returns on both nodes, even with `LOCK_NB`. No fix is possible: it sends the server no request. A lock that is taken after its descriptor has been listed is not looked for, nor one whose holder uses only files that it has open.
+**Open.** The `flock` call itself returns on both nodes, even with `LOCK_NB`. No fix is possible: it sends the server no request. A lock that is taken on `dirfd` after `readdir` is not looked for, nor one whose holder uses only files that it has open. Of two such holders that update one file, the later gets `ESTALE`.
 
 **Cost.** A look in `/proc` for each name that such a process uses.

@@ -77,11 +77,12 @@ async fn renew_holder(
 }
 
 /// A directory has been opened under a node id, and may be about to be locked.
-pub(crate) fn note_open(call: &Call, node_id: u64, number: u64) {
+pub(crate) fn note_open(call: &Call, node_id: u64, number: u64, flags: i32) {
     if let Ok(listing) = call.fs.listings.get(number) {
         let flocks = Flocks::on([node_id, listing.dots[0].inode]);
         let (opener, found) = (call.process().clone(), Found { flocks, claim: None }.into());
-        call.fs.sharing.unlisted.add(OpenDir { number, opener, found });
+        let is_for_listing = flags & libc::O_NONBLOCK != 0;
+        call.fs.sharing.unlisted.add(OpenDir { number, opener, is_for_listing, found });
     }
 }
 
@@ -102,12 +103,14 @@ pub(crate) async fn catch_up(call: &Call) -> Result<()> {
     Ok(())
 }
 
-/// Comes before a listing. Programs keep many directories open that they have listed, and lock none
-/// of them afterwards.
+/// Comes before a listing. Programs that walk a tree keep many directories open that they have listed,
+/// and lock none of them afterwards.
 pub(crate) async fn before_listing(call: &Call, number: u64) -> Result<()> {
     catch_up(call).await?;
     let unlisted = &call.fs.sharing.unlisted;
-    let is_free = |dir: Arc<OpenDir>| dir.found.try_lock().is_ok_and(|it| it.claim.is_none());
+    let is_free = |dir: Arc<OpenDir>| {
+        dir.is_for_listing && dir.found.try_lock().is_ok_and(|it| it.claim.is_none())
+    };
     if unlisted.get(number).is_some_and(is_free) {
         unlisted.remove(number);
     }

@@ -288,10 +288,10 @@ Box::pin(growing.look_at_closer(callers, call.process(), call.tid)).await;
         reply.ok();
     }
 
-    fn opendir(&self, request: &Request, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+    fn opendir(&self, request: &Request, ino: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
         serve!(self, request, |call| {
             replies::answer(&call, reply, stale::noted(&call, ino.0, listing::opendir(&call, ino.0).await).await, |reply, handle| {
-                directory_locks::note_open(&call, ino.0, handle);
+                directory_locks::note_open(&call, ino.0, handle, flags.0);
                 reply.opened(FileHandle(handle), FopenFlags::empty());
             });
         });

@@ -1,4 +1,4 @@
-//! The directories that are open and have not been listed, as one is that is opened to be locked.
+//! The open directories that may be locked unseen: all but those that `opendir` has opened and listed.
 
 use std::sync::Arc;
 
@@ -15,6 +15,8 @@ pub(crate) struct OpenDir {
     /// Its listing's.
     pub number: u64,
     pub opener: Arc<Process>,
+    /// It was opened as `opendir` and `fts` do.
+    pub is_for_listing: bool,
     /// Locked from a look until the claim agrees with it.
     pub found: tokio::sync::Mutex<Found>,
 }

@@ -178,6 +178,43 @@ fn a_directorys_lock_holds_between_nodes_without_the_library() {
 }
 
 #[test]
+fn a_directorys_lock_holds_without_the_library_although_it_was_listed_first() {
+    let cluster = start();
+    make(&cluster, "mkdir d; printf 0 > d/n.close");
+    let [mut first, mut second] =
+        [0, 1].map(|at| Python::with(&cluster, at, "add", &["--no-preload"]));
+    let begin =
+        "d = os.open('d', O_RDONLY); os.listdir(d); flock(d, LOCK_EX); n = int(get('d/n.close'))";
+    let finish = "put('d/n.close', b'%d' % (n + 1)); os.close(d)";
+    first.run(begin);
+    second.run("pass").send(begin);
+    second.assert_blocked();
+    first.run(finish);
+    assert_eq!(second.answer(), "None");
+    second.run(finish);
+    drop([first, second].map(|task| task.exit().succeeds()));
+    assert_eq!(look(&cluster, "cat d/n.close"), "2");
+}
+
+/// Neither uses a name, so both have the lock.
+#[test]
+fn two_holders_of_a_directorys_lock_lose_no_update_of_a_file_that_they_have_open() {
+    let cluster = start();
+    make(&cluster, "mkdir d; printf 0 > d/n.close");
+    let [mut first, mut second] = [0, 1].map(|node| {
+        let mut task = Python::with(&cluster, node, "add", &["--no-preload"]);
+        task.run("fd = os.open('d/n.close', O_RDWR); d = os.open('d', O_RDONLY)");
+        task.run("flock(d, LOCK_EX); n = int(os.pread(fd, 9, 0))");
+        task
+    });
+    let write = "os.pwrite(fd, b'%d' % (n + 1), 0)";
+    first.run(write);
+    first.exit().succeeds();
+    assert_eq!(second.ask(write), "ESTALE");
+    second.exit().fails();
+}
+
+#[test]
 fn a_directorys_lock_is_refused_at_once_without_the_library() {
     let cluster = start();
     make(&cluster, "mkdir d");

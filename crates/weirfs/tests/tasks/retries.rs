@@ -98,6 +98,16 @@ fn a_retry_starts_clean_after_a_rename_over_another_tasks_growing_file() {
 }
 
 #[test]
+fn a_retry_starts_clean_after_such_a_rename_under_a_lock() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "echo old > f").succeeds();
+    let other = paused(named(&cluster, 0, "w", "a", &format!("echo other > f; {PAUSE}")));
+    named(&cluster, 0, "w", "b", "echo bad > new; flock lock mv new f; exit 1").fails();
+    resumed(other).succeeds();
+    assert_eq!(named(&cluster, 1, "w", "b", "cat f; echo good > f").succeeds(), "other\n");
+}
+
+#[test]
 fn a_retry_can_append_to_a_log_that_a_successful_task_shared() {
     let cluster = Cluster::start(WEIR, r#"files = [{ path = "log", writer = "w" }]"#);
     let first =
