@@ -35,6 +35,9 @@ pub struct Work {
     pub accepted: u64,
     /// How many members its writer has removed since it fired, and has yet to put back.
     pub missing: u64,
+    /// Set if it was taken for whole while more could come: the newest attempt that this counted on.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub sealed_at: u64,
 }
 
 /// What a directory is told ahead of a change.
@@ -48,6 +51,8 @@ pub enum Note {
     Accepted(u64),
     /// A task of its rule's writer is about to remove this member.
     Vacating(Name),
+    /// See [`Work::sealed_at`].
+    Sealed(u64),
 }
 
 impl DirInfo {

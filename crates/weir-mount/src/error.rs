@@ -91,6 +91,11 @@ pub(crate) enum Why {
     TooManyWaiting(u64),
     #[error("weir has no way to change a file in place while it has a second name")]
     Linked,
+    #[error(
+        "the folder \"{0}\" has been listed or waited for, and was taken for whole without it; \
+         a directory rule on that folder says when it is"
+    )]
+    Sealed(Name),
     #[error("another node is writing it")]
     Busy,
     #[error("another step is writing it; `weir wait` waits for its commit")]
@@ -169,6 +174,7 @@ impl Why {
             Self::Linked
             | Self::Rewrite
             | Self::Complete
+            | Self::Sealed(_)
             | Self::TooBig
             | Self::Refused(Refusal::Fired) => Harm::LostChange,
             Self::Interrupted
@@ -213,7 +219,7 @@ impl Why {
             | Self::NoRoom
             | Self::TooManyGrowing(_)
             | Self::Refused(Refusal::CatalogFull) => libc::ENOSPC,
-            Self::Refused(Refusal::Fired) => libc::EPERM,
+            Self::Sealed(_) | Self::Refused(Refusal::Fired) => libc::EPERM,
             Self::Refused(Refusal::CrossShard) => libc::EXDEV,
             Self::Refused(Refusal::Changed) => libc::EBUSY,
             Self::Refused(Refusal::Invalid(_)) => libc::EINVAL,

@@ -7,6 +7,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use procfs::process::Stat;
+
 use crate::syscall::Raw;
 
 /// For a child, a pipe or a signal, which only the task's own processes would end.
@@ -14,62 +16,128 @@ const SLEEPS: [&str; 5] = ["do_wait", "pipe_read", "pipe_write", "pipe_wait", "s
 /// These count only if they have no timer, and the task has long been waiting.
 const TIMED_SLEEPS: [&str; 2] = ["futex", "sigtimedwait"];
 const TIMER_ALLOWANCE: Duration = Duration::from_secs(20);
+/// These run a command on another host.
+const CARRIERS: [&str; 4] = ["ssh", "srun", "mpirun", "mpiexec"];
 const MOST_PROCESSES: usize = 4096;
+
+/// A task's processes, without those of the tasks that it has started.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Survey {
+    /// The `weir run`s below it, each with the time of its start.
+    pub launched: Vec<(u32, u64)>,
+    /// The steps of those that `ssh` or the like is running for it.
+    pub launched_afar: Vec<String>,
+    /// Whether only a child, a pipe or a signal would wake any of its threads.
+    pub is_asleep: bool,
+    /// How often its threads have gone to sleep, if they all are.
+    pub sleeps: u64,
+    pub worked: Duration,
+    pub has_socket: bool,
+}
 
 /// `top` is a `weir run` if `is_run`, and otherwise the task's one process. The threads in `waiting`
 /// have been in the mount for `waited` at least. Call it on one of the runtime's blocking threads.
 pub fn is_idle(top: u32, is_run: bool, waiting: &[u32], waited: Duration) -> bool {
-    let outside = descriptors(top).into_iter().filter(|_| is_run).collect::<Vec<_>>();
-    let is_asleep = |pid: u32, thread: &Path| {
-        let place = fs::read_to_string(thread.join("wchan")).unwrap_or_default();
-        let is_in = |sleeps: &[&str]| sleeps.iter().any(|sleep| place.contains(sleep));
-        let hears_outside = || {
-            let input = fs::read_link(thread.join("fd/0")).ok();
-            !is_run || input.is_some_and(|input| is(&input, "pipe:") && outside.contains(&input))
-        };
-        let is_stuck = || {
-            let tid = thread.file_name().and_then(|tid| tid.to_str()?.parse().ok());
-            let call = |tid| tokio::runtime::Handle::current().block_on(Raw::of(tid));
-            waited >= TIMER_ALLOWANCE && tid.and_then(call).is_some_and(has_no_timer)
-        };
-        match () {
-            () if place.contains("poll") || place.contains("select") => {
-                is_stuck() && !descriptors(pid).iter().any(|it| is(it, "socket:"))
-            }
-            () if place.contains("pipe_read") => !hears_outside(),
-            () => is_in(&SLEEPS) || is_in(&TIMED_SLEEPS) && is_stuck(),
-        }
+    let pipes = || Vec::from_iter(descriptors(top).into_iter().filter(|it| is(it, "pipe:")));
+    let outside = is_run.then(pipes);
+    let is_quiet = |pid, tid| {
+        is_run && pid == top
+            || waiting.contains(&tid)
+            || is_asleep(pid, tid, outside.as_deref(), waited >= TIMER_ALLOWANCE)
     };
-    let mut pending = vec![top];
-    for _ in 0..MOST_PROCESSES {
-        let Some(pid) = pending.pop() else { return true };
-        let Ok(threads) = fs::read_dir(format!("/proc/{pid}/task")) else { return false };
-        for thread in threads.flatten() {
-            let Ok(children) = fs::read_to_string(thread.path().join("children")) else {
-                return false;
-            };
-            pending.extend(children.split_whitespace().flat_map(str::parse::<u32>));
-            let is_waiting = waiting.iter().any(|tid| thread.file_name() == *tid.to_string());
-            if !(is_run && pid == top || is_waiting || is_asleep(pid, &thread.path())) {
-                return false;
+    let mut is_idle = true;
+    walk(top, |pid, threads| {
+        is_idle = is_idle && threads.iter().all(|&tid| is_quiet(pid, tid));
+        is_idle
+    }) && is_idle
+}
+
+/// Of the task whose `weir run` is `top`. Call it on one of the runtime's blocking threads.
+pub fn survey(top: u32) -> Survey {
+    let (outside, mut survey, mut own) = (descriptors(top), Survey::default(), Vec::new());
+    let is_whole = walk(top, |pid, threads| {
+        let Ok(stat) = super::parsed::<Stat>(&format!("/proc/{pid}/stat")) else { return false };
+        let is_carrier = CARRIERS.contains(&&*stat.comm);
+        match (pid != top && (is_carrier || stat.comm == "weir"))
+            .then(|| step_run_by(pid))
+            .flatten()
+        {
+            Some(step) if is_carrier => survey.launched_afar.push(step),
+            Some(_) => survey.launched.push((pid, stat.starttime)),
+            None if pid == top => return true,
+            None => {
+                let ticks = stat.utime + stat.stime + (stat.cutime + stat.cstime).cast_unsigned();
+                survey.worked += Duration::from_millis(ticks * 1000 / procfs::ticks_per_second());
+                let is_own_socket = |it: &PathBuf| is(it, "socket:") && !outside.contains(it);
+                survey.has_socket = survey.has_socket || descriptors(pid).iter().any(is_own_socket);
+                own.extend(threads.iter().map(|&tid| (pid, tid)).filter(|_| stat.state != 'Z'));
+                return true;
             }
+        }
+        false
+    });
+    survey.is_asleep = is_whole
+        && !survey.launched.is_empty()
+        && own.iter().all(|&(pid, tid)| {
+            let named = descriptors(pid).into_iter().filter(|it| !is(it, "pipe:"));
+            is_asleep(pid, tid, Some(&Vec::from_iter(named.chain(outside.clone()))), true)
+        });
+    let sleeps = |&(_, tid): &(u32, u32)| super::status(tid).ok()?.voluntary_ctxt_switches;
+    survey.sleeps = own.iter().filter(|_| survey.is_asleep).filter_map(sleeps).sum();
+    survey
+}
+
+/// When a process started, as in [`Survey::launched`].
+pub fn start_of(pid: u32) -> u64 {
+    super::parsed::<Stat>(&format!("/proc/{pid}/stat")).map_or(0, |stat| stat.starttime)
+}
+
+/// The step that a process's command line gives to `weir run`.
+fn step_run_by(pid: u32) -> Option<String> {
+    let line = super::text_of(&format!("/proc/{pid}/cmdline")).ok()?;
+    let words = line.split(['\0', ' ', '=']).skip_while(|word| !word.ends_with("weir"));
+    let mut words = words.skip_while(|&word| word != "run").skip_while(|&word| word != "--step");
+    words.nth(1).map(Into::into)
+}
+
+/// Shows `visit` each process from `top` down with its threads, and goes on to its children if that
+/// returns true. False if some could not be seen.
+fn walk(top: u32, mut visit: impl FnMut(u32, &[u32]) -> bool) -> bool {
+    let (mut pending, mut is_whole) = (vec![top], true);
+    for _ in 0..MOST_PROCESSES {
+        let Some(pid) = pending.pop() else { return is_whole };
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        let threads =
+            Vec::from_iter(threads.filter_map(|it| it.file_name().to_str()?.parse().ok()));
+        let children = Vec::from_iter(threads.iter().map(|&tid| super::proc_file(tid, "children")));
+        is_whole &= !threads.is_empty() && children.iter().all(Option::is_some);
+        if visit(pid, &threads) {
+            let children = children.iter().flatten().flat_map(|it| it.split_whitespace());
+            pending.extend(children.flat_map(str::parse::<u32>));
         }
     }
     false
 }
 
-/// Whether a process has one child, and unless it `is_run` does nothing but wait for that to end.
-pub fn only_awaits_child(pid: u32, is_run: bool) -> bool {
-    let Ok(threads) = fs::read_dir(format!("/proc/{pid}/task")) else { return false };
-    let mut children = 0;
-    for thread in threads.flatten() {
-        let read = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
-        if !is_run && !read("wchan").contains("do_wait") {
-            return false;
+/// Others may write to the pipes in `outside`, or to any if that is `None`. A sleep that could have a timer counts only if it
+/// `has_lasted`.
+fn is_asleep(pid: u32, tid: u32, outside: Option<&[PathBuf]>, has_lasted: bool) -> bool {
+    let place = super::proc_file(tid, "wchan").unwrap_or_default();
+    let is_in = |sleeps: &[&str]| sleeps.iter().any(|sleep| place.contains(sleep));
+    let call = || tokio::runtime::Handle::current().block_on(Raw::of(tid));
+    let is_stuck = || has_lasted && call().is_some_and(has_no_timer);
+    let is_own_pipe = |outside: &[PathBuf]| {
+        let descriptor = call().map_or(0, |call| call.arguments[0]);
+        let pipe = fs::read_link(format!("/proc/{tid}/fd/{descriptor}"));
+        pipe.is_ok_and(|pipe| !outside.contains(&pipe))
+    };
+    match () {
+        () if place.contains("poll") || place.contains("select") => {
+            is_stuck() && !descriptors(pid).iter().any(|it| is(it, "socket:"))
         }
-        children += read("children").split_whitespace().count();
+        () if place.contains("pipe_read") => outside.is_some_and(is_own_pipe),
+        () => is_in(&SLEEPS) || is_in(&TIMED_SLEEPS) && is_stuck(),
     }
-    children == 1
 }
 
 /// Whether a call that sleeps is known to have been given no time limit.

@@ -1,5 +1,6 @@
 //! What the rules say of a name that does not exist yet: who waits for it, and until when.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::{FileCommit, FileRule, Pipeline};
@@ -131,14 +132,84 @@ impl Pipeline {
             .chain(dirs.map(|it| (&it.writer, it.wait_limit, false)));
         all.filter_map(|(writer, limit, is_one_tasks)| {
             let writer = writer.as_deref().filter(|&writer| writer != step)?;
-            let filling = match self.steps.get(writer).and_then(|it| it.tasks) {
+            let filling = match self.has_tasks(writer) {
                 _ if is_one_tasks => Filling::OneTask,
-                Some(_) => Filling::Counted,
-                None => Filling::Uncounted,
+                true => Filling::Counted,
+                false => Filling::Uncounted,
             };
             Some(Filler { step: writer, limit, filling })
         })
         .collect()
+    }
+
+    /// The rule under which a listing of `dir` by `step` waits for whichever tasks have written in it.
+    pub fn anybodys_rule(&self, step: &str, dir: &[u8]) -> Option<&FileRule> {
+        self.open_rules(dir).find(|rule| rule.writer.is_none() && rule.is_awaited_by(step))
+    }
+
+    /// Whether the listings of some step may wait for the tasks of this one.
+    pub fn is_listed_for(&self, step: &str) -> bool {
+        let files = self.files.iter().map(|it| (&it.path, &it.readers, &it.writer));
+        let dirs = self.directories.iter().map(|it| (&it.path, &it.readers, &it.writer));
+        files.chain(dirs).any(|(path, readers, writer)| {
+            path.wildcards() > 0
+                && !readers.is_empty()
+                && writer.as_ref().is_none_or(|it| it == step)
+        })
+    }
+
+    pub fn has_tasks(&self, step: &str) -> bool {
+        self.steps.get(step).is_some_and(|step| step.tasks.is_some())
+    }
+
+    /// Whether the rules lead from step `from`, through its readers and theirs, to step `to`.
+    pub fn leads_to(&self, from: &str, to: &str) -> bool {
+        let readers_of = |from: &str| {
+            let files = self.files.iter().map(|rule| (&rule.writer, &rule.readers));
+            let dirs = self.directories.iter().map(|rule| (&rule.writer, &rule.readers));
+            let own = files.chain(dirs).filter(|(writer, _)| writer.as_deref() == Some(from));
+            let readers = own.flat_map(|(_, readers)| readers).map(|reader| &**reader);
+            Vec::from_iter(readers.filter(|&reader| reader != from))
+        };
+        let (mut reached, mut pending) = (BTreeSet::new(), readers_of(from));
+        while let Some(later) = pending.pop() {
+            if reached.insert(later) {
+                pending.extend(readers_of(later));
+            }
+        }
+        reached.contains(to)
+    }
+
+    /// The steps with `tasks` that put names in `dir` under a wildcard, each with whether it
+    /// [has no other such folder](Self::is_only_folder). One that reads what is made from its own files is
+    /// left out: its later tasks may be waiting for the folder's reader.
+    pub fn counted_writers(&self, dir: &[u8]) -> Vec<(&str, bool)> {
+        let steps = BTreeSet::from_iter(self.open_rules(dir).filter_map(|it| it.writer.as_deref()));
+        let counted = steps.into_iter().filter(|it| self.has_tasks(it) && !self.leads_to(it, it));
+        counted.map(|step| (step, self.is_only_folder(step, dir))).collect()
+    }
+
+    /// Whether a rule of `step` has its first wildcard in `dir`, so that all its tasks may write there.
+    pub fn is_only_folder(&self, step: &str, dir: &[u8]) -> bool {
+        let above = |rule: &FileRule| {
+            let mut ends = (0..dir.len()).filter(|&at| at == 0 || dir[at] == b'/');
+            ends.any(|end| rule.path.has_wildcard_in(&dir[..end]))
+        };
+        self.open_rules(dir).any(|rule| rule.is_written_by(step) && !above(rule))
+    }
+
+    /// Whether one rule of `step` has a wildcard in both folders.
+    pub fn are_alike(&self, step: &str, dir: &[u8], other: &[u8]) -> bool {
+        self.open_rules(dir).any(|it| it.is_written_by(step) && it.path.has_wildcard_in(other))
+    }
+
+    /// Whether `path`, in or below `dir`, is an output of `step` that only listings from `dir` down would find.
+    pub fn adds_to(&self, step: &str, dir: &[u8], path: &[u8]) -> bool {
+        let is_it = |rule: &FileRule| rule.is_written_by(step) && rule.path.has_wildcard_in(dir);
+        match self.file_rule(path) {
+            Some(rule) => is_it(rule),
+            None => self.files.iter().any(|rule| is_it(rule) && rule.path.can_match_below(path)),
+        }
     }
 
     /// The rules that have a wildcard in `dir`, up to one that leaves no name to the rest.

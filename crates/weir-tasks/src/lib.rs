@@ -4,7 +4,8 @@
 //! - [`Growth`] follows one file from its create until it commits or fails.
 //! - [`Policy`] says which errors fail a task, and which signals may end its waits.
 //! - [`circles`] finds tasks that wait for each other, and [`bound`] the files that such waits keep.
-//! - [`Stuck`] finds the listings that wait for a writer which has no room.
+//! - [`Stuck`] finds the listings that wait for a writer which has no room, and [`Stance`] says what else
+//!   a writer waits for.
 //! - [`by_folder`] sums up a failed task's files for people.
 
 mod bound;
@@ -13,6 +14,8 @@ mod failure_messages;
 mod listers;
 mod policy;
 mod signals;
+mod stance;
+mod standby;
 mod terms;
 mod when_to_commit;
 
@@ -22,5 +25,7 @@ pub use failure_messages::{Failed, by_folder};
 pub use listers::{Progress, StepWait, Stuck};
 pub use policy::Policy;
 pub use signals::{Pending, SignalSets};
+pub use stance::{CALM_FOR, Excuse, Pass, Stance};
+pub use standby::{behind_calm_launchers, past_launchers, past_pollers};
 pub use terms::{Terms, expand};
 pub use when_to_commit::{Ending, Event, Growth, Phase, Seen, Start};

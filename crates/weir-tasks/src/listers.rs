@@ -7,6 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::NodeId;
 
+use crate::stance::{Excuse, Pass, Run, Stance};
+
 /// What keeps a running task from going on, if anything does.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
@@ -14,11 +16,29 @@ pub struct Progress {
     /// For how long its node has stood still, if one of its writes waits for room.
     pub stalled_for: Duration,
     pub waits: Vec<StepWait>,
+    /// That of its attempt.
+    pub number: u64,
+    /// Its `weir run`.
+    pub run: Run,
+    pub stance: Stance,
+}
+
+impl Progress {
+    pub(crate) fn listings(&self) -> impl Iterator<Item = &StepWait> {
+        self.waits.iter().filter(|wait| wait.listing.is_some())
+    }
+
+    /// Whether one of its listings may be waiting for `writer`.
+    pub(crate) fn lists_for(&self, writer: &Self) -> bool {
+        let is_for = |wait: &StepWait| wait.step == writer.step || wait.step.is_empty();
+        self.step != writer.step && self.listings().any(is_for)
+    }
 }
 
 /// A wait for what another step writes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StepWait {
+    /// Empty if its rule names none.
     pub step: String,
     /// Whether it lasts until each of that step's tasks has ended. If not, any one may end it.
     pub needs_all: bool,
@@ -49,7 +69,10 @@ impl<'a> Stuck<'a> {
     fn endless(&self) -> impl Fn(&StepWait) -> bool + use<'a> {
         let stuck = HashSet::<&str>::from_iter(self.stuck.iter().map(|&task| &*task.step));
         let free = HashSet::<&str>::from_iter(self.at_work());
-        move |wait| stuck.contains(&*wait.step) && (wait.needs_all || !free.contains(&*wait.step))
+        move |wait| match &*wait.step {
+            "" => !stuck.is_empty() && free.is_empty(),
+            step => stuck.contains(step) && (wait.needs_all || !free.contains(step)),
+        }
     }
 
     /// The steps of the other tasks.
@@ -66,6 +89,14 @@ impl<'a> Stuck<'a> {
         }
         listings
     }
+
+    /// Lets the task that has this listing go on without the stuck tasks that it waits for.
+    pub fn pass(&self, listing: (NodeId, u64)) -> Option<Pass> {
+        let has_it = |task: &&&Progress| task.listings().any(|it| it.listing == Some(listing));
+        let lister = self.stuck.iter().find(has_it)?;
+        let writers = self.stuck.iter().filter(|it| lister.lists_for(it)).map(|it| it.number);
+        Some(Pass { reader: lister.number, writers: writers.collect(), excuse: Excuse::Stalled })
+    }
 }
 
 #[cfg(test)]
@@ -75,7 +106,7 @@ mod tests {
     const LONG: Duration = Duration::from_secs(10);
 
     fn task(step: &str, stalled_for: Duration) -> Progress {
-        Progress { step: step.into(), stalled_for, waits: Vec::new() }
+        Progress { step: step.into(), stalled_for, ..Progress::default() }
     }
 
     fn waiting(step: &str, writer: &str, needs_all: bool, lists: bool) -> Progress {

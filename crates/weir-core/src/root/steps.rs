@@ -3,7 +3,6 @@
 //! A task that was logged without a [`Launch`], as in log formats 1 to 3, has no identity. It is only
 //! counted, and any task that starts after its failure is taken for its retry.
 
-mod feedback;
 mod overflow;
 mod peers;
 mod provisional;
@@ -198,7 +197,8 @@ impl Steps {
             });
         }
         let has_peers = tasks_of(&name, pipeline).is_some() && self.edition > 0;
-        if succeeded && has_peers && !feedback::is_fed_back(pipeline, &name) {
+        // In a step that reads what is made from its own files, a peer may be waiting for the reader.
+        if succeeded && has_peers && !pipeline.leads_to(&name, &name) {
             self.note_overlap(&name, number, version);
         }
         Ok(name)

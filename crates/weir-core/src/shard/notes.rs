@@ -23,9 +23,11 @@ impl Shard {
         match note {
             Note::WrittenAt(at) => work.written_at = work.written_at.max(at),
             Note::FilledAt(at) => work.filled_at = work.filled_at.max(at),
+            Note::Sealed(number) => work.sealed_at = work.sealed_at.max(number),
             Note::Prepared => work.is_prepared = true,
             Note::Accepted(number) => work.accepted = work.accepted.max(number),
             Note::Heir(heir) => {
+                work.sealed_at = 0;
                 work.heir = work.heir.filter(|it| it.number > heir.number).or(Some(heir))
             }
             Note::Vacating(name) if dir.entries.contains(&name) => {

@@ -4,3 +4,4 @@ pub mod blocked;
 pub mod mount;
 mod outcome;
 pub mod run;
+mod verdict;

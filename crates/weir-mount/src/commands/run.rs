@@ -9,6 +9,7 @@ use weir_node::coverage::mark;
 
 use crate::calls::names::saving;
 use crate::commands::outcome::{report, settle_success, shortened};
+use crate::commands::verdict::false_listing;
 use crate::fs::Fs;
 use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
@@ -106,6 +107,9 @@ impl Task {
         if end == TaskEnd::Exited(0) {
             self.await_closes().await;
             self.state.stale.take_any().inspect(|stale| self.state.fail(&stale.mishap()));
+            let judged = async { Ok(false_listing(&self.fs.node, &self.state).await) };
+            let cause = self.while_member(judged).await.ok().flatten();
+            cause.inspect(|cause| self.state.fail(cause));
         }
         let is_no_retry = end == TaskEnd::Exited(0) && self.fail_if_no_retry();
         if end == TaskEnd::Exited(0)
@@ -188,10 +192,10 @@ impl Task {
         true
     }
 
-    async fn while_member(
+    async fn while_member<T>(
         &self,
-        work: impl Future<Output = Result<(), Refusal>>,
-    ) -> Result<(), Refusal> {
+        work: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
         tokio::select! {
             biased;
             done = work => done,

@@ -3,9 +3,11 @@
 pub mod folders;
 pub mod identity;
 pub mod lineage;
+pub mod listed;
 pub mod locks;
 pub mod made;
 pub mod stale;
+pub mod standby;
 pub mod task;
 pub mod totals;
 pub mod views;

@@ -10,6 +10,7 @@ use weir_core::{
 use weir_rules::FileCommit;
 use weir_tasks::{Terms, by_folder};
 
+use crate::awaiting::seal::{Rest, take_whole};
 use crate::awaiting::unmet::{Result, Why};
 use crate::awaiting::walk::{Walk, walk};
 use crate::{Node, Walked};
@@ -64,7 +65,11 @@ pub(super) async fn is_whole(
             let problem = format!("the task that made it has failed: {cause}; {advice}");
             Err(Why::Unfinished(problem).at(path))
         }
-        None => Ok(true),
+        None => match take_whole(node, dir, path, caller).await? {
+            Rest::Nothing => Ok(true),
+            Rest::AnotherLook => are_files_settled(node, dir, path, caller).await,
+            Rest::Task(_) | Rest::Step => Ok(false),
+        },
     }
 }
 

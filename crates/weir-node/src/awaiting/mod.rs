@@ -6,6 +6,7 @@ mod new_rules;
 mod parts;
 mod paths;
 mod quiet;
+mod seal;
 mod source;
 mod unmet;
 mod walk;
@@ -17,6 +18,7 @@ pub use paths::{
     within,
 };
 pub use quiet::gone_quiet;
+pub use seal::{Rest, keeps_out, running, seal, take_whole, writer_of};
 pub use source::{Source, TROUBLE_LIMIT};
 pub use unmet::{Unmet, Why};
 pub use walk::{Place, Walk, walk};

@@ -70,8 +70,10 @@ pub enum Ask {
     Blocked,
     /// `Standstill`: which files this server's waiting tasks keep.
     Standstill,
-    /// `()`, once those of these listings that are this server's have got `EDEADLK`.
-    EndListings(Vec<(NodeId, u64)>),
+    /// `()`, once those of these listings that are this server's have got `EDEADLK`, for this cause.
+    EndListings(Vec<(NodeId, u64)>, String),
+    /// `()`, once this server's readers may go on without these writers.
+    PassOver(Vec<weir_tasks::Pass>),
     /// `u64`: how many names it has removed.
     Remove { path: Name, recursive: bool },
     /// `Vec<FailedTask>`: the next few whose numbers are above this.

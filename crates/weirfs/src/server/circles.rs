@@ -5,6 +5,7 @@
 //! waits: the answers are from different moments, and such waits all stood at one.
 
 mod room;
+mod standby;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -61,6 +62,7 @@ impl Circles {
 
 pub(super) async fn watch(server: Arc<Server>) {
     tokio::spawn(room::watch(server.clone()));
+    tokio::spawn(standby::watch(server.clone()));
     let (mut seen, mut searched) = (Vec::new(), Instant::now());
     loop {
         sleep(LOOK_EVERY).await;
@@ -127,6 +129,20 @@ impl Server {
         let mut answers = answers.await.into_iter().map(|answer| answer.ok().flatten());
         let answer_of = |node| if node == me { own.take() } else { answers.next().flatten() };
         nodes.into_iter().filter_map(answer_of).collect()
+    }
+
+    async fn end_listings_everywhere(&self, listings: Vec<(NodeId, u64)>, cause: &str) {
+        if !listings.is_empty() {
+            self.end_listings(&listings, cause);
+            self.ask_everyone(Ask::EndListings(listings, cause.into()), ()).await;
+        }
+    }
+
+    pub(super) fn end_listings(&self, listings: &[(NodeId, u64)], cause: &str) {
+        let own = listings.iter().filter(|(node, _)| *node == self.node.spec().id);
+        if own.filter(|(_, request)| self.mount.break_circle(*request, cause)).count() > 0 {
+            self.circles.tell(cause, "The listing");
+        }
     }
 
     fn break_up(&self, circle: &Circle) {

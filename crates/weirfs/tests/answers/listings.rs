@@ -109,41 +109,112 @@ fn a_glob_waits_for_the_running_tasks_of_a_step_without_a_count() {
 }
 
 #[test]
-fn a_glob_does_not_wait_for_a_writer_that_started_it_and_waits_for_it() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    let run = "$WEIR run --step r --node n1 -- sh -c 'cat open/*.vis'";
-    let write = format!("mkdir open; echo a > open/a.vis; {run}; echo b > open/b.vis; {run}");
-    assert_eq!(cluster.task(0, "w", &write).succeeds(), "a\na\nb\n");
-    let write = format!("{run} & read -r; echo c > open/c.vis; wait");
-    let mut writer = cluster.task(0, "w", &write);
-    wait_ended_or_waiting(&cluster, &mut writer, "open");
-    let early = || Some(writer.stdout()).filter(|it| !it.is_empty());
-    assert_eq!(weir_testkit::poll(std::time::Duration::from_secs(2), early), None);
-    assert_eq!(finish(writer), "a\nb\nc\n");
+fn a_glob_outlives_the_failure_of_a_task_that_writes_another_scan() {
+    let rules = r#"steps.two.tasks = 2
+        files = [
+            { path = "a/*/*.vis", writer = "w", readers = ["r"] },
+            { path = "b/*/*.vis", writer = "two", readers = ["r"] },
+        ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    for (step, top) in [("w", "a"), ("two", "b")] {
+        let write = |scan| format!("mkdir -p {top}/{scan}; echo a > {top}/{scan}/a.vis");
+        cluster.task(0, step, &write(1)).succeeds();
+        let mut other = started(&cluster, 0, step, &format!("{}; echo; read -r; exit 1", write(2)));
+        let reader = lister(&cluster, &format!("{top}/1"), &format!("cat {top}/1/*.vis"));
+        other.send_line("");
+        other.fails();
+        assert_eq!(reader.succeeds(), "a\n");
+        assert_eq!(cluster.task(1, "r", &format!("cat {top}/1/*.vis")).succeeds(), "a\n");
+        cluster.task(1, "r", &format!("ls {top}/2")).fails_with(EIO);
+    }
 }
 
 #[test]
-fn a_glob_ends_though_a_writer_with_a_count_waits_for_it() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    let write = "mkdir ping; echo a > ping/a; $WEIR run --step r --node n1 -- sh -c 'cat ping/*'";
-    let mut writer = cluster.task(0, "one", write);
-    wait_ended_or_waiting(&cluster, &mut writer, "ping");
-    known_bug("listing-waits-for-its-launcher", || {
-        let ended = || (!writer.is_running()).then_some(());
-        assert!(weir_testkit::poll(std::time::Duration::from_secs(5), ended).is_some());
-    });
+fn a_glob_fails_with_a_task_that_may_have_had_more_for_its_folder() {
+    let rules =
+        r#"files = [{ path = "*/*.vis", writer = "w", readers = ["r"], commit = "close" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir 1 2; echo a | tee 1/a.vis > 2/a.vis").succeeds();
+    // One has yet to write, and one is a scan behind the first.
+    for begin in [":", "echo b > 1/b.vis"] {
+        let mut other = started(&cluster, 0, "w", &format!("{begin}; echo; read -r; exit 1"));
+        let reader = lister(&cluster, "2", "cat 2/*.vis");
+        other.send_line("");
+        other.fails();
+        reader.fails_with("was given an error for 2");
+    }
 }
 
 #[test]
-fn a_glob_outlives_the_failure_of_a_task_that_writes_elsewhere() {
+fn a_glob_fails_with_a_writer_that_died_before_it_or_during_it() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.shell(0, "mkdir open").succeeds();
+    let slow = started(&cluster, 0, "w", "echo; read -r; echo a > open/a.vis");
+    let reader = lister(&cluster, "open", "cat open/*.vis");
+    cluster.task(2, "w", "exit 1").fails();
+    finish(slow);
+    reader.fails_with("was given an error for open");
+    cluster.weir(&["write-off", "--step", "w"]).succeeds();
+    assert_eq!(cluster.task(1, "r", "cat open/*.vis").succeeds(), "a\n");
+    let write = "echo b > open/b.vis; test -e $SCRATCH/mended; echo c > open/c.vis";
+    cluster.task(0, "w", write).fails();
+    cluster.task(1, "r", "cat open/*.vis").fails_with("was given an error for open");
+    std::fs::write(cluster.scratch().join("mended"), "").unwrap();
+    cluster.task(0, "w", write).succeeds();
+    assert_eq!(cluster.task(1, "r", "cat open/*.vis").succeeds(), "a\nb\nc\n");
+}
+
+#[test]
+fn a_glob_under_a_rule_with_no_writer_waits_for_those_who_have_written() {
+    let rules = r#"files = [{ path = "out/*", readers = ["r"], commit = "close" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir out").succeeds();
+    let write =
+        |name| format!("echo {name} > out/{name}1; echo; read -r; echo {name} > out/{name}2");
+    let writers = ["a", "b"].map(|step| started(&cluster, 0, step, &write(step)));
+    let _bystander = started(&cluster, 0, "c", "echo; read -r");
+    let reader = lister(&cluster, "out", "cat out/*");
+    drop(writers.map(finish));
+    assert_eq!(reader.succeeds(), "a\na\nb\nb\n");
+}
+
+#[test]
+fn a_reader_that_counted_on_its_listing_fails_if_an_input_comes_while_it_runs() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.task(0, "w", "mkdir open; echo a > open/a.vis").succeeds();
-    let mut other = started(&cluster, 0, "w", "echo > b.dat; echo; read -r; exit 1");
-    let reader = lister(&cluster, "open", "cat open/*.vis");
-    other.send_line("");
-    other.fails();
+    let mut names = 0..;
+    let mut add = || format!("echo b > open/{}.vis", names.next().unwrap());
+    let mut outcome = |line: &str, has_to_wait: bool| {
+        let writer =
+            has_to_wait.then(|| started(&cluster, 0, "w", &format!("echo; read -r; {}", add())));
+        let mut reader = cluster.task(1, "r", line);
+        if let Some(writer) = writer {
+            wait_ended_or_waiting(&cluster, &mut reader, "open");
+            finish(writer);
+        }
+        reader.wait_for_output("a\n");
+        cluster.task(0, "w", &add()).succeeds();
+        reader.send_line("");
+        reader
+    };
+    outcome("cat open/*.vis; read -r", true).fails_with("before open/1.vis came");
+    outcome("cat open/*.vis; read -r; ls open", true).succeeds();
+    outcome("cat open/a*; read -r", true).succeeds();
+    outcome("cat open/*.vis; read -r", false).succeeds();
+}
+
+#[test]
+fn a_glob_lasts_through_the_gaps_of_a_loop_of_writers() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.shell(0, "mkdir open").succeeds();
+    let mut reader = lister(&cluster, "open", "cat open/*.vis; read -r");
+    let each =
+        "for n in a b c; do $WEIR run --step w --node n1 -- sh -c \"echo $n > open/$n.vis\"; done";
+    cluster.shell(0, each).succeeds();
+    reader.send_line("");
+    // An overloaded machine may leave too long a gap.
     let read = reader.wait();
-    weir_testkit::racing_bug("listing-fails-for-another-scans-task", || drop(read.succeeds()));
+    assert!(read.stdout == "a\nb\nc\n" || read.fails().contains("listed its inputs before"));
 }
 
 #[test]

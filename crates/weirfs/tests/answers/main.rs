@@ -4,6 +4,7 @@ mod creates;
 mod errors;
 mod listings;
 mod missing;
+mod passing;
 mod reads;
 mod renames;
 mod sizes;

@@ -14,18 +14,18 @@ fn rules(more: &str) -> String {
 }
 
 #[test]
-fn a_listing_fails_if_its_writer_needs_the_room_that_it_would_free() {
+fn a_listing_goes_on_if_its_writer_needs_the_room_that_it_would_free() {
     let cluster = small(&rules(""), "0").start();
-    let writer = cluster.task(0, "ingest", FILL);
+    let write =
+        "for n in 1 2 3 4; do head -c 4M /dev/zero > raw$n; done; head -c 14M /dev/zero > log";
+    let mut writer = cluster.task(0, "ingest", &format!("{write}; echo logged; read; echo > raw5"));
     wait_until_full(&cluster);
-    // The shell drops the error of a glob, and `cat` then waits for a file called `raw*`.
-    let glob = cluster.task(0, "sum", "cat raw*");
-    cluster.task(1, "sum", "ls").fails_with("Resource deadlock avoided");
-    glob.fails();
-    let status = cluster.weir(&["status"]).stdout;
-    assert!(status.contains("got EDEADLK") && status.contains("poll"), "{status}");
-    (1..=8).for_each(|n| drop(cluster.task(1, "sum", &format!("cksum raw{n}")).succeeds()));
-    writer.succeeds();
+    assert_eq!(cluster.task(1, "sum", "cat raw* | wc -c").succeeds(), "16777216\n");
+    writer.wait_for_output("logged");
+    // The reader has taken four for all.
+    writer.send_line("");
+    writer.fails_with("Operation not permitted");
+    cluster.task(0, "ingest", "echo > raw5").succeeds();
 }
 
 #[test]
@@ -35,9 +35,23 @@ fn so_does_one_whose_writer_waits_for_the_stalled_step() {
     cluster.task(0, "sum", "mkdir cal; head -c 15M /dev/zero > cal/0").succeeds();
     let mut middle = cluster.task(2, "sum", "echo started; cksum raw2");
     middle.wait_for_output("started");
-    let _writer = cluster.task(0, "ingest", "head -c 12M /dev/zero > raw2");
+    let writer = cluster.task(0, "ingest", "head -c 12M /dev/zero > raw2");
     wait_until_full(&cluster);
-    cluster.task(1, "image", "ls cal").fails_with("Resource deadlock avoided");
+    assert!(cluster.task(1, "image", "cksum cal/*").succeeds().ends_with(" cal/0\n"));
+    [writer, middle].into_iter().for_each(|task| drop(task.succeeds()));
+}
+
+#[test]
+fn a_listing_with_nothing_to_free_fails_behind_a_stalled_writer() {
+    let scans = r#"{ path = "scan/*", writer = "ingest", readers = ["sum"] }"#;
+    let cluster = small(&rules(scans), "0").start();
+    let writer = cluster.task(0, "ingest", &format!("mkdir scan; {FILL}; echo > scan/a"));
+    wait_until_full(&cluster);
+    // The shell drops the error of a glob, and `cat` then asks for a file called `*`.
+    cluster.task(1, "sum", "cat scan/*").fails();
+    assert!(cluster.logs().contains("held up by a full node"));
+    (1..=8).for_each(|n| drop(cluster.task(1, "sum", &format!("cksum raw{n}")).succeeds()));
+    writer.succeeds();
 }
 
 #[test]

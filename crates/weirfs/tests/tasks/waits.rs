@@ -120,12 +120,67 @@ fn a_folders_wait_lasts_while_a_task_runs_that_ran_beside_its_maker() {
 }
 
 #[test]
-fn a_folders_wait_lasts_for_a_task_that_starts_after_its_maker_has_ended() {
+fn a_folder_that_was_taken_for_whole_refuses_a_late_tasks_names() {
+    let cluster = Cluster::start(WEIR, &STORE.replace("tasks = 2", "tasks = 9"));
+    let part = |store| {
+        format!("mkdir -p out/{store}/c; echo a > out/{store}/.a; mv out/{store}/.a out/{store}/a")
+    };
+    for store in ["waited", "listed", "untouched"] {
+        named(&cluster, 0, "w", store, &part(store)).succeeds();
+    }
+    let early = paused(named(
+        &cluster,
+        1,
+        "w",
+        "early",
+        &format!("ls out/*; {PAUSE}; echo > out/waited/b"),
+    ));
+    cluster.weir(&["wait", "out/waited"]).succeeds();
+    assert_eq!(cluster.task(2, "r", "ls out/listed; echo > out/listed/lock").succeeds(), "a\nc\n");
+    resumed(early).fails_with("Operation not permitted");
+    for add in [
+        "echo > out/listed/b",
+        "echo > out/waited/c/0",
+        "mkdir out/listed/d",
+        "echo > b; mv b out/listed",
+    ] {
+        named(&cluster, 1, "w", "late", add).fails_with("Operation not permitted");
+    }
+    assert!(cluster.weir(&["why", "out/listed/b"]).stdout.contains("taken for whole"));
+    named(&cluster, 1, "w", "late", "echo > out/untouched/b").succeeds();
+    named(&cluster, 1, "w", "listed", &part("listed")).succeeds();
+    cluster.weir(&["reset"]).succeeds();
+    named(&cluster, 1, "w", "next night", "echo > out/waited/b").succeeds();
+}
+
+#[test]
+fn a_folders_wait_lasts_for_a_later_task_that_has_written_in_it() {
+    let cluster = Cluster::start(WEIR, &STORE.replace("] }", r#"], commit = "close" }"#));
+    named(&cluster, 0, "w", "a", FIRST_PART).succeeds();
+    let second = paused(named(
+        &cluster,
+        1,
+        "w",
+        "b",
+        &format!("echo b > out/store/b; {PAUSE}; echo c > out/store/c"),
+    ));
+    let mut wait = cluster.spawn_weir(&["wait", "out/store"]);
+    let mut reader = cluster.task(2, "r", "cat out/store/*");
+    wait.assert_blocked();
+    reader.assert_blocked();
+    resumed(second).succeeds();
+    wait.succeeds();
+    assert_eq!(reader.succeeds(), "a\nb\nc\n");
+}
+
+#[test]
+fn a_wait_for_the_folder_of_a_whole_step_lasts_for_its_later_tasks() {
     let cluster = Cluster::start(WEIR, STORE);
     named(&cluster, 0, "w", "a", FIRST_PART).succeeds();
-    weir_testkit::known_bug("wait-returns-for-a-half-filled-folder", || {
-        cluster.weir(&["wait", "--timeout", "45s", "out/store"]).fails();
-    });
+    let mut wait = cluster.spawn_weir(&["wait", "out"]);
+    (0..2).for_each(|_| wait.assert_blocked());
+    named(&cluster, 0, "w", "b", "echo > out/b").succeeds();
+    wait.succeeds();
 }
 
 #[test]
@@ -173,13 +228,7 @@ fn a_folders_reader_does_not_wait_for_a_task_that_polls_for_its_output() {
     let polls = "echo paused; until [ -e gains ]; do sleep 0.1; done";
     let second = paused(named(&cluster, 1, "w", "b", polls));
     named(&cluster, 0, "w", "a", FIRST_PART).succeeds();
-    let mut reader = cluster.task(2, "r", "ls out/store; echo > gains");
-    let has_ended = || (!reader.is_running()).then_some(());
-    let ended = weir_testkit::poll(std::time::Duration::from_secs(3), has_ended);
-    weir_testkit::known_bug("folder-reader-and-peer-wait-for-each-other", || {
-        assert!(ended.is_some());
-    });
-    cluster.shell(0, "echo > gains").succeeds();
+    let reader = cluster.task(2, "r", "ls out/store; echo > gains");
     second.succeeds();
     assert_eq!(reader.succeeds(), "a\n");
 }

@@ -6,5 +6,6 @@ pub mod notes;
 pub mod places;
 pub mod programs;
 pub mod retry;
+mod scans;
 pub mod sharing;
 pub mod stale;

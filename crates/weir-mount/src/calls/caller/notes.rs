@@ -7,7 +7,7 @@ use weir_core::{
     Request, RootOp, ShardOp, State, Topic,
 };
 use weir_node::Node;
-use weir_node::awaiting::{Place, Walk, walk};
+use weir_node::awaiting::{Place, Walk, keeps_out, walk};
 use weir_rules::{DirCommit, DirRule, Keep, Pipeline};
 
 use crate::calls::call::Call;
@@ -59,6 +59,11 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
         return Ok(());
     }
     let entry = call.look(place.dir, &place.path, |view| view.get(&place.name)).await?;
+    let is_new = adds && entry.is_none();
+    if adds {
+        call.process().task.standby.works();
+        call.process().task.listed.will_add(&place.path);
+    }
     let earlier = entry.and_then(|entry| identity.lineage.will_change(&place.path, &entry));
     if let Some((task, earlier)) = identity.task.zip(earlier) {
         log(call, place, Request::Root(RootOp::Repeat { task, earlier })).await?;
@@ -72,6 +77,31 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
             note(call, place, dir, Note::Heir(heir)).await?;
         }
         stamp(call, place, dir, &info, effect).await?;
+    }
+    if is_new { check_unsealed(call, place).await } else { Ok(()) }
+}
+
+/// Refuses a new name in a folder that was taken for whole without it. A create asks again once it has
+/// been logged, since this node's view then shows any seal that came before it.
+pub(crate) async fn check_unsealed(call: &Call, place: &Place) -> Result<()> {
+    let (node, task) = (&call.fs.node, &call.process().task);
+    let Some((step, own)) = task.step.as_deref().zip(task.identity.attempt) else { return Ok(()) };
+    for (dir, info) in call.wait(&place.path, Awaited::Cluster, above(node, place)).await? {
+        if info.work.sealed_at > 0 && keeps_out(node, &info, step, own, &place.path) {
+            // A repeat of one of its writers may need temporary names.
+            let is_earlier = |entry: &Entry| {
+                let mut signatures = entry.generations().filter_map(|it| it.signature);
+                signatures.any(|it| it.may_precede(own))
+            };
+            let has_earlier = |view: &DirView| view.entries().any(|(_, it)| is_earlier(&it));
+            let is_repeat = task.identity.lineage.has_changed_any()
+                || task.identity.is_retry
+                    && !task.identity.has_peers
+                    && call.look(dir, &place.path, has_earlier).await?;
+            if !is_repeat {
+                return Err(Why::Sealed(info.path).at(&place.path));
+            }
+        }
     }
     Ok(())
 }

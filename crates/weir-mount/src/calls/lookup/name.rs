@@ -48,6 +48,14 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         Err(missing) => missing.join(&name),
     };
     let mut is_second_walk = false;
+    let task = &call.process().task;
+    if task.step.is_some() {
+        task.standby.missed(&path);
+        // A shell whose glob has failed passes the pattern on as a name, which is not worth a wait.
+        if path.iter().any(|byte| b"*?[".contains(byte)) && task.failure().is_some() {
+            return Err(Error::plain(libc::ENOENT));
+        }
+    }
     let placeholder = match (call.take_second_walk(), dir) {
         (None, _) => placeholder::placeholder(call, path).await,
         // It is kept for the OPEN, since the kernel may ask more than once before that.

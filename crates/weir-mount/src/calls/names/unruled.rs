@@ -34,7 +34,8 @@ pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> 
     if !call.is_step(|step| pipeline.is_read_at_exit(step, path)) && !means_to_list(call).await {
         return Ok(Names::Unawaited(Mutex::default()));
     }
-    let complete = complete(Folder { call, dir, path, may_wait: true }, &fillers);
+    let complete =
+        complete(Folder { call, dir, path, may_wait: true, passed: Mutex::default() }, &fillers);
     match while_in_place(node, dir, path, complete).await {
         end @ Err(Error { why: Why::MemberFailed | Why::Unmet(StepFailed(_)), .. }) => {
             Ok(Names::Awaited(call.look(dir, path, Snapshot::of).await?.into(), end))
@@ -57,7 +58,7 @@ async fn means_to_list(call: &Call) -> bool {
 pub(crate) async fn check_filled(call: &Call, dir: DirId, path: &Name) -> Result<()> {
     let pipeline = call.fs.node.pipeline();
     let fillers = Fillers::of(&call.process().task, &pipeline, path);
-    complete(Folder { call, dir, path, may_wait: false }, &fillers).await
+    complete(Folder { call, dir, path, may_wait: false, passed: Mutex::default() }, &fillers).await
 }
 
 async fn complete(folder: Folder<'_>, fillers: &Fillers<'_>) -> Result<()> {

@@ -95,11 +95,16 @@ pub(crate) async fn start(
     notes::will_add(call, place).await?;
     let outdated = notes::outdated(call, path, None).await?;
     let name = place.name.clone();
+    let is_new = node.try_look(place.dir, |view| view.get(&name).is_none()) == Some(true);
     let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank, author);
     let created = call.logged(path, created).await?;
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
-    if let Err(error) = notes::outdate(call, place, hold.growing().id, outdated).await {
+    let mut noted = notes::outdate(call, place, hold.growing().id, outdated).await;
+    if noted.is_ok() && is_new {
+        noted = Box::pin(notes::check_unsealed(call, place)).await;
+    }
+    if let Err(error) = noted {
         hold.growing().fail(&format!("its creation was cut short: {}", error.why));
         return Err(error);
     }

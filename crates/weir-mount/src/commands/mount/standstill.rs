@@ -1,13 +1,14 @@
 //! This node's part in finding circles through room.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use weir_core::{GenId, NodeId};
 use weir_node::awaiting::Source;
+use weir_process::idleness;
 use weir_rules::Keep;
-use weir_tasks::{Binding, Progress, Standstill, StepWait, Stuck, bound};
+use weir_tasks::{Binding, Pass, Progress, Standstill, StepWait, Stuck, bound};
 
 use super::Mount;
 use crate::calls::caller::fillers::Fillers;
@@ -83,17 +84,22 @@ impl Mount {
 
     pub fn progress(&self) -> Vec<Progress> {
         let (fs, _runtime) = (&self.fs, self.fs.runtime.enter());
-        let new = |task: &TaskState| {
-            Some((task.key, Progress { step: task.step.as_deref()?.into(), ..Progress::default() }))
+        let new = |pid: u32, task: &TaskState| {
+            let (step, number) = (task.step.as_deref()?.into(), task.identity.attempt?.number);
+            let (run, stance) = ((pid, idleness::start_of(pid)), task.standby.stance());
+            Some((task.key, Progress { step, number, run, stance, ..Progress::default() }))
         };
-        let mut tasks =
-            BTreeMap::from_iter(fs.callers.tasks.iter().filter_map(|it| new(it.value())));
+        let mut tasks = BTreeMap::from_iter(
+            fs.callers.tasks.iter().filter_map(|it| new(*it.key(), it.value())),
+        );
         let stalled = fs.node.stalled_for_room().into_iter();
         for task in stalled.filter_map(|id| fs.growing_files.get(id)?.first_task()) {
             tasks.entry(task.key).and_modify(|it| it.stalled_for = self.stood_still_for());
         }
         let pipeline = fs.node.pipeline();
-        let waits = fs.waiters.waiting.iter().filter(|it| it.since.elapsed() >= LEAST_WAIT);
+        let counts =
+            |it: &Waiter| it.awaited == Awaited::Directory || it.since.elapsed() >= LEAST_WAIT;
+        let waits = fs.waiters.waiting.iter().filter(|it| counts(it));
         let waits =
             Vec::from_iter(waits.map(|it| (*it.key(), it.tid, it.awaited, it.path.clone())));
         for (request, tid, awaited, path) in waits {
@@ -114,14 +120,10 @@ impl Mount {
                 | Awaited::Size => {
                     let writers =
                         Source::all(&fs.node, &path).into_iter().filter_map(|it| it.writer);
-                    // A shell whose glob has failed passes the pattern on as a name.
-                    let is_glob =
-                        awaited == Awaited::Missing && path.iter().any(|it| b"*?[".contains(it));
-                    let listing = is_glob.then_some((fs.node.spec().id, request));
                     waits.extend(writers.map(|step| StepWait {
                         step,
-                        needs_all: is_glob,
-                        listing,
+                        needs_all: false,
+                        listing: None,
                     }));
                 }
                 _ => {}
@@ -130,15 +132,40 @@ impl Mount {
         tasks.into_values().collect()
     }
 
-    /// The listings whose writers will get no room before they end. It looks so once stalls have
-    /// lasted for `least`, if this node is full of the listers' inputs and nobody who frees files is at work.
+    /// Looks at the processes of the tasks that listings may wait for. Whether any may wait for a lister.
+    pub async fn survey_writers(&self) -> bool {
+        let pipeline = self.fs.node.pipeline();
+        let is_writer =
+            |task: &TaskState| task.step.as_ref().is_some_and(|it| pipeline.is_listed_for(it));
+        let writers = self.fs.callers.tasks.iter().filter(|it| is_writer(it.value()));
+        let writers = Vec::from_iter(writers.map(|it| (*it.key(), it.value().clone())));
+        let survey = move || {
+            writers.iter().for_each(|(pid, task)| task.standby.note(idleness::survey(*pid)));
+            writers.iter().any(|(_, task)| task.standby.stance().is_suspect())
+        };
+        tokio::task::spawn_blocking(survey).await.unwrap_or(false)
+    }
+
+    /// Lets this node's readers go on without the writers that `passes` name.
+    pub fn allow(&self, passes: &[Pass]) {
+        for task in self.fs.callers.tasks.iter() {
+            let number = task.identity.attempt.map(|attempt| attempt.number);
+            let own = passes.iter().filter(|pass| Some(pass.reader) == number);
+            own.for_each(|pass| task.listed.allow(pass));
+        }
+    }
+
+    /// The listings whose writers will get no room before they end. It looks so once stalls have lasted
+    /// for `least`, if this node is full of the listers' inputs and nobody who frees files is at work.
+    /// Those come with a pass. Any other that has long waited for a stalled writer has none.
     pub async fn hopeless_listings(
         &self,
         all: &[Standstill],
         least: Duration,
-    ) -> Vec<(NodeId, u64)> {
+    ) -> HashMap<(NodeId, u64), Option<Pass>> {
         let tasks = Vec::from_iter(all.iter().flat_map(|node| &node.progress));
-        let mut listings = Stuck::among(tasks.iter().copied(), HOPE_FOR).listings();
+        let listings = Stuck::among(tasks.iter().copied(), HOPE_FOR).listings().into_iter();
+        let mut listings = HashMap::from_iter(listings.map(|(_, listing)| (listing, None)));
         let (stuck, pipeline) = (Stuck::among(tasks.into_iter(), least), self.fs.node.pipeline());
         let freed_by = |step: &str| {
             let rules = pipeline.files.iter().filter(|rule| rule.keep != Keep::UntilDeleted);
@@ -152,10 +179,10 @@ impl Mount {
             let mut kept = bound(all, |_| true);
             kept.extend(self.fs.node.generations_under(&pipeline, &rules).await);
             if self.is_full_of(&kept) {
-                listings.extend(suspects);
+                listings.extend(suspects.into_iter().map(|(_, it)| (it, stuck.pass(it))));
             }
         }
-        listings.into_iter().map(|(_, listing)| listing).collect()
+        listings
     }
 
     /// Whether `bound` files take nearly all the share of the writes that are stalled here, and the

@@ -3,8 +3,8 @@
 //! A node that stands still asks all others which files their waiting tasks keep. If those fill it, it
 //! says so. It acts once they do by the word of such nodes alone: any other may yet get room.
 //!
-//! If what fills it would be freed by a task whose listing waits for the writer, that listing gets
-//! `EDEADLK`. To list what is there so far would pass a part of the inputs for all of them.
+//! If what fills it would be freed by a task whose listing waits for the writer, that listing goes on
+//! without it, and seals its folder. One that would free nothing gets `EDEADLK` in the end.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -33,10 +33,11 @@ pub(super) async fn watch(server: Arc<Server>) {
         sleep(LOOK_EVERY).await;
         let (lasted, is_bound) = (server.mount.stood_still_for(), &server.circles.is_bound);
         let nodes = server.node.roster(|roster| roster.members.len() as u32);
+        let rest = if hopeless.is_empty() { lasted / 16 } else { LOOK_EVERY };
         if lasted < SEARCH_AFTER {
             is_bound.store(false, Relaxed);
             hopeless.clear();
-        } else if searched.elapsed() >= (lasted / 8).min(LONGEST_REST).max(REST_PER_NODE * nodes) {
+        } else if searched.elapsed() >= rest.min(LONGEST_REST).max(REST_PER_NODE * nodes) {
             let all = server.ask_everyone(Ask::Standstill, server.standstill()).await;
             is_bound.store(server.mount.is_full_of(&bound(&all, |_| true)), Relaxed);
             let is_sure = server.mount.is_full_of(&bound(&all, |node| node.is_bound));
@@ -66,20 +67,14 @@ impl Server {
         since: &mut HashMap<(NodeId, u64), Instant>,
     ) {
         let listings = timeout(WALK_LIMIT, self.mount.hopeless_listings(all, SEARCH_AFTER)).await;
+        let mut listings = listings.unwrap_or_default();
         let dated = |listing| (listing, since.get(&listing).copied().unwrap_or_else(Instant::now));
-        *since = listings.unwrap_or_default().into_iter().map(dated).collect();
-        let due = since.iter().filter(|(_, at)| at.elapsed() >= REFUSE_AFTER - SEARCH_AFTER);
-        let due = Vec::from_iter(due.map(|(&listing, _)| listing));
-        if !due.is_empty() && self.mount.stood_still_for() >= REFUSE_AFTER {
-            self.end_listings(&due);
-            self.ask_everyone(Ask::EndListings(due), ()).await;
-        }
-    }
-
-    pub(in crate::server) fn end_listings(&self, listings: &[(NodeId, u64)]) {
-        let own = listings.iter().filter(|(node, _)| *node == self.node.spec().id);
-        if own.filter(|(_, request)| self.mount.break_circle(*request, LISTING_CAUSE)).count() > 0 {
-            self.circles.tell(LISTING_CAUSE, "The listing");
+        *since = listings.keys().copied().map(dated).collect();
+        listings.retain(|listing, _| since[listing].elapsed() >= REFUSE_AFTER - SEARCH_AFTER);
+        if self.mount.stood_still_for() >= REFUSE_AFTER {
+            let refused = listings.extract_if(|_, pass| pass.is_none()).map(|(listing, _)| listing);
+            self.end_listings_everywhere(Vec::from_iter(refused), LISTING_CAUSE).await;
+            self.pass_over(listings.into_values().flatten().collect()).await;
         }
     }
 }

@@ -1,0 +1,115 @@
+//! Whether a writer's failed task may have had more for a folder, or was at work on another scan.
+
+use std::collections::BTreeSet;
+
+use weir_core::{
+    DirId, DirView, FailedTask, Kind, Name, Outcome, Prospect, Query, Request, StepState, Topic,
+};
+use weir_node::Node;
+use weir_node::awaiting::{Walk, walk, writer_of};
+
+/// Of the folders beside it, the newest this many are looked at.
+const MOST_SIBLINGS: usize = 256;
+
+/// A folder that `step` fills.
+pub(super) struct Scan<'a> {
+    pub node: &'a Node,
+    pub dir: DirId,
+    pub path: &'a Name,
+    pub step: &'a str,
+}
+
+impl Scan<'_> {
+    /// Whether a task that no retry has replaced may have left it short. Those from before the attempt
+    /// numbered `since` count only if they wrote in it, or the step has no other such folder.
+    pub async fn has_lost_a_task(&self, since: u64) -> bool {
+        self.node.sync(Topic::Roster).await;
+        if self.node.roster(|all| all.step(self.step)) != StepState::Troubled {
+            return false;
+        }
+        let (here, pipeline) = (self.writers(self.dir, false).await, self.node.pipeline());
+        for FailedTask { number, prospect, .. } in self.failed_tasks().await {
+            let is_last = here.last().is_none_or(|&last| last < number);
+            let counts = match prospect {
+                Prospect::WrittenOff => false,
+                _ if number > since => true,
+                Prospect::MaybeRetried => false,
+                Prospect::Awaited => {
+                    here.contains(&number)
+                        || is_last && pipeline.is_only_folder(self.step, self.path)
+                }
+            };
+            if counts && !self.was_elsewhere(number).await {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// For a step that has failed: whether all its tasks have run, and each failed one on another scan.
+    pub async fn is_spared(&self) -> bool {
+        let Ok(Outcome::Steps(all)) = self.node.call(Request::Query(Query::Steps)).await else {
+            return false;
+        };
+        let tasks = self.node.pipeline().steps.get(self.step).and_then(|step| step.tasks);
+        let failed = self.failed_tasks().await;
+        for task in &failed {
+            if !self.was_elsewhere(task.number).await {
+                return false;
+            }
+        }
+        let ended = all.get(self.step).map(|report| report.succeeded + failed.len() as u64);
+        !failed.is_empty() && tasks.is_some() && ended >= tasks
+    }
+
+    /// Whether this attempt wrote in a folder beside it and not in it, and no task wrote in both.
+    pub async fn was_elsewhere(&self, number: u64) -> bool {
+        let (here, parent) = (self.writers(self.dir, true).await, Name::from(self.path.split().0));
+        if self.path.is_empty() || here.is_empty() || here.contains(&number) {
+            return false;
+        }
+        let Ok(Walk::Found(place, _)) = walk(self.node, self.path, true).await else {
+            return false;
+        };
+        let pipeline = self.node.pipeline();
+        let is_alike = |name: &Name| pipeline.are_alike(self.step, self.path, &parent.join(name));
+        let subdirs = |view: &DirView| {
+            Vec::from_iter(view.entries().filter_map(|(name, entry)| match entry.kind {
+                Kind::Dir(dir) if is_alike(&name) => Some((entry.inode, dir)),
+                _ => None,
+            }))
+        };
+        let mut siblings = self.node.look(place.dir, subdirs).await;
+        siblings.sort_unstable();
+        for (_, dir) in siblings.into_iter().rev().take(MOST_SIBLINGS) {
+            let there = self.writers(dir, true).await;
+            if there.contains(&number) {
+                return there.is_disjoint(&here);
+            }
+        }
+        false
+    }
+
+    /// The attempts that have files in `dir`, `and_maker` the one of the step that made it.
+    async fn writers(&self, dir: DirId, and_maker: bool) -> BTreeSet<u64> {
+        self.node.sync(Topic::Dir(dir)).await;
+        let look = |view: &DirView| {
+            let maker = view.info().last_maker().filter(|it| and_maker && it.is_of(self.step));
+            let files = view.entries().filter_map(|(_, entry)| writer_of(&entry));
+            files.chain(maker.map(|maker| maker.number)).collect()
+        };
+        self.node.look(dir, look).await
+    }
+
+    async fn failed_tasks(&self) -> Vec<FailedTask> {
+        let (mut own, mut after) = (Vec::new(), 0);
+        while let Ok(Outcome::FailedTasks(page)) =
+            self.node.call(Request::Query(Query::FailedTasks { after })).await
+            && let Some(last) = page.last()
+        {
+            after = last.number;
+            own.extend(page.into_iter().filter(|task| *task.step == *self.step));
+        }
+        own
+    }
+}

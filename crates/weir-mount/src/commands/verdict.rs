@@ -1,0 +1,65 @@
+//! Whether a task's listings have held until its end. Each of these completes "it …".
+
+use std::time::Duration;
+
+use weir_core::{DirView, Kind, Name, Topic};
+use weir_node::Node;
+use weir_node::awaiting::{Walk, walk, writer_of};
+use weir_tasks::{CALM_FOR, Excuse};
+
+use crate::tasks::task::TaskState;
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+pub(super) async fn false_listing(node: &Node, task: &TaskState) -> Option<String> {
+    for excuse in task.listed.take_owed() {
+        let Excuse::Polls { name, newest, is_only_reader, .. } = excuse else { continue };
+        let limit = if is_only_reader { LOOK_EVERY } else { CALM_FOR };
+        let made = tokio::time::timeout(limit, until_there(node, &name));
+        drop(made.await);
+        if maker_of(node, &name).await.flatten().is_none_or(|maker| maker > newest) {
+            return Some(format!(
+                "listed its inputs without a writer that was polling for {name}, and did not write \
+                 that, so the writer may have more; give {name} a rule that names its writer"
+            ));
+        }
+    }
+    let (pipeline, step) = (node.pipeline(), task.step.as_deref()?);
+    for (dir, folder) in task.listed.take_awaited() {
+        node.sync(Topic::Dir(dir)).await;
+        let is_input = |path: &Name| {
+            let fillers = pipeline.fillers(step, &folder.path);
+            fillers.iter().any(|it| pipeline.adds_to(it.step, &folder.path, path))
+                && (pipeline.awaits_name(step, path) || pipeline.awaits_below(step, path))
+        };
+        let own = task.identity.attempt.map(|attempt| attempt.number);
+        let late = |view: &DirView| {
+            let new = view.entries().filter(|(name, _)| folder.listed.get(name).is_none());
+            let others = new.filter(|(_, entry)| writer_of(entry) != own);
+            others.map(|(name, _)| folder.path.join(&name)).find(is_input)
+        };
+        if let Some(late) = node.look(dir, late).await {
+            return Some(format!(
+                "listed its inputs before {late} came; give the writer step `tasks`, or the folder \
+                 a directory rule, or add this step to `poll`"
+            ));
+        }
+    }
+    None
+}
+
+async fn until_there(node: &Node, path: &Name) {
+    while maker_of(node, path).await.is_none() {
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+/// If `path` is there, the number of the attempt that made it.
+async fn maker_of(node: &Node, path: &Name) -> Option<Option<u64>> {
+    let Walk::Found(_, entry) = walk(node, path, true).await.ok()? else { return None };
+    Some(match &entry.kind {
+        Kind::Dir(dir) => node.look(*dir, |view| view.info().maker).await.map(|it| it.number),
+        Kind::Symlink(link) => link.maker.map(|it| it.number),
+        _ => writer_of(&entry),
+    })
+}

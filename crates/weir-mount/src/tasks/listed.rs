@@ -1,0 +1,83 @@
+//! The writers that a task's listings need not wait for, and what it must show at its end for that.
+
+use std::collections::{BTreeMap, HashMap};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use weir_core::{DirId, DirView, Name};
+use weir_tasks::{Excuse, Pass};
+
+const MOST_FOLDERS: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Listed {
+    /// By the writers' numbers.
+    pub excuses: watch::Sender<BTreeMap<u64, Excuse>>,
+    /// The polled names by which its listings have gone on, each with its [`Excuse::Polls`].
+    owed: Mutex<HashMap<Name, Excuse>>,
+    awaited: Mutex<HashMap<DirId, Awaited>>,
+}
+
+/// A folder that gained inputs while the task waited to list it. So no script has put the task behind
+/// that folder's writers, and it counts on weir to know their last.
+pub(crate) struct Awaited {
+    pub path: Name,
+    before: DirView,
+    pub listed: DirView,
+    /// Whether it has opened a name that was there before, and one that was not.
+    has_opened: [bool; 2],
+}
+
+impl Listed {
+    pub fn allow(&self, pass: &Pass) {
+        let each = pass.writers.iter().map(|&writer| (writer, pass.excuse.clone()));
+        self.excuses.send_modify(|all| all.extend(each));
+    }
+
+    /// A listing has gone on by `excuse`.
+    pub fn uses(&self, excuse: &Excuse) {
+        if let Excuse::Polls { name, is_sure: false, .. } = excuse {
+            self.owed.lock().insert(name.clone(), excuse.clone());
+        }
+    }
+
+    pub fn will_add(&self, path: &Name) {
+        self.owed.lock().retain(|name, _| !name.is_within(path));
+    }
+
+    pub fn take_owed(&self) -> Vec<Excuse> {
+        std::mem::take(&mut *self.owed.lock()).into_values().collect()
+    }
+
+    /// Follows each listing of a folder whose writer has no `tasks`.
+    pub fn listed(&self, dir: DirId, path: &Name, before: DirView, listed: DirView) {
+        let mut awaited = self.awaited.lock();
+        if let Some(known) = awaited.get_mut(&dir) {
+            known.listed = listed;
+        } else if awaited.len() < MOST_FOLDERS
+            && listed.entries().any(|(name, _)| before.get(&name).is_none())
+        {
+            awaited.insert(
+                dir,
+                Awaited { path: path.clone(), before, listed, has_opened: [false; 2] },
+            );
+        }
+    }
+
+    pub fn opens(&self, path: impl FnOnce() -> Name) {
+        let mut awaited = self.awaited.lock();
+        let Some(path) = (!awaited.is_empty()).then(path) else { return };
+        for folder in awaited.values_mut() {
+            let below = path.strip_prefix(&*folder.path.join(b""));
+            if let Some(name) = below.and_then(|below| below.split(|&byte| byte == b'/').next()) {
+                folder.has_opened[usize::from(folder.before.get(name).is_none())] = true;
+            }
+        }
+    }
+
+    /// Leaves out the folders where it has picked only from what was there already, as by a scan's number.
+    pub fn take_awaited(&self) -> Vec<(DirId, Awaited)> {
+        let all = std::mem::take(&mut *self.awaited.lock()).into_iter();
+        all.filter(|(_, folder)| folder.has_opened != [true, false]).collect()
+    }
+}

@@ -1,0 +1,102 @@
+//! A listing does not wait for a writer that is waiting for its reader.
+
+use std::time::Duration;
+
+use crate::*;
+
+const PIPELINE: &str = r#"
+steps.two.tasks = 2
+files = [
+    { path = "open/*", writer = "w", readers = ["r"], commit = "close" },
+    { path = "counted/*", writer = "two", readers = ["r"], commit = "close" },
+    { path = "ruled", writer = "r" },
+]
+"#;
+
+fn run(node: &str, folder: &str) -> String {
+    format!("$WEIR run --step r --node {node} -- sh -c 'cat $WEIR_MOUNT/{folder}/*'")
+}
+
+#[test]
+fn a_glob_does_not_wait_for_a_writer_that_started_it_and_waits_for_it() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let run = run("n1", "open");
+    let write = format!("mkdir open; echo a > open/a; {run}; echo b > open/b; {run}");
+    assert_eq!(cluster.task(0, "w", &write).succeeds(), "a\na\nb\n");
+    let write = format!("{run} & read -r; echo c > open/c; wait");
+    let mut writer = cluster.task(0, "w", &write);
+    wait_ended_or_waiting(&cluster, &mut writer, "open");
+    let early = || Some(writer.stdout()).filter(|it| !it.is_empty());
+    assert_eq!(weir_testkit::poll(Duration::from_secs(3), early), None);
+    assert_eq!(finish(writer), "a\nb\nc\n");
+}
+
+#[test]
+fn a_glob_ends_though_a_writer_with_a_count_waits_for_it() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let write =
+        |name| format!("mkdir -p counted; echo {name} > counted/{name}; {}", run("n1", "counted"));
+    assert_eq!(cluster.task(0, "two", &write("a")).succeeds(), "a\n");
+    assert_eq!(cluster.task(0, "two", &write("b")).succeeds(), "a\nb\n");
+}
+
+#[test]
+fn a_glob_ends_however_its_launcher_waits_for_it() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "w", "mkdir open; echo a > open/a").succeeds();
+    let (near, far) = (run("n1", "open"), run("n2", "open"));
+    let threads = python(
+        r#"import subprocess, threading
+run = lambda: print(subprocess.run(sys.argv[1], shell=True, capture_output=True, text=True).stdout, end="")
+thread = threading.Thread(target=run); thread.start(); thread.join()"#,
+    );
+    for line in [
+        far.clone(),
+        format!("{near} | sort"),
+        format!("got=$({near}); echo $got"),
+        format!("timeout 100 {near}"),
+        format!("{threads} \"{far}\""),
+    ] {
+        assert_eq!(cluster.task(0, "w", &line).succeeds(), "a\n", "{line}");
+    }
+}
+
+#[test]
+fn two_writers_that_each_start_a_reader_do_not_wait_for_each_other() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.shell(0, "mkdir open").succeeds();
+    let write =
+        |name, node| format!("echo; read -r; echo {name} > open/{name}; {}", run(node, "open"));
+    let mut first = started(&cluster, 0, "w", &write("a", "n1"));
+    let second = started(&cluster, 1, "w", &write("b", "n2"));
+    first.send_line("");
+    wait_ended_or_waiting(&cluster, &mut first, "open");
+    assert_eq!([finish(second), first.succeeds()], ["\na\nb\n"; 2]);
+}
+
+fn polling(name: &str) -> String {
+    format!(
+        "mkdir open; echo a > open/a; echo; until [ -e {name} ]; do sleep 0.2; done; echo b > open/b"
+    )
+}
+
+#[test]
+fn a_glob_does_not_wait_for_a_writer_that_polls_for_its_output() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let _bystander = started(&cluster, 2, "other", "echo; read -r");
+    let writer = started(&cluster, 0, "w", &polling("ruled"));
+    let reader = cluster.task(1, "r", "cat open/*; echo > ruled; cat open/*");
+    assert_eq!(reader.succeeds(), "a\na\nb\n");
+    writer.succeeds();
+}
+
+#[test]
+fn a_reader_fails_if_the_writer_was_polling_for_something_else() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let writer = started(&cluster, 0, "w", &polling("go"));
+    let mut reader = started(&cluster, 1, "r", "cat open/*; read -r");
+    cluster.shell(0, "echo > go").succeeds();
+    writer.succeeds();
+    reader.send_line("");
+    reader.fails_with("polling for go");
+}
