@@ -4,6 +4,6 @@ One task of a step made a MeasurementSet. Another waited for the gains that were
 
 **Cause.** [A folder's wait](wait-returns-for-a-half-filled-folder.md) covered all tasks that ran beside its maker.
 
-**Fix.** Not if the rules lead from that step through others back to it (core `root/steps/feedback.rs`). There a folder that several tasks fill needs a directory rule.
+**Fix.** Not if the rules lead from that step through others back to it (`Pipeline::leads_to`). There a folder that several tasks fill needs a directory rule.
 
 **Test.** `tasks waits::a_folders_reader_does_not_wait_for_a_task_that_may_need_its_output`.

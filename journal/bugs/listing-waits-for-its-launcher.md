@@ -4,9 +4,10 @@
 
 **Cause.** The listing waits for the writer step's running tasks, and this one was waiting for the reader.
 
-**Fix.** A task that is among the lister's ancestors counts as ended once each of its processes only waits for its one child, down to the lister's `weir run`. One that has put the reader in the background and works on is still waited for.
+**Fix.** A listing [goes on without](../when-a-listing-ends.md) a task that has started its reader and can do nothing before that ends. One that has put the reader in the background and works on is still waited for.
 
-**Test.** `a_glob_does_not_wait_for_a_writer_that_started_it_and_waits_for_it`.
+The first fix looked only for a chain of single children on the reader's node. It left the hang for a step with `tasks`, a pipe, a thread, another local node, and two writers that each start a reader.
 
-**Open.** The listing still waits if the writer step has `tasks`, or if the writer waits for its reader in another way: on another node, through a pipe, or with other threads or children. Use `poll` there.
-`a_glob_ends_though_a_writer_with_a_count_waits_for_it` is expected to fail.
+**Test.** `answers passing`.
+
+**Cost.** The listing takes about a second. A launcher that waits through `ssh` or `srun`, or with a timer, shows nothing of what it waits for: there the listing gets `EDEADLK` after 10 idle minutes.

@@ -4,12 +4,12 @@
 
 **Cause.** A listed reader's listing waits for the tasks that may still be filling the directory. The search for circles through room did not count that wait.
 
-**Fix.** A node that stands still asks what each running task waits for. A listing that waits for a stalled step, or for one that waits for such a step, gets `EDEADLK`. That is after 10 s if the node is
-full of the lister's inputs under `keep` rules and no reader under such a rule is at work, and otherwise after 10 minutes.
-A shell then passes the pattern on as a name, so a wait for a missing name with a wildcard in it is ended likewise.
+**Fix.** A node that stands still asks what each running task waits for. If it is full of a lister's inputs under `keep` rules, and no reader under such a rule is at work, that listing
+[goes on](../when-a-listing-ends.md) after 10 s with what is there. The folder is sealed, so a stalled writer that had more for it gets `EPERM`. A listing that would free nothing gets `EDEADLK`.
+A shell then passes the pattern on as a name, so a failed task does not wait for a missing name with a wildcard in it.
 
-Listing what is there so far was turned down. The stalled writer may have more for this folder, and the reader's success would free its inputs for good.
+The first fix gave every such listing `EDEADLK`. That stopped pipelines whose writer had nothing more for the folder, as when it is stalled in its log.
 
 **Test.** `hangs listings`.
 
-**Cost.** A pipeline that listed a part of its inputs on a full cluster, and so drained, now gets an error. It needs `poll`, a directory rule, or inputs that it opens by name. The protocol has one more question.
+**Cost.** A pipeline that globs one scan at a time from a folder that cannot hold the night loses its writer. It needs `poll`, a directory rule, or inputs that it opens by name.

@@ -9,7 +9,7 @@ steps.two.tasks = 2
 files = [
     { path = "open/*", writer = "w", readers = ["r"], commit = "close" },
     { path = "counted/*", writer = "two", readers = ["r"], commit = "close" },
-    { path = "ruled", writer = "r" },
+    { path = "ruled", writer = "r", commit = "close" },
 ]
 "#;
 

@@ -1,0 +1,11 @@
+# A listing passed over a writer that had died
+
+**How it showed.** A tester of real programs killed one task of a step without `tasks`. `cat raw/*.vis` gave a part of the inputs with status 0, if that task had died before the listing, or had started and died during it.
+
+**Cause.** The listing asked only about the tasks that were running at each of its looks.
+
+**Fix.** At its end it asks for the step's failed tasks. One counts if it started after the reader, or if it awaits its retry and has written in the folder, or is the last to have run where the rule has only this folder.
+
+**Test.** `answers listings::a_glob_fails_with_a_writer_that_died_before_it_or_during_it`.
+
+**Cost.** Such a listing gives `EIO` until the task is run again or written off.

@@ -1,0 +1,9 @@
+# A listing did not wait under a rule with no writer
+
+**How it showed.** A tester of real programs had two CAPIO-CL modules write one pattern. Their reader's glob took one file of two while a writer was running.
+
+**Cause.** A listing waited only for a step that a rule names, and such a rule names none.
+
+**Fix.** It waits for the running tasks of other steps that have written in the folder under that rule. To wait for every running task would hang a reader beside any monitor, or any step that waits for its output.
+
+**Test.** `answers listings::a_glob_under_a_rule_with_no_writer_waits_for_those_who_have_written`.

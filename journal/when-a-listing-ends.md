@@ -1,0 +1,27 @@
+# When a listing ends
+
+A folder with no directory rule has no moment at which it is whole. A listing that waits for too little gives a part of the inputs. One that waits for every writer hangs when a writer is waiting for it.
+
+## Going on, and answering for it
+
+A writer's node looks at its processes twice a second (process `idleness.rs`). Only if one polls, or only waits for a task that it has started, does the node ask the others. The search for circles through room asks the same question.
+Both end in a *pass*, which lets one reader go on without some writers (tasks `standby.rs`, `listers.rs`). What follows depends on how sure it is that the writer's later names are meant to come later.
+
+| The writer | Its later names | Why |
+|---|---|---|
+| Waits for the reader as its child, or polls for a name that the rules give to it | Are let in | No order of events could have shown them to the reader |
+| Polls for a name with no rule | Are let in, and the reader fails unless it made that name | To refuse them would end an ingest that looks for a stop file between scans |
+| Is stalled for room | Are refused | With more memory the reader would have had them, and it has ended by the time they come |
+| Has not started, in a step with `tasks` | Are refused | The count says that it belongs to the same night |
+| Has not started, in a step without | Are let in. A reader that had to wait for its inputs fails if it is still running | See below |
+
+A *seal* is one number in the directory's record (node `awaiting/seal.rs`). The writer's mount checks it before each new name, and again after a create is logged, when its view shows any seal that came first.
+
+## Turned down
+
+| Option | Why not |
+|---|---|
+| Going on once the folder has been quiet for a while | A writer that waits for the telescope is quiet too |
+| Sealing in a step without `tasks` | A script that runs a writer, a reader and the writer again leaves the same log as one whose second writer is late. It works on a disk, and its data would be refused |
+| Failing a reader that has ended | Its commits stand, and its status has been given |
+| Guessing the glob's pattern from the names that the reader opens | A wrong guess is a wrong answer. It is used only to spare a reader that picked from what was there before it waited |
