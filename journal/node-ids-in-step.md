@@ -9,9 +9,9 @@ so the ids stay, and the mount keeps them in step (`calls/pages.rs`).
 | A write-back or a truncation | The same for the other ids, waiting at most 1 s: two of them could wait for each other |
 | An `open` or a lock moves a handle | To drop all of its pages, and the new size |
 | A lock, or an `open` or truncation under one | First to write back the pages of ids whose tasks have unlocked |
-| An `open`, write or truncation by a task that has mapped the file under another id | First to write back those pages |
+| An `open`, direct read, write or truncation by a task that has mapped the file under another id | First to write back those pages |
 
-A task's read-write handles on a generation all get one id, so its mappings show each other's changes.
+A task's read-write handles on a generation all get one id, so its mappings show each other's changes. So do its truncations, and under an exclusive lock its read-only handles.
 
 A size is given by storing the file's last byte, and dropping that page again. That can only raise it. A size that is too large is cut by the next short read.
 

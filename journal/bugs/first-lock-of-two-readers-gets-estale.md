@@ -1,9 +1,14 @@
-# Two tasks that opened a file before its first lock get `ESTALE`
+# Two tasks that opened a file before its first lock got `ESTALE`
 
-**Open.** Two tasks on a node open a committed file to read, before that node has seen a lock on it. After another's update, a lock on either handle gets `ESTALE`, where a disk would show the new bytes.
+Two tasks on a node opened a committed file to read, before that node had seen a lock on it. After another's update, a lock on either handle got `ESTALE`, where a disk would show the new bytes.
 
-**Cause.** They share a node id, and so pages and a size. One may have no lock, and must stay on its generation.
+**Cause.** They shared a node id, and so pages and a size. One may have no lock, and must stay on its generation.
 
-**Test.** `handles locks::a_files_first_lock_moves_the_handles_of_two_readers`.
+**Fix.** While one task has a committed generation's id, another gets its own, which [its lock can take along](old-pages-read-under-lock.md).
 
-Giving the id to one task [mended the case of one reader](old-pages-read-under-lock.md). Left to try: an id for each task, for files with no rule, at the cost of sharing their page cache.
+**Test.** `handles locks::a_files_first_lock_moves_the_handles_of_two_readers`, and for what is left, `a_first_lock_moves_the_handles_of_two_readers_that_share_pages`.
+
+**Open.** The readers of a file of more than 64 MiB, or of one whose rule lists readers, still share an id and get the error. An id for each would give every task its own copy in the page cache, and tasks that map one large table would no longer fit.
+Open the file after taking the lock.
+
+**Cost.** Tasks that have such a small file open at once each cache it.

@@ -38,6 +38,14 @@ pub(crate) async fn will_write(fs: &Arc<Fs>, by: &Handle, offset: Option<u64>, l
     }
 }
 
+/// Before a read past the page cache. One for the cache holds pages that a write-back would wait for.
+pub(crate) async fn will_read(fs: &Arc<Fs>, mappings: Vec<Arc<OpenFile>>, offset: u64, len: u64) {
+    for file in mappings {
+        let at = offset..offset.saturating_add(len);
+        in_kernel(fs, file.node_id, move |kernel, id| forget(kernel, id, at)).await;
+    }
+}
+
 /// After a write past the page cache. The kernel has dropped its pages before it, and may have read
 /// them again too soon.
 pub(crate) async fn written(fs: &Arc<Fs>, by: &Handle, growing: &GrowingFile, at: Range<u64>) {
@@ -209,7 +217,7 @@ async fn last_byte(fs: &Fs, file: &OpenFile) -> Option<(u64, u8)> {
     Some((offset, *bytes.first()?))
 }
 
-/// Before a task that holds a lock writes a file: its read-only handles are to go along, as on a disk.
+/// Before a task that holds a lock writes or maps a file: its read-only handles are to go along, as on a disk.
 pub(crate) async fn enlist_readers(call: &Call, task: &TaskState, named: &Arc<NamedFile>) {
     if !task.locks.holds(|_| true) || sharing::is_listed_for(call, named) {
         return;

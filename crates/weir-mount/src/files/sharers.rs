@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use weir_core::GenId;
@@ -22,6 +23,15 @@ pub(crate) struct Sharers {
     pub appenders_id: AtomicU64,
     /// Locked while a node id's own share of them is read or counted, so that the two agree.
     pub changes: Mutex<u64>,
+    pub tenant: Mutex<Option<Tenant>>,
+}
+
+/// The last task to be given a committed generation's usual node id.
+pub(crate) struct Tenant {
+    pub generation: GenId,
+    pub task: u64,
+    /// Until it has opened it.
+    pub opens_by: Option<Instant>,
 }
 
 impl Sharers {

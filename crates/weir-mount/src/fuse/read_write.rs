@@ -9,12 +9,12 @@ use weir_process::uring::{Part, Suspicion};
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
-use crate::calls::give_error;
 use crate::calls::read::bookkeeping::ReadRequest;
 use crate::calls::read::{checked, direct};
 use crate::calls::stat::setattr;
 use crate::calls::write::bytes::{self, WriteRequest};
 use crate::calls::write::close;
+use crate::calls::{give_error, pages};
 use crate::error::Why;
 use crate::fuse::dispatch::{Edge, serve};
 use crate::fuse::negotiation;
@@ -39,12 +39,18 @@ impl Edge {
         let tid = request.pid();
         read.is_probe =
             read.len == 1 && handle.file.reader().is_some_and(|it| it.ring_slot.is_filling());
+        let is_first_page = read.for_cache && !handle.file.has_pages();
         handle.file.note_look(read.for_cache);
+        if is_first_page && handle.may_write {
+            handle.close_siblings_rings();
+        }
         if read.for_cache {
             self.note_page_request(&handle, tid);
         }
         let suspicion = read.part(tid).and_then(|part| self.suspect(&handle, part, flags));
-        if let (None, Some(reader)) = (suspicion, handle.direct_reader(&self.fs, read)) {
+        let mappings = if read.for_cache { Vec::new() } else { handle.mappings_ahead() };
+        let is_plain = suspicion.is_none() && mappings.is_empty();
+        if is_plain && let Some(reader) = handle.direct_reader(&self.fs, read) {
             let fs = self.fs.clone();
             let caller = (request.request_id().0, tid);
             return direct::read_direct(&self.fs, caller, &handle, &reader, read, move |bytes| {
@@ -55,7 +61,7 @@ impl Edge {
                 }
             });
         }
-        if let (None, Some(slices)) = (suspicion, handle.read_growing(&self.fs, read)) {
+        if is_plain && let Some(slices) = handle.read_growing(&self.fs, read) {
             let parts = Vec::from_iter(slices.iter().map(|slice| io::IoSlice::new(slice.as_ref())));
             handle.answering(tid, read, parts.iter().map(|part| part.len()).sum());
             return reply.data_vectored(&parts);
@@ -68,6 +74,7 @@ impl Edge {
                     &why.at(&handle.file.named.path()),
                 ));
             }
+            Box::pin(pages::will_read(&call.fs, mappings, read.offset, read.len as u64)).await;
             call.patience = read.patience(handle.file.reader().as_deref());
             let bytes = checked::read(&call, &handle, read).await;
             handle.answering(tid, read, bytes.as_ref().map_or(0, Vec::len));

@@ -138,6 +138,15 @@ impl Openers {
         self.mappable_by(task).into_iter().filter(|file| file.has_pages()).collect()
     }
 
+    /// What a task only reads, has pages of, and would take along to a generation that it writes.
+    pub fn read_by(&self, task: u64) -> Vec<Arc<OpenFile>> {
+        let only_reads = |handle: &Arc<Handle>| handle.opener.task.key == task && !handle.may_write;
+        self.files(|file, by| {
+            let handles = file.handles();
+            by == task && file.has_pages() && !handles.is_empty() && handles.iter().all(only_reads)
+        })
+    }
+
     /// Where a lock's last holder may have changed pages. Those that are still in use are left alone:
     /// they may hold a locked mutex.
     pub fn handed_on(&self) -> Vec<Arc<OpenFile>> {
@@ -146,6 +155,25 @@ impl Openers {
 }
 
 impl Handle {
+    /// Where its task may have changed pages that it is to show, and that are not its node id's.
+    pub fn mappings_ahead(&self) -> Vec<Arc<OpenFile>> {
+        let (openers, task) = (&self.file.openers, self.opener.task.key);
+        let is_this = |it: &(Weak<OpenFile>, u64)| it.0.as_ptr() == Arc::as_ptr(&self.file);
+        let goes_along = |open: &[_]| open.len() > 1 && open.iter().any(is_this);
+        if !goes_along(&openers.tasks.lock()) {
+            return Vec::new();
+        }
+        let mut mapped = openers.mapped_by(task);
+        mapped.retain(|file| file.node_id != self.file.node_id);
+        mapped
+    }
+
+    /// It has asked for its node id's first page. A ring would not see that changed.
+    pub fn close_siblings_rings(&self) {
+        let is_same = |it: &&Arc<Self>| Arc::ptr_eq(&it.file.named, &self.file.named);
+        self.task_handles().iter().filter(is_same).for_each(|it| it.close_ring());
+    }
+
     /// Makes its reads fail from now on.
     pub fn leave_behind(self: &Arc<Self>) {
         self.file.seen.is_left_behind.store(true, Relaxed);

@@ -83,6 +83,8 @@ pub(crate) enum Key {
     /// What is not a file, by its inode number.
     Entry(u64),
     Committed(GenId),
+    /// The same for one task, while another has that.
+    CommittedFor(GenId, u64),
     Growing(GenId),
     /// The writers of a generation that grows here, or those who share it under locks.
     Writers(GenId),

@@ -120,10 +120,6 @@ impl Inodes {
 
     /// Makes `id` the answer to lookups of `key`, in place of its old key.
     pub fn rekey(&self, id: u64, key: Key) {
-        // The kernel would keep the attributes of an id that is an inode number.
-        if id < FIRST_ID {
-            return;
-        }
         let Some(old) = self.slots.get_mut(&id).map(|mut slot| slot.key.replace(key.clone()))
         else {
             return;

@@ -67,7 +67,7 @@ pub(crate) async fn lend_ring(
     let (ring_bytes, most_rings) = limits(fs);
     let (offset, len) = (order.offset, order.call_bytes as usize);
     let is_fit = len <= ring_bytes / 2 && offset < MAX_OFFSET && !handle.uring.is_doubted();
-    if uid != fs.owner.0 || !is_fit {
+    if uid != fs.owner.0 || !is_fit || !handle.mappings_ahead().is_empty() {
         return None;
     }
     let is_mine = |lent: &&Lent| Arc::ptr_eq(&lent.process, process);

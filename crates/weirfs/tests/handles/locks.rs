@@ -2,11 +2,11 @@
 
 use super::*;
 
-const UPDATE: &str = "with open('f', 'r+b', 0) as f: flock(f, LOCK_EX); f.write(b'new and long')";
-
-fn update(cluster: &Cluster, node: usize) {
+fn update(cluster: &Cluster, node: usize, name: &str) {
     let mut task = Python::start(cluster, node, "update");
-    task.run(UPDATE);
+    task.run(&format!(
+        "with open('{name}', 'r+b', 0) as f: flock(f, LOCK_EX); f.write(b'new and long')"
+    ));
     task.exit().succeeds();
 }
 
@@ -18,7 +18,7 @@ fn a_files_first_lock_moves_a_handle_that_only_reads() {
         let mut reader = Python::start(&cluster, 0, "report");
         assert_eq!(reader.run("fd = os.open('f', O_RDONLY)").ask("os.pread(fd, 99, 0)"), "old");
         reader.run("other = os.open('f', O_RDONLY)");
-        update(&cluster, node);
+        update(&cluster, node, "f");
         assert_eq!(reader.run("flock(fd, LOCK_SH)").ask("os.pread(fd, 99, 0)"), "new and long");
         assert_eq!(reader.ask("os.pread(other, 99, 0)"), "new and long");
         reader.exit().succeeds();
@@ -29,11 +29,11 @@ fn a_files_first_lock_moves_a_handle_that_only_reads() {
 fn pages_that_another_reader_has_filled_are_not_taken_for_new_under_a_lock() {
     let cluster = start();
     for (node, locked) in [(1, "fd"), (2, "lock")] {
-        make(&cluster, "printf old > f; touch lock");
+        make(&cluster, "printf old > f.listed; touch lock");
         let [mut locker, mut other] = ["a", "b"].map(|step| Python::start(&cluster, node, step));
-        locker.run("fd = os.open('f', O_RDONLY); lock = open('lock')");
-        other.run("fd = os.open('f', O_RDONLY)");
-        update(&cluster, 0);
+        locker.run("fd = os.open('f.listed', O_RDONLY); lock = open('lock')");
+        other.run("fd = os.open('f.listed', O_RDONLY)");
+        update(&cluster, 0, "f.listed");
         let answer = locker.ask(&format!("flock({locked}, LOCK_EX)"));
         assert_eq!(answer, if locked == "fd" { "ESTALE" } else { "None" });
         assert_eq!(other.ask("os.pread(fd, 99, 0)"), "old");
@@ -120,15 +120,19 @@ fn the_next_holders_death_leaves_a_closed_update_committed() {
     }
 }
 
-/// Its commit is held back until it has gone on, which a process that never sleeps takes a while to show.
+/// While a reader waits, the commit is held back until the writer has gone on. One that never sleeps
+/// takes a while to show that.
 #[test]
 fn the_next_holders_death_leaves_a_busy_writers_update_committed() {
     let cluster = start();
     make(&cluster, "printf old > f");
-    let [mut first, mut second] = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
+    let [mut first, mut second, mut reader] =
+        ["a", "b", "c"].map(|step| Python::start(&cluster, 0, step));
     let open = "fd = os.open('f', O_RDWR | O_APPEND)";
     first.run(open).run("flock(fd, LOCK_EX); os.write(fd, b'+first')");
     second.run(open).send("flock(fd, LOCK_EX); os.write(fd, b'+second')");
+    reader.run("pass").send("get('f')");
+    reader.assert_blocked();
     let gate = cluster.scratch().join("gate");
     first.send(&format!("os.close(fd)\nwhile not os.path.exists({gate:?}): pass"));
     assert_eq!(second.answer(), "None");
@@ -224,16 +228,37 @@ fn a_directorys_lock_is_refused_at_once_without_the_library() {
     weir_testkit::known_bug("directory-flock-has-two-holders", || assert_eq!(said, "refused\n"));
 }
 
+/// Three tasks open a file, and two of them lock it after an update. Returns what those read.
+fn read_after_first_lock(cluster: &Cluster, node: usize, name: &str) -> [String; 2] {
+    make(cluster, &format!("printf old > {name}"));
+    let open = |step| {
+        let mut task = Python::start(cluster, 0, step);
+        assert_eq!(
+            task.run(&format!("fd = os.open('{name}', O_RDONLY)")).ask("os.read(fd, 9)"),
+            "old"
+        );
+        task
+    };
+    let [first, mut unlocked, last] = ["a", "b", "c"].map(open);
+    update(cluster, node, name);
+    let got = [first, last].map(|mut it| it.ask("flock(fd, LOCK_SH) or os.pread(fd, 99, 0)"));
+    assert_eq!(unlocked.ask("os.pread(fd, 99, 0)"), "old");
+    got
+}
+
 #[test]
 fn a_files_first_lock_moves_the_handles_of_two_readers() {
     let cluster = start();
-    make(&cluster, "printf old > f");
-    let mut readers = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
-    readers.iter_mut().for_each(|reader| _ = reader.run("fd = os.open('f', O_RDONLY)"));
-    update(&cluster, 0);
-    let got = readers[0].ask("flock(fd, LOCK_SH) or os.pread(fd, 99, 0)");
-    assert_ne!(got, "old");
+    for (node, name) in [(0, "near"), (1, "far"), (0, "f.close")] {
+        assert_eq!(read_after_first_lock(&cluster, node, name), ["new and long"; 2], "{name}");
+    }
+}
+
+#[test]
+fn a_first_lock_moves_the_handles_of_two_readers_that_share_pages() {
+    let got = read_after_first_lock(&start(), 0, "f.listed");
+    assert!(got.iter().all(|got| ["ESTALE", "new and long"].contains(&&**got)), "{got:?}");
     weir_testkit::known_bug("first-lock-of-two-readers-gets-estale", || {
-        assert_eq!(got, "new and long");
+        assert_eq!(got, ["new and long"; 2]);
     });
 }

@@ -36,6 +36,10 @@ commit = { bytes = 65536 }
 path = "*.polled"
 poll = ["watch"]
 
+[[files]]
+path = "*.listed"
+readers = ["work"]
+
 [[directories]]
 path = "scan"
 writer = "make"

@@ -59,22 +59,48 @@ fn an_open_finds_what_has_been_left_in_a_mapping() {
     drop([mapper, next].map(|task| task.exit().succeeds()));
 }
 
-#[test]
-fn a_handle_that_was_open_before_shows_what_its_task_has_left_in_a_mapping() {
-    let cluster = start();
-    make(&cluster, "printf 0 > f");
-    let mut task = Python::start(&cluster, 0, "w");
-    task.run("fd = os.open('f', O_RDONLY); flock(fd, LOCK_EX)").run(MAP);
-    // The kernel may write any one page back early.
-    let values = ["1", "2", "3", "4", "5"];
-    let unsynced = values.map(|value| {
+/// What a task reads through `fd` after each of five changes in its mapping. The kernel may write any
+/// one page back early.
+fn unsynced_reads(cluster: &Cluster, calls: &[&str]) -> [String; 5] {
+    make(cluster, "printf 0 > f");
+    let mut task = Python::start(cluster, 0, "w");
+    calls.iter().for_each(|call| _ = task.run(call));
+    let unsynced = CHANGES.map(|value| {
         task.run(&format!("m[:] = b'{value}'; unsynced = os.pread(fd, 9, 0); m.flush()"));
-        assert_eq!(task.ask("os.pread(fd, 9, 0)"), value);
+        assert_eq!(task.ask("os.pread(fd, 9, 0)"), value, "{calls:?}");
         task.ask("unsynced")
     });
     task.exit().succeeds();
+    assert_eq!(look(cluster, "cat f; rm f"), "5");
+    unsynced
+}
+
+const CHANGES: [&str; 5] = ["1", "2", "3", "4", "5"];
+const READ: &str = "fd = os.open('f', O_RDONLY); os.pread(fd, 9, 0)";
+
+#[test]
+fn a_handle_that_only_reads_shows_what_its_task_has_left_in_a_mapping() {
+    let cluster = start();
+    let (lock, lock_file) =
+        ("flock(fd, LOCK_EX)", "lock = open('lock', 'a'); flock(lock, LOCK_EX)");
+    let locked_before = "g = open('f'); flock(g, LOCK_EX); flock(g, LOCK_UN)";
+    let orders: [&[&str]; 5] = [
+        &[READ, lock, MAP],
+        &[lock_file, READ, MAP],
+        &[lock_file, MAP, "m[0]", READ],
+        &[locked_before, READ, MAP, lock],
+        &[locked_before, MAP, READ, lock],
+    ];
+    for calls in orders {
+        assert_eq!(unsynced_reads(&cluster, calls), CHANGES, "{calls:?}");
+    }
+}
+
+#[test]
+fn a_handle_shows_a_mapping_although_both_are_older_than_the_files_first_lock() {
+    let unsynced = unsynced_reads(&start(), &[READ, MAP, "flock(fd, LOCK_EX)"]);
     let name = "older-handle-misses-an-unsynced-page";
-    weir_testkit::known_bug(name, || assert_eq!(unsynced, values));
+    weir_testkit::known_bug(name, || assert_eq!(unsynced, CHANGES));
 }
 
 /// Each mapping closes the one before it, so that a commit runs beside the copy's `open`.
@@ -110,8 +136,8 @@ for name in [f'{n}.close' for n in range(10)]:
     while time.time() < end: os.truncate(name, 65536); put(name, b'x', 'r+b')
     os.wait()",
     );
-    let end = task.exit();
-    weir_testkit::racing_bug("busy-mapping-refused-beside-own-change", || _ = end.succeeds());
+    assert_eq!(task.answer(), "None");
+    task.exit().succeeds();
 }
 
 /// The header outgrows its block on the way, so that astropy writes the file anew.

@@ -2,15 +2,22 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use weir_core::GenId;
 
 use crate::calls::call::Call;
 use crate::files::named::NamedFile;
+use crate::files::sharers::Tenant;
 use crate::growing::file::GrowingFile;
-use crate::handles::handle::Handle;
+use crate::handles::handle::{Handle, OpenFile};
 use crate::ids::inode::{Inode, Key};
 use crate::tasks::task::TaskState;
+
+/// The readers of a larger file share its pages, since many copies of it might not fit in memory.
+const MOST_UNSHARED_BYTES: u64 = 64 << 20;
+/// How long after a LOOKUP its OPEN is expected.
+const OPEN_LAG: Duration = Duration::from_secs(1);
 
 /// A rule promises its listed readers committed bytes, whatever locks they hold.
 pub(crate) fn is_listed_for(call: &Call, named: &NamedFile) -> bool {
@@ -23,6 +30,11 @@ pub(crate) fn note_handle(call: &Call, handle: &Arc<Handle>) {
     let locks = &call.process().task.locks;
     handle.note_sibling();
     handle.note_open();
+    if let Some(tenant) = &mut *handle.file.named.sharers.tenant.lock()
+        && tenant.task == handle.opener.task.key
+    {
+        tenant.opens_by = None;
+    }
     if !handle.may_write {
         return;
     }
@@ -63,6 +75,29 @@ pub(crate) fn readers_key(call: &Call, named: &NamedFile, generation: GenId) -> 
     (!has_moved).then_some(key)
 }
 
+/// The node id for a reader of a committed generation. A lock can move a handle only if no other task
+/// has its id, so tasks that have a file open at once get one each, unless its rule lists readers.
+pub(crate) fn committed_key(call: &Call, named: &NamedFile, generation: GenId, bytes: u64) -> Key {
+    let (shared, task) = (Key::Committed(generation), call.process().task.key);
+    let pipeline = call.fs.node.pipeline();
+    let is_input = pipeline.file_rule(&named.path()).is_some_and(|rule| !rule.readers.is_empty());
+    if is_input || bytes > MOST_UNSHARED_BYTES {
+        return shared;
+    }
+    let (mut tenant, now) = (named.sharers.tenant.lock(), Instant::now());
+    let is_in_the_way = |tenant: &Tenant| {
+        let is_on =
+            |id| call.fs.sharing.handles_of(tenant.task).iter().any(|it| it.file.node_id == id);
+        (tenant.generation, tenant.task != task) == (generation, true)
+            && (tenant.opens_by > Some(now) || call.fs.inodes.id_of(&shared).is_some_and(is_on))
+    };
+    if tenant.as_ref().is_some_and(is_in_the_way) {
+        return Key::CommittedFor(generation, task);
+    }
+    *tenant = Some(Tenant { generation, task, opens_by: Some(now + OPEN_LAG) });
+    shared
+}
+
 /// Whether the caller sees a growing file as on a disk: its task writes it, or holds a lock
 /// under which it was written.
 pub(crate) fn shares(call: &Call, growing: &GrowingFile) -> bool {
@@ -95,14 +130,51 @@ pub(crate) fn writers_key(call: &Call, named: &NamedFile, generation: GenId) -> 
     }
 }
 
-/// The node id under which the caller's task can map a generation already. Two would each have pages.
-pub(crate) fn mappers_id(call: &Call, named: &NamedFile, generation: GenId) -> Option<u64> {
+/// What the caller's task has open of a generation, in a way that lets it change pages.
+fn mappable(call: &Call, named: &NamedFile, generation: GenId) -> Option<Arc<OpenFile>> {
     let mut open = call.fs.sharing.openers_of(named.inode)?.mappable_by(call.process().task.key);
     open.retain(|file| {
         let is_waiting = file.reader().is_some_and(|reader| reader.try_size().is_none());
         file.content().generation() == Some(generation) && !is_waiting
     });
-    open.iter().max_by_key(|file| file.has_pages()).map(|file| file.node_id)
+    open.into_iter().max_by_key(|file| file.has_pages())
+}
+
+/// The node id under which the caller's task can map a generation already. Two would each have pages.
+pub(crate) fn mappers_id(call: &Call, named: &NamedFile, generation: GenId) -> Option<u64> {
+    mappable(call, named, generation).map(|file| file.node_id)
+}
+
+/// As [`mappers_id`], if no other task has it.
+pub(crate) fn own_mappers_id(call: &Call, named: &NamedFile, generation: GenId) -> Option<u64> {
+    let is_own = |handle: &Arc<Handle>| handle.opener.task.key == call.process().task.key;
+    let file = mappable(call, named, generation)?;
+    file.handles().iter().all(is_own).then_some(file.node_id)
+}
+
+/// The node id for a handle that only reads, if it is to have the pages of the caller's mapping.
+pub(crate) fn own_mapping_id(call: &Call, named: &NamedFile, generation: GenId) -> Option<u64> {
+    (has_to_itself(call, named) && mappable(call, named, generation)?.has_pages()).then_some(())?;
+    own_mappers_id(call, named, generation)
+}
+
+/// Whether all of the caller's handles on a file are to have the same pages, even those that only read.
+pub(crate) fn has_to_itself(call: &Call, named: &NamedFile) -> bool {
+    call.process().task.locks.holds(|claim| claim.is_exclusive) && !is_listed_for(call, named)
+}
+
+/// The node id of the caller's read-only handles, for one that may map the file. Their cached reads
+/// send no request, and so show a changed page only if it is theirs too.
+pub(crate) fn own_readers_id(call: &Call, named: &NamedFile, generation: GenId) -> Option<u64> {
+    let writers = Key::Writers(generation);
+    let known = call.fs.inodes.id_of(&writers).and_then(|id| call.fs.inodes.get(id).ok());
+    let is_taken = matches!(known.as_deref(), Some(Inode::File(it)) if it.open_file().is_some());
+    (has_to_itself(call, named) && !is_taken).then_some(())?;
+    let open = call.fs.sharing.openers_of(named.inode)?.read_by(call.process().task.key);
+    let is_current = |file: &&Arc<OpenFile>| file.content().generation() == Some(generation);
+    let node_id = open.iter().find(is_current)?.node_id;
+    call.fs.inodes.rekey(node_id, writers);
+    Some(node_id)
 }
 
 /// The node id of those who have a file open only to append. The kernel cuts a large write into

@@ -86,7 +86,14 @@ fn file_id(
     let is_committed = current.state.sum().is_some();
     let in_use = match want {
         Some(Want::Append) if is_joined || is_committed => sharing::appenders_id(call, &named),
-        Some(Want::Write) if is_joined || is_committed => sharing::mappers_id(call, &named, id),
+        Some(Want::Write) if is_joined || is_committed => sharing::mappers_id(call, &named, id)
+            .or_else(|| sharing::own_readers_id(call, &named, id)),
+        Some(Want::Rewrite) if is_joined || is_committed => {
+            sharing::own_mappers_id(call, &named, id)
+        }
+        Some(Want::Follow) if is_joined || is_committed => {
+            sharing::own_mapping_id(call, &named, id)
+        }
         None if is_joined => sharing::mappers_id(call, &named, id),
         _ => None,
     };
@@ -115,8 +122,8 @@ fn file_id(
                 || FileNode { is_for_readers: true, ..FileNode::new(named, Role::Private, None) };
             return call.fs.inodes.look_up(Some(key), || Inode::File(node()));
         }
-        (_, State::Committed(_), None | Some(Want::Read)) => {
-            (Role::Committed(id), Some(Key::Committed(id)))
+        (_, State::Committed(sum), None | Some(Want::Read)) => {
+            (Role::Committed(id), Some(sharing::committed_key(call, &named, id, sum.bytes)))
         }
         (_, _, Some(Want::Read | Want::Follow)) => {
             // The generation that gets opened may be a later one than this.

@@ -7,7 +7,7 @@ use weir_node::awaiting::Place;
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
-use crate::calls::caller::retry;
+use crate::calls::caller::{retry, sharing};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{new_file, small};
 use crate::calls::pages;
@@ -26,8 +26,9 @@ pub(crate) async fn open(call: &Call, node_id: u64, access: Access) -> Result<Op
         };
         pages::make_private(call, node_id, suits).await;
     }
-    if access.will_write()
+    if access.may_write()
         && let Some(named) = call.fs.inodes.get(node_id).map(|inode| inode.named().cloned())?
+        && (access.will_write() || sharing::has_to_itself(call, &named))
     {
         pages::enlist_readers(call, &call.process().task, &named).await;
     }
