@@ -18,7 +18,7 @@ pub struct Entry {
     pub kind: Kind,
 }
 
-/// The attributes that programs can set. Times count from the Unix epoch and decide nothing.
+/// The attributes that programs can set. Times count from the Unix epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
     /// Permission bits only.
@@ -103,6 +103,13 @@ pub struct Generation {
     /// The [`DirInfo::floor`] of its directory when it came to be owed there, or 0.
     #[serde(default, deserialize_with = "crate::added")]
     pub number: u64,
+    /// The unfinished generations between [`File::previous`] and this one, oldest first. One that
+    /// commits becomes the previous. Only a current one has any, and only until its commit.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub behind: Vec<Generation>,
+    /// It is older than its `keep = { until = … }`, so [`Self::outdated`] may lack something.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub predates_keep: bool,
 }
 
 /// The name and attributes that a kept generation had while it was current.
@@ -111,6 +118,9 @@ pub struct Former {
     /// Unknown if a rename took it from another shard.
     pub place: Option<(DirId, Name)>,
     pub meta: Meta,
+    /// What was renamed was a later version, so this is none of the new name's.
+    #[serde(default)]
+    pub was_changed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -235,10 +245,13 @@ impl Entry {
         }
     }
 
-    /// The current generation, then the previous one, then those that a rename has brought.
+    /// The current generation, then the previous one, those that a rename has brought, and those that
+    /// are unfinished behind it.
     pub fn generations(&self) -> impl Iterator<Item = &Generation> {
         self.file().into_iter().flat_map(|file| {
-            [&file.current].into_iter().chain(file.previous.as_deref()).chain(&file.current.brought)
+            let File { current, previous } = file;
+            let kept = previous.as_deref().into_iter().chain(&current.brought);
+            [current].into_iter().chain(kept).chain(&current.behind)
         })
     }
 
@@ -250,8 +263,14 @@ impl Entry {
         Some(Self { meta, kind: Kind::File(File { current, previous: None }), ..self })
     }
 
-    /// This entry's record of generation `id`.
+    /// This entry's record of generation `id`. One that is [behind](Generation::behind) has lost the name.
     pub fn generation(&self, id: GenId) -> Option<&Generation> {
+        let has_lost_name = self.file()?.current.behind.iter().any(|it| it.id == id);
+        self.record(id).filter(|_| !has_lost_name)
+    }
+
+    /// The same, wherever it is.
+    pub fn record(&self, id: GenId) -> Option<&Generation> {
         self.generations().find(|generation| generation.id == id)
     }
 }
@@ -316,6 +335,8 @@ impl Generation {
             former: None,
             brought: Vec::new(),
             lost_inputs: Vec::new(),
+            behind: Vec::new(),
+            predates_keep: false,
             signature: None,
             outdated: Vec::new(),
             owed_at: None,
@@ -340,10 +361,22 @@ impl Generation {
         }
     }
 
-    /// That task, and those that joined it. Their retries see what it replaced.
+    /// That task, and those that joined it. Their retries see what it replaced, once nothing
+    /// [grows behind](Self::growing_behind) it.
     pub fn failed_attempts(&self) -> impl Iterator<Item = Attempt> {
-        let joiners = self.joiners.iter().copied().filter(|_| self.failed_attempt().is_some());
-        self.failed_attempt().into_iter().chain(joiners)
+        let author = self.failed_attempt().filter(|_| !self.behind.iter().any(Self::is_nobodys));
+        let joiners = self.joiners.iter().copied().filter(move |_| author.is_some());
+        author.into_iter().chain(joiners)
+    }
+
+    /// Whether it has failed with nobody's name on it. It may hold the bytes of a task that succeeded.
+    pub(crate) fn is_nobodys(&self) -> bool {
+        matches!(self.state, State::Failed(_)) && self.author.is_none()
+    }
+
+    /// The latest generation that may yet become the one before it.
+    pub fn growing_behind(&self) -> Option<GenId> {
+        self.behind.iter().rev().find(|it| it.state == State::Growing).map(|it| it.id)
     }
 
     /// Whether it is only what survived of a failed generation.

@@ -280,6 +280,8 @@ pub enum Over {
     Anything,
     /// This generation, of which the new one is a copy, or it is refused with [`Refusal::Changed`].
     Generation(GenId),
+    /// Nothing: it goes [behind](Generation::behind) this one, which must be growing under the name.
+    Behind(GenId),
 }
 
 /// Only its home may rename a growing file.

@@ -127,6 +127,18 @@ impl Pipeline {
         self.files.iter().find(|rule| rule.path.matches(path))
     }
 
+    /// The path whose commit frees a file at `path`.
+    pub fn kept_until(&self, path: &[u8]) -> Option<Vec<u8>> {
+        let rule = self.file_rule(path)?;
+        let Keep::Until(template) = &rule.keep else { return None };
+        Some(template.expand(&rule.path, path))
+    }
+
+    /// Whether any file is kept until another commits.
+    pub fn keeps_until(&self) -> bool {
+        self.files.iter().any(|rule| matches!(rule.keep, Keep::Until(_)))
+    }
+
     /// The folder that `path` is saved to.
     pub fn save_to(&self, path: &[u8]) -> Option<&str> {
         self.saving_rule(path)?.save_to.as_deref()

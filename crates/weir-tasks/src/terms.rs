@@ -30,7 +30,10 @@ impl Terms {
                     FileCommit::After(templates) => (None, expand(templates, &rule.path, path)),
                     _ => (None, Vec::new()),
                 };
-                let must_wait = writer_step.is_some() && may_count_too_soon(pipeline, rule, path);
+                let path = Name::from(path);
+                let must_wait = writer_step.is_some()
+                    && counts_at_its_close(pipeline, rule, &path)
+                    && has_temporary_suffix(rule, path.split().1);
                 Self {
                     commit: if must_wait { FileCommit::Exit } else { rule.commit.clone() },
                     is_default: rule.commit_is_default,
@@ -42,6 +45,14 @@ impl Terms {
             }
         };
         terms.for_writer(writer_step.is_some())
+    }
+
+    /// For a file that a task creates for its owner alone, as a temporary one is.
+    pub fn for_private_file(self, pipeline: &Pipeline, path: &Name) -> Self {
+        let counts =
+            pipeline.file_rule(path).is_some_and(|it| counts_at_its_close(pipeline, it, path));
+        let must_wait = counts && looks_random(path.split().1);
+        Self { commit: if must_wait { FileCommit::Exit } else { self.commit }, ..self }
     }
 
     /// For a file that has been deleted. It ends when it is closed.
@@ -65,24 +76,32 @@ impl Terms {
     }
 }
 
-/// Whether a close would commit a file under what looks like a temporary name, and so count it towards a
-/// directory whose rule takes any name. It then commits when it is renamed, or else with its task.
-fn may_count_too_soon(pipeline: &Pipeline, rule: &FileRule, path: &[u8]) -> bool {
-    const MARKS: [&str; 6] = [".tmp", ".temp", ".part", ".partial", ".new", "~"];
-    let path = Name::from(path);
+/// Whether a close would commit a file, and so count it towards a directory whose rule takes any name.
+/// One with a temporary name commits when it is renamed, or else with its task.
+fn counts_at_its_close(pipeline: &Pipeline, rule: &FileRule, path: &Name) -> bool {
     let (dir, name) = path.split();
     let takes_any = |dir: &weir_rules::DirRule| {
         matches!(&dir.commit, DirCommit::Files { matching, .. } if matching.as_str() == "*")
             && dir.counts(name)
     };
-    let is_marked = |mark: &&str| {
-        let name = String::from_utf8_lossy(name);
-        (name.ends_with(mark) || *mark == ".tmp" && name.contains(".tmp."))
+    rule.commit == FileCommit::Close && pipeline.dir_rule(dir).is_some_and(takes_any)
+}
+
+fn has_temporary_suffix(rule: &FileRule, name: &[u8]) -> bool {
+    const MARKS: [&str; 6] = [".tmp", ".temp", ".part", ".partial", ".new", "~"];
+    let name = String::from_utf8_lossy(name);
+    MARKS.iter().any(|&mark| {
+        (name.ends_with(mark) || mark == ".tmp" && name.contains(".tmp."))
             && !rule.path.as_str().contains(mark)
-    };
-    rule.commit == FileCommit::Close
-        && pipeline.dir_rule(dir).is_some_and(takes_any)
-        && MARKS.iter().any(is_marked)
+    })
+}
+
+/// Whether `mkstemp` or Python's `tempfile` may have chosen it.
+fn looks_random(name: &[u8]) -> bool {
+    let ends_so = name.last_chunk::<6>().is_some_and(|end| {
+        end.iter().all(u8::is_ascii_alphanumeric) && end.iter().any(u8::is_ascii_uppercase)
+    });
+    ends_so || name.starts_with(b"tmp")
 }
 
 /// The paths that an `after` rule names for `path`.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::leases::Leases;
 use self::steps::Steps;
 use crate::change::Change;
-use crate::night::ALL_STEPS;
+use crate::night::{ALL_STEPS, Nights};
 use crate::output::Output;
 use crate::{
     Answer, Attempt, Config, FailedTask, GroupId, Host, Incarnation, MIN_NODES, Member, Membership,
@@ -119,6 +119,9 @@ impl Root {
                 self.set_member(Member { standing: Standing::Removed, ..member }, output);
             }
             RootOp::Membership(Membership::Join { node, nonce, after, host, at_ns, edition }) => {
+                if self.steps.edition < 2 && edition >= 2 {
+                    self.catch_up(output);
+                }
                 self.steps.edition = self.steps.edition.max(edition);
                 outcome = Outcome::Joined(self.join(node, nonce, after, host, at_ns, output)?);
             }
@@ -139,6 +142,19 @@ impl Root {
         }
         self.publish_steps(output);
         Ok(outcome)
+    }
+
+    /// Edition 0 kept its resets from the roster, and forgot a failure as soon as a retry began.
+    fn catch_up(&mut self, output: &mut Output) {
+        self.steps.remember_failures();
+        let pipeline = self.roster.rules.pipeline.clone();
+        for name in pipeline.directories.iter().filter_map(|rule| rule.writer.as_deref()) {
+            let began = self.steps.reset_at(name);
+            if began > self.roster.night_began(name) {
+                let nights = Nights { began, last_success: None };
+                self.change(Change::Nights(name.into(), nights), output);
+            }
+        }
     }
 
     fn reset(&mut self, steps: &[Arc<str>], output: &mut Output) {

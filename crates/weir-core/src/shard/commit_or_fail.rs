@@ -22,7 +22,8 @@ impl Shard {
         output: &mut Output,
     ) -> Result<(), Refusal> {
         let (dir, name, mut entry) = self.place(id).ok_or(Refusal::NotFound)?;
-        let declared = growing(home, entry.generation(id))?.shape.declared_bytes;
+        let mut committed = growing(home, entry.record(id))?.clone();
+        let declared = committed.shape.declared_bytes;
         if second.node() == home.node() || self.is_retired(second) {
             return Err(Refusal::SecondRetired);
         }
@@ -32,23 +33,28 @@ impl Shard {
                 sum.bytes
             )));
         }
+        (committed.state, committed.holders) = (State::Committed(sum), vec![home, second]);
+        (committed.lost_inputs, committed.brought, committed.behind) = Default::default();
+        if !matches!(committed.author, Some(Author::Remains(_))) {
+            committed.joiners = Vec::new();
+        }
+        if let Some(Author::Task(task)) = committed.author {
+            committed.author = None;
+            committed.signature = (self.following.edition >= 2).then(|| task.signature());
+        }
+        if entry.file().is_some_and(|file| file.current.id != id) {
+            self.commit_behind((dir, name), entry, committed, output);
+            return Ok(());
+        }
         if let Some(mtime_ns) = mtime_ns {
             entry.meta.mtime_ns = mtime_ns;
             entry.meta.ctime_ns = entry.meta.ctime_ns.max(mtime_ns);
         }
         if let Kind::File(file) = &mut entry.kind {
-            file.current.state = State::Committed(sum);
-            file.current.holders = vec![home, second];
-            file.current.lost_inputs = Vec::new();
-            (file.previous, file.current.brought) = Default::default();
+            *file = File { current: committed, previous: None };
             if let Some(Author::Remains(failed)) = file.current.author {
                 return self.accept((dir, name), file.clone(), failed, output);
             }
-            file.current.joiners = Vec::new();
-            if let (Some(Author::Task(task)), 2..) = (file.current.author, self.following.edition) {
-                file.current.signature = Some(task.signature());
-            }
-            file.current.author.take_if(|author| matches!(author, Author::Task(_)));
         }
         self.replace(dir, &name, Some(entry), output);
         Ok(())

@@ -6,17 +6,28 @@
 
 use super::Shard;
 use crate::output::Output;
-use crate::{Answer, DirId, Entry, File, Former, GenId, Generation, Kind, Name, Refusal, State};
+use crate::{
+    Answer, DirId, Entry, File, Former, GenId, Generation, Kind, Meta, Name, Refusal, State,
+};
 
 #[derive(Default)]
 pub(super) struct Kept {
     pub previous: Option<Box<Generation>>,
     brought: Vec<Generation>,
+    /// See [`Generation::behind`].
+    pub unfinished: Vec<Generation>,
 }
 
 impl Kept {
     pub fn behind(self, current: Generation) -> File {
-        File { current: Generation { brought: self.brought, ..current }, previous: self.previous }
+        let Self { previous, brought, unfinished } = self;
+        File { current: Generation { brought, behind: unfinished, ..current }, previous }
+    }
+}
+
+impl Former {
+    pub(super) fn at(place: Option<(DirId, Name)>, meta: Meta) -> Self {
+        Self { place, meta, was_changed: false }
     }
 }
 
@@ -33,11 +44,13 @@ impl Shard {
         };
         let brought = std::mem::take(&mut current.brought);
         if !matches!(current.state, State::Committed(_)) {
-            return Kept { previous, brought };
+            let mut unfinished = current.behind;
+            unfinished.retain(|it| it.state == State::Growing || it.is_nobodys());
+            return Kept { previous, brought, unfinished };
         }
         let place = self.dir(dir).is_ok_and(|dir| dir.info.exists).then(|| (dir, name.clone()));
-        current.former = self.keeps_all().then(|| Box::new(Former { place, meta: entry.meta }));
-        Kept { previous: Some(Box::new(current)), brought }
+        current.former = self.keeps_all().then(|| Box::new(Former::at(place, entry.meta)));
+        Kept { previous: Some(Box::new(current)), brought, unfinished: Vec::new() }
     }
 
     /// What is kept after a rename of `source` over `target`.
@@ -58,7 +71,7 @@ impl Shard {
         }
         // None of them has met the rule whose `save_to` would publish it.
         brought.iter_mut().for_each(|generation| generation.saved = true);
-        Kept { previous, brought }
+        Kept { previous, brought, unfinished: target.unfinished }
     }
 
     /// Puts the previous generation back in place of a failed one. A renamed file goes back to the
@@ -69,10 +82,26 @@ impl Shard {
         if !matches!(current.state, State::Failed(_)) {
             return Err(Refusal::Invalid("it has not failed".into()));
         }
+        check_settled(current)?;
         let mut brought = current.brought.clone();
+        let former = failed.file().and_then(|it| it.previous.as_ref()?.former.clone());
         let mut entry = (failed.rolled_back())
             .ok_or_else(|| Refusal::Invalid("it has no earlier generation".into()))?;
-        let origin = brought.first().and_then(|source| self.way_back(source));
+        if let Some(former) =
+            former.filter(|it| it.was_changed && it.place != Some((dir, name.clone())))
+        {
+            let (from_dir, from) = self.way_back(&former).ok_or_else(|| {
+                let why = "its earlier version had another name, and cannot get that back";
+                Refusal::Invalid(format!("{why}; `weir salvage` without --restore copies it"))
+            })?;
+            if let Kind::File(File { current, .. }) = &mut entry.kind {
+                (current.saved, current.brought) = (false, brought);
+            }
+            self.take_failed(dir, &name, None, output)?;
+            self.note_crossing(dir, from_dir, output);
+            return self.enter(from_dir, &from, entry, output);
+        }
+        let origin = brought.first().and_then(|source| self.way_back(source.former.as_ref()?));
         let source = origin.is_some().then(|| brought.remove(0));
         if let Kind::File(File { current, .. }) = &mut entry.kind {
             (current.saved, current.brought) = (false, brought);
@@ -80,9 +109,7 @@ impl Shard {
         let Some(((from_dir, from), source)) = origin.zip(source) else {
             return self.enter(dir, &name, entry, output);
         };
-        // `enter` would release the generation that is only moving.
-        let old = self.put(dir, &name, Some(entry), output).ok_or(Refusal::Leaving)?;
-        old.file().inspect(|failed| output.release(&failed.current));
+        let old = self.take_failed(dir, &name, Some(entry), output)?;
         let meta = source.former.as_ref().map_or(old.meta, |former| former.meta);
         let current = Generation { former: None, saved: false, ..source };
         let (inode, kind) = (self.new_inode(output), Kind::File(File { current, previous: None }));
@@ -91,8 +118,21 @@ impl Shard {
         self.entry(dir, &name).map(crate::Outcome::Entry)
     }
 
-    fn way_back(&self, source: &Generation) -> Option<(DirId, Name)> {
-        let (dir, name) = source.former.as_ref()?.place.clone()?;
+    /// As `replace`, which would release the committed generations that are only moving.
+    fn take_failed(
+        &mut self,
+        dir: DirId,
+        name: &Name,
+        entry: Option<Entry>,
+        output: &mut Output,
+    ) -> Result<Entry, Refusal> {
+        let old = self.put(dir, name, entry, output).ok_or(Refusal::Leaving)?;
+        old.generations().filter(|it| it.state.sum().is_none()).for_each(|it| output.release(it));
+        Ok(old)
+    }
+
+    fn way_back(&self, former: &Former) -> Option<(DirId, Name)> {
+        let (dir, name) = former.place.clone()?;
         matches!(self.vacancy(dir, &name, true), Ok(None)).then_some((dir, name))
     }
 
@@ -105,12 +145,18 @@ impl Shard {
     ) -> Result<(), Refusal> {
         let entry = self.entry(dir, &name).map_err(|_| Refusal::Changed)?;
         let file = entry.file().filter(|file| file.current.id == failed).ok_or(Refusal::Changed)?;
+        check_settled(&file.current)?;
         match (&file.current.state, &file.previous) {
             (State::Failed(_), Some(_)) => self.restore(dir, name, output).map(drop),
             (State::Failed(_), None) => self.unlink(dir, name, None, output),
             _ => Err(Refusal::Changed),
         }
     }
+}
+
+/// What came before `failed` is not known while something grows behind it.
+fn check_settled(failed: &Generation) -> Result<(), Refusal> {
+    failed.growing_behind().map_or(Ok(()), |growing| Err(Refusal::Busy { home: growing.home }))
 }
 
 #[cfg(test)]

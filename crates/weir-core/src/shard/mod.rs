@@ -1,5 +1,6 @@
 //! One shard of the catalog: some directories, their files, and every decision about those.
 
+mod behind;
 mod commit_or_fail;
 mod debts;
 mod duties;
@@ -321,7 +322,7 @@ impl Shard {
     }
 
     fn generation(&self, id: GenId) -> Option<Generation> {
-        self.place(id)?.2.generation(id).cloned()
+        self.place(id)?.2.record(id).cloned()
     }
 
     fn path_of(&self, id: GenId) -> Option<Name> {
@@ -416,7 +417,7 @@ impl Shard {
         let Some((dir, name, mut entry)) = self.place(id) else { return };
         if let Kind::File(file) = &mut entry.kind {
             let kept = file.previous.as_deref_mut().into_iter().chain(&mut file.current.brought);
-            match kept.into_iter().find(|kept| kept.id == id) {
+            match kept.chain(&mut file.current.behind).find(|kept| kept.id == id) {
                 Some(kept) => change(kept),
                 None => change(&mut file.current),
             }
@@ -556,7 +557,7 @@ impl Shard {
             path: self.dirs.get(&dir)?.info.path.join(&name),
             meta: entry.meta,
             is_current,
-            generation: entry.generation(id)?.clone(),
+            generation: entry.record(id)?.clone(),
         })
     }
 

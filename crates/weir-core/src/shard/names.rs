@@ -178,6 +178,10 @@ impl Shard {
                 "the generation's id is not a new one of this shard".into(),
             ));
         }
+        if let Over::Behind(front) = over {
+            let interim = Generation::growing(id, shape, author);
+            return self.create_behind(dir, name, front, interim, output);
+        }
         let old = self.vacancy(dir, &name, true)?;
         let old = old.as_ref();
         let over = old.and_then(Entry::file).map_or(over, |file| as_meant(over, author, file));
@@ -192,7 +196,8 @@ impl Shard {
         {
             return Err(Refusal::Changed);
         }
-        let replaced = old.map(|old| self.kept_of(dir, &name, old)).unwrap_or_default();
+        let mut replaced = old.map(|old| self.kept_of(dir, &name, old)).unwrap_or_default();
+        let author = author.filter(|&author| self.may_go_back(author, old, &mut replaced));
         let (inode, meta, kept) = match (moved_from, old.filter(|_| old_file.is_some())) {
             (Some(source), _) => {
                 let (inode, meta, source) = self.take_source(source, dir, output)?;
@@ -203,8 +208,6 @@ impl Shard {
             (None, Some(old)) => (old.inode, Meta { mode: old.meta.mode, ..meta }, replaced),
             (None, None) => (self.new_inode(output), meta, Kept::default()),
         };
-        let author = author.filter(|author| may_go_back(*author, old));
-        let author = author.filter(|author| !old.is_some_and(|old| is_anothers_work(*author, old)));
         let file = kept.behind(Generation::growing(id, shape, author));
         let entry =
             Entry { inode: chosen.unwrap_or(inode), version: 0, meta, kind: Kind::File(file) };
@@ -261,9 +264,8 @@ impl Shard {
         if let Some(old) = self.vacancy(to_dir, &to, entry.file().is_some())? {
             replaced = self.kept_of(to_dir, &to, &old);
             if let Kind::File(file) = &mut entry.kind {
-                file.current.author.take_if(|author| {
-                    !may_go_back(*author, Some(&old)) || is_anothers_work(*author, &old)
-                });
+                let author = &mut file.current.author;
+                author.take_if(|author| !self.may_go_back(*author, Some(&old), &mut replaced));
             }
             match (&entry.kind, &old.kind) {
                 _ if no_replace => return Err(Refusal::Exists),
@@ -289,8 +291,10 @@ impl Shard {
         self.put(from_dir, &from, None, output);
         self.note_crossing(from_dir, to_dir, output);
         if let Some(file) = entry.file().filter(|file| file.current.state.sum().is_none()) {
-            let kept = self.keep_both(self.kept_of(from_dir, &from, &entry), replaced, output);
-            entry.kind = Kind::File(kept.behind(file.current.clone()));
+            let (mut current, mut source) =
+                (file.current.clone(), self.kept_of(from_dir, &from, &entry));
+            self.leave_behind(&mut current, &mut source, &replaced, output);
+            entry.kind = Kind::File(self.keep_both(source, replaced, output).behind(current));
         }
         if self.keeps_debts() && matches!(entry.kind, Kind::Symlink(_) | Kind::Pipe) {
             // A file that this replaces has no successor to be saved in its place.
@@ -424,23 +428,6 @@ impl Shard {
     pub(super) fn new_inode(&self, output: &Output) -> u64 {
         output.version << 16 | u64::from(self.id.0)
     }
-}
-
-/// Whether the author of a generation that replaces `old` is to be remembered, so that its retry sees
-/// the last committed version. Not if `old` has failed with nobody's name on it: it may have held the
-/// bytes of a task that succeeded, which that version lacks.
-fn may_go_back(author: Author, old: Option<&Entry>) -> bool {
-    let is_nobodys = |it: &Generation| matches!(it.state, State::Failed(_)) && it.author.is_none();
-    !matches!(author, Author::Task(_))
-        || !old.and_then(Entry::file).is_some_and(|file| is_nobodys(&file.current))
-}
-
-/// Whether `old` grows with the bytes of a task other than `author`. That task succeeds once `old` is
-/// replaced, and the last committed version lacks what it wrote.
-fn is_anothers_work(author: Author, old: &Entry) -> bool {
-    let growing = old.file().map(|file| &file.current).filter(|it| it.state == State::Growing);
-    matches!(author, Author::Task(_))
-        && growing.is_some_and(|it| it.author != Some(author) || !it.joiners.is_empty())
 }
 
 /// A retry sees its task's failed file as it was before. So it may replace what it has not seen.

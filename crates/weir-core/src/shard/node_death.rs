@@ -6,7 +6,7 @@ use weir_rules::{DirCommit, Pipeline};
 
 use super::{Dir, Shard};
 use crate::output::Output;
-use crate::{Entry, Failure, Following, Generation, Refusal, Roster, Rules, Standing, State};
+use crate::{Entry, Failure, Following, Generation, Kind, Refusal, Roster, Rules, Standing, State};
 
 impl Shard {
     /// Whether this shard has acted on all that `roster` says.
@@ -46,6 +46,10 @@ impl Shard {
         }
         if new_rules && self.following.edition >= 3 {
             self.date_directories(&old_rules);
+            self.mark_newly_kept(&old_rules, output);
+        }
+        if old.edition < 2 && self.following.edition >= 3 {
+            self.note_prepared();
         }
         if old.floors != self.following.floors {
             self.retire(output);
@@ -68,6 +72,36 @@ impl Shard {
                 info.work.written_at = latest.unwrap_or(0).max(info.work.written_at);
             }
         }
+    }
+
+    /// Before edition 2 no directory was told that it had only been given folders and hidden files.
+    fn note_prepared(&mut self) {
+        for id in &self.index.unfired {
+            let Some(Dir { info, entries, .. }) = self.dirs.get_mut(id) else { continue };
+            let has_only_folders = || {
+                entries.iter().all(|(name, entry)| {
+                    matches!(entry.kind, Kind::Dir(_)) || name.starts_with(b".")
+                })
+            };
+            info.work.is_prepared |= !entries.is_empty() && has_only_folders();
+            self.touched.push(*id);
+        }
+    }
+
+    /// Marks the files that new rules keep until another path than the old did.
+    fn mark_newly_kept(&mut self, old: &Pipeline, output: &mut Output) {
+        let new = self.rules.pipeline.clone();
+        let [before, now] = [old, &new]
+            .map(|it| Vec::from_iter(it.files.iter().map(|rule| (&rule.path, &rule.keep))));
+        if before == now || !new.keeps_until() {
+            return;
+        }
+        self.edit_all(output, |shard, generation| {
+            let is_freed = matches!(generation.state, State::Freed(_));
+            let path = shard.path_of(generation.id).filter(|_| !is_freed)?;
+            new.kept_until(&path).filter(|now| old.kept_until(&path).as_ref() != Some(now))?;
+            Some(Generation { predates_keep: true, ..generation.clone() })
+        });
     }
 
     /// Fails the growing files of retired incarnations, frees their locks, and strikes them from all

@@ -20,7 +20,7 @@ impl Places {
         let [old, new] = [old, new].map(|entry| entry.filter(|entry| !entry.is_condensed()));
         for (one, other, place) in [(old, new, None), (new, old, Some((dir, name.clone())))] {
             for generation in one.into_iter().flat_map(Entry::generations) {
-                if other.is_none_or(|other| other.generation(generation.id).is_none()) {
+                if other.is_none_or(|other| other.record(generation.id).is_none()) {
                     self.0.set(&key(generation.id), place.as_ref());
                 }
             }

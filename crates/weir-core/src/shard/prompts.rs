@@ -104,7 +104,16 @@ fn frees(shard: &Shard, awaited: Option<Entry>, kept: GenId) -> bool {
         outdated.contains(&file.current.id) || entry.is_condensed() && !outdated.is_empty()
     };
     file.current.state.sum().is_some()
-        && shard.generation(kept).is_some_and(|kept| !is_outdated(&kept.outdated))
+        && shard.place(kept).is_some_and(|(.., input)| {
+            input.generation(kept).is_some_and(|kept| {
+                !is_outdated(&kept.outdated) && (!kept.predates_keep || is_later(entry, &input))
+            })
+        })
+}
+
+/// Whether `output` was written after `input`, by both of the times that they have.
+fn is_later(output: &Entry, input: &Entry) -> bool {
+    output.meta.mtime_ns > input.meta.mtime_ns && output.meta.ctime_ns > input.meta.ctime_ns
 }
 
 /// Whether a directory's `exit` or `after` rule is met.

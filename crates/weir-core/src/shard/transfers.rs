@@ -109,7 +109,7 @@ impl Shard {
 
     /// The shard to ask about a generation that has left this one, or this one if it is leaving.
     pub fn elsewhere(&self, id: GenId) -> Option<ShardId> {
-        let is_leaving = |transfer: &Transfer| transfer.entry.generation(id).is_some();
+        let is_leaving = |transfer: &Transfer| transfer.entry.record(id).is_some();
         self.transfers.forward(id).or(self.transfers.open().any(is_leaving).then_some(self.id))
     }
 

@@ -103,6 +103,8 @@ impl Catalog for View {
                 brought: Vec::new(),
                 lost_inputs: Vec::new(),
                 number: 0,
+                behind: Vec::new(),
+                predates_keep: false,
             }
         });
         Box::pin(async { found })

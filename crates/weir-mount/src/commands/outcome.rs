@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use weir_core::{Ending, GenId, Request, RootOp, TaskId};
 use weir_node::coverage::mark;
 use weir_tasks::by_folder;
@@ -57,10 +57,17 @@ pub(super) async fn settle_success(
     unfinished: Vec<Arc<GrowingFile>>,
     read: Vec<GenId>,
 ) {
-    let mut ends = FuturesUnordered::from_iter(unfinished.iter().map(|growing| growing.ended()));
+    let ends = unfinished.iter().map(|growing| growing.ended().map(move |()| growing));
+    let mut ends = FuturesUnordered::from_iter(ends);
     let mut failed = None;
-    while failed.is_none() && ends.next().await.is_some() {
-        failed = report(&fs, &state).await.failed.into_iter().next();
+    while failed.is_none()
+        && let Some(ended) = ends.next().await
+    {
+        failed = report(&fs, &state).await.failed.first().map(ToString::to_string);
+        // The report has only the files that the task has opened itself.
+        if !ended.has_task(|it| it.key == state.key) && !ended.is_deleted() {
+            failed = failed.or(ended.failure().map(|why| why.at(&ended.named.path()).to_string()));
+        }
     }
     let (succeeded, at_ns) = (failed.is_none(), weir_node::wall_ns());
     let ending = match failed {

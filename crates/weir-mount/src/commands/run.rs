@@ -124,7 +124,9 @@ impl Task {
         self.fs.growing_files.clone().end_resting(self.state.clone()).await;
         let mut unfinished = self.settle(self.growing_files()).await;
         if end == TaskEnd::Exited(0) && misled.is_none() {
-            join_all(unfinished.iter().filter(|it| it.leave()).map(|it| self.share(it))).await;
+            let mut is_kept =
+                join_all(unfinished.iter().map(|it| self.leave(it))).await.into_iter();
+            unfinished.retain(|_| is_kept.next() == Some(false));
         }
         unfinished.retain(|growing| !growing.is_deleted());
         let mut report = report(&self.fs, &self.state).await;
@@ -138,6 +140,7 @@ impl Task {
             let cause = misled.map(|cause| format!("it {cause}"));
             report.cause = Some(cause.unwrap_or_else(|| "a file that it wrote has failed".into()));
         }
+        unfinished.extend(self.redirected_outputs(report.committed_count == 0 && !read.is_empty()));
         let is_provisional = report.ok && !unfinished.is_empty();
         let ending = Ending {
             read: if report.ok && !is_provisional { read.clone() } else { Vec::new() },
@@ -166,6 +169,19 @@ impl Task {
     fn growing_files(&self) -> Vec<Arc<GrowingFile>> {
         let ids = self.state.growing_files(usize::MAX).into_iter();
         ids.filter_map(|id| self.fs.growing_files.get(id)).collect()
+    }
+
+    /// The unfinished files that another has opened for it, as a shell does. A job's log is none of its
+    /// outputs, so a rule must give them to its step, unless it `has_no_others`.
+    fn redirected_outputs(&self, has_no_others: bool) -> Vec<Arc<GrowingFile>> {
+        let pipeline = self.fs.node.pipeline();
+        let is_ours = |growing: &GrowingFile| {
+            let rule = pipeline.file_rule(&growing.named.path());
+            rule.is_some_and(|rule| rule.writer.as_deref() == Some(&*self.step))
+        };
+        let ids = self.state.borrowed_files().into_iter();
+        let borrowed = ids.filter_map(|id| self.fs.growing_files.get(id));
+        borrowed.filter(|it| !it.is_deleted() && (has_no_others || is_ours(it))).collect()
     }
 
     /// Status 0 is the proof of a commit, so it waits for a process such as that of `>(gzip > out)`.
@@ -238,12 +254,27 @@ impl Task {
         }
     }
 
-    /// Leaves a file to its other writers. To wait for them could deadlock, so the log is told that
-    /// their retries must not silently drop this task's bytes. A closed file with no rule commits
-    /// instead, as it would for a reader, and those retries start from that.
-    async fn share(&self, growing: &GrowingFile) {
-        if self.fs.node.pipeline().file_rule(&growing.named.path()).is_none() && !growing.is_open()
+    /// Leaves a file that grows on. To wait for its other writers could deadlock, so their retries must
+    /// not drop this task's bytes. True if those are in a committed version now, as appends can be.
+    async fn leave(&self, growing: &Arc<GrowingFile>) -> bool {
+        let has_rule = self.fs.node.pipeline().file_rule(&growing.named.path()).is_some();
+        let can_commit = !has_rule && !growing.is_open();
+        if !can_commit
+            && growing.is_shared()
+            && growing.keep_appends_of(&self.fs.node, &self.state).await
         {
+            return true;
+        }
+        if growing.leave() {
+            self.share(growing, can_commit).await;
+        }
+        false
+    }
+
+    /// Tells the log that no retry may go back to before a file. A closed one with no rule
+    /// `can_commit` instead, as it would for a reader, and those retries start from that.
+    async fn share(&self, growing: &GrowingFile, can_commit: bool) {
+        if can_commit {
             growing.want(tokio::time::Instant::now() + WANTED_FOR);
         }
         let share = Request::Shard(growing.id.shard(), weir_core::ShardOp::Share(growing.id));

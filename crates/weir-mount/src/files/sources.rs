@@ -3,10 +3,8 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use weir_core::{GenId, Name, Refusal, Request, ShardOp, State};
-use weir_node::Node;
-use weir_node::awaiting::{Walk, walk};
-use weir_rules::{Keep, Pipeline};
+use weir_core::{GenId, Name};
+use weir_rules::Pipeline;
 
 /// At least this many of the latest are remembered, and at most twice as many.
 const REMEMBERED: usize = 8192;
@@ -15,6 +13,8 @@ const REMEMBERED: usize = 8192;
 pub(crate) struct Sources {
     /// The version that it opened last, by the path that frees the file and the file's own.
     kept: Mutex<Latest<(Name, Name), GenId>>,
+    /// When it first opened each, by inode.
+    opened_ns: Mutex<Latest<u64, i64>>,
 }
 
 /// A map that forgets its older half when it is full.
@@ -40,6 +40,16 @@ impl<K: Ord, V> Latest<K, V> {
 }
 
 impl Sources {
+    pub fn opened(&self, inode: u64) {
+        let first_ns = self.first_opened_ns(inode).unwrap_or_else(weir_node::wall_ns);
+        self.opened_ns.lock().insert(inode, first_ns);
+    }
+
+    pub fn first_opened_ns(&self, inode: u64) -> Option<i64> {
+        let Latest { newer, older } = &*self.opened_ns.lock();
+        newer.get(&inode).or(older.get(&inode)).copied()
+    }
+
     pub fn opened_kept(&self, path: Name, until: Name, version: GenId) {
         self.kept.lock().insert((until, path), version);
     }
@@ -57,34 +67,5 @@ impl Sources {
 
 /// The path that a file at `path` is kept until.
 pub(crate) fn awaited_by(pipeline: &Pipeline, path: &Name) -> Option<Name> {
-    let rule = pipeline.file_rule(path)?;
-    let Keep::Until(template) = &rule.keep else { return None };
-    Some(template.expand(&rule.path, path)[..].into())
-}
-
-/// Keeps `output`, which is made from `inputs`, from freeing the files that have taken their places.
-/// Those that come later see for themselves that it was there first.
-pub(crate) async fn spare_successors(
-    node: &Node,
-    output: GenId,
-    inputs: Vec<(Name, GenId)>,
-) -> Result<(), Refusal> {
-    let at = async |path: &Name, sync| match Box::pin(walk(node, path, sync)).await {
-        Ok(Walk::Found(_, entry)) => entry.file().map(|file| file.current.clone()),
-        _ => None,
-    };
-    let mut synced_dir = None;
-    for (path, opened) in &inputs {
-        let dir = Some(path.split().0);
-        let now = at(path, std::mem::replace(&mut synced_dir, dir) != dir).await;
-        if now.is_some_and(|now| now.id == *opened && matches!(now.state, State::Committed(_))) {
-            continue;
-        }
-        node.call(Request::Shard(output.shard(), ShardOp::LoseInput(output, path.clone()))).await?;
-        if let Some(successor) = at(path, true).await.map(|it| it.id).filter(|id| id != opened) {
-            let outdate = ShardOp::Outdate(successor, vec![output]);
-            node.call(Request::Shard(successor.shard(), outdate)).await?;
-        }
-    }
-    Ok(())
+    Some(pipeline.kept_until(path)?[..].into())
 }

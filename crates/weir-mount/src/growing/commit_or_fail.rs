@@ -10,7 +10,6 @@ use weir_node::awaiting::denied_by;
 use weir_tasks::{Ending, Event};
 
 use crate::error::describe_rule;
-use crate::files::sources::spare_successors;
 use crate::growing::file::{GrowingFile, GrowingFiles, State};
 use crate::growing::night_record::FileEvent;
 use crate::tasks::task::TaskState;
@@ -74,7 +73,7 @@ impl GrowingFile {
             )));
         }
         if !self.is_deleted() {
-            Box::pin(spare_successors(node, self.id, self.inputs(&place.path))).await?;
+            Box::pin(node.spare_successors(self.id, &self.inputs(&place.path))).await?;
         }
         self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await.map(drop)
     }

@@ -17,6 +17,7 @@ use weir_tasks::{Event, Growth, Phase, Seen, Start, Terms};
 use crate::eager::Eager;
 use crate::error::{Error, Result, Why};
 use crate::files::named::{Named, NamedFile};
+use crate::growing::appended::Appended;
 use crate::growing::night_record::Events;
 use crate::processes::process::Process;
 use crate::shared_memory::slot::RingSlot;
@@ -64,6 +65,11 @@ pub(crate) struct GrowingFile {
     pub mtime_ns: AtomicI64,
     /// Held from finding the end of the file until an append has been made there.
     pub appending: Arc<tokio::sync::Mutex<()>>,
+    pub appended: parking_lot::Mutex<Appended>,
+    /// Its `mtime_ns` at the last [interim](super::interim) version. Held while one is made.
+    pub(super) last_interim_ns: tokio::sync::Mutex<i64>,
+    /// Another task's unfinished file has taken its name, and it grows on behind that.
+    pub is_displaced: AtomicBool,
     /// Writes that have returned may still be in here.
     pub ring_slot: RingSlot,
     /// The end of the last zeros that were left as a hole when it was copied, or 0. They count as
@@ -138,6 +144,9 @@ impl GrowingFile {
             named,
             mtime_ns: wall_ns().into(),
             appending: Arc::default(),
+            appended: Default::default(),
+            last_interim_ns: Default::default(),
+            is_displaced: false.into(),
             ring_slot: Default::default(),
             zeros_end: 0.into(),
             table: Arc::downgrade(table),
@@ -235,7 +244,8 @@ impl GrowingFile {
     }
 
     pub fn is_deleted(&self) -> bool {
-        self.named.unlinked.load(Relaxed) || self.state.borrow().growth.is_deleted()
+        self.named.unlinked.load(Relaxed) && !self.is_displaced.load(Relaxed)
+            || self.state.borrow().growth.is_deleted()
     }
 
     /// Whether a `close` can meet its rule before its task has ended.

@@ -5,9 +5,11 @@
 //! the commit or the failure. Readers get end-of-file or `EIO` from that entry alone.
 
 pub mod after_close;
+pub mod appended;
 pub mod commit_or_fail;
 pub mod death;
 pub mod file;
+pub mod interim;
 pub mod kernel_size;
 pub mod news_for_writers;
 pub mod night_record;

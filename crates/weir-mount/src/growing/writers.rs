@@ -1,6 +1,7 @@
 //! The processes and tasks that write a growing file.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use weir_tasks::Event;
 
@@ -129,6 +130,6 @@ impl Output for GrowingFile {
     }
 
     fn is_shared(&self) -> bool {
-        self.is_shared()
+        self.is_shared() || self.is_displaced.load(Relaxed)
     }
 }

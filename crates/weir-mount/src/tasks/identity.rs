@@ -176,6 +176,9 @@ impl Identity {
     pub fn sees(&self, path: &Name, entry: Option<Entry>) -> Option<Entry> {
         entry.as_ref().inspect(|entry| self.lineage.saw(entry));
         match entry? {
+            entry if entry.file().is_some_and(|it| it.current.growing_behind().is_some()) => {
+                Some(entry)
+            }
             entry if let Some(failed) = entry.file().and_then(|file| self.failed_by(file)) => {
                 self.note_shown(path, Some(failed));
                 entry.rolled_back()

@@ -172,6 +172,10 @@ impl TaskState {
         self.ledger.lock().growing_files.keys().take(most).copied().collect()
     }
 
+    pub fn borrowed_files(&self) -> Vec<GenId> {
+        self.ledger.lock().borrowed.keys().copied().collect()
+    }
+
     /// Has `growing` fail with this task, which writes it without having opened it.
     pub fn borrow(&self, id: GenId, growing: Arc<dyn Output>) {
         self.ledger.lock().borrowed.insert(id, growing);

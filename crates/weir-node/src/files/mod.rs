@@ -4,6 +4,7 @@ mod commit_or_fail;
 mod create;
 mod open;
 mod room;
+mod successors;
 
 use std::ops::Deref;
 

@@ -11,7 +11,7 @@ use super::Server;
 use crate::admin::Restored;
 use crate::{paths, text};
 
-const RESTORED_AT_ONCE: usize = 64;
+const AT_ONCE: usize = 64;
 
 impl Server {
     pub(super) async fn wait(
@@ -75,8 +75,19 @@ impl Server {
                 undone => undone.map(|_| 1).with_context(|| path.to_string()),
             }
         };
-        let undone = stream::iter(files).map(undo).buffer_unordered(RESTORED_AT_ONCE);
+        let undone = stream::iter(files).map(undo).buffer_unordered(AT_ONCE);
         undone.try_fold(0, |sum, count| async move { Ok(sum + count) }).await
+    }
+
+    /// Keeps what is being made from these files from freeing their successors.
+    async fn will_vacate(&self, paths: impl IntoIterator<Item = Name>) -> Result<(), Refusal> {
+        let note = |path: Name| async move {
+            match self.node.pipeline().kept_until(&path) {
+                Some(awaited) => self.node.will_vacate(&path, &awaited[..].into()).await,
+                None => Ok(()),
+            }
+        };
+        stream::iter(paths).map(note).buffer_unordered(AT_ONCE).try_collect().await
     }
 
     /// Counts the names that it removed.
@@ -92,11 +103,19 @@ impl Server {
         };
         let name = Name::from(path.split().1);
         let Kind::Dir(child) = kind else {
+            self.will_vacate([path.clone()]).await?;
             self.node.call(Request::Shard(dir.shard(), ShardOp::Unlink { dir, name })).await?;
             self.node.excuse_lost(path).await?;
             return Ok(1);
         };
         ensure!(recursive, "it is a directory; add -r");
+        if self.node.pipeline().keeps_until() {
+            let has_bytes = |entry: &Entry| entry.generations().any(|it| !it.holders.is_empty());
+            let mut files = Vec::new();
+            let note = |it: Walked| files.extend(has_bytes(&it.entry).then(|| path.join(&it.path)));
+            self.node.walk(child, note).await;
+            self.will_vacate(files).await?;
+        }
         let count = self.node.clear(child).await? + 1;
         self.node.rmdir(dir, name).await?;
         self.node.excuse_lost(path).await?;

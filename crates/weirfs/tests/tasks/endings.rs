@@ -144,3 +144,21 @@ fn what_a_task_starts_with_srun_is_refused() {
     in_step("").fails_with("not connected");
     in_step("$WEIR run --step x --").succeeds();
 }
+
+#[test]
+fn a_success_frees_its_input_only_once_its_redirected_output_commits() {
+    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "echo 1 | tee raw1 raw2").succeeds();
+    let script = |name: &str, end: &str| {
+        let task = format!("$WEIR run --step r --node {} -- cat {name}", cluster.name(1));
+        paused(cluster.shell(1, &format!("exec 3> out-{name}; {task} >&3; {PAUSE}; {end}")))
+    };
+    let (doomed, sound) = (script("raw1", "kill -9 $$"), script("raw2", "true"));
+    assert!(!is_freed(&cluster, "raw1") && !is_freed(&cluster, "raw2"));
+    resumed(doomed).fails();
+    resumed(sound).succeeds();
+    wait_until("the one to be freed", || is_freed(&cluster, "raw2"));
+    wait_until("the other's task to be listed", || awaited(&cluster) == 1);
+    assert!(!is_freed(&cluster, "raw1"));
+}

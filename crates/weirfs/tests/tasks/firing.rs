@@ -172,8 +172,36 @@ fn a_directory_fires_for_a_writer_that_only_removes_files() {
     cluster.weir(&["reset"]).succeeds();
     cluster.task(0, "w", "rm good/a mon/good/a").succeeds();
     assert_eq!(cluster.task(1, "r", "ls good").succeeds(), "b\n");
-    let seen = cluster.task(1, "r", "ls mon/good").wait().stdout;
-    weir_testkit::known_bug("thinned-directory-never-fires", || assert_eq!(seen, "b\n"));
+    assert_eq!(cluster.task(1, "r", "ls mon/good").succeeds(), "b\n");
+}
+
+#[test]
+fn clearing_up_after_an_unfinished_night_does_not_fire_its_directory() {
+    let cluster = Cluster::start(WEIR, NIGHTS);
+    cluster.shell(0, "mkdir -p {mon,tue}/cal").succeeds();
+    named(&cluster, 0, "w", "a", "touch mon/cal/{a,scratch}").succeeds();
+    cluster.weir(&["reset"]).succeeds();
+    for scan in ["a", "b"] {
+        named(&cluster, 0, "w", scan, &format!("rm -f mon/cal/scratch; touch tue/cal/{scan}"))
+            .succeeds();
+    }
+    assert_eq!(list(&cluster, "tue").succeeds(), "a\nb\n");
+    list(&cluster, "mon").fails_with(EIO);
+}
+
+#[test]
+fn a_name_from_mktemp_does_not_fire_a_directory() {
+    let cluster = Cluster::start(WEIR, COUNTED);
+    let python = "/usr/bin/python3 -c 'import tempfile; print(tempfile.mkstemp(dir=\".\")[1])'";
+    for (night, make) in [("mon", "mktemp b.XXXXXXXK"), ("tue", python)] {
+        let line =
+            format!("mkdir -p {night}/cal; cd {night}/cal; echo > a; t=$({make}); echo > $t");
+        let writer = paused(cluster.task(0, "w", &format!("{line}; {PAUSE}; mv $t b")));
+        let mut reader = list(&cluster, night);
+        reader.assert_blocked();
+        resumed(writer).succeeds();
+        assert_eq!(reader.succeeds(), "a\nb\n");
+    }
 }
 
 #[test]

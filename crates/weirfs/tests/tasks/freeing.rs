@@ -73,8 +73,11 @@ const UNTIL_CAL: &str = r#"files = [{ path = "raw/*", keep = { until = "cal/{1}"
 #[test]
 fn what_is_being_made_from_a_removed_input_does_not_free_its_successor() {
     let cluster = Cluster::start(WEIR, UNTIL_CAL);
-    for removal in ["rm raw/a", "mv raw/a old", "rm -r raw; mkdir raw", "mv raw old; mkdir raw"] {
-        assert!(survives(&cluster, "cp raw/a cal/a", removal, "true"), "{removal}");
+    let by_command = ["$WEIR rm raw/a", "$WEIR rm -r raw; mkdir raw"];
+    let removals = ["rm raw/a", "mv raw/a old", "rm -r raw; mkdir raw", "mv raw old; mkdir raw"];
+    for removal in removals.into_iter().chain(by_command) {
+        // The output's own task opens no input, so only the removal can tell.
+        assert!(survives(&cluster, "echo old > cal/a", removal, "true"), "{removal}");
         assert_eq!(cluster.task(2, "r", "tee cal/a < raw/a").succeeds(), "new\n");
         wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
     }
@@ -100,13 +103,40 @@ fn an_output_that_is_begun_late_from_an_old_input_does_not_free_its_successor() 
             assert!(survives(&cluster, "old=$(cat raw/a)", removal, output), "{removal}; {output}");
         }
     }
-    assert!(survives(&cluster, "cp raw/a cal/a", "$WEIR rm raw/a", "true"));
+}
+
+#[test]
+fn a_committed_output_that_is_renamed_late_does_not_free_its_inputs_successor() {
+    let rules = UNTIL_CAL.replace(']', r#", { path = "cal/*", commit = "close" }]"#);
+    let cluster = Cluster::start(WEIR, &rules);
+    let before = "cp raw/a cal/new; $WEIR wait cal/new";
+    assert!(survives(&cluster, before, "true", "mv cal/new cal/a"));
+}
+
+#[test]
+fn an_output_that_another_task_makes_late_from_an_old_input_does_not_free_its_successor() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    let copy = "$WEIR run --step first -- cp raw/a cal/half";
+    let is_kept = survives(&cluster, copy, "true", "cp cal/half cal/a");
+    weir_testkit::racing_bug("until-frees-for-last-nights-output", || assert!(is_kept));
 }
 
 #[test]
 fn a_task_that_reads_the_new_input_too_frees_it() {
     let cluster = Cluster::start(WEIR, UNTIL_CAL);
     survives(&cluster, "old=$(cat raw/a)", "true", "cat raw/a > cal/a");
+    wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
+}
+
+#[test]
+fn a_rule_that_is_applied_late_frees_only_for_later_outputs() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "mkdir raw cal; echo monday > cal/a").succeeds();
+    cluster.task(0, "w", "echo tuesday > raw/a; echo > raw/b").succeeds();
+    cluster.task(1, "r", "cp raw/b cal/b").succeeds();
+    apply(&cluster, UNTIL_CAL);
+    wait_until("the other file to be freed", || is_freed(&cluster, "raw/b"));
+    assert_eq!(cluster.task(2, "r", "tee cal/a < raw/a").succeeds(), "tuesday\n");
     wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
 }
 

@@ -4,6 +4,7 @@ mod circles;
 mod endings;
 mod firing;
 mod freeing;
+mod going_back;
 mod repeats;
 mod retries;
 mod stale;

@@ -82,46 +82,6 @@ fn a_reader_waits_for_all_of_a_steps_retries() {
 }
 
 #[test]
-fn a_retry_starts_clean_after_a_rename_over_another_tasks_growing_file() {
-    let cluster = Cluster::start(WEIR, r#"files = [{ path = "ruled" }]"#);
-    let retry = |name: &str| {
-        cluster.task(0, "w", &format!("echo old > {name}")).succeeds();
-        let other = paused(named(&cluster, 0, "w", "a", &format!("echo other > {name}; {PAUSE}")));
-        named(&cluster, 0, "w", "b", &format!("echo bad > new; mv new {name}; exit 1")).fails();
-        resumed(other).succeeds();
-        named(&cluster, 1, "w", "b", &format!("cat {name}")).wait().stdout
-    };
-    assert_eq!(retry("plain"), "other\n");
-    let seen = retry("ruled");
-    assert_ne!(seen, "old\n");
-    weir_testkit::known_bug("retry-gets-eio-for-good", || assert_eq!(seen, "other\n"));
-}
-
-#[test]
-fn a_retry_starts_clean_after_such_a_rename_under_a_lock() {
-    let cluster = Cluster::start(WEIR, "");
-    cluster.task(0, "w", "echo old > f").succeeds();
-    let other = paused(named(&cluster, 0, "w", "a", &format!("echo other > f; {PAUSE}")));
-    named(&cluster, 0, "w", "b", "echo bad > new; flock lock mv new f; exit 1").fails();
-    resumed(other).succeeds();
-    assert_eq!(named(&cluster, 1, "w", "b", "cat f; echo good > f").succeeds(), "other\n");
-}
-
-#[test]
-fn a_retry_can_append_to_a_log_that_a_successful_task_shared() {
-    let cluster = Cluster::start(WEIR, r#"files = [{ path = "log", writer = "w" }]"#);
-    let first =
-        paused(named(&cluster, 0, "w", "a", &format!("exec 3>> log; echo a >&3; {PAUSE}; exit 1")));
-    named(&cluster, 0, "w", "b", "echo b >> log").succeeds();
-    resumed(first).fails();
-    wait_until("both tasks to be listed", || awaited(&cluster) == 2);
-    weir_testkit::known_bug("retry-gets-eio-for-good", || {
-        named(&cluster, 0, "w", "a", "echo a >> log").succeeds();
-        assert!(cluster.task(1, "r", "cat log").succeeds().contains('b'));
-    });
-}
-
-#[test]
 fn a_retry_may_list_the_folder_in_which_it_left_a_random_temporary_name() {
     let cluster = Cluster::start(WEIR, "");
     let job =

@@ -20,6 +20,17 @@ pub(super) struct Pledge {
 }
 
 impl Steps {
+    /// What the failed tasks have made stays half made until a retry succeeds.
+    pub fn remember_failures(&mut self) {
+        for failed in self.steps.values().flat_map(|step| &step.failures.tasks) {
+            self.unmended.add(failed.number, failed.launch.key);
+        }
+    }
+
+    pub fn reset_at(&self, step: &str) -> u64 {
+        self.steps.get(step).map_or(0, |step| step.reset_at)
+    }
+
     /// See [`RootOp::Repeat`](crate::RootOp::Repeat). Returns the task's step.
     pub fn repeat(&mut self, task: TaskId, earlier: u64) -> Option<Arc<str>> {
         let (name, (number, launch)) = self.running.get(&task).zip(self.launches.get(&task))?;

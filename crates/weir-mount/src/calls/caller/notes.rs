@@ -3,15 +3,16 @@
 //! the new one.
 
 use weir_core::{
-    Attempt, DirId, DirInfo, DirView, Entry, GenId, Generation, Kind, Name, Note, Query, Refusal,
-    Request, RootOp, ShardOp, State, Topic,
+    Attempt, DirId, DirInfo, DirView, Entry, GenId, Kind, Name, Note, Query, Refusal, Request,
+    RootOp, ShardOp, State, Topic,
 };
 use weir_node::Node;
-use weir_node::awaiting::{Place, Walk, keeps_out, walk};
-use weir_rules::{DirCommit, DirRule, Keep, Pipeline};
+use weir_node::awaiting::{Place, keeps_out};
+use weir_rules::{DirCommit, DirRule, Pipeline};
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
+use crate::files::sources::awaited_by;
 use crate::waits::waiters::Awaited;
 
 /// What a change does to a directory above it.
@@ -172,9 +173,14 @@ async fn stamp(call: &Call, place: &Place, id: DirId, dir: &DirInfo, effect: Eff
     let is_old = |at: u64| at == 0 || at < node.roster(|roster| roster.night_began(step));
     let stamp = match call.identity().attempt.filter(|attempt| attempt.is_of(step)) {
         Some(Attempt { number, .. }) => {
-            // Clearing up after a night does not redo it, where each has its own directory. But its
-            // success must not fire the directory between the removal of a failed member and its return.
+            // Clearing up after the step's earlier night does not redo that, where each has its own
+            // directory. But its success must not fire the directory between the removal of a failed
+            // member and its return.
+            let is_staged = work.written_at == 0
+                && dir.tally.is_quiet()
+                && !dir.maker.is_some_and(|maker| maker.is_of(step));
             let is_work = effect != Effect::Removes
+                || is_staged
                 || rule.path.wildcards() == 0
                 || node.roster(|roster| roster.has_succeeded_for(rule, dir, false));
             (is_work && work.written_at < number && is_old(work.written_at))
@@ -220,33 +226,18 @@ async fn stamp_arrivals(call: &Call, from: &Place, to: &Place, top: DirId) -> Re
 /// The path that a file at `path` is kept until, unless a file at `other` is kept until that too.
 fn awaited(call: &Call, path: &Name, other: Option<&Name>) -> Option<Name> {
     let pipeline = call.fs.node.pipeline();
-    let of = |path: &Name| {
-        let rule = pipeline.file_rule(path)?;
-        let Keep::Until(template) = &rule.keep else { return None };
-        Some(Name::from(&template.expand(&rule.path, path)[..]))
-    };
+    let of = |path: &Name| awaited_by(&pipeline, path);
     of(path).filter(|it| other.and_then(of).as_ref() != Some(it))
-}
-
-/// What the log has at `at`, for a call that changes `path`.
-async fn versions(call: &Call, path: &Name, at: &Name) -> Result<Vec<Generation>> {
-    Ok(match call.wait(path, Awaited::Cluster, Box::pin(walk(&call.fs.node, at, true))).await? {
-        Ok(Walk::Found(_, entry)) => entry.generations().cloned().collect(),
-        _ => Vec::new(),
-    })
-}
-
-async fn is_readable(call: &Call, path: &Name) -> Result<bool> {
-    Ok(versions(call, path, path).await?.iter().any(|it| matches!(it.state, State::Committed(_))))
 }
 
 /// What is committed at the path that a file at `path` would be kept until, unless it awaits that at
 /// `from` already. What grows there is included if it may be made from an earlier file at `path`.
 pub(crate) async fn outdated(call: &Call, path: &Name, from: Option<&Name>) -> Result<Vec<GenId>> {
     let Some(awaited) = awaited(call, path, from) else { return Ok(Vec::new()) };
-    let mut earlier = versions(call, path, &awaited).await?;
-    let replaces =
-        earlier.iter().any(|it| it.state == State::Growing) && is_readable(call, path).await?;
+    let node = &call.fs.node;
+    let mut earlier = call.wait(path, Awaited::Cluster, node.versions(&awaited, true)).await?;
+    let replaces = earlier.iter().any(|it| it.state == State::Growing)
+        && call.wait(path, Awaited::Cluster, node.has_had_commit(path)).await?;
     earlier.retain(|it| it.state.sum().is_some() || replaces || it.has_lost_input(path));
     Ok(earlier.iter().map(|generation| generation.id).collect())
 }
@@ -260,13 +251,8 @@ pub(crate) async fn will_vacate(
     to: Option<&Name>,
 ) -> Result<()> {
     let Some(awaited) = awaited(call, path, to) else { return Ok(()) };
-    let outputs = versions(call, path, &awaited).await?;
-    match outputs.iter().find(|it| it.state == State::Growing && !it.has_lost_input(path)) {
-        Some(&Generation { id, .. }) if is_readable(call, path).await? => {
-            log(call, place, Request::Shard(id.shard(), ShardOp::LoseInput(id, path.clone()))).await
-        }
-        _ => Ok(()),
-    }
+    let noted = call.wait(&place.path, Awaited::Cluster, call.fs.node.will_vacate(path, &awaited));
+    noted.await?.map_err(|refusal| Why::from(refusal).at(&place.path))
 }
 
 /// Keeps `earlier`, which is from [`outdated`], from freeing `kept`.
@@ -296,7 +282,7 @@ pub(crate) async fn will_rename(
     if let Kind::Dir(dir) = entry.kind {
         Box::pin(stamp_arrivals(call, from, to, dir)).await?;
     }
-    if call.fs.node.pipeline().files.iter().all(|rule| !matches!(rule.keep, Keep::Until(_))) {
+    if !call.fs.node.pipeline().keeps_until() {
         return Ok(());
     }
     let kept = |entry: &Entry| {
@@ -314,6 +300,13 @@ pub(crate) async fn will_rename(
     for (id, from, path) in files {
         Box::pin(will_vacate(call, to, &from, Some(&path))).await?;
         outdate(call, to, id, outdated(call, &path, Some(&from)).await?).await?;
+        // One that grows here does this as it commits.
+        if !call.fs.growing_files.contains(id) {
+            let inputs = call.identity().sources.kept_until(&path);
+            let spared = call.fs.node.spare_successors(id, &inputs);
+            let spared = call.wait(&to.path, Awaited::Cluster, spared).await?;
+            spared.map_err(|refusal| Why::from(refusal).at(&to.path))?;
+        }
     }
     Ok(())
 }

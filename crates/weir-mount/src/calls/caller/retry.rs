@@ -15,7 +15,9 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use futures_util::TryFutureExt;
-use weir_core::{Attempt, DirId, DirView, Entry, File, Kind, Name, ShardOp, State, StepState};
+use weir_core::{
+    Attempt, DirId, DirView, Entry, File, Generation, Kind, Name, ShardOp, State, StepState,
+};
 use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, Walk, walk};
 
 use crate::calls::call::Call;
@@ -182,9 +184,6 @@ pub(crate) async fn roll_back_ends(
 ) -> Result<()> {
     will_write_over(call, to);
     will_give_up(call, from).await?;
-    if !no_replace {
-        commit_displaced(call, to).await?;
-    }
     if !call.identity().is_retry {
         return Ok(());
     }
@@ -200,17 +199,34 @@ pub(crate) async fn roll_back_ends(
     if is_in_the_way { roll_back(call, to).await } else { Ok(()) }
 }
 
-/// Comes before a name is removed or renamed.
+/// Comes before a name is removed or renamed. A retry cannot undo that, nor make another task's file
+/// again. So it must find what the caller has written since it opened that file.
 pub(crate) async fn will_give_up(call: &Call, place: &Place) -> Result<()> {
-    if call.identity().attempt.is_none() {
+    let (identity, task) = (call.identity(), &call.process().task);
+    if identity.attempt.is_none() {
         return Ok(());
     }
     let Some(entry) = raw_entry(call, place).await? else { return Ok(()) };
     let growing = call.fs.growing_here(&entry);
-    if call.identity().made.has(&entry)
-        || growing.is_some_and(|it| it.is_written_by(call.process()))
-    {
-        call.identity().gives_up(&place.path);
+    let own = growing.filter(|it| it.is_written_by(call.process()));
+    if own.is_some() || identity.made.has(&entry) {
+        identity.gives_up(&place.path);
+    }
+    let is_anothers = |it: &Generation| match &own {
+        Some(own) if own.id == it.id => own.is_shared(),
+        _ => it.state.sum().is_some_and(|sum| sum.bytes > 0) && !identity.made.wrote_already(it.id),
+    };
+    let opened_ns = identity.sources.first_opened_ns(entry.inode);
+    let Some(opened_ns) = opened_ns.filter(|_| entry.generations().any(is_anothers)) else {
+        return Ok(());
+    };
+    for id in task.growing_files(usize::MAX).into_iter().filter(|&id| entry.record(id).is_none()) {
+        let Some(output) = call.fs.growing_files.get(id) else { continue };
+        call.drain(&output).await?;
+        let (node, task) = (call.fs.node.clone(), task.clone());
+        // An interim version that was given up half way would grow for ever.
+        let kept = async move { output.keep_changes_since(&node, &task, opened_ns).await };
+        drop(call.logged(&place.path, call.fs.runtime.spawn(kept)).await?);
     }
     Ok(())
 }
@@ -244,23 +260,28 @@ async fn remove_dir(call: &Call, place: &Place) -> Result<()> {
     call.logged(&place.path, removed).await?.map_err(|it| Why::from(it).at(&place.path))
 }
 
-/// Commits the closed file with no rule that another task has left growing at `place`, as for a reader.
-/// The caller's retry can then start from that, and need not go back to the version before both.
-async fn commit_displaced(call: &Call, place: &Place) -> Result<()> {
-    let node = &call.fs.node;
-    if call.identity().attempt.is_none() || node.pipeline().file_rule(&place.path).is_some() {
+/// Waits while it is open what the caller's task had renamed its failed file over: that still grows.
+pub(crate) async fn await_displaced(call: &Call, place: &Place) -> Result<()> {
+    if !call.identity().is_retry {
         return Ok(());
     }
-    let growing = raw_entry(call, place).await?.and_then(|entry| call.fs.growing_here(&entry));
-    let Some(growing) = growing.filter(|it| !it.is_written_by(call.process())) else {
+    let node = &call.fs.node;
+    let pending = |view: &DirView| {
+        let entry = view.get(&place.name)?;
+        entry.file().filter(|file| call.identity().has_failed(file))?.current.growing_behind()
+    };
+    if call.look(place.dir, &place.path, pending).await?.is_none() {
         return Ok(());
+    }
+    let settled = async {
+        while let Some(displaced) = node.look(place.dir, pending).await {
+            node.want(displaced);
+            tokio::time::sleep(BETWEEN_LOOKS).await;
+        }
+        Ok(())
     };
-    let committed = async {
-        growing.await_release().await;
-        growing.want(tokio::time::Instant::now() + awaiting::WANTED_FOR);
-        growing.conclude(node).await;
-    };
-    call.logged(&place.path, committed).await
+    let limit = Source::of(node, &place.path).limit.or(Some(TROUBLE_LIMIT));
+    call.wait_within(&place.path, Awaited::Commit, limit, settled).await
 }
 
 /// What is at a place to everyone else.

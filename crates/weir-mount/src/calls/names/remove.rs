@@ -118,10 +118,16 @@ async fn is_gone(fs: &Fs, place: &Place, entry: &Entry) -> bool {
     }
 }
 
-/// What is open of it lives on as scratch space, until it is closed.
+/// What is open of it lives on as scratch space, until it is closed. A file that the log keeps behind
+/// its successor grows on.
 fn unlinked(fs: &Fs, place: &Place, entry: &Entry) {
+    let growing = fs.growing_here(entry);
+    let is_displaced = growing.as_ref().is_some_and(|growing| {
+        let now = fs.node.try_look(place.dir, |view| view.get(&place.name)).flatten();
+        let is_displaced = now.is_some_and(|now| now.record(growing.id).is_some());
+        growing.is_displaced.store(is_displaced, Relaxed);
+        is_displaced
+    });
     fs.inodes.named(place.clone(), entry).unlinked.store(true, Relaxed);
-    if let Some(growing) = fs.growing_here(entry) {
-        growing.delete();
-    }
+    growing.filter(|_| !is_displaced).inspect(|growing| growing.delete());
 }

@@ -13,7 +13,7 @@ use crate::calls::open::{new_file, small};
 use crate::calls::pages;
 use crate::error::{Error, Result};
 use crate::files::sources::awaited_by;
-use crate::handles::handle::Handle;
+use crate::handles::handle::{Content, Handle};
 use crate::ids::inode::{Inode, OnStat, Placeholder};
 use crate::processes::second_walk::{SecondWalk, Want};
 
@@ -94,13 +94,22 @@ pub(crate) async fn open_node(
     };
     let opening = Opening { call, access, node_id, node, is_second_walk, in_create, fetched };
     let opened = opening.run(path).await?;
-    if access.reads() && !access.truncates() {
-        call.fs.handles.get(opened.handle).iter().for_each(|handle| note_source(call, handle));
+    if let Ok(handle) = call.fs.handles.get(opened.handle) {
+        match handle.file.content() {
+            Content::Growing(growing) if access.truncates() => {
+                growing.appended.lock().overwrite(call.process().task.key)
+            }
+            _ if access.reads() => note_source(call, &handle),
+            _ => {}
+        }
     }
     Ok(opened)
 }
 
 fn note_source(call: &Call, Handle { file, .. }: &Handle) {
+    if call.identity().attempt.is_some() {
+        call.identity().sources.opened(file.named.inode);
+    }
     let path = file.named.path();
     let until = awaited_by(&call.fs.node.pipeline(), &path);
     if let Some((until, version)) = until.zip(file.content().generation()) {
@@ -120,6 +129,10 @@ impl Opening<'_> {
             retry::await_retry(call, &path).await?;
         }
         let mut place = self.place_of(&path).await?;
+        if let Some(place) = place.as_ref().filter(|_| !self.access.truncates() && !self.in_create)
+        {
+            retry::await_displaced(call, place).await?;
+        }
         loop {
             let Some((found, entry)) = self.find(place.take(), &path, rule).await? else {
                 match self.vanished(&path).await? {

@@ -67,8 +67,7 @@ pub(crate) fn try_write(
     let offset = write.offset.unwrap_or_else(|| growing.len());
     let is_written = growing.writer.try_write(offset, bytes).is_ok();
     if is_written {
-        appending
-            .inspect(|_| handle.position.appended(write.kernels_end, offset + bytes.len() as u64));
+        appending.inspect(|_| handle.appended(growing, write, offset..offset + bytes.len() as u64));
         handle.wrote(growing, bytes.len());
     }
     is_written
@@ -97,7 +96,16 @@ impl Handle {
         self.note_write(growing, len);
     }
 
+    /// It must have the file's turn to append.
+    fn appended(&self, growing: &GrowingFile, write: WriteRequest, at: Range<u64>) {
+        self.position.appended(write.kernels_end, at.end);
+        growing.appended.lock().add(self.opener.task.key, at);
+    }
+
     pub fn note_write(&self, growing: &GrowingFile, len: usize) {
+        if len == 0 || !self.appends.load(Relaxed) {
+            growing.appended.lock().overwrite(self.opener.task.key);
+        }
         self.opener.task.totals.bytes_written.fetch_add(len as u64, Relaxed);
         self.note_change(growing);
         growing.wrote();
@@ -159,7 +167,7 @@ pub(crate) async fn write(
         let written = growing.writer.write_held(offset, bytes).await;
         written.map_err(|error| growing.refuse(error.into()))?;
         if let Some(piece) = piece {
-            handle.position.appended(write.kernels_end, at.end);
+            handle.appended(growing, write, at.clone());
             handle.file.long_append.finish(piece, at.end);
         }
         Ok(at)
@@ -256,6 +264,7 @@ async fn resize(call: &Call, handle: &Handle, size: u64) -> Result<()> {
     if size == growing.len() && growing.failure().is_none() {
         // It may have been cut as it was copied.
         if is_first {
+            growing.appended.lock().overwrite(handle.opener.task.key);
             handle.note_change(growing);
             pages::resized(&call.fs, handle, growing).await;
         }

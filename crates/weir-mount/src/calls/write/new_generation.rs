@@ -16,6 +16,9 @@ use crate::growing::night_record::FileEvent;
 use crate::handles::handle::{Content, OpenFile};
 use crate::waits::waiters::Awaited;
 
+/// That of a file from `mkstemp`.
+const PRIVATE_MODE: u16 = 0o600;
+
 /// What a new generation starts from.
 pub(crate) enum Origin<'a> {
     /// A name that must be new.
@@ -60,6 +63,9 @@ pub(crate) async fn start(
     };
     let (over, moved_from, source) = match origin {
         Origin::New { mode } => {
+            if mode == PRIVATE_MODE && call.process().task.step.is_some() {
+                terms = terms.for_private_file(&node.pipeline(), path);
+            }
             meta.mode = mode;
             (Over::Nothing, None, None)
         }
@@ -93,18 +99,27 @@ pub(crate) async fn start(
     let rank = call.process().task.rank.saturating_add(moves_here.into());
     retry::will_write_over(call, place);
     notes::will_add(call, place).await?;
-    let outdated = notes::outdated(call, path, None).await?;
+    // Otherwise that is looked up after the create, so that nothing can come between the two. But
+    // the source of a rename would then pass for an earlier file of this name.
+    let outdated = match moved_from {
+        Some(_) => Some(notes::outdated(call, path, None).await?),
+        None => None,
+    };
     let name = place.name.clone();
     let is_new = node.try_look(place.dir, |view| view.get(&name).is_none()) == Some(true);
     let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank, author);
     let created = call.logged(path, created).await?;
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
-    let mut noted = notes::outdate(call, place, hold.growing().id, outdated).await;
-    if noted.is_ok() && is_new {
-        noted = Box::pin(notes::check_unsealed(call, place)).await;
-    }
-    if let Err(error) = noted {
+    let noted = async {
+        let outdated = match outdated {
+            Some(outdated) => outdated,
+            None => notes::outdated(call, path, None).await?,
+        };
+        notes::outdate(call, place, hold.growing().id, outdated).await?;
+        if is_new { Box::pin(notes::check_unsealed(call, place)).await } else { Ok(()) }
+    };
+    if let Err(error) = noted.await {
         hold.growing().fail(&format!("its creation was cut short: {}", error.why));
         return Err(error);
     }

@@ -1,0 +1,53 @@
+//! Which of a growing file's bytes each task has appended, for those tasks that have done nothing else to it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+const MOST_RANGES: usize = 1 << 16;
+
+/// By the tasks' keys. `None` for one whose part cannot be told from the rest.
+#[derive(Default)]
+pub(crate) struct Appended {
+    by_task: BTreeMap<u64, Option<Vec<Range<u64>>>>,
+    ranges: usize,
+}
+
+impl Appended {
+    pub fn add(&mut self, task: u64, at: Range<u64>) {
+        let Some(ranges) = self.by_task.entry(task).or_insert(Some(Vec::new())) else { return };
+        match ranges.last_mut().filter(|last| last.end == at.start) {
+            Some(last) => last.end = at.end,
+            None if self.ranges < MOST_RANGES => {
+                ranges.push(at);
+                self.ranges += 1;
+            }
+            None => self.mix(task),
+        }
+    }
+
+    /// What `task` appends may depend on the others' bytes, as it does once it has read them.
+    pub fn mix(&mut self, task: u64) {
+        self.ranges -= self.by_task.insert(task, None).flatten().map_or(0, |it| it.len());
+    }
+
+    /// `task` has cut the file or written in place, perhaps over what has been appended.
+    pub fn overwrite(&mut self, task: u64) {
+        self.by_task.values_mut().for_each(|ranges| *ranges = None);
+        self.by_task.insert(task, None);
+        self.ranges = 0;
+    }
+
+    /// The first `bytes` are in the previous version now.
+    pub fn forget_below(&mut self, bytes: u64) {
+        for ranges in self.by_task.values_mut().flatten() {
+            self.ranges -= ranges.extract_if(.., |range| range.end <= bytes).count();
+            ranges.iter_mut().for_each(|range| range.start = range.start.max(bytes));
+        }
+    }
+
+    pub fn take(&mut self, task: u64) -> Option<Vec<Range<u64>>> {
+        let ranges = self.by_task.remove(&task).unwrap_or(Some(Vec::new()))?;
+        self.ranges -= ranges.len();
+        Some(ranges)
+    }
+}

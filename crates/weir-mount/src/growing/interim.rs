@@ -1,0 +1,164 @@
+//! Keeping a part of a growing file for the retry of a task that fails it.
+//!
+//! A retry starts from the last committed version. That would drop what a successful task has appended,
+//! and what has been taken from a file that is gone. So an *interim* version with those bytes is
+//! committed behind the growing one. Where none can be, the failure is shown to the retry too.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use weir_core::{Author, Entry, File, Generation, Over, Shape};
+use weir_node::{Node, Writer};
+use weir_rules::FileCommit;
+use weir_tasks::Start;
+
+use crate::error::Why;
+use crate::growing::file::GrowingFile;
+use crate::tasks::task::TaskState;
+
+/// Each is a whole copy, and a file may need one for every task or every removal.
+const MOST_BYTES: u64 = 16 << 20;
+const PIECE_BYTES: usize = 1 << 20;
+/// Its second copy may find no room.
+const TIME_LIMIT: Duration = Duration::from_secs(20);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+
+/// What an interim version is made of.
+struct Parts<'a> {
+    /// A committed generation that comes first.
+    base: Option<&'a Generation>,
+    /// Of the growing file.
+    ranges: &'a [Range<u64>],
+    author: Option<Author>,
+}
+
+impl GrowingFile {
+    /// For a task that is to be told 0 while others write on. True if what it has written is now in the
+    /// last committed version.
+    pub async fn keep_appends_of(self: &Arc<Self>, node: &Node, task: &TaskState) -> bool {
+        let _turn = self.last_interim_ns.lock().await;
+        let commit = self.state.borrow().growth.terms().commit.clone();
+        let is_alone_in_task = self.state.borrow().borrowers.is_empty();
+        let ranges = self.appended.lock().take(task.key).filter(|_| is_alone_in_task);
+        let ranges = ranges.filter(|_| matches!(commit, FileCommit::Exit | FileCommit::Close));
+        let Some((ranges, (entry, file))) = ranges.zip(self.open_to_retries(node).await) else {
+            return false;
+        };
+        let author = task.identity.attempt.map(Author::Task);
+        let parts = Parts { base: file.previous.as_deref(), ranges: &ranges, author };
+        // With nothing appended it may still have made the name.
+        ranges.is_empty() && parts.base.is_some()
+            || self.commit_interim(node, task, &entry, parts).await
+    }
+
+    /// For a task that is about to remove a file which it opened at `since_ns`, and may have copied to here.
+    pub async fn keep_changes_since(
+        self: &Arc<Self>,
+        node: &Node,
+        task: &TaskState,
+        since_ns: i64,
+    ) {
+        let mut kept_ns = self.last_interim_ns.lock().await;
+        let (changed_ns, bytes) = (self.mtime_ns.load(Relaxed), self.len());
+        if changed_ns < since_ns || changed_ns == *kept_ns || bytes == 0 || self.is_deleted() {
+            return;
+        }
+        let Some((entry, file)) = self.open_to_retries(node).await else { return };
+        // The version that a rewrite replaces is to stay until the commit.
+        let is_rewrite = self.state.borrow().growth.start() == Start::Empty
+            && file.previous.is_some_and(|previous| !previous.is_cut_short());
+        let ranges = &[Range { start: 0, end: bytes }];
+        let parts = Parts { base: None, ranges, author: Some(Author::CopiedRemains) };
+        *kept_ns = changed_ns;
+        match !is_rewrite && self.commit_interim(node, task, &entry, parts).await {
+            true => self.appended.lock().forget_below(bytes),
+            false => self.log_joiner(node, None).await,
+        }
+    }
+
+    /// Its entry, unless it has lost its name or no retry could go back anyway.
+    async fn open_to_retries(&self, node: &Node) -> Option<(Entry, File)> {
+        let place = self.named.place();
+        let entry = node.look(place.dir, |view| view.get(&place.name)).await?;
+        let file = entry.file().filter(|file| file.current.id == self.id)?.clone();
+        matches!(file.current.author, Some(Author::Task(_))).then_some((entry, file))
+    }
+
+    async fn commit_interim(
+        self: &Arc<Self>,
+        node: &Node,
+        task: &TaskState,
+        entry: &Entry,
+        parts: Parts<'_>,
+    ) -> bool {
+        let base_bytes = parts.base.and_then(|base| base.state.sum()).map_or(0, |sum| sum.bytes);
+        let bytes = base_bytes + parts.ranges.iter().map(|it| it.end - it.start).sum::<u64>();
+        let Some(_hold) = self.hold().filter(|_| bytes <= MOST_BYTES) else { return false };
+        let (place, over) = (self.named.place(), Over::Behind(self.id));
+        let (shape, name) = (Shape::default(), place.name.clone());
+        let created =
+            node.create(place.dir, name, shape, entry.meta, over, None, task.rank, parts.author);
+        let Ok((writer, _)) = created.await else { return false };
+        entry.file().and_then(|it| it.previous.as_ref()).inspect(|old| writer.stand_in_for(old));
+        let committed = async {
+            self.fill(node, &writer, &parts, base_bytes).await?;
+            writer.commit(None).await.map_err(Why::from)
+        };
+        let is_committed = tokio::select! {
+            committed = committed => committed.is_ok(),
+            () = has_stalled(node, &writer) => false,
+        };
+        if !is_committed {
+            // A refusal means that it is gone, or has committed after all.
+            drop(writer.fail("it could not be completed".into()).await);
+        }
+        let logged = node.look(place.dir, |view| view.get(&place.name)).await;
+        let logged = logged.as_ref().and_then(|entry| entry.generation(writer.id()));
+        logged.inspect(|interim| self.writer.stand_in_for(interim));
+        is_committed
+    }
+
+    async fn fill(
+        &self,
+        node: &Node,
+        to: &Writer,
+        parts: &Parts<'_>,
+        base_bytes: u64,
+    ) -> Result<(), Why> {
+        let pieces = |range: Range<u64>| {
+            let starts = range.clone().step_by(PIECE_BYTES);
+            starts.map(move |start| (start, PIECE_BYTES.min((range.end - start) as usize)))
+        };
+        let append = async |bytes: Vec<u8>, len| match bytes.len() == len {
+            true => Ok(to.write(to.progress().written_bytes, &bytes).await?),
+            false => Err(Why::Outdated),
+        };
+        if let Some(base) = parts.base {
+            let reading = node.open(self.named.dir(), base)?;
+            for (offset, len) in pieces(0..base_bytes) {
+                let slices = reading.read_slices(offset, len).await?;
+                append(slices.into_iter().flat_map(|slice| slice.to_vec()).collect(), len).await?;
+            }
+        }
+        for range in parts.ranges {
+            for (offset, len) in pieces(range.clone()) {
+                append(self.writer.read(offset, len).await?, len).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The caller may be the one that is to make room, so it does not wait for any.
+async fn has_stalled(node: &Node, writer: &Writer) {
+    let deadline = Instant::now() + TIME_LIMIT;
+    loop {
+        sleep(BETWEEN_LOOKS).await;
+        if Instant::now() > deadline || node.stalled_for_room().contains(&writer.id()) {
+            return;
+        }
+    }
+}

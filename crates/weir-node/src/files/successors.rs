@@ -1,0 +1,66 @@
+//! Under `keep = { until = … }`, keeping what is made from one file from freeing the next of that name.
+
+use weir_core::{GenId, Generation, Name, Refusal, Request, ShardOp, State};
+
+use crate::Node;
+use crate::awaiting::{Walk, walk};
+
+impl Node {
+    /// The generations under a name, the current one first. With `sync`, as the log has them.
+    pub async fn versions(&self, path: &Name, sync: bool) -> Vec<Generation> {
+        match Box::pin(walk(self, path, sync)).await {
+            Ok(Walk::Found(_, entry)) => entry.generations().cloned().collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether the log has committed bytes under a name.
+    pub async fn has_had_commit(&self, path: &Name) -> bool {
+        self.versions(path, true).await.iter().any(|it| matches!(it.state, State::Committed(_)))
+    }
+
+    /// Comes before the file at `path` loses that name. What grows at `awaited` may be made from it.
+    pub async fn will_vacate(&self, path: &Name, awaited: &Name) -> Result<(), Refusal> {
+        let outputs = self.versions(awaited, true).await;
+        match outputs.iter().find(|it| it.state == State::Growing && !it.has_lost_input(path)) {
+            Some(output) if self.has_had_commit(path).await => {
+                self.lose_input(output.id, path).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Keeps `output`, which is made from `inputs`, from freeing the files that have taken their places.
+    /// Those that come later see for themselves that it was there first.
+    pub async fn spare_successors(
+        &self,
+        output: GenId,
+        inputs: &[(Name, GenId)],
+    ) -> Result<(), Refusal> {
+        let mut synced_dir = None;
+        for (path, opened) in inputs {
+            let dir = Some(path.split().0);
+            let now = self.versions(path, std::mem::replace(&mut synced_dir, dir) != dir).await;
+            let is_opened = |it: &Generation| it.id == *opened;
+            if now
+                .first()
+                .is_some_and(|it| is_opened(it) && matches!(it.state, State::Committed(_)))
+            {
+                continue;
+            }
+            self.lose_input(output, path).await?;
+            if let Some(successor) =
+                self.versions(path, true).await.first().filter(|it| !is_opened(it))
+            {
+                let outdate = ShardOp::Outdate(successor.id, vec![output]);
+                self.call(Request::Shard(successor.id.shard(), outdate)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn lose_input(&self, output: GenId, path: &Name) -> Result<(), Refusal> {
+        let lose = ShardOp::LoseInput(output, path.clone());
+        self.call(Request::Shard(output.shard(), lose)).await.map(drop)
+    }
+}

@@ -1,0 +1,150 @@
+//! What a retry finds of a file that it shared, renamed, or filled from files that are gone.
+
+use crate::*;
+
+/// Task b renames its file over the one that task a has begun with `write`, and fails. Gives task a.
+fn displaced(cluster: &Cluster, name: &str, write: &str, then: &str) -> Running {
+    cluster.task(0, "w", &format!("echo old > {name}")).succeeds();
+    let other = paused(named(cluster, 0, "w", "a", &format!("{write}; {PAUSE}; {then}")));
+    named(cluster, 0, "w", "b", &format!("echo bad > new; mv new {name}; exit 1")).fails();
+    other
+}
+
+const ONE_RULE: &str = r#"files = [{ path = "ruled*" }]"#;
+
+#[test]
+fn a_retry_starts_clean_after_a_rename_over_another_tasks_growing_file() {
+    let cluster = Cluster::start(WEIR, ONE_RULE);
+    for name in ["plain", "ruled"] {
+        let ways = [("echo other >", "true"), ("exec 3>", "echo other >&3")];
+        for (write, then) in ways {
+            resumed(displaced(&cluster, name, &format!("{write} {name}"), then)).succeeds();
+            cluster.task(2, "r", &format!("cat {name}")).fails_with(EIO);
+            named(&cluster, 1, "w", "b", &format!("echo good >> {name}")).succeeds();
+            assert_eq!(cluster.task(2, "r", &format!("cat {name}")).succeeds(), "other\ngood\n");
+        }
+    }
+}
+
+#[test]
+fn a_retry_is_not_shown_the_file_of_a_failed_task_that_it_renamed_over() {
+    let cluster = Cluster::start(WEIR, ONE_RULE);
+    for name in ["plain", "ruled"] {
+        resumed(displaced(&cluster, name, &format!("echo half > {name}"), "exit 1")).fails();
+        assert_eq!(named(&cluster, 1, "w", "b", &format!("cat {name}")).succeeds(), "old\n");
+    }
+}
+
+#[test]
+fn a_retry_waits_for_the_file_that_it_renamed_over() {
+    let cluster = Cluster::start(WEIR, ONE_RULE);
+    let other = displaced(&cluster, "ruled", "echo other > ruled", "true");
+    let mut retry = named(&cluster, 1, "w", "b", "cat ruled");
+    retry.assert_blocked();
+    resumed(other).succeeds();
+    assert_eq!(retry.succeeds(), "other\n");
+}
+
+#[test]
+fn a_file_that_was_renamed_over_does_not_come_back_over_its_successor() {
+    let cluster = Cluster::start(WEIR, ONE_RULE);
+    let first = paused(cluster.task(0, "w", &format!("echo 1 > ruled; {PAUSE}")));
+    let second = paused(cluster.task(0, "w", &format!("echo 2 > b; mv b ruled; {PAUSE}")));
+    let third = paused(cluster.task(0, "w", &format!("echo 3 > c; mv c ruled; {PAUSE}")));
+    resumed(first).succeeds();
+    let mut reader = cluster.task(1, "r", "cat ruled");
+    reader.assert_blocked();
+    resumed(third).succeeds();
+    resumed(second).succeeds();
+    assert_eq!(reader.succeeds(), "3\n");
+    assert_eq!(cluster.task(2, "r", "cat ruled").succeeds(), "3\n");
+}
+
+#[test]
+fn a_retry_does_not_find_an_unedited_input_under_its_outputs_name() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "mkdir later; echo raw | tee a b").succeeds();
+    for (from, to) in [("a", "done"), ("b", "later/b")] {
+        let line = format!("sed -i s/raw/cal/ {from}; mv {from} {to}; exit 1");
+        named(&cluster, 0, "w", from, &line).fails();
+        named(&cluster, 1, "w", from, &format!("cat {to}")).fails_with(EIO);
+    }
+    cluster.weir(&["salvage", "--restore", "done"]).succeeds();
+    assert_eq!(cluster.task(2, "r", "test ! -e done; cat a").succeeds(), "raw\n");
+    // Between two shards there is no way back.
+    cluster.weir(&["salvage", "--restore", "later/b"]);
+    cluster.task(2, "r", "cat later/b").fails();
+}
+
+#[test]
+fn a_retry_finds_what_its_task_took_from_the_files_that_it_removed() {
+    let cluster = Cluster::start(WEIR, "");
+    for (start, removal) in [("echo 0 > all", "rm $f"), ("rm all", "mv $f .")] {
+        let parts = "mkdir -p in; for n in 1 2 3; do echo $n > in/$n; done";
+        cluster.task(0, "w", &format!("{start}; {parts}")).succeeds();
+        let job = |end| format!("for f in in/*; do cat $f >> all; {end} {removal}; done");
+        named(&cluster, 0, "w", "a", &job("test $f != in/3;")).fails();
+        cluster.task(2, "r", "cat all").fails_with(EIO);
+        named(&cluster, 1, "w", "a", &job("")).succeeds();
+        assert_eq!(
+            cluster.task(2, "r", "cat all").succeeds().trim_start_matches("0\n"),
+            "1\n2\n3\n"
+        );
+    }
+}
+
+#[test]
+fn a_retry_finds_the_rows_that_its_task_moved_out_of_another_tasks_journal() {
+    let cluster = Cluster::start(WEIR, "");
+    let sql = |text: &str, end: &str| {
+        let open = "import os, sqlite3; db = sqlite3.connect('db', isolation_level=None)";
+        format!("/usr/bin/python3 -c \"{open}; print(db.execute('{text}').fetchall()); {end}\"")
+    };
+    for text in ["pragma journal_mode=wal", "create table t(a)"] {
+        cluster.task(0, "w", &sql(text, "db.close()")).succeeds();
+    }
+    cluster.task(0, "w", &sql("insert into t values(1)", "os._exit(0)")).succeeds();
+    let select = sql("select * from t", "db.close()");
+    named(&cluster, 1, "w", "b", &format!("{select}; exit 1")).fails();
+    assert_eq!(named(&cluster, 2, "w", "b", &select).succeeds(), "[(1,)]\n");
+}
+
+#[test]
+fn a_retry_is_refused_a_large_file_that_has_what_its_task_removed() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "head -c 17M /dev/zero > all; echo 1 > part").succeeds();
+    named(&cluster, 0, "w", "a", "cat part >> all; rm part; exit 1").fails();
+    named(&cluster, 1, "w", "a", "echo 2 >> all").fails_with(EIO);
+}
+
+#[test]
+fn a_retry_can_append_to_a_log_that_a_successful_task_shared() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "log", writer = "w" }]"#);
+    let mut wanted = String::new();
+    for night in ["1", "2"] {
+        let line = format!("exec 3>> log; echo half >&3; {PAUSE}; exit 1");
+        let first = paused(named(&cluster, 0, "w", "a", &line));
+        for other in ["b", "c"] {
+            named(&cluster, 0, "w", other, &format!("echo {other}{night} >> log")).succeeds();
+        }
+        resumed(first).fails();
+        assert_eq!(awaited(&cluster), 1);
+        cluster.task(2, "r", "cat log").fails_with(EIO);
+        named(&cluster, 1, "w", "a", &format!("echo a{night} >> log")).succeeds();
+        wanted += &format!("b{night}\nc{night}\na{night}\n");
+        assert_eq!(cluster.task(2, "r", "cat log").succeeds(), wanted);
+    }
+}
+
+#[test]
+fn a_retry_does_not_start_from_what_another_task_worked_out_from_its_bytes() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "*", writer = "w" }]"#);
+    let others = ["exec 4>> F; n=$(wc -l < F); echo $n >&4", ": > F; echo b >> F", "echo b 1<> F"];
+    for (name, other) in ["x", "y", "z"].into_iter().zip(others) {
+        let line = format!("exec 3>> {name}; echo a >&3; {PAUSE}; exit 1");
+        let first = paused(named(&cluster, 0, "w", name, &line));
+        cluster.task(0, "w", &other.replace('F', name)).succeeds();
+        resumed(first).fails();
+        named(&cluster, 1, "w", name, &format!("echo a >> {name}")).fails_with(EIO);
+    }
+}
