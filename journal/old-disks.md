@@ -12,7 +12,7 @@ and the second must wait. Likewise one log of three may be whole or a night behi
 | Always wait for every voter | A restart with one dead node would need the operator |
 | Compare logs with whoever answers | Needed, but it says nothing when the best node is away |
 | `weir down` records each group's position | It misses crashes and SIGTERM, and hosts with their own copies of the folder |
-| Know a copy by its inode or birth time | It misses a block device's snapshot, and a wiped node still knows nothing |
+| Know a copy by its inode or birth time | It misses a block device's snapshot, and a wiped node still knows nothing. It is used [for the bookmarks' own file](bugs/backup-with-its-bookmarks-undoes-commits.md) |
 | **Each node keeps a bookmark in the cluster's folder (chosen)** | It trails, since a shared disk must not be in the way of a commit |
 
 A node reads only its own bookmark, and reports it. So the folder need not be shared.

@@ -29,4 +29,17 @@ pub(crate) struct Bookmark {
     pub changed: (u64, u64),
     /// The server stopped there in good order, so this does not trail.
     pub is_final: bool,
+    /// It has been put back from a backup, so it may trail by any time.
+    #[serde(default)]
+    pub is_restored: bool,
+}
+
+impl Bookmarks {
+    /// For those that were found in another file than they were written to.
+    pub fn restored(mut self) -> Self {
+        for bookmark in self.groups.values_mut() {
+            (bookmark.is_final, bookmark.is_restored) = (false, true);
+        }
+        self
+    }
 }

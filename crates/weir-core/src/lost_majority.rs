@@ -245,7 +245,8 @@ impl Call {
             || voters().filter_map(bookmark_of).any(|it| it.lineage != lineage);
         let is_lost =
             |seat: &&Seat| kin().all(|it| it.seat != **seat) && !given_up.contains(&seat.node());
-        let lost = || voters().filter(is_lost).map(bookmark_of);
+        let witness = |seat| bookmark_of(seat).filter(|bookmark| !bookmark.is_restored);
+        let lost = || voters().filter(is_lost).map(witness);
         // A commit is on most voters, so a survivor or a bookmark knows of it unless most have neither.
         let unknown = given_up.len() + lost().filter(Option::is_none).count();
         let vouched = (best.is_some() && unknown * 2 <= voters().count())

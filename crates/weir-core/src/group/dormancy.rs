@@ -88,8 +88,11 @@ impl Doubt {
 
     /// The least last entry that it votes for.
     pub fn floor(&self, own: &Survivor) -> (u64, u64) {
-        // It has forgotten entries, and its bookmark may trail those too. A silent node may have them.
-        let is_old = self.bookmark.is_some_and(|it| !it.is_final && own.last < it.committed);
+        // It has forgotten entries or may have, and its bookmark may trail those too. A silent node may
+        // have them.
+        let is_old = self
+            .bookmark
+            .is_some_and(|it| it.is_restored || !it.is_final && own.last < it.committed);
         if is_old && !self.silent(own).is_empty() {
             return (u64::MAX, u64::MAX);
         }

@@ -67,7 +67,8 @@ impl Group {
     pub fn bookmark(&self) -> Option<Bookmark> {
         let takes_part = self.is_awake() && self.replica.leader().is_some();
         let (lineage, committed) = (self.machine.lineage, self.replica.last_applied());
-        let bookmark = Bookmark { lineage, committed, changed: self.changed, is_final: false };
+        let (changed, is_final, is_restored) = (self.changed, false, false);
+        let bookmark = Bookmark { lineage, committed, changed, is_final, is_restored };
         (takes_part && lineage != 0).then_some(bookmark)
     }
 

@@ -2,12 +2,14 @@
 
 use super::*;
 
-/// Node 0 has a backup from before a change, and node 1 has missed the change. All are stopped.
+/// Node 0 has a backup from before a change, and node 1 has missed the change. All are stopped. The
+/// bookmarks from the time of the backup are in the scratch folder.
 fn two_are_behind() -> (Cluster, String) {
     let cluster = nodes(3).arg("--timeout=3s").start();
     cluster.task(0, "w", MAKE).succeeds();
     down(&cluster);
     back_up(&cluster, 0);
+    run(&cluster, "cp", &["-a"], &[&cluster.folder().join("bookmarks"), &cluster.scratch()]);
     up(&cluster);
     cluster.stop(1);
     cluster.task(2, "w", CHANGE).succeeds();
@@ -29,12 +31,32 @@ fn an_old_disk_does_not_elect_a_node_that_was_down() {
 #[test]
 fn an_old_disk_and_a_node_that_was_down_wait_for_the_third() {
     let (cluster, wanted) = two_are_behind();
+    assert_waits_for_the_third(&cluster, &wanted);
+}
+
+fn restore_bookmarks_too(flags: &[&str]) {
+    let (cluster, wanted) = two_are_behind();
+    run(&cluster, "cp", flags, &[&cluster.scratch().join("bookmarks"), &cluster.folder()]);
+    assert_waits_for_the_third(&cluster, &wanted);
+}
+
+#[test]
+fn so_they_do_if_all_bookmarks_are_put_back_as_new_files() {
+    restore_bookmarks_too(&["-a", "--remove-destination"]);
+}
+
+#[test]
+fn or_are_written_over_the_present_ones() {
+    restore_bookmarks_too(&["-a"]);
+}
+
+fn assert_waits_for_the_third(cluster: &Cluster, wanted: &str) {
     [0, 1].into_iter().for_each(|node| cluster.spawn_node(node, &[]));
     let status = cluster.wait_status("the two to serve, or to say why not", |status| {
         status.nodes[0].state == "up" || status.more["problems"].to_string().contains("for n3")
     });
     assert_eq!(status.nodes[0].state, "joining");
-    up(&cluster);
+    up(cluster);
     assert_eq!(cluster.task(1, "r", LOOK).succeeds(), wanted);
 }
 
