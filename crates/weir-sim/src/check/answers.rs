@@ -1,6 +1,8 @@
 //! Judges the answers to requests.
 
-use weir_core::{Answer, Outcome, Query, Refusal, Request, ShardOp, StepReport, StepState, Topic};
+use weir_core::{
+    Answer, Outcome, Query, Refusal, Rename, Request, ShardOp, StepReport, StepState, Topic,
+};
 
 use super::{Act, Ledger, Ticket};
 use crate::world::{Pid, World};
@@ -15,7 +17,8 @@ impl World {
         let ask = &mut self.ledger.asks[ticket.0];
         (ask.answered, ask.is_refused) = (Some(next), answer.is_err());
         if let (Some(_), Ok(Outcome::Entry(entry))) = (&ask.target, answer) {
-            ask.carried = Some(entry.generations().map(|generation| generation.id).collect());
+            ask.carried =
+                Some(entry.generations().skip(1).map(|generation| generation.id).collect());
         }
         if let (Act::Moves(id) | Act::Regrows { source: id, .. }, Ok(Outcome::Entry(entry))) =
             (ask.act, answer)
@@ -38,6 +41,13 @@ impl World {
     }
 
     fn check_change(&mut self, op: &ShardOp, answer: &Answer) {
+        if let ShardOp::Unlink { dir, .. }
+        | ShardOp::Clear { dir }
+        | ShardOp::Rename(Rename { from_dir: dir, .. }) = op
+            && !self.ledger.may_have_fired(*dir)
+        {
+            self.ledger.saw_unfired(*dir, self.ledger.next());
+        }
         match (op, answer) {
             (ShardOp::Create(create), Ok(Outcome::Entry(entry))) => {
                 self.check_entry(create.dir, &create.name, entry);

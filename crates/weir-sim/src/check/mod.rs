@@ -59,7 +59,8 @@ struct Ask {
     has_moved: bool,
     /// Whether a rewrite under the old name overtook it, and was moved too.
     is_rewritten: bool,
-    /// For a rename: its target, and the generations that its answer showed there.
+    /// For a rename or a create: its target, and the generations that its answer showed behind the
+    /// current one there.
     target: Option<Slot>,
     carried: Option<Vec<GenId>>,
     act: Act,
@@ -95,6 +96,8 @@ struct Dir {
     path: Name,
     lowest_expected: Option<u64>,
     fired: Option<Ticket>,
+    /// What had been answered by then came before its firing.
+    unfired: Option<Ticket>,
     drops: Vec<Ticket>,
 }
 
@@ -175,6 +178,7 @@ impl Ledger {
                 if self.generations.insert(id, Record::new(ticket, slot.clone())).is_some() {
                     self.broken("ids", format!("{id} was given twice"));
                 }
+                self.asks[ticket.0].target = Some(slot.clone());
                 let Some(source) = create.moved_from else {
                     return self.touch(slot, ticket, Act::Creates(id));
                 };

@@ -2,7 +2,7 @@
 
 use weir_core::{DirId, GenId, Name};
 
-use super::{Act, History, Ledger, Slot};
+use super::{Act, Ask, History, Ledger, Slot, Ticket};
 
 pub const PIPELINE: &str = r#"
 [steps.ingest]
@@ -113,27 +113,54 @@ impl Ledger {
             .filter(move |((_, name), _)| is_member(&path, name))
     }
 
-    /// Whether a name may have been made before its directory fired, been removed, and been made again.
+    /// Whether a name may have been made before its directory fired, been removed after that, and been
+    /// made again.
     pub(super) fn may_have_returned(&self, dir: DirId, name: &Name) -> bool {
-        let fired = self.dirs.get(&dir).and_then(|dir| dir.fired);
-        let asks = self.slots.get(&(dir, name.clone())).into_iter().flat_map(|it| &it.asks);
-        let asks = Vec::from_iter(asks.filter(|ticket| !self.asks[ticket.0].is_refused));
-        asks.len() >= 3 && Some(*asks[0]) < fired
+        let (slot, Some(record)) = ((dir, name.clone()), self.dirs.get(&dir)) else { return false };
+        let asks = self.slots.get(&slot).into_iter().flat_map(|it| &it.asks);
+        let asks = asks.map(|&ticket| (ticket, &self.asks[ticket.0])).filter(|it| !it.1.is_refused);
+        let is_here = |ask: &Ask| ask.target.as_ref() == Some(&slot);
+        let may_follow = |ask: &Ask, earlier| ask.answered.is_none_or(|at| Some(at) > earlier);
+        let (made, others): (Vec<_>, Vec<_>) = asks.partition(|(_, ask)| is_here(ask));
+        let removals = others.iter().filter(|(_, ask)| ask.act != Act::Restores);
+        removals.filter(|(_, ask)| may_follow(ask, record.unfired)).any(|&(removed, removal)| {
+            made.iter().any(|&(first, _)| {
+                // A restore under another name may bring a renamed file back.
+                let is_back =
+                    removal.target.as_ref().is_some_and(|to| self.may_lead_back(to, removed));
+                let is_made_again = |&(again, ask): &(Ticket, &Ask)| {
+                    again != first && may_follow(ask, Some(removed))
+                };
+                Some(first) < record.fired
+                    && may_follow(removal, Some(first))
+                    && (is_back || made.iter().any(is_made_again))
+            })
+        })
+    }
+
+    pub(super) fn saw_unfired(&mut self, dir: DirId, at: Ticket) {
+        let unfired = &mut self.dirs.entry(dir).or_default().unfired;
+        *unfired = Some(at).max(*unfired);
+    }
+
+    /// Whether what has been asked so far may have met a directory's rule.
+    pub(super) fn may_have_fired(&self, dir: DirId) -> bool {
+        let (path, expected) =
+            (self.path(dir), self.dirs.get(&dir).and_then(|it| it.lowest_expected));
+        let committed = || self.members(dir).filter(|(_, it)| self.may_have_committed(it)).count();
+        match area(&path).0 {
+            b"raw" => committed() as u64 >= expected.unwrap_or(RAW_FILES).min(RAW_FILES),
+            b"mid" => self.may_have_come(&sibling(&path, "raw"), b"0.vis"),
+            b"end" => self.may_have_succeeded(),
+            _ => false,
+        }
     }
 
     /// Judges a directory that has been seen fired.
     pub(super) fn check_firing(&mut self, dir: DirId) {
         let (path, next) = (self.path(dir), self.next());
-        let record = self.dirs.entry(dir).or_default();
-        let (fired, expected) = (*record.fired.get_or_insert(next), record.lowest_expected);
-        let committed = self.members(dir).filter(|(_, it)| self.may_have_committed(it)).count();
-        let is_met = match area(&path).0 {
-            b"raw" => committed as u64 >= expected.unwrap_or(RAW_FILES).min(RAW_FILES),
-            b"mid" => self.may_have_come(&sibling(&path, "raw"), b"0.vis"),
-            b"end" => self.may_have_succeeded(),
-            _ => false,
-        };
-        if !is_met {
+        let fired = *self.dirs.entry(dir).or_default().fired.get_or_insert(next);
+        if !self.may_have_fired(dir) {
             self.broken("firing", format!("{path} fired before its rule was met"));
         }
         // The first file under a name was there before the firing, and had to be out of the way.
@@ -153,5 +180,53 @@ impl Ledger {
                 format!("{path} fired with {id} unfinished, or grew by it after"),
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::{Create, Incarnation, Over, Request, ShardId, ShardOp};
+
+    use super::*;
+
+    /// Whether `a` may come after the firing, when each of these was over before the next.
+    fn may_return(events: &str) -> bool {
+        let (mut ledger, dir, name) = (Ledger::default(), DirId::ROOT, Name::from("a"));
+        for (serial, event) in (0..).zip(events.split(' ')) {
+            let (generation, over) = (GenId { home: Incarnation(1), serial }, Over::Anything);
+            let ((shape, meta, moved_from, author, inode), name) =
+                (Default::default(), name.clone());
+            let op = match event {
+                "make" => ShardOp::Create(Create {
+                    dir,
+                    name,
+                    generation,
+                    shape,
+                    meta,
+                    over,
+                    moved_from,
+                    author,
+                    inode,
+                }),
+                "remove" => ShardOp::Unlink { dir, name },
+                _ => {
+                    ledger.saw_unfired(dir, ledger.next());
+                    ledger.check_firing(dir);
+                    continue;
+                }
+            };
+            let ticket = ledger.asked(&Request::Shard(ShardId(0), op));
+            ledger.asks[ticket.0].answered = Some(ledger.next());
+        }
+        ledger.may_have_returned(dir, &name)
+    }
+
+    #[test]
+    fn only_a_member_that_went_after_the_firing_may_return() {
+        assert!(may_return("make fire remove make"));
+        assert!(!may_return("make remove fire make"));
+        assert!(!may_return("make make fire remove"));
+        assert!(!may_return("make fire make make"));
+        assert!(!may_return("fire make remove make"));
     }
 }

@@ -196,43 +196,51 @@ impl World {
         if let Some(name) = missed {
             let detail = format!("node {} missed {name} in {}", pid.node.0, view.info().path);
             self.ledger.forgot("sync", detail);
+        } else if view.info().exists && !view.info().fired {
+            self.ledger.saw_unfired(dir, asked);
         }
     }
 }
 
 impl Ledger {
-    /// A restore under any of a generation's names can return it to the one that it was renamed from.
+    /// Whether a request under this name may have put `id` behind a newer generation, and a later restore
+    /// have undone that.
     fn may_come_back(&self, dir: DirId, name: &Name, id: GenId) -> bool {
-        let mut names = self.generations.get(&id).into_iter().flat_map(|it| &it.names);
-        self.may_restore(dir, name)
-            || names.any(|(_, (dir, name))| self.may_restore(*dir, name))
-            || self.may_be_brought_back(&(dir, name.clone()), id)
+        let origin = (dir, name.clone());
+        self.may_be_restored(&origin, None, |behind| behind.contains(&id))
     }
 
-    /// Whether renames may have carried `id` from `origin`, behind a failed generation, to a name
-    /// that was then restored.
-    fn may_be_brought_back(&self, origin: &Slot, id: GenId) -> bool {
-        let (mut pending, mut seen) = (vec![origin], BTreeSet::new());
-        while let Some(slot) = pending.pop() {
+    /// Whether what the request `since` took to `slot` may have been restored to where it came from.
+    pub(super) fn may_lead_back(&self, slot: &Slot, since: Ticket) -> bool {
+        self.acts_since(slot, since).any(|act| act == Act::Restores)
+            || self.may_be_restored(slot, Some(since), |behind| !behind.is_empty())
+    }
+
+    /// Follows the creates and renames that `carry` a generation from `origin`, in their order, to a restore.
+    fn may_be_restored(
+        &self,
+        origin: &Slot,
+        since: Option<Ticket>,
+        carry: impl Fn(&[GenId]) -> bool,
+    ) -> bool {
+        let (mut pending, mut seen) = (vec![(origin, since)], BTreeSet::new());
+        while let Some((slot, since)) = pending.pop() {
             for &ticket in self.slots.get(slot).into_iter().flat_map(|it| &it.asks) {
                 let ask = &self.asks[ticket.0];
-                let may_carry =
-                    !ask.is_refused && ask.carried.as_ref().is_none_or(|ids| ids.contains(&id));
-                let Some(to) = ask.target.as_ref().filter(|&to| may_carry && to != slot) else {
+                let may_carry = !ask.is_refused
+                    && ask.answered.is_none_or(|at| Some(at) > since)
+                    && ask.carried.as_deref().is_none_or(&carry);
+                let Some(to) = ask.target.as_ref().filter(|_| may_carry && seen.insert(ticket))
+                else {
                     continue;
                 };
                 if self.acts_since(to, ticket).any(|act| act == Act::Restores) {
                     return true;
                 }
-                pending.extend(seen.insert(to).then_some(to));
+                pending.push((to, Some(ticket)));
             }
         }
         false
-    }
-
-    fn may_restore(&self, dir: DirId, name: &Name) -> bool {
-        let asks = self.slots.get(&(dir, name.clone())).into_iter().flat_map(|it| &it.asks);
-        asks.map(|ticket| &self.asks[ticket.0]).any(|it| it.act == Act::Restores && !it.is_refused)
     }
 
     fn saw_leave(&mut self, dir: DirId, name: &Name, id: GenId) {
@@ -304,6 +312,7 @@ mod tests {
     #[test]
     fn only_a_restore_where_a_rename_took_it_brings_a_file_back() {
         assert!(!may_return(&["rename"]));
+        assert!(!may_return(&["restore a", "rename"]));
         assert!(!may_return(&["rename", "restore c"]));
         assert!(!may_return(&["restore b", "rename"]));
         assert!(!may_return(&["refused rename", "restore b"]));

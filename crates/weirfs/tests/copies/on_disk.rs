@@ -200,10 +200,16 @@ fn a_link_to_a_synced_file_that_has_not_committed_goes_to_disk() {
 fn a_synced_file_goes_to_both_holders_disks() {
     let cluster = cluster(3, "").start();
     cluster.task(0, "w", "seq 100000 | dd of=f conv=fsync status=none").succeeds();
-    let second = holders(&cluster, "f")[1];
+    let second = holders(&cluster, "f").into_iter().find(|&node| node != 0).unwrap();
+    // Each file in that folder starts with a header, and this one goes on with the whole copies.
+    let index = cluster.data_dir(second).join("spill/index");
     // Otherwise it goes there a minute after the commit.
-    let is_written = || (cluster.status().nodes[second].more["spill_bytes"] != 0).then_some(());
+    let is_written = || index.metadata().ok().filter(|it| it.len() > 12);
     assert!(weir_testkit::poll(std::time::Duration::from_secs(45), is_written).is_some());
+    cluster.kill_together(&[0, 1, 2]);
+    cluster.wipe(0);
+    crash_all(&cluster);
+    cluster.task(1, "r", "cmp f <(seq 100000)").succeeds();
 }
 
 #[test]
