@@ -5,8 +5,8 @@
 **Cause.** Only growing files were given the new rule.
 
 **Fix.** Before the folder moves, each committed file that has not met its new rule grows again, as it would if it were renamed alone. To refuse with `EXDEV` would break `os.rename`, so only an unmet `bytes` rule does that.
-The first fix let the files grow again even if the rename was then refused, and they failed with its task. Now a target that is not empty is refused first.
+If the rename is refused, [they commit again](refused-folder-rename-fails-its-committed-files.md).
 
 **Test.** `a_file_that_moves_with_its_folder_must_meet_its_new_rule`, `a_folders_rename_that_is_refused_leaves_its_files_committed`.
 
-**Cost.** Such a rename lists the tree, and copies those files. If another node fills the target at that very moment, they still grow again, and `weir salvage --restore` brings back any that fail.
+**Cost.** Such a rename lists the tree, and copies those files.

@@ -60,28 +60,46 @@ pub(crate) fn follow_directory(call: &Call, from: &Name, to: &Name) {
     }
 }
 
+/// The files below a directory that is about to move, which do not commit while this lives.
+#[derive(Default)]
+pub(crate) struct HeldBelow {
+    growing: Vec<Hold>,
+    /// Copies of committed files. Should the directory stay, they commit as they are: they have met the
+    /// rule of that place.
+    regrown: Vec<Hold>,
+    pub may_have_moved: bool,
+}
+
+impl Drop for HeldBelow {
+    fn drop(&mut self) {
+        for growing in self.regrown.iter().filter(|_| !self.may_have_moved).map(Hold::growing) {
+            growing.set_terms(Terms { shape: growing.writer.shape(), ..Terms::scratch() });
+        }
+    }
+}
+
 /// Readies the files below a directory that is about to move, for [`follow_directory`]. Those that
-/// have not met their new rule grow again, and do not commit while the result lives.
+/// have not met their new rule grow again.
 pub(crate) async fn hold_below(
     call: &Call,
     top: DirId,
     from: &Name,
     to: &Name,
     replaced: Option<&Entry>,
-) -> Result<Vec<Hold>> {
+) -> Result<HeldBelow> {
     let pipeline = call.fs.node.pipeline();
     let has_rules = |path: &Name| {
         let mut rules = pipeline.files.iter().filter(|rule| rule.commit != FileCommit::Close);
         rules.any(|rule| rule.path.can_match_below(path))
     };
-    // If the rename is refused, what has begun to grow again would fail with its task.
+    // Nothing need be copied for a rename that is sure to be refused.
     if let Some(&Entry { kind: Kind::Dir(other), .. }) = replaced.filter(|_| has_rules(to)) {
         call.wait(to, Awaited::Cluster, call.fs.node.sync(Topic::Dir(other))).await?;
         if call.look(other, to, |view| view.entries().next().is_some()).await? {
             return Err(Why::from(Refusal::NotEmpty).at(to));
         }
     }
-    let (mut holds, mut pending) = (Vec::new(), vec![(top, from.clone(), to.clone())]);
+    let (mut held, mut pending) = (HeldBelow::default(), vec![(top, from.clone(), to.clone())]);
     while let Some((dir, from, to)) = pending.pop() {
         if !has_rules(&to) {
             continue;
@@ -94,22 +112,23 @@ pub(crate) async fn hold_below(
                 Kind::File(file)
                     if file.current.state == State::Growing
                         && call.terms(&path).commit == FileCommit::Exit => {}
-                Kind::File(_) => holds.extend(hold(call, Place { dir, name, path }, &to).await?),
+                Kind::File(_) => hold(call, Place { dir, name, path }, &to, &mut held).await?,
                 Kind::Symlink(_) | Kind::Pipe => {}
             }
         }
     }
-    Ok(holds)
+    Ok(held)
 }
 
-async fn hold(call: &Call, place: Place, to: &Name) -> Result<Option<Hold>> {
+async fn hold(call: &Call, place: Place, to: &Name, held: &mut HeldBelow) -> Result<()> {
     let (entry, growing) = current_entry::held_entry(call, &place, false).await?;
     let Some((entry, file)) = entry.as_ref().and_then(|it| Some((it, it.file()?))) else {
-        return Ok(None);
+        return Ok(());
     };
     let (of, terms) = (&file.current, call.terms(to));
     if growing.is_some() || !must_grow_again(call, of, &place, &terms).await {
-        return Ok(growing);
+        held.growing.extend(growing);
+        return Ok(());
     }
     // Its shape could not follow. `mv` then copies the files one by one.
     if terms.shape.declared_bytes != call.terms(&place.path).shape.declared_bytes {
@@ -120,5 +139,6 @@ async fn hold(call: &Call, place: Place, to: &Name) -> Result<Option<Hold>> {
     let hold = new_generation::start(call, &place, &place, origin).await?;
     hold.growing().mtime_ns.store(entry.meta.mtime_ns, Relaxed);
     hold.growing().release(&hold.write_handle(call.process()));
-    Ok(Some(hold))
+    held.regrown.push(hold);
+    Ok(())
 }

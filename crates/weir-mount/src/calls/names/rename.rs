@@ -8,7 +8,7 @@ use weir_tasks::Terms;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{notes, places, retry};
-use crate::calls::names::new_rule::{self, may_change_rule, must_grow_again};
+use crate::calls::names::new_rule::{self, HeldBelow, may_change_rule, must_grow_again};
 use crate::calls::names::{make, remove, saving};
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
@@ -35,11 +35,11 @@ pub(crate) async fn rename(
     }
     notes::will_rename(call, &from, &to, &entry).await?;
     let replaced = replaced.filter(|_| !no_replace);
-    let _held_below = match entry.kind {
+    let mut below = match entry.kind {
         Kind::Dir(dir) => {
             new_rule::hold_below(call, dir, &from.path, &to.path, replaced.as_ref()).await?
         }
-        _ => Vec::new(),
+        _ => HeldBelow::default(),
     };
     let mut terms = call.terms(&to.path);
     let current = entry.file().map(|file| &file.current);
@@ -51,7 +51,8 @@ pub(crate) async fn rename(
         new_generation::start(call, &to, &from, origin).await?.enlist(call.process());
     } else {
         // Another node may have put something else under the name since this one looked.
-        entry = move_entry(call, &from, &to, no_replace, hold.as_ref(), &mut terms).await?;
+        entry =
+            move_entry(call, &from, &to, no_replace, hold.as_ref(), &mut below, &mut terms).await?;
         call.fs.inodes.named(to.clone(), &entry);
     }
     if let Some(replaced) = replaced.filter(|replaced| replaced.inode != entry.inode) {
@@ -75,6 +76,7 @@ async fn move_entry(
     to: &Place,
     no_replace: bool,
     hold: Option<&Hold>,
+    below: &mut HeldBelow,
     terms: &mut Terms,
 ) -> Result<Entry> {
     let growing = hold.map(Hold::growing);
@@ -101,10 +103,12 @@ async fn move_entry(
         replaces_dir: None,
         shape: growing.map(|_| terms.shape),
     };
+    below.may_have_moved = true;
     let renamed = call.logged(&to.path, call.fs.node.rename(rename)).await.inspect_err(|_| {
         // Nobody will learn which name's rule it is to meet.
         growing.inspect(|growing| growing.fail("a process was killed while it renamed it"));
     })?;
+    below.may_have_moved = renamed.is_ok();
     match (growing.zip(old_shape), &renamed) {
         (Some((growing, _)), Ok(_)) => growing.set_terms(terms.clone()),
         (Some((growing, shape)), Err(_)) => drop(growing.writer.reshape(shape)),
