@@ -143,6 +143,8 @@ pub enum Effect {
     },
     /// This node is the saver, and some shard has [`Debts`](crate::Debts). It is told so again and again.
     Save,
+    /// Run [`ShardId::mend_trails`](crate::ShardId::mend_trails) for this shard, unless that is under way.
+    MendTrails(crate::ShardId),
 }
 
 /// A committed generation that is short of a copy, and its holders.

@@ -10,6 +10,8 @@ pub(crate) struct Output {
     pub version: u64,
     pub changes: Vec<(Topic, Change)>,
     pub releases: Vec<(NodeId, GenId)>,
+    /// The copies that their holders are to ask about again.
+    pub moved: Vec<(NodeId, GenId)>,
     pub replies: Vec<(NodeId, Reply)>,
 }
 

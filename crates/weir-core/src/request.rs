@@ -216,6 +216,8 @@ pub enum ShardOp {
     Saving(SavingOp),
     /// Adds this path to the generation's [`Generation::lost_inputs`].
     LoseInput(GenId, Name),
+    /// From [`ShardId::mend_trails`].
+    Trail(crate::shard::TrailOp),
 }
 
 /// What a lock covers.
@@ -473,6 +475,8 @@ pub enum Query {
     Absent(ShardId, Vec<GenId>, u64),
     /// Answered with [`Outcome::Numbers`]: this night's attempts of the step that are running, oldest first.
     Running(Arc<str>),
+    /// Answered with [`Outcome::Trails`].
+    Trails(ShardId, crate::shard::TrailQuery),
 }
 
 /// How a request ended.
@@ -531,6 +535,13 @@ pub enum Outcome {
     Arrived(Box<Answer>),
     Locked(Grant),
     Numbers(Vec<u64>),
+    Trails(crate::shard::Trails),
+    /// The directories whose files may lack their `save_to` copies, though nothing is owed: those that are
+    /// [`Entry::uncopied`], and those from before a re-forming, which may have forgotten a later version.
+    Doubtful {
+        dirs: Vec<DirId>,
+        reformed_ns: Option<i64>,
+    },
 }
 
 /// When a lock was granted, in versions of its shard.
@@ -652,6 +663,7 @@ impl Request {
                 Query::Stats(shard)
                 | Query::Audit(shard, _)
                 | Query::Absent(shard, ..)
+                | Query::Trails(shard, _)
                 | Query::Saving(shard, _),
             ) => GroupId::Shard(*shard),
             Self::Root(_)

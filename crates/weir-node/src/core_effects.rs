@@ -186,6 +186,7 @@ impl Node {
                 });
             }
             Effect::Save => self.save(),
+            Effect::MendTrails(shard) => self.mend_trails(shard),
             Effect::FinishMove { dir, name } => self.adopt_move(dir, name),
             Effect::Wanted(_) => {}
             // Dealt with under the mutex.

@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
-use tokio::task::spawn_blocking;
 use weir_core::{
-    Action, Answer, Attempt, DirId, DirView, ERRANDS_SHARD, Entry, Errand, Name, NewFolder,
-    Outcome, Query, Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Standing, Topic,
-    Unsaved, finish_move, take_number,
+    Action, Answer, Attempt, DirId, ERRANDS_SHARD, Errand, Name, NewFolder, Outcome, Query,
+    Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Standing, Topic, Unsaved,
+    finish_move, take_number,
 };
 
 use crate::Node;
-use crate::save::has_copy;
 
 const ASK_EVERY: Duration = Duration::from_millis(20);
 
@@ -127,31 +125,17 @@ impl Node {
         }
     }
 
-    /// A freed file at or below `top` that its `save_to` folder is not known to have. One that was freed
-    /// under another name, or under other rules, can have no copy but an earlier one.
-    pub async fn find_uncopied(&self, top: &Name) -> Option<Name> {
-        for dir in self.unsaved(top).await.into_iter().flat_map(|it| it.uncopied) {
-            self.sync(Topic::Dir(dir)).await;
-            let list = |view: &DirView| {
-                let uncopied = |(name, entry): (Name, Entry)| {
-                    entry.uncopied().map(|sum| (view.info().path.join(&name), sum))
-                };
-                Vec::from_iter(view.entries().filter_map(uncopied))
-            };
-            for (path, sum) in self.look(dir, list).await {
-                let Some(save_to) = self.save_to(&path).filter(|_| path.is_within(top)) else {
-                    continue;
-                };
-                let copy = path.clone();
-                let has_copy = spawn_blocking(move || has_copy(&save_to, &copy, sum)).await;
-                if !matches!(has_copy, Ok(Ok(true)))
-                    && self.resolve(&path, true).await.is_ok_and(|now| now.1.uncopied().is_some())
-                {
-                    return Some(path);
-                }
-            }
-        }
-        None
+    /// The links and empty folders that `last` and the earlier attempts of its task have left under saved
+    /// names, each with its maker in [`Errand::unless_running`].
+    pub async fn left_by(&self, last: Attempt) -> Result<Vec<Errand>, Refusal> {
+        let ask =
+            |shard| self.call(Request::Query(Query::Saving(shard, SavingQuery::LeftBy(last))));
+        let errands = |answer| match answer {
+            Outcome::Debts(debts) => debts.errands,
+            _ => Vec::new(),
+        };
+        let answers = try_join_all(self.shards().into_iter().map(ask)).await?;
+        Ok(answers.into_iter().flat_map(errands).map(|(_, errand)| errand).collect())
     }
 
     /// Ends the renames of directories that are half done. Until then, what is below one goes by its

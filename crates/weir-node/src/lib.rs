@@ -38,6 +38,7 @@ pub use locks::NodeLock;
 pub use log::discard_bookmarks;
 pub use node::Node;
 pub use rank::rank;
+pub use save::Doubt;
 pub use trees::Walked;
 pub use views::{Changes, Missing, Observer};
 pub use weir_data_io::{Parked, ReadError, Reading, WriteError};

@@ -4,15 +4,16 @@
 //! rename that a dying node leaves half done is finished by the shard's leader, and anything else by
 //! whoever next uses the directory.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use weir_core::{
-    DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, Request, ShardOp, State,
-    Topic, finish_move,
+    DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, Request, ShardId, ShardOp,
+    State, Topic, digest, finish_move,
 };
 use weir_rules::DirCommit;
 
-use crate::Node;
+use crate::{Node, NodeLock};
 
 /// Held while a directory changes its parent. Two nodes that each moved one below the other's would
 /// cut both off from the top, and no one shard need see that. No file has this inode.
@@ -58,12 +59,40 @@ impl Node {
     pub async fn rmdir(&self, parent: DirId, name: Name) -> Result<(), Refusal> {
         let node = self.clone();
         self.to_the_end(async move {
-            let child = node.subdir(parent, &name).await?;
-            node.remove_dir(parent, name, child).await
+            let ([child], _pins) = node.pin_dirs([(parent, &name)]).await;
+            node.remove_dir(parent, name, child?).await
         })
         .await
     }
 
+    /// The directories under these names. While the locks live, no other node removes, moves or replaces
+    /// them. One log cannot see to that, since a directory and its name may be in two.
+    pub(crate) async fn pin_dirs<const N: usize>(
+        &self,
+        places: [(DirId, &Name); N],
+    ) -> ([Result<DirId, Refusal>; N], Vec<NodeLock>) {
+        let look = async || {
+            let mut found = [const { Err(Refusal::NotFound) }; N];
+            for (slot, (dir, name)) in found.iter_mut().zip(places) {
+                *slot = self.subdir(dir, name).await;
+            }
+            found
+        };
+        loop {
+            let (found, mut pins) = (look().await, Vec::new());
+            for dir in BTreeSet::from_iter(found.iter().flatten()) {
+                pins.extend(self.lock(pin_of(*dir), Duration::MAX).await);
+            }
+            for dir in BTreeSet::from(places.map(|(dir, _)| dir)) {
+                self.sync(Topic::Dir(dir)).await;
+            }
+            if look().await == found {
+                return (found, pins);
+            }
+        }
+    }
+
+    /// For a directory that is pinned.
     pub(crate) async fn remove_dir(
         &self,
         dir: DirId,
@@ -120,21 +149,8 @@ impl Node {
     pub async fn rename(&self, mut rename: Rename) -> Result<Entry, Refusal> {
         let node = self.clone();
         self.to_the_end(async move {
-            let mut turn = None;
-            if let Ok(moved) = node.subdir(rename.from_dir, &rename.from).await {
-                if ![rename.from_dir, DirId::ROOT].contains(&rename.to_dir) {
-                    turn = node.lock(MOVING_DIRECTORIES, Duration::MAX).await;
-                    node.check_outside(rename.to_dir, moved).await?;
-                }
-                if let Ok(replaced) = node.subdir(rename.to_dir, &rename.to).await
-                    && replaced != moved
-                    && !rename.no_replace
-                {
-                    node.drop_dir(replaced).await?;
-                    rename.replaces_dir = Some(replaced);
-                }
-                node.raise_floor(rename.from_dir, &rename.from).await?;
-            }
+            let is_dir = node.subdir(rename.from_dir, &rename.from).await.is_ok();
+            let turn = if is_dir { node.prepare_move(&mut rename).await? } else { Vec::new() };
             node.outlast_target(&rename).await?;
             let (dir, name) = (rename.to_dir, rename.to.clone());
             let entry = entry_of(node.alter(rename.from_dir, ShardOp::Rename(rename)).await?)?;
@@ -146,6 +162,29 @@ impl Node {
             Ok(entry)
         })
         .await
+    }
+
+    /// Readies the rename of a directory, which is to be logged while the locks live. An empty one that it
+    /// replaces is dropped last, when nothing can refuse the rename any more.
+    async fn prepare_move(&self, rename: &mut Rename) -> Result<Vec<NodeLock>, Refusal> {
+        let mut turn = None;
+        if ![rename.from_dir, DirId::ROOT].contains(&rename.to_dir) {
+            turn = self.lock(MOVING_DIRECTORIES, Duration::MAX).await;
+        }
+        let ends = [(rename.from_dir, &rename.from), (rename.to_dir, &rename.to)];
+        let ([moved, replaced], mut locks) = self.pin_dirs(ends).await;
+        // The log says what has become of it.
+        let Ok(moved) = moved else { return Ok(locks) };
+        if let Some(turn) = turn {
+            self.check_outside(rename.to_dir, moved).await?;
+            locks.push(turn);
+        }
+        self.raise_floor(rename.from_dir, &rename.from).await?;
+        if let Some(replaced) = replaced.ok().filter(|&it| it != moved && !rename.no_replace) {
+            self.drop_dir(replaced).await?;
+            rename.replaces_dir = Some(replaced);
+        }
+        Ok(locks)
     }
 
     /// A committed file replaces another as soon as it has its name.
@@ -207,6 +246,17 @@ impl Node {
         }
     }
 
+    /// Settles the renames that a re-formed shard has forgotten. After a failure the core asks again.
+    pub(crate) fn mend_trails(&self, shard: ShardId) {
+        if self.0.mending.lock().insert(shard) {
+            let node = self.clone();
+            self.spawn(async move {
+                drop(shard.mend_trails(node.shards(), |request| node.call(request)).await);
+                node.0.mending.lock().remove(&shard);
+            });
+        }
+    }
+
     /// A directory that is gone already is the first half of an `rmdir` whose node died.
     async fn drop_dir(&self, dir: DirId) -> Result<(), Refusal> {
         match self.alter(dir, ShardOp::DropDir { dir }).await {
@@ -246,6 +296,12 @@ impl Node {
         };
         self.runtime().spawn(work).await.unwrap_or(Err(Refusal::Retired))
     }
+}
+
+/// It is in the directory's own shard. No file has an inode with the top bit.
+fn pin_of(dir: DirId) -> LockSpan {
+    let hash = digest(dir.maker.0, [&dir.serial.to_le_bytes()[..]]);
+    LockSpan { inode: 1 << 63 | hash << 16 | u64::from(dir.shard().0), ..MOVING_DIRECTORIES }
 }
 
 pub(crate) fn entry_of(outcome: Outcome) -> Result<Entry, Refusal> {

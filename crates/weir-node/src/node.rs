@@ -49,6 +49,8 @@ pub(crate) struct Parts {
     pub replacing: Replacing,
     /// The renames of directories that this node is finishing for others.
     pub adopted_moves: parking_lot::Mutex<rustc_hash::FxHashSet<(DirId, Name)>>,
+    /// The shards whose trails it is mending.
+    pub mending: parking_lot::Mutex<rustc_hash::FxHashSet<weir_core::ShardId>>,
     /// A file has started to grow.
     pub created: Notify,
     /// Repairs do not start before this.
@@ -108,7 +110,8 @@ impl Node {
         #[rustfmt::skip]
         let node = Self(Arc::new(Parts {
             shell, links, log, bookmarks, data, store, saves, adopted_moves, created, repairs_from, tasks, net, cluster,
-            spec, data_dir, replacing: Replacing::default(), gathering: crate::gather::Room::new(memory_bytes),
+            spec, data_dir, mending: Default::default(), replacing: Replacing::default(),
+            gathering: crate::gather::Room::new(memory_bytes),
         }));
 
         let served = node.clone();

@@ -80,7 +80,10 @@ impl Node {
     async fn remove_if_leaf(&self, subdir: &Subdir) -> Result<(u64, Vec<Subdir>), Refusal> {
         let (count, subdirs) = self.clear_files(subdir.dir).await?;
         if subdirs.is_empty() {
-            self.remove_dir(subdir.parent, subdir.name.clone(), subdir.dir).await?;
+            let ([found], _pins) = self.pin_dirs([(subdir.parent, &subdir.name)]).await;
+            if found == Ok(subdir.dir) {
+                self.remove_dir(subdir.parent, subdir.name.clone(), subdir.dir).await?;
+            }
         }
         Ok((count + u64::from(subdirs.is_empty()), subdirs))
     }

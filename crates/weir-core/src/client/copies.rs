@@ -238,6 +238,7 @@ impl Copies {
                     }
                 }
             }
+            ToHolder::Moved(ids) => self.audit(ids),
             ToHolder::Repair(job) if self.held.get(&job.generation) == Some(&Some(job.sum)) => {
                 self.audit([job.generation])
             }

@@ -271,13 +271,15 @@ impl Leader {
             self.replies.1 = out.now;
         }
         self.replies.0.extend(output.replies);
-        let mut releases = BTreeMap::<NodeId, Vec<GenId>>::new();
-        for (node, generation) in output.releases {
-            releases.entry(node).or_default().push(generation);
-        }
-        for (node, generations) in releases {
-            out.send(node, Body::Holder(ToHolder::Release(generations)));
-        }
+        let mut tell_holders = |copies, message: fn(_) -> _| {
+            let mut by_node = BTreeMap::<NodeId, Vec<GenId>>::new();
+            for (node, generation) in copies {
+                by_node.entry(node).or_default().push(generation);
+            }
+            by_node.into_iter().for_each(|(node, ids)| out.send(node, Body::Holder(message(ids))));
+        };
+        tell_holders(output.releases, ToHolder::Release);
+        tell_holders(output.moved, ToHolder::Moved);
     }
 
     fn reply(&mut self, node: NodeId, reply: Reply, out: &mut Outbox) {
@@ -391,6 +393,9 @@ impl Leader {
             }
             (Request::Query(Query::Absent(_, ids, _)), State::Shard(shard), _) => {
                 Ok(Outcome::Absent(shard.absent(ids)))
+            }
+            (Request::Query(Query::Trails(_, query)), State::Shard(shard), _) => {
+                Ok(shard.trails(query))
             }
             (Request::Query(Query::Saving(_, query)), State::Shard(shard), _) => {
                 Ok(shard.answer_saver(query))

@@ -208,6 +208,8 @@ pub(crate) enum ToHolder {
     /// These generations are gone for good.
     Release(Vec<GenId>),
     Repair(FetchJob),
+    /// These have turned out to be in another shard.
+    Moved(Vec<GenId>),
 }
 
 /// Finding out whether a group has lost its majority for good.

@@ -14,8 +14,8 @@ use super::errands::{Action, Departure, Errand, ErrandId, Seen, file_subject};
 use super::index::{Owing, target_key};
 use crate::output::Output;
 use crate::{
-    Answer, DirId, GenId, Generation, Incarnation, Meta, Name, Outcome, OwedAt, Refusal, Request,
-    ShardId, ShardOp,
+    Answer, Attempt, DirId, GenId, Generation, Incarnation, Meta, Name, Outcome, OwedAt, Refusal,
+    Request, ShardId, ShardOp,
 };
 
 /// The shard whose leader is the saver. It gives the numbers, and holds tasks' errands.
@@ -91,6 +91,11 @@ pub enum SavingQuery {
     /// Answered with [`Outcome::Debts`], which has only the first withdrawal with each
     /// [`Errand::subject`].
     Withdrawals { save_to: String, subjects: BTreeSet<u64> },
+    /// Answered with [`Outcome::Debts`]. Its errands are not logged: they would save the links and empty
+    /// folders that this attempt and the earlier ones of its task have left.
+    LeftBy(Attempt),
+    /// Answered with [`Outcome::Doubtful`].
+    Doubtful { top: Name },
 }
 
 /// The first of a shard's debts to one folder.
@@ -149,8 +154,6 @@ pub struct Unsaved {
     pub moves: Vec<(DirId, Name)>,
     /// The version at which a rename last brought a debt.
     pub arrived_at: u64,
-    /// The directories that may have an [`uncopied`](crate::Entry::uncopied) file there.
-    pub uncopied: Vec<DirId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -322,6 +325,13 @@ impl Shard {
                 self.saving.earlier.get(id).into_iter().flatten().copied().collect(),
             ),
             SavingQuery::Unsaved { top } => Outcome::Unsaved(self.unsaved(top)),
+            SavingQuery::Doubtful { top } => {
+                Outcome::Doubtful { dirs: self.doubtful_within(top), reformed_ns: self.reformed_ns }
+            }
+            SavingQuery::LeftBy(last) => {
+                let errands = self.left_by(*last).into_iter().map(|it| ((0, 0), it)).collect();
+                Outcome::Debts(Box::new(Debts { errands, ..Debts::default() }))
+            }
             SavingQuery::Withdrawals { save_to, subjects } => {
                 let mut subjects = subjects.clone();
                 let asked_for = self.errands.0.iter().filter(|(_, it)| {
@@ -429,7 +439,6 @@ impl Shard {
             lost: self.lost_debts().find(is_within).map(|it| (it.path, it.left_at.is_some())),
             moves: self.moves.open.keys().cloned().collect(),
             arrived_at: self.saving.arrived_at,
-            uncopied: self.uncopied_within(top),
         }
     }
 }

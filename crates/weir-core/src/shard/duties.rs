@@ -133,6 +133,9 @@ impl Duties {
                 let asker = Asker::Forwards { from: shard.id, to };
                 client.ask_unless_asking(asker, Request::Query(Query::Absent(to, ids, up_to)));
             }
+            if shard.needs_mending() {
+                out.emit(Effect::MendTrails(shard.id));
+            }
             // The sizes of files that went unfinished are swept up once they are the greater part.
             let counts = shard.index.counts();
             if self.sizes.len() as u64 > 2 * (counts.growing + counts.failed) {

@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
 
-use super::Shard;
+use super::{Dir, Shard};
 use crate::{
-    Attempt, DirId, DirInfo, Entry, GenId, Generation, Kind, Name, Rank, Refusal, Sum, digest,
+    Attempt, DirId, DirInfo, Entry, GenId, Generation, Incarnation, Kind, Name, Rank, Refusal, Sum,
+    digest,
 };
 
 /// How many errands a log of edition 1 could hold.
@@ -76,6 +77,8 @@ pub enum Action {
         /// The directory that it came to.
         #[serde(default, deserialize_with = "crate::added")]
         dir: Option<DirId>,
+        #[serde(default, deserialize_with = "crate::added")]
+        is_cut_short: bool,
     },
     /// A directory has come to this path. It stays open until it is known whether what is saved
     /// there is an earlier version.
@@ -183,6 +186,19 @@ impl Errand {
     }
 }
 
+fn link_errand(info: &DirInfo, name: &Name, entry: &Entry, at: u64) -> Option<Errand> {
+    let Kind::Symlink(link) = &entry.kind else { return None };
+    let action = Action::MakeLink { target: link.target.clone() };
+    let errand = Errand::new(info.path.join(name), info.next_number(), action);
+    Some(Errand { unless_running: link.maker.map(|maker| maker.number), at: Some(at), ..errand })
+}
+
+fn folder_errand(Dir { info, entries, .. }: &Dir) -> Option<Errand> {
+    let errand = Errand::new(info.path.clone(), info.number, Action::MakeFolder);
+    let unless_running = info.maker.map(|maker| maker.number);
+    entries.is_empty().then_some(Errand { unless_running, ..errand })
+}
+
 pub(super) fn file_subject(path: &Name) -> u64 {
     digest(0, [&path[..]])
 }
@@ -217,21 +233,32 @@ impl Shard {
 
     /// Owes a link that has come to a path by other means than its making.
     pub(super) fn owe_link(&mut self, info: &DirInfo, name: &Name, entry: &Entry, version: u64) {
-        if let Kind::Symlink(link) = &entry.kind {
-            let action = Action::MakeLink { target: link.target.clone() };
-            let errand = Errand::new(info.path.join(name), info.next_number(), action);
-            let unless_running = link.maker.map(|maker| maker.number);
-            self.add_errand(Errand { unless_running, at: Some(version), ..errand }, version);
+        if let Some(errand) = link_errand(info, name, entry, version) {
+            self.add_errand(errand, version);
         }
     }
 
     /// Likewise for a directory, if it is empty.
     pub(super) fn owe_folder(&mut self, id: DirId, version: u64) {
-        if let Some(dir) = self.dirs.get(&id).filter(|dir| dir.entries.is_empty()) {
-            let errand = Errand::new(dir.info.path.clone(), dir.info.number, Action::MakeFolder);
-            let unless_running = dir.info.maker.map(|maker| maker.number);
-            self.add_errand(Errand { unless_running, ..errand }, version);
+        if let Some(errand) = self.dirs.get(&id).and_then(folder_errand) {
+            self.add_errand(errand, version);
         }
+    }
+
+    /// The errands for the links and empty folders that `last` and the earlier attempts of its task have made.
+    pub(super) fn left_by(&self, last: Attempt) -> Vec<Errand> {
+        let folders =
+            self.dirs.values().filter(|it| it.info.maker.is_some_and(|it| it.key == last.key));
+        let first = (last.key, DirId { maker: Incarnation(0), serial: 0 }, Name::default());
+        let links = self.index.links.range(first..).take_while(|link| link.0 == last.key);
+        let links = links.filter_map(|(_, dir, name)| {
+            let entry = self.entry(*dir, name).ok()?;
+            link_errand(&self.dir(*dir).ok()?.info, name, &entry, entry.version)
+        });
+        let is_due = |it: &Errand| {
+            it.unless_running <= Some(last.number) && self.save_to(&it.path).is_some()
+        };
+        folders.filter_map(folder_errand).chain(links).filter(is_due).collect()
     }
 
     /// Follows a directory's move to another path.

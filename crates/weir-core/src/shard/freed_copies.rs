@@ -40,7 +40,9 @@ impl Shard {
         };
         freed.saved = follows;
         let (sum, dir) = (freed.state.sum()?, follows.then_some(dir));
-        Some(Errand::new(path, to.next_number(), Action::Carry { from, sum, arrived_at: at, dir }))
+        let is_cut_short = follows && freed.is_cut_short();
+        let carry = Action::Carry { from, sum, arrived_at: at, dir, is_cut_short };
+        Some(Errand::new(path, to.next_number(), carry))
     }
 
     /// Notes that this errand has found no copy to carry. False if that must be tried again.
@@ -63,10 +65,14 @@ impl Shard {
         true
     }
 
-    /// The directories that may have such a file at or below `top`.
-    pub(super) fn uncopied_within(&self, top: &Name) -> Vec<DirId> {
+    /// The directories that may have such a file at or below `top`. After a re-forming, so may any.
+    pub(super) fn doubtful_within(&self, top: &Name) -> Vec<DirId> {
         let is_near =
             |Dir { info, .. }: &Dir| info.path.is_within(top) || info.path[..] == *top.split().0;
+        if self.reformed_ns.is_some() {
+            let dirs = self.dirs.iter().filter(|(_, dir)| dir.info.exists && is_near(dir));
+            return dirs.filter(|it| self.saves_within(&it.1.info.path)).map(|it| *it.0).collect();
+        }
         let dirs = self.index.uncopied.iter().copied();
         dirs.filter(|dir| self.dirs.get(dir).is_some_and(is_near)).collect()
     }

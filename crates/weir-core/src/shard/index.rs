@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_rules::{DirCommit, FileRule, Keep, Pipeline};
 
 use crate::{
-    DirId, DirInfo, Entry, FileCounts, Following, GenId, Generation, Incarnation, Name, OwedAt,
-    State, Tally,
+    DirId, DirInfo, Entry, FileCounts, Following, GenId, Generation, Incarnation, Kind, Name,
+    OwedAt, State, Tally,
 };
 
-/// What a generation costs in one of the sets, and in `kept_until`.
+/// What a generation costs in one of the sets, and in `kept_until` or `links`.
 const MARK_BYTES: usize = 32;
 const KEPT_BYTES: usize = 128;
 
@@ -26,6 +26,8 @@ pub(super) struct Index {
     pub unsaved: BTreeSet<Owing>,
     /// Directories that have had an [`Entry::uncopied`] file under a saved name.
     pub uncopied: BTreeSet<DirId>,
+    /// Tasks' links under saved names, by the [`Attempt::key`](crate::Attempt::key) of their makers.
+    pub links: BTreeSet<(u64, DirId, Name)>,
     /// Freed and not condensed, in the order of their last change.
     pub lately_freed: BTreeSet<(u64, GenId)>,
     /// Files under `keep = { until = … }`, by the directory and the name that they wait for.
@@ -164,7 +166,8 @@ impl Index {
             State::Growing => {}
             State::Freed(_) => {
                 count(&mut self.freed, 1);
-                if !entry.is_condensed() {
+                // A condensed name would pass for a whole file's.
+                if !entry.is_condensed() && !current.is_cut_short() {
                     mark(&mut self.lately_freed, (entry.version, current.id), add);
                 }
             }
@@ -181,6 +184,23 @@ impl Index {
             mark(waiting, (name.into(), current.id), add);
             if waiting.is_empty() {
                 self.kept_until.remove(dir);
+            }
+        }
+    }
+
+    /// Follows the change of one name's entry from `old` to `new`.
+    pub fn account_link(
+        &mut self,
+        judged: &Judged<'_>,
+        (dir, name): (DirId, &Name),
+        old: Option<&Entry>,
+        new: Option<&Entry>,
+    ) {
+        for (entry, add) in [(old, false), (new, true)] {
+            if let Some(Entry { kind: Kind::Symlink(link), .. }) = entry
+                && let Some(maker) = link.maker
+            {
+                mark(&mut self.links, (maker.key, dir, name.clone()), add && judged.is_saved());
             }
         }
     }
@@ -257,7 +277,7 @@ impl Index {
         let sets = [&self.needy, &self.together, &self.lost, &self.failed];
         (sets.map(BTreeSet::len).iter().sum::<usize>() + self.lately_freed.len()) * MARK_BYTES
             + self.unsaved.len() * 3 * MARK_BYTES
-            + self.kept as usize * KEPT_BYTES
+            + (self.kept as usize + self.links.len()) * KEPT_BYTES
     }
 
     pub fn counts(&self) -> FileCounts {

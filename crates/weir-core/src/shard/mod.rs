@@ -12,6 +12,7 @@ mod holders;
 mod index;
 mod kept;
 mod locks;
+mod mending;
 mod moves;
 mod names;
 mod node_death;
@@ -20,6 +21,7 @@ mod places;
 mod prompts;
 mod repairs;
 mod size;
+mod trails;
 mod transfers;
 mod unsaved;
 
@@ -43,6 +45,7 @@ use self::locks::Releases;
 pub(crate) use self::moves::Moves;
 pub use self::moves::finish_move;
 use self::places::Places;
+pub use self::trails::{TrailOp, TrailQuery, Trails};
 pub use self::transfers::Transfer;
 use self::transfers::Transfers;
 use crate::change::{Change, most_single_changes};
@@ -83,6 +86,9 @@ pub(crate) struct Shard {
     releases: Releases,
     #[serde(default, deserialize_with = "crate::added")]
     saving: Saving,
+    /// The re-forming whose broken trails were last mended.
+    #[serde(default, deserialize_with = "crate::added")]
+    mended_ns: Option<i64>,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -125,6 +131,7 @@ impl Shard {
             rules: Rules::default(),
             dropped_at: 0,
             reformed_ns: None,
+            mended_ns: None,
             moves: Moves::default(),
             locks: Locks::default(),
             content_bytes: 0,
@@ -252,6 +259,7 @@ impl Shard {
                 self.give_path(dir, path, version, number, output)
             }
             ShardOp::Saving(op) => return self.apply_saving(sender, op, output),
+            ShardOp::Trail(op) => self.apply_trail(op, output),
             ShardOp::EndMove { dir, name, version } => self.end_move((dir, name), version),
             ShardOp::Lock { id, span } => return self.lock(member?, id, span, output.version),
             ShardOp::Unlock { inode, id } => self.unlock(inode, id, output.version),
@@ -374,6 +382,7 @@ impl Shard {
         let old = dir.entries.set(name, entry.as_deref());
         self.content_bytes += dir.content_bytes();
         self.places.update(id, name, old.as_ref(), entry.as_deref());
+        self.index.account_link(&judged, (id, name), old.as_ref(), entry.as_deref());
         self.index.account(&judged, old.as_ref(), false, &mut dir.info.tally);
         self.index.account(&judged, entry.as_deref(), true, &mut dir.info.tally);
         if judged.is_member && old.is_some() != entry.is_some() && self.following.edition > 1 {
@@ -537,6 +546,7 @@ impl Shard {
             for (name, entry) in dir.entries.whole().iter() {
                 let judged = Judged::new(&self.rules.pipeline, &self.following, &dir.info, &name);
                 self.index.account(&judged, Some(&entry), true, &mut dir.info.tally);
+                self.index.account_link(&judged, (id, &name), None, Some(&entry));
                 self.index.uncopied.extend(entry.uncopied().and(judged.is_saved().then_some(id)));
             }
             let (pipeline, path) = (&self.rules.pipeline, &dir.info.path);

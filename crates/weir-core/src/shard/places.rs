@@ -1,7 +1,7 @@
 //! Which name each of a shard's generations is under.
 
 use crate::packed::{Pack, Packed};
-use crate::{DirId, Entry, GenId, Name};
+use crate::{DirId, Entry, GenId, Incarnation, Name};
 
 #[derive(Default)]
 pub(super) struct Places(Packed<(DirId, Name)>);
@@ -13,6 +13,15 @@ impl Places {
 
     pub fn contains(&self, id: GenId) -> bool {
         self.0.contains(&key(id))
+    }
+
+    /// In the order of their [`key`]s.
+    pub fn ids_from(&self, first: &[u8]) -> impl Iterator<Item = GenId> {
+        let ids = self.0.iter_from(first).filter_map(|(key, _)| key[..].try_into().ok());
+        ids.map(u128::from_be_bytes).map(|key| GenId {
+            home: Incarnation((key >> 64) as u64),
+            serial: (key as u64).rotate_left(16),
+        })
     }
 
     /// Follows the change of one name's entry from `old` to `new`.
@@ -45,6 +54,6 @@ impl Pack for (DirId, Name) {
 }
 
 /// What differs between one home's generations comes last.
-fn key(id: GenId) -> [u8; 16] {
+pub(super) fn key(id: GenId) -> [u8; 16] {
     (u128::from(id.home.0) << 64 | u128::from(id.serial.rotate_right(16))).to_be_bytes()
 }

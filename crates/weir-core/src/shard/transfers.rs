@@ -70,6 +70,18 @@ impl Transfers {
         self.forwards.get(&id).map(|&(shard, _)| shard)
     }
 
+    pub(super) fn forward_since(&self, id: GenId) -> Option<(ShardId, u64)> {
+        self.forwards.get(&id).copied()
+    }
+
+    pub(super) fn forwarded(&self) -> impl Iterator<Item = GenId> {
+        self.forwards.keys().copied()
+    }
+
+    pub(super) fn lead_on(&mut self, ids: Vec<GenId>, to: ShardId, version: u64) {
+        self.forwards.extend(ids.into_iter().map(|id| (id, (to, version))));
+    }
+
     /// The next few forwards by where they lead, with the latest version among them.
     pub fn next_forwards(
         &self,
@@ -125,10 +137,10 @@ impl Shard {
         if moved.is_empty() { Outcome::Done } else { Outcome::Elsewhere(moved) }
     }
 
-    /// Those that are neither here nor have a forward from here.
+    /// Those that are neither here nor have a forward from here, once it can have forgotten none.
     pub fn absent(&self, ids: &[GenId]) -> Vec<GenId> {
         let is_known = |id| self.places.contains(id) || self.transfers.forward(id).is_some();
-        ids.iter().copied().filter(|&id| !is_known(id)).collect()
+        ids.iter().copied().filter(|&id| !is_known(id) && !self.needs_mending()).collect()
     }
 
     /// The answer to an `op` that is not for this shard alone, or that must wait for a transfer.

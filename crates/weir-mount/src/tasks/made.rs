@@ -21,6 +21,8 @@ pub(crate) struct Names {
     pub files: HashSet<GenId>,
     /// Folders and links, by inode, where the pipeline saves anything.
     pub others: HashMap<u64, Arc<NamedFile>>,
+    /// Whether it has made one while the pipeline saved nothing.
+    pub has_unnoted: bool,
     pub removed_folders: HashSet<Name>,
     /// By the top of each saved folder from which it has taken other tasks' names.
     pub thinned: HashMap<DirId, Thinned>,

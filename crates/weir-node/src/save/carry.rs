@@ -71,7 +71,13 @@ impl Target {
     }
 
     /// Saves under `path` the copy that `from` has left. False if none has this sum.
-    pub fn carry(&self, path: &Name, from: &Departure, sum: Sum) -> io::Result<bool> {
+    pub fn carry(
+        &self,
+        path: &Name,
+        from: &Departure,
+        sum: Sum,
+        is_cut_short: bool,
+    ) -> io::Result<bool> {
         let is_back = (path, &self.save_to) == (&from.path, &from.save_to);
         if is_back && self.holds(path, sum)? {
             return Ok(true);
@@ -95,7 +101,7 @@ impl Target {
             tracing::warn!("{path} has been freed, and {save_to:?} has no copy of it at {from}");
             return Ok(false);
         };
-        self.install(&draft, path, false).map(|()| true)
+        self.install_file(&draft, path, sum, is_cut_short, false).map(|()| true)
     }
 
     /// Makes a draft of the file at `path` below `top`, if it has this sum. Unless that `needs_proof`, the
@@ -124,13 +130,8 @@ impl Target {
     }
 }
 
-/// Whether the folder `save_to` is proved to have a file with this sum at `path`.
-pub(crate) fn has_copy(save_to: &str, path: &Name, sum: Sum) -> io::Result<bool> {
-    Ok(compare(&File::open(save_to)?.into(), path, sum)?.is_some_and(|(_, is_proved)| is_proved))
-}
-
 /// If the file at `path` may have this sum, its folder, and whether it is proved to.
-fn compare(top: &OwnedFd, path: &Name, sum: Sum) -> io::Result<Option<(OwnedFd, bool)>> {
+pub(super) fn compare(top: &OwnedFd, path: &Name, sum: Sum) -> io::Result<Option<(OwnedFd, bool)>> {
     let (above, name) = path.split();
     let Some(dir) = descend(top.try_clone()?, above)? else { return Ok(None) };
     if kind_of(&dir, name)? != Some(FileType::RegularFile)
@@ -179,7 +180,7 @@ mod tests {
         let target = Target { fence, save_to, rules, changed };
         let [same, other] = [b"sky", b"sea"].map(|bytes| weir_store::crc(bytes));
         for (name, crc) in [("same", same), ("other", other), ("condensed", 0)] {
-            target.carry(&name.into(), &from, Sum { bytes: 3, crc }).unwrap();
+            target.carry(&name.into(), &from, Sum { bytes: 3, crc }, false).unwrap();
             assert_eq!(top.path().join(name).exists(), name != "other", "{name}");
         }
     }

@@ -5,6 +5,7 @@
 //! does it behind the `fence`.
 
 mod carry;
+mod doubts;
 mod fence;
 mod inherited;
 mod marks;
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::carry::has_copy;
+pub use self::doubts::Doubt;
 use self::round::Saver;
 use crate::Node;
 

@@ -90,7 +90,25 @@ impl Target {
         Ok(fs::renameat(&self.fence.work, draft, dir, name)?)
     }
 
-    pub fn note_cut_short(&self, path: &Name, is_aside: bool) -> io::Result<()> {
+    /// The same for a file with this sum. One that is cut short gets a note, and overwrites no other.
+    pub fn install_file(
+        &self,
+        draft: &str,
+        path: &Name,
+        sum: Sum,
+        is_cut_short: bool,
+        is_aside: bool,
+    ) -> io::Result<()> {
+        if is_cut_short {
+            if !is_aside && !self.holds(path, sum)? {
+                self.retire(path)?;
+            }
+            self.note_cut_short(path, is_aside)?;
+        }
+        self.install(draft, path, is_aside)
+    }
+
+    fn note_cut_short(&self, path: &Name, is_aside: bool) -> io::Result<()> {
         let (note, draft) = (note_of(path), self.fence.new_name());
         if is_aside || self.find(&note)?.is_none() {
             let mut file = self.fence.create(&draft)?;
@@ -183,11 +201,7 @@ impl Target {
             }
             Some((dir, FileType::RegularFile)) => {
                 let found = fs::statat(dir, path.split().1, AtFlags::SYMLINK_NOFOLLOW)?;
-                let mtime_ns = found
-                    .st_mtime
-                    .wrapping_mul(1_000_000_000)
-                    .wrapping_add(found.st_mtime_nsec as i64);
-                Some(file_key(below, found.st_size as u64, mtime_ns))
+                Some(file_key(below, found.st_size as u64, time_of(&found)))
             }
             _ => None,
         })
@@ -306,6 +320,10 @@ impl Target {
         }
         Ok(dir)
     }
+}
+
+pub(super) fn time_of(found: &fs::Stat) -> i64 {
+    found.st_mtime.wrapping_mul(1_000_000_000).wrapping_add(found.st_mtime_nsec as i64)
 }
 
 /// `None` if the file's mode does not let it be read.

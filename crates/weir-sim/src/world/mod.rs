@@ -356,6 +356,9 @@ impl World {
                 self.update(pid, generation, |file, cx| file.repair(cx, sum, from));
             }
             Effect::Save => self.spawn(pid, async move |server| server.save().await),
+            Effect::MendTrails(shard) => {
+                self.spawn(pid, async move |server| server.mend(shard).await)
+            }
             Effect::FinishMove { dir, name } => {
                 if self.process_mut(pid)?.adopted_moves.insert((dir, name.clone())) {
                     self.spawn(pid, async move |server| server.adopt_move(dir, name).await);

@@ -179,7 +179,8 @@ fn nights_that_once_failed_keep_every_promise() {
 }
 
 /// Renames `a` to `b` in another shard, and has the first shard forget that, and `a` too unless it
-/// `is_known`. Returns how many holders each name has, after a user who `tidies` has deleted `a`.
+/// `is_known`. Returns how many holders each name has, after a user who `tidies` has deleted `a` at
+/// once, if it was still there.
 fn forget_a_rename(seed: u64, is_known: bool, tidies: bool) -> [Option<usize>; 2] {
     let setup = Setup { is_checked: true, ..weir_sim::measure::setup(seed, 3, "") };
     let ended = Sim::run(setup, async move |sim| {
@@ -206,12 +207,12 @@ fn forget_a_rename(seed: u64, is_known: bool, tidies: bool) -> [Option<usize>; 2
         sim.world().ledger.may_forget = true;
         night.start_all().await;
         night.recover().await;
-        sim.sleep(ms(20_000)).await;
         if tidies {
             let unlink = ShardOp::Unlink { dir: from_dir, name: "a".into() };
-            night.operator().alter(from_dir.shard(), unlink).await.unwrap();
-            sim.sleep(ms(10_000)).await;
+            let unlinked = night.operator().alter(from_dir.shard(), unlink).await;
+            assert!(matches!(unlinked, Ok(_) | Err(weir_core::Refusal::NotFound)));
         }
+        sim.sleep(ms(30_000)).await;
         let (reader, mut holders) = (night.operator(), [None; 2]);
         for (count, (dir, name)) in holders.iter_mut().zip([(from_dir, b"a"), (to_dir, b"b")]) {
             let entry = reader.look(dir, |view| view.get(name)).await;
@@ -230,13 +231,10 @@ fn a_file_keeps_its_bytes_though_the_shard_that_it_left_has_forgotten_it() {
     });
 }
 
-/// The open bug `lost-rename-leaves-two-names`.
 #[test]
-#[should_panic = "it has both names"]
 fn a_rename_that_half_of_the_catalog_has_lost_leaves_one_name() {
     (0..8).into_par_iter().for_each(|seed| {
-        let [old, new] = forget_a_rename(seed, true, false);
-        assert!(old.is_some() != new.is_some(), "seed {seed}: it has both names or none");
+        assert_eq!(forget_a_rename(seed, true, false), [None, Some(2)], "seed {seed}");
     });
 }
 
@@ -248,9 +246,7 @@ async fn rename(night: &Night, (from_dir, from): (DirId, &str), (to_dir, to): (D
     night.sim.sleep(ms(500)).await;
 }
 
-/// The open bug `forgotten-stopover-deletes-the-bytes`.
 #[test]
-#[should_panic = "its copies are gone"]
 fn a_file_keeps_its_bytes_though_a_shard_that_it_passed_through_has_forgotten_it() {
     let setup = Setup { is_checked: true, shards: 3, ..weir_sim::measure::setup(0, 9, "") };
     let ended = Sim::run(setup, async move |sim| {

@@ -74,7 +74,7 @@ async fn wait_for(client: &Client, path: &Name, saved: bool) -> Result<()> {
 }
 
 /// The node that runs the task that this command is in. It counts the wait among that task's.
-fn node_of_task(cluster: &Cluster) -> Option<NodeId> {
+pub(super) fn node_of_task(cluster: &Cluster) -> Option<NodeId> {
     let mount = std::env::var_os("WEIR_MOUNT")?;
     let mut nodes = cluster.nodes.iter().filter(|node| node.mount == mount);
     nodes.find(|node| data_dir::holder(&node.data_dir).is_some()).map(|node| node.id)

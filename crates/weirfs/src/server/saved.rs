@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use weir_core::{Action, Attempt, Errand, Kind, Name, Outcome, Query, Request, StepState};
-use weir_node::Walked;
+use weir_node::{Doubt, Walked};
 use weir_rules::{FileRule, Pipeline};
 
 use super::Server;
@@ -55,12 +55,18 @@ impl Server {
     }
 
     async fn check_copies(&self, top: &Name) -> Result<()> {
-        let Some(path) = self.node.find_uncopied(top).await else { return Ok(()) };
+        let Some((path, doubt)) = self.node.find_uncopied(top).await? else { return Ok(()) };
         let folder = self.node.save_to(&path).unwrap_or_default();
-        bail!(
-            "{path} was freed before it was saved to {folder:?} under that name, and weir has no copy \
-             that it can put there; write it again, or remove it"
-        )
+        match doubt {
+            Doubt::Freed => bail!(
+                "{path} was freed before it was saved to {folder:?} under that name, and weir has no copy \
+                 that it can put there; write it again, or remove it"
+            ),
+            Doubt::WentBack => bail!(
+                "{folder:?} has another version of {path}, which the catalog may have lost; copy that into \
+                 the mount, or `touch` the mount's to save it over that"
+            ),
+        }
     }
 
     /// Refuses a file that no rule saves, and a folder that has only such files. Links and empty folders

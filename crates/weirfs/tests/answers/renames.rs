@@ -35,6 +35,19 @@ fn a_folders_rename_that_is_refused_leaves_its_files_committed() {
 }
 
 #[test]
+fn so_does_one_that_only_the_log_can_refuse() {
+    let fired = "directories = [{ path = 'out', writer = 'w', commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, &format!("{PIPELINE}{fired}"));
+    let line = "mkdir -p stage/d out; echo a | tee stage/{a,d/b} out/c; touch -d @5 stage/a";
+    cluster.task(0, "w", line).succeeds();
+    cluster.weir(&["finish", "w"]).succeeds();
+    cluster.weir(&["wait", "out"]).succeeds();
+    cluster.task(1, "w", "mv stage out").fails_with("Operation not permitted");
+    let line = "cd stage; cat a d/b; stat -c %Y a";
+    assert_eq!(cluster.task(2, "check", line).succeeds(), "a\na\n5\n");
+}
+
+#[test]
 fn a_folders_rename_does_not_sleep() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     // Load only ever adds time, so the quickest shows what a rename must cost.
@@ -50,6 +63,40 @@ assert quickest < 0.03, quickest"#;
 
 mod as_root {
     use super::*;
+
+    /// Node 0 makes the call `late` while it is cut off, so that node 1 runs `first` before it reaches a log.
+    /// It must get `ENOENT`. Gives what is left of two empty folders and a file.
+    fn lose_a_race(first: &str, late: &str) -> String {
+        let builder = Cluster::builder(WEIR, PIPELINE).arg("--timeout=120s");
+        let cluster = builder.separate_networks().start();
+        cluster.task(0, "w", "mkdir -p tmp/{a,b}; echo old > tmp/f").succeeds();
+        let line = format!(
+            r#"os.chdir("tmp"); [os.listdir(it) for it in ".ab"]; os.stat("f"); print(); input()
+try: {late}
+except FileNotFoundError: print("lost")"#
+        );
+        let mut loser = started(&cluster, 0, "w", &python(&line));
+        cluster.network().partition(&[0], &[1, 2]);
+        cluster.task(1, "w", &format!("cd tmp; {first}")).succeeds();
+        loser.send_line("");
+        loser.assert_blocked();
+        cluster.network().heal();
+        assert_eq!(loser.succeeds().trim(), "lost");
+        cluster
+            .task(2, "check", "cd tmp; for d in */; do echo > ${d}in; done; echo * */*")
+            .succeeds()
+    }
+
+    #[test]
+    fn a_folder_is_removed_once_and_not_after_its_rename() {
+        assert_eq!(lose_a_race("rmdir a", r#"os.rmdir("a")"#), "b f b/in\n");
+        assert_eq!(lose_a_race("mv a c", r#"os.rmdir("a")"#), "b c f b/in c/in\n");
+    }
+
+    #[test]
+    fn a_rename_whose_source_has_gone_leaves_its_empty_target() {
+        assert_eq!(lose_a_race("mv a c", r#"os.rename("a", "b")"#), "b c f b/in c/in\n");
+    }
 
     /// Node 0 is cut off while another node takes `latest` away, so its view still has that file.
     fn append_outlives(removal: &str) {

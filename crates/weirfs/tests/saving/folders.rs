@@ -159,3 +159,45 @@ fn a_folder_that_its_task_makes_where_it_has_moved_one_away_is_a_new_version() {
     cluster.task(1, "image", "mv out/z out/last; mkdir out/z; echo 2 > out/z/c").succeeds();
     assert_eq!(saved(&cluster, "out"), ["last/a: 1", "last/b: 1", "z/c: 2"]);
 }
+
+#[test]
+fn a_retry_saves_the_links_and_empty_folders_that_it_finds_made() {
+    let cluster = cluster();
+    let line = "mkdir -p out/z/empty; [ -L out/z/link ] || ln -s t out/z/link; echo 1 > out/z/t";
+    named_task(&cluster, 0, "z", &format!("{line}; false")).fails();
+    named_task(&cluster, 1, "z", line).succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["empty/", "link -> t", "t: 1"]);
+}
+
+#[test]
+fn a_task_saves_those_that_it_made_before_any_rule_had_a_save_to() {
+    let cluster = start(Cluster::builder(WEIR, ""));
+    let line = "mkdir -p out/z/empty; ln -s t out/z/link; echo 1 > out/z/t; echo made; read -r";
+    let mut image = cluster.task(0, "image", line);
+    image.wait_for_output("made");
+    let rules = cluster.root().join("new.toml");
+    fs::write(&rules, PIPELINE.replace("\"results\"", &format!("{:?}", archive(&cluster))))
+        .unwrap();
+    cluster.weir(&["apply", rules.to_str().unwrap()]).succeeds();
+    // The saver has by then met what the new rules ask of the running task.
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    image.send_line("");
+    image.succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["empty/", "link -> t", "t: 1"]);
+}
+
+#[test]
+fn what_a_task_removes_with_weir_rm_leaves_its_products_copy() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir out/{a,b}; echo 1 | tee out/{a,b}/{0,1}").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    let line = "$WEIR rm -r out/a out/b/1; mkdir out/a; echo 2 | tee out/{a/5,b/0} > /dev/null";
+    assert_eq!(cluster.task(1, "image", line).succeeds(), "Removed 4 names.\n");
+    assert_eq!(saved(&cluster, "out"), ["a/5: 2", "b/0: 2"]);
+
+    let own = cluster.scratch().join("own");
+    fs::write(&own, "").unwrap();
+    cluster.task(1, "image", "ln -s $SCRATCH other/link; $WEIR rm other/link/own").fails();
+    cluster.task(1, "image", "$WEIR rm -r .").fails_with("top of the mount");
+    assert!(own.exists() && cluster.path(1, "out/b").exists());
+}

@@ -104,3 +104,18 @@ fn a_condensed_name_keeps_its_copy_and_is_missed_when_it_comes_back() {
     assert_lacks(&cluster, "raw/b");
     assert!(!archive(&cluster).join("raw/b").exists());
 }
+
+#[test]
+fn what_is_cut_short_overwrites_no_whole_copy_and_its_note_follows_it() {
+    let cluster = with_freed_files("a b");
+    end_outage(&cluster);
+    cluster.task(0, "ingest", "exec > raw/in/a; echo half; $WEIR status >&2; kill -9 $$").fails();
+    cluster.weir(&["accept", "raw/in/a"]).succeeds();
+    cluster.task(1, "calibrate", "cat raw/in/a").succeeds();
+    cluster.wait_status("two freed files", |status| status.files.more["freed"] == 2);
+    assert_eq!(set_aside(&cluster, "raw/in/a"), [": a"]);
+    cluster.task(1, "tidy", "cd raw/in; mv a c; mv b a").succeeds();
+    let mut saved = saved(&cluster, "raw/in");
+    saved.iter_mut().for_each(|it| it.truncate(it.find(" Its writer").unwrap_or(it.len())));
+    assert_eq!(saved, ["a: b", "b: b", "c.weir-cut-short:", "c: half"]);
+}

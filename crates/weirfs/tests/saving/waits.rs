@@ -73,3 +73,32 @@ fn a_wait_has_the_links_of_a_running_task_saved() {
     cluster.weir(&["wait", "--saved", "out"]).succeeds();
     assert_eq!(contents(&archive(&cluster)), ["out/latest -> 1", "out/next/"]);
 }
+
+#[test]
+fn a_later_version_that_the_catalog_has_lost_does_not_pass_for_the_present_one() {
+    let cluster = cluster();
+    let disks = (0..3).map(|node| format!("{:?}", cluster.data_dir(node))).enumerate();
+    let on_disks = |line: &str| {
+        let lines = disks.clone().map(|(n, disk)| {
+            format!("disk={disk} copy={:?}; {line}; ", cluster.scratch().join(n.to_string()))
+        });
+        let mut bash = cluster.command("bash");
+        bash.args(["-ec", &String::from_iter(lines)]);
+        cluster.spawn(bash).succeeds();
+    };
+    cluster.task(0, "image", "echo 1 | tee out/{a,b}").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    on_disks("cp -a --sparse=always $disk $copy");
+    cluster.restart();
+    cluster.task(0, "image", "echo 2 > out/a").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    on_disks("rm -r $disk; mv $copy $disk");
+    cluster.weir(&["up", "--accept-loss"]).succeeds();
+    cluster.wait_healthy();
+
+    cluster.weir(&["wait", "--saved", "out/b"]).succeeds();
+    assert_says(&cluster.weir(&["wait", "--saved"]).fails(), "another version of out/a");
+    assert_eq!(contents(&archive(&cluster)), ["out/a: 2", "out/b: 1"]);
+    cluster.shell(0, "touch out/a").succeeds();
+    assert_eq!(saved(&cluster, "out"), ["a: 1", "b: 1"]);
+}

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{
-    Action, Attempt, DirId, DirView, Entry, Errand, Generation, Kind, Name, Refusal, State, Topic,
+    Action, Attempt, DirId, DirView, Entry, Errand, Generation, Kind, Name, Outcome, Query,
+    Refusal, Request, State, Topic,
 };
 use weir_node::awaiting::Place;
 use weir_node::{Node, Walked};
@@ -25,6 +26,7 @@ use crate::waits::waiters::Awaited;
 pub(crate) async fn made(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
     if node.pipeline().targets().is_empty() {
+        task.identity.made.names.lock().has_unnoted = true;
         return Ok(());
     }
     let is_remembered = {
@@ -217,11 +219,8 @@ pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Resu
         _ => None,
     };
     let dirs: HashSet<_> = others.values().filter_map(dir_of).collect();
-    let (node, mut errands) = (&fs.node, Vec::new());
-    let is_own = |entry: &Entry| {
-        others.contains_key(&entry.inode)
-            || matches!(&entry.kind, Kind::Symlink(link) if task.identity.follows(link.maker))
-    };
+    let (node, mut errands) = (&fs.node, unnoted(&fs.node, task).await?);
+    let is_own = |entry: &Entry| others.contains_key(&entry.inode);
     for named in
         others.values().filter(|it| !it.unlinked.load(Relaxed) && !dirs.contains(&it.dir()))
     {
@@ -250,6 +249,27 @@ pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Resu
         }
     }
     node.add_errands(&errands).await
+}
+
+/// What saves the links and empty folders that a task has no note of: those of its earlier attempts, and its
+/// own from before any rule had a `save_to`.
+async fn unnoted(node: &Node, task: &TaskState) -> std::result::Result<Vec<Errand>, Refusal> {
+    let has_own = task.identity.made.names.lock().has_unnoted;
+    let may_have = (has_own || task.identity.is_retry) && !node.pipeline().targets().is_empty();
+    let Some((own, step)) = task.identity.attempt.zip(task.step.clone()).filter(|_| may_have)
+    else {
+        return Ok(Vec::new());
+    };
+    let mut left = node.left_by(own).await?;
+    // Another worker of a queue may pass for an earlier attempt.
+    if !left.is_empty()
+        && let Outcome::Numbers(mut running) =
+            node.call(Request::Query(Query::Running(step))).await?
+    {
+        running.retain(|&number| number != own.number || !has_own);
+        left.retain_mut(|it| it.unless_running.take().is_some_and(|it| !running.contains(&it)));
+    }
+    Ok(left)
 }
 
 /// Leaves out the names that have been used again, and ranks the others before any file that comes later.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use rustix::fs::AtFlags;
 use tokio::time::timeout;
-use weir_core::{Meta, OwedFile};
+use weir_core::{Meta, OwedFile, Sum};
 
 use super::{Change, Round};
 use crate::save::order::Debt;
@@ -136,11 +136,9 @@ fn is_alike(one: &OwedFile, other: &OwedFile) -> bool {
 fn install(file: &OwedFile, draft: String) -> Change<(u64, bool)> {
     let (path, version, is_aside) = (file.path.clone(), file.version, file.is_overtaken);
     let is_cut_short = file.generation.is_cut_short();
+    let sum = file.generation.state.sum().unwrap_or(Sum { bytes: 0, crc: 0 });
     Box::new(move |target| {
-        if is_cut_short {
-            target.note_cut_short(&path, is_aside)?;
-        }
-        target.install(&draft, &path, is_aside)?;
+        target.install_file(&draft, &path, sum, is_cut_short, is_aside)?;
         Ok((version, !is_cut_short && !is_aside && target.has_note(&note_of(&path))?))
     })
 }

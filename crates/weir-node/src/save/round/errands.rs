@@ -8,6 +8,7 @@ use weir_core::{Action, GenId, Kind, Name, Query, Refusal, Request, SavingOp, St
 
 use super::{Change, Round, Settled};
 use crate::save::order::{Debt, Order, contested_names};
+use crate::save::target::note_of;
 
 const LOOKS_AT_ONCE: usize = 64;
 
@@ -100,8 +101,17 @@ impl Round<'_> {
             }
             Action::MakeFolder => Box::new(move |it| it.make_folder(&path)),
             Action::MakeLink { target } => Box::new(move |it| it.make_link(&path, &target)),
-            Action::Carry { from, sum, .. } => {
-                return Step::Carry(Box::new(move |it| it.carry(&path, &from, sum)));
+            Action::Carry { from, sum, is_cut_short, .. } => {
+                // A file of that name in the mount is somebody's own.
+                let note = note_of(&path);
+                let ends_note = !is_cut_short && !self.has_name(&note).await;
+                return Step::Carry(Box::new(move |it| {
+                    let is_carried = it.carry(&path, &from, sum, is_cut_short)?;
+                    if is_carried && ends_note && it.has_note(&note)? {
+                        it.remove(&note)?;
+                    }
+                    Ok(is_carried)
+                }));
             }
             Action::Protect => Box::new(move |it| it.protect(&path)),
             _ if self.has_name(&path).await => return Step::Drop,
