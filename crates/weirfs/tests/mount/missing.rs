@@ -151,6 +151,20 @@ fn a_look_for_an_optional_part_ends_with_its_main_files_task() {
 }
 
 #[test]
+fn a_listed_reader_makes_the_log_of_a_database_for_itself() {
+    let cluster = start();
+    let write =
+        "mkdir wide; sqlite3 wide/a.db 'pragma journal_mode = wal; create table t as select 7'";
+    cluster.task(0, "w", write).succeeds();
+    for node in [1, 2, 0] {
+        assert_eq!(
+            cluster.task(node, "r", "sqlite3 wide/a.db 'select * from t'").succeeds(),
+            "7\n"
+        );
+    }
+}
+
+#[test]
 fn a_reader_that_adds_to_its_input_waits_for_the_commit() {
     let cluster = start();
     let writers = ["a.in", "b.in", "a.stream"].map(|path| {

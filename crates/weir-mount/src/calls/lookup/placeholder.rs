@@ -85,12 +85,12 @@ async fn for_open(
     flags: i32,
     path_address: u64,
 ) -> Option<(bool, OnStat)> {
-    // gfortran asks for O_RDWR | O_CREAT even to read.
+    // gfortran asks for O_RDWR | O_CREAT even to read. A database's reader makes its own journal.
     let creates = flags & libc::O_CREAT != 0;
     let reads = flags & libc::O_WRONLY == 0;
     if flags & (libc::O_TRUNC | libc::O_EXCL) != 0
         || !reads && flags & libc::O_APPEND == 0
-        || creates && expected.is_own
+        || creates && (expected.is_own || weir_rules::is_journal(path))
     {
         return None;
     }
