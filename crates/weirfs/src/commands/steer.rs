@@ -48,7 +48,11 @@ pub async fn apply(dir: &Path, args: ApplyArgs) -> Result<()> {
     if !put_in_force(&client, rules).await? {
         println!("These rules are already in force.");
     }
-    // Whichever of two commands comes here last finds the rules that won.
+    remember(&client).await
+}
+
+/// Whichever of two commands comes here last finds the rules that won.
+pub async fn remember(client: &Client) -> Result<()> {
     let _lock = folder::lock(&client.cluster.dir)?;
     let overview = async { client.overview(client.serving_node().await?).await };
     remember_rules(&client.cluster, overview.await.ok().as_ref());

@@ -64,6 +64,10 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
             "Started {}. Programs will wait until the other nodes are started too.",
             names(&nodes)
         );
+        ensure!(
+            rules.is_none_or(|rules| rules == client.cluster.rules),
+            "the new rules are not in force, since the catalog is not up; start the other nodes, and give the file to the last `weir up` or to `weir apply`"
+        );
         return Ok(());
     }
     tokio::select! {
@@ -71,7 +75,11 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         error = loss::awaited(&client, &nodes) => return Err(error),
     }
     if let Some(rules) = rules.filter(|_| !is_new) {
+        let rules_differ = rules != client.cluster.rules;
         steer::put_in_force(&client, rules).await?;
+        if rules_differ {
+            steer::remember(&client).await?;
+        }
     }
     announce(&client.cluster, &nodes);
     if let Some(Launcher { by: Means::Slurm(job), .. }) = launcher {
@@ -178,10 +186,12 @@ async fn revise(
 ) -> Result<Cluster> {
     let before = cluster.clone();
     let is_running = |node: &NodeSpec| data_dir::holder(&node.data_dir).is_some();
-    let is_blank = is_local(&cluster) && !cluster.nodes.iter().any(|node| node.data_dir.exists());
+    let has_catalog = cluster.nodes.iter().any(|node| node.data_dir.exists());
+    let is_blank = is_local(&cluster) && !has_catalog;
     args.recipe.check_folders(&cluster)?;
     args.recipe.amend(&mut cluster.settings);
-    cluster.rules = rules.unwrap_or(&cluster.rules).clone();
+    // Only a new catalog takes its rules from the folder.
+    cluster.rules = rules.filter(|_| !has_catalog).unwrap_or(&cluster.rules).clone();
     let (old, new) = (&before.settings, &cluster.settings);
     let may_run_elsewhere = !is_local(&cluster) && old != new;
     let is_stopped = !(cluster.nodes.iter().any(is_running)

@@ -15,6 +15,21 @@ fn a_mount_that_was_given_with_a_slash_starts_again() {
 }
 
 #[test]
+fn new_rules_that_cannot_be_put_in_force_are_not_dropped_in_silence() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.weir(&["down"]).succeeds();
+    let rules = cluster.scratch().join("new.toml");
+    std::fs::write(&rules, "[[files]]\npath = 'a'\nsave_to = 'results'").unwrap();
+    let up = |node| cluster.weir(&["up", "--node", node, "--pipeline", rules.to_str().unwrap()]);
+    assert_says(&up("n1").fails(), "the new rules are not in force");
+    assert_says(&up("n1").fails(), "the new rules are not in force");
+    cluster.weir(&["up", "--node", "n2"]).succeeds();
+    assert_says(&up("n3").succeeds(), "The new rules are in force");
+    let settings = std::fs::read_to_string(cluster.folder().join("cluster.toml")).unwrap();
+    assert_says(&settings, "save_to");
+}
+
+#[test]
 fn a_step_that_is_abbreviated_or_spelt_out_is_pointed_out() {
     let cluster = Cluster::start(WEIR, "[steps.img]\n[steps.stage1]");
     for slip in ["Img", "im", "img2", "imaging"] {
