@@ -11,10 +11,10 @@ use procfs::process::{Process, Stat};
 use super::{sight, signals, syscall};
 
 /// From `close` up to the interpreter's loop, through a few layers of file objects.
-const STACK_BYTES: usize = 8 << 10;
+const STACK_BYTES: usize = 16 << 10;
 /// From `close` up to the outermost of those.
 const FILE_LAYERS_BYTES: usize = 2 << 10;
-const MOST_CANDIDATES: usize = 32;
+const MOST_CANDIDATES: usize = 128;
 /// No object lies this close to the first thread's stack, or to 0. Other stacks lie among the objects.
 const MARGIN_BYTES: u64 = 1 << 20;
 
@@ -22,10 +22,24 @@ const MARGIN_BYTES: u64 = 1 << 20;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Closing {
     /// An exception is leaving a `with`.
-    ForException,
+    ForException(Exception),
     /// The program has not asked: it has dropped the file, or the interpreter may be shutting down.
     Unasked,
     Asked,
+}
+
+/// An exception object.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Exception {
+    kind: u64,
+    value: u64,
+}
+
+impl Exception {
+    /// Whether its process still has it, as a future does that has yet to be asked for its result.
+    pub async fn is_kept_by(self, pid: u32) -> bool {
+        type_of(pid, self.value).await == Some(self.kind)
+    }
 }
 
 /// What a Python thread that waits in `close` is doing. `None` if it cannot be seen.
@@ -37,12 +51,12 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
     let Some(stack) = Stack::of(pid, tid).await else {
         return is_finalizing.then_some(Closing::Unasked);
     };
-    if stack.has_exception().await {
-        return Some(Closing::ForException);
+    let drops_file = stack.drops_file().await;
+    if let Some(exception) = stack.exception(drops_file.is_some()).await {
+        return Some(Closing::ForException(exception));
     }
     // A shell has what it starts with `&` ignore the signal, which then tells nothing.
-    let is_unasked =
-        is_finalizing || stack.drops_file().await.unwrap_or(sets.ignored & interrupt != 0);
+    let is_unasked = is_finalizing || drops_file.unwrap_or(sets.ignored & interrupt != 0);
     Some(if is_unasked { Closing::Unasked } else { Closing::Asked })
 }
 
@@ -70,17 +84,40 @@ impl Stack {
     }
 
     /// The arguments of `__exit__` lie side by side: a type, an object of that type, and a traceback.
-    async fn has_exception(&self) -> bool {
-        let candidates = self.words.array_windows().filter(|&&[kind, value, traceback]| {
+    ///
+    /// They stay there after that call. While it lasts, a method of Python's has its object before them,
+    /// and one of `io` has them in a tuple too. Other libraries' may leave neither sign.
+    async fn exception(&self, is_io: bool) -> Option<Exception> {
+        let candidates = self.words.array_windows().filter(|&&[_, kind, value, traceback]| {
             self.may_point(kind, 8)
                 && self.may_point(value, 16)
                 && self.may_point(traceback, 16)
                 && value != traceback
         });
-        for &[kind, value, traceback] in candidates.take(MOST_CANDIDATES) {
-            if type_of(self.tid, value).await == Some(kind)
-                && let Some(kind) = type_of(self.tid, traceback).await
-                && has_name(self.tid, kind, b"traceback\0").await
+        let mut types = HashMap::new();
+        for &[before, kind, value, traceback] in candidates.take(MOST_CANDIDATES) {
+            let found = match types.entry(value) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(new) => *new.insert(type_of(self.tid, value).await),
+            };
+            if found == Some(kind)
+                && is_a(self.tid, traceback, b"traceback\0").await
+                && (!is_io
+                    || self.may_point(before, 16) && is_instance(self.tid, before).await
+                    || self.has_tuple([kind, value, traceback]).await)
+            {
+                return Some(Exception { kind, value });
+            }
+        }
+        None
+    }
+
+    /// A tuple's items follow its length, or its hash.
+    async fn has_tuple(&self, items: [u64; 3]) -> bool {
+        for object in self.objects(STACK_BYTES) {
+            if let Some([_, _, 3, rest @ ..]) = words::<7>(self.tid, object).await
+                && rest.array_windows().any(|found| *found == items)
+                && is_a(self.tid, object, b"tuple\0").await
             {
                 return true;
             }
@@ -88,12 +125,17 @@ impl Stack {
         false
     }
 
+    /// The words among the first `bytes` that may point to objects, each once.
+    fn objects(&self, bytes: usize) -> Vec<u64> {
+        let (words, mut seen) = (self.words.iter().take(bytes / 8).copied(), HashSet::new());
+        words.filter(|&word| self.may_point(word, 16) && seen.insert(word)).collect()
+    }
+
     /// Whether a file object closes itself because its last reference has gone. `None` if there is
     /// no file object, as when a C library closes a file.
     async fn drops_file(&self) -> Option<bool> {
-        let (mut objects, mut flags, mut answer) = (HashSet::new(), HashMap::new(), None);
-        let words = self.words.iter().take(FILE_LAYERS_BYTES / 8).copied();
-        for object in words.filter(|&word| self.may_point(word, 16) && objects.insert(word)) {
+        let (mut flags, mut answer) = (HashMap::new(), None);
+        for object in self.objects(FILE_LAYERS_BYTES) {
             let Some(kind) = type_of(self.tid, object).await else { continue };
             let offset = match flags.entry(kind) {
                 Entry::Occupied(known) => *known.get(),
@@ -126,6 +168,18 @@ async fn words<const N: usize>(tid: u32, address: u64) -> Option<[u64; N]> {
 async fn type_of(tid: u32, object: u64) -> Option<u64> {
     let [references, kind] = words(tid, object).await?;
     (1..MARGIN_BYTES).contains(&references).then_some(kind)
+}
+
+async fn is_a(tid: u32, object: u64, name: &[u8]) -> bool {
+    let Some(kind) = type_of(tid, object).await else { return false };
+    has_name(tid, kind, name).await
+}
+
+/// Whether it is an object of a class that was written in Python. A type's 22nd word has its flags.
+async fn is_instance(tid: u32, object: u64) -> bool {
+    const HEAP_TYPE: u64 = 1 << 9;
+    let Some(kind) = type_of(tid, object).await else { return false };
+    words::<22>(tid, kind).await.is_some_and(|[.., flags]| flags & HEAP_TYPE != 0)
 }
 
 /// A type's fourth word points to its name.

@@ -2,12 +2,11 @@
 //!
 //! | It is closed | The commit waits until the process | If that ends badly |
 //! |---|---|---|
-//! | by Python, for an exception | has ended, and its pool's owner too | the file fails |
+//! | by Python, for an exception | has ended, or dropped the exception and gone on; and its pool's owner has ended | the file fails |
 //! | by Python unasked, as when it shuts down; or unseen, where no rule chose `commit` | has ended or gone on | the file fails |
 //! | with no rule, while another task waits for it | has ended or gone on | its task is given time to fail |
 
 use std::os::unix::process::ExitStatusExt;
-use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use weir_core::GenId;
 use weir_process::executable;
 use weir_process::exit::{Exit, mishap};
-use weir_process::unwinding::{self, Activity, Closing};
+use weir_process::unwinding::{self, Activity, Closing, Exception};
 use weir_rules::FileCommit;
 
 use crate::growing::file::{GrowingFile, State};
@@ -28,14 +27,16 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 const UNWINDING_WORK: Duration = Duration::from_millis(300);
 /// So has any that is still there after this long. It may be waiting for the file's reader.
 const LONGEST_HOLD: Duration = Duration::from_secs(10);
+/// An exception that may still be raised again holds its file for this long, and then fails it.
+const LONGEST_DOUBT: Duration = Duration::from_secs(600);
 /// How long after one of its processes a failing task is expected to end.
 const TASK_LAG: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Sign {
-    Exception,
-    /// A pool's owner ends its workers with `SIGTERM`, and its own end tells how things went.
-    WorkersException,
+    Exception(Exception),
+    /// It may be handed its worker's exception at any time, and nothing shows whether it has been.
+    PoolOwner,
     Python,
     Wanted,
 }
@@ -61,18 +62,17 @@ impl GrowingFile {
         let mut sign = None;
         if executable::is_python(process.pid) {
             sign = match unwinding::closing(process.pid, tid).await {
-                Some(Closing::ForException) => Some(Sign::Exception),
+                Some(Closing::ForException(exception)) => Some(Sign::Exception(exception)),
                 Some(Closing::Unasked) => Some(Sign::Python),
                 Some(Closing::Asked) => None,
                 None => (is_default && commits).then_some(Sign::Python),
             };
         }
-        if let Some(mut sign) = sign.or(is_wanted.then_some(Sign::Wanted)) {
-            if sign == Sign::Exception
+        if let Some(sign) = sign.or(is_wanted.then_some(Sign::Wanted)) {
+            if matches!(sign, Sign::Exception(_))
                 && let Some(owner) = unwinding::pool_owner(process.pid)
             {
-                self.hold_for(callers.process(owner), owner, sign);
-                sign = Sign::WorkersException;
+                self.hold_for(callers.process(owner), owner, Sign::PoolOwner);
             }
             self.hold_for(process.clone(), tid, sign);
         }
@@ -96,10 +96,15 @@ impl GrowingFile {
         let Some((hold, table)) = self.hold().zip(self.table.upgrade()) else { return };
         self.update(|state| state.unwinding += 1);
         let files = process.task.growing_files(FILES_COMPARED);
+        let is_worker =
+            executable::is_python(process.pid) && unwinding::pool_owner(process.pid).is_some();
         table.runtime.spawn(async move {
             let growing = hold.growing().clone();
-            let ended = timeout(LONGEST_HOLD, mishap_of(&process, tid, sign, &files)).await;
-            match ended.ok().flatten() {
+            let is_terminated =
+                || process.life.status().is_some_and(|it| it.signal() == Some(libc::SIGTERM));
+            match verdict(&process, tid, sign, &files).await {
+                // A pool ends its workers so, however their work went.
+                Some(_) if is_worker && is_terminated() => {}
                 Some(_) if sign == Sign::Wanted => {
                     let is_over = growing.until(|state| !state.growth.has_running_task());
                     drop(timeout(TASK_LAG, is_over).await);
@@ -126,13 +131,28 @@ impl State {
     }
 }
 
+/// Why a file that is held for `process` is to fail, if it is.
+async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Option<String> {
+    let (start, mut was_in_doubt) = (Instant::now(), false);
+    while start.elapsed() < LONGEST_DOUBT {
+        if let Ok(mishap) = timeout(LONGEST_HOLD, mishap_of(process, tid, sign, files)).await {
+            return mishap;
+        }
+        let is_in_doubt = match sign {
+            Sign::Exception(exception) => exception.is_kept_by(process.pid).await,
+            sign => sign == Sign::PoolOwner,
+        };
+        // A process that has just let its exception go may be exiting.
+        if !std::mem::replace(&mut was_in_doubt, is_in_doubt) && !is_in_doubt {
+            return None;
+        }
+    }
+    Some("has not shown in 10 minutes whether its exception is caught".into())
+}
+
 /// How `process` ends, if badly. `None` also once it has gone on, which is not looked for after an
 /// exception. Its task was writing `files`.
 async fn mishap_of(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Option<String> {
-    let mishap = |status: ExitStatus| {
-        mishap(status)
-            .filter(|_| sign != Sign::WorkersException || status.signal() != Some(libc::SIGTERM))
-    };
     let (mut first, mut last) = (None::<Activity>, None::<Activity>);
     loop {
         match process.life.now() {

@@ -92,6 +92,38 @@ with futures.{kind}PoolExecutor(1) as pool: list(pool.map(save, sys.argv[1:]))"#
 }
 
 #[test]
+fn an_exception_that_a_slow_job_holds_back_commits_nothing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let writers = ["Thread", "Process"].map(|kind| {
+        let code = format!(
+            r#"import concurrent.futures as futures, time
+def save(name):
+    if not name: return time.sleep(13)
+    with open(name, "w") as file: file.write("half"); raise ValueError
+with futures.{kind}PoolExecutor(2) as pool: list(pool.map(save, ["", sys.argv[1]]))"#
+        );
+        (kind, cluster.shell(0, &format!("{} {kind}", python(&code))))
+    });
+    for (kind, writer) in writers {
+        writer.fails_with("ValueError");
+        cluster.task(1, "r", &format!("cat {kind}")).fails_with(EIO);
+    }
+}
+
+#[test]
+fn a_file_that_is_saved_while_an_exception_is_handled_commits() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import signal; signal.signal(2, signal.default_int_handler)
+try:
+    with open("/dev/null"): int("bad")
+except ValueError:
+    with open("a.close", "w") as file: file.write("whole")
+    sys.exit(1)"#;
+    cluster.task(0, "w", &python(code)).fails();
+    assert_eq!(cluster.task(1, "r", "cat a.close").succeeds(), "whole");
+}
+
+#[test]
 fn an_exception_that_a_pools_worker_catches_fails_no_file() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let code = r#"import multiprocessing, signal
@@ -104,6 +136,19 @@ def save():
     signal.pause()
 worker = multiprocessing.get_context("fork").Process(target=save); worker.start()
 saved.wait(); worker.terminate(); worker.join()"#;
+    cluster.shell(0, &python(code)).succeeds();
+    assert_eq!(cluster.task(1, "r", "cat a").succeeds(), "whole");
+}
+
+#[test]
+fn a_file_that_a_pools_worker_drops_commits_though_the_worker_is_terminated() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import multiprocessing, signal
+def save():
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    open("a", "w").write("whole")
+    os.kill(os.getpid(), signal.SIGTERM)
+worker = multiprocessing.get_context("fork").Process(target=save); worker.start(); worker.join()"#;
     cluster.shell(0, &python(code)).succeeds();
     assert_eq!(cluster.task(1, "r", "cat a").succeeds(), "whole");
 }

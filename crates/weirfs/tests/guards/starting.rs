@@ -25,8 +25,8 @@ fn new_rules_that_cannot_be_put_in_force_are_not_dropped_in_silence() {
     assert_says(&up("n1").fails(), "the new rules are not in force");
     cluster.weir(&["up", "--node", "n2"]).succeeds();
     assert_says(&up("n3").succeeds(), "The new rules are in force");
-    let settings = std::fs::read_to_string(cluster.folder().join("cluster.toml")).unwrap();
-    assert_says(&settings, "save_to");
+    let copy = std::fs::read_to_string(cluster.folder().join("pipeline.toml")).unwrap();
+    assert_says(&copy, "save_to");
 }
 
 #[test]
