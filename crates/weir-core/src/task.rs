@@ -88,7 +88,7 @@ pub struct Attempt {
 }
 
 /// The root group's answer to the start of a task.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Started {
     pub attempt: Attempt,
     /// Whether it repeats a task that has failed, or has an id and so repeats any that had it.
@@ -107,6 +107,10 @@ pub struct Started {
     /// When its step was last reset. Its node's roster may not show that yet.
     #[serde(default)]
     pub night_began: u64,
+    /// For a retry without an id, the numbers of the attempts with its key that still ran. It repeats
+    /// none of them, however they end.
+    #[serde(default)]
+    pub beside: Vec<u64>,
 }
 
 /// What a task's node says of it at its end.

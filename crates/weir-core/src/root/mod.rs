@@ -65,6 +65,7 @@ impl Root {
                     has_peers,
                     is_new_id,
                     night_began,
+                    beside: if is_retry { self.steps.running_beside(task) } else { Vec::new() },
                 }));
             }
             RootOp::EndTask { task, succeeded, mut ending } => {

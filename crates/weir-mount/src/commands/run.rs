@@ -70,7 +70,7 @@ impl Task {
         let state = TaskState::new(
             Some(step.clone()),
             rank,
-            Identity::of(id, started, &launch),
+            Identity::of(id, started.clone(), &launch),
             fs.callers.totals(&step),
             true,
         );

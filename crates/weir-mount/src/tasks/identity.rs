@@ -36,6 +36,8 @@ pub(crate) struct Identity {
     /// Whether other tasks have had its command line, so that it may as well be one more of those.
     pub has_peers: bool,
     has_id: bool,
+    /// See [`Started::beside`].
+    beside: HashSet<u64>,
     /// What it has been shown as only a retry sees it, with the number of the attempt that left it.
     shown: Mutex<BTreeMap<Name, u64>>,
     /// The first few names under which it has written a file, and that it has then given up.
@@ -63,7 +65,7 @@ struct Outputs {
 
 impl Identity {
     pub fn of(task: weir_core::TaskId, started: Started, launch: &Launch) -> Self {
-        let Started { attempt, is_retry, step, is_same_command, has_peers, .. } = started;
+        let Started { attempt, is_retry, step, is_same_command, has_peers, beside, .. } = started;
         let may_mend = is_retry || step == StepState::Troubled;
         Self {
             attempt: Some(attempt),
@@ -73,6 +75,7 @@ impl Identity {
             is_same_command,
             has_peers,
             has_id: launch.id.is_some(),
+            beside: HashSet::from_iter(beside),
             may_mend,
             waits_for_retries: launch.waits_for_retries,
             ..Self::default()
@@ -81,6 +84,7 @@ impl Identity {
 
     /// Whether this is a retry, and `other` an earlier attempt of its task.
     pub fn follows(&self, other: Option<Attempt>) -> bool {
+        let other = other.filter(|other| !self.beside.contains(&other.number));
         self.is_retry && other.zip(self.attempt).is_some_and(|(other, own)| other.precedes(own))
     }
 

@@ -111,3 +111,36 @@ fn a_run_that_learns_elsewhere_that_its_work_is_done_is_not_counted() {
     let (_, counted) = step(&cluster, "w");
     weir_testkit::known_bug("idle-repeat-counts-twice", || assert_eq!(counted, 1));
 }
+
+#[test]
+fn a_task_is_no_retry_of_one_that_still_ran_when_it_started() {
+    let cluster = Cluster::start(WEIR, "");
+    let worker = |node, job: &str| {
+        let mut task = cluster.task(node, "w", "read -r job; eval \"$job\"");
+        task.send_line(job);
+        task
+    };
+    let writer = paused(worker(0, &format!("echo half > f; {PAUSE}; exit 1")));
+    // The next one is taken for the retry of this.
+    worker(1, "exit 1").fails();
+    let remover = paused(worker(1, &format!("test -e f; {PAUSE}; ls; rm f")));
+    resumed(writer).fails();
+    cluster.wait_state(1, "f", "failed");
+    assert_eq!(resumed(remover).succeeds(), "paused\nf\n");
+    assert_eq!(cluster.state(1, "f"), None);
+}
+
+#[test]
+fn a_retry_that_asks_for_its_output_as_that_fails_does_not_find_it() {
+    let cluster = Cluster::builder(WEIR, "").nodes(4).start();
+    let _lost = paused(named(&cluster, 0, "w", "a", &format!("exec 3> out; {PAUSE}")));
+    let job = format!("ls > /dev/null; {PAUSE}; test -e out || echo whole > out");
+    let retry = paused(named(&cluster, 1, "w", "a", &job));
+    // Only its home can say that it is empty.
+    cluster.pause(0);
+    let mut retry = resumed(retry);
+    retry.assert_blocked();
+    cluster.kill(0);
+    retry.succeeds();
+    assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "whole\n");
+}

@@ -15,6 +15,14 @@ impl Steps {
         tasks.filter_map(|(task, _)| Some((*task, self.launches.get(task)?.0)))
     }
 
+    /// See [`Started::beside`](crate::Started::beside).
+    pub fn running_beside(&self, task: TaskId) -> Vec<u64> {
+        let own = self.launches.get(&task).filter(|(_, launch)| launch.id.is_none());
+        let Some((own_number, own)) = own else { return Vec::new() };
+        let others = self.launches.values().filter(|(number, _)| number < own_number);
+        others.filter(|(_, launch)| launch.key == own.key).map(|&(number, _)| number).collect()
+    }
+
     /// Notes that the attempt with this number has succeeded at `version`.
     pub(super) fn note_overlap(&mut self, name: &Arc<str>, number: u64, version: u64) {
         let oldest = self.running_in(name).map(|(_, number)| number).min().unwrap_or(u64::MAX);

@@ -202,6 +202,11 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
             None => (entry, safe_bytes) = measure(call, named, id).await?,
         }
     }
+    // It has failed since the kernel found it, and a retry is to see what was there before.
+    if entry.file().is_some_and(|file| file.current.id == id && call.identity().has_failed(file)) {
+        let before = call.identity().sees(&place.path, Some(entry));
+        return Err(before.map_or_else(|| Error::plain(libc::ENOENT), |_| stale()));
+    }
     let size = match entry.generation(id) {
         found if waits && found.is_none_or(|found| found.state == State::Growing) => {
             return Err(Box::pin(await_final(call, &place.path)).await?);
