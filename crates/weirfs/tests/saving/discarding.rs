@@ -21,6 +21,21 @@ fn a_discard_is_refused_once_after_every_server_has_died() {
 }
 
 #[test]
+fn a_discard_is_refused_once_in_a_folder_that_the_last_release_left() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "echo sky > out/a").succeeds();
+    cluster.kill_together(&[0, 1, 2]);
+    // 0.4.0 never made it.
+    fs::remove_file(cluster.folder().join("may-lack-results")).unwrap();
+    cluster.weir(&["down"]).succeeds();
+    assert_says(&cluster.weir(&["down", "--discard"]).fails(), "nothing was discarded");
+    assert!(cluster.data_dir(0).join("catalog").exists());
+    cluster.weir(&["down", "--discard"]).succeeds();
+    assert!(!cluster.data_dir(0).join("catalog").exists());
+}
+
+#[test]
 fn a_discard_is_refused_while_a_results_holders_are_dead() {
     let cluster = start(Cluster::builder(WEIR, PIPELINE).nodes(5));
     begin_outage(&cluster);

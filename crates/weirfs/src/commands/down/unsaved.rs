@@ -6,17 +6,22 @@ use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use weir_core::{Member, NodeId};
-use weir_net::{Cluster, Conn};
+use weir_net::{Cluster, Conn, NodeSpec};
+use weir_rules::Pipeline;
 
 use crate::admin::{Ask, Client, NodeState, Seen, Survey, Vitals, next_frame};
 use crate::launch::remote::{Launcher, Means};
 use crate::server::saved::MAY_LACK_RESULTS;
-use crate::text;
+use crate::{folder, text};
 
 /// How long `save_to` copies are waited for while none of them finishes.
 const SAVE_PATIENCE: Duration = Duration::from_secs(600);
 /// The same, when copies are known to be failing or to have no source.
 const FAILING_SAVE_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A file in the cluster's folder, from when `weir down` has first accounted for its results. Until then a
+/// missing [`MAY_LACK_RESULTS`] proves nothing, since 0.4.0 never made one.
+const ACCOUNTED_FOR: &str = "results-checked";
 
 pub struct Results {
     unsaved: u64,
@@ -44,7 +49,9 @@ impl Results {
                 (saves && survey.nodes.iter().any(may_commit)).then_some("a node did not answer")
             }
             _ if survey.may_hide_unsaved() => Some("part of the catalog did not answer"),
-            _ => is_marked.then_some("the catalog stopped before all was known to be saved"),
+            _ if is_marked => Some("the catalog stopped before all was known to be saved"),
+            _ => is_unaccounted(&client.cluster)
+                .then_some("the release that last ran here did not say whether all was saved"),
         };
         let unsaved = survey.files().unsaved;
         (survey, Self { unsaved, doubt, _holds: holds })
@@ -66,13 +73,27 @@ impl Results {
             eprintln!("weir: {doubt}, so save_to may lack some files");
         }
         let mark = cluster.dir.join(MAY_LACK_RESULTS);
-        if (self.are_saved() || asks_discard) && mark.exists() {
-            std::fs::remove_file(&mark)
-                .with_context(|| format!("cannot remove {}", text::path(&mark)))?;
+        if (self.are_saved() || asks_discard) && (mark.exists() || is_unaccounted(cluster)) {
+            let account = cluster.dir.join(ACCOUNTED_FOR);
+            std::fs::write(&account, "")
+                .with_context(|| format!("cannot make {}", text::path(&account)))?;
+            if mark.exists() {
+                std::fs::remove_file(&mark)
+                    .with_context(|| format!("cannot remove {}", text::path(&mark)))?;
+            }
         }
         let launcher = Launcher::load(&cluster.dir)?;
         Ok(!self.are_saved() && launcher.is_some_and(|it| matches!(it.by, Means::Slurm(_))))
     }
+}
+
+/// Whether the nodes' disks may hold results of which the cluster's folder knows nothing.
+fn is_unaccounted(cluster: &Cluster) -> bool {
+    let here = folder::nodes_here(cluster);
+    let may_have_files = |node: &NodeSpec| !here.contains(&node) || node.data_dir.exists();
+    !cluster.dir.join(ACCOUNTED_FOR).exists()
+        && !Pipeline::parse("pipeline.toml", &cluster.rules).is_ok_and(|it| it.targets().is_empty())
+        && cluster.nodes.iter().any(may_have_files)
 }
 
 /// Keeps the servers from committing results after they have been counted. A member that is silent
