@@ -41,6 +41,9 @@ impl Shard {
             let entries = self.dirs.values().flat_map(|dir| dir.entries.whole().values());
             self.index.judge_holders_anew(&self.following, entries);
         }
+        if old.edition < 2 && self.following.edition >= 3 {
+            self.owe_what_folders_hold(output.version);
+        }
         if new_rules {
             self.follow_targets(&old_rules, output);
         }

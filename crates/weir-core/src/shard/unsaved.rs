@@ -163,6 +163,27 @@ impl Shard {
         }
     }
 
+    /// Before edition 2, nothing was saved by the rule of a folder above it. Such files are owed once the
+    /// index is rebuilt, but links and empty folders need errands.
+    pub(super) fn owe_what_folders_hold(&mut self, version: u64) {
+        let rules = self.rules.pipeline.clone();
+        let has_no_rule = |path: &Name| rules.file_rule(path).is_none();
+        for id in Vec::from_iter(self.dirs.keys().copied()) {
+            let (info, entries) = (self.dirs[&id].info.clone(), self.dirs[&id].entries.clone());
+            if !info.exists || !rules.saves_within(&info.path) {
+                continue;
+            }
+            if has_no_rule(&info.path) {
+                self.owe_folder(id, version);
+            }
+            for (name, entry) in entries.iter() {
+                if has_no_rule(&info.path.join(&name)) {
+                    self.owe_link(&info, &name, &entry, version);
+                }
+            }
+        }
+    }
+
     /// Follows a change of rules. What they send to another folder is owed there.
     pub(super) fn follow_targets(&mut self, old: &Pipeline, output: &mut Output) {
         let new = self.rules.pipeline.clone();

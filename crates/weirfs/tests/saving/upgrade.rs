@@ -2,8 +2,7 @@
 
 use super::*;
 
-#[test]
-fn what_the_last_release_had_yet_to_save_is_saved_as_it_would_have_been() {
+fn upgraded() -> Cluster {
     let cluster = Cluster::start(WEIR, "");
     cluster.weir(&["down"]).succeeds();
     fs::remove_dir_all(cluster.folder().join("data")).unwrap();
@@ -15,7 +14,17 @@ fn what_the_last_release_had_yet_to_save_is_saved_as_it_would_have_been() {
     // The stored rules name it through the folder that each server runs in.
     (0..3).for_each(|node| cluster.spawn_node(node, &[]));
     cluster.wait_healthy();
+    cluster
+}
 
+#[test]
+fn a_folder_that_the_last_release_did_not_save_is_saved_with_its_links_and_empty_folders() {
+    assert_eq!(saved(&upgraded(), "sets/x.ms"), ["E/", "link -> table", "table: 1"]);
+}
+
+#[test]
+fn what_the_last_release_had_yet_to_save_is_saved_as_it_would_have_been() {
+    let cluster = upgraded();
     assert_eq!(saved(&cluster, "out/z"), ["1: 3", "2: 3", "E/", "link -> 1"]);
     assert_eq!(set_aside(&cluster, "out/z"), ["1: 1", "2: 1", "3: 1", "4: 2"]);
     assert_eq!(saved(&cluster, "closed"), ["final: draft", "z/1: 2", "z/2: 2"]);
