@@ -1,4 +1,4 @@
-//! What earlier releases left on disk. `stored/make` writes the archives, and says what is in them.
+//! What earlier releases left on disk. The scripts in `stored/` write the archives, and say what is in them.
 
 use std::fs;
 
@@ -56,16 +56,20 @@ fn a_cluster_stored_in_format_5_comes_back_whole() {
     comes_back_whole(5);
 }
 
-fn comes_back_whole(format: u32) {
+/// A stopped cluster with what this archive holds.
+fn stored(name: &str) -> Cluster {
     let cluster = Cluster::start(WEIR, "");
     cluster.weir(&["down"]).succeeds();
     fs::remove_dir_all(cluster.folder().join("data")).unwrap();
-    let archive =
-        format!("{}/tests/commands/stored/format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let archive = format!("{}/tests/commands/stored/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut tar = cluster.command("tar");
     tar.args(["--no-same-owner", "-xzf", &archive, "-C"]).arg(cluster.folder());
     cluster.spawn(tar).succeeds();
+    cluster
+}
 
+fn comes_back_whole(format: u32) {
+    let cluster = stored(&format!("format-{format}"));
     // The second start reads what the first has written anew.
     for node in 0..2 {
         cluster.restart();
@@ -86,4 +90,53 @@ fn comes_back_whole(format: u32) {
     weir_testkit::wait_until("a file to be freed", || {
         fs::read(cluster.path(2, "raw/2.vis")).is_err()
     });
+}
+
+fn upgraded_between_nights() -> Cluster {
+    let cluster = stored("nights");
+    cluster.restart();
+    cluster.wait_healthy();
+    cluster
+}
+
+/// The status of a `weir wait` that soon gives up.
+fn brief_wait(cluster: &Cluster, path: &str) -> Option<i32> {
+    cluster.weir(&["wait", "--timeout", "2", path]).status.code()
+}
+
+#[test]
+fn the_first_night_after_an_upgrade_fires_only_its_own_directory() {
+    let cluster = upgraded_between_nights();
+    for id in ["1", "2"] {
+        let line = format!("mkdir -p cal/tuesday; echo > cal/tuesday/{id}");
+        named(&cluster, 0, "cal", id, &line).succeeds();
+    }
+    cluster.weir(&["wait", "cal/tuesday"]).succeeds();
+    for other in ["cal/monday", "cal/wednesday"] {
+        assert_ne!(brief_wait(&cluster, other), Some(0), "{other} has fired");
+    }
+    cluster.weir(&["reset"]).succeeds();
+    for id in ["1", "2"] {
+        named(&cluster, 0, "cal", id, &format!("echo > cal/wednesday/{id}")).succeeds();
+    }
+    cluster.weir(&["wait", "cal/wednesday"]).succeeds();
+}
+
+#[test]
+fn a_folder_that_failed_before_an_upgrade_stays_so_until_a_retry_succeeds() {
+    let cluster = upgraded_between_nights();
+    cluster.weir(&["wait", "sets/whole"]).succeeds();
+
+    let line = "echo started; read -r; echo 2 > sets/retried/2";
+    let mut retry = named(&cluster, 1, "make", "retried", line);
+    retry.wait_for_output("started");
+    assert_ne!(brief_wait(&cluster, "sets/retried"), Some(0));
+    retry.send_line("");
+    retry.succeeds();
+    cluster.weir(&["wait", "sets/retried"]).succeeds();
+
+    named(&cluster, 1, "make", "failed-again", "exit 1").fails();
+    cluster.weir(&["wait", "sets/failed-again"]).fails();
+    cluster.weir(&["reset"]).succeeds();
+    cluster.weir(&["wait", "sets/reset"]).fails();
 }
