@@ -101,9 +101,9 @@ impl<'a> Proof<'a> {
         let (dir, name) = path.split();
         match self.entry(dir, name).map(|entry| entry.kind) {
             Some(Kind::File(file)) => file.current.state.sum().is_some(),
-            Some(Kind::Dir(dir)) => self
-                .directory(dir)
-                .is_some_and(|view| view.info().fired && !view.info().is_broken()),
+            // One that has just been renamed to here still shows how it fared under its old rule.
+            Some(Kind::Dir(dir)) => (self.directory(dir).map(DirView::info))
+                .is_some_and(|info| info.fired && !info.is_broken() && info.path == *path),
             Some(Kind::Symlink(_) | Kind::Pipe) | None => false,
         }
     }

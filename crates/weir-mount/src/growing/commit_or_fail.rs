@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
-use weir_core::{Attempt, GenId, Name, Refusal, Request, ShardOp};
+use weir_core::{Attempt, Name, Refusal, Request, ShardOp};
 use weir_node::Node;
 use weir_node::awaiting::denied_by;
 use weir_tasks::{Ending, Event};
@@ -73,15 +73,20 @@ impl GrowingFile {
             )));
         }
         if !self.is_deleted() {
-            Box::pin(node.spare_successors(self.id, &self.inputs(&place.path))).await?;
+            Box::pin(self.spare_successors(node, &place.path)).await?;
         }
         self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await.map(drop)
     }
 
-    /// What its tasks have opened of the files that its commit at `path` would free.
-    fn inputs(&self, path: &Name) -> Vec<(Name, GenId)> {
-        let State { tasks, borrowers, .. } = &*self.state.borrow();
-        tasks.iter().chain(borrowers).flat_map(|it| it.identity.sources.kept_until(path)).collect()
+    /// Keeps its commit at `path` from freeing other versions of its inputs than its tasks have opened.
+    async fn spare_successors(&self, node: &Node, path: &Name) -> Result<(), Refusal> {
+        let tasks = {
+            let State { tasks, borrowers, .. } = &*self.state.borrow();
+            [&tasks[..], borrowers].concat()
+        };
+        let inputs = tasks.iter().flat_map(|task| task.identity.sources.kept_until(path));
+        let is_own = |id| tasks.iter().any(|task| task.has_written(id));
+        node.spare_successors(self.id, &Vec::from_iter(inputs), is_own).await
     }
 
     /// Lets a task's retries start clean, should the file fail. A program outside `weir run` has no

@@ -163,6 +163,13 @@ impl TaskState {
         (ledger.failure.clone(), ledger.end.clone())
     }
 
+    pub fn has_written(&self, id: GenId) -> bool {
+        let ledger = self.ledger.lock();
+        ledger.growing_files.contains_key(&id)
+            || ledger.resting.contains(&id)
+            || self.identity.made.wrote_already(id)
+    }
+
     pub fn resting_files(&self) -> Vec<GenId> {
         self.ledger.lock().resting.iter().copied().collect()
     }

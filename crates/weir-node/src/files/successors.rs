@@ -31,17 +31,18 @@ impl Node {
     }
 
     /// Keeps `output`, which is made from `inputs`, from freeing the files that have taken their places.
-    /// Those that come later see for themselves that it was there first.
+    /// Those that come later see for themselves that it was there first. What `is_own`, its task has written.
     pub async fn spare_successors(
         &self,
         output: GenId,
         inputs: &[(Name, GenId)],
+        is_own: impl Fn(GenId) -> bool,
     ) -> Result<(), Refusal> {
         let mut synced_dir = None;
         for (path, opened) in inputs {
             let dir = Some(path.split().0);
             let now = self.versions(path, std::mem::replace(&mut synced_dir, dir) != dir).await;
-            let is_opened = |it: &Generation| it.id == *opened;
+            let is_opened = |it: &Generation| it.id == *opened || is_own(it.id);
             if now
                 .first()
                 .is_some_and(|it| is_opened(it) && matches!(it.state, State::Committed(_)))

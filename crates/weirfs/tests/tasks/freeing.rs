@@ -122,6 +122,31 @@ fn an_output_that_another_task_makes_late_from_an_old_input_does_not_free_its_su
 }
 
 #[test]
+fn an_output_of_a_claimed_input_does_not_free_its_successor() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    assert!(survives(&cluster, "mv raw/a old; old=$(cat old)", "true", "echo $old > cal/a"));
+}
+
+#[test]
+fn an_input_that_its_own_task_edits_is_freed() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    cluster.task(0, "w", "mkdir raw cal; echo old | tee raw/{a,b}").succeeds();
+    let line = "cat raw/a; echo OLD 1<> raw/a; sed -i s/old/OLD/ raw/b; touch cal/{a,b}";
+    cluster.task(1, "r", line).succeeds();
+    wait_until("both to be freed", || cluster.status().files.more["freed"] == 2);
+}
+
+#[test]
+fn an_earlier_output_does_not_free_an_input_that_comes_with_its_folder() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    cluster.task(0, "w", "mkdir new cal; echo old > cal/a; echo new | tee new/{a,b}").succeeds();
+    cluster.task(0, "w", "mv new raw").succeeds();
+    cluster.task(1, "r", "cp raw/b cal/b").succeeds();
+    wait_until("the other file to be freed", || is_freed(&cluster, "raw/b"));
+    assert_eq!(cluster.task(2, "r", "cat raw/a").succeeds(), "new\n");
+}
+
+#[test]
 fn a_task_that_reads_the_new_input_too_frees_it() {
     let cluster = Cluster::start(WEIR, UNTIL_CAL);
     survives(&cluster, "old=$(cat raw/a)", "true", "cat raw/a > cal/a");

@@ -299,11 +299,16 @@ pub(crate) async fn will_rename(
     }
     for (id, from, path) in files {
         Box::pin(will_vacate(call, to, &from, Some(&path))).await?;
+        // A task may claim its input by moving it, and then open it under the new name.
+        if let Some(until) = awaited(call, &from, Some(&path)) {
+            call.identity().sources.opened_kept(from.clone(), until, id);
+        }
         outdate(call, to, id, outdated(call, &path, Some(&from)).await?).await?;
         // One that grows here does this as it commits.
         if !call.fs.growing_files.contains(id) {
+            let is_own = |id| call.process().task.has_written(id);
             let inputs = call.identity().sources.kept_until(&path);
-            let spared = call.fs.node.spare_successors(id, &inputs);
+            let spared = call.fs.node.spare_successors(id, &inputs, is_own);
             let spared = call.wait(&to.path, Awaited::Cluster, spared).await?;
             spared.map_err(|refusal| Why::from(refusal).at(&to.path))?;
         }

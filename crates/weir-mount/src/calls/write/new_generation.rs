@@ -61,6 +61,8 @@ pub(crate) async fn start(
         }
         _ => call.process().task.identity.attempt.map(Author::Task),
     };
+    // It may be about to move with its folder, and have been told what is too old there.
+    let inherited = if let Origin::Copy { of, .. } = origin { &of.outdated[..] } else { &[] };
     let (over, moved_from, source) = match origin {
         Origin::New { mode } => {
             if mode == PRIVATE_MODE && call.process().task.step.is_some() {
@@ -112,10 +114,12 @@ pub(crate) async fn start(
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
     let noted = async {
-        let outdated = match outdated {
+        let mut outdated = match outdated {
             Some(outdated) => outdated,
             None => notes::outdated(call, path, None).await?,
         };
+        outdated.retain(|id| !inherited.contains(id));
+        outdated.extend(inherited);
         notes::outdate(call, place, hold.growing().id, outdated).await?;
         if is_new { Box::pin(notes::check_unsealed(call, place)).await } else { Ok(()) }
     };
