@@ -296,7 +296,7 @@ async fn fired_under(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -> Re
     let why = tokio::select! {
         biased;
         ended = node.wait_for(dir, None, |view, _| verdict(view.info())) => {
-            if ended.is_ok() {
+            if ended.is_ok() && !is_arriving(node, dir, path).await {
                 return ended;
             }
             Why::MemberFailed
@@ -305,11 +305,24 @@ async fn fired_under(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -> Re
     };
     node.sync(Topic::Dir(dir)).await;
     match (node.look(dir, |view| verdict(view.info())).await, why) {
+        (Some(Ok(())), _) if is_arriving(node, dir, path).await => {
+            Box::pin(fired_under(node, dir, path, rule)).await
+        }
         (Some(ended), _) => ended,
-        // This node's view was behind: the member has been written again.
+        // This node's view was behind: the member has been written again, or it has a new rule.
         (None, Why::MemberFailed) => Box::pin(fired_under(node, dir, path, rule)).await,
         (None, why) => Err(why.at(path)),
     }
+}
+
+/// Whether a rename has brought `dir` to `path`, and it was seen under its old path and rule. The walk
+/// finishes that rename.
+async fn is_arriving(node: &Node, dir: DirId, path: &Name) -> bool {
+    !node.look(dir, |view| view.info().fired && view.info().path == *path).await
+        && matches!(
+            Box::pin(walk(node, path, true)).await,
+            Ok(Walk::Found(_, entry)) if entry.kind == Kind::Dir(dir)
+        )
 }
 
 /// Why the `paths` that `dir` fires after will never all be there, if so. Through links they can lead

@@ -89,6 +89,8 @@ pub enum Ask {
     AcceptLoss,
     /// `()`. No group waits for this node any longer, unless it is heard from.
     GiveUp(NodeId),
+    /// `Option<bool>`: whether the attempt with this number has succeeded, once it has ended.
+    HasSucceeded(u64),
 }
 
 /// How one server is.

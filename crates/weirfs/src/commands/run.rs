@@ -17,8 +17,8 @@ use weir_process::remnants;
 
 use crate::task::supervise::{Signals, Supervised, supervise};
 use crate::task::{
-    Begin, Begun, Ended, Ending, Report, SOCKET_NAME, SocketPath, WillRead, launch, preload,
-    setting, sight, to_line,
+    Begin, Begun, Ended, Ending, Report, SOCKET_NAME, SocketPath, WillRead, last_word, launch,
+    preload, setting, sight, to_line,
 };
 use crate::{folder, paths, text};
 
@@ -176,7 +176,15 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         ending = Ending::Signalled(signal);
     }
     let succeeded = report.map(|report| tell(&report)).unwrap_or_else(|error| {
-        eprintln!("weir: {error:#}");
+        let may_have_succeeded = matches!(ending, Ending::Exited(0)) && error.is::<Unanswered>();
+        match may_have_succeeded.then(|| last_word::has_succeeded(&cluster, begun.attempt)) {
+            Some(Ok(true)) => return true,
+            Some(Err(unknown)) => eprintln!(
+                "weir: {error:#}\nweir: its success may have been logged just before ({unknown:#}); \
+                 run it again only if `weir retries` lists it"
+            ),
+            Some(Ok(false)) | None => eprintln!("weir: {error:#}"),
+        }
         false
     });
     Ok(ExitCode::from(match ending {
@@ -238,6 +246,11 @@ fn dial(node: &NodeSpec) -> std::io::Result<UnixStream> {
     UnixStream::connect(SocketPath::new(&node.data_dir)?.of(SOCKET_NAME))
 }
 
+/// The server has been told of the command's end, and has not said what came of it.
+#[derive(Debug, thiserror::Error)]
+#[error("the task has failed")]
+struct Unanswered;
+
 struct Server<'n> {
     name: &'n str,
     socket: BufReader<UnixStream>,
@@ -263,8 +276,9 @@ impl Server<'_> {
         if stopped_by.is_some() {
             drop(socket.shutdown(std::net::Shutdown::Write));
         }
-        let report = sent.and_then(|()| self.answer(stopped_by.map(|_| LAST_WORD)));
-        (report.context("the task has failed"), stopped_by)
+        let report = sent.context(Unanswered.to_string());
+        let answer = |()| self.answer(stopped_by.map(|_| LAST_WORD)).context(Unanswered);
+        (report.and_then(answer), stopped_by)
     }
 
     fn gone(&self) -> anyhow::Error {

@@ -73,6 +73,9 @@ impl Server {
             Ask::FailedTasks { after } => {
                 return reply.send(&self.failed_tasks(after).await?).await;
             }
+            Ask::HasSucceeded(attempt) => {
+                return reply.send(&self.has_succeeded(attempt).await?).await;
+            }
             Ask::Survivors(failed) => return reply.send(&self.survivors(&failed).await).await,
             Ask::Accept { paths, force } => {
                 return reply.send(&self.accept(paths, force).await).await;
@@ -166,6 +169,15 @@ impl Server {
             self.record.add(record::Event::Reset);
         }
         Ok(())
+    }
+
+    async fn has_succeeded(&self, attempt: u64) -> Result<Option<bool>> {
+        match self.node.call(Request::Query(Query::Attempt(attempt))).await {
+            Ok(_) => Ok(Some(true)),
+            Err(weir_core::Refusal::Invalid(_)) => Ok(Some(false)),
+            Err(weir_core::Refusal::Busy { .. }) => Ok(None),
+            Err(refusal) => Err(refusal.into()),
+        }
     }
 
     async fn failed_tasks(&self, after: u64) -> Result<Vec<FailedTask>> {

@@ -80,7 +80,8 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
     server.record.begin_task(key, &step);
     let run = async {
         let is_late = task.started.step == StepState::Succeeded;
-        let begun = Begun { similar_step: similar_step(server, &step), is_late };
+        let attempt = task.started.attempt.number;
+        let begun = Begun { similar_step: similar_step(server, &step), is_late, attempt };
         send(&mut socket, &Ok::<_, String>(begun)).await?;
         let Ended { ending, reaped, has_left_input } = loop {
             match receive(&mut socket).await? {

@@ -1,6 +1,7 @@
 //! What `weir run` and its node's server say to each other, one JSON line at a time, over a Unix
 //! socket in the node's `data_dir`. The connection lasts as long as the task.
 
+pub mod last_word;
 pub mod launch;
 pub mod preload;
 pub mod setting;
@@ -43,6 +44,8 @@ pub struct Begun {
     pub similar_step: Option<String>,
     /// Whether the step has succeeded without this task.
     pub is_late: bool,
+    /// The task's [`weir_core::Attempt::number`].
+    pub attempt: u64,
 }
 
 #[derive(Deserialize)]

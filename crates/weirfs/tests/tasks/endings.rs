@@ -162,3 +162,39 @@ fn a_success_frees_its_input_only_once_its_redirected_output_commits() {
     wait_until("the other's task to be listed", || awaited(&cluster) == 1);
     assert!(!is_freed(&cluster, "raw1"));
 }
+
+/// Runs its arguments, and stands between them and the server whose folder it is in. It hangs up in
+/// place of the server's second line, as a server does that dies just before that.
+const DROPS_THE_REPORT: &str = r#"
+import os, socket, subprocess, sys, threading
+os.rename("SOCKET", "real")
+front, back = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+front.bind("SOCKET"); front.listen()
+run = subprocess.Popen(sys.argv[1:])
+caller, _ = front.accept()
+os.rename("real", "SOCKET"); back.connect("SOCKET")
+def forward():
+    for line in caller.makefile("rb"): back.sendall(line)
+threading.Thread(target=forward, daemon=True).start()
+answers = back.makefile("rb")
+caller.sendall(answers.readline()); answers.readline(); caller.shutdown(socket.SHUT_WR)
+os._exit(run.wait())
+"#;
+
+#[test]
+fn a_task_whose_report_is_lost_learns_from_the_cluster_how_it_ended() {
+    let cluster = Cluster::start(WEIR, RULES);
+    cluster.shell(0, "seq 1000 > raw").succeeds();
+    let unreported = |line: &str| {
+        let (task, mut relay) =
+            (run(&cluster, 0, "w", &[], line), cluster.command("/usr/bin/python3"));
+        relay
+            .current_dir(cluster.data_dir(0))
+            .args(["-c", &DROPS_THE_REPORT.replace("SOCKET", "control.sock")]);
+        relay.arg(task.get_program()).args(task.get_args());
+        cluster.spawn(relay)
+    };
+    unreported("sh -c 'exec > a.out; kill -9 $$' || true").fails_with("the task has failed");
+    unreported("cat raw > a.out").succeeds();
+    assert!(is_freed(&cluster, "raw"));
+}

@@ -220,3 +220,22 @@ fn a_rule_that_is_applied_tonight_fires_each_directory_for_its_own_night() {
     named(&cluster, 0, "w", "b", "echo > tue/cal/b").succeeds();
     assert_eq!(reader.succeeds(), "a\nb\n");
 }
+
+#[test]
+fn a_fired_folder_that_is_renamed_has_not_fired_under_its_new_rule() {
+    let rules = r#"directories = [
+        { path = "stage/*", commit = { files = 1 } },
+        { path = "cal/*", commit = { files = 2 } },
+        { path = "img/*", commit = { after = ["cal/{1}"] } },
+    ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir -p cal {stage,img}/{0..3}; touch stage/{0..3}/a").succeeds();
+    let wait = |path: String| cluster.spawn_weir(&["wait", &path]);
+    let paths = (0..4).flat_map(|scan| [format!("cal/{scan}"), format!("img/{scan}")]);
+    let mut waits = Vec::from_iter(paths.map(wait));
+    waits.last_mut().unwrap().assert_blocked();
+    cluster.task(1, "w", "mv stage/* cal").succeeds();
+    waits.iter_mut().for_each(Running::assert_blocked);
+    cluster.task(1, "w", "touch cal/{0..3}/b").succeeds();
+    waits.into_iter().for_each(|wait| drop(wait.succeeds()));
+}
