@@ -7,7 +7,7 @@ Each place that deleted a copy used to decide for itself, and "did not answer", 
 | A copy goes because | What must hold first | Where |
 |---|---|---|
 | A newer generation replaces it | That is committed, and on a disk if the old one may be | core `shard/kept.rs`; `Node::outlast` |
-| It is spare, or its node is drained | Two listed holders confirm theirs, and one has it on disk if this one is | data-io `durable::is_outlasted` |
+| It is spare, or its node is drained or full | Two listed holders confirm theirs, and one has it on disk if this one is | data-io `durable::is_outlasted` |
 | It is what is left of a failed file, on a node that is drained | A listed holder has as much | The same, and data-io `remains.rs` |
 | It is the second of a growing file, on a node that is drained | The home has had another node confirm as much | data-logic `second/` |
 | It is damaged | The other holder has read all of its own back | data-io `files/mend.rs` |

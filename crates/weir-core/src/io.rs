@@ -74,6 +74,9 @@ pub enum Input {
     Dropped(GenId),
     /// An [`Effect::Fetch`] could not be done.
     FetchFailed(GenId),
+    /// These copies keep this node's writers from writing, and are better kept elsewhere. Send it every
+    /// second or so while that lasts, and then once with none.
+    Crowding(Vec<GenId>),
     /// The answer to an [`Effect::Outlast`].
     Outlasted { generation: GenId, is_safe: bool },
     /// As `Holding` with no sum, for a part of a generation that no push has brought.

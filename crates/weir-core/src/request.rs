@@ -324,6 +324,8 @@ pub enum Upkeep {
     Condense(Vec<GenId>),
     /// These directories are to forget their condensed names, since memory for names is short.
     Forget(Vec<DirId>),
+    /// The sender holds these whole copies, each in place of a holder that is short of room.
+    TakeOver(Vec<(GenId, Sum, Incarnation)>),
 }
 
 /// The part of the roster that a shard's decisions depend on.

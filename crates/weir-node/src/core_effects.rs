@@ -168,7 +168,7 @@ impl Node {
                 data.retired();
                 self.0.shell.retirements.send_modify(|count| *count += 1);
             }
-            // A copy never moves back, so a node that others' losses fill would stall its writers for good.
+            // A node that others' losses fill would stall its writers until those copies had moved on.
             Effect::Fetch(job) if !job.insists && self.room().is_crowded_by(job.sum.bytes) => {
                 self.0.shell.input_later(Input::FetchFailed(job.generation));
             }

@@ -20,6 +20,7 @@ mod names;
 mod node;
 mod random;
 mod rank;
+mod relief;
 mod replacing;
 mod save;
 mod shell;

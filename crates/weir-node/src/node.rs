@@ -130,6 +130,7 @@ impl Node {
 
         catalog.spawn(node.clone().drive());
         node.spawn(node.clone().report_progress());
+        node.spawn(node.clone().seek_relief());
         Ok(node)
     }
 

@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
+use itertools::Itertools;
+
 use super::{Asker, Client};
 use crate::message::{Body, ToHolder, ToLeader};
 use crate::outbox::Outbox;
@@ -45,6 +47,10 @@ pub(crate) struct Copies {
     outlasting: BTreeSet<GenId>,
     outlasted: BTreeSet<GenId>,
     fetching: BTreeSet<GenId>,
+    /// Those that crowd this node. As in a drain, each goes as soon as its successors have proved as safe.
+    offered: BTreeSet<GenId>,
+    /// Those that are to replace another holder's, which is crowded.
+    taking_over: BTreeMap<GenId, Incarnation>,
     /// Whole copies that are gone, while the catalog may still list them.
     disowning: BTreeSet<GenId>,
     /// Where those that a rename took from their first shard were last sought.
@@ -222,10 +228,24 @@ impl Copies {
 
     pub fn fetch_failed(&mut self, id: GenId, client: &Client, out: &mut Outbox) {
         self.fetching.remove(&id);
+        self.taking_over.remove(&id);
         let shard = self.shard_of(id);
         if let Some(leader) = client.routes.known(GroupId::Shard(shard)) {
             out.send(leader, Body::to_shard(shard, ToLeader::RepairFailed(id)));
         }
+    }
+
+    /// [`Input::Crowding`](crate::Input::Crowding).
+    pub fn offer(&mut self, ids: Vec<GenId>, client: &Client, out: &mut Outbox) {
+        self.offered = ids.iter().copied().collect();
+        for (shard, ids) in
+            ids.iter().copied().into_group_map_by(|&id| self.shard_of(id)).into_iter().sorted()
+        {
+            if let Some(leader) = client.routes.known(GroupId::Shard(shard)) {
+                out.send(leader, Body::to_shard(shard, ToLeader::Offer(ids)));
+            }
+        }
+        self.audit(ids);
     }
 
     pub fn handle(&mut self, message: ToHolder, out: &mut Outbox) {
@@ -239,6 +259,12 @@ impl Copies {
                 }
             }
             ToHolder::Moved(ids) => self.audit(ids),
+            // Two full nodes would pass it back and forth, and neither copy would go.
+            ToHolder::TakeOver(job, _) if self.offered.contains(&job.generation) => {}
+            ToHolder::TakeOver(job, giver) => {
+                self.taking_over.insert(job.generation, giver);
+                self.handle(ToHolder::Repair(job), out);
+            }
             ToHolder::Repair(job) if self.held.get(&job.generation) == Some(&Some(job.sum)) => {
                 self.audit([job.generation])
             }
@@ -312,9 +338,15 @@ impl Copies {
             copies.iter().filter_map(|(id, _)| self.surplus.remove_entry(id)).collect();
         let outlasted: BTreeSet<GenId> =
             copies.iter().filter_map(|(id, _)| self.outlasted.take(id)).collect();
+        let mut takeovers = Vec::new();
         for id in surplus.into_iter().filter(|id| unchanged.contains(id)) {
+            if let Some((&giver, &Some(sum))) = self.taking_over.get(&id).zip(self.held.get(&id)) {
+                takeovers.push((id, sum, giver));
+                continue;
+            }
             let since = earlier.get(&id).copied().unwrap_or(out.now);
-            let is_due = out.since(since) >= config.timeout * 2 && floors == self.floors;
+            let has_waited = out.since(since) >= config.timeout * 2 || self.offered.contains(&id);
+            let is_due = has_waited && floors == self.floors;
             if is_due && outlasted.contains(&id) {
                 self.discard(id, out);
             } else {
@@ -330,12 +362,18 @@ impl Copies {
         self.undecided.extend(growing.into_iter().filter(|id| roster.is_retired(id.home)));
         let claims: Vec<_> =
             claim.into_iter().filter_map(|id| Some((id, *self.held.get(&id)?))).collect();
-        if !claims.is_empty() {
-            client.ask_unless_asking(
-                Asker::Audit(shard),
-                Request::Shard(shard, ShardOp::Upkeep(Upkeep::Claim(claims))),
-            );
-        }
+        // Each may have to wait for the claims, or be refused and so be surplus after all.
+        self.undecided.extend(takeovers.iter().map(|&(id, ..)| id));
+        let upkeep = if !claims.is_empty() {
+            Upkeep::Claim(claims)
+        } else if !takeovers.is_empty() {
+            takeovers.iter().for_each(|(id, ..)| _ = self.taking_over.remove(id));
+            Upkeep::TakeOver(takeovers)
+        } else {
+            return;
+        };
+        client
+            .ask_unless_asking(Asker::Audit(shard), Request::Shard(shard, ShardOp::Upkeep(upkeep)));
     }
 
     pub fn tick(&mut self, has_lease: bool, client: &mut Client, out: &Outbox) {
@@ -350,6 +388,8 @@ impl Copies {
         }
         if out.every(SWEEP_EVERY, &mut self.swept_at) {
             self.surplus.retain(|id, _| self.held.contains_key(id));
+            self.taking_over
+                .retain(|id, _| self.fetching.contains(id) || self.undecided.contains(id));
             self.strays.retain(|id, _| self.held.contains_key(id));
             self.hops.retain(|id, _| self.held.contains_key(id));
             self.outlasted.retain(|id| self.held.contains_key(id));

@@ -166,6 +166,9 @@ impl Leader {
                     }
                 }
             }
+            (ToLeader::Offer(generations), Role::Shard(duties), _) => {
+                duties.repairs.offered(generations, from, out)
+            }
             (ToLeader::RepairFailed(generation), Role::Shard(duties), _) => {
                 duties.repairs.failed(generation, from, out)
             }

@@ -143,6 +143,8 @@ pub(crate) enum ToLeader {
     Full,
     /// Likewise, while it has little left.
     NearlyFull,
+    /// The sender would be rid of its copies of these. It says so again while that lasts.
+    Offer(Vec<GenId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -210,6 +212,8 @@ pub(crate) enum ToHolder {
     Repair(FetchJob),
     /// These have turned out to be in another shard.
     Moved(Vec<GenId>),
+    /// As a repair, for a copy that is to replace this holder's.
+    TakeOver(FetchJob, Incarnation),
 }
 
 /// Finding out whether a group has lost its majority for good.

@@ -186,6 +186,7 @@ impl Duties {
             changed || std::mem::replace(&mut self.views_seen, views.changes()) != views.changes();
         let is_idle = index.needy.is_empty()
             && index.together.is_empty()
+            && !self.repairs.has_offers()
             && index.kept_until.is_empty()
             && index.unfired.is_empty();
         if self.is_stale && !is_idle && out.is_due(self.next_look) {

@@ -2,7 +2,7 @@
 
 use super::Shard;
 use crate::output::Output;
-use crate::{Answer, GenId, Incarnation, Outcome, Refusal, ShardId, State, Sum};
+use crate::{Answer, GenId, Generation, Incarnation, Outcome, Refusal, ShardId, State, Sum};
 
 /// What is to become of a copy.
 #[derive(PartialEq)]
@@ -96,6 +96,45 @@ impl Shard {
                 _ => {}
             }
             self.edit(id, output, |old| *old = generation);
+        }
+    }
+
+    /// Whether `taker` may be listed in place of `giver`. The two copies then lie as far apart as before.
+    pub(super) fn may_take_over(
+        &self,
+        generation: &Generation,
+        giver: Incarnation,
+        taker: Incarnation,
+    ) -> bool {
+        let other = match generation.holders[..] {
+            [one, other] | [other, one] if one == giver => other,
+            _ => return false,
+        };
+        let is_apart = |it: Incarnation| self.following.racks.are_apart(other.node(), it.node());
+        matches!(generation.state, State::Committed(_))
+            && ![giver.node(), other.node()].contains(&taker.node())
+            && [giver, other, taker].iter().all(|it| !self.following.draining.contains(it))
+            && (is_apart(taker) || !is_apart(giver))
+    }
+
+    /// Each giver's copy is then surplus, and goes once its successors have proved as safe.
+    pub(super) fn take_over(
+        &mut self,
+        taker: Incarnation,
+        copies: &[(GenId, Sum, Incarnation)],
+        output: &mut Output,
+    ) {
+        for &(id, sum, giver) in copies {
+            let is_allowed = self.generation(id).is_some_and(|generation| {
+                generation.state == State::Committed(sum)
+                    && self.may_take_over(&generation, giver, taker)
+            });
+            if is_allowed {
+                self.edit(id, output, |generation| {
+                    generation.holders.retain(|&holder| holder != giver);
+                    generation.holders.push(taker);
+                });
+            }
         }
     }
 

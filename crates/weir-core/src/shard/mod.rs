@@ -297,6 +297,7 @@ impl Shard {
                 self.claim(member?, &copies, output);
                 return Ok(self.all_but_moved(copies.iter().map(|&(id, _)| id)));
             }
+            ShardOp::Upkeep(Upkeep::TakeOver(copies)) => self.take_over(member?, &copies, output),
             ShardOp::Upkeep(Upkeep::Disown(generation)) => {
                 self.disown(member?, generation, output)?
             }

@@ -1,6 +1,6 @@
-//! Hands out copying work: second copies to restore or to move to another rack.
+//! Hands out copying work: second copies to restore, or to move to another rack or off a full node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::{FetchJob, GenId, Incarnation, NodeId, Roster};
 /// How many of one shard's jobs of a kind a node is given at once.
 const JOBS_PER_NODE: usize = 16;
 
-/// How many copies of a shard's move to another rack at once. Nothing is short of them meanwhile.
+/// How many copies of a shard's move for one reason at once. Nothing is short of them meanwhile.
 const MAX_MOVES: usize = 8;
 
 /// How many of one shard's jobs of a kind may be under way, or are looked at in one go.
@@ -30,9 +30,15 @@ const MAX_REFUSALS: usize = 3;
 /// No job may then be refused for this long, since each refusal costs it a rest.
 const INSIST_FOR: Duration = Duration::from_secs(3);
 
+/// A node's offer of a copy lapses unless it is made again within this time.
+const OFFER_LASTS: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub(crate) struct Repairs {
     copies: Jobs,
+    /// The copies that full nodes would be rid of, and when each last said so.
+    offers: BTreeMap<GenId, (NodeId, Duration)>,
+    takeovers: Jobs,
 }
 
 #[derive(Default)]
@@ -53,17 +59,55 @@ struct Job {
 
 impl Repairs {
     pub fn failed(&mut self, id: GenId, node: NodeId, out: &Outbox) {
-        if let Some(job) = self.copies.given.get_mut(&id).filter(|job| job.worker.node() == node) {
-            job.failed_at = Some(out.now);
-            let nodes = self.copies.failed_on.entry(id).or_default();
-            nodes.push(node);
-            if nodes.len() > MAX_REFUSALS {
-                nodes.remove(0);
+        self.copies.failed(id, node, out);
+        self.takeovers.failed(id, node, out);
+    }
+
+    /// Where both holders offer a file, one's copy moves at a time.
+    pub fn offered(&mut self, ids: Vec<GenId>, node: NodeId, out: &Outbox) {
+        for id in ids {
+            let (first, at) = self.offers.entry(id).or_insert((node, out.now));
+            if *first == node {
+                *at = out.now;
             }
         }
     }
 
+    pub(super) fn has_offers(&self) -> bool {
+        !self.offers.is_empty()
+    }
+
     pub(super) fn hand_out(&mut self, shard: &Shard, roster: &Roster, out: &mut Outbox) {
+        self.hand_out_copies(shard, roster, out);
+        self.hand_out_takeovers(shard, roster, out);
+    }
+
+    /// Nothing is short of a copy, so a node that is filling up may always refuse.
+    fn hand_out_takeovers(&mut self, shard: &Shard, roster: &Roster, out: &mut Outbox) {
+        let listed =
+            |id, node| shard.generation(id)?.holders.into_iter().find(|it| it.node() == node);
+        self.offers
+            .retain(|&id, (node, at)| out.since(*at) < OFFER_LASTS && listed(id, *node).is_some());
+        let giver = |id| listed(id, self.offers.get(&id)?.0);
+        let suits = |id, worker| {
+            !roster.is_retired(worker)
+                && (shard.generation(id).zip(giver(id)))
+                    .is_some_and(|(it, giver)| shard.may_take_over(&it, giver, worker))
+        };
+        let (wanted, workers) =
+            (self.offers.keys().copied().collect(), |_| roster.staying().collect());
+        for (id, worker) in self.takeovers.due(&wanted, MAX_MOVES, |_| false, suits, workers, out) {
+            if let Some((generation, giver)) = shard.generation(id).zip(giver(id))
+                && let Some(sum) = generation.state.sum()
+            {
+                let job =
+                    FetchJob { generation: id, sum, from: generation.holders, insists: false };
+                out.send(worker.node(), Body::Holder(ToHolder::TakeOver(job, giver)));
+            }
+        }
+    }
+
+    fn hand_out_copies(&mut self, shard: &Shard, roster: &Roster, out: &mut Outbox) {
         let holders =
             |id| shard.generation(id).map(|generation| generation.holders).unwrap_or_default();
         let (index, racks) = (&shard.index, &shard.following.racks);
@@ -103,10 +147,21 @@ impl Repairs {
 }
 
 impl Jobs {
+    fn failed(&mut self, id: GenId, node: NodeId, out: &Outbox) {
+        if let Some(job) = self.given.get_mut(&id).filter(|job| job.worker.node() == node) {
+            job.failed_at = Some(out.now);
+            let nodes = self.failed_on.entry(id).or_default();
+            nodes.push(node);
+            if nodes.len() > MAX_REFUSALS {
+                nodes.remove(0);
+            }
+        }
+    }
+
     /// Gives each wanted job that it can to a suitable worker, and returns those to send now.
     fn due(
         &mut self,
-        wanted: &std::collections::BTreeSet<GenId>,
+        wanted: &BTreeSet<GenId>,
         most: usize,
         is_own: impl Fn(NodeId) -> bool,
         suits: impl Fn(GenId, Incarnation) -> bool,

@@ -228,6 +228,7 @@ fn repair_spares_a_node_that_is_filling_up() {
 
 #[test]
 fn a_node_that_repair_had_to_fill_gets_room_once_others_are_back() {
+    const MOVED_WITHIN: Duration = Duration::from_secs(5);
     let cluster = small("", "0").nodes(4).start();
     let write = |node| format!("for n in {{1..8}}; do head -c 1M /dev/zero > {node}-$n; done");
     (1..4).for_each(|node| drop(cluster.task(node, "write", &write(node)).succeeds()));
@@ -239,13 +240,13 @@ fn a_node_that_repair_had_to_fill_gets_room_once_others_are_back() {
         status.nodes[0].more["kept_memory_bytes"].as_u64() >= Some(24 << 20)
     });
     cluster.weir(&["up"]).succeeds();
-    let mut writer = cluster.task(0, "write", "head -c 4M /dev/zero > new");
-    weir_testkit::known_bug("repairs-fill-one-node", || {
-        let ended = poll(Duration::from_secs(5), || (!writer.is_running()).then_some(()));
-        assert!(ended.is_some(), "it is stalled beside two empty nodes");
-    });
-    cluster.shell(1, "rm 1-*").succeeds();
-    writer.succeeds();
+    // No copy would go this soon as a mere spare: that takes two timeouts.
+    cluster.task(0, "write", "head -c 4M /dev/zero > new").wait_within(MOVED_WITHIN).succeeds();
+    cluster.wait_healthy();
+    // Each file still has two copies.
+    cluster.kill(1);
+    let read = cluster.shell(0, "cat [1-3]-* | cmp - <(head -c 24M /dev/zero) && echo whole");
+    assert_eq!(read.succeeds(), "whole\n");
 }
 
 #[test]
