@@ -1,12 +1,21 @@
-# A busy server can pass its cap by a few MiB
+# A busy server passed its cap
 
-**How it showed.** Under crowds of tasks and repeated faults, servers of 64 MiB peaked at up to 166, where 160 are allowed.
+**How it showed.** Under crowds of tasks and repeated faults, servers of 64 MiB peaked at up to 166, where 160 are allowed. The outside check found it.
+A full node of 32 MiB with 10,200 open files had 133 of 128, and 163 when their tasks ended.
 
-**Cause.** The store gives up memory for what the heap takes, but only after it has measured that, and spilled. A node past its first share gives up next to none, since later steps need that room to drain it.
-The limits on open files and waiting calls count on half of `--memory` all the same.
+**Cause.** There were three.
 
-**Fix, in part.** A node with room to spare begins to give memory up 16 MiB sooner. No test shows what that gains.
+- The store gives up memory for what the heap takes, but only after it has measured that, and spilled.
+- A node past its first share gives up next to none, since later steps need that room to drain it. The limits on open files and waiting calls counted on half of `--memory` all the same.
+- Each commit takes 2.7 kB while it is logged, and only one task's were limited.
 
-**Open.** A full node with as many open files as it takes can still pass the cap: 131 MiB of 128. To give up more there would take the room that drains it. Lower limits would refuse the 10,000 open files that the smallest node is to hold.
+**Fix.** A node with room to spare begins to give memory up 16 MiB sooner, and the smallest give up 22 MiB if they must.
+The limits count only on what the store has given up, or still can. A few hundred commits are logged at a time, and as many failures. One that takes over a second gives up its place,
+since it may be waiting for room that the next will make. So thousands of commits that are all stalled still take 1.3 kB each.
 
-**Test.** `a_full_node_with_all_the_open_files_that_it_takes_stays_within_the_cap`, which is expected to fail.
+Tried in vain: fewer heaps of glibc's changed nothing. Nor did unmapping the program's own pages, which are a third of the allowance, since the kernel maps them back by the megabyte.
+A profile showed no one record to trim: the largest is 0.9 kB of a file's 6.5.
+
+**Test.** `a_full_node_with_all_the_open_files_that_it_takes_stays_within_the_cap`.
+
+**Cost.** A full node with little spill refuses new files sooner: from 6,300 that grow, where the smallest took 10,240.

@@ -20,7 +20,11 @@ const FREE_RECORD_BYTES: usize = 16 << 20;
 const ALLOWED_BYTES: usize = OVERHEAD_BYTES as usize - (24 << 20);
 /// A crowd of tasks can outgrow that before anything is spilled. With spill to spare, this is added.
 const WIDER_MARGIN_BYTES: usize = 16 << 20;
-/// The part of that margin which an expected burst may use.
+/// The smallest arenas give up more than half, for as much as the excess is over this.
+const PRESSING_BYTES: usize = 16 << 20;
+/// They give up this much at most.
+const SMALL_ARENA_GIVES_BYTES: usize = 22 << 20;
+/// The part of the margin which an expected burst may use.
 const FREE_BURST_BYTES: usize = 12 << 20;
 /// The heap's free pages go back to the kernel each time that the excess has grown by this.
 const TRIM_STEP_BYTES: usize = 4 << 20;
@@ -80,29 +84,34 @@ impl Overhead {
         self.excess_bytes > 0
     }
 
-    pub fn withhold(&mut self, Shared { arena, budget, .. }: &Shared) {
-        // With little or no spill, writers need most of the arena to get anywhere.
-        let capacity =
-            budget.spill_limit_bytes.load(Relaxed).saturating_add(budget.memory_bytes as u64);
-        let most_bytes = (budget.memory_bytes / 2).min((capacity / 4) as usize);
-        let pieces = self.excess_bytes.max(record_bytes(budget)).min(most_bytes) / PIECE_BYTES;
+    pub fn withhold(&mut self, Shared { arena, budget, withheld_bytes, .. }: &Shared) {
+        let most_bytes = spare_bytes(budget, self.withheld.len() * PIECE_BYTES);
+        let wanted_bytes = self.excess_bytes.max(record_bytes(budget)).min(budget.memory_bytes / 2);
+        let needed_bytes = self.excess_bytes.saturating_sub(PRESSING_BYTES);
+        let pieces = wanted_bytes.max(needed_bytes).min(most_bytes) / PIECE_BYTES;
         for mut piece in self.withheld.drain(pieces.min(self.withheld.len())..) {
             // Measuring takes every piece that is not withheld to be resident.
             piece.fill(0);
         }
-        // On a full node it may take only a little of the room that later steps need to drain it.
-        let has_room = |withheld: usize| {
-            (withheld * PIECE_BYTES) as u64 <= capacity / 64
-                || budget.room_bytes(Class::Home { rank: 0 }) >= PIECE_BYTES as u64
-        };
         while self.withheld.len() < pieces
-            && has_room(self.withheld.len() + 1)
             && let Ok(mut blanks) = arena.take(&[PIECE_BYTES], Claim::Overhead)
         {
             blanks.iter_mut().for_each(Blank::release_pages);
             self.withheld.extend(blanks);
         }
+        withheld_bytes.store(self.withheld.len() * PIECE_BYTES, Relaxed);
     }
+}
+
+/// The most that the arena can give up for the heap, with what it has given up already.
+pub fn spare_bytes(budget: &Budget, withheld_bytes: usize) -> usize {
+    let capacity =
+        budget.spill_limit_bytes.load(Relaxed).saturating_add(budget.memory_bytes as u64);
+    // On a full node it may take only a little of the room that later steps need to drain it.
+    let room_bytes = withheld_bytes as u64 + budget.room_bytes(Class::Home { rank: 0 });
+    let most_bytes = (budget.memory_bytes / 2).max(SMALL_ARENA_GIVES_BYTES);
+    // With little or no spill, writers need most of the arena to get anywhere.
+    most_bytes.min(room_bytes.clamp(capacity / 64, capacity / 4) as usize)
 }
 
 /// Whether the heap can take `bytes` more, though the arena may be too full to make up for them.

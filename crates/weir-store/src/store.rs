@@ -160,10 +160,16 @@ impl Store {
         self.0.shared.budget.freed();
     }
 
-    /// Shrinks the arena, by up to half, whenever the rest of this process would take it more than
+    /// Shrinks the arena whenever the rest of this process would take it more than
     /// [`OVERHEAD_BYTES`](crate::OVERHEAD_BYTES) over the cap. For a process with one store.
     pub fn cap_process(&self) {
         self.0.shared.caps_process.store(true, Relaxed);
+    }
+
+    /// By how much it has shrunk the arena, or could.
+    pub fn spare_bytes(&self) -> u64 {
+        let Shared { budget, withheld_bytes, .. } = &*self.0.shared;
+        crate::overhead::spare_bytes(budget, withheld_bytes.load(Relaxed)) as u64
     }
 
     /// Has [`Self::cap_process`] leave room for the heap to grow by this much at any moment.

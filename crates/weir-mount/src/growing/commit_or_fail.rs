@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures_util::future::join_all;
+use futures_util::future::{OptionFuture, join_all};
+use tokio::sync::Semaphore;
 use weir_core::{Attempt, Name, Refusal, Request, ShardOp};
 use weir_node::Node;
 use weir_node::awaiting::denied_by;
@@ -12,18 +13,18 @@ use weir_tasks::{Ending, Event};
 use crate::error::describe_rule;
 use crate::growing::file::{GrowingFile, GrowingFiles, State};
 use crate::growing::night_record::FileEvent;
-use crate::tasks::task::TaskState;
+use crate::tasks::task::{ENDED_AT_ONCE, TaskState};
 
 impl GrowingFile {
     pub async fn log(self: Arc<Self>, table: Arc<GrowingFiles>, decided: Ending) {
         let task = self.first_task();
-        let _turn = match (&task, &decided) {
-            (Some(task), Ok(())) => task.turns_to_commit.acquire().await.ok(),
-            (Some(task), Err(_)) => task.turns_to_fail.acquire().await.ok(),
-            (None, _) => None,
+        let (turns, pace) = match decided {
+            Ok(()) => (task.as_ref().map(|task| &task.turns_to_commit), &table.commits),
+            Err(_) => (task.as_ref().map(|task| &task.turns_to_fail), &table.failures),
         };
-        // Boxed, so that the files which wait for their turn take little memory.
-        Box::pin(self.log_now(&table, decided)).await;
+        let _turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
+        let under_way = turns.map_or(0, |turns| ENDED_AT_ONCE - turns.available_permits());
+        pace.run(under_way, || self.log_now(&table, decided)).await;
     }
 
     async fn log_now(&self, table: &Arc<GrowingFiles>, decided: Ending) {

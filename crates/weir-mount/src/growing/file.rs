@@ -19,6 +19,7 @@ use crate::error::{Error, Result, Why};
 use crate::files::named::{Named, NamedFile};
 use crate::growing::appended::Appended;
 use crate::growing::night_record::Events;
+use crate::growing::pace::Pace;
 use crate::processes::process::Process;
 use crate::shared_memory::slot::RingSlot;
 use crate::tasks::task::TaskState;
@@ -38,6 +39,8 @@ pub(crate) struct GrowingFiles {
     pub(super) last_rested: parking_lot::Mutex<Option<Arc<Growth>>>,
     /// The safe bytes of files that were failed from outside, until those are logged.
     pub(super) unlogged_sizes: DashMap<GenId, u64>,
+    pub(super) commits: Pace,
+    pub(super) failures: Pace,
 }
 
 pub(super) enum Slot {

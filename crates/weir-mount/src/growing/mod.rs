@@ -13,6 +13,7 @@ pub mod interim;
 pub mod kernel_size;
 pub mod news_for_writers;
 pub mod night_record;
+mod pace;
 pub mod resting;
 pub mod room;
 pub mod table;

@@ -11,17 +11,30 @@ use crate::eager::Eager;
 use crate::files::named::Named;
 use crate::growing::file::{GrowingFile, GrowingFiles, Slot};
 use crate::growing::night_record::Events;
+use crate::growing::pace::Pace;
 use crate::weak_collections::WeakMap;
 
 /// What a node needs to keep track of a growing file.
 const AWAKE_BYTES: u64 = 8 << 10;
 const RESTING_BYTES: u64 = 2 << 10;
-/// What it has for that beside the half of `--memory` that its store can give up.
+/// What it has for that beside what its store can give up.
 const SPARE_BYTES: u64 = 40 << 20;
 /// A small store leaves the heap more of the allowance, as its buffers are small too.
-const LEAST_BYTES: u64 = 80 << 20;
+const SMALL_STORE_BYTES: u64 = 80 << 20;
+/// That falls to this, for one that can give up nothing.
+const FULL_STORE_BYTES: u64 = 47 << 20;
 /// The catalog takes from the same room once it has this much, which covers these files' own names.
 const CATALOG_BYTES: u64 = 24 << 20;
+
+/// The heap's room for these files, if the store gives up `given_bytes`.
+fn room_bytes(given_bytes: u64) -> u64 {
+    (SPARE_BYTES + given_bytes).max(SMALL_STORE_BYTES.min(FULL_STORE_BYTES + given_bytes / 2 * 3))
+}
+
+fn most_awake(node: &Node) -> usize {
+    let most_bytes = room_bytes(node.net().settings().memory_bytes / 2).max(SMALL_STORE_BYTES);
+    (most_bytes / AWAKE_BYTES / 16) as usize
+}
 
 impl Slot {
     fn awake(&self) -> Option<&Arc<GrowingFile>> {
@@ -47,6 +60,8 @@ impl GrowingFiles {
             resting: 0.into(),
             last_rested: None.into(),
             unlogged_sizes: DashMap::new(),
+            commits: Pace::new(most_awake(node)),
+            failures: Pace::new(most_awake(node)),
         });
         files.follow_catalog();
         files
@@ -75,7 +90,8 @@ impl GrowingFiles {
     /// The others have limits of their own, so a little always fits.
     fn fits(&self, bytes: u64, other_bytes: u64) -> bool {
         let catalog_bytes = || (self.node.footprint().bytes() as u64).saturating_sub(CATALOG_BYTES);
-        bytes < CATALOG_BYTES || bytes + other_bytes + catalog_bytes() < self.room_bytes()
+        bytes < CATALOG_BYTES
+            || bytes + other_bytes + catalog_bytes() < room_bytes(self.node.spare_bytes())
     }
 
     fn heap_bytes(&self) -> u64 {
@@ -85,11 +101,7 @@ impl GrowingFiles {
 
     /// Beyond this many, those that can are laid to rest.
     pub(super) fn most_awake(&self) -> usize {
-        (self.room_bytes() / AWAKE_BYTES / 16) as usize
-    }
-
-    fn room_bytes(&self) -> u64 {
-        (self.node.net().settings().memory_bytes / 2 + SPARE_BYTES).max(LEAST_BYTES)
+        most_awake(&self.node)
     }
 
     pub(super) fn all_awake(&self) -> Vec<Arc<GrowingFile>> {

@@ -135,6 +135,11 @@ impl Node {
         self.0.data.take_unplaced()
     }
 
+    /// How much of `--memory` the store can give up for the heap. A full one can give up little.
+    pub fn spare_bytes(&self) -> u64 {
+        self.0.store.spare_bytes()
+    }
+
     pub fn room(&self) -> weir_store::Room {
         self.0.store.room()
     }

@@ -41,6 +41,8 @@ pub(crate) struct Shared {
     pub caps_process: AtomicBool,
     /// What the heap may take too suddenly to be measured.
     pub burst_bytes: AtomicUsize,
+    /// How much of the arena is left empty to make up for the heap.
+    pub withheld_bytes: AtomicUsize,
     /// Held while the index changes.
     pub index: Mutex<Index>,
     pub unindexed: Unindexed,
@@ -81,6 +83,7 @@ impl Shared {
             window_bytes: AtomicU64::new(0),
             caps_process: AtomicBool::new(false),
             burst_bytes: AtomicUsize::new(0),
+            withheld_bytes: AtomicUsize::new(0),
             index: Mutex::default(),
             unindexed: Unindexed::default(),
             serial: AtomicU64::new(1),

@@ -73,7 +73,11 @@ except OSError as error: assert error.errno == 28
 print(flush=True), input()";
     let mut tasks = Vec::from_iter((0..20).map(|_| python(&cluster, 0, "w", open)));
     tasks.iter_mut().for_each(|task| drop(task.wait_for_output("\n")));
-    weir_testkit::racing_bug("busy-server-passes-its-cap", || assert_within_cap(&cluster, 32));
+    assert_within_cap(&cluster, 32);
+    // They all commit at once.
+    tasks.iter_mut().for_each(|task| task.send_line(""));
+    tasks.into_iter().for_each(|task| drop(task.succeeds()));
+    assert_within_cap(&cluster, 32);
 }
 
 #[test]
