@@ -24,6 +24,7 @@ use crate::shared_memory::board::Polled;
 use crate::tasks::task::TaskState;
 use crate::waits::resumed::Resumed;
 use crate::waits::waiters::Waiters;
+use crate::weak_collections::WeakMap;
 
 pub(crate) struct Fs {
     pub node: Node,
@@ -40,6 +41,8 @@ pub(crate) struct Fs {
     pub errors: ErrorLog,
     pub lost_holders: LostHolders,
     pub locked_files: LockedFiles,
+    /// By a directory's inode: what all who have announced a `mkdir` in it share.
+    pub folder_makers: WeakMap<()>,
     pub kernel: OnceLock<fuser::Notifier>,
     /// The node ids whose pages are to be dropped, and the bytes behind them.
     pub read_once: Mutex<(Vec<u64>, u64)>,
@@ -78,6 +81,7 @@ impl Fs {
             errors: ErrorLog::default(),
             lost_holders: Default::default(),
             locked_files: Default::default(),
+            folder_makers: Default::default(),
             kernel: OnceLock::new(),
             read_once: Default::default(),
 

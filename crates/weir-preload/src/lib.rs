@@ -38,6 +38,15 @@ pub const DEVICE_VARIABLE: &CStr = c"WEIR_DEVICE";
 /// itself. It takes the call's operation, as an `i32`.
 pub const LOCK_DIRECTORY: u32 = 1 << 30 | 4 << 16 | (b'w' as u32) << 8 | 0xf0;
 
+/// The extended attribute, of the directory where a walk begins, that announces a `mkdir`. The path
+/// follows in its name. If it exists, that call may fail with [`POSTPONED`].
+pub const WILL_MKDIR: &[u8] = b"user.weir.mkdir1:";
+/// `EINPROGRESS`. Nothing has been made yet.
+pub const POSTPONED: i32 = 115;
+/// The attribute, of any directory, that makes the folder which the thread's `mkdir` was kept from making.
+/// It gives that call's error, or `ENODATA` if there was no such call.
+pub const FINISH_MKDIR: &CStr = c"user.weir.mkdir1";
+
 /// Where a program finds some of a server's memory: `/proc/PID/fd/FD`, which only its user can open.
 #[repr(C)]
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -39,6 +39,7 @@ pub(crate) async fn create(
         return Err(call.second_walk(SecondWalk { path, want, fetched: None }));
     }
     let started = new_generation::start(call, &place, &place, Origin::New { mode }).await;
+    call.fs.inodes.get(parent).iter().for_each(|parent| parent.note_slow_call(call.tid));
     let hold = match started {
         // Another node made it after the kernel had looked.
         Err(Error { why: Why::Plain(libc::EEXIST), .. }) if access.0 & libc::O_EXCL == 0 => {

@@ -21,7 +21,7 @@ use weir_preload::ring;
 
 use crate::calls::access::Access;
 use crate::calls::caller::stale;
-use crate::calls::lookup::{links, name};
+use crate::calls::lookup::{ahead, links, name};
 use crate::calls::names::{hard_links, listing, make, remove, rename};
 use crate::calls::open::gathered::Offer;
 use crate::calls::open::steps;
@@ -76,7 +76,8 @@ impl Filesystem for Edge {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = named(name);
         serve!(self, request, |call| {
-            let found = directory_locks::catch_up(&call).and_then(|()| name::lookup(&call, parent.0, name)).await;
+            let found = directory_locks::catch_up(&call).and_then(|()| name::lookup(&call, parent.0, name));
+            let found = found.and_then(|found| ahead::look_ahead(&call, found)).await;
             replies::entry(&call, reply, stale::noted(&call, parent.0, found).await);
         });
     }

@@ -28,7 +28,10 @@ pub(crate) struct Dir {
     pub parent_inode: u64,
     /// One streamed listing's own, so that it may wait while it holds the kernel's lock.
     pub private: bool,
+    /// Those who create files in it.
     pub crowd: Crowd,
+    /// Those who have found it, and whose tasks have yet to look inside.
+    pub newcomers: Crowd,
 }
 
 pub(crate) struct FileNode {
@@ -125,6 +128,15 @@ impl Inode {
             Self::Dir(dir) => dir.named.as_ref(),
             Self::Special(named) | Self::File(FileNode { named, .. }) => Some(named),
             Self::Placeholder(_) => None,
+        }
+    }
+}
+
+impl Inode {
+    /// Comes at the end of a call that has waited for the log while it held this directory's lock.
+    pub fn note_slow_call(&self, tid: u32) {
+        if let Self::Dir(dir) = self {
+            dir.crowd.leave(tid);
         }
     }
 }

@@ -58,6 +58,7 @@ impl Inodes {
             parent_inode: ROOT,
             private: false,
             crowd: Default::default(),
+            newcomers: Default::default(),
         };
         let inode = Arc::new(Inode::Dir(root));
         let root = Slot { inode, lookups: u64::MAX, looked_up_at: u64::MAX, made_at: 0, key: None };

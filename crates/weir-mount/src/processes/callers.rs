@@ -106,6 +106,7 @@ impl Callers {
             following,
             second_walks,
             removals: Default::default(),
+            mkdirs: Default::default(),
         })
     }
 

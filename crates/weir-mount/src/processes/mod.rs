@@ -2,6 +2,7 @@
 
 pub mod callers;
 pub mod lost_holders;
+pub mod mkdirs;
 pub mod process;
 pub mod removals;
 pub mod second_walk;

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use weir_process::life::Life;
 use weir_process::submissions::Rings;
 
+use crate::processes::mkdirs::Mkdirs;
 use crate::processes::removals::Removals;
 use crate::processes::second_walk::{Following, SecondWalk};
 use crate::tasks::task::TaskState;
@@ -36,6 +37,7 @@ pub(crate) struct Process {
     pub is_tar: Mutex<Option<(Arc<str>, bool)>>,
     pub following: Following,
     pub removals: Removals,
+    pub mkdirs: Mkdirs,
     /// The threads that have been sent to look a path up again.
     pub second_walks: Mutex<Vec<(u32, SecondWalk)>>,
 }

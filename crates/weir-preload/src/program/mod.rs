@@ -8,6 +8,7 @@ mod calls;
 mod claims;
 mod controls;
 mod edits;
+mod folders;
 mod guarded;
 mod kernel;
 mod originals;
@@ -47,7 +48,9 @@ extern "C" fn start() {
         });
         Some(kernel::device(numbers.next()?, numbers.next()?))
     };
-    polls::set_mount(variable(c"WEIR_MOUNT").unwrap_or_default());
+    let mount = variable(c"WEIR_MOUNT");
+    polls::set_mount(mount.unwrap_or_default());
+    mount.into_iter().for_each(folders::set_mount);
     DEVICE.store(variable(DEVICE_VARIABLE).and_then(parse).unwrap_or(0), Relaxed);
     if device().is_some() && originals::is_last() {
         stdio::divert();

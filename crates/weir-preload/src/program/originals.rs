@@ -119,6 +119,7 @@ originals! {
     fcntl64 = c"fcntl64"(fd: c_int, command: c_int, argument: usize) -> c_int;
     ioctl = c"ioctl"(fd: c_int, request: usize, argument: usize) -> c_int;
     flock = c"flock"(fd: c_int, operation: c_int) -> c_int;
+    mkdir = c"mkdir"(path: *const c_char, mode: u32) -> c_int;
     isatty = c"isatty"(fd: c_int) -> c_int;
     close = c"close"(fd: c_int) -> c_int;
     exit = c"exit"(status: c_int) -> c_int;

@@ -136,22 +136,3 @@ print(os.read(raw, 9))";
     writer.succeeds();
     assert!(reader.succeeds().contains("whole"));
 }
-
-/// The kernel lets one `mkdir` into a folder at a time, and each needs the log's answer.
-#[test]
-fn a_queue_of_mkdirs_ends_within_five_seconds() {
-    weir_testkit::racing_bug("slowed-node-queues-mkdirs", || {
-        let cluster = small("", "1GiB").start();
-        let crowd = "
-threading.stack_size(1 << 18)
-gate = threading.Barrier(3001)
-def make(name): gate.wait(), os.mkdir(name)
-makers = [threading.Thread(target=make, args=[str(n)], daemon=True) for n in range(3000)]
-for maker in makers: maker.start()
-gate.wait()
-deadline = time.monotonic() + 5
-for maker in makers: maker.join(max(0, deadline - time.monotonic()))
-print(sum(maker.is_alive() for maker in makers), flush=True), input()";
-        assert_eq!(python(&cluster, 0, "work", crowd).wait_for_output("\n"), "0\n");
-    });
-}

@@ -1,6 +1,7 @@
 //! A full cluster drains, no call hangs, and a server's memory stays within its cap.
 
 mod calls;
+mod crowds;
 mod full;
 mod heap;
 mod listings;

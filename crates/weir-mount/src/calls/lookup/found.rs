@@ -48,8 +48,8 @@ pub(crate) fn found(call: &Call, place: Place, entry: &Entry, parent: u64) -> Fo
             let private = want == Some(Want::List);
             let (parent_inode, key) =
                 (places::inode_number(call, parent), Key::of_dir(parent, entry));
-            let dir =
-                Dir { id, named: Some(named), parent_inode, private, crowd: Default::default() };
+            let (crowd, newcomers) = Default::default();
+            let dir = Dir { id, named: Some(named), parent_inode, private, crowd, newcomers };
             call.fs.inodes.look_up((!private).then_some(key), || Inode::Dir(dir))
         }
         // The kernel remembers where a link leads, and would not ask again for one who must wait.

@@ -1,5 +1,6 @@
 //! LOOKUP: which node id a caller gets for a name. It never waits for a writer.
 
+pub mod ahead;
 pub mod found;
 pub mod links;
 pub mod name;

@@ -137,7 +137,7 @@ async fn for_look(
 }
 
 /// Whether a walk along the `passed` path is at its last name when it comes to `path`.
-fn ends_at(passed: &[u8], path: &[u8]) -> bool {
+pub(super) fn ends_at(passed: &[u8], path: &[u8]) -> bool {
     let backwards = |path| <[u8]>::rsplit(path, |&byte| byte == b'/');
     let (mut passed, mut path) = (backwards(passed), backwards(path));
     let name = path.next();

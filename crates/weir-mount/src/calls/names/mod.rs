@@ -4,6 +4,7 @@ pub mod hard_links;
 pub mod listing;
 pub mod make;
 pub mod new_rule;
+pub mod postponed;
 pub mod remove;
 pub mod rename;
 pub mod saving;

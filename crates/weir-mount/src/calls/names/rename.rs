@@ -67,6 +67,7 @@ pub(crate) async fn rename(
         moved.inspect(|&id| call.fs.inodes.rekey(id, Key::of_dir(parents.1, &entry)));
         new_rule::follow_directory(call, &from.path, &to.path);
     }
+    call.fs.inodes.get(parents.1).iter().for_each(|parent| parent.note_slow_call(call.tid));
     Ok(())
 }
 

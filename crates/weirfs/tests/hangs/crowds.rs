@@ -1,0 +1,110 @@
+//! Many calls in one folder. The kernel lets one in at a time, and each needs the log's answer.
+
+use super::*;
+
+/// Stands for a program that is about to make a folder beside the others, and so makes them a crowd.
+const COMPANY: &str = "
+def company():
+    os.getxattr('.', 'user.weir.mkdir1:never'), ready.set(), time.sleep(600)
+ready = threading.Event()
+threading.Thread(target=company, daemon=True).start(), ready.wait()";
+
+#[test]
+fn a_queue_of_mkdirs_ends_within_five_seconds() {
+    let cluster = small("", "1GiB").start();
+    let crowd = "
+threading.stack_size(1 << 18)
+gate = threading.Barrier(3001)
+def make(name): gate.wait(), os.mkdir(name)
+makers = [threading.Thread(target=make, args=[str(n)], daemon=True) for n in range(3000)]
+for maker in makers: maker.start()
+gate.wait()
+deadline = time.monotonic() + 5
+for maker in makers: maker.join(max(0, deadline - time.monotonic()))
+print(sum(maker.is_alive() for maker in makers), flush=True), input()";
+    assert_eq!(python(&cluster, 0, "work", crowd).wait_for_output("\n"), "0\n");
+}
+
+/// After `prepare`, has eight threads make `call` with their `n` while the catalog cannot answer, and then
+/// gives `check` a count of the calls that wait for it about paths that start with `path`.
+fn held_up(prepare: &str, call: &str, path: &str, check: impl FnOnce(&dyn Fn() -> usize)) {
+    let cluster = small("", "1GiB").start();
+    cluster.shell(0, "mkdir -p top/out").succeeds();
+    let crowd = format!(
+        "{prepare}
+print('ready', flush=True), input()
+gate = threading.Barrier(8)
+def act(n): gate.wait(), {call}
+with __import__('concurrent.futures').futures.ThreadPoolExecutor(8) as pool: list(pool.map(act, range(8)))"
+    );
+    let mut task = python(&cluster, 0, "work", &crowd);
+    task.wait_for_output("ready");
+    [1, 2].into_iter().for_each(|node| cluster.pause(node));
+    task.send_line("");
+    check(&|| {
+        let waits = cluster.status().more["waits"].as_array().cloned().unwrap_or_default();
+        waits.iter().filter(|wait| wait["path"].as_str().unwrap().starts_with(path)).count()
+    });
+    [1, 2].into_iter().for_each(|node| cluster.resume(node));
+    task.succeeds();
+}
+
+#[test]
+fn a_crowd_of_mkdirs_waits_for_the_log_together() {
+    held_up(COMPANY, "os.mkdir(f'dir{n}')", "dir", |waiting| {
+        wait_until("all to reach the server", || waiting() == 8);
+    });
+}
+
+#[test]
+fn a_crowd_of_creates_takes_its_first_look_together() {
+    // Other threads keep the folder's name crowded. Unlike `stat`, `access` does not look inside.
+    let prepare = "
+def look():
+    while True: os.access('top/out', 0), time.sleep(0.002)
+for _ in range(2): threading.Thread(target=look, daemon=True).start()
+os.access('top/out', 0)";
+    held_up(prepare, "open(f'top/out/{n}', 'w').close()", "top/out", |waiting| {
+        wait_until("several to reach the server", || waiting() > 1);
+    });
+}
+
+#[test]
+fn a_crowd_of_renames_waits_for_the_log_together() {
+    let prepare = "for n in range(8): os.symlink('anything', f'old{n}')";
+    held_up(prepare, "os.rename(f'old{n}', f'new{n}')", "new", |waiting| {
+        wait_until("the first to reach the server", || waiting() > 0);
+        weir_testkit::known_bug("slowed-node-queues-mkdirs", || assert_eq!(waiting(), 8));
+    });
+}
+
+#[test]
+fn a_mkdir_in_a_crowd_gets_the_answer_that_it_would_alone() {
+    let rules = r#"directories = [{ path = "set", writer = "fill", commit = "exit" }]"#;
+    let cluster = small(rules, "1GiB").start();
+    let race = "
+os.umask(0o027)
+def make(name):
+    try: os.mkdir(name, 0o775), os.write(1, f'{name} {os.stat(name).st_mode:o}\\n'.encode())
+    except FileExistsError: os.stat(name)
+print('ready', flush=True), input()
+for n in range(50):
+    makers = [threading.Thread(target=make, args=[f'dir{n}']) for _ in range(4)]
+    for maker in makers: maker.start()
+    for maker in makers: maker.join()";
+    let mut racers = [0, 1].map(|node| python(&cluster, node, "work", &format!("{COMPANY}{race}")));
+    racers.iter_mut().for_each(|racer| drop(racer.wait_for_output("ready")));
+    racers.iter_mut().for_each(|racer| racer.send_line(""));
+    let told = racers.map(Running::succeeds).concat();
+    let mut winners = Vec::from_iter(told.lines().filter(|line| *line != "ready"));
+    let mut expected = Vec::from_iter((0..50).map(|n| format!("dir{n} 40750")));
+    winners.sort_unstable();
+    expected.sort_unstable();
+    assert_eq!(winners, expected);
+
+    cluster.task(0, "fill", "mkdir set; echo > set/one").succeeds();
+    cluster.weir(&["finish", "fill"]).succeeds();
+    cluster.weir(&["wait", "set"]).succeeds();
+    let late = format!("os.chdir('set'){COMPANY}\nos.mkdir('late')");
+    python(&cluster, 1, "work", &late).fails_with("PermissionError");
+}
