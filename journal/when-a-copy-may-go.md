@@ -18,5 +18,5 @@ The catalog still does not know what is on disk. Logging that would cost an entr
 ## What it leaves out
 
 - A dead or silent node on another host is drained without a look at its disk, which is left as it is.
-- Nothing repairs a failed file's remains after a crash, and a crash of every node loses those that were only in memory.
+- A crash of every node loses the remains of a failed file that were only in memory.
 - `ln a b; rm a` in one task removes the committed `a` while `b` still grows. Its bytes are on two nodes by then, but as remains, for `weir accept`.

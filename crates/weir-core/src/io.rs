@@ -137,6 +137,9 @@ pub enum Effect {
     Outlast(GenId),
     /// Fetch a whole copy to keep, then send [`Input::Holding`] or [`Input::FetchFailed`].
     Fetch(FetchJob),
+    /// Fetch the most that any holder has, then send [`Input::HoldingRemains`], even if that is
+    /// nothing, or [`Input::FetchFailed`].
+    FetchRemains(RemainsJob),
     /// A task somewhere waits for the commit of a generation whose home is this node.
     Wanted(GenId),
     /// Run [`finish_move`](crate::finish_move), unless that is under way: its renamer is slow or dead.
@@ -157,6 +160,14 @@ pub struct FetchJob {
     pub sum: Sum,
     pub from: Vec<Incarnation>,
     /// Other nodes seem no emptier, so one that is filling up is not to refuse it.
+    pub insists: bool,
+}
+
+/// A failed generation whose remains are short of a holder. The fields are as in [`FetchJob`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemainsJob {
+    pub generation: GenId,
+    pub from: Vec<Incarnation>,
     pub insists: bool,
 }
 

@@ -138,6 +138,11 @@ impl Data {
         self.0.fetch_copy(id, sum, from).await
     }
 
+    /// Copies the most that any of `holders` has of a failed generation. Says whether this node has as much.
+    pub async fn fetch_remains(&self, id: GenId, holders: &[Incarnation]) -> bool {
+        remains::fetch(&self.0, id, holders).await
+    }
+
     /// False only if a restart is known not to find a whole generation on any of its holders.
     pub async fn may_be_on_disk(&self, id: GenId, holders: &[Incarnation]) -> bool {
         durable::may_be_on_disk(&self.0, id, holders).await

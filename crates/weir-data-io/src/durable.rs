@@ -84,8 +84,8 @@ pub async fn put_on_disk_here(files: &Arc<Files>, id: GenId, spare_bytes: u64) -
 /// Makes sure that this node's copy of `of` can go: that listed holders which are staying have as
 /// much, and on disk if it is here. They may go `spare_bytes` beyond their allowances for that.
 ///
-/// A committed generation needs two of them. Nothing repairs a failed one, so it is passed on here,
-/// and the answer is no until a node has been listed for it.
+/// A committed generation needs two of them. Of a failed one this node may have more than the listed
+/// holders, so it is passed on here, and the answer is no until a node has been listed for it.
 pub async fn is_outlasted(files: &Arc<Files>, of: &Generation, spare_bytes: u64) -> bool {
     let (id, staying) = (of.id, files.host.members());
     let Some(ours) = answer(files, id, 0, 0).await.remains() else { return true };

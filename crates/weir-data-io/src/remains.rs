@@ -1,10 +1,10 @@
-//! Looking after what a node has of generations that are not whole: on its disk, and for a node that leaves.
+//! Looking after what a node has of generations that are not whole: on its disk, and for a node that leaves or is lost.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use weir_core::{GenId, NodeId};
+use weir_core::{GenId, Incarnation, NodeId};
 use weir_data_logic::Remains;
 use weir_data_logic::message::FRAME_BYTES;
 use weir_store::{Blob, Class, Vouched};
@@ -59,6 +59,20 @@ fn keep(files: &Arc<Files>, Remains { blob, len, recency }: Remains<crate::host:
             files.host.catalog.holding_remains(blob.id());
         }
     });
+}
+
+/// See [`crate::Data::fetch_remains`]. A holder that is silent may have the most.
+pub async fn fetch(files: &Arc<Files>, id: GenId, holders: &[Incarnation]) -> bool {
+    let mut offers = Vec::new();
+    for node in holders.iter().map(|holder| holder.node()) {
+        match ask(files, node, id, 0, 0).await {
+            Reply::Has(theirs) if theirs.extent_bytes > 0 => offers.push((theirs.worth(), node)),
+            Reply::Silent => return false,
+            _ => {}
+        }
+    }
+    let Some((best, node)) = offers.into_iter().max() else { return true };
+    take(files, node, id).await.remains().is_some_and(|ours| ours.worth() >= best)
 }
 
 /// Copies what `from` has of a failed generation, unless this node has as much.

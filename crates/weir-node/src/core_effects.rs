@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use weir_core::{Answer, Effect, FetchJob, GenId, Input, Now, Refusal, RequestId};
+use weir_core::{Answer, Effect, FetchJob, GenId, Input, Now, Refusal, RemainsJob, RequestId};
 
 use crate::rank::ranks;
 use crate::shell::{Asker, Known, State, nanoseconds};
@@ -183,6 +183,18 @@ impl Node {
                         tracing::warn!("cannot repair generation {generation}: {cause}");
                         node.0.shell.input(Input::FetchFailed(generation));
                     }
+                });
+            }
+            Effect::FetchRemains(RemainsJob { generation, from, insists }) => {
+                let node = self.clone();
+                self.spawn(async move {
+                    let has_room = insists || !node.room().is_crowded_by(0);
+                    node.0.shell.input(
+                        match has_room && node.0.data.fetch_remains(generation, &from).await {
+                            true => Input::HoldingRemains(generation),
+                            false => Input::FetchFailed(generation),
+                        },
+                    );
                 });
             }
             Effect::Save => self.save(),

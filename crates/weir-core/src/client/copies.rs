@@ -185,6 +185,7 @@ impl Copies {
     }
 
     pub fn holding_remains(&mut self, id: GenId) {
+        self.fetching.remove(&id);
         self.held.insert(id, None);
         self.audit([id]);
     }
@@ -264,6 +265,11 @@ impl Copies {
             ToHolder::TakeOver(job, giver) => {
                 self.taking_over.insert(job.generation, giver);
                 self.handle(ToHolder::Repair(job), out);
+            }
+            ToHolder::RepairRemains(job) => {
+                if self.fetching.insert(job.generation) {
+                    out.emit(Effect::FetchRemains(job));
+                }
             }
             ToHolder::Repair(job) if self.held.get(&job.generation) == Some(&Some(job.sum)) => {
                 self.audit([job.generation])

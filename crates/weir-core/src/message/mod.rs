@@ -214,6 +214,7 @@ pub(crate) enum ToHolder {
     Moved(Vec<GenId>),
     /// As a repair, for a copy that is to replace this holder's.
     TakeOver(FetchJob, Incarnation),
+    RepairRemains(crate::RemainsJob),
 }
 
 /// Finding out whether a group has lost its majority for good.

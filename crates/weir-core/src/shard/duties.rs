@@ -186,6 +186,7 @@ impl Duties {
             changed || std::mem::replace(&mut self.views_seen, views.changes()) != views.changes();
         let is_idle = index.needy.is_empty()
             && index.together.is_empty()
+            && index.needy_remains.is_empty()
             && !self.repairs.has_offers()
             && index.kept_until.is_empty()
             && index.unfired.is_empty();
@@ -195,7 +196,7 @@ impl Duties {
             work.extend(self.prompts.look(shard, views, client, out));
             let items = index.kept as usize
                 + index.unfired.len()
-                + (index.needy.len() + index.together.len()).min(1000);
+                + (index.needy.len() + index.together.len() + index.needy_remains.len()).min(1000);
             self.next_look = out.now + REST + REST_PER_ITEM * items as u32;
         }
         work.into_iter().map(|work| Request::Shard(shard.id, ShardOp::Upkeep(work))).collect()

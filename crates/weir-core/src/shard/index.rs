@@ -19,6 +19,8 @@ pub(super) struct Index {
     pub needy: BTreeSet<GenId>,
     /// With two such copies, which are not apart.
     pub together: BTreeSet<GenId>,
+    /// Failed, with a holder of its remains, and short of two that are staying.
+    pub needy_remains: BTreeSet<GenId>,
     pub copies: BTreeMap<Incarnation, u64>,
     pub lost: BTreeSet<GenId>,
     pub failed: BTreeSet<GenId>,
@@ -38,7 +40,7 @@ pub(super) struct Index {
     /// How many files are in `kept_until`.
     pub kept: u64,
     freed: u64,
-    /// How many of the lost have been deleted.
+    /// How many of the lost have been deleted, or are kept behind another generation.
     lost_nameless: u64,
     committed_bytes: u64,
 }
@@ -174,8 +176,9 @@ impl Index {
             State::Failed(_) => mark(&mut self.failed, current.id, add),
             State::Committed(sum) => count(&mut self.committed_bytes, sum.bytes),
         }
-        if current.is_lost() {
-            mark(&mut self.lost, current.id, add);
+        for generation in entry.generations().filter(|it| it.is_lost()) {
+            mark(&mut self.lost, generation.id, add);
+            count(&mut self.lost_nameless, u64::from(generation.id != current.id));
         }
         if let Some(awaited) = judged.awaited_by(current) {
             count(&mut self.kept, 1);
@@ -206,8 +209,8 @@ impl Index {
     }
 
     fn account_generation(&mut self, judged: &Judged<'_>, generation: &Generation, add: bool) {
+        self.judge_holders(judged.following, generation, add);
         if is_held(generation) {
-            self.judge_holders(judged.following, generation, add);
             for &holder in &generation.holders {
                 let count = self.copies.entry(holder).or_default();
                 *count = count.saturating_add_signed(if add { 1 } else { -1 });
@@ -234,21 +237,22 @@ impl Index {
     }
 
     fn judge_holders(&mut self, following: &Following, generation: &Generation, add: bool) {
-        if following.staying(generation).count() < 2 {
-            mark(&mut self.needy, generation.id, add);
-        } else if !following.has_apart(generation) {
-            mark(&mut self.together, generation.id, add);
-        }
+        let is_short = || following.staying(generation).count() < 2;
+        let set = match generation.state {
+            _ if generation.holders.is_empty() => return,
+            State::Committed(_) if is_short() => &mut self.needy,
+            State::Committed(_) if !following.has_apart(generation) => &mut self.together,
+            State::Failed(_) if is_short() => &mut self.needy_remains,
+            _ => return,
+        };
+        mark(set, generation.id, add);
     }
 
     /// For when nodes have been added or are being drained. It takes all the shard's `entries`.
     pub fn judge_holders_anew(&mut self, by: &Following, entries: impl Iterator<Item = Entry>) {
-        (self.needy, self.together) = Default::default();
+        (self.needy, self.together, self.needy_remains) = Default::default();
         for entry in entries {
-            entry
-                .generations()
-                .filter(|it| is_held(it))
-                .for_each(|it| self.judge_holders(by, it, true));
+            entry.generations().for_each(|it| self.judge_holders(by, it, true));
         }
     }
 
@@ -274,7 +278,7 @@ impl Index {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        let sets = [&self.needy, &self.together, &self.lost, &self.failed];
+        let sets = [&self.needy, &self.together, &self.needy_remains, &self.lost, &self.failed];
         (sets.map(BTreeSet::len).iter().sum::<usize>() + self.lately_freed.len()) * MARK_BYTES
             + self.unsaved.len() * 3 * MARK_BYTES
             + (self.kept as usize + self.links.len()) * KEPT_BYTES
@@ -286,7 +290,8 @@ impl Index {
             committed: self.tally.committed - self.freed + self.lost_nameless,
             failed: self.tally.failed,
             freed: self.freed,
-            under_replicated: (self.needy.len() + self.lost.len()) as u64,
+            under_replicated: (self.needy.len() + self.needy_remains.len() + self.lost.len())
+                as u64,
             lost: self.lost.len() as u64,
             unsaved: self.unsaved.len() as u64,
             committed_bytes: self.committed_bytes,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::Shard;
 use crate::message::{Body, ToHolder};
 use crate::outbox::Outbox;
-use crate::{FetchJob, GenId, Incarnation, NodeId, Roster};
+use crate::{FetchJob, GenId, Generation, Incarnation, NodeId, RemainsJob, Roster};
 
 /// How many of one shard's jobs of a kind a node is given at once.
 const JOBS_PER_NODE: usize = 16;
@@ -39,6 +39,7 @@ pub(crate) struct Repairs {
     /// The copies that full nodes would be rid of, and when each last said so.
     offers: BTreeMap<GenId, (NodeId, Duration)>,
     takeovers: Jobs,
+    remains: Jobs,
 }
 
 #[derive(Default)]
@@ -61,6 +62,7 @@ impl Repairs {
     pub fn failed(&mut self, id: GenId, node: NodeId, out: &Outbox) {
         self.copies.failed(id, node, out);
         self.takeovers.failed(id, node, out);
+        self.remains.failed(id, node, out);
     }
 
     /// Where both holders offer a file, one's copy moves at a time.
@@ -80,6 +82,23 @@ impl Repairs {
     pub(super) fn hand_out(&mut self, shard: &Shard, roster: &Roster, out: &mut Outbox) {
         self.hand_out_copies(shard, roster, out);
         self.hand_out_takeovers(shard, roster, out);
+        self.hand_out_remains(shard, roster, out);
+    }
+
+    /// What is left of a failed file may have been synced, so it too is kept on two nodes.
+    fn hand_out_remains(&mut self, shard: &Shard, roster: &Roster, out: &mut Outbox) {
+        let suits = |id, worker| {
+            shard.generation(id).is_some_and(|it| shard.may_be_given(&it, worker, roster))
+        };
+        let workers = |id| shard.second_holders(id, &Vec::from_iter(roster.staying()));
+        let wanted = &shard.index.needy_remains;
+        for (generation, worker) in
+            self.remains.due(wanted, MAX_JOBS, |_| false, suits, workers, out)
+        {
+            let from = shard.generation(generation).map(|it| it.holders).unwrap_or_default();
+            let job = RemainsJob { generation, from, insists: self.remains.insists(out) };
+            out.send(worker.node(), Body::Holder(ToHolder::RepairRemains(job)));
+        }
     }
 
     /// Nothing is short of a copy, so a node that is filling up may always refuse.
@@ -110,12 +129,10 @@ impl Repairs {
     fn hand_out_copies(&mut self, shard: &Shard, roster: &Roster, out: &mut Outbox) {
         let holders =
             |id| shard.generation(id).map(|generation| generation.holders).unwrap_or_default();
-        let (index, racks) = (&shard.index, &shard.following.racks);
+        let index = &shard.index;
         let is_candidate = |id, worker: Incarnation| {
             shard.generation(id).is_some_and(|generation| {
-                !roster.is_retired(worker)
-                    && !shard.following.draining.contains(&worker)
-                    && !generation.holders.iter().any(|holder| holder.node() == worker.node())
+                shard.may_be_given(&generation, worker, roster)
                     && (index.needy.contains(&id)
                         || shard.following.apart_from(worker, &generation).is_some())
             })
@@ -129,16 +146,13 @@ impl Repairs {
         };
         let members: Vec<Incarnation> =
             if wanted.is_empty() { Vec::new() } else { roster.staying().collect() };
-        let workers = |id| {
-            let kept = shard.generation(id).and_then(|it| shard.following.staying(&it).next());
-            kept.map_or_else(|| members.clone(), |kept| racks.second_holders(kept.node(), &members))
-        };
+        let workers = |id| shard.second_holders(id, &members);
         for (generation, worker) in self.copies.due(wanted, most, share, is_candidate, workers, out)
         {
             if let Some(sum) =
                 shard.generation(generation).and_then(|generation| generation.state.sum())
             {
-                let insists = self.copies.insisted_at.is_some_and(|at| out.since(at) < INSIST_FOR);
+                let insists = self.copies.insists(out);
                 let job = FetchJob { generation, sum, from: holders(generation), insists };
                 out.send(worker.node(), Body::Holder(ToHolder::Repair(job)));
             }
@@ -146,7 +160,27 @@ impl Repairs {
     }
 }
 
+impl Shard {
+    fn may_be_given(&self, generation: &Generation, worker: Incarnation, roster: &Roster) -> bool {
+        !roster.is_retired(worker)
+            && !self.following.draining.contains(&worker)
+            && !generation.holders.iter().any(|holder| holder.node() == worker.node())
+    }
+
+    /// The `members` that may hold a copy beside the first that is staying.
+    fn second_holders(&self, id: GenId, members: &[Incarnation]) -> Vec<Incarnation> {
+        match self.generation(id).and_then(|it| self.following.staying(&it).next()) {
+            Some(kept) => self.following.racks.second_holders(kept.node(), members),
+            None => members.to_vec(),
+        }
+    }
+}
+
 impl Jobs {
+    fn insists(&self, out: &Outbox) -> bool {
+        self.insisted_at.is_some_and(|at| out.since(at) < INSIST_FOR)
+    }
+
     fn failed(&mut self, id: GenId, node: NodeId, out: &Outbox) {
         if let Some(job) = self.given.get_mut(&id).filter(|job| job.worker.node() == node) {
             job.failed_at = Some(out.now);

@@ -355,6 +355,12 @@ impl World {
             Effect::Fetch(FetchJob { generation, sum, from, .. }) => {
                 self.update(pid, generation, |file, cx| file.repair(cx, sum, from));
             }
+            // Its checks know nothing of remains, so the new holder is listed with none.
+            Effect::FetchRemains(job) => {
+                self.spawn(pid, async move |server| {
+                    server.sim.world().input(pid, Input::HoldingRemains(job.generation));
+                });
+            }
             Effect::Save => self.spawn(pid, async move |server| server.save().await),
             Effect::MendTrails(shard) => {
                 self.spawn(pid, async move |server| server.mend(shard).await)

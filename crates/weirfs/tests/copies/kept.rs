@@ -1,6 +1,6 @@
 //! The committed versions that are kept behind a rewrite or a rename, and going back to them.
 
-use crate::{attempt, cluster, holders};
+use crate::{attempt, cluster, holders, save_all};
 
 const RULES: &str =
     "[[files]]\npath = 'raw-*'\ncommit = 'close'\n[[files]]\npath = 'done-*'\ncommit = 'exit'";
@@ -40,6 +40,22 @@ fn a_committed_file_that_is_linked_and_removed_survives_its_linkers_node() {
     cluster.wait_state(1, "b", "failed");
     cluster.weir(&["accept", "b"]).succeeds();
     cluster.task(2, "r", "cmp b <(seq 3000000)").succeeds();
+}
+
+#[test]
+fn a_version_that_is_kept_behind_a_failed_rewrite_counts_as_lost_while_its_holders_are_away() {
+    let cluster = cluster(5, "").start();
+    cluster.task(0, "make", "echo precious > f").succeeds();
+    let away = holders(&cluster, "f");
+    let other = (0..5).find(|node| !away.contains(node)).unwrap();
+    cluster.task(other, "redo", ": > f; exit 1").fails();
+    save_all(&cluster);
+    cluster.kill_together(&away);
+    cluster.wait_status("the loss", |status| status.files.more["lost"] == 1);
+    cluster.spawn_weir(&["drain", cluster.name(away[0])]).fails_with("1 file lost");
+    cluster.restart();
+    cluster.wait_healthy();
+    assert_eq!(cluster.weir(&["salvage", "f", "-"]).succeeds(), "precious\n");
 }
 
 #[test]

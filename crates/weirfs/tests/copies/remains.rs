@@ -5,7 +5,7 @@ use weir_testkit::{Cluster, wait_for, wait_until};
 use crate::damage::flip;
 use crate::{cluster, crash_all, holders, make_data, save_all};
 
-/// Has node 0 sync `$SCRATCH/data` as `f` and die. Returns the node that has the bytes.
+/// Has node 0 sync `$SCRATCH/data` as `f` and die. Returns a node that has the bytes.
 pub fn sync_and_die(cluster: &Cluster) -> usize {
     make_data(cluster, 3_000_000);
     let line = "exec 3> f; cat $SCRATCH/data >&3; sync f; echo synced; read -r";
@@ -32,6 +32,30 @@ fn synced_bytes_come_back_after_down_and_up() {
     }
     cluster.weir(&["accept", "f"]).succeeds();
     cluster.task(0, "r", "cmp f $SCRATCH/data").succeeds();
+}
+
+#[test]
+fn synced_bytes_outlast_nodes_that_are_lost_in_turn() {
+    let cluster = cluster(4, "").start();
+    let mut holder = sync_and_die(&cluster);
+    for _ in 0..2 {
+        cluster.restart();
+        cluster.wait_healthy();
+        cluster.kill(holder);
+        let other = || holders(&cluster, "f").into_iter().find(|&node| node != holder);
+        holder = wait_for("another holder", other);
+    }
+    cluster.restart();
+    cluster.wait_healthy();
+    assert!(is_salvaged(&cluster));
+}
+
+#[test]
+fn a_failed_file_with_no_bytes_leaves_nothing_to_repair() {
+    let cluster = cluster(3, "").start();
+    cluster.task(0, "w", ": > f; exit 1").fails();
+    cluster.wait_status("it to fail", |status| status.files.failed == 1);
+    cluster.wait_healthy();
 }
 
 #[test]
@@ -70,8 +94,10 @@ fn a_drained_second_waits_until_a_growing_files_synced_bytes_are_elsewhere() {
 fn accept_waits_for_a_node_that_may_have_the_bytes() {
     let cluster = cluster(5, "").start();
     sync_and_die(&cluster);
-    let away = holders(&cluster, "f");
-    away.iter().for_each(|&node| cluster.stop(node));
+    wait_until("a second holder", || holders(&cluster, "f").len() == 2);
+    save_all(&cluster);
+    wait_until("both to be back", || holders(&cluster, "f").len() >= 2);
+    cluster.kill_together(&holders(&cluster, "f"));
     wait_until("its holders to be retired", || holders(&cluster, "f").is_empty());
     cluster.spawn_weir(&["accept", "f"]).fails_with("may have more of these files");
     cluster.restart();
