@@ -44,6 +44,16 @@ impl Order {
     pub const POSITION: u64 = 2;
     /// Reads, in no order that the server could foresee.
     pub const SEEKS: u64 = 3;
+    /// Asks for no ring. It comes from `weir run`, and says that the file is its task's standard output.
+    pub const OUTPUT: u64 = 4;
+
+    /// Only for a standard output that is in a mount.
+    #[cfg(not(preloaded))]
+    pub fn mark_output() {
+        let mut order = Self { kind: Self::OUTPUT, ..Self::default() };
+        // SAFETY: the call reads and fills in `order`, whose size is part of the command.
+        let _ = unsafe { sys::call(sys::IOCTL, [1, LEND as usize, &raw mut order as usize]) };
+    }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         // SAFETY: the length is right, and any bytes make an order.

@@ -83,6 +83,17 @@ impl Remnants {
         self.0.lock().unfinished.remove(&tag);
     }
 
+    /// The `weir run` above a process, if that runs its task on another of this host's mounts.
+    pub fn run_elsewhere(&self, pid: u32) -> Option<u32> {
+        let mount = self.0.lock().given.start >> SERIAL_BITS;
+        let tag = tag::get(pid).ok().filter(|tag| tag >> 62 == 1 && tag >> SERIAL_BITS != mount)?;
+        let parent = |&pid: &u32| crate::family(pid).ok().map(|it| it.1);
+        let ancestors = std::iter::successors(parent(&pid), parent).take(ANCESTORS_SEARCHED);
+        let first = ancestors.take_while(|&pid| tag::get(pid).ok() == Some(tag)).last()?;
+        // Otherwise a task that is over has left them behind.
+        (crate::program(first) == crate::program(std::process::id())).then_some(first)
+    }
+
     /// For a process that is in no running task.
     pub fn contains(&self, pid: u32) -> bool {
         if is_from_srun(pid) {

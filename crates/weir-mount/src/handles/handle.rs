@@ -21,6 +21,7 @@ use crate::handles::appends::{KernelEnd, Position};
 use crate::handles::claims::Claims;
 use crate::handles::guards::Guards;
 use crate::handles::long_appends::LongAppend;
+use crate::handles::redirection::Redirection;
 use crate::handles::unlisted::Unlisted;
 use crate::processes::process::Process;
 use crate::shared_memory::flow::Voucher;
@@ -41,6 +42,7 @@ pub(crate) struct Handle {
     pub appends: AtomicBool,
     pub position: Position,
     pub claims: Claims,
+    pub redirection: Redirection,
     pub mapping: Mutex<Mapping>,
     /// All of its task's.
     pub siblings: Arc<Member<Siblings>>,
@@ -151,6 +153,7 @@ impl Handle {
             appends: false.into(),
             position: Position::default(),
             claims: Claims::default(),
+            redirection: Redirection::default(),
             mapping: Mutex::default(),
             uring: Default::default(),
             write_handle: OnceLock::new(),

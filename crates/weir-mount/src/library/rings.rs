@@ -64,6 +64,10 @@ pub(crate) async fn lend_ring(
     if order.kind == Order::POSITION {
         return Some(Order { offset: handle.position.correct(order.offset), ..order });
     }
+    if order.kind == Order::OUTPUT {
+        handle.redirection.begin(process);
+        return Some(order);
+    }
     let (ring_bytes, most_rings) = limits(fs);
     let (offset, len) = (order.offset, order.call_bytes as usize);
     let is_fit = len <= ring_bytes / 2 && offset < MAX_OFFSET && !handle.uring.is_doubted();

@@ -39,7 +39,11 @@ impl Callers {
         }
         let found = weir_process::family(tid).and_then(|(pid, parent)| match self.known(pid) {
             Some(process) => Ok(process),
-            None => Ok(self.admit(pid, self.task_above(pid, parent)?)),
+            None => {
+                let elsewhere =
+                    || Some(self.process(self.remnants.run_elsewhere(pid)?).task.clone());
+                Ok(self.admit(pid, self.task_above(pid, parent)?.or_else(elsewhere)))
+            }
         });
         let process = match found {
             Ok(process) => process,
@@ -120,8 +124,8 @@ impl Callers {
     }
 
     fn admit(self: &Arc<Self>, pid: u32, task: Option<Arc<TaskState>>) -> Arc<Process> {
-        let is_remnant =
-            task.is_none() && !self.tasks.contains_key(&pid) && self.remnants.contains(pid);
+        let is_lone = task.is_none();
+        let is_remnant = is_lone && !self.tasks.contains_key(&pid) && self.remnants.contains(pid);
         let process = self.new_process(pid, task, is_remnant.then_some(Bar::Remnant));
         match self.threads.entry(pid) {
             dashmap::Entry::Occupied(first) if first.get().pid == pid => {
@@ -129,7 +133,7 @@ impl Callers {
             }
             entry => drop(entry.insert(process.clone())),
         }
-        tokio::spawn(self.clone().see_out(process.clone()));
+        tokio::spawn(self.clone().see_out(process.clone(), is_lone));
         process
     }
 
@@ -158,7 +162,8 @@ impl Callers {
         Ok(None)
     }
 
-    async fn see_out(self: Arc<Self>, process: Arc<Process>) {
+    /// If it `is_lone`, its task ends with it.
+    async fn see_out(self: Arc<Self>, process: Arc<Process>, is_lone: bool) {
         process.life.exited().await;
         process.threads.lock().iter().for_each(|&tid| self.forget(tid, &process));
         self.forget(process.pid, &process);
@@ -168,7 +173,7 @@ impl Callers {
         if Arc::strong_count(&process) > 1 {
             process.life.record_end().await;
         }
-        if process.task.step.is_none() {
+        if is_lone {
             process.task.conclude(|| match process.life.status() {
                 Some(status) => weir_process::exit::mishap(status),
                 None => Some("ended, and only `weir run` can tell how on this kernel".into()),

@@ -124,6 +124,9 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     let (node, socket) = connect(&cluster, args.node.as_deref())?;
     let mut server = Server { name: &node.name, socket: BufReader::new(socket) };
     let mut launch = launch::describe(&cluster, &args.step, args.task.as_deref(), &args.command);
+    if setting::output(&cluster).is_some() {
+        weir_preload::ring::Order::mark_output();
+    }
     let input_position = setting::input_position();
     launch.waits_for_retries = args.wait_for_retries;
     let begun: Result<Begun, String> =

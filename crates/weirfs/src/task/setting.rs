@@ -55,6 +55,11 @@ fn input() -> Stdin {
     }
 }
 
+/// Its standard output, if that is in a mount.
+pub fn output(cluster: &Cluster) -> Option<PathBuf> {
+    path_of(1).filter(|path| cluster.nodes.iter().any(|node| path.starts_with(&node.mount)))
+}
+
 /// This process's, with none of its launchers' variables.
 pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
     let inside = |path: &Path| {
@@ -77,7 +82,6 @@ pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
         }
     }
     let appends = rustix::fs::fcntl_getfl(stdout()).is_ok_and(|it| it.contains(OFlags::APPEND));
-    let output = path_of(1).filter(|path| inside(path).is_some());
     let in_mount = inside(dir);
     Setting {
         place: digest(0, [&in_mount.clone().unwrap_or_else(|| name(dir))[..]]),
@@ -85,7 +89,7 @@ pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
         launcher: Vec::new(),
         variables,
         input: input(),
-        output: output.map(|path| (name(&path), appends)),
+        output: output(cluster).map(|path| (name(&path), appends)),
     }
 }
 

@@ -8,6 +8,7 @@ mod locks;
 mod mappings;
 mod model;
 mod names;
+mod outsiders;
 mod python;
 mod sizes;
 

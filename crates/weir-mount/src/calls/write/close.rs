@@ -74,6 +74,7 @@ async fn close(
 ) -> Result<()> {
     let (growing, process) = (&write_handle.growing, call.process());
     let exit = process.life.of_thread(call.tid);
+    handle.redirection.closed_by(process, exit, handle.file.seen.own_changes.load(Relaxed));
     if handle.is_written_back() && !growing.has_author(process) {
         judge_mapper(call, handle, growing, exit).await;
     }
@@ -228,6 +229,13 @@ impl Handle {
         let (growing, last) = (&write_handle.growing, write_handle.last_close.lock().take());
         let is_late = last.as_ref().is_some_and(|last| last.at.elapsed() > LATE);
         let is_written_since = last.is_some() && !write_handle.flushed.load(Relaxed);
+        // A script that has it until its own end is judged by that.
+        if last.as_ref().is_some_and(|last| last.exit == Exit::Running)
+            && let Some((run, exit)) =
+                self.redirection.failure(self.file.seen.own_changes.load(Relaxed))
+        {
+            growing.judge(&run, exit);
+        }
         if let Some(last) = last.filter(|last| !growing.has_author(&last.process)) {
             growing.judge(&last.process, last.exit);
         }

@@ -1,0 +1,52 @@
+//! Files that a task writes, though its node has not seen it open them.
+
+use super::*;
+
+/// `dash` opens a command's output itself, before it forks.
+fn in_dash(cluster: &Cluster, line: &str) {
+    let (run, mount) = (cluster.task_command(0, "w"), cluster.mount(0));
+    let mut dash = cluster.command("dash");
+    dash.args(["-c", &format!("cd {mount:?}; {line}"), "dash"]);
+    dash.arg(run.get_program()).args(run.get_args());
+    cluster.spawn(dash).succeeds();
+}
+
+#[test]
+fn a_tasks_redirected_output_fails_with_it() {
+    let cluster = start();
+    for name in ["f", "f.exit", "f.close"] {
+        for (end, state) in [("kill -9 $$", "failed"), ("exit 1", "failed"), ("true", "committed")]
+        {
+            in_dash(&cluster, &format!(r#""$@" sh -c '{end}' > {name}; true"#));
+            cluster.wait_state(0, name, state);
+            make(&cluster, &format!("rm {name}"));
+        }
+    }
+}
+
+#[test]
+fn a_scripts_output_outlasts_a_task_that_wrote_nothing() {
+    let cluster = start();
+    let scripts = [
+        r#"exec > log; echo a; "$@" false; true"#,
+        r#"{ "$@" false; echo a; } > log"#,
+        r#"{ echo a; "$@" false || "$@" true; } > log"#,
+    ];
+    for script in scripts {
+        in_dash(&cluster, script);
+        assert_eq!(look(&cluster, "cat log"), "a\n", "{script}");
+    }
+}
+
+#[test]
+fn a_file_written_through_another_mount_ends_with_its_task() {
+    let cluster = start();
+    let line = |name| {
+        let path = cluster.path(1, name);
+        format!("seq 2 > {path:?}; seq 3 4 >> {path:?}; cat {path:?}")
+    };
+    assert_eq!(cluster.task(0, "w", &line("good.exit")).succeeds(), "1\n2\n3\n4\n");
+    assert_eq!(look(&cluster, "cat good.exit"), "1\n2\n3\n4\n");
+    cluster.task(0, "w", &format!("{}; false", line("bad.exit"))).fails();
+    cluster.task(2, "look", "cat bad.exit").fails_with(EIO);
+}
