@@ -173,6 +173,12 @@ pub async fn write_count(tid: u32) -> Option<u64> {
     Some(bytes.min(MOST_BYTES))
 }
 
+/// How many writes the thread has finished.
+pub async fn writes_made(tid: u32) -> Option<u64> {
+    let counts = sight::aside(move || crate::proc_file(tid, "io")).await?;
+    counts.lines().find_map(|line| line.strip_prefix("syscw: "))?.parse().ok()
+}
+
 /// Whether the thread's write sets `O_APPEND` aside, which its request does not show.
 pub async fn declines_to_append(tid: u32) -> Option<bool> {
     const RWF_NOAPPEND: u64 = 0x20;

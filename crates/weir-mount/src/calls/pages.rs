@@ -50,7 +50,7 @@ pub(crate) async fn will_read(fs: &Arc<Fs>, mappings: Vec<Arc<OpenFile>>, offset
 /// them again too soon.
 pub(crate) async fn written(fs: &Arc<Fs>, by: &Handle, growing: &GrowingFile, at: Range<u64>) {
     tell(fs, &by.file, at.clone(), false).await;
-    tell_peers(fs, &by.file, growing, at, Some(by.opener.task.key)).await;
+    tell_peers(fs, &by.file, growing, at, None).await;
 }
 
 /// After a write-back.

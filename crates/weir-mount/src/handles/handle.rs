@@ -1,6 +1,5 @@
 //! One `open`, and what it sees.
 
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
@@ -21,6 +20,7 @@ use crate::handles::appends::{KernelEnd, Position};
 use crate::handles::claims::Claims;
 use crate::handles::guards::Guards;
 use crate::handles::long_appends::LongAppend;
+use crate::handles::passing::Passing;
 use crate::handles::redirection::Redirection;
 use crate::handles::unlisted::Unlisted;
 use crate::processes::process::Process;
@@ -276,7 +276,5 @@ pub(crate) struct Seen {
     pub given_up: Mutex<Vec<u64>>,
     /// The kernel's pages and size may be out of date anywhere.
     pub is_misled: AtomicBool,
-    /// Bytes that are being written past the page cache. A page that was read just before they arrived
-    /// must not be written back over them.
-    pub passing: tokio::sync::RwLock<Option<Range<u64>>>,
+    pub passing: Passing,
 }

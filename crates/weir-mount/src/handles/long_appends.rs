@@ -28,6 +28,7 @@ struct Rest {
     tid: u32,
     /// `None` if the call is hidden.
     bytes: Option<u64>,
+    writes_before: Option<u64>,
     /// Where the last piece has ended.
     end: u64,
     turn: Arc<Mutex<Option<Turn>>>,
@@ -38,6 +39,8 @@ struct Rest {
 pub(crate) struct Piece {
     tid: u32,
     bytes_after: Option<u64>,
+    /// Tells its thread's calls apart.
+    writes_before: Option<u64>,
     /// Where the piece before it has ended, if others have had turns since.
     resumes_at: Option<u64>,
     turn: Turn,
@@ -58,6 +61,13 @@ impl LongAppend {
         let rest = self.0.lock().take().filter(|rest| rest.tid == tid);
         let kept = rest.as_ref().and_then(|rest| rest.turn.lock().take());
         let kept = kept.filter(|turn| Arc::ptr_eq(OwnedMutexGuard::mutex(turn), turns));
+        // A call can end early, and a piece can pass for its first if it came before any rival.
+        let mut writes_before = None;
+        if rest.is_some() {
+            writes_before = syscall::writes_made(tid).await;
+        }
+        let rest =
+            rest.filter(|rest| rest.writes_before.zip(writes_before).is_none_or(|(a, b)| a == b));
         let due = rest.and_then(|rest| Some((rest.bytes.filter(|&it| it >= len)?, rest.end)));
         let call_bytes = match due {
             Some((bytes, _)) => Some(bytes),
@@ -66,16 +76,20 @@ impl LongAppend {
         };
         let bytes_after = call_bytes.map(|bytes| bytes.saturating_sub(len));
         let bytes_after = bytes_after.or((len < PIECE_BYTES).then_some(0));
+        if writes_before.is_none() && bytes_after > Some(0) {
+            writes_before = syscall::writes_made(tid).await;
+        }
         let resumes_at = due.filter(|_| kept.is_none()).map(|(_, end)| end);
         let turn = match kept {
             Some(turn) => turn,
             None => turns.clone().lock_owned().await,
         };
-        Piece { tid, bytes_after, resumes_at, turn }
+        Piece { tid, bytes_after, writes_before, resumes_at, turn }
     }
 
     /// The piece has been written, up to `end`.
-    pub fn finish(&self, Piece { tid, bytes_after: bytes, turn, .. }: Piece, end: u64) {
+    pub fn finish(&self, piece: Piece, end: u64) {
+        let Piece { tid, bytes_after: bytes, writes_before, turn, .. } = piece;
         if bytes == Some(0) {
             return;
         }
@@ -85,7 +99,7 @@ impl LongAppend {
             tokio::time::sleep(limit).await;
             drop(kept.upgrade().map(|turn| turn.lock().take()));
         }));
-        *self.0.lock() = Some(Rest { tid, bytes, end, turn, _expiry });
+        *self.0.lock() = Some(Rest { tid, bytes, writes_before, end, turn, _expiry });
     }
 }
 

@@ -8,6 +8,7 @@ pub mod listing;
 pub mod long_appends;
 pub mod mappers;
 pub mod pages;
+pub mod passing;
 pub mod redirection;
 pub mod sharing;
 pub mod table;

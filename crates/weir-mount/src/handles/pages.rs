@@ -168,6 +168,23 @@ impl Handle {
         mapped
     }
 
+    /// The other node ids under which its task can change a growing generation's pages.
+    pub fn mappable_peers(&self, generation: GenId) -> Vec<Arc<OpenFile>> {
+        let is_own = |handle: &Arc<Self>| handle.opener.task.key == self.opener.task.key;
+        let mut peers = self.file.peers(generation);
+        peers.retain(|peer| peer.mappable_handles().iter().any(is_own));
+        peers
+    }
+
+    /// Whether its file is open for appending under another node id.
+    pub fn has_rival_appender(&self) -> bool {
+        let is_rival = |file: &OpenFile, _| {
+            file.node_id != self.file.node_id
+                && file.handles().iter().any(|it| it.may_write && it.appends.load(Relaxed))
+        };
+        !self.file.openers.files(is_rival).is_empty()
+    }
+
     /// It has asked for its node id's first page. A ring would not see that changed.
     pub fn close_siblings_rings(&self) {
         let is_same = |it: &&Arc<Self>| Arc::ptr_eq(&it.file.named, &self.file.named);

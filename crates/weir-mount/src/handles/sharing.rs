@@ -137,8 +137,15 @@ impl Handle {
     }
 
     pub fn note_change(&self, growing: &GrowingFile) {
+        self.note_passing_change(growing, &[]);
+    }
+
+    /// The node ids that it has `passed` will write nothing back over it, and so stay up to date.
+    pub fn note_passing_change(&self, growing: &GrowingFile, passed: &[Arc<OpenFile>]) {
         let mut changes = self.file.named.sharers.changes.lock();
-        self.file.seen.own_changes.fetch_add(1, Relaxed);
+        for file in passed.iter().chain([&self.file]) {
+            file.seen.own_changes.fetch_add(1, Relaxed);
+        }
         *changes += 1;
         drop(changes);
         self.note_guards(growing);

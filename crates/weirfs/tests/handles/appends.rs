@@ -63,6 +63,26 @@ fn large_appends_through_read_write_handles_stay_whole() {
     }
 }
 
+/// The kernel cuts each after 256 buffers at most, however small.
+#[test]
+fn appends_of_many_small_buffers_stay_whole() {
+    let cluster = start();
+    make(&cluster, ": > records");
+    let mut tasks = ["a", "b"].map(|step| {
+        let mut task = Python::start(&cluster, 0, step);
+        task.run(&format!(
+            "fd = os.open('records', O_RDWR | O_APPEND); it = [b'{step}' * 100] * 300"
+        ));
+        task
+    });
+    tasks.iter_mut().for_each(|task| task.send("for _ in range(100): os.writev(fd, it)"));
+    tasks.iter_mut().for_each(|task| assert_eq!(task.answer(), "None"));
+    drop(tasks.map(|task| task.exit().succeeds()));
+    let records = std::fs::read(cluster.path(2, "records")).unwrap();
+    let is_whole = |record: &&[u8]| record.iter().all(|&byte| byte == record[0]);
+    assert_eq!(records.chunks(30_000).filter(is_whole).count(), 200);
+}
+
 fn position_after_a_cut(no_library: &str, lock: &str) -> String {
     let cluster = Cluster::builder(WEIR, PIPELINE).env("WEIR_NO_PRELOAD", no_library).start();
     make(&cluster, "printf 0123456789 > log");

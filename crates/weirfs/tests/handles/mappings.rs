@@ -121,23 +121,46 @@ for _ in range(30):
     }
 }
 
+/// One process of a task keeps changing a mapping, while another repeats a `change` of the file.
+fn beside_a_busy_mapping(cluster: &Cluster, change: &str) -> Python {
+    let mut task = Python::start(cluster, 0, "w");
+    task.send(&format!(
+        "import time; lock = open('lock', 'w'); flock(lock, LOCK_EX)
+for name in [f'{{n}}.close' for n in range(10)]:
+    put(name, bytes(65536)); f = open(name, 'r+b', 0); m = mmap.mmap(f.fileno(), 0)
+    end, count = time.time() + 0.2, 0
+    if not os.fork():
+        while time.time() < end: m[1] = 1
+        os._exit(0)
+    while time.time() < end: count += 1; {change}
+    assert os.wait()[1] == 0"
+    ));
+    task
+}
+
 #[test]
 fn a_task_resizes_a_file_beside_its_own_busy_mapping() {
     let cluster = start();
-    let mut task = Python::start(&cluster, 0, "w");
-    task.send(
-        "import time; lock = open('lock', 'w'); flock(lock, LOCK_EX)
-for name in [f'{n}.close' for n in range(10)]:
-    put(name, bytes(65536)); f = open(name, 'r+b', 0); m = mmap.mmap(f.fileno(), 0)
-    end = time.time() + 0.2
-    if not os.fork():
-        while time.time() < end: m[0] = 1
-        os._exit(0)
-    while time.time() < end: os.truncate(name, 65536); put(name, b'x', 'r+b')
-    os.wait()",
-    );
+    let change = "os.truncate(name, 65536); put(name, b'x', 'r+b'); assert get(name)[:1] == b'x'";
+    let mut task = beside_a_busy_mapping(&cluster, change);
     assert_eq!(task.answer(), "None");
     task.exit().succeeds();
+}
+
+#[test]
+fn a_task_appends_to_a_file_beside_its_own_busy_mapping() {
+    let cluster = start();
+    let change = "put(name, b'x', 'ab'); assert get(name)[65536:] == b'x' * count";
+    let mut task = beside_a_busy_mapping(&cluster, change);
+    assert_eq!(task.answer(), "None");
+    task.exit().succeeds();
+}
+
+#[test]
+fn a_task_resizes_a_file_through_an_appending_handle_beside_its_own_busy_mapping() {
+    let cluster = start();
+    let end = beside_a_busy_mapping(&cluster, "open(name, 'ab').truncate(65536 + count)").exit();
+    weir_testkit::racing_bug("busy-mapping-refused-beside-own-change", || _ = end.succeeds());
 }
 
 /// The header outgrows its block on the way, so that astropy writes the file anew.

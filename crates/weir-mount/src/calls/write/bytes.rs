@@ -16,7 +16,7 @@ use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::handle::{Content, Handle, OpenFile};
-use crate::handles::long_appends::{PIECE_BYTES, Piece};
+use crate::handles::long_appends::PIECE_BYTES;
 use crate::ids::inode::{Inode, Role};
 use crate::processes::second_walk::{SecondWalk, Want};
 use crate::waits::waiters::Awaited;
@@ -46,8 +46,11 @@ pub(crate) fn try_write(
     let is_routine = !write.from_cache
         && write_handle.last_tid.load(Relaxed) == tid
         && !growing.ring_slot.is_attached();
-    let may_be_a_piece =
-        || bytes.len() as u64 >= PIECE_BYTES || handle.file.long_append.is_under_way();
+    let may_be_a_piece = || {
+        bytes.len() as u64 >= PIECE_BYTES
+            || handle.file.long_append.is_under_way()
+            || handle.has_rival_appender()
+    };
     if !is_routine
         || write.offset.is_none() && may_be_a_piece()
         || growing.check_offset(write.offset).is_err()
@@ -103,11 +106,16 @@ impl Handle {
     }
 
     pub fn note_write(&self, growing: &GrowingFile, len: usize) {
+        self.note_passing_write(growing, len, &[]);
+    }
+
+    /// See [`Handle::note_passing_change`].
+    fn note_passing_write(&self, growing: &GrowingFile, len: usize, passed: &[Arc<OpenFile>]) {
         if len == 0 || !self.appends.load(Relaxed) {
             growing.appended.lock().overwrite(self.opener.task.key);
         }
         self.opener.task.totals.bytes_written.fetch_add(len as u64, Relaxed);
-        self.note_change(growing);
+        self.note_passing_change(growing, passed);
         growing.wrote();
     }
 }
@@ -151,10 +159,17 @@ pub(crate) async fn write(
         return Ok(());
     }
     write_handle.sign(call.process(), call.tid);
-    let passing = &handle.file.seen.passing;
+    let (mappable, mut passed_at) = (handle.mappable_peers(growing.id), None);
+    let passed = || mappable.iter().chain([&handle.file]).map(|file| &file.seen.passing);
     let written = async {
         let piece = match write.offset {
-            None => Some(Box::pin(begin_piece(call, handle, growing, len)).await),
+            None => {
+                let (turns, has_rivals) = (&growing.appending, handle.has_rival_appender());
+                Some(
+                    Box::pin(handle.file.long_append.begin(turns, (call.tid, len), has_rivals))
+                        .await,
+                )
+            }
             Some(_) => None,
         };
         let offset = write.offset.unwrap_or_else(|| growing.len());
@@ -163,7 +178,10 @@ pub(crate) async fn write(
         if piece.as_ref().is_some_and(|piece| !piece.fits_at(offset)) {
             return Err(growing.refuse(Why::Outdated));
         }
-        *passing.write().await = Some(at.clone());
+        passed_at = Some(at.clone());
+        for passing in passed() {
+            passing.begin(at.clone()).await;
+        }
         let written = growing.writer.write_held(offset, bytes).await;
         written.map_err(|error| growing.refuse(error.into()))?;
         if let Some(piece) = piece {
@@ -174,19 +192,16 @@ pub(crate) async fn write(
     };
     let written = call.wait(&path, Awaited::Room, written).await.flatten();
     if let Ok(at) = &written {
-        handle.wrote(growing, bytes.len());
+        growing.ring_slot.close();
+        handle.note_passing_write(growing, bytes.len(), &mappable);
         Box::pin(pages::written(&call.fs, handle, growing, at.clone())).await;
     }
-    if passing.read().await.is_some() {
-        *passing.write().await = None;
+    if let Some(at) = passed_at {
+        for passing in passed() {
+            passing.end(&at).await;
+        }
     }
     written.map(drop)
-}
-
-async fn begin_piece(call: &Call, handle: &Handle, growing: &GrowingFile, len: u64) -> Piece {
-    let is_rival = |peer: &Arc<OpenFile>| peer.handles().iter().any(|it| it.appends.load(Relaxed));
-    let has_rivals = handle.file.peers(growing.id).iter().any(is_rival);
-    handle.file.long_append.begin(&growing.appending, (call.tid, len), has_rivals).await
 }
 
 /// Writes the kernel's pages, except for any bytes that are passing them by.
@@ -196,15 +211,15 @@ async fn write_back(
     offset: u64,
     bytes: &Held,
 ) -> Result<()> {
-    let (passing, end) = (file.seen.passing.read().await, offset + bytes.len() as u64);
-    growing.check_open(end)?;
+    let pages = offset..offset + bytes.len() as u64;
+    let (parts, _passing) = file.seen.passing.spare(pages.clone()).await;
+    growing.check_open(pages.end)?;
     let written = async {
-        let Some(skipped) = passing.as_ref().filter(|it| it.start < end && offset < it.end) else {
+        if parts == [pages] {
             return growing.writer.write_held(offset, bytes).await;
-        };
+        }
         let bytes = bytes.with(<[u8]>::to_vec).await.map_err(|_| WriteError::Damaged)?;
-        let parts = [offset..skipped.start, skipped.end..end];
-        for Range { start, end } in parts.into_iter().filter(|part| !part.is_empty()) {
+        for Range { start, end } in parts {
             let part = &bytes[(start - offset) as usize..(end - offset) as usize];
             growing.writer.write(start, part).await?;
         }
