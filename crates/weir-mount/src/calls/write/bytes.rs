@@ -148,6 +148,9 @@ pub(crate) async fn write(
     if write.from_cache {
         write_handle.mapped.store(true, Relaxed);
         handle.file.enlist_mappers(growing);
+        for mapper in handle.file.mappable_handles() {
+            growing.appended.lock().overwrite(mapper.opener.task.key);
+        }
         let offset = write.offset.unwrap_or_default();
         call.wait(&path, Awaited::Room, write_back(&handle.file, growing, offset, bytes)).await??;
         // A dying process gives up its mappings after its last `close`, so this is the only sign.

@@ -126,8 +126,8 @@ pub(crate) async fn fsync(call: &Call, handle: &Handle) -> Result<()> {
         handle.note_user(call.process());
     }
     sync_own(call, handle).await?;
-    // A file that is open for writing has no other names.
-    if !handle.may_write
+    // A file that is being written has no other names.
+    if handle.write_handle.get().is_none()
         && let Some(entry) = call.entry_of(&handle.file.named).await?
     {
         for &twin in entry.file().iter().flat_map(|file| &file.current.twins) {
