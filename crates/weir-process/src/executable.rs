@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 
 use dashmap::DashMap;
 use object::{Object, ObjectSection, ObjectSymbol, ReadCache};
+use procfs::process::{MMapPath, MemoryMap};
 
 use super::sight::aside;
 
@@ -45,7 +46,18 @@ pub async fn holds_text(file: PathBuf, text: &'static str) -> bool {
 
 /// Whether the code at `offset` in `file` belongs to the function of that name.
 pub async fn is_in_function(file: PathBuf, offset: u64, name: &'static str) -> bool {
-    find(file, name, find_function).await.is_some_and(|code| code.contains(&offset))
+    function(file, name).await.is_some_and(|code| code.contains(&offset))
+}
+
+/// Where in `file` the function of that name lies.
+pub(super) async fn function(file: PathBuf, name: &'static str) -> Option<Range<u64>> {
+    find(file, name, find_function).await
+}
+
+/// The file that a thread has mapped, by a path that the server can open.
+pub(super) fn mapped(tid: u32, map: &MemoryMap) -> Option<PathBuf> {
+    let MMapPath::Path(path) = &map.pathname else { return None };
+    Some(PathBuf::from(format!("/proc/{tid}/root")).join(path.strip_prefix("/").ok()?))
 }
 
 async fn find(

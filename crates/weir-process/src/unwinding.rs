@@ -6,9 +6,9 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use procfs::process::{Process, Stat};
+use procfs::process::{MMPermissions, Process, Stat};
 
-use super::{sight, signals, syscall};
+use super::{executable, sight, signals, syscall};
 
 /// From `close` up to the interpreter's loop, through a few layers of file objects.
 const STACK_BYTES: usize = 16 << 10;
@@ -17,6 +17,16 @@ const FILE_LAYERS_BYTES: usize = 2 << 10;
 const MOST_CANDIDATES: usize = 128;
 /// No object lies this close to the first thread's stack, or to 0. Other stacks lie among the objects.
 const MARGIN_BYTES: u64 = 1 << 20;
+
+/// The start of a file's name, and a function in it.
+const WAYS_OUT: [(&str, &str); 6] = [
+    ("python", "Py_FinalizeEx"),
+    ("python", "_Py_HandleSystemExit"),
+    ("libpython", "Py_FinalizeEx"),
+    ("libpython", "_Py_HandleSystemExit"),
+    ("libc.so", "exit"),
+    ("libc-", "exit"),
+];
 
 /// Why Python closes a file.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,7 +66,7 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
         return Some(Closing::ForException(exception));
     }
     // A shell has what it starts with `&` ignore the signal, which then tells nothing.
-    let is_unasked = is_finalizing || drops_file.unwrap_or(sets.ignored & interrupt != 0);
+    let is_unasked = is_finalizing || drops_file == Some(true) || stack.is_on_the_way_out().await;
     Some(if is_unasked { Closing::Unasked } else { Closing::Asked })
 }
 
@@ -71,7 +81,7 @@ struct Stack {
 impl Stack {
     async fn of(pid: u32, tid: u32) -> Option<Self> {
         let top = syscall::Raw::of(tid).await?.stack;
-        let bytes = sight::memory(tid, top, STACK_BYTES).await?;
+        let bytes = sight::memory(tid, top, sight::MOST_BYTES).await?;
         let words = bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect();
         let margin_bytes = if tid == pid { MARGIN_BYTES } else { STACK_BYTES as u64 };
         Some(Self { tid, top, margin_bytes, words })
@@ -88,7 +98,8 @@ impl Stack {
     /// They stay there after that call. While it lasts, a method of Python's has its object before them,
     /// and one of `io` has them in a tuple too. Other libraries' may leave neither sign.
     async fn exception(&self, is_io: bool) -> Option<Exception> {
-        let candidates = self.words.array_windows().filter(|&&[_, kind, value, traceback]| {
+        let near = &self.words[..self.words.len().min(STACK_BYTES / 8)];
+        let candidates = near.array_windows().filter(|&&[_, kind, value, traceback]| {
             self.may_point(kind, 8)
                 && self.may_point(value, 16)
                 && self.may_point(traceback, 16)
@@ -110,6 +121,28 @@ impl Stack {
             }
         }
         None
+    }
+
+    /// Whether it holds an address in a function that is called only at the end, and so is not left over.
+    async fn is_on_the_way_out(&self) -> bool {
+        let tid = self.tid;
+        let maps = sight::aside(move || Process::new(tid as i32).ok()?.maps().ok()).await;
+        for map in maps.into_iter().flatten().filter(|it| it.perms.contains(MMPermissions::EXECUTE))
+        {
+            let Some(file) = executable::mapped(tid, &map) else { continue };
+            let name = file.file_name().unwrap_or_default().to_string_lossy().into_owned();
+            // A call that never returns may be its function's last instruction.
+            let calls = self.words.iter().map(|word| word.wrapping_sub(1));
+            let calls = calls.filter(|call| (map.address.0..map.address.1).contains(call));
+            let offsets = Vec::from_iter(calls.map(|call| call - map.address.0 + map.offset));
+            for (_, function) in WAYS_OUT.iter().filter(|(start, _)| name.starts_with(start)) {
+                let code = executable::function(file.clone(), function).await;
+                if code.is_some_and(|code| offsets.iter().any(|at| code.contains(at))) {
+                    return true;
+                }
+            }
+        }
+        false
     }
 
     /// A tuple's items follow its length, or its hash.
@@ -201,20 +234,38 @@ async fn finalizing_flag(tid: u32, kind: u64) -> Option<u64> {
     flags.next().map(|[_, _, offset, ..]| *offset)
 }
 
+const NAPS: &[libc::c_long] = &[
+    libc::SYS_nanosleep,
+    libc::SYS_clock_nanosleep,
+    libc::SYS_pselect6,
+    libc::SYS_ppoll,
+    libc::SYS_epoll_pwait,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_select,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_poll,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_epoll_wait,
+];
+
 /// What a thread has done so far.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Activity {
     pub worked: Duration,
     /// If it is asleep, how often it has gone to sleep.
     pub sleep: Option<u64>,
+    /// It waits for a timer or in `poll`, however briefly.
+    pub is_napping: bool,
 }
 
 pub async fn activity(tid: u32) -> Option<Activity> {
+    let call = sight::call(tid).await.and_then(|line| line.split(' ').next()?.parse().ok());
+    let is_napping = call.is_some_and(|call| NAPS.contains(&call));
     sight::aside(move || {
         let stat: Stat = super::parsed(&format!("/proc/{tid}/task/{tid}/stat")).ok()?;
         let worked_ms = (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second();
         let sleep = super::status(tid).ok()?.voluntary_ctxt_switches.filter(|_| stat.state == 'S');
-        Some(Activity { worked: Duration::from_millis(worked_ms), sleep })
+        Some(Activity { worked: Duration::from_millis(worked_ms), sleep, is_napping })
     })
     .await
 }

@@ -169,7 +169,8 @@ async fn mishap_of(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> 
                 None => unwinding::activity(process.pid).await,
                 now => now,
             };
-            let is_asleep = now.is_some_and(|now| now.sleep.is_some()) && now == last;
+            let is_asleep =
+                now.is_some_and(|it| it.is_napping || it.sleep.is_some() && now == last);
             let has_worked = first.zip(now).is_some_and(|(first, now)| {
                 now.worked.saturating_sub(first.worked) >= UNWINDING_WORK
             });

@@ -54,6 +54,8 @@ fn a_file_that_python_drops_on_its_way_out_commits_nothing() {
 save()"#,
         r#"import pickle; pickle.dump([bytes(200000), lambda: 0], open(sys.argv[1], "wb"))"#,
         r#"open(sys.argv[1], "w").writelines(["half", None])"#,
+        r#"import gzip; file = gzip.open(sys.argv[1], "wb"); file.write(b"half"); raise ValueError"#,
+        r#"import zipfile; file = zipfile.ZipFile(sys.argv[1], "w"); raise ValueError"#,
         r#"open(sys.argv[1], "wb", 0).writelines([b"half", None])"#,
     ];
     for (number, way) in ways.iter().enumerate() {
@@ -74,6 +76,27 @@ fn a_file_that_python_drops_commits_when_the_program_goes_on() {
     assert_eq!(cluster.task(1, "r", "cat a.close").succeeds(), "whole");
     writer.send_line("");
     writer.fails_with("ValueError");
+}
+
+#[test]
+fn a_file_that_python_drops_commits_though_the_program_only_naps() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import time; open("a.close", "w").write("whole")
+for _ in range(1500): time.sleep(0.002)
+os._exit(1)"#;
+    cluster.task(0, "w", &python(code)).fails();
+    assert_eq!(cluster.task(1, "r", "cat a.close").succeeds(), "whole");
+}
+
+#[test]
+fn a_compressed_file_that_python_drops_for_an_exception_commits_nothing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import gzip, pickle; pickle.dump([bytes(200000), lambda: 0], gzip.open("a.close", "wb"))"#;
+    cluster.task(0, "w", &python(code)).fails();
+    let read = cluster.task(1, "r", "cat a.close > /dev/null").wait();
+    weir_testkit::racing_bug("python-drops-a-gzip-or-a-workers-file-and-half-commits", || {
+        drop(read.fails())
+    });
 }
 
 #[test]
