@@ -31,7 +31,7 @@ Real names carry times and hashes, and real sizes differ, so each freed file sti
 | **Forget the oldest when a node has used three quarters of its limit** | Kept |
 
 The three faults at the top are met one by one. A rule that has not fired forgets nothing, so no name counts twice. A fired directory keeps its count, takes no new names, and answers a listed
-reader's listing with `ENODATA`, so it does not look whole. What is left is a reader of a forgotten name in a directory with no rule: it waits until the writer step ends. That is against the contract's
-"at once", where the other choice was `ENOSPC` for every writer.
+reader's listing with `ENODATA`, so it does not look whole. A directory with no rule must tell a forgotten name from one that is still to come, so it keeps a digest of each. At 64 bits,
+a million of them give a false hit once in 10^13 waits.
 
 Twenty nights of 1,000 names of 240 random letters, on nodes whose catalog was two thirds full, are charged more than is left. None is refused.

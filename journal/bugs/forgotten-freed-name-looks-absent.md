@@ -4,9 +4,11 @@
 
 **Cause.** The folder had forgotten the name.
 
-**Fix.** In a folder that has forgotten names, a wait for one under a `keep` rule ends in `ENODATA` and never in `ENOENT`.
+**Fix.** A folder that has not fired keeps a 64-bit digest of each name that it forgets, or one record for a run of names that count up. A wait for such a name gives `ENODATA` at once. In a fired one, so does a wait
+for any missing name under a `keep` rule. A listing of a folder that has forgotten all its inputs gives it too.
 
-**Test.** `a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one`.
+The first fix kept nothing, so the error came only when the writer step ended. Erring at once when the `until` file is committed was tried, and is wrong: that file may be last night's.
 
-**Open.** The error does not come at once, but when the writer step ends or the folder fires. An error for every missing name there would fail each reader of an input that is still to come,
-and to tell the two apart takes the memory that forgetting is to free. Erring at once when the `until` file is committed was tried, and is wrong: that file may be last night's.
+**Test.** `a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one`, `forgotten_names_are_still_known_and_take_at_most_eight_bytes_each`.
+
+**Cost.** 8 bytes for each such name stay until its folder is removed. Nothing exact can keep any names in no memory.

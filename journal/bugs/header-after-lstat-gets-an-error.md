@@ -1,10 +1,12 @@
 # Reading a header after `lstat` gets an error
 
-**Open.** Outside `weir run`, or in the writing step, Python calls `lstat` on a growing file that is still under 64 KiB. `Path.resolve`, and `glob` of a plain name, both do. If it then reads no more than
-was there, its `close` gets `EIO`.
+**How it showed.** Outside `weir run`, or in the writing step, Python called `lstat` on a growing file that was still under 64 KiB. `Path.resolve`, and `glob` of a plain name, both do. If it then read no more than
+was there, its `close` got `EIO`.
 
-**Cause.** Those are the very calls of [an archiver that packs a part](size-so-far-cuts-an-archive.md). An error for both was chosen over a short archive.
+**Cause.** Those are the very calls of [an archiver that packs a part](size-so-far-cuts-an-archive.md).
 
-**To avoid it,** run the reader as a task of another step, or `weir wait` for the file first.
+**Fix.** The server reads which function the interpreter is in (process `python.rs`). The `lstat` of `realpath`, `lexists` and `islink` is not remembered, since they pass no size on.
 
-**Test.** `a_header_can_be_read_after_the_path_was_resolved`, which is expected to fail.
+**Test.** `a_header_can_be_read_after_the_path_was_resolved`.
+
+**Cost.** A look at the stack in each of Python's `stat` calls on a growing file. Outside `weir run` under `ptrace_scope = 1` the server may not look, and the error stays, since a short archive is worse.

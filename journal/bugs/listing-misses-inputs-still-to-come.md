@@ -17,7 +17,11 @@ whose `mkdir -p` had been a failed task's, and spared `Path.cwd().glob` along wi
 **Cost.** A program that lists such a folder for no reason, as GDAL and `make` do, waits too. Waiting in every OPENDIR hung `gzip` and `find`, which open a folder only to look up names in it. So only `opendir`'s flags,
 `tar` and `rsync` wait, and any other listing that comes too soon gets `EIO`. A step without `tasks` costs each listing one question to the root group for each running task.
 
-**Open.** Two cases remain, each with a test that is expected to fail.
+Python's `os.listdir` of its working directory makes the very same call as its imports, and with those waiting too, 13 of the mount's tests hung in `python3 -c`. The two are now told apart by the function that the
+interpreter is in (process `python.rs`). A Python that cannot be read so waits.
 
-- A task of a step without `tasks` that starts after all the others have ended. That step ends only on `weir finish`, so to wait would hang every script that runs its writers and then its readers. Refusing such rules would refuse most pipelines.
-- Python's `os.listdir` of its working directory by the full path. Its imports make the very same call. With those waiting too, 13 of the mount's tests hung in `python3 -c`.
+In a step without `tasks`, a listing that has seen its folder change lasts through gaps of 2 s between two tasks. If it had to wait for inputs, and another comes while its reader runs, that reader fails.
+
+**Open.** A task of a step without `tasks` that starts after the reader has ended, or beside a reader that did not have to wait: `a_glob_waits_for_a_later_task_of_a_step_without_a_count`. No fix is possible.
+A script that runs a writer, then its reader, and then the writer again makes the same calls in the same order, and means the reader to get the first writer's files alone. To wait for `weir finish` would hang that script, and
+to [seal](../when-a-listing-ends.md) the folder would refuse its second writer's data. Only `tasks`, or a directory rule, says which of the two is meant.

@@ -9,8 +9,9 @@
 The first fix did so after any `stat`, and cut every program's reads. Then `[ -e f ] && read line < f` left a shell unable to write, and a loop of `pread`s skipped the rest of the cut block with status 0.
 Now `pread` is not cut, and a read that starts where the uncut one would have ended is refused. Only a `read` of the size of Python's buffer is cut: one `os.read` after `realpath` got a part, with status 0.
 
-**Test.** `an_archiver_that_stops_at_the_size_so_far_fails`, `a_look_at_a_growing_file_spoils_no_later_read`, `an_unbuffered_read_gets_its_full_count_after_a_look`.
+With `dereference=True`, `tarfile` makes the same calls as a program that looks for a file and reads its header. So the server reads which function the interpreter is in (process `python.rs`), and `tarfile`'s
+`stat` waits as `tar`'s does. Where the server may not look, every `stat` counts as an `lstat`.
+
+**Test.** `pythons_tarfile_waits_for_the_final_size_whether_or_not_it_follows_links`, `an_archiver_that_stops_at_the_size_so_far_fails`, `a_look_at_a_growing_file_spoils_no_later_read`, `an_unbuffered_read_gets_its_full_count_after_a_look`.
 
 **Cost.** A process that called `lstat` on a file while it was small, and then reads only its start, gets that error too. So does one whose calls the server may not see, after any `stat`.
-
-**Open.** An archiver that follows links, as `tarfile` does with `dereference=True`, makes the same calls as a program that looks for a file and reads its header. `an_archiver_that_follows_links_fails_too` is expected to fail.

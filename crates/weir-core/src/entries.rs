@@ -6,6 +6,7 @@
 
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use rustc_hash::FxBuildHasher;
@@ -27,6 +28,18 @@ pub(crate) struct Entries {
     /// By last name. No run has a name that sorts between two of another's.
     #[serde(default, deserialize_with = "crate::added")]
     runs: Packed<(Trace, u32)>,
+    #[serde(default, deserialize_with = "crate::added")]
+    forgotten: Option<Arc<Forgotten>>,
+}
+
+/// Enough of the names that can no longer be listed to know each when it is asked for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Forgotten {
+    /// In ascending order.
+    digests: Vec<u64>,
+    /// Those that are smaller than their names' digests would be.
+    runs: Vec<Run>,
+    run_bytes: usize,
 }
 
 /// All that is kept of a condensed entry.
@@ -42,6 +55,7 @@ pub(crate) struct Trace {
 }
 
 /// `count` names that end with `last`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Run {
     last: Name,
     trace: Trace,
@@ -94,7 +108,8 @@ impl Entries {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.whole.heap_bytes() + self.runs.heap_bytes()
+        let forgotten = self.forgotten.as_ref().map(|it| 8 * it.digests.len() + it.run_bytes);
+        self.whole.heap_bytes() + self.runs.heap_bytes() + forgotten.unwrap_or(0)
     }
 
     pub fn contains(&self, name: &[u8]) -> bool {
@@ -148,8 +163,36 @@ impl Entries {
         self.runs.heap_bytes()
     }
 
-    pub fn forget_condensed(&mut self) {
+    /// If `may_be_awaited`, [`Self::has_forgotten`] goes on knowing them.
+    pub fn forget_condensed(&mut self, may_be_awaited: bool) {
+        if may_be_awaited {
+            let mut forgotten = Arc::unwrap_or_clone(self.forgotten.take().unwrap_or_default());
+            for run in self.runs_from(&[]) {
+                let bytes = size_of::<Run>() + run.last.len();
+                if bytes < 8 * run.count as usize {
+                    forgotten.run_bytes += bytes;
+                    forgotten.runs.push(run);
+                } else {
+                    forgotten.digests.extend(run.names().map(|name| crate::digest(0, [&name[..]])));
+                }
+            }
+            forgotten.digests.sort_unstable();
+            forgotten.digests.dedup();
+            forgotten.digests.shrink_to_fit();
+            self.forgotten = Some(forgotten.into());
+        }
         self.runs = Packed::default();
+    }
+
+    pub fn has_forgotten(&self, name: &[u8]) -> bool {
+        self.forgotten.as_ref().is_some_and(|it| {
+            it.digests.binary_search(&crate::digest(0, [name])).is_ok()
+                || it.runs.iter().any(|run| run.position(name).is_ok())
+        })
+    }
+
+    pub fn has_forgotten_as_much_as(&self, other: &Self) -> bool {
+        self.forgotten == other.forgotten
     }
 
     /// Inserts or, with `None`, removes. Returns what was there.
@@ -276,6 +319,21 @@ mod tests {
 
     fn condensed(name: &str, bytes: u64) -> Entry {
         Trace { seed: 1 << 62, mode: 0o644, bytes, is_uncopied: false }.entry(name.as_bytes())
+    }
+
+    #[test]
+    fn forgotten_names_are_still_known_and_take_at_most_eight_bytes_each() {
+        let mut entries = Entries::default();
+        let lone = |number: u64| format!("{:0100x}", crate::digest(number, []));
+        let name =
+            |number| if number % 2 == 0 { lone(number) } else { format!("run{:04}", number / 2) };
+        for some in [0..1000, 1000..2000] {
+            some.map(name)
+                .for_each(|it| drop(entries.set(it.as_bytes(), Some(&condensed(&it, 7)))));
+            entries.forget_condensed(true);
+        }
+        assert!(entries.is_empty() && entries.heap_bytes() < 8 * 1100);
+        assert!((0..4000).all(|it| entries.has_forgotten(name(it).as_bytes()) == (it < 2000)));
     }
 
     #[test]

@@ -6,6 +6,7 @@ pub mod exit;
 pub mod idleness;
 pub mod life;
 pub mod mappings;
+pub mod python;
 pub mod remnants;
 pub mod reports;
 pub mod sight;

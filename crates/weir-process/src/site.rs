@@ -64,24 +64,6 @@ pub async fn of_fstat(tid: u32) -> Option<Site> {
     sight::aside(find).await
 }
 
-/// Whether a waiting Python thread got the path at this address through `os.listdir`.
-///
-/// Each function of `os` keeps its own name on the stack, a few words ahead of its path.
-pub async fn is_python_listdir(tid: u32, path_address: u64) -> bool {
-    const NAME: &[u8] = b"listdir\0";
-    let Some(call) = syscall::Raw::of(tid).await else { return false };
-    let stack = sight::memory(tid, call.stack, 2 * FRAME_BYTES).await.unwrap_or_default();
-    let words = Vec::from_iter(stack.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)));
-    for window in words.array_windows::<8>().filter(|window| window[7] == path_address) {
-        for &name in &window[..4] {
-            if sight::memory(tid, name, NAME.len()).await.is_some_and(|found| found == NAME) {
-                return true;
-            }
-        }
-    }
-    false
-}
-
 impl Site {
     pub fn file_name(&self) -> &str {
         self.file.file_name().and_then(|name| name.to_str()).unwrap_or_default()

@@ -83,13 +83,21 @@ impl Pipeline {
     }
 
     /// A folder with no rule is awaited if a pattern spells out its name or takes all that is in it,
-    /// unless `step` may be about to make it.
+    /// or if it is a scan's, unless `step` may be about to make it.
     fn awaits_folder(&self, step: &str, dir: &[u8]) -> bool {
         let other = join(split(dir).0, ANY_NAME);
         let below = || self.files.iter().filter(|rule| rule.path.can_match_below(dir));
         let is_awaited = |rule: &FileRule| rule.is_awaited_by(step) && rule.writer.is_some();
         let is_named = below().any(|it| is_awaited(it) && !it.path.can_match_below(&other));
-        (is_named || self.tree_rule(dir).is_some_and(is_awaited))
+        // One of a row of scans, which a step with `tasks` either makes or is known not to.
+        let is_scan = |rule: &FileRule| {
+            is_awaited(rule)
+                && rule.writer.as_ref().is_some_and(|writer| self.has_tasks(writer))
+                && !rule.path.as_str().contains("**")
+                && !split(dir).0.is_empty()
+                && !split(dir).1.contains(&b'.')
+        };
+        (is_named || below().any(is_scan) || self.tree_rule(dir).is_some_and(is_awaited))
             && !below().any(|rule| rule.is_written_by(step))
     }
 
@@ -147,15 +155,24 @@ impl Pipeline {
         self.open_rules(dir).find(|rule| rule.writer.is_none() && rule.is_awaited_by(step))
     }
 
+    /// The inputs of `step` in `dir` whose paths the rules spell out, each with its writer step. Those
+    /// that may be made from its own files are left out.
+    pub fn named_inputs(&self, step: &str, dir: &[u8]) -> Vec<(&[u8], &str, &FileRule)> {
+        let named =
+            self.files.iter().filter(|it| it.path.wildcards() == 0 && it.is_awaited_by(step));
+        let named =
+            named.filter_map(|it| Some((it.path.as_str().as_bytes(), it.writer.as_deref()?, it)));
+        let is_input = |&(path, writer, rule): &(&[u8], &str, &FileRule)| {
+            split(path).0 == dir
+                && self.file_rule(path) == Some(rule)
+                && !self.leads_to(step, writer)
+        };
+        named.filter(is_input).collect()
+    }
+
     /// Whether the listings of some step may wait for the tasks of this one.
     pub fn is_listed_for(&self, step: &str) -> bool {
-        let files = self.files.iter().map(|it| (&it.path, &it.readers, &it.writer));
-        let dirs = self.directories.iter().map(|it| (&it.path, &it.readers, &it.writer));
-        files.chain(dirs).any(|(path, readers, writer)| {
-            path.wildcards() > 0
-                && !readers.is_empty()
-                && writer.as_ref().is_none_or(|it| it == step)
-        })
+        self.writers_below(b"").iter().any(|(writer, _)| writer.is_none_or(|it| it == step))
     }
 
     pub fn has_tasks(&self, step: &str) -> bool {
@@ -274,11 +291,11 @@ mod tests {
     #[test]
     fn a_look_waits_for_inputs_and_for_the_folders_that_patterns_name() {
         let waits = |step, path: &str| pipeline().awaits_name(step, path.as_bytes());
-        for path in ["cal/a.ms", "cal/a.ms/b/c", "closed", "raw", "raw/1/a.vis", "a.in"] {
+        for path in ["cal/a.ms", "cal/a.ms/b/c", "closed", "raw", "raw/1", "raw/1/a.vis", "a.in"] {
             assert!(waits("r", path), "{path}");
             assert!(!waits("monitor", path) && !waits("w", path), "{path}");
         }
-        for path in ["cal", "cal/own", "cal/own/a", "raw/README", "raw/1/a.txt", "other"] {
+        for path in ["cal", "cal/own", "cal/own/a", "raw/README.md", "raw/1/a.txt", "other"] {
             assert!(!waits("r", path), "{path}");
         }
     }

@@ -86,8 +86,9 @@ impl Shard {
         *dir.info.forgotten.get_or_insert(0) += counted as u64;
         dir.info.removed_at = output.version;
         self.index.forget_condensed(count);
-        self.content_bytes -= dir.entries.condensed_bytes();
-        dir.entries.forget_condensed();
+        self.content_bytes -= dir.content_bytes();
+        dir.entries.forget_condensed(!dir.info.fired || rule.is_none());
+        self.content_bytes += dir.content_bytes();
         self.publish_whole(id, output.changes.len(), output);
         self.touched.push(id);
     }

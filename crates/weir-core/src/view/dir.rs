@@ -39,6 +39,11 @@ impl DirView {
         }
     }
 
+    /// Whether a freed file had this name, in a directory that had not fired when it forgot that.
+    pub fn has_forgotten(&self, name: &[u8]) -> bool {
+        self.entries.has_forgotten(name)
+    }
+
     pub(super) fn len(&self) -> usize {
         self.entries.len()
     }
@@ -227,6 +232,7 @@ impl DirView {
     /// `None` if many names differ. They are cleared before any is filled, so that a generation is
     /// never in two places.
     fn steps_to(&self, entries: &Entries) -> Option<Vec<Change>> {
+        self.entries.has_forgotten_as_much_as(entries).then_some(())?;
         let differing = side_by_side(&self.entries, entries).filter(|(_, old, new)| old != new);
         let differing = few(differing, entries)?;
         let stale = differing.iter().filter(|(_, old, _)| old.is_some());

@@ -8,6 +8,7 @@ use weir_core::{DirId, DirView, Name};
 use weir_tasks::{Excuse, Pass};
 
 const MOST_FOLDERS: usize = 256;
+const MOST_SCRATCH: usize = 1 << 16;
 
 #[derive(Default)]
 pub(crate) struct Listed {
@@ -16,6 +17,8 @@ pub(crate) struct Listed {
     /// The polled names by which its listings have gone on, each with its [`Excuse::Polls`].
     owed: Mutex<HashMap<Name, Excuse>>,
     awaited: Mutex<HashMap<DirId, Awaited>>,
+    /// The folders of its own that it has listed while inputs could still come in them.
+    scratch: Mutex<HashMap<DirId, Name>>,
 }
 
 /// A folder that gained inputs while the task waited to list it. So no script has put the task behind
@@ -43,6 +46,18 @@ impl Listed {
 
     pub fn will_add(&self, path: &Name) {
         self.owed.lock().retain(|name, _| !name.is_within(path));
+    }
+
+    /// False if it has too many such folders.
+    pub fn must_remove(&self, dir: DirId, path: &Name) -> bool {
+        let mut scratch = self.scratch.lock();
+        let has_room = scratch.len() < MOST_SCRATCH;
+        scratch.extend(has_room.then(|| (dir, path.clone())));
+        has_room
+    }
+
+    pub fn take_scratch(&self) -> HashMap<DirId, Name> {
+        std::mem::take(&mut self.scratch.lock())
     }
 
     pub fn take_owed(&self) -> Vec<Excuse> {

@@ -165,7 +165,7 @@ async fn await_entry_from(node: &Node, path: &Name, sources: &[Source]) -> Resul
     let why = tokio::select! {
         biased;
         found = appears(node, path) => match found {
-            Err(Unmet { why: Why::LeftOut, .. }) => Why::LeftOut,
+            Err(Unmet { why: why @ (Why::LeftOut | Why::Forgotten), .. }) => why,
             found => return found,
         },
         why = given_up => why,
@@ -240,6 +240,7 @@ async fn appears(node: &Node, path: &Name) -> Result<(Place, Entry)> {
         let change = node.wait_for(missing.dir, Some(name), |view, _| match view.info() {
             _ if view.get(name).is_some() => Some(Change::Appeared),
             info if !info.exists || *info.path != *parent => Some(Change::Moved),
+            _ if missing.path == *path && view.has_forgotten(name) => Some(Change::Forgotten),
             info => (info.fired && is_member).then_some(Change::Fired),
         });
         match change.await {
@@ -249,6 +250,7 @@ async fn appears(node: &Node, path: &Name) -> Result<(Place, Entry)> {
                 tokio::time::sleep(Duration::from_millis(20)).await;
                 walk(node, path, true).await?;
             }
+            Change::Forgotten => return Err(Why::Forgotten.at(path)),
             Change::Fired => return Err(Why::LeftOut.at(path)),
         }
     }
@@ -257,6 +259,7 @@ async fn appears(node: &Node, path: &Name) -> Result<(Place, Entry)> {
 enum Change {
     Appeared,
     Moved,
+    Forgotten,
     Fired,
 }
 

@@ -108,7 +108,8 @@ impl Pattern {
         let depth = dir.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).count();
         let mut names = self.as_str().split('/');
         let is_deep = names.by_ref().take(depth).any(|name| name.contains("**"));
-        let is_open = is_deep || names.next().is_some_and(|name| name.contains(['*', '?', '[']));
+        let is_open =
+            is_deep || names.next().is_some_and(|name| name.contains(['*', '?', '[', '{']));
         is_open && self.can_match_below(dir)
     }
 

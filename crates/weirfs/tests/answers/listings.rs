@@ -52,11 +52,69 @@ fn python_imports_in_a_folder_of_inputs_at_once_and_waits_to_list_it() {
     by_full_path.assert_blocked();
     let line = r#"cd raw/1; /usr/bin/python3 -uc 'import os; print(); print(len(os.listdir(os.getcwd())))'"#;
     let mut like_an_import = started(&cluster, 1, "r", line);
-    wait_until("it to end", || !like_an_import.is_running());
+    like_an_import.assert_blocked();
+    let line = "cd raw/1; echo 'print(1)' > own.py; /usr/bin/python3 -Bm own; rm own.py";
+    assert_eq!(cluster.task(1, "r", line).succeeds(), "1\n");
     cluster.task(0, "two", "echo b > raw/1/b.vis").succeeds();
-    assert_eq!([reader, by_full_path].map(Running::succeeds), ["\n2\n"; 2]);
-    let count = like_an_import.succeeds();
-    known_bug("listing-misses-inputs-still-to-come", || assert_eq!(count, "\n2\n"));
+    assert_eq!([reader, by_full_path, like_an_import].map(Running::succeeds), ["\n2\n"; 3]);
+}
+
+#[test]
+fn a_glob_waits_for_a_scan_that_has_not_begun() {
+    let rules = r#"steps.one.tasks = 1
+        files = [
+            { path = "a/*/*.vis", writer = "w", readers = ["r"] },
+            { path = "b/*/*.vis", writer = "one", readers = ["r"] },
+        ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir a b").succeeds();
+    for (step, top) in [("w", "a"), ("one", "b")] {
+        let write =
+            format!("echo; read -r; mkdir {top}/7; echo > {top}/7/1.vis; echo > {top}/7/2.vis");
+        let writer = started(&cluster, 0, step, &write);
+        let count = |code: String| {
+            let line = python(&format!("import glob, pathlib; print(); print(len(list({code})))"));
+            let mut reader = started(&cluster, 1, "r", &line);
+            reader.assert_blocked();
+            reader
+        };
+        let mut readers = vec![count(format!(r#"glob.glob("{top}/7/*.vis")"#))];
+        readers
+            .extend((step == "one").then(|| count(r#"pathlib.Path("b/7").glob("*.vis")"#.into())));
+        let never = count(format!(r#"glob.glob("{top}/8/*.vis")"#));
+        finish(writer);
+        readers.into_iter().for_each(|reader| assert_eq!(reader.succeeds(), "\n2\n"));
+        assert_eq!(never.succeeds(), "\n0\n");
+    }
+}
+
+#[test]
+fn a_glob_waits_for_inputs_that_the_rules_spell_out() {
+    let rule =
+        |path| format!(r#"{{ path = "{path}", writer = "w", readers = ["r"], commit = "close" }}"#);
+    let rules = ["choice/{a,b}", "names/a", "names/b"].map(rule).join(", ");
+    let cluster = Cluster::start(WEIR, &format!("files = [{rules}]"));
+    let write = |name| format!("echo {name} | tee choice/{name} > names/{name}; echo; read -r");
+    let mut writer =
+        started(&cluster, 0, "w", &format!("mkdir choice names; {}; {}", write("a"), write("b")));
+    let [choice, names] =
+        ["choice", "names"].map(|it| lister(&cluster, it, &format!("cat {it}/*")));
+    writer.send_line("");
+    assert_eq!(names.succeeds(), "a\nb\n");
+    finish(writer);
+    assert_eq!(choice.succeeds(), "a\nb\n");
+}
+
+#[test]
+fn a_reader_can_remove_its_own_scratch_folder_while_a_writer_runs() {
+    let cluster =
+        Cluster::start(WEIR, r#"files = [{ path = "**.dat", writer = "w", readers = ["r"] }]"#);
+    let _writer = started(&cluster, 0, "w", "echo; read -r");
+    let scratch = r#"import tempfile
+with tempfile.TemporaryDirectory(dir=".") as top: os.mkdir(top + "/a"); open(top + "/a/x", "w").close()"#;
+    cluster.task(1, "r", &python(scratch)).succeeds();
+    let kept = python(r#"os.mkdir("raw"); os.listdir(os.open("raw", os.O_RDONLY))"#);
+    cluster.task(1, "r", &kept).fails_with("listed raw too soon");
 }
 
 #[test]

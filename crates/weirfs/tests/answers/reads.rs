@@ -43,9 +43,8 @@ fn an_archiver_that_stops_at_the_size_so_far_fails() {
     let writer = started(&cluster, 0, "w", write);
     let pack = |name: &str| {
         python(&format!(
-            r#"import tarfile
-archive = tarfile.open("/dev/null", "w"); member = archive.gettarinfo("{name}"); print()
-with open("{name}", "rb") as file: archive.addfile(member, file)"#
+            r#"size = os.lstat("{name}").st_size; print()
+with open("{name}", "rb") as file: file.read(size)"#
         ))
     };
     let whole = python(r#"os.lstat("a.vis"); print(); print(len(open("a.vis").read()))"#);
@@ -115,8 +114,7 @@ fn an_unbuffered_read_gets_its_full_count_after_a_look() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let write = "exec 3> a; echo header >&3; echo; read -r; head -c 99993 /dev/zero >&3";
     let writer = started(&cluster, 0, "w", write);
-    let read =
-        r#"os.path.realpath("a"); print(); print(len(os.read(os.open("a", os.O_RDONLY), 100000)))"#;
+    let read = r#"os.lstat("a"); print(); print(len(os.read(os.open("a", os.O_RDONLY), 100000)))"#;
     let mut reader = cluster.shell(1, &python(read));
     reader.wait_for_output("\n");
     finish(writer);
@@ -128,26 +126,34 @@ fn a_header_can_be_read_after_the_path_was_resolved() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let write = "exec 3> a; echo header >&3; echo; read -r; head -c 99993 /dev/zero >&3";
     let writer = started(&cluster, 0, "w", write);
-    let header = r#"os.path.realpath("a"); print()
+    let header = r#"import glob, pathlib
+os.path.realpath("a"); pathlib.Path("a").resolve(); glob.glob("a"); os.path.islink("a"); print()
 with open("a", "rb") as file: file.readline()"#;
-    let mut reader = cluster.shell(1, &python(header));
-    reader.wait_for_output("\n");
+    let mut readers = [cluster.shell(1, &python(header)), cluster.task(1, "w", &python(header))];
+    readers.iter_mut().for_each(|reader| drop(reader.wait_for_output("\n")));
     finish(writer);
-    let read = reader.wait();
-    // Older kernels have no such guard.
-    weir_testkit::racing_bug("header-after-lstat-gets-an-error", || drop(read.succeeds()));
+    drop(readers.map(Running::succeeds));
 }
 
 #[test]
-fn an_archiver_that_follows_links_fails_too() {
+fn pythons_tarfile_waits_for_the_final_size_whether_or_not_it_follows_links() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let writer = started(&cluster, 0, "w", "exec 3> a; echo one >&3; echo; read -r; echo two >&3");
-    let pack = r#"import tarfile
-archive = tarfile.open("/dev/null", "w", dereference=True); member = archive.gettarinfo("a"); print()
-with open("a", "rb") as file: archive.addfile(member, file)"#;
-    let mut packer = cluster.shell(1, &python(pack));
-    packer.wait_for_output("\n");
+    let pack = |follows| {
+        python(&format!(
+            r#"import tarfile, threading
+archive = tarfile.open("/dev/null", "w", dereference={follows}); print()
+thread = threading.Thread(target=archive.add, args=["a"]); thread.start(); archive.add("a"); thread.join()
+print(*[member.size for member in archive.members])"#
+        ))
+    };
+    let mut all = ["True", "False"]
+        .map(pack)
+        .map(|line| [cluster.shell(1, &line), cluster.task(1, "w", &line)]);
+    for packer in all.iter_mut().flatten() {
+        packer.wait_for_output("\n");
+        packer.assert_blocked();
+    }
     finish(writer);
-    let packed = packer.wait();
-    weir_testkit::known_bug("size-so-far-cuts-an-archive", || drop(packed.fails()));
+    all.into_iter().flatten().for_each(|packer| assert_eq!(packer.succeeds(), "\n8 8\n"));
 }

@@ -157,15 +157,12 @@ fn a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one(
     // Any name there may be one that was freed, and must not pass for one that never came.
     let look = format!("test -e night{}/any.vis || true", forgetful[0]);
     cluster.task(1, "r", &look).fails_with("may have been freed");
-    let mut reader = cluster.task(1, "r", "cat flat/a.vis");
-    weir_testkit::racing_bug("forgotten-freed-name-looks-absent", || {
-        let ended = weir_testkit::poll(std::time::Duration::from_secs(3), || {
-            (!reader.is_running()).then_some(())
-        });
-        assert!(ended.is_some(), "it waits for a name that was freed");
-    });
-    cluster.weir(&["finish", "w"]).succeeds();
-    reader.fails_with("No data available");
+    // A folder with no rule tells a freed name from one that is still to come.
+    cluster.task(1, "r", "cat flat/a.vis").fails_with("No data available");
+    let mut reader = cluster.task(1, "r", "test -e flat/b.vis");
+    reader.assert_blocked();
+    cluster.task(0, "w", "echo > flat/b.vis").succeeds();
+    reader.succeeds();
     shell(&cluster, 2, "rm -r night* flat").succeeds();
     cluster.wait_status("no names", |status| status.files.more["freed"] == 0);
 }

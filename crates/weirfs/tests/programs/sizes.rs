@@ -209,6 +209,24 @@ fn gfortran_waits_for_the_size_even_in_a_step_that_polls() {
     cluster.wait_state(2, "sum", "failed");
 }
 
+#[test]
+fn gfortran_streams_under_a_bytes_rule_and_fails_with_its_writer() {
+    let cluster = crate::cluster(&format!("{PIPELINE}commit = {{ bytes = 1000000 }}")).start();
+    let write = "exec 3> a.in; seq 100000 >&3; echo; read -r; kill -KILL $$";
+    let mut writer = cluster.task(0, "w", write);
+    writer.wait_for_output("\n");
+    let read = format!("{PRELUDE} fortran read-text a.in > sum || true");
+    let mut reader = cluster.task(1, "monitor", &read);
+    wait_until("it to wait for more bytes", || {
+        cluster.weir(&["why", "a.in"]).stdout.contains("for more bytes")
+    });
+    reader.assert_blocked();
+    writer.send_line("");
+    // Its task exits 0, as it does where a formatted `read` takes the error for the end.
+    reader.fails_with("was given an error for a.in");
+    cluster.wait_state(2, "sum", "failed");
+}
+
 /// The kernel returns the pieces that it has, and drops the error for the next.
 #[test]
 fn a_large_read_that_is_cut_short_by_its_writers_death_fails_its_task() {

@@ -1,6 +1,7 @@
 //! What a caller sees. That depends on its program, its task's earlier attempts and its locks.
 
 pub mod fillers;
+pub mod filling;
 pub mod inputs;
 pub mod notes;
 pub mod places;

@@ -2,8 +2,7 @@
 //!
 //! A name alone may make a caller wait. To be spared a wait it must also hold the text beside it.
 
-use weir_process::syscall::{self, Syscall};
-use weir_process::{executable, site};
+use weir_process::{executable, python, site};
 
 use crate::calls::call::Call;
 
@@ -29,6 +28,21 @@ const COPIER: &[Known] = &[(&["cp"], "GNU coreutils")];
 const ARCHIVERS: &[&str] = &["tar", "bsdtar", "cpio", "unzip", "wc"];
 /// These look for their input before they open it, so they wait for it even in a step that polls.
 pub(crate) const CHECKING_PROGRAMS: &[&str] = &["cp", "diff", "install", "sort", "tar"];
+
+/// Functions of Python's own, each after a part of its file's path.
+const TARFILE: &[(&str, &str)] = &[("tarfile", "gettarinfo")];
+const MODULE_FINDERS: &[(&str, &str)] = &[
+    ("importlib", "_fill_cache"),
+    ("importlib", "children"),
+    ("pkg_resources", "safe_listdir"),
+    ("pkgutil", "_iter_file_finder_modules"),
+];
+const LINK_FINDERS: &[(&str, &str)] = &[
+    ("posixpath", "realpath"),
+    ("posixpath", "_joinrealpath"),
+    ("path", "lexists"),
+    ("path", "islink"),
+];
 
 type Known = (&'static [&'static str], &'static str);
 
@@ -63,7 +77,9 @@ pub(crate) async fn first_answer(call: &Call) -> FirstAnswer {
 /// Whether the caller's `stat` must wait for the commit, even where others poll.
 pub(crate) async fn is_archiver(call: &Call) -> bool {
     let process = call.process();
-    ARCHIVERS.contains(&&*process.program()) || process.is_tar().await
+    ARCHIVERS.contains(&&*process.program())
+        || process.is_tar().await
+        || python::is_in(call.tid, TARFILE).await
 }
 
 /// Whether the caller makes no use of the size of a file that grows, or that `has_failed`.
@@ -82,18 +98,14 @@ pub(crate) async fn is_remover(call: &Call) -> bool {
     runs(call, REMOVER).await
 }
 
-/// Whether the caller is Python, and calls `listdir` on the folder that it stands in, by its full path. That is
-/// how it looks for modules there, at its first `import`. `glob` and `walk` call `scandir`.
+/// Whether the caller is Python, and lists a folder only to find modules or packages in it.
 pub(crate) async fn looks_for_modules(call: &Call) -> bool {
-    if executable::is_python(call.process().pid)
-        && let Syscall::Open { path_address, .. } = syscall::current(call.tid).await
-        && let Some(passed) = syscall::path(call.tid, path_address).await
-        && let Ok(here) = std::fs::read_link(format!("/proc/{}/cwd", call.tid))
-    {
-        return here.as_os_str().as_encoded_bytes() == passed
-            && site::is_python_listdir(call.tid, path_address).await;
-    }
-    false
+    python::is_in(call.tid, MODULE_FINDERS).await
+}
+
+/// Whether the caller is Python, and calls `lstat` only to learn whether a name is there, or is a link.
+pub(crate) async fn looks_for_links(call: &Call) -> bool {
+    python::is_in(call.tid, LINK_FINDERS).await
 }
 
 async fn runs(call: &Call, programs: &[Known]) -> bool {

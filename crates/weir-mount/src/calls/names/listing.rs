@@ -39,7 +39,8 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
     };
     let Some(dir) = dir else {
         if rule.is_none() && !call.is_step(|step| pipeline.awaits_name(step, &path)) {
-            return Err(Error::plain(libc::ENOENT));
+            let has_come = Box::pin(unruled::await_scan(call, &path)).await?;
+            return Err(if has_come { again() } else { Error::plain(libc::ENOENT) });
         }
         retry::await_entry(call, &path).await?;
         return Err(again());

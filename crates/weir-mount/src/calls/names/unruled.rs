@@ -6,16 +6,19 @@
 //! the C library's way of opening one waits, and after any other a listing that comes too soon is refused.
 
 use parking_lot::Mutex;
-use weir_core::{DirId, DirView, Name};
+use weir_core::{DirId, DirView, Entry, Name};
 use weir_node::awaiting::Why::StepFailed;
+use weir_node::awaiting::{Walk, walk, writer_of};
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::fillers::{Fillers, Folder};
+use crate::calls::caller::fillers::Fillers;
+use crate::calls::caller::filling::Folder;
 use crate::calls::caller::programs;
 use crate::error::{Error, Result, Why};
 use crate::handles::listing::{Names, Snapshot};
 use crate::listings::in_place::while_in_place;
+use crate::waits::waiters::Awaited;
 
 /// These open each folder that they make as if to list it.
 const FOLDER_MAKERS: [&str; 2] = ["mkdir", "install"];
@@ -58,7 +61,54 @@ async fn means_to_list(call: &Call) -> bool {
 pub(crate) async fn check_filled(call: &Call, dir: DirId, path: &Name) -> Result<()> {
     let pipeline = call.fs.node.pipeline();
     let fillers = Fillers::of(&call.process().task, &pipeline, path);
-    complete(Folder { call, dir, path, may_wait: false, passed: Mutex::default() }, &fillers).await
+    let folder = Folder { call, dir, path, may_wait: false, passed: Mutex::default() };
+    let filled = complete(folder, &fillers).await;
+    // A pattern may take in the caller's scratch folders, which it lists in order to remove them.
+    let is_scratch = |view: &DirView| {
+        let is_input = |name: &Name| call.is_step(|it| pipeline.awaits_name(it, &path.join(name)));
+        let is_own =
+            |entry: &Entry| writer_of(entry) == call.identity().attempt.map(|it| it.number);
+        view.info().maker == call.identity().attempt
+            && view
+                .entries()
+                .all(|(name, it)| it.file().is_none() || is_own(&it) || !is_input(&name))
+    };
+    if filled.is_err()
+        && call.look(dir, path, is_scratch).await?
+        && call.process().task.listed.must_remove(dir, path)
+    {
+        return Ok(());
+    }
+    filled
+}
+
+/// For a folder that is missing. Waits for it as long as a listing of the nearest one above it would wait
+/// for more. False if it has not come by then.
+pub(crate) async fn await_scan(call: &Call, path: &Name) -> Result<bool> {
+    let (node, pipeline, task) = (&call.fs.node, call.fs.node.pipeline(), &call.process().task);
+    let (fillers, mut last) = (Fillers::of(task, &pipeline, path).of_steps(), None);
+    while !fillers.are_none() && means_to_list(call).await {
+        let missing = match call.wait(path, Awaited::Cluster, walk(node, path, true)).await?? {
+            Walk::Found(..) => return Ok(true),
+            Walk::Missing(place) if last.as_ref() == Some(&place.path) => break,
+            Walk::Missing(place) => place,
+        };
+        let above = Name::from(missing.path.split().0);
+        let folder = Folder {
+            call,
+            dir: missing.dir,
+            path: &above,
+            may_wait: true,
+            passed: Mutex::default(),
+        };
+        tokio::select! {
+            biased;
+            () = node.wait_for(missing.dir, Some(&missing.name), |view, _| view.get(&missing.name).map(drop)) => {}
+            filled = complete(folder, &fillers) => filled?,
+        }
+        last = Some(missing.path);
+    }
+    Ok(false)
 }
 
 async fn complete(folder: Folder<'_>, fillers: &Fillers<'_>) -> Result<()> {

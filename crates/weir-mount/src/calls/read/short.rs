@@ -11,6 +11,7 @@ use weir_core::GenId;
 use weir_process::{executable, syscall};
 
 use crate::calls::call::Call;
+use crate::calls::caller::programs;
 use crate::calls::read::bookkeeping::ReadRequest;
 use crate::error::{Result, Why};
 use crate::handles::guards::Guards;
@@ -24,7 +25,7 @@ const BUFFER_BYTES: [u64; 3] = [4 << 10, 64 << 10, 128 << 10];
 /// Follows a `stat` that gave the size so far. Archivers use `lstat`. A program that only looks
 /// whether a file is there does not, and may well read no more than its header.
 pub(crate) async fn note_told(call: &Call, id: GenId, bytes: u64) {
-    if !syscall::follows_links(call.tid).await {
+    if !syscall::follows_links(call.tid).await && !programs::looks_for_links(call).await {
         call.process().task.told_sizes.note(call.process().pid, id, bytes);
     }
 }

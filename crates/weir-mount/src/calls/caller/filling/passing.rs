@@ -1,0 +1,75 @@
+//! Waiting for a writer's tasks, or going on without those that wait for the reader.
+
+use tokio::time::sleep;
+use weir_core::{Query, Refusal, Request, StepState};
+use weir_node::awaiting::{Walk, running, walk};
+use weir_tasks::Excuse;
+
+use super::Folder;
+use crate::calls::caller::inputs::{self, LONGEST_PAUSE};
+use crate::error::Result;
+
+impl Folder<'_> {
+    /// Whether the tasks that `query` is about end well, unless the listing is `excused` first.
+    pub(super) async fn await_tasks(
+        &self,
+        query: Query,
+        excused: impl Future<Output = ()>,
+    ) -> Result<bool> {
+        let answer = async {
+            match self.node().call(Request::Query(query.clone())).await {
+                Err(Refusal::Busy { .. }) => self.check_may_wait()?,
+                answer => return Ok(answer.is_ok()),
+            }
+            Ok(inputs::await_answer(self.node(), query).await.is_ok())
+        };
+        tokio::select! {
+            biased;
+            answer = answer => answer,
+            () = excused => Ok(true),
+        }
+    }
+
+    pub(super) async fn await_task(&self, number: u64) -> Result<bool> {
+        self.await_tasks(Query::Attempt(number), self.until_excused_from(number)).await
+    }
+
+    /// Goes on without these tasks, if it may for each. One whose name has come is at work again.
+    async fn pass(&self, tasks: &[u64]) -> bool {
+        let mut each = Vec::new();
+        for &task in tasks {
+            let excuse = self.task().listed.excuses.borrow().get(&task).cloned();
+            match excuse {
+                Some(Excuse::Polls { name, .. })
+                    if let Ok(Walk::Found(..)) = walk(self.node(), &name, true).await =>
+                {
+                    return false;
+                }
+                Some(excuse) => each.push((task, excuse)),
+                None => return false,
+            }
+        }
+        self.passed.lock().extend(each);
+        true
+    }
+
+    pub(super) async fn until_excused_from(&self, number: u64) {
+        let mut changes = self.task().listed.excuses.subscribe();
+        while !self.pass(&[number]).await {
+            drop(changes.changed().await);
+        }
+    }
+
+    /// Returns once it need wait for none of the running tasks of `step`. A failed one is still owed.
+    pub(super) async fn until_excused_from_all(&self, step: &str) {
+        drop(self.task().listed.excuses.subscribe().wait_for(|all| !all.is_empty()).await);
+        loop {
+            let tasks = running(self.node(), step).await.unwrap_or_default();
+            let is_open = self.node().roster(|all| all.step(step)) == StepState::Open;
+            if is_open && !tasks.is_empty() && self.pass(&tasks).await {
+                return;
+            }
+            sleep(LONGEST_PAUSE).await;
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Which function a waiting Python thread is in. Its calls alone do not tell `import` from `os.listdir`,
+//! nor `tarfile` from `os.path.realpath`.
+//!
+//! The interpreter keeps pointers to its thread's state on the stack. That leads to the current frame,
+//! and the frame to its code.
+
+use std::collections::BTreeMap;
+
+use super::{executable, sight, syscall};
+
+const STACK_BYTES: usize = 8 << 10;
+/// The thread's state is among the words that its stack holds most often.
+const MOST_CANDIDATES: usize = 48;
+/// The C library keeps a thread's id within this much of the start of its record.
+const THREAD_BYTES: usize = 1024;
+const LOWEST_ADDRESS: u64 = 1 << 20;
+const STRING_BYTES: usize = 512;
+
+/// Places in CPython's structures, in words.
+struct Layout {
+    /// Of the C library's thread, in the thread's state.
+    thread: usize,
+    /// The pointers that lead from there to the code.
+    to_code: &'static [usize],
+    /// Of the code's file name. The function's follows it.
+    file: usize,
+    /// Of the first letter in a string.
+    text: usize,
+}
+
+const LAYOUTS: [Layout; 6] = [
+    // 3.13 and later, 3.12, 3.11
+    Layout { thread: 19, to_code: &[9, 0], file: 14, text: 5 },
+    Layout { thread: 17, to_code: &[7, 0, 0], file: 14, text: 5 },
+    Layout { thread: 19, to_code: &[7, 1, 4], file: 14, text: 6 },
+    // 3.8 to 3.10, 3.7, 3.6
+    Layout { thread: 22, to_code: &[3, 4], file: 13, text: 6 },
+    Layout { thread: 22, to_code: &[3, 4], file: 12, text: 6 },
+    Layout { thread: 19, to_code: &[3, 4], file: 12, text: 6 },
+];
+
+struct Function {
+    file: String,
+    name: String,
+}
+
+/// Whether the thread is in one of these functions, each a part of its file's path and its whole name.
+pub async fn is_in(tid: u32, known: &[(&str, &str)]) -> bool {
+    let Some(Function { file, name }) = Box::pin(function(tid)).await else { return false };
+    known.iter().any(|known| file.contains(known.0) && name == known.1)
+}
+
+/// `None` if the thread is not Python's, cannot be seen, or is of a version that is laid out otherwise.
+async fn function(tid: u32) -> Option<Function> {
+    executable::is_python(tid).then_some(())?;
+    let top = syscall::Raw::of(tid).await?.stack;
+    let own_tid = super::status(tid).ok()?.nspid.and_then(|ids| ids.last().copied());
+    let own_tid = own_tid.unwrap_or(tid.cast_signed()).to_ne_bytes();
+    let mut counts = BTreeMap::<u64, usize>::new();
+    for word in words(tid, top, STACK_BYTES / 8).await? {
+        if may_point(word) && word.abs_diff(top) > 8 * STACK_BYTES as u64 {
+            *counts.entry(word).or_default() += 1;
+        }
+    }
+    let mut candidates = Vec::from_iter(counts);
+    candidates.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+    for &(state, _) in candidates.iter().take(MOST_CANDIDATES) {
+        let fields = words(tid, state, 24).await.unwrap_or_default();
+        for layout in &LAYOUTS {
+            let has = |at: usize| fields.get(at).copied().filter(|&word| may_point(word));
+            if let (Some(thread), Some(_)) = (has(layout.thread), has(layout.to_code[0]))
+                && let Some(record) = sight::memory(tid, thread, THREAD_BYTES).await
+                && record.as_chunks().0.contains(&own_tid)
+                && let Some(function) = layout.function(tid, state).await
+            {
+                return Some(function);
+            }
+        }
+    }
+    None
+}
+
+impl Layout {
+    async fn function(&self, tid: u32, state: u64) -> Option<Function> {
+        let mut code = state;
+        for &at in self.to_code {
+            // Newer versions keep a tag in a pointer's lowest bits.
+            code = field(tid, code, at).await? & !3;
+        }
+        has_type(tid, code, b"code\0").await?;
+        let file = self.string(tid, field(tid, code, self.file).await?).await?;
+        Some(Function {
+            file,
+            name: self.string(tid, field(tid, code, self.file + 1).await?).await?,
+        })
+    }
+
+    /// One that is not ASCII starts a little later, and so is given with some bytes ahead of it.
+    async fn string(&self, tid: u32, object: u64) -> Option<String> {
+        has_type(tid, object, b"str\0").await?;
+        let [_, _, len, _, state] = *words(tid, object, 5).await?.first_chunk()?;
+        let ahead = if state & 1 << 6 == 0 { 24 } else { 0 };
+        let len = STRING_BYTES.min((len as usize).saturating_add(ahead));
+        let text = sight::memory(tid, object + 8 * self.text as u64, len).await?;
+        Some(String::from_utf8_lossy(&text).into())
+    }
+}
+
+fn may_point(word: u64) -> bool {
+    word.is_multiple_of(8) && (LOWEST_ADDRESS..1 << 48).contains(&word)
+}
+
+async fn words(tid: u32, address: u64, count: usize) -> Option<Vec<u64>> {
+    let bytes = sight::memory(tid, address, 8 * count).await?;
+    Some(bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect())
+}
+
+async fn field(tid: u32, object: u64, at: usize) -> Option<u64> {
+    may_point(object).then_some(())?;
+    words(tid, object + 8 * at as u64, 1).await?.first().copied()
+}
+
+/// An object's second word points to its type, and a type's fourth to its name.
+async fn has_type(tid: u32, object: u64, name: &[u8]) -> Option<()> {
+    let found = field(tid, field(tid, object, 1).await?, 3).await?;
+    (sight::memory(tid, found, name.len()).await? == name).then_some(())
+}
