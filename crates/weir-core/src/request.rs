@@ -284,6 +284,8 @@ pub enum Over {
     Generation(GenId),
     /// Nothing: it goes [behind](Generation::behind) this one, which must be growing under the name.
     Behind(GenId),
+    /// As `Anything`, but a missing name is refused with [`Refusal::NotFound`].
+    Something,
 }
 
 /// Only its home may rename a growing file.

@@ -189,6 +189,7 @@ impl Shard {
         match (over, old) {
             (Over::Nothing, Some(_)) => return Err(Refusal::Exists),
             (_, Some(old)) => check_replaceable(old, renamer)?,
+            (Over::Something, None) => return Err(Refusal::NotFound),
             (_, None) => {}
         }
         let old_file = old.and_then(Entry::file);

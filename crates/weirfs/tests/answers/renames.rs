@@ -48,6 +48,15 @@ fn so_does_one_that_only_the_log_can_refuse() {
 }
 
 #[test]
+fn a_file_that_moves_with_its_folder_stays_cut_short() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "w", "mkdir stage out; echo half > stage/a; false").fails();
+    cluster.weir(&["accept", "stage/a"]).succeeds();
+    cluster.task(1, "w", "mv stage out").succeeds();
+    assert!(cluster.weir(&["why", "out/stage/a"]).succeeds().contains("cut short"));
+}
+
+#[test]
 fn a_folders_rename_does_not_sleep() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     // Load only ever adds time, so the quickest shows what a rename must cost.
@@ -96,6 +105,19 @@ except FileNotFoundError: print("lost")"#
     #[test]
     fn a_rename_whose_source_has_gone_leaves_its_empty_target() {
         assert_eq!(lose_a_race("mv a c", r#"os.rename("a", "b")"#), "b c f b/in c/in\n");
+    }
+
+    #[test]
+    fn cutting_a_file_to_nothing_does_not_bring_its_name_back() {
+        assert_eq!(lose_a_race("rm f", r#"os.truncate("f", 0)"#), "a b a/in b/in\n");
+        let open = r#"os.open("f", os.O_WRONLY | os.O_TRUNC)"#;
+        assert_eq!(lose_a_race("mv f g", open), "a b g a/in b/in\n");
+    }
+
+    #[test]
+    fn unless_the_open_may_create_it() {
+        let write = r#"open("f", "w").close(); os.stat("other")"#;
+        assert_eq!(lose_a_race("mv f g", write), "a b f g a/in b/in\n");
     }
 
     /// Node 0 is cut off while another node takes `latest` away, so its view still has that file.

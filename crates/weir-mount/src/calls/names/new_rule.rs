@@ -135,7 +135,7 @@ async fn hold(call: &Call, place: Place, to: &Name, held: &mut HeldBelow) -> Res
         return Err(Why::Refused(Refusal::CrossShard).at(to));
     }
     let bytes = committed_bytes(of).map_err(|why| why.at(&place.path))?;
-    let origin = Origin::Copy { of, bytes, appends: true };
+    let origin = Origin::Same { of, bytes };
     let hold = new_generation::start(call, &place, &place, origin).await?;
     hold.growing().mtime_ns.store(entry.meta.mtime_ns, Relaxed);
     hold.growing().release(&hold.write_handle(call.process()));

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use weir_core::{Generation, Name, Shape, State};
 use weir_node::ReadError;
 use weir_node::awaiting::Place;
+use weir_process::syscall::{self, Syscall};
 use weir_rules::{FileCommit, FileRule, Keep};
 
 use crate::calls::access::Access;
@@ -75,7 +76,18 @@ impl Opening<'_> {
             Plan::Empty => {
                 let _starting =
                     call.wait(&place.path, Awaited::Room, named.starting.lock()).await?;
-                let hold = match new_generation::start(call, place, place, Origin::Emptied).await {
+                let empty = |creates| {
+                    new_generation::start(call, place, place, Origin::Emptied { creates })
+                };
+                let mut started = empty(false).await;
+                if matches!(started, Err(Error { why: Why::Plain(libc::ENOENT), .. })) {
+                    // The kernel leaves `O_CREAT` out of an OPEN.
+                    match syscall::current(call.tid).await {
+                        Syscall::Open { flags, .. } if flags & libc::O_CREAT == 0 => {}
+                        _ => started = Box::pin(empty(true)).await,
+                    }
+                }
+                let hold = match started {
                     Err(Error { why: Why::Busy, .. }) => return self.resync(place).await,
                     started => started?,
                 };

@@ -129,7 +129,7 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
         }
         let of = &file.current;
         let (origin, end) = match (edit, committed_bytes(of)) {
-            (Edit::Resize(0), _) => (Origin::Emptied, 0),
+            (Edit::Resize(0), _) => (Origin::Emptied { creates: false }, 0),
             (_, Err(why)) => return Err(why.at(&place.path)),
             (Edit::Resize(size), Ok(old)) => {
                 (Origin::Copy { of, bytes: size.min(old), appends: false }, size)

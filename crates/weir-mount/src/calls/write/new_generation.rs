@@ -23,11 +23,13 @@ const PRIVATE_MODE: u16 = 0o600;
 pub(crate) enum Origin<'a> {
     /// A name that must be new.
     New { mode: u16 },
-    /// Whatever is under the name now, emptied.
-    Emptied,
+    /// Whatever is under the name now, emptied. If it has gone, that is `ENOENT` unless the caller `creates`.
+    Emptied { creates: bool },
     /// The first `bytes` of the committed generation under the name. `appends` says that the
     /// write which calls for the copy leaves them alone, so that it can be streamed.
     Copy { of: &'a Generation, bytes: u64, appends: bool },
+    /// All of the committed generation under the name, which is to meet another rule as it is.
+    Same { of: &'a Generation, bytes: u64 },
     /// A committed file that is being renamed to here.
     Moved { of: &'a Generation, entry: &'a Entry, over: Over },
     /// A committed file that is being linked to here.
@@ -56,7 +58,9 @@ pub(crate) async fn start(
         _ => false,
     };
     let author = match origin {
-        Origin::Moved { of, .. } | Origin::Linked { of, .. } if of.is_cut_short() => {
+        Origin::Moved { of, .. } | Origin::Linked { of, .. } | Origin::Same { of, .. }
+            if of.is_cut_short() =>
+        {
             Some(Author::CopiedRemains)
         }
         _ => call.process().task.identity.attempt.map(Author::Task),
@@ -75,9 +79,14 @@ pub(crate) async fn start(
             meta.mode = mode;
             (Over::Nothing, None, Some((of, bytes)))
         }
-        Origin::Emptied => (Over::Anything, None, None),
+        Origin::Emptied { creates: true } => (Over::Anything, None, None),
+        Origin::Emptied { creates: false } => (Over::Something, None, None),
         Origin::Copy { of, bytes, appends } => {
             terms.shape.streamed &= appends;
+            start = Start::Copy;
+            (Over::Generation(of.id), None, Some((of, bytes)))
+        }
+        Origin::Same { of, bytes } => {
             start = Start::Copy;
             (Over::Generation(of.id), None, Some((of, bytes)))
         }
