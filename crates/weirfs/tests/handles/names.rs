@@ -21,6 +21,21 @@ fn a_growing_file_with_two_names_is_not_changed_in_place() {
 }
 
 #[test]
+fn a_link_that_is_moved_under_an_exit_rule_still_keeps_the_other_name_from_changing() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "out/*/*" }]"#);
+    for (name, moves) in [("a", "mv links out/a"), ("b", "mkdir out/b; mv links/f out/b")] {
+        make(&cluster, "mkdir -p out first; echo old > first/f");
+        make(&cluster, "cp -al first links");
+        make(&cluster, moves);
+        for path in ["first/f", &format!("out/{name}/f")] {
+            cluster.task(1, "edit", &format!("echo more >> {path}")).fails_with("not permitted");
+        }
+        make(&cluster, &format!("rm out/{name}/f; echo more >> first/f"));
+        assert_eq!(look(&cluster, "cat first/f"), "old\nmore\n");
+    }
+}
+
+#[test]
 fn a_fresh_open_sees_a_truncation_beside_an_old_handle() {
     let cluster = start();
     let mut task = Python::start(&cluster, 0, "w");

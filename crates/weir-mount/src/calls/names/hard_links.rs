@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{join_all, try_join};
-use weir_core::{Entry, GenId, Kind, Name, Request, ShardOp};
+use weir_core::{Entry, GenId, Generation, Kind, Name, Request, ShardOp};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
@@ -19,6 +19,7 @@ use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
 use crate::files::sizes::committed_bytes;
+use crate::growing::file::GrowingFile;
 use crate::ids::inode::ROOT;
 use crate::waits::waiters::Awaited;
 
@@ -74,11 +75,7 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
             twin.writer.stand_in_for(original);
             twin.writer.sync().await?;
         }
-        let others = original.twins.iter().chain([&original.id]);
-        let links = others.map(|&other| {
-            try_join(set_twin(call, other, twin.id, true), set_twin(call, twin.id, other, true))
-        });
-        join_all(links).await.into_iter().try_for_each(|linked| linked.map(drop))
+        twin_with(call, twin.id, original.twins.iter().chain([&original.id])).await
     };
     let filled = call.wait(&to.path, Awaited::Copy, filled).await;
     let filled = filled.and_then(|filled| filled.map_err(|why| why.at(&to.path)));
@@ -91,6 +88,27 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
     filled?;
     let entry = call.entry_at(&to).await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
     Ok(found::found(call, to, &entry, ROOT))
+}
+
+/// A renamed file that grows again has the other names that its committed generation had.
+pub(crate) async fn keep_twins(call: &Call, of: &Generation, growing: &GrowingFile) -> Result<()> {
+    let path = growing.named.path();
+    let mut twins = Vec::new();
+    for &twin in &of.twins {
+        twins.extend(current_entry::is_named(call, &path, twin).await?.then_some(twin));
+    }
+    let linked = call.logged(&path, twin_with(call, growing.id, twins.iter())).await?;
+    linked.map_err(|why| growing.refuse(why))
+}
+
+async fn twin_with(
+    call: &Call,
+    new: GenId,
+    others: impl Iterator<Item = &GenId>,
+) -> std::result::Result<(), Why> {
+    let links = others
+        .map(|&other| try_join(set_twin(call, other, new, true), set_twin(call, new, other, true)));
+    join_all(links).await.into_iter().try_for_each(|linked| linked.map(drop))
 }
 
 /// Tells the twins of a file that has lost its name.

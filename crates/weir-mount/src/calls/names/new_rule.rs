@@ -8,6 +8,7 @@ use weir_rules::FileCommit;
 use weir_tasks::Terms;
 
 use crate::calls::call::Call;
+use crate::calls::names::hard_links;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Result, Why};
@@ -139,6 +140,7 @@ async fn hold(call: &Call, place: Place, to: &Name, held: &mut HeldBelow) -> Res
     let hold = new_generation::start(call, &place, &place, origin).await?;
     hold.growing().mtime_ns.store(entry.meta.mtime_ns, Relaxed);
     hold.growing().release(&hold.write_handle(call.process()));
+    let growing = hold.growing().clone();
     held.regrown.push(hold);
-    Ok(())
+    hard_links::keep_twins(call, of, &growing).await
 }

@@ -8,6 +8,7 @@ use weir_tasks::Terms;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{notes, places, retry};
+use crate::calls::names::hard_links;
 use crate::calls::names::new_rule::{self, HeldBelow, may_change_rule, must_grow_again};
 use crate::calls::names::{make, remove, saving};
 use crate::calls::write::current_entry;
@@ -48,7 +49,9 @@ pub(crate) async fn rename(
     {
         let over = if no_replace { Over::Nothing } else { Over::Anything };
         let origin = Origin::Moved { of, entry: &entry, over };
-        new_generation::start(call, &to, &from, origin).await?.enlist(call.process());
+        let hold = new_generation::start(call, &to, &from, origin).await?;
+        hold.enlist(call.process());
+        hard_links::keep_twins(call, of, hold.growing()).await?;
     } else {
         // Another node may have put something else under the name since this one looked.
         entry =

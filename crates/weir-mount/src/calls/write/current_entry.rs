@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_core::{Entry, Kind, Outcome, Query, Request, State};
+use weir_core::{Entry, GenId, Kind, Name, Outcome, Query, Request, State};
 use weir_node::awaiting::{Place, WANTED_FOR, await_settled, wanting_to_write};
 use weir_rules::{FileCommit, FileRule};
 
@@ -103,15 +103,20 @@ pub(crate) async fn free_entry(call: &Call, place: &Place) -> Result<Option<Entr
 /// Refuses a change in place of a file that has another name.
 pub(crate) async fn check_single(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
     for &twin in entry.file().iter().flat_map(|file| &file.current.twins) {
-        let located = call.fs.node.call(Request::Query(Query::Locate(twin)));
-        let located = call.wait(&place.path, Awaited::Cluster, located).await?;
-        let is_gone =
-            |found: &Option<weir_core::Located>| found.as_ref().is_none_or(|it| !it.is_current);
-        if !matches!(&located, Ok(Outcome::Located(found)) if is_gone(found)) {
+        if is_named(call, &place.path, twin).await? {
             return Err(Why::Linked.at(&place.path));
         }
     }
     Ok(())
+}
+
+/// Whether a twin of the file at `path` may still be some name's current generation.
+pub(crate) async fn is_named(call: &Call, path: &Name, twin: GenId) -> Result<bool> {
+    let located = call.fs.node.call(Request::Query(Query::Locate(twin)));
+    let located = call.wait(path, Awaited::Cluster, located).await?;
+    let is_gone =
+        |found: &Option<weir_core::Located>| found.as_ref().is_none_or(|it| !it.is_current);
+    Ok(!matches!(&located, Ok(Outcome::Located(found)) if is_gone(found)))
 }
 
 /// What is at a place. If it grows here, it goes on doing so while the hold lasts.
