@@ -105,6 +105,12 @@ fn find_function(file: File, name: &str) -> Option<Range<u64>> {
     Some(start..start.checked_add(symbol.size())?)
 }
 
+/// Those after its name. None if they are hidden.
+pub async fn arguments(pid: u32) -> Vec<String> {
+    let line = crate::sight::aside(move || crate::proc_file(pid, "cmdline")).await;
+    line.iter().flat_map(|line| line.split('\0').skip(1).map(Into::into)).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -121,6 +121,45 @@ fn an_unbuffered_read_gets_its_full_count_after_a_look() {
     assert_eq!(reader.succeeds(), "\n100000\n");
 }
 
+/// What a reader prints, of a file that was 7 bytes long when it printed its first line.
+fn beside_a_writer(read: &str) -> String {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let write = "exec 3> a; echo header >&3; echo; read -r; head -c 99993 /dev/zero >&3";
+    let writer = started(&cluster, 0, "w", write);
+    let mut reader = cluster.shell(1, read);
+    reader.wait_for_output("\n");
+    reader.assert_blocked();
+    finish(writer);
+    reader.succeeds().trim().into()
+}
+
+#[test]
+fn an_unbuffered_read_of_a_buffers_size_gets_its_full_count_after_a_look() {
+    for read in [r#"os.read(os.open("a", 0), 4096)"#, r#"open("a", "rb", 0).read(4096)"#] {
+        let read = python(&format!(r#"os.lstat("a"); print(); print(len({read}))"#));
+        assert_eq!(beside_a_writer(&read), "4096");
+    }
+}
+
+#[test]
+fn an_unbuffered_readinto_of_a_buffers_size_gets_its_full_count_after_a_look() {
+    let read = r#"os.lstat("a"); print(); print(open("a", "rb", 0).readinto(bytearray(4096)))"#;
+    let count = beside_a_writer(&python(read));
+    let name = "python-gets-a-short-record-in-mid-file";
+    weir_testkit::known_bug(name, || assert_eq!(count, "4096"));
+}
+
+#[test]
+fn git_and_busybox_wait_for_the_final_size() {
+    let git = "export GIT_DIR=$SCRATCH/git GIT_WORK_TREE=.; git init -q; git status -s >&2";
+    for pack in [
+        &format!("{git}; echo; git add a; git cat-file -s :a"),
+        "echo; busybox tar cf $SCRATCH/a.tar a; tar xOf $SCRATCH/a.tar | wc -c",
+    ] {
+        assert_eq!(beside_a_writer(pack), "100000", "{pack}");
+    }
+}
+
 #[test]
 fn a_header_can_be_read_after_the_path_was_resolved() {
     let cluster = Cluster::start(WEIR, PIPELINE);

@@ -26,6 +26,11 @@ const REMOVER: &[Known] = &[(&["rm"], "GNU coreutils")];
 const COPIER: &[Known] = &[(&["cp"], "GNU coreutils")];
 /// These go by `stat` on the path, and never poll with it.
 const ARCHIVERS: &[&str] = &["tar", "bsdtar", "cpio", "unzip", "wc"];
+/// So do these, with one of these arguments. `git status` must not wait.
+const PACKERS: &[(&str, &[&str])] = &[
+    ("git", &["add", "stage", "stash", "hash-object", "update-index", "-a", "-am", "--all"]),
+    ("busybox", &["tar", "cpio", "ar", "wc"]),
+];
 /// These look for their input before they open it, so they wait for it even in a step that polls.
 pub(crate) const CHECKING_PROGRAMS: &[&str] = &["cp", "diff", "install", "sort", "tar"];
 
@@ -79,7 +84,13 @@ pub(crate) async fn is_archiver(call: &Call) -> bool {
     let process = call.process();
     ARCHIVERS.contains(&&*process.program())
         || process.is_tar().await
+        || packs(process.pid, &process.program()).await
         || python::is_in(call.tid, TARFILE).await
+}
+
+async fn packs(pid: u32, program: &str) -> bool {
+    let Some((_, words)) = PACKERS.iter().find(|(name, _)| *name == program) else { return false };
+    executable::arguments(pid).await.iter().any(|it| words.contains(&&**it))
 }
 
 /// Whether the caller makes no use of the size of a file that grows, or that `has_failed`.

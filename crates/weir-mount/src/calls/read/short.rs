@@ -75,6 +75,7 @@ impl ReadRequest {
             && executable::is_python(tid)
             && !syscall::is_other_than_read(tid).await
             && syscall::read_count(tid).await.is_none_or(|count| BUFFER_BYTES.contains(&count))
+            && !syscall::fills_python_bytes(tid).await
         {
             *uncut_end.lock() = Some(self.offset.saturating_add(len as u64));
             len = left as usize;
