@@ -481,6 +481,8 @@ pub enum Query {
     Running(Arc<str>),
     /// Answered with [`Outcome::Trails`].
     Trails(ShardId, crate::shard::TrailQuery),
+    /// As [`Query::Attempt`], for the maker of a folder, which an earlier release may have forgotten.
+    Maker(crate::Attempt),
 }
 
 /// How a request ended.
@@ -674,6 +676,7 @@ impl Request {
             | Self::Query(
                 Query::Steps
                 | Query::Attempt(_)
+                | Query::Maker(_)
                 | Query::Peers(_)
                 | Query::Running(_)
                 | Query::FailedTasks { .. }

@@ -3,6 +3,7 @@
 //! A task that was logged without a [`Launch`], as in log formats 1 to 3, has no identity. It is only
 //! counted, and any task that starts after its failure is taken for its retry.
 
+mod inherited;
 mod overflow;
 mod peers;
 mod provisional;
@@ -46,6 +47,10 @@ pub(super) struct Steps {
     pledges: BTreeMap<TaskId, Pledge>,
     #[serde(default, deserialize_with = "crate::added")]
     unmended: Unmended,
+    /// By key, the numbers that the forgotten attempts of a task from edition 0 may have had. Each range
+    /// ends with the attempt that answers for them.
+    #[serde(default, deserialize_with = "crate::added")]
+    inherited: BTreeMap<u64, std::ops::Range<u64>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

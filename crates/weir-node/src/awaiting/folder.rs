@@ -48,7 +48,7 @@ pub(super) async fn is_whole(
     node.sync(Topic::Dir(dir)).await;
     let maker = node.look(dir, |view| view.info().last_maker()).await;
     let ending = match maker.filter(|&maker| Some(maker) != caller) {
-        Some(maker) => match node.call(Request::Query(Query::Attempt(maker.number))).await {
+        Some(maker) => match node.call(Request::Query(Query::Maker(maker))).await {
             // Tasks of one step would wait for each other.
             Ok(_) if caller.is_none_or(|caller| caller.step != maker.step) => {
                 node.call(Request::Query(Query::Peers(maker.number))).await.err()

@@ -54,10 +54,10 @@ impl Server {
         for dir in dirs {
             self.node.sync(Topic::Dir(dir)).await;
             let maker = self.node.look(dir, |view| view.info().last_maker()).await;
-            let Some(Attempt { number, .. }) = maker else { continue };
-            let ending = self.node.call(Request::Query(Query::Attempt(number))).await;
+            let Some(maker) = maker else { continue };
+            let ending = self.node.call(Request::Query(Query::Maker(maker))).await;
             if let Err(Refusal::Invalid(_)) = ending {
-                let note = ShardOp::Note(dir, Note::Accepted(number));
+                let note = ShardOp::Note(dir, Note::Accepted(maker.number));
                 self.node.call(Request::Shard(dir.shard(), note)).await?;
                 accepted += 1;
             }

@@ -140,3 +140,15 @@ fn a_folder_that_failed_before_an_upgrade_stays_so_until_a_retry_succeeds() {
     cluster.weir(&["reset"]).succeeds();
     cluster.weir(&["wait", "sets/reset"]).fails();
 }
+
+#[test]
+fn a_folder_whose_retry_had_not_succeeded_before_an_upgrade_is_not_whole() {
+    let cluster = upgraded_between_nights();
+    for id in ["failed-twice", "interrupted"] {
+        assert_says(&cluster.weir(&["wait", &format!("sets/{id}")]).fails(), &["weir accept"]);
+        cluster.task(2, "image", &format!("ls sets/{id}")).fails_with("Input/output error");
+    }
+    named(&cluster, 1, "make", "interrupted", "echo 2 > sets/interrupted/2").succeeds();
+    cluster.weir(&["accept", "sets/failed-twice"]).succeeds();
+    cluster.weir(&["wait", "sets/failed-twice", "sets/interrupted"]).succeeds();
+}

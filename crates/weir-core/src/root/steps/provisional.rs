@@ -20,13 +20,6 @@ pub(super) struct Pledge {
 }
 
 impl Steps {
-    /// What the failed tasks have made stays half made until a retry succeeds.
-    pub fn remember_failures(&mut self) {
-        for failed in self.steps.values().flat_map(|step| &step.failures.tasks) {
-            self.unmended.add(failed.number, failed.launch.key);
-        }
-    }
-
     pub fn reset_at(&self, step: &str) -> u64 {
         self.steps.get(step).map_or(0, |step| step.reset_at)
     }

@@ -133,7 +133,7 @@ fn repeats_maker(call: &Call, dir: &DirInfo, own: Attempt) -> bool {
     let identity = call.identity();
     dir.work.heir.or(dir.maker).is_some_and(|maker| {
         maker.precedes(own)
-            && (identity.is_retry && !identity.has_peers
+            && (identity.follows(Some(maker)) && !identity.has_peers
                 || identity.lineage.has_changed_any()
                 || maker.number < night_began(call))
     })
@@ -146,13 +146,15 @@ async fn follows_failure(call: &Call, place: &Place, dir: &DirInfo, own: Attempt
     let is_earlier = |maker: &Attempt| {
         maker.step == own.step && (maker.number..own.number).contains(&night_began(call))
     };
-    let maker = dir.last_maker().filter(is_earlier).map(|maker| maker.number);
-    let Some(maker) = maker.filter(|&maker| !lineage.is_sound(maker)) else { return Ok(false) };
-    let ending = call.fs.node.call(Request::Query(Query::Attempt(maker)));
+    let maker = dir.last_maker().filter(is_earlier);
+    let Some(maker) = maker.filter(|maker| !lineage.is_sound(maker.number)) else {
+        return Ok(false);
+    };
+    let ending = call.fs.node.call(Request::Query(Query::Maker(maker)));
     if let Err(Refusal::Invalid(_)) = call.wait(&place.path, Awaited::Cluster, ending).await? {
         return Ok(true);
     }
-    lineage.found_sound(maker);
+    lineage.found_sound(maker.number);
     Ok(false)
 }
 

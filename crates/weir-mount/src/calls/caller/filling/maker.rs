@@ -31,10 +31,11 @@ impl Folder<'_> {
             files.find(|(_, file)| is_it(file))
         };
         let step = rule.writer.as_deref().unwrap_or_default();
-        let has_ended_well = self.await_task(maker.number).await?
-            && self
-                .await_tasks(Query::Peers(maker.number), self.until_excused_from_all(step))
-                .await?;
+        let has_ended_well =
+            self.await_tasks(Query::Maker(maker), self.until_excused_from(maker.number)).await?
+                && self
+                    .await_tasks(Query::Peers(maker.number), self.until_excused_from_all(step))
+                    .await?;
         node.sync(Topic::Dir(dir)).await;
         while let Some((name, file)) = node.look(dir, |view| any_file(view, &grows)).await {
             self.check_may_wait()?;
