@@ -46,9 +46,27 @@ pub fn may_be_freed(history: &History, attempts: &Attempts, attempt: &Attempt, a
                 let settled_ns = next.proved_ns.max(next.task.exited_ns());
                 next.may_be_committed(history, at_ns)
                     && !history.surely_precedes(settled_ns, attempt.create.began_ns)
+                    && !is_from_predecessor(history, attempts, attempt, next)
             }),
             _ => false,
         }
+}
+
+/// Whether `output` surely was growing, and `kept` surely took the place of a file that could be read.
+fn is_from_predecessor(
+    history: &History,
+    attempts: &Attempts,
+    kept: &Attempt,
+    output: &Attempt,
+) -> bool {
+    let (path, &Call { began_ns, ended_ns, .. }) = (&kept.handle.path, kept.create);
+    let was_there = |old: &Attempt| {
+        history.surely_precedes(old.proved_ns, began_ns)
+            && !attempts.may_be_nameless(history, old.handle.id, began_ns - 1)
+    };
+    history.surely_precedes(output.create.ended_ns, began_ns)
+        && !attempts.at(&successor(path)).any(|any| any.may_be_committed(history, ended_ns))
+        && attempts.at(path).any(was_there)
 }
 
 pub fn check(history: &History, attempts: &Attempts, readings: &[Reading], verdict: &mut Verdict) {

@@ -547,6 +547,12 @@ fn a_file_that_is_freed_early_or_never_is_caught() {
     let rewritten = || overlapping(Story::default().committed(2, until, 9));
     assert_eq!(is_there(first().pass(6), until), [FreedByRule]);
     assert_eq!(is_there(rewritten().pass(6), until), []);
+    assert_eq!(is_gone(&mut first(), until), []);
+    assert_eq!(
+        is_gone(&mut rewritten(), until),
+        [FreedByRule],
+        "by what was made from the old one"
+    );
     assert_eq!(is_there(rewritten().committed(4, "a/b/c.close", 9).pass(6), until), [FreedByRule]);
 }
 

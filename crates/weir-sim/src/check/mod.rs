@@ -94,6 +94,7 @@ struct History {
 #[derive(Default)]
 struct Dir {
     path: Name,
+    has_maker: bool,
     lowest_expected: Option<u64>,
     fired: Option<Ticket>,
     /// What had been answered by then came before its firing.
@@ -165,8 +166,9 @@ impl Ledger {
 
     fn asked_shard(&mut self, ticket: Ticket, op: &ShardOp) {
         match op {
-            ShardOp::MakeDir { dir, path, .. } => {
-                self.dirs.entry(*dir).or_default().path = path.clone()
+            ShardOp::MakeDir { dir, path, maker, .. } => {
+                let record = self.dirs.entry(*dir).or_default();
+                (record.path, record.has_maker) = (path.clone(), maker.is_some());
             }
             ShardOp::DropDir { dir } => self.dirs.entry(*dir).or_default().drops.push(ticket),
             ShardOp::Expect { dir, files } => {

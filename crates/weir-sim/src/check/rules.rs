@@ -151,7 +151,10 @@ impl Ledger {
         match area(&path).0 {
             b"raw" => committed() as u64 >= expected.unwrap_or(RAW_FILES).min(RAW_FILES),
             b"mid" => self.may_have_come(&sibling(&path, "raw"), b"0.vis"),
-            b"end" => self.may_have_succeeded(),
+            b"end" => {
+                let has_maker = self.dirs.get(&dir).is_some_and(|dir| dir.has_maker);
+                self.may_have_succeeded() && (has_maker || self.members(dir).next().is_some())
+            }
             _ => false,
         }
     }

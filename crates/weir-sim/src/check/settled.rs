@@ -166,8 +166,11 @@ impl World {
         let is_met = match area(path).0 {
             b"raw" => committed >= info.expected_files.unwrap_or(RAW_FILES),
             b"mid" => has_come("raw", b"0.vis"),
-            // No task has made it, so an empty one may be another night's.
-            b"end" => step == Some(StepState::Succeeded) && committed > 0,
+            // An empty one that the step has not made may be another night's.
+            b"end" => {
+                step == Some(StepState::Succeeded)
+                    && (info.maker.is_some() || !listing.entries.is_empty())
+            }
             _ => false,
         };
         require(info.tally.committed == committed, || format!("{path} is miscounted"))?;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use weir_core::{
-    Answer, DirId, Entry, GenId, Kind, Launch, Meta, MetaChange, Name, Over, Query, Refusal,
-    Rename, Request, RootOp, Shape, ShardOp, Sum, Topic, finish_move,
+    Answer, Attempt, DirId, Entry, GenId, Kind, Launch, Meta, MetaChange, Name, Over, Query,
+    Refusal, Rename, Request, RootOp, Shape, ShardOp, Sum, Topic, digest, finish_move,
 };
 use weir_tasks::{Event, Growth, Phase, Seen, Start, Terms};
 
@@ -89,8 +89,11 @@ impl Server {
 
     async fn make_dir(&self, dir: DirId, name: Name, path: Name) -> Result<DirId, Refusal> {
         let child = self.core(|core, _| core.new_dir(dir, &path)).ok_or(Refusal::Retired)?;
-        self.alter(child.shard(), ShardOp::MakeDir { dir: child, path, made_at: 0, maker: None })
-            .await?;
+        // The step that fills `end` makes every other one of its directories itself.
+        let is_steps = path.starts_with(b"end/") && path.last().is_some_and(|digit| digit % 2 == 0);
+        let maker =
+            is_steps.then(|| Attempt { key: 0, number: 1, step: digest(0, [&b"ingest"[..]]) });
+        self.alter(child.shard(), ShardOp::MakeDir { dir: child, path, made_at: 0, maker }).await?;
         let link = ShardOp::LinkDir { dir, name, meta: Meta::default(), child };
         let linked = self.alter(dir.shard(), link).await;
         if linked.as_ref().is_err_and(|refusal| *refusal != Refusal::Retired) {
