@@ -16,11 +16,24 @@ These were reasoned:
 
 - **Nobody was told 0.** Each joiner is logged, up to 64, and the file is clean to the retry of any of them, in any order.
 - **It has no rule, and is closed when A exits.** It commits then, as it would for a reader. B's retry starts from that, as on a disk.
-- **Otherwise** A's bytes are mixed with those of a task that failed. No version has the first without the second, so the two promises cannot both be kept. The file stays failed, which
+- **A only appended, and read nothing.** Its node commits a version of the last one and A's bytes, and B's retry starts from that.
+- **Otherwise** A's bytes may depend on those of a task that failed. No version has the first without the second, so the two promises cannot both be kept. The file stays failed, which
   loses nothing silently. A joiner outside `weir run` counts as told 0 from the start.
 
 ## The case that was missed
 
 The fault load lost an update under a lock. A wrote the file, and B read that under the lock and renamed its own version over it. A's generation counted as deleted, so A got 0. B's
 then failed, and a retry was shown the last committed version, which lacked A's line. Nobody had *joined* anything, so none of the cases above applied. The hole was older, but logging
-joiners let more retries reach it. A file that is renamed over another task's growing one now stays failed for every retry. [A later change](bugs/retry-gets-eio-for-good.md) commits A's first if it has no rule.
+joiners let more retries reach it.
+
+## Versions behind a file
+
+A generation that has not committed may have others *behind* it (core `shard/behind.rs`). One of those that commits becomes the previous version, which is what a retry sees. All go with the name's next commit.
+
+| What is behind | Who commits it |
+|---|---|
+| Another task's growing file, which a rename has displaced | That task, under its own rule |
+| The previous version and a successful task's appends | That task, before it is told 0 |
+| The file so far, when its task is about to remove one that it may have copied from | That task, before the removal |
+
+The last two are made while all is well, since the failure may be the loss of the node. That costs a copy each time, hence the limit of 16 MiB. Where no copy is made, the retry gets `EIO`.

@@ -12,7 +12,7 @@ Before a name is added in or below it, the mount logs a note there, once a night
 | It is empty, and its rule has no wildcard | Any: there is no other night's directory to mistake it for |
 | It is empty, and its rule has a wildcard | None. It may have been made ahead |
 
-Folders and hidden files that others add leave it empty, in this sense. A removal by the writer step counts only where an earlier night's success would otherwise fire the directory.
+Folders and hidden files that others add leave it empty, in this sense. A removal by the writer step counts where the step has not worked before, or where an earlier night's success would otherwise fire the directory.
 A task's start tells it when its night began, so that its node's roster is not behind the reset.
 
 The roster also keeps the last night that ended in success. A `weir reset` that follows the last task at once would otherwise overtake the firing, for good.

@@ -11,4 +11,5 @@
 **Cost.** Such a directory, if nothing is written in it, needs `weir expect`.
 
 **Open.** A file that counts, such as a `README`, still lets the night in which it was added fire the directory: `a_file_that_is_added_ahead_does_not_fire_a_later_nights_directory`.
-It cannot be told from the output of a program outside `weir run`. Give it a name that starts with a dot.
+No fix is possible without being told. The calls are those of a night whose files another program has put there, and whose writer step found nothing to change in them. That directory must fire.
+Give the file a name that starts with a dot, or make the directory in its own night.

@@ -4,6 +4,7 @@ A task died with a file from `mktemp` open. Its retry listed that folder, and go
 
 **Cause.** A task without `--task` fails if a listing hid a failed file from it and it writes none of that attempt's files again. No retry writes a random name again.
 
-**Fix.** A hidden name is excused if the task has written and given up one like it, in the same folder.
+**Fix.** A hidden name is excused if the task has written and given up one like it, in the same folder, and has kept none like it. Without the last condition,
+`mktemp part_XXXX` excused another worker's failed `part_0001`.
 
-**Test.** `tasks retries::a_retry_may_list_the_folder_in_which_it_left_a_random_temporary_name`.
+**Tests.** `tasks retries::a_retry_may_list_the_folder_in_which_it_left_a_random_temporary_name`, `a_temporary_name_does_not_excuse_another_workers_failed_result`.

@@ -13,14 +13,12 @@ use crate::files::named::NamedFile;
 use crate::files::sources::Sources;
 use crate::tasks::lineage::Lineage;
 use crate::tasks::made::Made;
+use crate::tasks::temporaries::Temporaries;
 
 /// How many files a task may go on to write before it gives one its last name.
 const FOLLOWED_OUTPUTS: usize = 64;
 const MOST_MENDED: usize = 64;
 const MOST_SHOWN: usize = 1024;
-const MOST_TEMPORARIES: usize = 64;
-/// That of a UUID.
-const LONGEST_RANDOM_PART: usize = 36;
 
 #[derive(Default)]
 pub(crate) struct Identity {
@@ -40,8 +38,7 @@ pub(crate) struct Identity {
     beside: HashSet<u64>,
     /// What it has been shown as only a retry sees it, with the number of the attempt that left it.
     shown: Mutex<BTreeMap<Name, u64>>,
-    /// The first few names under which it has written a file, and that it has then given up.
-    temporaries: Mutex<Vec<Name>>,
+    pub temporaries: Temporaries,
     /// The earlier attempts' directories that it has made again, or has seen something in.
     pub known_dirs: Mutex<HashSet<DirId>>,
     /// Whether its step had a failed task when it started.
@@ -111,20 +108,11 @@ impl Identity {
         self.shown.lock().retain(|shown, _| !path.is_within(shown));
     }
 
-    /// Comes before it renames or removes a file that it has written.
-    pub fn gives_up(&self, path: &Name) {
-        let mut temporaries = self.temporaries.lock();
-        if self.is_retry && temporaries.len() < MOST_TEMPORARIES {
-            temporaries.push(path.clone());
-        }
-    }
-
     /// A path that it was shown as a retry sees it, if it has proved to be none: it has written none
     /// of that attempt's files again. No retry writes a random temporary name again.
     pub fn false_sight(&self) -> Option<Name> {
         let is_other = self.has_peers || self.outputs.lock().mended.is_empty();
-        let temporaries = self.temporaries.lock();
-        let is_lasting = |path: &&Name| !temporaries.iter().any(|own| are_alike(own, path));
+        let is_lasting = |path: &&Name| !self.temporaries.has_one_like(path);
         self.shown.lock().keys().find(is_lasting).filter(|_| is_other).cloned()
     }
 
@@ -148,20 +136,6 @@ impl Identity {
             ..Ending::default()
         })
     }
-}
-
-/// Whether two paths could come from one template, as those of `mktemp` do.
-fn are_alike(one: &Name, other: &Name) -> bool {
-    let [(dir, one), (other_dir, other)] = [one, other].map(|path| path.split());
-    let start = one.iter().zip(other).take_while(|(a, b)| a == b).count();
-    let (one, other) = (&one[start..], &other[start..]);
-    let end = one.iter().rev().zip(other.iter().rev()).take_while(|(a, b)| a == b).count();
-    let is_random = |rest: &[u8]| {
-        let part = &rest[..rest.len() - end];
-        part.len() <= LONGEST_RANDOM_PART
-            && part.iter().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(byte))
-    };
-    dir == other_dir && start > 0 && is_random(one) && is_random(other)
 }
 
 impl Outputs {

@@ -9,5 +9,6 @@ pub mod made;
 pub mod stale;
 pub mod standby;
 pub mod task;
+pub mod temporaries;
 pub mod totals;
 pub mod views;

@@ -148,3 +148,28 @@ fn a_retry_does_not_start_from_what_another_task_worked_out_from_its_bytes() {
         named(&cluster, 1, "w", name, &format!("echo a >> {name}")).fails_with(EIO);
     }
 }
+
+#[test]
+fn a_retry_finds_the_result_that_its_committed_progress_file_speaks_of() {
+    let cluster = Cluster::start(WEIR, "");
+    let line = format!("echo 1 >> results; echo 1 >> progress; {PAUSE}; exit 1");
+    let first = paused(named(&cluster, 0, "w", "a", &line));
+    cluster.shell(1, "cat progress").succeeds();
+    resumed(first).fails();
+    let retry = named(&cluster, 1, "w", "a", "cat progress; touch results; cat results").wait();
+    weir_testkit::known_bug("retry-trusts-a-progress-file", || {
+        assert!(!retry.status.success() || retry.stdout == "1\n1\n")
+    });
+}
+
+#[test]
+fn a_retry_can_append_to_a_large_log_that_a_successful_task_shared() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "log" }]"#);
+    cluster.task(0, "w", "head -c 17M /dev/zero > log").succeeds();
+    let first = paused(named(&cluster, 0, "w", "a", &format!("echo a >> log; {PAUSE}; exit 1")));
+    named(&cluster, 0, "w", "b", "echo b >> log").succeeds();
+    resumed(first).fails();
+    let retry = named(&cluster, 1, "w", "a", "echo a >> log; tail -c 4 log").wait();
+    assert!(!retry.status.success() || retry.stdout == "b\na\n");
+    weir_testkit::known_bug("retry-gets-eio-for-good", || drop(retry.succeeds()));
+}

@@ -84,9 +84,29 @@ fn a_reader_waits_for_all_of_a_steps_retries() {
 #[test]
 fn a_retry_may_list_the_folder_in_which_it_left_a_random_temporary_name() {
     let cluster = Cluster::start(WEIR, "");
+    let ways = [
+        ("file", "t=$(mktemp a.XXXX)", ""),
+        ("folder", "t=$(mktemp -d tmp.XXXXXX)/a", "rmdir ${t%/a};"),
+        ("uuid", "t=$(cat /proc/sys/kernel/random/uuid).tmp", ""),
+    ];
+    for (step, choose, tidy) in ways {
+        let broken = BROKEN.replace("mended", step);
+        let job = format!("cd {step}; {choose}; echo 1 > $t; {broken}; mv $t a; {tidy} ls");
+        cluster.shell(0, &format!("mkdir {step}")).succeeds();
+        cluster.task(0, step, &job).fails();
+        touch(&cluster, step);
+        assert_eq!(cluster.task(0, step, &job).succeeds(), "a\n");
+    }
+}
+
+#[test]
+fn a_temporary_name_does_not_excuse_another_workers_failed_result() {
+    let cluster = Cluster::start(WEIR, "");
     let job =
-        format!("mkdir -p out; t=$(mktemp out/a.XXXX); echo 1 > $t; {BROKEN}; mv $t out/a; ls out");
-    cluster.task(0, "w", &job).fails();
-    touch(&cluster, "mended");
-    assert_eq!(cluster.task(0, "w", &job).succeeds(), "a\n");
+        "read n; t=$(mktemp part_XXXX); echo $n > $t; mv $t part_000$n; [ $n != 1 ]; cat part*";
+    for number in ["1", "2"] {
+        let mut worker = cluster.task(0, "w", job);
+        worker.send_line(number);
+        worker.fails();
+    }
 }

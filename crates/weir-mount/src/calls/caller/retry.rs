@@ -209,8 +209,8 @@ pub(crate) async fn will_give_up(call: &Call, place: &Place) -> Result<()> {
     let Some(entry) = raw_entry(call, place).await? else { return Ok(()) };
     let growing = call.fs.growing_here(&entry);
     let own = growing.filter(|it| it.is_written_by(call.process()));
-    if own.is_some() || identity.made.has(&entry) {
-        identity.gives_up(&place.path);
+    if identity.is_retry && (own.is_some() || identity.made.has(&entry) || entry.file().is_none()) {
+        identity.temporaries.will_give_up(&place.path);
     }
     let is_anothers = |it: &Generation| match &own {
         Some(own) if own.id == it.id => own.is_shared(),
@@ -293,6 +293,7 @@ async fn raw_entry(call: &Call, place: &Place) -> Result<Option<Entry>> {
 pub(crate) fn will_write_over(call: &Call, place: &Place) {
     if call.identity().may_mend {
         call.identity().forget_shown(&place.path);
+        call.identity().temporaries.will_write(&place.path);
         let failed = |view: &DirView| view.get(&place.name)?.file()?.current.failed_attempt();
         let attempt = call.fs.node.try_look(place.dir, failed).flatten();
         attempt.inspect(|&attempt| call.identity().mends(attempt));

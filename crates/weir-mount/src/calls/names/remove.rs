@@ -36,6 +36,7 @@ pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
     }
     call.logged(&place.path, removals.all_logged()).await?;
     notes::will_remove(call, &place).await?;
+    Box::pin(retry::will_give_up(call, &place)).await?;
     retry::roll_back(call, &place).await?;
     let removed = call.fs.node.rmdir(place.dir, place.name.clone());
     let removed = call.logged(&place.path, removed).await?;

@@ -1,0 +1,13 @@
+# A retry lost what its task had taken from another task's file
+
+A task closed an SQLite database last, which copied another task's rows out of the journal and removed that. It then failed. Its retry saw the old database and no journal, and got 0.
+`cat part >> all; rm part` lost a part in the same way. A tester of ordinary programs found it.
+
+**Cause.** A retry's files go back to their last commit, and its removals stay.
+
+**Fix.** Before a task removes or moves another's file that it has opened for reading, it commits [an interim version](../retrying-a-shared-file.md#versions-behind-a-file) of each file that it has changed since. Only its retry sees that.
+It counts as cut short, should `weir salvage --restore` bring it back. Keeping the removed files instead would stall pipelines that remove them to make room.
+
+**Tests.** `tasks going_back::a_retry_finds_what_its_task_took_from_the_files_that_it_removed`, `a_retry_finds_the_rows_that_its_task_moved_out_of_another_tasks_journal`, `a_retry_is_refused_a_large_file_that_has_what_its_task_removed`.
+
+**Cost.** Each such removal copies those files, and waits for their second copies. The retry gets `EIO` from one that has over 16 MiB, found no room, or had been truncated.
