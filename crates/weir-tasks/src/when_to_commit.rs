@@ -227,10 +227,6 @@ impl Growth {
         self.tasks_running > 0
     }
 
-    pub fn start(&self) -> Start {
-        self.start
-    }
-
     pub fn terms(&self) -> &Terms {
         &self.terms
     }

@@ -10,6 +10,9 @@ const MOST_RANGES: usize = 1 << 16;
 pub(crate) struct Appended {
     by_task: BTreeMap<u64, Option<Vec<Range<u64>>>>,
     ranges: usize,
+    /// Those of the tasks that have left, in order. The previous version ends with them.
+    kept: Vec<Range<u64>>,
+    is_kept_overwritten: bool,
 }
 
 impl Appended {
@@ -25,7 +28,7 @@ impl Appended {
         }
     }
 
-    /// What `task` appends may depend on the others' bytes, as it does once it has read them.
+    /// What `task` appends may depend on the others' bytes, as it does once it has read them or seen their size.
     pub fn mix(&mut self, task: u64) {
         self.ranges -= self.by_task.insert(task, None).flatten().map_or(0, |it| it.len());
     }
@@ -35,19 +38,39 @@ impl Appended {
         self.by_task.values_mut().for_each(|ranges| *ranges = None);
         self.by_task.insert(task, None);
         self.ranges = 0;
+        self.is_kept_overwritten |= !self.kept.is_empty();
     }
 
     /// The first `bytes` are in the previous version now.
     pub fn forget_below(&mut self, bytes: u64) {
+        (self.kept, self.is_kept_overwritten) = Default::default();
         for ranges in self.by_task.values_mut().flatten() {
             self.ranges -= ranges.extract_if(.., |range| range.end <= bytes).count();
             ranges.iter_mut().for_each(|range| range.start = range.start.max(bytes));
         }
     }
 
-    pub fn take(&mut self, task: u64) -> Option<Vec<Range<u64>>> {
-        let ranges = self.by_task.remove(&task).unwrap_or(Some(Vec::new()))?;
-        self.ranges -= ranges.len();
-        Some(ranges)
+    pub fn is_mixed(&self, task: u64) -> bool {
+        self.by_task.get(&task).is_some_and(Option::is_none)
     }
+
+    /// What is to follow the first bytes of the previous version once `task` has left, and how many of
+    /// its last bytes that includes.
+    pub fn leave(&mut self, task: u64) -> Option<(Vec<Range<u64>>, u64)> {
+        let mut ranges = self.by_task.remove(&task).unwrap_or(Some(Vec::new()))?;
+        self.ranges -= ranges.len();
+        ranges.extend(self.kept.iter().cloned());
+        ranges.sort_unstable_by_key(|range| range.start);
+        let is_sound = !self.is_kept_overwritten && ranges.len() <= MOST_RANGES;
+        is_sound.then(|| (ranges, bytes_in(&self.kept)))
+    }
+
+    /// What [`Self::leave`] gave is in the previous version now.
+    pub fn keep(&mut self, ranges: Vec<Range<u64>>) {
+        self.kept = ranges;
+    }
+}
+
+pub(super) fn bytes_in(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(|range| range.end - range.start).sum()
 }

@@ -13,9 +13,9 @@ use tokio::time::{Instant, sleep};
 use weir_core::{Author, Entry, File, Generation, Over, Shape};
 use weir_node::{Node, Writer};
 use weir_rules::FileCommit;
-use weir_tasks::Start;
 
 use crate::error::Why;
+use crate::growing::appended::bytes_in;
 use crate::growing::file::GrowingFile;
 use crate::tasks::task::TaskState;
 
@@ -28,8 +28,8 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 /// What an interim version is made of.
 struct Parts<'a> {
-    /// A committed generation that comes first.
-    base: Option<&'a Generation>,
+    /// A committed generation, and how many of its bytes come first.
+    base: Option<(&'a Generation, u64)>,
     /// Of the growing file.
     ranges: &'a [Range<u64>],
     author: Option<Author>,
@@ -42,38 +42,49 @@ impl GrowingFile {
         let _turn = self.last_interim_ns.lock().await;
         let commit = self.state.borrow().growth.terms().commit.clone();
         let is_alone_in_task = self.state.borrow().borrowers.is_empty();
-        let ranges = self.appended.lock().take(task.key).filter(|_| is_alone_in_task);
-        let ranges = ranges.filter(|_| matches!(commit, FileCommit::Exit | FileCommit::Close));
-        let Some((ranges, (entry, file))) = ranges.zip(self.open_to_retries(node).await) else {
+        let left = self.appended.lock().leave(task.key).filter(|_| is_alone_in_task);
+        let left = left.filter(|_| matches!(commit, FileCommit::Exit | FileCommit::Close));
+        let Some(((ranges, kept_bytes), (entry, file))) =
+            left.zip(self.open_to_retries(node).await)
+        else {
             return false;
         };
-        let author = task.identity.attempt.map(Author::Task);
-        let parts = Parts { base: file.previous.as_deref(), ranges: &ranges, author };
+        let size = |it: &Generation| it.state.sum().map_or(0, |sum| sum.bytes);
+        let base = file.previous.as_deref().map(|it| (it, size(it).saturating_sub(kept_bytes)));
         // With nothing appended it may still have made the name.
-        ranges.is_empty() && parts.base.is_some()
-            || self.commit_interim(node, task, &entry, parts).await
+        if bytes_in(&ranges) == kept_bytes && base.is_some() {
+            return true;
+        }
+        let parts =
+            Parts { base, ranges: &ranges, author: task.identity.attempt.map(Author::Task) };
+        let is_kept = self.commit_interim(node, task, &entry, parts).await;
+        if is_kept {
+            self.appended.lock().keep(ranges);
+        }
+        is_kept
     }
 
     /// For a task that is about to remove a file which it opened at `since_ns`, and may have copied to here.
+    /// What it has appended since is kept, and so is a database that has taken in `its_journal`. Any other
+    /// change may as well be half of an update that the retry will make again.
     pub async fn keep_changes_since(
         self: &Arc<Self>,
         node: &Node,
         task: &TaskState,
         since_ns: i64,
+        its_journal: bool,
     ) {
         let mut kept_ns = self.last_interim_ns.lock().await;
         let (changed_ns, bytes) = (self.mtime_ns.load(Relaxed), self.len());
         if changed_ns < since_ns || changed_ns == *kept_ns || bytes == 0 || self.is_deleted() {
             return;
         }
-        let Some((entry, file)) = self.open_to_retries(node).await else { return };
-        // The version that a rewrite replaces is to stay until the commit.
-        let is_rewrite = self.state.borrow().growth.start() == Start::Empty
-            && file.previous.is_some_and(|previous| !previous.is_cut_short());
+        let Some((entry, _)) = self.open_to_retries(node).await else { return };
+        let is_whole = its_journal || !self.is_shared() && !self.appended.lock().is_mixed(task.key);
         let ranges = &[Range { start: 0, end: bytes }];
         let parts = Parts { base: None, ranges, author: Some(Author::CopiedRemains) };
         *kept_ns = changed_ns;
-        match !is_rewrite && self.commit_interim(node, task, &entry, parts).await {
+        match is_whole && self.commit_interim(node, task, &entry, parts).await {
             true => self.appended.lock().forget_below(bytes),
             false => self.log_joiner(node, None).await,
         }
@@ -94,8 +105,7 @@ impl GrowingFile {
         entry: &Entry,
         parts: Parts<'_>,
     ) -> bool {
-        let base_bytes = parts.base.and_then(|base| base.state.sum()).map_or(0, |sum| sum.bytes);
-        let bytes = base_bytes + parts.ranges.iter().map(|it| it.end - it.start).sum::<u64>();
+        let bytes = parts.base.map_or(0, |(_, bytes)| bytes) + bytes_in(parts.ranges);
         let Some(_hold) = self.hold().filter(|_| bytes <= MOST_BYTES) else { return false };
         let (place, over) = (self.named.place(), Over::Behind(self.id));
         let (shape, name) = (Shape::default(), place.name.clone());
@@ -104,7 +114,7 @@ impl GrowingFile {
         let Ok((writer, _)) = created.await else { return false };
         entry.file().and_then(|it| it.previous.as_ref()).inspect(|old| writer.stand_in_for(old));
         let committed = async {
-            self.fill(node, &writer, &parts, base_bytes).await?;
+            self.fill(node, &writer, &parts).await?;
             writer.commit(None).await.map_err(Why::from)
         };
         let is_committed = tokio::select! {
@@ -121,13 +131,7 @@ impl GrowingFile {
         is_committed
     }
 
-    async fn fill(
-        &self,
-        node: &Node,
-        to: &Writer,
-        parts: &Parts<'_>,
-        base_bytes: u64,
-    ) -> Result<(), Why> {
+    async fn fill(&self, node: &Node, to: &Writer, parts: &Parts<'_>) -> Result<(), Why> {
         let pieces = |range: Range<u64>| {
             let starts = range.clone().step_by(PIECE_BYTES);
             starts.map(move |start| (start, PIECE_BYTES.min((range.end - start) as usize)))
@@ -136,7 +140,7 @@ impl GrowingFile {
             true => Ok(to.write(to.progress().written_bytes, &bytes).await?),
             false => Err(Why::Outdated),
         };
-        if let Some(base) = parts.base {
+        if let Some((base, base_bytes)) = parts.base {
             let reading = node.open(self.named.dir(), base)?;
             for (offset, len) in pieces(0..base_bytes) {
                 let slices = reading.read_slices(offset, len).await?;

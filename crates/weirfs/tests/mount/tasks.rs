@@ -354,7 +354,8 @@ fn a_retry_never_drops_what_another_task_added_to_its_file() {
     let line = "exec 3>> left; echo b | tee -a stayed >&3; echo up; read -r; false";
     let mut first = named(&cluster, "b", line);
     first.wait_for_output("up");
-    named(&cluster, "a", "echo a >> left").succeeds();
+    // It looks at the size, so its line cannot be kept without the other's.
+    named(&cluster, "a", "test -s left; echo a >> left").succeeds();
     let mut staying = named(&cluster, "c", "echo c >> stayed; echo up; read -r");
     staying.wait_for_output("up");
     first.send_line("");
@@ -396,15 +397,9 @@ fn a_retry_never_drops_what_another_task_wrote_in_a_file_that_it_renamed_over() 
         named(&cluster, "b", &format!("{update}; false")).fails();
         first.send_line("");
         first.succeeds();
-        // With no rule, the first update was committed when the next holder opened it.
-        if book == "book" {
-            named(&cluster, "b", &update).succeeds();
-            assert_eq!(cluster.task(1, "r", "cat book").succeeds(), "0\na\nb\n");
-        } else {
-            named(&cluster, "b", &update).fails_with(EIO);
-            assert_eq!(cluster.state(1, book).as_deref(), Some("failed"));
-            cluster.shell(0, "rm -f new").succeeds();
-        }
+        assert_eq!(cluster.state(1, book).as_deref(), Some("failed"));
+        named(&cluster, "b", &update).succeeds();
+        assert_eq!(cluster.task(1, "r", &format!("cat {book}")).succeeds(), "0\na\nb\n");
     }
 }
 

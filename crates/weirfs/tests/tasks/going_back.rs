@@ -139,8 +139,16 @@ fn a_retry_can_append_to_a_log_that_a_successful_task_shared() {
 #[test]
 fn a_retry_does_not_start_from_what_another_task_worked_out_from_its_bytes() {
     let cluster = Cluster::start(WEIR, r#"files = [{ path = "*", writer = "w" }]"#);
-    let others = ["exec 4>> F; n=$(wc -l < F); echo $n >&4", ": > F; echo b >> F", "echo b 1<> F"];
-    for (name, other) in ["x", "y", "z"].into_iter().zip(others) {
+    let tell = "/usr/bin/python3 -c 'f = open(\"F\", \"a\"); print(f.tell(), file=f)'";
+    let others = [
+        "exec 4>> F; n=$(wc -l < F); echo $n >&4",
+        ": > F; echo b >> F",
+        "echo b 1<> F",
+        "[ -s F ] || echo head >> F; echo b >> F",
+        "exec 4>> F; [ -s F ] || echo head >&4; echo b >&4",
+        tell,
+    ];
+    for (name, other) in ["u", "v", "w", "x", "y", "z"].into_iter().zip(others) {
         let line = format!("exec 3>> {name}; echo a >&3; {PAUSE}; exit 1");
         let first = paused(named(&cluster, 0, "w", name, &line));
         cluster.task(0, "w", &other.replace('F', name)).succeeds();
@@ -172,4 +180,30 @@ fn a_retry_can_append_to_a_large_log_that_a_successful_task_shared() {
     let retry = named(&cluster, 1, "w", "a", "echo a >> log; tail -c 4 log").wait();
     assert!(!retry.status.success() || retry.stdout == "b\na\n");
     weir_testkit::known_bug("retry-gets-eio-for-good", || drop(retry.succeeds()));
+}
+
+#[test]
+fn the_appends_of_successful_tasks_keep_their_order_for_a_retry() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "log" }]"#);
+    let append =
+        |id, end| paused(named(&cluster, 0, "w", id, &format!("echo {id} >> log; {PAUSE}; {end}")));
+    let [first, doomed, last] =
+        [("a", "true"), ("b", "exit 1"), ("c", "true")].map(|(id, end)| append(id, end));
+    resumed(last).succeeds();
+    resumed(first).succeeds();
+    resumed(doomed).fails();
+    assert_eq!(named(&cluster, 1, "w", "b", "cat log").succeeds(), "a\nc\n");
+}
+
+#[test]
+fn the_removal_of_a_ticket_passes_no_half_made_file_off_as_committed() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "echo job > ticket; echo AAAA > image").succeeds();
+    let line = "cat ticket; printf BB 1<> image; echo head > out; rm ticket; exit 1";
+    named(&cluster, 0, "w", "a", line).fails();
+    for name in ["image", "out"] {
+        named(&cluster, 1, "w", "a", &format!("cat {name}")).fails_with(EIO);
+    }
+    cluster.weir(&["salvage", "--restore", "image"]).succeeds();
+    assert_eq!(cluster.task(2, "r", "cat image").succeeds(), "AAAA\n");
 }

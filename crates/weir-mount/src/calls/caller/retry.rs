@@ -220,12 +220,18 @@ pub(crate) async fn will_give_up(call: &Call, place: &Place) -> Result<()> {
     let Some(opened_ns) = opened_ns.filter(|_| entry.generations().any(is_anothers)) else {
         return Ok(());
     };
-    for id in task.growing_files(usize::MAX).into_iter().filter(|&id| entry.record(id).is_none()) {
-        let Some(output) = call.fs.growing_files.get(id) else { continue };
+    let ids = task.growing_files(usize::MAX).into_iter().filter(|&id| entry.record(id).is_none());
+    let mut outputs = Vec::from_iter(ids.filter_map(|id| call.fs.growing_files.get(id)));
+    // SQLite removes these once it has copied the journal into its database, and nowhere else.
+    let database = place.path.strip_suffix(b"-wal").or(place.path.strip_suffix(b"-shm"));
+    outputs.retain(|output| database.is_none_or(|database| *output.named.path() == *database));
+    let its_journal = database.is_some();
+    for output in outputs {
         call.drain(&output).await?;
         let (node, task) = (call.fs.node.clone(), task.clone());
         // An interim version that was given up half way would grow for ever.
-        let kept = async move { output.keep_changes_since(&node, &task, opened_ns).await };
+        let kept =
+            async move { output.keep_changes_since(&node, &task, opened_ns, its_journal).await };
         drop(call.logged(&place.path, call.fs.runtime.spawn(kept)).await?);
     }
     Ok(())

@@ -15,6 +15,7 @@ use crate::calls::stat::so_far;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::files::sizes::{UNKNOWN_SIZE, size_shown};
+use crate::growing::file::GrowingFile;
 use crate::handles::handle::{Content, OpenFile, Reader};
 use crate::ids::inode::{Dir, FileNode, Inode, OnStat, Role};
 use crate::waits::waiters::Awaited;
@@ -72,10 +73,24 @@ async fn stat_dir(call: &Call, dir: &Dir) -> Result<Attributes> {
     Ok(attributes)
 }
 
+/// What a task appends may depend on how much others have. Some code is known to ignore its `fstat`.
+async fn will_tell_size(call: &Call, growing: &GrowingFile, may_be_fstat: bool) {
+    let task = &call.process().task;
+    let is_news = task.step.is_some()
+        && growing.has_task(|other| other.key != task.key)
+        && !growing.appended.lock().is_mixed(task.key);
+    if is_news
+        && (!may_be_fstat || Box::pin(programs::first_answer(call)).await == FirstAnswer::RealSize)
+    {
+        growing.appended.lock().mix(task.key);
+    }
+}
+
 /// `fstat` on a private node id.
 async fn stat_open(call: &Call, file: &OpenFile, seeks: bool) -> Result<Attributes> {
     let size = match file.content() {
         Content::Growing(growing) => {
+            will_tell_size(call, &growing, !seeks).await;
             return Ok(stat_named(call, &file.named).await?.of_growing(&growing));
         }
         Content::Reader(reader) => size_for_reader(call, file, &reader, seeks).await?,
@@ -157,6 +172,9 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
     let stale = || Error::plain(libc::ESTALE);
     let id = node.generation().ok_or_else(stale)?;
     let growing = call.fs.growing_files.get(id);
+    if let Some(growing) = &growing {
+        will_tell_size(call, growing, false).await;
+    }
     let pipeline = call.fs.node.pipeline();
     let rule = pipeline.file_rule(&place.path);
     let is_journal = is_locked_journal(call, &place, rule);
