@@ -6,7 +6,8 @@
 
 **Fix.** [Mending the trails](forgotten-stopover-deletes-the-bytes.md) finds a file that two shards list outside any open transfer. A re-formed shard gives up its name and keeps a forward, and the holders are told to ask again.
 A shard that has lost nothing keeps its name. Between two re-formed ones, a committed file goes before a failed one, and then the one that did not make it.
+Folders and links are compared by their inodes, and the name with the later version stays.
 
-**Tests.** The simulator's `a_rename_that_half_of_the_catalog_has_lost_leaves_one_name`, and `of_two_names_only_one_that_can_be_spared_goes` in `weir-core`.
+**Tests.** The simulator's `a_rename_that_half_of_the_catalog_has_lost_leaves_one_name` and `so_it_does_to_a_folder`, and `of_two_names_only_one_that_can_be_spared_goes` in `weir-core`.
 
-**Limits.** Both names show for the few seconds that mending takes. Between two re-formed shards, a name stays if it also keeps an earlier version, since either may be the one that is behind. A link or a folder has no generation, and keeps both names.
+**Limits.** Both names show for the few seconds that mending takes. Between two re-formed shards, a name stays if it also keeps an earlier version, since either may be the one that is behind.

@@ -52,6 +52,9 @@ pub(crate) struct Trace {
     /// See [`Entry::uncopied`].
     #[serde(default, deserialize_with = "crate::added")]
     is_uncopied: bool,
+    /// See [`Generation::left_in`].
+    #[serde(default, deserialize_with = "crate::added")]
+    left_in: u32,
 }
 
 /// `count` names that end with `last`.
@@ -67,7 +70,8 @@ impl Entry {
     pub(crate) fn condensed(&self, dir: DirId, name: &[u8], is_uncopied: bool) -> Option<Self> {
         let State::Freed(Sum { bytes, .. }) = self.file()?.current.state else { return None };
         let seed = 1 << 62 | FxBuildHasher.hash_one(dir) & HASHED | u64::from(dir.shard().0);
-        Some(Trace { seed, mode: self.meta.mode, bytes, is_uncopied }.entry(name))
+        let left_in = self.file()?.current.left_in;
+        Some(Trace { seed, mode: self.meta.mode, bytes, is_uncopied, left_in }.entry(name))
     }
 
     /// Such an entry has no times, no version, and a generation that no node ever had.
@@ -80,8 +84,14 @@ impl Entry {
 impl Trace {
     fn of(entry: &Entry, name: &[u8]) -> Option<Self> {
         let bytes = entry.file().filter(|_| entry.is_condensed())?.current.state.sum()?.bytes;
-        let is_uncopied = entry.uncopied().is_some();
-        Some(Self { seed: entry.inode ^ hash(name), mode: entry.meta.mode, bytes, is_uncopied })
+        let (is_uncopied, left_in) = (entry.uncopied().is_some(), entry.file()?.current.left_in);
+        Some(Self {
+            seed: entry.inode ^ hash(name),
+            mode: entry.meta.mode,
+            bytes,
+            is_uncopied,
+            left_in,
+        })
     }
 
     fn entry(self, name: &[u8]) -> Entry {
@@ -90,6 +100,7 @@ impl Trace {
         let current = Generation {
             state: State::Freed(Sum { bytes: self.bytes, crc: 0 }),
             saved: !self.is_uncopied,
+            left_in: self.left_in,
             ..Generation::growing(id, Default::default(), None)
         };
         let meta = Meta { mode: self.mode, ..Meta::default() };
@@ -318,7 +329,8 @@ mod tests {
     use super::*;
 
     fn condensed(name: &str, bytes: u64) -> Entry {
-        Trace { seed: 1 << 62, mode: 0o644, bytes, is_uncopied: false }.entry(name.as_bytes())
+        Trace { seed: 1 << 62, mode: 0o644, bytes, is_uncopied: false, left_in: 0 }
+            .entry(name.as_bytes())
     }
 
     #[test]

@@ -110,6 +110,9 @@ pub struct Generation {
     /// It is older than its `keep = { until = … }`, so [`Self::outdated`] may lack something.
     #[serde(default, deserialize_with = "crate::added")]
     pub predates_keep: bool,
+    /// For a freed file that new rules send elsewhere, a digest of the folder that has its copy. Otherwise 0.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub left_in: u32,
 }
 
 /// The name and attributes that a kept generation had while it was current.
@@ -341,6 +344,7 @@ impl Generation {
             outdated: Vec::new(),
             owed_at: None,
             number: 0,
+            left_in: 0,
         }
     }
 

@@ -2,10 +2,13 @@
 //!
 //! One that is at a saved path and is not [`Generation::saved`] may have no copy there.
 
+use std::ffi::OsStr;
+use std::path::Path;
+
 use super::errands::{Action, Departure, Errand};
 use super::{Dir, Shard};
 use crate::output::Output;
-use crate::{DirId, DirInfo, Entry, Generation, Kind, Name, OwedAt, State, Sum};
+use crate::{DirId, DirInfo, Entry, Generation, Kind, Name, OwedAt, State, Sum, digest};
 
 impl Shard {
     /// Before edition 3, a copy was not protected, and one that was missing was not noted.
@@ -59,7 +62,7 @@ impl Shard {
             && bytes == sum.bytes
             && [0, sum.crc].contains(&crc)
         {
-            file.current.saved = false;
+            (file.current.saved, file.current.left_in) = (false, 0);
             self.put(dir, &name, Some(entry), output);
         }
         true
@@ -78,7 +81,17 @@ impl Shard {
     }
 }
 
+/// For [`Generation::left_in`]. A slash too many makes no other folder.
+pub(super) fn folder_key(save_to: &str) -> u32 {
+    digest(0, Path::new(save_to).iter().map(OsStr::as_encoded_bytes)) as u32
+}
+
 impl Entry {
+    /// Whether it is a freed file's that was saved to this folder under earlier rules.
+    pub fn was_saved_to(&self, save_to: &str) -> bool {
+        self.file().is_some_and(|file| file.current.left_in == folder_key(save_to))
+    }
+
     /// The length and checksum of a freed file that is not known to be saved under its name.
     pub fn uncopied(&self) -> Option<Sum> {
         match self.file()?.current {

@@ -2,11 +2,13 @@
 //!
 //! A generation's *trail* leads from the shard that made it, by forwards, to the one that lists it. A
 //! re-formed shard may have forgotten that a file came and left, which breaks the trail, or only that it
-//! left, which gives it two names. Until both are mended, that shard calls no file absent.
+//! left, which gives it two names, as it does a folder or a link. Until both are mended, that shard calls no file absent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::trails::{Listing, Step, TrailOp, TrailQuery, Trails};
+use itertools::Itertools;
+
+use super::trails::{Listing, Named, Step, TrailOp, TrailQuery, Trails};
 use crate::{Answer, GenId, Outcome, Query, Refusal, Request, ShardId, ShardOp};
 
 /// How often files that keep changing are asked about, before they are left to the next run.
@@ -31,7 +33,7 @@ impl ShardId {
         if broken.first().is_none_or(|(first, _)| *first != self) {
             return Ok(());
         }
-        let mut is_whole = true;
+        let mut is_whole = catalog.mend_names(&states).await?;
         for &shard in &catalog.shards {
             let mut after = None;
             loop {
@@ -83,6 +85,44 @@ impl<F: Future<Output = Answer>, C: Fn(Request) -> F> Catalog<C> {
             ids = again;
         }
         Ok(ids.is_empty())
+    }
+
+    /// Leaves each folder and link one name, and says whether they had no more. A folder that moves has a
+    /// later version in its new shard.
+    async fn mend_names(&self, states: &[Trails]) -> Result<bool, Refusal> {
+        let before = self.shared_names().await?;
+        if before.is_empty() {
+            return Ok(true);
+        }
+        let is_reformed = |it: &Named| states[index(it.dir.shard())].reformed_ns.is_some();
+        let lasting = Vec::from_iter(self.shared_names().await?.intersection(&before).cloned());
+        for names in lasting.chunk_by(|one, other| one.inode == other.inode) {
+            let best = names.iter().max_by_key(|&it| (!is_reformed(it), it));
+            for name in names.iter().filter(|&it| Some(it) != best && is_reformed(it)) {
+                self.tell(name.dir.shard(), TrailOp::Unname(name.clone())).await?;
+            }
+        }
+        // Those that were seen only once were being renamed.
+        Ok(lasting.iter().map(|it| it.inode).all_unique())
+    }
+
+    /// The names of the folders and links that are seen to have several.
+    async fn shared_names(&self) -> Result<BTreeSet<Named>, Refusal> {
+        let mut all = Vec::new();
+        for &shard in &self.shards {
+            let mut from = None;
+            loop {
+                let Trails { names, next_dir, .. } =
+                    self.ask(shard, TrailQuery::Names { from }).await?;
+                all.extend(names);
+                from = next_dir;
+                if from.is_none() {
+                    break;
+                }
+            }
+        }
+        let counts = all.iter().map(|it| it.inode).counts();
+        Ok(all.into_iter().filter(|it| counts[&it.inode] > 1).collect())
     }
 
     async fn ask_all(&self, ids: &[GenId]) -> Result<Vec<Trails>, Refusal> {

@@ -443,7 +443,7 @@ fn as_meant(over: Over, author: Option<Author>, old: &File) -> Over {
 fn moved(mut entry: Entry) -> Entry {
     if let Kind::File(file) = &mut entry.kind {
         file.current.read_by.clear();
-        (file.current.saved, file.current.number) = (false, 0);
+        (file.current.saved, file.current.number, file.current.left_in) = (false, 0, 0);
     }
     entry
 }

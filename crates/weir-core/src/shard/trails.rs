@@ -1,11 +1,13 @@
 //! What a shard knows of where generations are, for [`ShardId::mend_trails`].
 
+use std::ops::Bound::{Included, Unbounded};
+
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use super::places::key;
 use crate::output::Output;
-use crate::{GenId, Generation, Outcome, ShardId};
+use crate::{DirId, Entry, GenId, Generation, Kind, Name, Outcome, ShardId};
 
 /// How many generations are looked at for one answer.
 const PAGE: usize = 4096;
@@ -18,6 +20,10 @@ pub enum TrailQuery {
         after: Option<GenId>,
     },
     Of(Vec<GenId>),
+    /// The folders and links in the next few directories, but for those that are leaving.
+    Names {
+        from: Option<DirId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +32,8 @@ pub enum TrailOp {
     Redirect(Vec<(GenId, Option<Step>, ShardId)>),
     /// All that the re-forming at this time has broken is mended.
     Mended(i64),
+    /// Another shard has a name for this too. It counts only if the entry is still the same.
+    Unname(Named),
 }
 
 /// The answer to a [`TrailQuery`].
@@ -36,6 +44,18 @@ pub struct Trails {
     pub steps: Vec<(GenId, Option<Step>)>,
     /// Where to go on, unless there are no more.
     pub next: Option<GenId>,
+    /// The same two for [`TrailQuery::Names`].
+    pub names: Vec<Named>,
+    pub next_dir: Option<DirId>,
+}
+
+/// The entry of a folder or link, which has no generation to be followed by.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Named {
+    pub inode: u64,
+    pub version: u64,
+    pub dir: DirId,
+    pub name: Name,
 }
 
 /// One shard's part of a generation's trail.
@@ -68,10 +88,15 @@ impl Shard {
         let (ids, next) = match query {
             TrailQuery::Travellers { after } => self.travellers(*after),
             TrailQuery::Of(ids) => (ids.clone(), None),
+            TrailQuery::Names { .. } => Default::default(),
+        };
+        let (names, next_dir) = match query {
+            TrailQuery::Names { from } => self.names(*from),
+            _ => Default::default(),
         };
         let steps = ids.into_iter().map(|id| (id, self.step(id))).collect();
         let (reformed_ns, needs_mending) = (self.reformed_ns, self.needs_mending());
-        Outcome::Trails(Trails { reformed_ns, needs_mending, steps, next })
+        Outcome::Trails(Trails { reformed_ns, needs_mending, steps, next, names, next_dir })
     }
 
     fn travellers(&self, after: Option<GenId>) -> (Vec<GenId>, Option<GenId>) {
@@ -84,6 +109,22 @@ impl Shard {
         let next = ids.get(PAGE - 1).copied();
         ids.retain(|&id| id.shard() != self.id || !self.places.contains(id));
         (ids, next)
+    }
+
+    fn names(&self, from: Option<DirId>) -> (Vec<Named>, Option<DirId>) {
+        let (mut names, mut looked_at) = (Vec::new(), 0);
+        for (&dir, it) in self.dirs.range((from.map_or(Unbounded, Included), Unbounded)) {
+            if looked_at >= PAGE {
+                return (names, Some(dir));
+            }
+            looked_at += 1 + it.entries.len();
+            for (name, Entry { inode, version, kind, .. }) in it.entries.whole().iter() {
+                if !matches!(kind, Kind::File(_)) && !self.is_leaving(dir, &name) {
+                    names.push(Named { inode, version, dir, name });
+                }
+            }
+        }
+        (names, None)
     }
 
     fn step(&self, id: GenId) -> Option<Step> {
@@ -112,6 +153,11 @@ impl Shard {
                 self.mended_ns = self.reformed_ns
             }
             TrailOp::Mended(_) => {}
+            TrailOp::Unname(Named { version, dir, name, .. }) => {
+                if self.entry(dir, &name).is_ok_and(|entry| entry.version == version) {
+                    self.put(dir, &name, None, output);
+                }
+            }
         }
     }
 

@@ -7,6 +7,7 @@
 use weir_rules::Pipeline;
 
 use super::Shard;
+use super::freed_copies::folder_key;
 use super::index::{Debt, Judged};
 use crate::output::Output;
 use crate::{
@@ -50,9 +51,10 @@ impl Shard {
     /// freed file, whose copy is there.
     pub(super) fn leaving(&self, from: &DirInfo, name: &Name, mut entry: Entry, at: u64) -> Entry {
         let path = from.path.join(name);
-        if from.exists && self.save_to(&path).is_some() {
+        if let Some(save_to) = self.save_to(&path).filter(|_| from.exists) {
             // Another file's copy may have that size, which is all that is known of it.
-            let is_unknown = entry.is_condensed() && entry.uncopied().is_some();
+            let is_unknown =
+                entry.is_condensed() && entry.uncopied().is_some() && !entry.was_saved_to(save_to);
             each_generation(&mut entry, |generation| {
                 let number = match generation.state {
                     State::Committed(_) if !generation.saved => from.number.max(generation.number),
@@ -222,8 +224,10 @@ impl Shard {
                     && current.saved
                     && !self.is_leaving(id, &name)
                 {
-                    // A freed file's copy is in the old folder.
-                    current.saved = !follows || !matches!(current.state, State::Freed(_));
+                    if follows && matches!(current.state, State::Freed(_)) {
+                        let left_in = old.save_to(&info.path.join(&name)).map_or(0, folder_key);
+                        (current.saved, current.left_in) = (false, left_in);
+                    }
                     self.owe_again(&mut entry);
                     self.put(id, &name, Some(entry), output);
                     output.changes.truncate(first_change);

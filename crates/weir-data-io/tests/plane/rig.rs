@@ -103,6 +103,7 @@ impl Catalog for View {
                 brought: Vec::new(),
                 lost_inputs: Vec::new(),
                 number: 0,
+                left_in: 0,
                 behind: Vec::new(),
                 predates_keep: false,
             }

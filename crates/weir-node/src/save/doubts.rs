@@ -34,17 +34,16 @@ impl Node {
                 let list = |view: &DirView| {
                     let doubtful = |(name, entry): (Name, Entry)| {
                         let doubt = doubt_about(&entry, reformed_ns)?;
-                        Some((view.info().path.join(&name), doubt, entry.meta.mtime_ns))
+                        Some((view.info().path.join(&name), doubt, entry))
                     };
                     Vec::from_iter(view.entries().filter_map(doubtful))
                 };
-                for (path, doubt, mtime_ns) in self.look(dir, list).await {
+                for (path, doubt, entry) in self.look(dir, list).await {
                     let Some(save_to) = self.save_to(&path).filter(|_| path.is_within(top)) else {
                         continue;
                     };
                     let copy = path.clone();
-                    let look =
-                        move || is_cleared(File::open(save_to)?.into(), &copy, doubt, mtime_ns);
+                    let look = move || is_cleared(&save_to, &copy, doubt, &entry);
                     let stays =
                         |(_, now): (_, Entry)| doubt_about(&now, reformed_ns) == Some(doubt);
                     let is_cleared =
@@ -74,18 +73,26 @@ fn doubt_about(entry: &Entry, reformed_ns: Option<i64>) -> Option<(Doubt, Sum)> 
 }
 
 fn is_cleared(
-    top: OwnedFd,
+    save_to: &str,
     path: &Name,
     (doubt, sum): (Doubt, Sum),
-    mtime_ns: i64,
+    entry: &Entry,
 ) -> io::Result<bool> {
+    let top = OwnedFd::from(File::open(save_to)?);
     if doubt == Doubt::Freed {
-        return Ok(compare(&top, path, sum)?.is_some_and(|(_, is_proved)| is_proved));
+        // The size will do in the folder that it was saved to.
+        let real = std::fs::canonicalize(save_to)?;
+        let is_back =
+            [Some(save_to), real.to_str()].into_iter().flatten().any(|it| entry.was_saved_to(it));
+        let sum = if is_back { Sum { crc: 0, ..sum } } else { sum };
+        return Ok(compare(&top, path, sum)?.is_some_and(|(_, is_proved)| is_proved || is_back));
     }
     // Like any other, its copy may have been moved away. One with its very time need not be read.
     let (above, name) = path.split();
     let found = descend(top.try_clone()?, above)?
         .and_then(|dir| fs::statat(dir, name, AtFlags::SYMLINK_NOFOLLOW).ok());
-    let is_it = |found: fs::Stat| (found.st_size as u64, time_of(&found)) == (sum.bytes, mtime_ns);
+    let is_it = |found: fs::Stat| {
+        (found.st_size as u64, time_of(&found)) == (sum.bytes, entry.meta.mtime_ns)
+    };
     Ok(found.is_none_or(is_it) || compare(&top, path, sum)?.is_some())
 }

@@ -201,12 +201,7 @@ fn forget_a_rename(seed: u64, is_known: bool, tidies: bool) -> [Option<usize>; 2
         sim.sleep(ms(500)).await;
         let old = if is_known { log() } else { before };
         rename(&night, (from_dir, "a"), (to_dir, "b")).await;
-        stop(&night, &[NodeId(0)], Stop::Clean);
-        wipe(&night, &[NodeId(1), NodeId(2)]);
-        sim.world().machine_mut(NodeId(0)).disk.logs.insert(SHARD, old);
-        sim.world().ledger.may_forget = true;
-        night.start_all().await;
-        night.recover().await;
+        go_back_to(&night, old).await;
         if tidies {
             let unlink = ShardOp::Unlink { dir: from_dir, name: "a".into() };
             let unlinked = night.operator().alter(from_dir.shard(), unlink).await;
@@ -238,6 +233,48 @@ fn a_rename_that_half_of_the_catalog_has_lost_leaves_one_name() {
     });
 }
 
+#[test]
+fn so_it_does_to_a_folder() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let setup = Setup { is_checked: true, ..weir_sim::measure::setup(seed, 3, "") };
+        let ended = Sim::run(setup, async move |sim| {
+            let night = Night::new(sim.clone(), 0);
+            night.start_all().await;
+            night.recover().await;
+            let to_dir = dir_in(&night, ShardId(1)).await;
+            night.operator().make_dirs("a").await.unwrap();
+            sim.sleep(ms(500)).await;
+            let old = back_up(&night, NodeId(0)).logs.remove(&SHARD).unwrap();
+            rename(&night, (DirId::ROOT, "a"), (to_dir, "b")).await;
+            go_back_to(&night, old).await;
+            sim.sleep(ms(10_000)).await;
+            let has =
+                async |dir, name| night.operator().look(dir, |view| view.get(name).is_some()).await;
+            [has(DirId::ROOT, b"a").await, has(to_dir, b"b").await]
+        });
+        assert_eq!(ended.unwrap(), [false, true], "seed {seed}");
+    });
+}
+
+async fn dir_in(night: &Night, shard: ShardId) -> DirId {
+    let mut dir = DirId::ROOT;
+    while dir.shard() != shard {
+        let name = format!("d{}", night.sim.now().as_micros());
+        dir = night.operator().make_dirs(&name).await.unwrap();
+    }
+    dir
+}
+
+/// Two of three nodes are wiped, and the first has only this log of the first shard.
+async fn go_back_to(night: &Night, log: Vec<Vec<u8>>) {
+    stop(night, &[NodeId(0)], Stop::Clean);
+    wipe(night, &[NodeId(1), NodeId(2)]);
+    night.sim.world().machine_mut(NodeId(0)).disk.logs.insert(SHARD, log);
+    night.sim.world().ledger.may_forget = true;
+    night.start_all().await;
+    night.recover().await;
+}
+
 async fn rename(night: &Night, (from_dir, from): (DirId, &str), (to_dir, to): (DirId, &str)) {
     let (from, to) = (from.into(), to.into());
     let (no_replace, replaces_dir, shape) = (false, None, None);
@@ -255,10 +292,7 @@ fn a_file_keeps_its_bytes_though_a_shard_that_it_passed_through_has_forgotten_it
         night.recover().await;
         let mut dirs = [DirId::ROOT; 3];
         for (shard, dir) in (0..).map(ShardId).zip(&mut dirs) {
-            while dir.shard() != shard {
-                let name = format!("d{}", sim.now().as_micros());
-                *dir = night.operator().make_dirs(&name).await.unwrap();
-            }
+            *dir = dir_in(&night, shard).await;
         }
         let file = night.operator().create(dirs[0], "a".into(), Over::Nothing, None).await.unwrap();
         night.operator().commit(file).await.unwrap();

@@ -57,6 +57,24 @@ fn a_file_that_moves_with_its_folder_stays_cut_short() {
 }
 
 #[test]
+fn a_node_that_dies_in_a_rename_leaves_its_empty_target_or_replaces_it() {
+    let cluster = Cluster::builder(WEIR, PIPELINE).arg("--timeout=3s").start();
+    let code = r#"os.mkdir(sys.argv[1]); os.chdir(sys.argv[1])
+for n in range(10**6):
+    os.mkdir("b"); os.mkdir("a"); os.rename("a", "b"); os.rmdir("b")
+    if n == 2: print("going")"#;
+    let mover = |nth| started(&cluster, 0, "w", &format!("{} d{nth}", python(code)));
+    let _movers = Vec::from_iter((0..12).map(mover));
+    cluster.kill(0);
+    cluster.restart();
+    let look = "for d in d*; do [ ! -d $d/a ] || mkdir $d/b/in 2> /dev/null || echo $d; done";
+    let without_target = cluster.task(1, "check", look).succeeds();
+    weir_testkit::racing_bug("failed-rename-removes-the-empty-target", || {
+        assert_eq!(without_target, "")
+    });
+}
+
+#[test]
 fn a_folders_rename_does_not_sleep() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     // Load only ever adds time, so the quickest shows what a rename must cost.

@@ -231,9 +231,10 @@ fn a_sync_reaches_the_other_names_of_a_file() {
     let write = "for f in closed growing; do
         seq 100000 > $f-a; ln $f-a $f-b; sync $f-a; rm $f-a
         seq 100000 > $f-c; ln $f-c $f-d; sync $f-d; rm $f-d
+        seq 100000 > $f-e; ln $f-e $f-f; python3 -c 'import os; os.fsync(0)' <> $f-e; rm $f-e
     done";
     cluster.task(0, "w", write).succeeds();
     crash_all(&cluster);
-    let check = "for f in {closed,growing}-{b,c}; do cmp $f <(seq 100000); done";
+    let check = "for f in {closed,growing}-{b,c,f}; do cmp $f <(seq 100000); done";
     cluster.task(1, "r", check).succeeds();
 }

@@ -72,18 +72,15 @@ fn another_files_copy_of_the_same_size_does_not_pass_for_a_freed_files() {
 fn a_freed_file_does_not_count_as_saved_in_a_folder_that_new_rules_name() {
     let cluster = with_freed_files("a");
     end_outage(&cluster);
-    let rules = cluster.root().join("new.toml");
-    fs::write(&rules, RULES.replace("'results'", &format!("{:?}", cluster.root().join("new"))))
-        .unwrap();
-    cluster.weir(&["apply", rules.to_str().unwrap()]).succeeds();
+    apply_target(&cluster, "new");
     assert_lacks(&cluster, "raw/in/a");
     fs::create_dir_all(cluster.root().join("new/raw/in")).unwrap();
     fs::copy(archive(&cluster).join("raw/in/a"), cluster.root().join("new/raw/in/a")).unwrap();
     cluster.weir(&["wait", "--saved"]).succeeds();
 }
 
-#[test]
-fn a_condensed_name_keeps_its_copy_and_is_missed_when_it_comes_back() {
+/// `raw/a` is saved, freed and condensed.
+fn with_condensed_name() -> Cluster {
     let cluster = start(Cluster::builder(WEIR, RULES).arg("--shards=1"));
     cluster.task(0, "ingest", "mkdir raw; echo 1 > raw/a").succeeds();
     cluster.task(1, "calibrate", "cat raw/a").succeeds();
@@ -95,7 +92,33 @@ fn a_condensed_name_keeps_its_copy_and_is_missed_when_it_comes_back() {
     cluster.task(1, "calibrate", "cat raw/*-*").succeeds();
     let is_condensed = || cluster.path(0, "raw/a").metadata().is_ok_and(|it| it.mtime() == 0);
     wait_until("a condensed name", is_condensed);
+    cluster
+}
 
+fn apply_target(cluster: &Cluster, folder: &str) {
+    let rules = cluster.root().join("new.toml");
+    fs::write(&rules, RULES.replace("'results'", &format!("{:?}", cluster.root().join(folder))))
+        .unwrap();
+    cluster.weir(&["apply", rules.to_str().unwrap()]).succeeds();
+}
+
+#[test]
+fn a_condensed_name_counts_as_saved_again_once_the_rules_name_its_own_folder() {
+    let cluster = with_condensed_name();
+    fs::create_dir_all(cluster.root().join("new/raw")).unwrap();
+    fs::write(cluster.root().join("new/raw/a"), "0\n").unwrap();
+    apply_target(&cluster, "new");
+    assert_says(&cluster.weir(&["wait", "--saved", "raw/a"]).fails(), "was freed before");
+    apply_target(&cluster, "results/");
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.task(1, "tidy", "mv raw/a raw/b").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    assert_eq!(fs::read_to_string(archive(&cluster).join("raw/b")).unwrap(), "1\n");
+}
+
+#[test]
+fn a_condensed_name_keeps_its_copy_and_is_missed_when_it_comes_back() {
+    let cluster = with_condensed_name();
     cluster.task(1, "tidy", "mv raw/a out").succeeds();
     cluster.task(0, "ingest", "echo 2 > raw/a").succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
