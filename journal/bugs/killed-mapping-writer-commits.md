@@ -10,3 +10,14 @@ Half of a file committed.
 
 **Open.** A forked worker that touched only pages which others had read in, never synced, and got SIGTERM or had closed its descriptor, is not seen, so its half-made change can commit. It sends no request that tells it from an idle worker
 of a pool. A parent that checks its workers' statuses avoids it, under `"exit"`.
+
+An idle worker's death must fail nothing, so a fix needs a sign that this one touched a page. These were reasoned, and none was built:
+
+| Sign | Why not |
+|---|---|
+| A request | A fault on a cached page sends none |
+| Its `smaps` | Its mappings are gone before its first FLUSH |
+| A write-back as it dies | That takes its parent's changed pages too |
+| `write_bytes` in `/proc/PID/io` | It counts all files, and leaves out a page that was changed already |
+| Who sent the signal | That says nothing of what it touched |
+| A handler in the library, to look before it dies | A caught SIGTERM interrupts its calls in the mount, which fails the task of any pool that is sent away |

@@ -121,8 +121,8 @@ for _ in range(30):
     }
 }
 
-/// One process of a task keeps changing a mapping, while another repeats a `change` of the file.
-fn beside_a_busy_mapping(cluster: &Cluster, change: &str) -> Python {
+/// One process of a task keeps `busy` with a mapping, while another repeats a `change` of the file.
+fn beside_a_busy_mapping(cluster: &Cluster, busy: &str, change: &str) -> Python {
     let mut task = Python::start(cluster, 0, "w");
     task.send(&format!(
         "import time; lock = open('lock', 'w'); flock(lock, LOCK_EX)
@@ -130,7 +130,7 @@ for name in [f'{{n}}.close' for n in range(10)]:
     put(name, bytes(65536)); f = open(name, 'r+b', 0); m = mmap.mmap(f.fileno(), 0)
     end, count = time.time() + 0.2, 0
     if not os.fork():
-        while time.time() < end: m[1] = 1
+        while time.time() < end: {busy}
         os._exit(0)
     while time.time() < end: count += 1; {change}
     assert os.wait()[1] == 0"
@@ -142,7 +142,7 @@ for name in [f'{{n}}.close' for n in range(10)]:
 fn a_task_resizes_a_file_beside_its_own_busy_mapping() {
     let cluster = start();
     let change = "os.truncate(name, 65536); put(name, b'x', 'r+b'); assert get(name)[:1] == b'x'";
-    let mut task = beside_a_busy_mapping(&cluster, change);
+    let mut task = beside_a_busy_mapping(&cluster, "m[1] = 1", change);
     assert_eq!(task.answer(), "None");
     task.exit().succeeds();
 }
@@ -151,7 +151,7 @@ fn a_task_resizes_a_file_beside_its_own_busy_mapping() {
 fn a_task_appends_to_a_file_beside_its_own_busy_mapping() {
     let cluster = start();
     let change = "put(name, b'x', 'ab'); assert get(name)[65536:] == b'x' * count";
-    let mut task = beside_a_busy_mapping(&cluster, change);
+    let mut task = beside_a_busy_mapping(&cluster, "m[1] = 1; m.flush()", change);
     assert_eq!(task.answer(), "None");
     task.exit().succeeds();
 }
@@ -159,7 +159,12 @@ fn a_task_appends_to_a_file_beside_its_own_busy_mapping() {
 #[test]
 fn a_task_resizes_a_file_through_an_appending_handle_beside_its_own_busy_mapping() {
     let cluster = start();
-    let end = beside_a_busy_mapping(&cluster, "open(name, 'ab').truncate(65536 + count)").exit();
+    let end = beside_a_busy_mapping(
+        &cluster,
+        "m[1] = 1; m.flush()",
+        "open(name, 'ab').truncate(65536 + count)",
+    )
+    .exit();
     weir_testkit::racing_bug("busy-mapping-refused-beside-own-change", || _ = end.succeeds());
 }
 
