@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use procfs::process::Stat;
 
+use crate::python;
 use crate::syscall::Raw;
 
 /// For a child, a pipe or a signal, which only the task's own processes would end.
@@ -32,6 +33,7 @@ pub struct Survey {
     /// How often its threads have gone to sleep, if they all are.
     pub sleeps: u64,
     pub worked: Duration,
+    /// Only looked for on request, since a process may have thousands of descriptors.
     pub has_socket: bool,
 }
 
@@ -53,7 +55,7 @@ pub fn is_idle(top: u32, is_run: bool, waiting: &[u32], waited: Duration) -> boo
 }
 
 /// Of the task whose `weir run` is `top`. Call it on one of the runtime's blocking threads.
-pub fn survey(top: u32) -> Survey {
+pub fn survey(top: u32, with_sockets: bool) -> Survey {
     let (outside, mut survey, mut own) = (descriptors(top), Survey::default(), Vec::new());
     let is_whole = walk(top, |pid, threads| {
         let Ok(stat) = super::parsed::<Stat>(&format!("/proc/{pid}/stat")) else { return false };
@@ -69,13 +71,16 @@ pub fn survey(top: u32) -> Survey {
                 let ticks = stat.utime + stat.stime + (stat.cutime + stat.cstime).cast_unsigned();
                 survey.worked += Duration::from_millis(ticks * 1000 / procfs::ticks_per_second());
                 let is_own_socket = |it: &PathBuf| is(it, "socket:") && !outside.contains(it);
-                survey.has_socket = survey.has_socket || descriptors(pid).iter().any(is_own_socket);
+                survey.has_socket |= with_sockets && descriptors(pid).iter().any(is_own_socket);
                 own.extend(threads.iter().map(|&tid| (pid, tid)).filter(|_| stat.state != 'Z'));
                 return true;
             }
         }
         false
     });
+    if !survey.launched.is_empty() {
+        own.retain(|&(pid, tid)| !is_timing_a_child(pid, tid));
+    }
     survey.is_asleep = is_whole
         && !survey.launched.is_empty()
         && own.iter().all(|&(pid, tid)| {
@@ -85,6 +90,16 @@ pub fn survey(top: u32) -> Survey {
     let sleeps = |&(_, tid): &(u32, u32)| super::status(tid).ok()?.voluntary_ctxt_switches;
     survey.sleeps = own.iter().filter(|_| survey.is_asleep).filter_map(sleeps).sum();
     survey
+}
+
+/// Whether a thread is in Python's `subprocess.run` with a `timeout`. That wakes, but only to look at its child.
+fn is_timing_a_child(pid: u32, tid: u32) -> bool {
+    let is_in = |known| tokio::runtime::Handle::current().block_on(python::is_in(tid, known));
+    let is_still = super::proc_file(tid, "wchan").is_some_and(|place| place != "0");
+    is_still
+        && (is_in(&[("subprocess", "_wait")])
+            || is_in(&[("selectors", "select")])
+                && !descriptors(pid).iter().any(|it| is(it, "socket:")))
 }
 
 /// When a process started, as in [`Survey::launched`].

@@ -1,19 +1,22 @@
 //! The writers that a task's listings need not wait for, and what it must show at its end for that.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use weir_core::{DirId, DirView, Name};
 use weir_tasks::{Excuse, Pass};
 
+/// Long enough for the other folders of one glob. The writer may then be at work again.
+const EXCUSED_FOR: Duration = Duration::from_secs(5);
 const MOST_FOLDERS: usize = 256;
 const MOST_SCRATCH: usize = 1 << 16;
 
 #[derive(Default)]
 pub(crate) struct Listed {
-    /// By the writers' numbers.
-    pub excuses: watch::Sender<BTreeMap<u64, Excuse>>,
+    /// By the writers' numbers, each with when it was last given.
+    pub excuses: watch::Sender<BTreeMap<u64, (Excuse, Instant)>>,
     /// The polled names by which its listings have gone on, each with its [`Excuse::Polls`].
     owed: Mutex<HashMap<Name, Excuse>>,
     awaited: Mutex<HashMap<DirId, Awaited>>,
@@ -33,8 +36,14 @@ pub(crate) struct Awaited {
 
 impl Listed {
     pub fn allow(&self, pass: &Pass) {
-        let each = pass.writers.iter().map(|&writer| (writer, pass.excuse.clone()));
+        let each =
+            pass.writers.iter().map(|&writer| (writer, (pass.excuse.clone(), Instant::now())));
         self.excuses.send_modify(|all| all.extend(each));
+    }
+
+    pub fn excuse(&self, writer: u64) -> Option<Excuse> {
+        let (excuse, given) = self.excuses.borrow().get(&writer)?.clone();
+        (given.elapsed() < EXCUSED_FOR || matches!(excuse, Excuse::Polls { .. })).then_some(excuse)
     }
 
     /// A listing has gone on by `excuse`.

@@ -50,7 +50,14 @@ fn a_glob_ends_however_its_launcher_waits_for_it() {
 run = lambda: print(subprocess.run(sys.argv[1], shell=True, capture_output=True, text=True).stdout, end="")
 thread = threading.Thread(target=run); thread.start(); thread.join()"#,
     );
+    let timed = |more| {
+        python(&format!(
+            "import subprocess; print(subprocess.run(sys.argv[1], shell=True, timeout=100{more}).stdout or str(), end=str())"
+        ))
+    };
     for line in [
+        format!("{} \"{near}\"", timed("")),
+        format!("{} \"{near}\"", timed(", capture_output=True, text=True")),
         far.clone(),
         format!("{near} | sort"),
         format!("got=$({near}); echo $got"),

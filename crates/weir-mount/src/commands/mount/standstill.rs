@@ -139,8 +139,13 @@ impl Mount {
             |task: &TaskState| task.step.as_ref().is_some_and(|it| pipeline.is_listed_for(it));
         let writers = self.fs.callers.tasks.iter().filter(|it| is_writer(it.value()));
         let writers = Vec::from_iter(writers.map(|it| (*it.key(), it.value().clone())));
+        if writers.is_empty() {
+            return false;
+        }
         let survey = move || {
-            writers.iter().for_each(|(pid, task)| task.standby.note(idleness::survey(*pid)));
+            for (pid, task) in &writers {
+                task.standby.note(idleness::survey(*pid, task.standby.stance().polls.is_some()));
+            }
             writers.iter().any(|(_, task)| task.standby.stance().is_suspect())
         };
         tokio::task::spawn_blocking(survey).await.unwrap_or(false)

@@ -38,8 +38,7 @@ impl Folder<'_> {
     async fn pass(&self, tasks: &[u64]) -> bool {
         let mut each = Vec::new();
         for &task in tasks {
-            let excuse = self.task().listed.excuses.borrow().get(&task).cloned();
-            match excuse {
+            match self.task().listed.excuse(task) {
                 Some(Excuse::Polls { name, .. })
                     if let Ok(Walk::Found(..)) = walk(self.node(), &name, true).await =>
                 {
