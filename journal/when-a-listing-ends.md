@@ -9,9 +9,9 @@ Both end in a *pass*, which lets one reader go on without some writers (tasks `s
 
 | The writer | Its later names | Why |
 |---|---|---|
-| Waits for the reader as its child, or polls for a name that the rules give to it | Are let in | No order of events could have shown them to the reader |
-| Polls for a name with no rule | Are let in, and the reader fails unless it made that name | To refuse them would end an ingest that looks for a stop file between scans |
-| Is stalled for room | Are refused | With more memory the reader would have had them, and it has ended by the time they come |
+| Waits for the reader as its child | Are let in | No order of events could have shown them to the reader |
+| Polls for a name that may be the reader's | Are let in, and the reader fails unless it made that name before they came | To refuse them would end an ingest that looks for a stop file between scans |
+| Is stalled for room, or polls for a later step's file | Are refused | They may have been meant for the reader, which has ended by the time they come |
 | Has not started, in a step with `tasks` | Are refused | The count says that it belongs to the same night |
 | Has not started, in a step without | Are let in. A reader that had to wait for its inputs fails if it is still running | See below |
 
@@ -23,5 +23,6 @@ A *seal* is one number in the directory's record (node `awaiting/seal.rs`). The 
 |---|---|
 | Going on once the folder has been quiet for a while | A writer that waits for the telescope is quiet too |
 | Sealing in a step without `tasks` | A script that runs a writer, a reader and the writer again leaves the same log as one whose second writer is late. It works on a disk, and its data would be refused |
+| Trusting a rule that gives the polled name to the reader | It was tried. An ingest that used the gains if they were there was passed while it wrote |
 | Failing a reader that has ended | Its commits stand, and its status has been given |
 | Guessing the glob's pattern from the names that the reader opens | A wrong guess is a wrong answer. It is used only to spare a reader that picked from what was there before it waited |

@@ -4,8 +4,10 @@
 
 **Cause.** Nothing says which folders a running task was going to write in. To pass over its failure could give [a part of the inputs](listing-misses-inputs-still-to-come.md).
 
-**Fix.** The catalog shows where it has written. Its failure does not count if that is in another folder under the same rule and not in this one, and no task has written in both (mount `calls/caller/scans.rs`).
+**Fix.** The catalog shows where it has written. In a step without `tasks`, its failure does not count if it started after this folder's writers, and has written in a later folder under the same rule, and none of them has (mount `calls/caller/scans.rs`).
 
-A task that fails before it has written in any such folder still fails the listing. It has left the same log as one whose only file was meant for this folder, and there an error is the right answer.
+The first fix spared any task that had written only in another folder, also in a step with `tasks`. A review of it killed a task that was about to cross from one scan into the next, and got a part of that scan.
 
-**Test.** `answers listings::a_glob_outlives_the_failure_of_a_task_that_writes_another_scan`, `a_glob_fails_with_a_task_that_may_have_had_more_for_its_folder`.
+A task that fails before it has written in any such folder still fails the listing, and so does any in a step with `tasks`. It has left the same log as one whose next file was meant for this folder, and there an error is the right answer.
+
+**Test.** `answers listings::a_glob_outlives_the_failure_of_a_task_that_writes_a_later_scan`, `a_glob_fails_with_a_task_that_may_have_had_more_for_its_folder`.

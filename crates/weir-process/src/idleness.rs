@@ -33,8 +33,10 @@ pub struct Survey {
     /// How often its threads have gone to sleep, if they all are.
     pub sleeps: u64,
     pub worked: Duration,
-    /// Only looked for on request, since a process may have thousands of descriptors.
+    /// This and the next are only looked for on request, since a process may have thousands of descriptors.
     pub has_socket: bool,
+    /// How many of its processes can go on by themselves.
+    pub restless: usize,
 }
 
 /// `top` is a `weir run` if `is_run`, and otherwise the task's one process. The threads in `waiting`
@@ -55,7 +57,7 @@ pub fn is_idle(top: u32, is_run: bool, waiting: &[u32], waited: Duration) -> boo
 }
 
 /// Of the task whose `weir run` is `top`. Call it on one of the runtime's blocking threads.
-pub fn survey(top: u32, with_sockets: bool) -> Survey {
+pub fn survey(top: u32, is_thorough: bool) -> Survey {
     let (outside, mut survey, mut own) = (descriptors(top), Survey::default(), Vec::new());
     let is_whole = walk(top, |pid, threads| {
         let Ok(stat) = super::parsed::<Stat>(&format!("/proc/{pid}/stat")) else { return false };
@@ -71,7 +73,10 @@ pub fn survey(top: u32, with_sockets: bool) -> Survey {
                 let ticks = stat.utime + stat.stime + (stat.cutime + stat.cstime).cast_unsigned();
                 survey.worked += Duration::from_millis(ticks * 1000 / procfs::ticks_per_second());
                 let is_own_socket = |it: &PathBuf| is(it, "socket:") && !outside.contains(it);
-                survey.has_socket |= with_sockets && descriptors(pid).iter().any(is_own_socket);
+                survey.has_socket |= is_thorough && descriptors(pid).iter().any(is_own_socket);
+                let can_go_on = |&tid: &u32| !is_asleep(pid, tid, Some(&outside), true);
+                survey.restless +=
+                    usize::from(is_thorough && stat.state != 'Z' && threads.iter().any(can_go_on));
                 own.extend(threads.iter().map(|&tid| (pid, tid)).filter(|_| stat.state != 'Z'));
                 return true;
             }

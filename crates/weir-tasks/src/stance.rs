@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::Name;
 
-/// How long a task must have polled, if no rule says who is to write the name.
+/// How long a task must have polled, and done nothing else.
 pub const POLLED_FOR: Duration = Duration::from_secs(10);
 /// How long a task must have done nothing, if it may as well be waiting for something else.
 pub const CALM_FOR: Duration = Duration::from_secs(600);
@@ -24,10 +24,10 @@ pub struct Stance {
     pub only_waits: bool,
     /// The missing name that it keeps looking for.
     pub polls: Option<Name>,
-    /// For how long it has added no name and done next to no work. If it polls, no longer than that.
+    /// For how long it has changed no name, written no input of another step and done next to no work. If it polls, no longer than that.
     pub calm_for: Duration,
-    /// Whether it may be waiting for data from outside.
-    pub has_socket: bool,
+    /// Whether a task that polls has a socket, or a second process that may bring the name.
+    pub has_other_means: bool,
 }
 
 /// Why a task's listings need not wait for a writer.
@@ -35,10 +35,11 @@ pub struct Stance {
 pub enum Excuse {
     /// The writer waits for the reader, so what it writes later is meant to come later.
     Awaits,
-    /// It polls for `name`. Unless a rule makes sure that this is to come from the reader, that succeeds
-    /// only if it comes from one of the tasks that were running, the last of which has the number `newest`.
-    Polls { name: Name, is_sure: bool, newest: u64, is_only_reader: bool },
-    /// It needs the room that the reader would free. The folder is sealed against it.
+    /// It polls for `name`. The reader succeeds only if that comes from one of `readers`, which have all
+    /// been waiting for it.
+    Polls { name: Name, readers: Vec<u64> },
+    /// It needs the room that the reader would free, or polls for what a later step makes of the reader's
+    /// files. That comes too late to fail the reader, so the folder is sealed against it.
     Stalled,
 }
 
@@ -54,6 +55,8 @@ impl Stance {
     /// Whether other nodes are worth asking about it.
     pub fn is_suspect(&self) -> bool {
         let has_launched = !self.launched.is_empty() || !self.launched_afar.is_empty();
-        self.polls.is_some() || self.only_waits || has_launched && self.calm_for >= CALM_FOR
+        self.polls.is_some() && self.calm_for >= POLLED_FOR
+            || self.only_waits
+            || has_launched && self.calm_for >= CALM_FOR
     }
 }

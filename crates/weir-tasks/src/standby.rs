@@ -41,19 +41,20 @@ pub fn past_pollers(tasks: &[&Progress], pipeline: &Pipeline) -> Vec<Pass> {
     let is_blocked =
         |it: &&Progress| it.stance.polls.is_some() || it.stance.only_waits || !it.waits.is_empty();
     let (is_all_still, mut passes) = (tasks.iter().all(is_blocked), Vec::new());
-    let newest = tasks.iter().map(|task| task.number).max().unwrap_or(0);
     for (poller, name) in tasks.iter().filter_map(|&it| Some((it, it.stance.polls.as_ref()?))) {
         let listers = Vec::from_iter(tasks.iter().filter(|task| task.lists_for(poller)));
-        let Stance { calm_for, has_socket, .. } = poller.stance;
-        let is_due = calm_for >= if is_all_still && !has_socket { POLLED_FOR } else { CALM_FOR };
+        let readers = Vec::from_iter(listers.iter().map(|task| task.number));
+        let Stance { calm_for, has_other_means, .. } = poller.stance;
+        let (is_plain, is_due) = (calm_for >= POLLED_FOR && !has_other_means, calm_for >= CALM_FOR);
         for lister in &listers {
-            let is_sure = match pipeline.file_rule(name).and_then(|rule| rule.writer.as_deref()) {
-                Some(step) if step == lister.step || pipeline.leads_to(&lister.step, step) => true,
-                None if is_due => false,
+            let polls = || Excuse::Polls { name: name.clone(), readers: readers.clone() };
+            let excuse = match pipeline.file_rule(name).and_then(|rule| rule.writer.as_deref()) {
+                None if is_plain && is_all_still || is_due => polls(),
+                Some(step) if step == lister.step && (is_plain || is_due) => polls(),
+                Some(step) if pipeline.leads_to(&lister.step, step) && is_plain => Excuse::Stalled,
+                Some(step) if pipeline.leads_to(&lister.step, step) && is_due => polls(),
                 _ => continue,
             };
-            let is_only_reader = listers.len() == 1;
-            let excuse = Excuse::Polls { name: name.clone(), is_sure, newest, is_only_reader };
             passes.push(Pass { reader: lister.number, writers: vec![poller.number], excuse });
         }
     }
@@ -104,9 +105,9 @@ mod tests {
         )
     }
 
-    fn poller(name: &str, calm_for: Duration, has_socket: bool) -> Progress {
+    fn poller(name: &str, calm_for: Duration, has_other_means: bool) -> Progress {
         let polls = Some(name.as_bytes().into());
-        task(1, "w", Stance { polls, calm_for, has_socket, ..Stance::default() })
+        task(1, "w", Stance { polls, calm_for, has_other_means, ..Stance::default() })
     }
 
     #[test]
@@ -127,7 +128,8 @@ mod tests {
             let all = [poller, lister(2), task(3, "x", Stance::default())];
             past_pollers(&Vec::from_iter(&all[..3 - usize::from(is_alone)]), &pipeline).len()
         };
-        assert_eq!(passes(poller("own", Duration::ZERO, true), false), 1);
+        assert_eq!(passes(poller("own", POLLED_FOR / 2, false), true), 0);
+        assert_eq!(passes(poller("own", POLLED_FOR, false), false), 1);
         assert_eq!(passes(poller("other", CALM_FOR, false), true), 0);
         assert_eq!(passes(poller("any", POLLED_FOR / 2, false), true), 0);
         assert_eq!(passes(poller("any", POLLED_FOR, false), true), 1);

@@ -5,22 +5,22 @@ use std::time::Duration;
 use weir_core::{DirView, Kind, Name, Topic};
 use weir_node::Node;
 use weir_node::awaiting::{Walk, Why, walk, writer_of};
-use weir_tasks::{CALM_FOR, Excuse};
+use weir_tasks::CALM_FOR;
 
+use crate::tasks::listed::Owed;
 use crate::tasks::task::TaskState;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 pub(super) async fn false_listing(node: &Node, task: &TaskState) -> Option<String> {
-    for excuse in task.listed.take_owed() {
-        let Excuse::Polls { name, newest, is_only_reader, .. } = excuse else { continue };
-        let limit = if is_only_reader { LOOK_EVERY } else { CALM_FOR };
+    for Owed { name, readers, .. } in task.listed.take_owed() {
+        let limit = if readers.len() == 1 { LOOK_EVERY } else { CALM_FOR };
         let made = tokio::time::timeout(limit, until_there(node, &name));
         drop(made.await);
-        if maker_of(node, &name).await.flatten().is_none_or(|maker| maker > newest) {
+        if maker_of(node, &name).await.flatten().is_none_or(|maker| !readers.contains(&maker)) {
             return Some(format!(
                 "listed its inputs without a writer that was polling for {name}, and did not write \
-                 that, so the writer may have more; give {name} a rule that names its writer"
+                 that, so the writer may have more; give the folder a directory rule, or add this step to `poll`"
             ));
         }
     }

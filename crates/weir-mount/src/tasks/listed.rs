@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use weir_core::{DirId, DirView, Name};
-use weir_tasks::{Excuse, Pass};
+use weir_tasks::{Excuse, POLLED_FOR, Pass};
 
 /// Long enough for the other folders of one glob. The writer may then be at work again.
-const EXCUSED_FOR: Duration = Duration::from_secs(5);
+const EXCUSED_FOR: Duration = Duration::from_secs(1);
 const MOST_FOLDERS: usize = 256;
 const MOST_SCRATCH: usize = 1 << 16;
 
@@ -17,11 +17,21 @@ const MOST_SCRATCH: usize = 1 << 16;
 pub(crate) struct Listed {
     /// By the writers' numbers, each with when it was last given.
     pub excuses: watch::Sender<BTreeMap<u64, (Excuse, Instant)>>,
-    /// The polled names by which its listings have gone on, each with its [`Excuse::Polls`].
-    owed: Mutex<HashMap<Name, Excuse>>,
+    owed: Mutex<Vec<Owed>>,
+    /// When it last made a name that it owed.
+    paid_at: Mutex<Option<Instant>>,
     awaited: Mutex<HashMap<DirId, Awaited>>,
     /// The folders of its own that it has listed while inputs could still come in them.
     scratch: Mutex<HashMap<DirId, Name>>,
+}
+
+/// A name for which a writer was polling when a listing went on without it.
+pub(crate) struct Owed {
+    pub name: Name,
+    /// See [`Excuse::Polls`].
+    pub readers: Vec<u64>,
+    pub dir: DirId,
+    pub listed: DirView,
 }
 
 /// A folder that gained inputs while the task waited to list it. So no script has put the task behind
@@ -36,25 +46,33 @@ pub(crate) struct Awaited {
 
 impl Listed {
     pub fn allow(&self, pass: &Pass) {
-        let each =
-            pass.writers.iter().map(|&writer| (writer, (pass.excuse.clone(), Instant::now())));
-        self.excuses.send_modify(|all| all.extend(each));
+        // Its writer has yet to see the name, and cannot have polled for long enough since.
+        let is_stale = self.paid_at.lock().is_some_and(|at| at.elapsed() < POLLED_FOR / 2);
+        if !is_stale || !matches!(pass.excuse, Excuse::Polls { .. }) {
+            let each = pass.writers.iter().map(|&it| (it, (pass.excuse.clone(), Instant::now())));
+            self.excuses.send_modify(|all| all.extend(each));
+        }
     }
 
     pub fn excuse(&self, writer: u64) -> Option<Excuse> {
         let (excuse, given) = self.excuses.borrow().get(&writer)?.clone();
-        (given.elapsed() < EXCUSED_FOR || matches!(excuse, Excuse::Polls { .. })).then_some(excuse)
+        (given.elapsed() < EXCUSED_FOR).then_some(excuse)
     }
 
-    /// A listing has gone on by `excuse`.
-    pub fn uses(&self, excuse: &Excuse) {
-        if let Excuse::Polls { name, is_sure: false, .. } = excuse {
-            self.owed.lock().insert(name.clone(), excuse.clone());
+    pub fn owes(&self, owed: Owed) {
+        let mut all = self.owed.lock();
+        all.retain(|it| (&it.name, it.dir) != (&owed.name, owed.dir));
+        all.push(owed);
+    }
+
+    /// Returns what it owes no longer, since it is about to make `path`.
+    pub fn will_add(&self, path: &Name) -> Vec<Owed> {
+        let paid = Vec::from_iter(self.owed.lock().extract_if(.., |it| it.name.is_within(path)));
+        if !paid.is_empty() {
+            *self.paid_at.lock() = Some(Instant::now());
+            self.excuses.send_modify(BTreeMap::clear);
         }
-    }
-
-    pub fn will_add(&self, path: &Name) {
-        self.owed.lock().retain(|name, _| !name.is_within(path));
+        paid
     }
 
     /// False if it has too many such folders.
@@ -69,8 +87,8 @@ impl Listed {
         std::mem::take(&mut self.scratch.lock())
     }
 
-    pub fn take_owed(&self) -> Vec<Excuse> {
-        std::mem::take(&mut *self.owed.lock()).into_values().collect()
+    pub fn take_owed(&self) -> Vec<Owed> {
+        std::mem::take(&mut self.owed.lock())
     }
 
     /// Follows each listing of a folder whose writer has no `tasks`.

@@ -12,6 +12,7 @@ const MOST_NAMES: usize = 64;
 const LEAST_MISSES: u32 = 3;
 /// A task that uses less of a core than one part in this many is calm.
 const CALM_SHARE: u32 = 4;
+const CROWDED: u8 = 3;
 const CALM_SAMPLE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -24,6 +25,11 @@ struct Known {
     survey: Survey,
     /// Whether its threads have stayed asleep from one survey to the next.
     is_still: bool,
+    /// Rises with each survey that finds two processes that can go on, and falls with any other. One
+    /// survey can fall between a shell's `fork` and its `wait`.
+    crowding: u8,
+    /// The bytes in the inputs of other steps that it is writing.
+    written_bytes: u64,
     /// When its calm began, when it was last measured, and the work done by then.
     calm: Option<(Instant, Instant, Duration)>,
 }
@@ -54,14 +60,17 @@ impl Standby {
         }
     }
 
-    /// It is about to add a name.
+    /// It is about to change a name.
     pub fn works(&self) {
         let mut known = self.0.lock();
         known.misses.clear();
         known.calm = None;
     }
 
-    pub fn note(&self, survey: Survey) {
+    pub fn note(&self, survey: Survey, written_bytes: u64) {
+        if std::mem::replace(&mut self.0.lock().written_bytes, written_bytes) != written_bytes {
+            self.works();
+        }
         let (mut known, now) = (self.0.lock(), Instant::now());
         known.is_still = survey.is_asleep && survey == known.survey;
         known.calm = Some(match known.calm {
@@ -73,11 +82,15 @@ impl Standby {
             }
             _ => (now, now, survey.worked),
         });
+        known.crowding = match survey.restless {
+            2.. => (2 * CROWDED).min(known.crowding + 1),
+            _ => known.crowding.saturating_sub(1),
+        };
         known.survey = survey;
     }
 
     pub fn stance(&self) -> Stance {
-        let Known { misses, survey, is_still, calm } = &*self.0.lock();
+        let Known { misses, survey, is_still, crowding, calm, .. } = &*self.0.lock();
         let calm_for = calm.map_or(Duration::ZERO, |(since, at, _)| at - since);
         let polled = misses.iter().filter(|(_, it)| it.count >= LEAST_MISSES && it.go_on());
         // Programs look for their hidden settings each time that they start.
@@ -90,7 +103,7 @@ impl Standby {
             only_waits: *is_still && !survey.launched.is_empty() && survey.launched_afar.is_empty(),
             polls: polled.map(|(name, _)| name.clone()),
             calm_for: polled.map_or(calm_for, |(_, it)| calm_for.min(it.last - it.first)),
-            has_socket: survey.has_socket,
+            has_other_means: survey.has_socket || *crowding >= CROWDED,
         }
     }
 }

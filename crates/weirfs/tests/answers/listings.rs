@@ -167,24 +167,24 @@ fn a_glob_waits_for_the_running_tasks_of_a_step_without_a_count() {
 }
 
 #[test]
-fn a_glob_outlives_the_failure_of_a_task_that_writes_another_scan() {
-    let rules = r#"steps.two.tasks = 2
-        files = [
-            { path = "a/*/*.vis", writer = "w", readers = ["r"] },
-            { path = "b/*/*.vis", writer = "two", readers = ["r"] },
-        ]"#;
+fn a_glob_outlives_the_failure_of_a_task_that_writes_a_later_scan() {
+    let rules = r#"files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"] }]"#;
     let cluster = Cluster::start(WEIR, rules);
-    for (step, top) in [("w", "a"), ("two", "b")] {
-        let write = |scan| format!("mkdir -p {top}/{scan}; echo a > {top}/{scan}/a.vis");
-        cluster.task(0, step, &write(1)).succeeds();
-        let mut other = started(&cluster, 0, step, &format!("{}; echo; read -r; exit 1", write(2)));
-        let reader = lister(&cluster, &format!("{top}/1"), &format!("cat {top}/1/*.vis"));
+    let write = |scan| format!("mkdir -p raw/{scan}; echo a > raw/{scan}/a.vis");
+    cluster.task(0, "w", &write(9)).succeeds();
+    let outcome = |scan| {
+        let mut other =
+            started(&cluster, 0, "w", &format!("{}; echo; read -r; exit 1", write(scan)));
+        let reader = lister(&cluster, "raw/9", "cat raw/9/*.vis");
         other.send_line("");
         other.fails();
-        assert_eq!(reader.succeeds(), "a\n");
-        assert_eq!(cluster.task(1, "r", &format!("cat {top}/1/*.vis")).succeeds(), "a\n");
-        cluster.task(1, "r", &format!("ls {top}/2")).fails_with(EIO);
-    }
+        reader
+    };
+    assert_eq!(outcome(10).succeeds(), "a\n");
+    assert_eq!(cluster.task(1, "r", "cat raw/9/*.vis").succeeds(), "a\n");
+    cluster.task(1, "r", "ls raw/10").fails_with(EIO);
+    // It may have been about to cross into the next.
+    outcome(8).fails_with("was given an error for raw/9");
 }
 
 #[test]

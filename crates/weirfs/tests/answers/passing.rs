@@ -91,8 +91,13 @@ fn polling(name: &str) -> String {
 fn a_glob_does_not_wait_for_a_writer_that_polls_for_its_output() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let _bystander = started(&cluster, 2, "other", "echo; read -r");
-    let writer = started(&cluster, 0, "w", &polling("ruled"));
-    let reader = cluster.task(1, "r", "cat open/*; echo > ruled; cat open/*");
+    let writer =
+        started(&cluster, 0, "w", &polling("ruled").replace("done;", "done; rm ruled; sleep 1;"));
+    let reader = cluster.task(
+        1,
+        "r",
+        "cat open/*; echo > ruled; until [ ! -e ruled ]; do :; done; cat open/*",
+    );
     assert_eq!(reader.succeeds(), "a\na\nb\n");
     writer.succeeds();
 }
@@ -106,4 +111,37 @@ fn a_reader_fails_if_the_writer_was_polling_for_something_else() {
     writer.succeeds();
     reader.send_line("");
     reader.fails_with("polling for go");
+}
+
+#[test]
+fn a_reader_fails_if_the_writer_gives_up_polling_and_goes_on() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let writer = started(&cluster, 0, "w", &polling("ruled -o -e $SCRATCH/enough"));
+    let mut reader = started(&cluster, 1, "r", "cat open/*; read -r; echo > ruled");
+    std::fs::write(cluster.scratch().join("enough"), "").unwrap();
+    writer.succeeds();
+    reader.send_line("");
+    reader.fails_with("before open/b came");
+}
+
+#[test]
+fn a_glob_waits_for_a_writer_that_looks_for_a_name_while_it_works() {
+    let cluster = Cluster::start(WEIR, &PIPELINE.replace("tasks = 2", "tasks = 1"));
+    let enough = "until [ -e $SCRATCH/enough ]; do sleep 0.2; done";
+    let looks = "until [ -e $SCRATCH/enough -o -e ruled ]; do echo; sleep 0.2; done > open/a";
+    let flag = format!("({enough}; touch flag) & until [ -e flag ]; do sleep 0.2; done");
+    let writers = [("w", "open", looks), ("two", "counted", &flag)].map(|(step, top, work)| {
+        started(
+            &cluster,
+            0,
+            step,
+            &format!("mkdir {top}; echo > {top}/a; echo; {work}; echo > {top}/b"),
+        )
+    });
+    let mut readers = ["open", "counted"].map(|top| cluster.task(1, "r", &format!("ls {top}")));
+    let has_ended = || readers.iter_mut().any(|it| !it.is_running()).then_some(());
+    assert_eq!(weir_testkit::poll(Duration::from_secs(15), has_ended), None);
+    std::fs::write(cluster.scratch().join("enough"), "").unwrap();
+    drop(writers.map(Running::succeeds));
+    assert_eq!(readers.map(Running::succeeds), ["a\nb\n"; 2]);
 }

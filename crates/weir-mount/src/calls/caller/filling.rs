@@ -19,13 +19,15 @@ use crate::calls::caller::fillers::Fillers;
 use crate::calls::caller::inputs::LONGEST_PAUSE;
 use crate::calls::caller::scans::Scan;
 use crate::error::{Error, Result, Why};
+use crate::tasks::listed::Owed;
 use crate::tasks::task::TaskState;
 use crate::waits::waiters::Awaited;
 
 /// A script that runs its writers one after another leaves a shorter gap between two.
 const GAP: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-const NO_INPUTS: &str = "the folder has no inputs yet, and its writer is held up by a full node";
+const NO_INPUTS: &str =
+    "the folder has no inputs yet, and its writer is held up by a full node, or by a later step";
 
 /// The folder of one listing.
 pub(crate) struct Folder<'a> {
@@ -84,7 +86,12 @@ impl Folder<'_> {
             return Err(Why::Freed.at(self.path));
         }
         let passed = self.passed.lock().clone();
-        passed.iter().for_each(|(_, excuse)| self.task().listed.uses(excuse));
+        for (_, excuse) in &passed {
+            if let Excuse::Polls { name, readers } = excuse.clone() {
+                let listed = node.look(dir, DirView::snapshot).await;
+                self.task().listed.owes(Owed { name, readers, dir, listed });
+            }
+        }
         let stalled = passed.iter().filter(|(_, excuse)| *excuse == Excuse::Stalled);
         if !passed.is_empty() {
             node.sync(Topic::Dir(dir)).await;
@@ -187,7 +194,6 @@ impl Folder<'_> {
         self.node().sync(Topic::Dir(self.dir)).await;
         match why {
             awaiting::Why::NeverWritten(_) => Ok(()),
-            awaiting::Why::StepFailed(_) if self.scan(filler.step).is_spared().await => Ok(()),
             why => Err(why.at(self.path).into()),
         }
     }

@@ -7,12 +7,13 @@ use weir_core::{
     RootOp, ShardOp, State, Topic,
 };
 use weir_node::Node;
-use weir_node::awaiting::{Place, keeps_out};
+use weir_node::awaiting::{Place, keeps_out, writer_of};
 use weir_rules::{DirCommit, DirRule, Pipeline};
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
 use crate::files::sources::awaited_by;
+use crate::tasks::listed::Owed;
 use crate::waits::waiters::Awaited;
 
 /// What a change does to a directory above it.
@@ -61,9 +62,9 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
     }
     let entry = call.look(place.dir, &place.path, |view| view.get(&place.name)).await?;
     let is_new = adds && entry.is_none();
+    call.process().task.standby.works();
     if adds {
-        call.process().task.standby.works();
-        call.process().task.listed.will_add(&place.path);
+        check_owed(call, place).await?;
     }
     let earlier = entry.and_then(|entry| identity.lineage.will_change(&place.path, &entry));
     if let Some((task, earlier)) = identity.task.zip(earlier) {
@@ -80,6 +81,32 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
         stamp(call, place, dir, &info, effect).await?;
     }
     if is_new { check_unsealed(call, place).await } else { Ok(()) }
+}
+
+/// Fails a task that is about to make a name for which a writer seemed to wait, if that writer has
+/// gone on without it.
+async fn check_owed(call: &Call, place: &Place) -> Result<()> {
+    let (node, task) = (&call.fs.node, &call.process().task);
+    for Owed { name, readers, dir, listed } in task.listed.will_add(&place.path) {
+        call.wait(&place.path, Awaited::Cluster, node.sync(Topic::Dir(dir))).await?;
+        let pipeline = node.pipeline();
+        let late = |view: &DirView| {
+            let is_others =
+                |entry: &Entry| writer_of(entry).is_none_or(|it| !readers.contains(&it));
+            let new =
+                view.entries().filter(|(name, it)| listed.get(name).is_none() && is_others(it));
+            let is_input = |path: &Name| {
+                call.is_step(|it| pipeline.awaits_name(it, path) || pipeline.awaits_below(it, path))
+            };
+            new.map(|(name, _)| view.info().path.join(&name)).find(is_input)
+        };
+        if let Some(late) = call.look(dir, &place.path, late).await? {
+            task.fail(&format!(
+                "listed its inputs before {late} came, since their writer was polling for {name}"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Refuses a new name in a folder that was taken for whole without it. A create asks again once it has

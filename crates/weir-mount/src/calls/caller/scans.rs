@@ -46,33 +46,21 @@ impl Scan<'_> {
         false
     }
 
-    /// For a step that has failed: whether all its tasks have run, and each failed one on another scan.
-    pub async fn is_spared(&self) -> bool {
-        let Ok(Outcome::Steps(all)) = self.node.call(Request::Query(Query::Steps)).await else {
-            return false;
-        };
-        let tasks = self.node.pipeline().steps.get(self.step).and_then(|step| step.tasks);
-        let failed = self.failed_tasks().await;
-        for task in &failed {
-            if !self.was_elsewhere(task.number).await {
-                return false;
-            }
-        }
-        let ended = all.get(self.step).map(|report| report.succeeded + failed.len() as u64);
-        !failed.is_empty() && tasks.is_some() && ended >= tasks
-    }
-
-    /// Whether this attempt wrote in a folder beside it and not in it, and no task wrote in both.
+    /// Whether this attempt started after all that wrote in it, and has gone on to a later folder beside
+    /// it, where none of those wrote.
     pub async fn was_elsewhere(&self, number: u64) -> bool {
         let (here, parent) = (self.writers(self.dir, true).await, Name::from(self.path.split().0));
-        if self.path.is_empty() || here.is_empty() || here.contains(&number) {
+        if self.path.is_empty() || here.last().is_none_or(|&last| last >= number) {
             return false;
         }
         let Ok(Walk::Found(place, _)) = walk(self.node, self.path, true).await else {
             return false;
         };
         let pipeline = self.node.pipeline();
-        let is_alike = |name: &Name| pipeline.are_alike(self.step, self.path, &parent.join(name));
+        let is_alike = |name: &Name| {
+            (name.len(), &name[..]) > (place.name.len(), &place.name[..])
+                && pipeline.are_alike(self.step, self.path, &parent.join(name))
+        };
         let subdirs = |view: &DirView| {
             Vec::from_iter(view.entries().filter_map(|(name, entry)| match entry.kind {
                 Kind::Dir(dir) if is_alike(&name) => Some((entry.inode, dir)),

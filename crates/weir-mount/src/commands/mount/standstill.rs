@@ -12,6 +12,7 @@ use weir_tasks::{Binding, Pass, Progress, Standstill, StepWait, Stuck, bound};
 
 use super::Mount;
 use crate::calls::caller::fillers::Fillers;
+use crate::growing::file::GrowingFile;
 use crate::growing::room::HOPE_FOR;
 use crate::tasks::task::TaskState;
 use crate::waits::waiters::{Awaited, Waiter};
@@ -142,9 +143,18 @@ impl Mount {
         if writers.is_empty() {
             return false;
         }
+        let fs = self.fs.clone();
         let survey = move || {
             for (pid, task) in &writers {
-                task.standby.note(idleness::survey(*pid, task.standby.stance().polls.is_some()));
+                let files = task.growing_files(WRITES_TOLD).into_iter();
+                let is_input = |it: &Arc<GrowingFile>| {
+                    pipeline
+                        .file_rule(&it.named.path())
+                        .is_some_and(|rule| !rule.readers.is_empty())
+                };
+                let inputs = files.filter_map(|id| fs.growing_files.get(id)).filter(is_input);
+                let survey = idleness::survey(*pid, task.standby.stance().polls.is_some());
+                task.standby.note(survey, inputs.map(|it| it.len()).sum());
             }
             writers.iter().any(|(_, task)| task.standby.stance().is_suspect())
         };

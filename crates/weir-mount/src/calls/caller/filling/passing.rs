@@ -1,6 +1,6 @@
 //! Waiting for a writer's tasks, or going on without those that wait for the reader.
 
-use tokio::time::sleep;
+use tokio::time::timeout;
 use weir_core::{Query, Refusal, Request, StepState};
 use weir_node::awaiting::{Walk, running, walk};
 use weir_tasks::Excuse;
@@ -37,7 +37,8 @@ impl Folder<'_> {
     /// Goes on without these tasks, if it may for each. One whose name has come is at work again.
     async fn pass(&self, tasks: &[u64]) -> bool {
         let mut each = Vec::new();
-        for &task in tasks {
+        let has_passed = |task: &&u64| self.passed.lock().iter().any(|(it, _)| it == *task);
+        for task in Vec::from_iter(tasks.iter().filter(|it| !has_passed(it)).copied()) {
             match self.task().listed.excuse(task) {
                 Some(Excuse::Polls { name, .. })
                     if let Ok(Walk::Found(..)) = walk(self.node(), &name, true).await =>
@@ -61,14 +62,15 @@ impl Folder<'_> {
 
     /// Returns once it need wait for none of the running tasks of `step`. A failed one is still owed.
     pub(super) async fn until_excused_from_all(&self, step: &str) {
-        drop(self.task().listed.excuses.subscribe().wait_for(|all| !all.is_empty()).await);
+        let mut changes = self.task().listed.excuses.subscribe();
+        drop(changes.wait_for(|all| !all.is_empty()).await);
         loop {
             let tasks = running(self.node(), step).await.unwrap_or_default();
             let is_open = self.node().roster(|all| all.step(step)) == StepState::Open;
             if is_open && !tasks.is_empty() && self.pass(&tasks).await {
                 return;
             }
-            sleep(LONGEST_PAUSE).await;
+            drop(timeout(LONGEST_PAUSE, changes.changed()).await);
         }
     }
 }
