@@ -4,8 +4,8 @@
 
 **Cause.** The server removes names for the operator, and only the mount keeps track of what a task removes.
 
-**Fix.** In a task, the command runs `rm` in the task's mount.
+**Fix.** In a task, the command removes each name through the task's mount. A first fix ran `rm`, whose listing waited for a directory's rule or met its failed member. So the server gives the names, and removes any that are left.
 
-**Test.** `saving folders::what_a_task_removes_with_weir_rm_leaves_its_products_copy`.
+**Tests.** `saving folders::what_a_task_removes_with_weir_rm_leaves_its_products_copy` and `a_listed_reader_can_so_remove_a_folder_that_has_failed_or_not_fired`.
 
-**Cost.** There it is no faster than `rm`.
+**Cost.** There it is one log entry at a time, and so slower than `rm -r`.

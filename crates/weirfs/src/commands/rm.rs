@@ -1,14 +1,13 @@
 //! `weir rm`.
 
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result, ensure};
-use weir_core::Name;
-use weir_net::Cluster;
+use anyhow::{Context, Result};
+use weir_core::{Kind, Name, NodeId};
 
 use super::wait::node_of_task;
-use crate::admin::{Ask, Client};
+use crate::admin::{Ask, Client, Facts, Listed};
 use crate::{paths, text};
 
 #[derive(clap::Args)]
@@ -30,31 +29,47 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let paths = paths.collect::<Result<Vec<_>>>()?;
     let (node, mut count) = (client.serving_node().await?, 0);
     for path in paths {
-        let ask = Ask::Remove { path: path.clone(), recursive: args.recursive };
-        let removed = match remove_as_task(&client.cluster, &path, args.recursive) {
-            Ok(0) => client.while_alive(node, client.ask::<u64>(node, &ask)).await,
-            removed => removed,
-        };
+        let removed = remove(&client, node, &path, args.recursive).await;
         count += removed.with_context(|| format!("cannot remove {}", paths::show(&path)))?;
     }
     println!("Removed {}.", text::count(count, "name"));
     Ok(())
 }
 
-/// What a task removes matters to `save_to`, to directory rules and to its retries, and only its mount keeps
-/// track of that. Counts the names that went. With none, the server says why.
-fn remove_as_task(cluster: &Cluster, path: &Name, recursive: bool) -> Result<u64> {
-    let own = node_of_task(cluster).and_then(|own| cluster.nodes.iter().find(|it| it.id == own));
-    let Some(own) = own.filter(|_| !path.is_empty()) else { return Ok(0) };
-    let path = own.mount.canonicalize()?.join(paths::as_path(path));
-    // A link on the way may lead anywhere.
-    if !path.parent().is_some_and(|above| above.canonicalize().is_ok_and(|real| real == above)) {
-        return Ok(0);
+/// Counts the names that went.
+async fn remove(client: &Client, node: NodeId, path: &Name, recursive: bool) -> Result<u64> {
+    let (count, is_gone) = remove_as_task(client, path, recursive).await?;
+    if is_gone {
+        return Ok(count);
     }
-    let mut rm = Command::new("rm");
-    rm.arg(if recursive { "-rv" } else { "-v" }).arg(path).stdin(Stdio::null());
-    let ran = rm.output().context("cannot run rm")?;
-    let count = String::from_utf8_lossy(&ran.stdout).lines().count() as u64;
-    ensure!(ran.status.success() || count == 0, "{}", String::from_utf8_lossy(&ran.stderr).trim());
-    Ok(count)
+    let ask = Ask::Remove { path: path.clone(), recursive };
+    Ok(count + client.while_alive(node, client.ask::<u64>(node, &ask)).await?)
+}
+
+/// What a task removes matters to `save_to`, to directory rules and to its retries, and only its mount keeps
+/// track of that. The server gives the names, since a listing there may wait for a rule, and it removes what
+/// the mount will not. Says how many went, and whether `top` did.
+async fn remove_as_task(client: &Client, top: &Name, recursive: bool) -> Result<(u64, bool)> {
+    let own = node_of_task(&client.cluster);
+    let own = client.cluster.nodes.iter().find(|it| Some(it.id) == own && !top.is_empty());
+    let Some(own) = own else { return Ok((0, false)) };
+    let mut names = Vec::new();
+    match client.ask_catalog(own.id, &Ask::Inspect(top.clone())).await? {
+        Facts::Leaf(_) => names.push((top.clone(), false)),
+        Facts::Dir(_) if recursive => {
+            names.push((top.clone(), true));
+            let note =
+                |path, it: &Listed| names.push((path, matches!(it.entry.kind, Kind::Dir(_))));
+            client.walk(own.id, top, true, note).await?;
+        }
+        Facts::Dir(_) | Facts::Missing => {}
+    }
+    names.sort();
+    let (mut count, mut is_gone) = (0, false);
+    for (path, is_dir) in names.into_iter().rev() {
+        let path = own.mount.join(paths::as_path(&path));
+        is_gone = if is_dir { fs::remove_dir(path) } else { fs::remove_file(path) }.is_ok();
+        count += u64::from(is_gone);
+    }
+    Ok((count, is_gone))
 }

@@ -201,3 +201,17 @@ fn what_a_task_removes_with_weir_rm_leaves_its_products_copy() {
     cluster.task(1, "image", "$WEIR rm -r .").fails_with("top of the mount");
     assert!(own.exists() && cluster.path(1, "out/b").exists());
 }
+
+#[test]
+fn a_listed_reader_can_so_remove_a_folder_that_has_failed_or_not_fired() {
+    let rules = "directories = [{ path = 'out/*', writer = 'w', readers = ['r'], commit = 'exit' }]
+        files = [{ path = 'out/**', writer = 'w', readers = ['r'], save_to = 'results' }]";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    cluster.task(0, "w", "mkdir -p out/a/sub out/b; echo 1 | tee out/{a,a/sub,b}/0").succeeds();
+    cluster.task(0, "w", "echo 1 > out/b/1; false").fails();
+    let mut writer = cluster.task(0, "w", "echo 1 > out/a/1; echo growing; read -r");
+    writer.wait_for_output("growing");
+    let said = cluster.task(1, "r", "$WEIR rm -r out/{a,b}; echo 1 > other/done").succeeds();
+    assert_eq!(said, "Removed 8 names.\n");
+    assert_eq!(cluster.task(2, "look", "ls out; cat other/done").succeeds(), "1\n");
+}
