@@ -8,6 +8,15 @@ use super::*;
 
 #[test]
 fn a_freed_files_copy_follows_its_folders_rename() {
+    rename_freed_folder_and(&["wait", "--saved"]);
+}
+
+#[test]
+fn a_wait_for_the_new_name_alone_covers_that() {
+    rename_freed_folder_and(&["wait", "--saved", "night"]);
+}
+
+fn rename_freed_folder_and(wait: &[&str]) {
     let rules = "[[files]]\npath = '*/*.vis'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
                  commit = 'close'\nkeep = 'until-read'\nsave_to = 'results'";
     let cluster = start(Cluster::builder(WEIR, rules));
@@ -21,8 +30,8 @@ fn a_freed_files_copy_follows_its_folders_rename() {
     ingest.send_line("");
     ingest.succeeds();
     end_outage(&cluster);
-    assert_eq!(saved(&cluster, "night"), ["freed.vis: sky", "kept.vis: sky"]);
-    cluster.weir(&["wait", "--saved", "night"]).succeeds();
+    cluster.weir(wait).succeeds();
+    assert_eq!(contents(&archive(&cluster).join("night")), ["freed.vis: sky", "kept.vis: sky"]);
     assert_eq!(saved(&cluster, "part"), ["freed.vis: sky"]);
 }
 
