@@ -9,6 +9,6 @@ something else, and be about to add to the folder. So the reader fails unless it
 
 A review of the first fix got a part of the inputs in three ways. A writer that looked for the name between its writes counted as polling, a writer's own background job could make the name, and a pass outlasted the name's removal.
 
-**Test.** `tasks waits::a_folders_reader_does_not_wait_for_a_task_that_polls_for_its_output`, and the last four of `answers passing`.
+**Test.** `tasks waits::a_folders_reader_does_not_wait_for_a_task_that_polls_for_its_output`, and `answers passing`.
 
 **Cost.** The reader waits for 10 s, or for 10 minutes if something else may bring the name. A writer that polls for somebody else's file for that long fails the reader that waits for it.

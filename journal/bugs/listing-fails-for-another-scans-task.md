@@ -8,6 +8,7 @@
 
 The first fix spared any task that had written only in another folder, also in a step with `tasks`. A review of it killed a task that was about to cross from one scan into the next, and got a part of that scan.
 
-A task that fails before it has written in any such folder still fails the listing, and so does any in a step with `tasks`. It has left the same log as one whose next file was meant for this folder, and there an error is the right answer.
-
 **Test.** `answers listings::a_glob_outlives_the_failure_of_a_task_that_writes_a_later_scan`, `a_glob_fails_with_a_task_that_may_have_had_more_for_its_folder`.
+
+**Open.** Any other failed task still fails the listing: one that has written in no such folder or in an earlier one, and any in a step with `tasks`. No fix is possible. It has left the same log as one whose next file
+was meant for this folder, and there an error is the right answer. Give the scans' folders a directory rule, or run the reader again after the retry. `a_glob_outlives_the_failure_of_a_task_that_writes_elsewhere` is expected to fail.

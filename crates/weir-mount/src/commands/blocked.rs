@@ -173,7 +173,8 @@ impl Held {
         let step = state.step.as_deref().and_then(|step| pipeline.steps.get(step));
         let may_be_awaited = !outputs.is_empty()
             || !state.locks.spans(1).is_empty()
-            || step.is_some_and(|step| step.tasks.is_some());
+            || step.is_some_and(|step| step.tasks.is_some())
+            || state.step.as_ref().is_some_and(|step| pipeline.is_listed_for(step));
         let goes_against = |(_, need): &(u32, Need)| {
             matches!(need.lacks, Lack::Lock(_))
                 || rank_of(&need.path).is_none_or(|writer| writer >= state.rank)

@@ -188,6 +188,18 @@ fn a_glob_outlives_the_failure_of_a_task_that_writes_a_later_scan() {
 }
 
 #[test]
+fn a_glob_outlives_the_failure_of_a_task_that_writes_elsewhere() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "w", "mkdir open; echo a > open/a.vis").succeeds();
+    let mut other = started(&cluster, 0, "w", "echo > b.dat; echo; read -r; exit 1");
+    let reader = lister(&cluster, "open", "cat open/*.vis");
+    other.send_line("");
+    other.fails();
+    let read = reader.wait();
+    known_bug("listing-fails-for-another-scans-task", || drop(read.succeeds()));
+}
+
+#[test]
 fn a_glob_fails_with_a_task_that_may_have_had_more_for_its_folder() {
     let rules =
         r#"files = [{ path = "*/*.vis", writer = "w", readers = ["r"], commit = "close" }]"#;

@@ -145,3 +145,41 @@ fn a_glob_waits_for_a_writer_that_looks_for_a_name_while_it_works() {
     drop(writers.map(Running::succeeds));
     assert_eq!(readers.map(Running::succeeds), ["a\nb\n"; 2]);
 }
+
+#[test]
+fn a_glob_does_not_wait_for_a_writer_that_waits_in_the_mount_for_its_output() {
+    let rules = r#"files = [
+        { path = "named/*", writer = "w", readers = ["r"], commit = "close" },
+        { path = "any/*", readers = ["r"], commit = "close" },
+        { path = "*.sum", writer = "r", readers = ["w"] },
+    ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let line = "mkdir named any; echo a | tee named/a > any/a; echo; cat a.sum";
+    let writer = started(&cluster, 0, "w", line);
+    cluster.task(1, "r", "all=$(cat named/* any/*); echo $all > a.sum").succeeds();
+    assert_eq!(writer.succeeds(), "\na a\n");
+}
+
+#[test]
+fn readers_that_share_a_folder_with_no_writer_do_not_wait_for_each_other() {
+    let rules = r#"files = [{ path = "*", readers = ["a", "b"], commit = "close" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let line = |step| format!("echo > {step}; echo; read -r; ls");
+    let tasks = ["a", "b"].map(|step| started(&cluster, 0, step, &line(step)));
+    assert_eq!(tasks.map(finish), ["\na\nb\n"; 2]);
+}
+
+#[test]
+fn two_steps_that_list_each_others_folders_are_a_circle() {
+    let rules = r#"files = [
+        { path = "a/*", writer = "a", readers = ["b"], commit = "close" },
+        { path = "b/*", writer = "b", readers = ["a"], commit = "close" },
+    ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let line = |own, other| format!("mkdir {own}; echo > {own}/1; echo; read -r; ls {other}");
+    let mut tasks =
+        [("a", "b"), ("b", "a")].map(|(own, other)| started(&cluster, 0, own, &line(own, other)));
+    tasks.iter_mut().for_each(|task| task.send_line(""));
+    wait_until("one to be told", || cluster.logs().contains("Resource deadlock avoided"));
+    drop(tasks.map(Running::fails));
+}

@@ -48,8 +48,11 @@ fn a_listing_with_nothing_to_free_fails_behind_a_stalled_writer() {
     let writer = cluster.task(0, "ingest", &format!("mkdir scan; {FILL}; echo > scan/a"));
     wait_until_full(&cluster);
     // The shell drops the error of a glob, and `cat` then asks for a file called `*`.
-    cluster.task(1, "sum", "cat scan/*").fails();
-    assert!(cluster.logs().contains("held up by a full node"));
+    let glob = cluster.task(0, "sum", "cat scan/*");
+    cluster.task(1, "sum", "ls scan").fails_with("Resource deadlock avoided");
+    glob.fails();
+    let why = cluster.weir(&["why", "scan"]).stdout;
+    assert!(why.contains("held up by a full node") && why.contains("poll"), "{why}");
     (1..=8).for_each(|n| drop(cluster.task(1, "sum", &format!("cksum raw{n}")).succeeds()));
     writer.succeeds();
 }

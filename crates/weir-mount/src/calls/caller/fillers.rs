@@ -57,8 +57,9 @@ impl<'a> Fillers<'a> {
         steps.chain(rules.map(|rule| (rule.writer.as_deref().unwrap_or_default(), false)))
     }
 
-    /// The running tasks of other steps than `step` that have written in `dir` under a rule with no writer.
-    pub(super) async fn anybody(&self, node: &Node, dir: DirId, step: &str) -> Vec<u64> {
+    /// The running tasks that have written in `dir` under a rule with no writer. Its readers would wait for
+    /// each other, and are left out.
+    pub(super) async fn anybody(&self, node: &Node, dir: DirId) -> Vec<u64> {
         let Some(rule) = self.anybodys else { return Vec::new() };
         let pipeline = node.pipeline();
         let writers = |view: &DirView| {
@@ -72,7 +73,9 @@ impl<'a> Fillers<'a> {
         let Ok(Outcome::Steps(steps)) = node.call(Request::Query(Query::Steps)).await else {
             return all;
         };
-        for (other, _) in steps.iter().filter(|(other, it)| ***other != *step && it.running > 0) {
+        for (other, _) in
+            steps.iter().filter(|(other, it)| !rule.is_reader(other) && it.running > 0)
+        {
             all.extend(running(node, other).await.unwrap_or_default());
         }
         all.retain(|task| writers.contains(task));
@@ -115,7 +118,7 @@ pub(crate) async fn awaited_task(node: &Node, task: &TaskState, path: &Name) -> 
             return Some(oldest);
         }
     }
-    if let Some(&writer) = fillers.anybody(node, dir, task.step.as_deref()?).await.first() {
+    if let Some(&writer) = fillers.anybody(node, dir).await.first() {
         return Some(writer);
     }
     for &(path, step, _) in &fillers.named {

@@ -26,8 +26,8 @@ use crate::waits::waiters::Awaited;
 /// A script that runs its writers one after another leaves a shorter gap between two.
 const GAP: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-const NO_INPUTS: &str =
-    "the folder has no inputs yet, and its writer is held up by a full node, or by a later step";
+const NO_INPUTS: &str = "the folder has no inputs yet, and its writer is held up by a full node, or by a later step; \
+    open the inputs by name, give the folder a directory rule, or add the reader to `poll`";
 
 /// The folder of one listing.
 pub(crate) struct Folder<'a> {
@@ -159,9 +159,9 @@ impl Folder<'_> {
     }
 
     async fn await_anybody(&self, fillers: &Fillers<'_>) -> Result<()> {
-        let (step, mut seen) = (self.task().step.as_deref().unwrap_or_default(), BTreeSet::new());
+        let mut seen = BTreeSet::new();
         loop {
-            let mut writers = fillers.anybody(self.node(), self.dir, step).await;
+            let mut writers = fillers.anybody(self.node(), self.dir).await;
             writers.retain(|&writer| seen.insert(writer));
             if writers.is_empty() {
                 return Ok(());

@@ -144,6 +144,11 @@ impl Mount {
             return false;
         }
         let fs = self.fs.clone();
+        // To wait in the mount for a missing name is as good as to poll for it.
+        let missing = fs.waiters.waiting.iter().filter(|it| it.awaited == Awaited::Missing);
+        for (tid, path) in Vec::from_iter(missing.map(|it| (it.tid, it.path.clone()))) {
+            fs.callers.known(tid).inspect(|process| process.task.standby.missed(&path));
+        }
         let survey = move || {
             for (pid, task) in &writers {
                 let files = task.growing_files(WRITES_TOLD).into_iter();
