@@ -4,8 +4,8 @@
 
 **Cause.** Only the files that a task has opened itself made its success [provisional](succeeded-task-loses-its-file.md).
 
-**Fix.** So does one that it has written through an inherited descriptor, if its rule names the task's step as writer, or if the task has read inputs through and committed nothing. A job's log then holds nothing back.
+**Fix.** So does one that it has written through an inherited descriptor, if its rule names the task's step as writer, or if the task has committed nothing and is the first to write there. Without that last condition, a job's log kept every input, and the night stalled.
 
-**Test.** `tasks endings::a_success_frees_its_input_only_once_its_redirected_output_commits`.
+**Test.** `tasks endings::a_success_frees_its_input_only_once_its_redirected_output_commits`, `a_jobs_log_does_not_keep_the_inputs_of_its_tasks`.
 
-**Cost.** A loop of tasks with one such output keeps its inputs until that is closed.
+**Cost.** A job's log may keep its first task's inputs until it is closed. A loop of tasks with one output needs a rule that names their step, or it passes for a log.

@@ -227,6 +227,10 @@ impl Growth {
         self.tasks_running > 0
     }
 
+    pub fn start(&self) -> Start {
+        self.start
+    }
+
     pub fn terms(&self) -> &Terms {
         &self.terms
     }

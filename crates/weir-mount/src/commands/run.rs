@@ -172,7 +172,7 @@ impl Task {
     }
 
     /// The unfinished files that another has opened for it, as a shell does. A job's log is none of its
-    /// outputs, so a rule must give them to its step, unless it `has_no_others`.
+    /// outputs, so a rule must give them to its step, unless it `has_no_others` and is the first to write there.
     fn redirected_outputs(&self, has_no_others: bool) -> Vec<Arc<GrowingFile>> {
         let pipeline = self.fs.node.pipeline();
         let is_ours = |growing: &GrowingFile| {
@@ -181,7 +181,11 @@ impl Task {
         };
         let ids = self.state.borrowed_files().into_iter();
         let borrowed = ids.filter_map(|id| self.fs.growing_files.get(id));
-        borrowed.filter(|it| !it.is_deleted() && (has_no_others || is_ours(it))).collect()
+        borrowed
+            .filter(|it| {
+                !it.is_deleted() && (is_ours(it) || has_no_others && it.was_opened_for(&self.state))
+            })
+            .collect()
     }
 
     /// Status 0 is the proof of a commit, so it waits for a process such as that of `>(gzip > out)`.

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use weir_core::{Author, Entry, File, Generation, Over, Shape};
 use weir_node::{Node, Writer};
 use weir_rules::FileCommit;
+use weir_tasks::Start;
 
 use crate::error::Why;
 use crate::growing::appended::bytes_in;
@@ -64,26 +65,30 @@ impl GrowingFile {
         is_kept
     }
 
-    /// For a task that is about to remove a file which it opened at `since_ns`, and may have copied to here.
-    /// What it has appended since is kept, and so is a database that has taken in `its_journal`. Any other
+    /// Whether a retry would build on what it finds here. One makes again what its task wrote afresh.
+    pub fn is_built_on_by(&self, task: &TaskState) -> bool {
+        self.state.borrow().growth.start() == Start::Copy
+            || !self.appended.lock().is_mixed(task.key)
+    }
+
+    /// Whether it has changed since then, and since [`Self::keep_changes`].
+    pub fn has_news(&self, since_ns: i64) -> bool {
+        let changed_ns = self.mtime_ns.load(Relaxed);
+        let is_kept = self.last_interim_ns.try_lock().is_ok_and(|kept_ns| *kept_ns == changed_ns);
+        changed_ns >= since_ns && !is_kept && self.len() > 0 && !self.is_deleted()
+    }
+
+    /// For a task that is about to remove a file which it may have copied to here.
+    /// What it has appended is kept, and so is a database that has taken in `its_journal`. Any other
     /// change may as well be half of an update that the retry will make again.
-    pub async fn keep_changes_since(
-        self: &Arc<Self>,
-        node: &Node,
-        task: &TaskState,
-        since_ns: i64,
-        its_journal: bool,
-    ) {
+    pub async fn keep_changes(self: &Arc<Self>, node: &Node, task: &TaskState, its_journal: bool) {
         let mut kept_ns = self.last_interim_ns.lock().await;
-        let (changed_ns, bytes) = (self.mtime_ns.load(Relaxed), self.len());
-        if changed_ns < since_ns || changed_ns == *kept_ns || bytes == 0 || self.is_deleted() {
-            return;
-        }
+        *kept_ns = self.mtime_ns.load(Relaxed);
+        let bytes = self.len();
         let Some((entry, _)) = self.open_to_retries(node).await else { return };
         let is_whole = its_journal || !self.is_shared() && !self.appended.lock().is_mixed(task.key);
         let ranges = &[Range { start: 0, end: bytes }];
         let parts = Parts { base: None, ranges, author: Some(Author::CopiedRemains) };
-        *kept_ns = changed_ns;
         match is_whole && self.commit_interim(node, task, &entry, parts).await {
             true => self.appended.lock().forget_below(bytes),
             false => self.log_joiner(node, None).await,

@@ -28,6 +28,12 @@ impl GrowingFile {
         self.is_shared()
     }
 
+    /// Whether `task` is the first to have been given another's descriptor of it.
+    pub fn was_opened_for(&self, task: &TaskState) -> bool {
+        let borrowers = &self.state.borrow().borrowers;
+        borrowers.iter().find(|it| it.step.is_some()).is_some_and(|first| first.key == task.key)
+    }
+
     pub fn has_task(&self, is_it: impl Fn(&TaskState) -> bool) -> bool {
         self.state.borrow().tasks.iter().any(|task| is_it(task))
     }

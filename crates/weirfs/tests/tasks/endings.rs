@@ -198,3 +198,17 @@ fn a_task_whose_report_is_lost_learns_from_the_cluster_how_it_ended() {
     unreported("cat raw > a.out").succeeds();
     assert!(is_freed(&cluster, "raw"));
 }
+
+#[test]
+fn a_jobs_log_does_not_keep_the_inputs_of_its_tasks() {
+    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "echo 1 | tee raw{1,2,3}").succeeds();
+    let task = format!("$WEIR run --step r --node {} -- cat raw$n", cluster.name(1));
+    let job = paused(
+        cluster.shell(1, &format!("exec 3> log; for n in 1 2 3; do {task} >&3; done; {PAUSE}")),
+    );
+    assert!(is_freed(&cluster, "raw2") && is_freed(&cluster, "raw3"));
+    resumed(job).succeeds();
+    wait_until("the first to be freed", || is_freed(&cluster, "raw1"));
+}

@@ -79,17 +79,14 @@ fn a_retry_does_not_find_an_unedited_input_under_its_outputs_name() {
 #[test]
 fn a_retry_finds_what_its_task_took_from_the_files_that_it_removed() {
     let cluster = Cluster::start(WEIR, "");
-    for (start, removal) in [("echo 0 > all", "rm $f"), ("rm all", "mv $f .")] {
+    for (start, first, removal) in [("echo 0 > all", "0\n", "rm $f"), ("rm all", "", "mv $f .")] {
         let parts = "mkdir -p in; for n in 1 2 3; do echo $n > in/$n; done";
         cluster.task(0, "w", &format!("{start}; {parts}")).succeeds();
         let job = |end| format!("for f in in/*; do cat $f >> all; {end} {removal}; done");
         named(&cluster, 0, "w", "a", &job("test $f != in/3;")).fails();
         cluster.task(2, "r", "cat all").fails_with(EIO);
         named(&cluster, 1, "w", "a", &job("")).succeeds();
-        assert_eq!(
-            cluster.task(2, "r", "cat all").succeeds().trim_start_matches("0\n"),
-            "1\n2\n3\n"
-        );
+        assert_eq!(cluster.task(2, "r", "cat all").succeeds(), format!("{first}1\n2\n3\n"));
     }
 }
 
@@ -107,6 +104,14 @@ fn a_retry_finds_the_rows_that_its_task_moved_out_of_another_tasks_journal() {
     let select = sql("select * from t", "db.close()");
     named(&cluster, 1, "w", "b", &format!("{select}; exit 1")).fails();
     assert_eq!(named(&cluster, 2, "w", "b", &select).succeeds(), "[(1,)]\n");
+    named(&cluster, 2, "w", "b", &sql("pragma user_version=1", "db.close()")).succeeds();
+
+    // Here the task that fails has made the journal itself.
+    let holds = sql("select * from t", "print('paused', flush=True); input(); db.close()");
+    let holder = paused(named(&cluster, 0, "w", "c", &format!("{holds}; exit 1")));
+    cluster.task(0, "w", &sql("insert into t values(2)", "db.close()")).succeeds();
+    resumed(holder).fails();
+    assert_eq!(named(&cluster, 1, "w", "c", &select).succeeds(), "[(1,), (2,)]\n");
 }
 
 #[test]
@@ -201,9 +206,8 @@ fn the_removal_of_a_ticket_passes_no_half_made_file_off_as_committed() {
     cluster.task(0, "w", "echo job > ticket; echo AAAA > image").succeeds();
     let line = "cat ticket; printf BB 1<> image; echo head > out; rm ticket; exit 1";
     named(&cluster, 0, "w", "a", line).fails();
-    for name in ["image", "out"] {
-        named(&cluster, 1, "w", "a", &format!("cat {name}")).fails_with(EIO);
-    }
+    named(&cluster, 1, "w", "a", "test ! -e out").succeeds();
+    named(&cluster, 1, "w", "a", "cat image").fails_with(EIO);
     cluster.weir(&["salvage", "--restore", "image"]).succeeds();
     assert_eq!(cluster.task(2, "r", "cat image").succeeds(), "AAAA\n");
 }

@@ -110,3 +110,13 @@ fn a_temporary_name_does_not_excuse_another_workers_failed_result() {
         worker.fails();
     }
 }
+
+#[test]
+fn a_retry_starts_clean_after_such_a_rename_under_a_lock() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "echo old > f").succeeds();
+    let other = paused(named(&cluster, 0, "w", "a", &format!("echo other > f; {PAUSE}")));
+    named(&cluster, 0, "w", "b", "echo bad > new; flock lock mv new f; exit 1").fails();
+    resumed(other).succeeds();
+    assert_eq!(named(&cluster, 1, "w", "b", "cat f; echo good > f").succeeds(), "other\n");
+}

@@ -216,22 +216,27 @@ pub(crate) async fn will_give_up(call: &Call, place: &Place) -> Result<()> {
         Some(own) if own.id == it.id => own.is_shared(),
         _ => it.state.sum().is_some_and(|sum| sum.bytes > 0) && !identity.made.wrote_already(it.id),
     };
-    let opened_ns = identity.sources.first_opened_ns(entry.inode);
+    // SQLite removes these once it has copied the journal into its database, and nowhere else.
+    let database = place.path.strip_suffix(b"-wal").or(place.path.strip_suffix(b"-shm"));
+    let opened_ns = database.map(|_| 0).or_else(|| identity.sources.first_opened_ns(entry.inode));
     let Some(opened_ns) = opened_ns.filter(|_| entry.generations().any(is_anothers)) else {
         return Ok(());
     };
     let ids = task.growing_files(usize::MAX).into_iter().filter(|&id| entry.record(id).is_none());
     let mut outputs = Vec::from_iter(ids.filter_map(|id| call.fs.growing_files.get(id)));
-    // SQLite removes these once it has copied the journal into its database, and nowhere else.
-    let database = place.path.strip_suffix(b"-wal").or(place.path.strip_suffix(b"-shm"));
-    outputs.retain(|output| database.is_none_or(|database| *output.named.path() == *database));
+    outputs.retain(|output| match database {
+        Some(database) => *output.named.path() == *database,
+        None => output.is_built_on_by(task),
+    });
     let its_journal = database.is_some();
     for output in outputs {
         call.drain(&output).await?;
+        if !output.has_news(opened_ns) {
+            continue;
+        }
         let (node, task) = (call.fs.node.clone(), task.clone());
         // An interim version that was given up half way would grow for ever.
-        let kept =
-            async move { output.keep_changes_since(&node, &task, opened_ns, its_journal).await };
+        let kept = async move { output.keep_changes(&node, &task, its_journal).await };
         drop(call.logged(&place.path, call.fs.runtime.spawn(kept)).await?);
     }
     Ok(())

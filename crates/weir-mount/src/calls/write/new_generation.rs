@@ -66,7 +66,10 @@ pub(crate) async fn start(
         _ => call.process().task.identity.attempt.map(Author::Task),
     };
     // It may be about to move with its folder, and have been told what is too old there.
-    let inherited = if let Origin::Copy { of, .. } = origin { &of.outdated[..] } else { &[] };
+    let inherited = match origin {
+        Origin::Copy { of, .. } | Origin::Same { of, .. } => &of.outdated[..],
+        _ => &[],
+    };
     let (over, moved_from, source) = match origin {
         Origin::New { mode } => {
             if mode == PRIVATE_MODE && call.process().task.step.is_some() {
