@@ -72,6 +72,15 @@ impl Mount {
         own.unwrap_or_else(|| self.fs.callers.process(pid).task.clone()).gatherer.get().cloned()
     }
 
+    /// What process `pid` removes from now on is saved all the same. False if it is in no task.
+    pub fn keep_copies_for(&self, pid: u32) -> bool {
+        let _runtime = self.fs.runtime.enter();
+        let process = self.fs.callers.process(pid);
+        let is_in_task = process.task.step.is_some();
+        process.removals.keeps_copies.store(is_in_task, std::sync::atomic::Ordering::Relaxed);
+        is_in_task
+    }
+
     pub fn waits(&self) -> Vec<Wait> {
         let _runtime = self.fs.runtime.enter();
         let waiting = self.fs.waiters.waiting.iter();

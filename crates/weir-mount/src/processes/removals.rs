@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -14,11 +15,14 @@ pub(crate) struct Removals {
     /// The directories that it has opened, and not removed yet.
     emptying: Mutex<HashSet<DirId>>,
     places: Arc<Semaphore>,
+    /// It is `weir rm`, which takes nothing back from `save_to`, not even of its own task's.
+    pub keeps_copies: AtomicBool,
 }
 
 impl Default for Removals {
     fn default() -> Self {
-        Self { emptying: Mutex::default(), places: Arc::new(Semaphore::new(UNDER_WAY as usize)) }
+        let places = Arc::new(Semaphore::new(UNDER_WAY as usize));
+        Self { emptying: Mutex::default(), places, keeps_copies: false.into() }
     }
 }
 

@@ -76,6 +76,9 @@ pub enum Ask {
     PassOver(Vec<weir_tasks::Pass>),
     /// `u64`: how many names it has removed.
     Remove { path: Name, recursive: bool },
+    /// `bool`: whether this process of the server's host is in a task. What it then removes through the
+    /// mount is saved all the same.
+    KeepCopies { pid: u32 },
     /// `Vec<FailedTask>`: the next few whose numbers are above this.
     FailedTasks { after: u64 },
     /// `Vec<Result<u64, String>>`: each file's size, now that it is committed as cut short. For a folder,

@@ -53,6 +53,9 @@ async fn remove_as_task(client: &Client, top: &Name, recursive: bool) -> Result<
     let own = node_of_task(&client.cluster);
     let own = client.cluster.nodes.iter().find(|it| Some(it.id) == own && !top.is_empty());
     let Some(own) = own else { return Ok((0, false)) };
+    if !client.ask_catalog::<bool>(own.id, &Ask::KeepCopies { pid: std::process::id() }).await? {
+        return Ok((0, false));
+    }
     let mut names = Vec::new();
     match client.ask_catalog(own.id, &Ask::Inspect(top.clone())).await? {
         Facts::Leaf(_) => names.push((top.clone(), false)),

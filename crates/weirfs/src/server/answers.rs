@@ -82,6 +82,7 @@ impl Server {
             }
             Ask::HandOver => return reply.send(&self.node.hand_over().await).await,
             Ask::Restore(path) => return reply.send(&self.restore(&path).await?).await,
+            Ask::KeepCopies { pid } => return reply.send(&self.mount.keep_copies_for(pid)).await,
             Ask::Remove { path, recursive } => {
                 return reply.send(&self.remove(&path, recursive).await?).await;
             }

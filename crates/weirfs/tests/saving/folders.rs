@@ -215,3 +215,18 @@ fn a_listed_reader_can_so_remove_a_folder_that_has_failed_or_not_fired() {
     assert_eq!(said, "Removed 8 names.\n");
     assert_eq!(cluster.task(2, "look", "ls out; cat other/done").succeeds(), "1\n");
 }
+
+#[test]
+fn a_tasks_own_results_are_saved_though_it_removes_them_with_weir_rm() {
+    let cluster = cluster();
+    let line =
+        "echo 1 > closed/a; $WEIR wait --saved closed/a; $WEIR rm closed/a; echo going; read -r
+        mkdir closed/z; echo 2 > closed/z/b; $WEIR wait closed/z/b; $WEIR rm -r closed/z";
+    let mut image = cluster.task(0, "image", line);
+    image.wait_for_output("going");
+    begin_outage(&cluster);
+    image.send_line("");
+    image.succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "closed"), ["a: 1", "z/b: 2"]);
+}

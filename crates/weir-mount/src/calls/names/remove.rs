@@ -60,7 +60,7 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
         Box::pin(notes::will_vacate(call, &place, &place.path, None)).await?;
     }
     let is_own = entry.as_ref().is_some_and(|entry| process.task.identity.made.has(entry));
-    let unlink = match is_own {
+    let unlink = match is_own && !process.removals.keeps_copies.load(Relaxed) {
         true => ShardOp::Retract { dir: place.dir, name },
         false => ShardOp::Unlink { dir: place.dir, name },
     };

@@ -176,6 +176,7 @@ fn to_withdraw(call: &Call, path: &Name, entry: &Entry) -> Vec<Errand> {
     };
     let actions = match &entry.kind {
         _ if call.fs.node.save_to(path).is_none() => Vec::new(),
+        _ if call.process().removals.keeps_copies.load(Relaxed) => Vec::new(),
         Kind::File(_) => entry.generations().filter_map(of_file).collect(),
         _ if !task.identity.made.has(entry) => Vec::new(),
         Kind::Dir(_) => vec![Action::WithdrawFolder],
