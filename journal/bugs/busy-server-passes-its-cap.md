@@ -1,21 +1,22 @@
 # A busy server passed its cap
 
-**How it showed.** Under crowds of tasks and repeated faults, servers of 64 MiB peaked at up to 166, where 160 are allowed. The outside check found it.
+**How it showed.** Under crowds of tasks and repeated faults, servers of 64 MiB peaked at up to 166, where 160 are allowed. The outside check found it, and saw 179 with 10,000 open files. The soak saw 165 after 50 minutes.
 A full node of 32 MiB with 10,200 open files had 133 of 128, and 163 when their tasks ended.
 
-**Cause.** There were three.
+**Cause.** There were four.
 
+- The store gave up half of its memory at most. A server that has run for long has 104 MiB outside the store even when idle, which left 24 for all that a fault brings.
 - The store gives up memory for what the heap takes, but only after it has measured that, and spilled.
 - A node past its first share gives up next to none, since later steps need that room to drain it. The limits on open files and waiting calls counted on half of `--memory` all the same.
 - Each commit takes 2.7 kB while it is logged, and only one task's were limited.
 
-**Fix.** A node with room to spare begins to give memory up 16 MiB sooner, and the smallest give up 22 MiB if they must.
+**Fix.** A node with room to spare begins to give memory up 16 MiB sooner, and if it must, gives up all but 10 MiB or an eighth.
 The limits count only on what the store has given up, or still can. A few hundred commits are logged at a time, and as many failures. One that takes over a second gives up its place,
 since it may be waiting for room that the next will make. So thousands of commits that are all stalled still take 1.3 kB each.
 
 Tried in vain: fewer heaps of glibc's changed nothing. Nor did unmapping the program's own pages, which are a third of the allowance, since the kernel maps them back by the megabyte.
 A profile showed no one record to trim: the largest is 0.9 kB of a file's 6.5.
 
-**Test.** `a_full_node_with_all_the_open_files_that_it_takes_stays_within_the_cap`.
+**Test.** `a_full_node_with_all_the_open_files_that_it_takes_stays_within_the_cap`, `more_than_half_is_given_up_only_for_a_heap_that_needs_it`.
 
-**Cost.** A full node with little spill refuses new files sooner: from 6,300 that grow, where the smallest took 10,240.
+**Cost.** A full node with little spill refuses new files sooner: from 6,300 that grow, where the smallest took 10,240. A small node with a large heap spills more.

@@ -20,10 +20,10 @@ const FREE_RECORD_BYTES: usize = 16 << 20;
 const ALLOWED_BYTES: usize = OVERHEAD_BYTES as usize - (24 << 20);
 /// A crowd of tasks can outgrow that before anything is spilled. With spill to spare, this is added.
 const WIDER_MARGIN_BYTES: usize = 16 << 20;
-/// The smallest arenas give up more than half, for as much as the excess is over this.
-const PRESSING_BYTES: usize = 16 << 20;
-/// They give up this much at most.
-const SMALL_ARENA_GIVES_BYTES: usize = 22 << 20;
+/// The arena gives up more than half, for as much as the excess is over this.
+const PRESSING_BYTES: usize = 8 << 20;
+/// It keeps this much even then, or an eighth if that is more.
+const LEAST_KEPT_BYTES: usize = 10 << 20;
 /// The part of the margin which an expected burst may use.
 const FREE_BURST_BYTES: usize = 12 << 20;
 /// The heap's free pages go back to the kernel each time that the excess has grown by this.
@@ -109,7 +109,8 @@ pub fn spare_bytes(budget: &Budget, withheld_bytes: usize) -> usize {
         budget.spill_limit_bytes.load(Relaxed).saturating_add(budget.memory_bytes as u64);
     // On a full node it may take only a little of the room that later steps need to drain it.
     let room_bytes = withheld_bytes as u64 + budget.room_bytes(Class::Home { rank: 0 });
-    let most_bytes = (budget.memory_bytes / 2).max(SMALL_ARENA_GIVES_BYTES);
+    let most_bytes =
+        budget.memory_bytes.saturating_sub(LEAST_KEPT_BYTES.max(budget.memory_bytes / 8));
     // With little or no spill, writers need most of the arena to get anywhere.
     most_bytes.min(room_bytes.clamp(capacity / 64, capacity / 4) as usize)
 }
@@ -130,4 +131,23 @@ pub fn can_record_more(budget: &Budget) -> bool {
 
 fn record_bytes(budget: &Budget) -> usize {
     (budget.records.load(Relaxed) * RECORD_BYTES).saturating_sub(FREE_RECORD_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn more_than_half_is_given_up_only_for_a_heap_that_needs_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let shared = Shared::new(dir.path(), 64 << 20, 1 << 30, 1).unwrap();
+        shared.budget.spill_limit_bytes.store(1 << 30, Relaxed);
+        let mut overhead = Overhead::default();
+        let given_mib = [20, 40, 48, 100, 0].map(|excess_mib| {
+            overhead.excess_bytes = excess_mib << 20;
+            overhead.withhold(&shared);
+            shared.withheld_bytes.load(Relaxed) >> 20
+        });
+        assert_eq!(given_mib, [20, 32, 40, 54, 0]);
+    }
 }

@@ -26,14 +26,15 @@ const FULL_STORE_BYTES: u64 = 47 << 20;
 /// The catalog takes from the same room once it has this much, which covers these files' own names.
 const CATALOG_BYTES: u64 = 24 << 20;
 
-/// The heap's room for these files, if the store gives up `given_bytes`.
-fn room_bytes(given_bytes: u64) -> u64 {
-    (SPARE_BYTES + given_bytes).max(SMALL_STORE_BYTES.min(FULL_STORE_BYTES + given_bytes / 2 * 3))
+/// The heap's room for these files, if the store gives up `given_bytes`. What a larger store gives beyond
+/// half of `--memory` is left for all else that a busy server has on its heap.
+fn room_bytes(node: &Node, given_bytes: u64) -> u64 {
+    let small_bytes = (FULL_STORE_BYTES + given_bytes / 2 * 3).min(SMALL_STORE_BYTES);
+    small_bytes.max(SPARE_BYTES + given_bytes.min(node.net().settings().memory_bytes / 2))
 }
 
 fn most_awake(node: &Node) -> usize {
-    let most_bytes = room_bytes(node.net().settings().memory_bytes / 2).max(SMALL_STORE_BYTES);
-    (most_bytes / AWAKE_BYTES / 16) as usize
+    (room_bytes(node, node.net().settings().memory_bytes) / AWAKE_BYTES / 16) as usize
 }
 
 impl Slot {
@@ -91,7 +92,8 @@ impl GrowingFiles {
     fn fits(&self, bytes: u64, other_bytes: u64) -> bool {
         let catalog_bytes = || (self.node.footprint().bytes() as u64).saturating_sub(CATALOG_BYTES);
         bytes < CATALOG_BYTES
-            || bytes + other_bytes + catalog_bytes() < room_bytes(self.node.spare_bytes())
+            || bytes + other_bytes + catalog_bytes()
+                < room_bytes(&self.node, self.node.spare_bytes())
     }
 
     fn heap_bytes(&self) -> u64 {
