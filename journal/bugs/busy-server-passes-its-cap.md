@@ -11,10 +11,11 @@ A full node of 32 MiB with 10,200 open files had 133 of 128, and 163 when their 
 - Each commit takes 2.7 kB while it is logged, and only one task's were limited.
 
 **Fix.** A node with room to spare begins to give memory up 16 MiB sooner, and if it must, gives up all but 10 MiB or an eighth.
+It then unmaps the program's own pages too, which are a third of the allowance. 8 MiB of them stay out.
 The limits count only on what the store has given up, or still can. A few hundred commits are logged at a time, and as many failures. One that takes over a second gives up its place,
 since it may be waiting for room that the next will make. So thousands of commits that are all stalled still take 1.3 kB each.
 
-Tried in vain: fewer heaps of glibc's changed nothing. Nor did unmapping the program's own pages, which are a third of the allowance, since the kernel maps them back by the megabyte.
+Tried in vain: fewer heaps of glibc's changed nothing.
 A profile showed no one record to trim: the largest is 0.9 kB of a file's 6.5.
 
 **Test.** `a_full_node_with_all_the_open_files_that_it_takes_stays_within_the_cap`, `more_than_half_is_given_up_only_for_a_heap_that_needs_it`.

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use crate::blob::Shared;
 use crate::memory::arena::Blank;
 use crate::memory::budget::{Budget, Claim};
-use crate::memory::process::{resident_bytes, socket_bytes, trim_heap};
+use crate::memory::process::{
+    program_bytes, resident_bytes, socket_bytes, trim_heap, trim_program,
+};
 use crate::{Class, OVERHEAD_BYTES, PIECE_BYTES};
 
 /// What the record of one spilled extent takes on the heap, with its list's spare room.
@@ -42,6 +44,8 @@ pub struct Overhead {
     /// What was left of that after the heap was last trimmed.
     trimmed_bytes: usize,
     trimmed_at: Option<Instant>,
+    /// The most of the program that has been resident. What was trimmed can come back at any moment.
+    program_bytes: usize,
     /// What was in the sockets' queues, and when. It takes a call for each to find out.
     sockets: Option<(usize, Instant)>,
 }
@@ -61,7 +65,9 @@ impl Overhead {
         let allowed_bytes = touched_bytes - self.withheld.len() * PIECE_BYTES + ALLOWED_BYTES
             - WIDER_MARGIN_BYTES * usize::from(can_spare);
         let burst_bytes = shared.burst_bytes.load(Relaxed).saturating_sub(FREE_BURST_BYTES);
-        let unseen_bytes = queued_bytes + burst_bytes;
+        let mapped_bytes = program_bytes().unwrap_or(self.program_bytes);
+        self.program_bytes = self.program_bytes.max(mapped_bytes);
+        let unseen_bytes = queued_bytes + burst_bytes + self.program_bytes - mapped_bytes;
         let excess_bytes =
             || (resident_bytes().unwrap_or(0) + unseen_bytes).saturating_sub(allowed_bytes);
         self.excess_bytes = excess_bytes();
@@ -71,6 +77,9 @@ impl Overhead {
             self.trimmed_at = Some(Instant::now());
             self.excess_bytes = excess_bytes();
             self.trimmed_bytes = self.excess_bytes;
+            if self.excess_bytes > PRESSING_BYTES {
+                trim_program();
+            }
         }
         self.trimmed_bytes = self.trimmed_bytes.min(self.excess_bytes);
     }

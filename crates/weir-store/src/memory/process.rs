@@ -36,6 +36,43 @@ pub fn trim_heap() {
     }
 }
 
+/// Unmaps the program's code and constants. Those that are still in use come back from the page cache,
+/// and about a quarter were only needed at the start.
+pub fn trim_program() {
+    unsafe extern "C" fn trim(
+        object: *mut libc::dl_phdr_info,
+        _: usize,
+        _: *mut libc::c_void,
+    ) -> libc::c_int {
+        let page_bytes = rustix::param::page_size();
+        // SAFETY: the C library describes a loaded object. Nothing has written to a segment that is not
+        // writable, so its file has the same bytes.
+        unsafe {
+            let headers =
+                std::slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum.into());
+            for it in headers
+                .iter()
+                .filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W == 0)
+            {
+                let start = ((*object).dlpi_addr + it.p_vaddr) as usize;
+                let end = (start + it.p_filesz as usize) / page_bytes * page_bytes;
+                let start = start.next_multiple_of(page_bytes);
+                libc::madvise(start as *mut _, end.saturating_sub(start), libc::MADV_DONTNEED);
+            }
+        }
+        // The first object is the program.
+        1
+    }
+    // SAFETY: the callback uses nothing but what it is given.
+    unsafe { libc::dl_iterate_phdr(Some(trim), std::ptr::null_mut()) };
+}
+
+/// The part of what is resident that is mapped from files.
+pub fn program_bytes() -> Option<usize> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    Some(status.split_once("RssFile:")?.1.split_whitespace().next()?.parse::<usize>().ok()? << 10)
+}
+
 pub fn resident_bytes() -> Option<usize> {
     let figures = fs::read_to_string("/proc/self/statm").ok()?;
     Some(figures.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
