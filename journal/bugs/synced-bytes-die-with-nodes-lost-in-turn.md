@@ -9,6 +9,7 @@ A tester of the operator's commands found it.
 so that an empty file, or one that no holder can read, does not keep the cluster unhealthy.
 
 The catalog does not know how much each holder has. So it would miss a file whose writer died while a second copy was being moved, if both ends of that move are listed.
+And it would miss one whose only bytes come back on a disk after two nodes were listed with none.
 
 **Test.** `synced_bytes_outlast_nodes_that_are_lost_in_turn`, `a_failed_file_with_no_bytes_leaves_nothing_to_repair`.
 

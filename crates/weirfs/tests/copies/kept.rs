@@ -1,6 +1,6 @@
 //! The committed versions that are kept behind a rewrite or a rename, and going back to them.
 
-use crate::{attempt, cluster, holders, save_all};
+use crate::{attempt, cluster, holders, leave_out};
 
 const RULES: &str =
     "[[files]]\npath = 'raw-*'\ncommit = 'close'\n[[files]]\npath = 'done-*'\ncommit = 'exit'";
@@ -49,8 +49,7 @@ fn a_version_that_is_kept_behind_a_failed_rewrite_counts_as_lost_while_its_holde
     let away = holders(&cluster, "f");
     let other = (0..5).find(|node| !away.contains(node)).unwrap();
     cluster.task(other, "redo", ": > f; exit 1").fails();
-    save_all(&cluster);
-    cluster.kill_together(&away);
+    leave_out(&cluster, &away);
     cluster.wait_status("the loss", |status| status.files.more["lost"] == 1);
     cluster.spawn_weir(&["drain", cluster.name(away[0])]).fails_with("1 file lost");
     cluster.restart();

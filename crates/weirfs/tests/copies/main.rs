@@ -29,6 +29,14 @@ fn save_all(cluster: &Cluster) {
     cluster.wait_healthy();
 }
 
+/// Stops the cluster, and starts it again without the nodes that are `away`.
+fn leave_out(cluster: &Cluster, away: &[usize]) {
+    cluster.weir(&["down"]).succeeds();
+    let others = (0..cluster.node_count()).filter(|node| !away.contains(node));
+    let others = others.flat_map(|node| ["--node", cluster.name(node)]);
+    cluster.weir(&Vec::from_iter(["up"].into_iter().chain(others))).succeeds();
+}
+
 /// Kills every server that runs at one instant, and starts the cluster again.
 fn crash_all(cluster: &Cluster) {
     cluster.kill_together(&Vec::from_iter(0..cluster.node_count()));

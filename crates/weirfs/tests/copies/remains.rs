@@ -3,7 +3,7 @@
 use weir_testkit::{Cluster, wait_for, wait_until};
 
 use crate::damage::flip;
-use crate::{cluster, crash_all, holders, make_data, save_all};
+use crate::{cluster, crash_all, holders, leave_out, make_data, save_all};
 
 /// Has node 0 sync `$SCRATCH/data` as `f` and die. Returns a node that has the bytes.
 pub fn sync_and_die(cluster: &Cluster) -> usize {
@@ -94,11 +94,13 @@ fn a_drained_second_waits_until_a_growing_files_synced_bytes_are_elsewhere() {
 fn accept_waits_for_a_node_that_may_have_the_bytes() {
     let cluster = cluster(5, "").start();
     sync_and_die(&cluster);
-    wait_until("a second holder", || holders(&cluster, "f").len() == 2);
-    save_all(&cluster);
-    wait_until("both to be back", || holders(&cluster, "f").len() >= 2);
-    cluster.kill_together(&holders(&cluster, "f"));
-    wait_until("its holders to be retired", || holders(&cluster, "f").is_empty());
+    cluster.restart();
+    cluster.wait_healthy();
+    // Two may be away, and leave the catalog its majority.
+    let away = Vec::from_iter(holders(&cluster, "f").into_iter().take(2));
+    leave_out(&cluster, &away);
+    let are_retired = || holders(&cluster, "f").iter().all(|node| !away.contains(node));
+    wait_until("its holders to be retired", are_retired);
     cluster.spawn_weir(&["accept", "f"]).fails_with("may have more of these files");
     cluster.restart();
     cluster.wait_healthy();
