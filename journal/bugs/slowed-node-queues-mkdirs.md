@@ -15,17 +15,18 @@ In the outside check, on a crowded machine, 300 tasks waited up to 19 s in the `
 **Fix.** The waits have moved out of the lock, and each call still gets the log's answer.
 
 - The library announces a `mkdir` by asking for an extended attribute, which takes no lock. The task's first looks are taken there.
-- If others are making folders in the same parent, MKDIR changes nothing and answers `EINPROGRESS`. The library's next request makes the folder.
+- If over 16 are queued in the same parent, and that queue has lasted half a second, MKDIR changes nothing and answers `EINPROGRESS`. The library's next request makes the folder.
 - An `open` that may create takes its first look into a crowded folder as it passes that folder's name. That is within the same call, so it sees all that it did before.
 - A folder counts as crowded from the end of the last create or rename in it.
 
+At first any two calls made a crowd. A tester of real programs found that an inotify watcher then heard of one folder in 40.
 Answering ahead of the log had told two racers that each had won. Making the folder in the first request would have passed by the kernel's checks, such as for a read-only mount.
 
 **Open.** These still wait for one log entry or two under the lock, so hundreds at once in one folder can take over 5 s on a busy node: `rename`, `unlink`, `rmdir`, links, a create with `O_EXCL`,
 and a `mkdir` without the library. Spread them over folders. Without the library, no fix is possible: the kernel must be given the call's answer before it lets the next call in.
 With it, a rename could be turned away too. But the kernel would then not move the name that open files have, and the mount relies on that lock to keep a node's own changes to one name apart.
 
-**Test.** `a_queue_of_mkdirs_ends_within_five_seconds`, `a_crowd_of_mkdirs_waits_for_the_log_together`, `a_crowd_of_creates_takes_its_first_look_together`, `a_mkdir_in_a_crowd_gets_the_answer_that_it_would_alone`.
+**Test.** `a_queue_of_mkdirs_ends_within_five_seconds`, `a_crowd_of_mkdirs_waits_for_the_log_together`, `a_crowd_of_creates_takes_its_first_look_together`, `a_mkdir_in_a_crowd_gets_the_answer_that_it_would_alone`, `inotify_hears_of_the_folders_that_a_few_threads_make`.
 `a_crowd_of_renames_waits_for_the_log_together` is expected to fail.
 
-**Cost.** Each `mkdir` takes one more request, and one in a crowd two. inotify does not hear of a folder that was made in a crowd.
+**Cost.** Each `mkdir` takes one more request, and one in a crowd two. inotify does not hear of a folder that was made in such a crowd.

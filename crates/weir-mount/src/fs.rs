@@ -42,7 +42,7 @@ pub(crate) struct Fs {
     pub lost_holders: LostHolders,
     pub locked_files: LockedFiles,
     /// By a directory's inode: what all who have announced a `mkdir` in it share.
-    pub folder_makers: WeakMap<()>,
+    pub folder_makers: WeakMap<std::time::Instant>,
     pub kernel: OnceLock<fuser::Notifier>,
     /// The node ids whose pages are to be dropped, and the bytes behind them.
     pub read_once: Mutex<(Vec<u64>, u64)>,

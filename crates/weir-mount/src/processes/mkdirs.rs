@@ -14,8 +14,8 @@ pub(crate) type Mkdirs = Mutex<HashMap<u32, Mkdir>>;
 pub(crate) struct Mkdir {
     pub dir: DirId,
     pub name: Name,
-    /// Shared by all who are making a folder in `dir`.
-    pub company: Arc<Member<()>>,
+    /// Shared by all who are making a folder in `dir`: since when there have been any.
+    pub company: Arc<Member<std::time::Instant>>,
     /// Its mode, once the kernel has allowed the call and it has been turned away.
     pub postponed: Option<u16>,
 }

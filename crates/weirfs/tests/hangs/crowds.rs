@@ -2,12 +2,29 @@
 
 use super::*;
 
-/// Stands for a program that is about to make a folder beside the others, and so makes them a crowd.
+/// Stands for a long queue of programs that are about to make folders, and so makes any others a crowd.
 const COMPANY: &str = "
 def company():
-    os.getxattr('.', 'user.weir.mkdir1:never'), ready.set(), time.sleep(600)
-ready = threading.Event()
-threading.Thread(target=company, daemon=True).start(), ready.wait()";
+    os.getxattr('.', 'user.weir.mkdir1:never'), ready.wait(), time.sleep(600)
+ready = threading.Barrier(17)
+for _ in range(16): threading.Thread(target=company, daemon=True).start()
+ready.wait(), time.sleep(0.6)";
+
+#[test]
+fn inotify_hears_of_the_folders_that_a_few_threads_make() {
+    let cluster = small("", "1GiB").start();
+    let watch = "
+import ctypes
+libc, IN_CREATE = ctypes.CDLL(None), 0x100
+libc.inotify_add_watch(events := libc.inotify_init1(os.O_NONBLOCK), b'.', IN_CREATE)
+def make(thread):
+    for n in range(10): os.mkdir(f'dir-{thread}-{n}')
+makers = [threading.Thread(target=make, args=[thread]) for thread in range(16)]
+for maker in makers: maker.start()
+for maker in makers: maker.join()
+print(os.read(events, 1 << 20).count(b'dir-'))";
+    assert_eq!(python(&cluster, 0, "work", watch).succeeds(), "160\n");
+}
 
 #[test]
 fn a_queue_of_mkdirs_ends_within_five_seconds() {

@@ -1,10 +1,11 @@
 //! `mkdir` outside the kernel's lock on the parent, which would let one at a time wait for the log.
 //!
-//! The library announces the call. If others are making folders in the same parent, its MKDIR changes
+//! The library announces the call. If a crowd is making folders in the same parent, its MKDIR changes
 //! nothing and answers [`POSTPONED`]. The library's next request then does what MKDIR would have, so the
 //! kernel has made its checks, and the caller still gets the log's answer.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use weir_core::{Kind, Name};
 use weir_node::awaiting::Place;
@@ -14,6 +15,11 @@ use crate::calls::call::Call;
 use crate::error::{Error, Result, Why};
 use crate::ids::inode::Inode;
 use crate::processes::mkdirs::Mkdir;
+
+/// inotify does not hear of a postponed call. So a queue is left to the kernel unless it has more calls than
+/// this, and has not been empty for this long.
+const SHORT_QUEUE: usize = 16;
+const BRIEF_QUEUE: Duration = Duration::from_millis(500);
 
 /// Answers [`weir_preload::WILL_MKDIR`]. The task's first looks on the way take their round trips here.
 pub(crate) async fn announce(call: &Call, start: &Inode, path: &[u8]) -> Result<()> {
@@ -41,7 +47,7 @@ async fn find(call: &Call, start: &Inode, path: &[u8]) -> Result<Option<Mkdir>> 
         match call.look(dir, &walked, |view| view.get(&name)).await? {
             Some(entry) if let Kind::Dir(child) = entry.kind => (dir, inode) = (child, entry.inode),
             None if names.len() == 0 => {
-                let company = call.fs.folder_makers.get_or(inode, || ());
+                let company = call.fs.folder_makers.get_or(inode, Instant::now);
                 return Ok(Some(Mkdir { dir, name, company, postponed: None }));
             }
             _ => break,
@@ -50,13 +56,14 @@ async fn find(call: &Call, start: &Inode, path: &[u8]) -> Result<Option<Mkdir>> 
     Ok(None)
 }
 
-/// Turns a MKDIR away, if it was announced and others would have to wait for it.
+/// Turns a MKDIR away, if it was announced and a long queue would have to wait for it.
 pub(crate) fn postpone(call: &Call, place: &Place, mode: u16) -> Result<()> {
     let mkdirs = &mut *call.process().mkdirs.lock();
     match mkdirs.remove(&call.tid) {
         Some(mkdir)
             if (mkdir.dir, &mkdir.name, mkdir.postponed) == (place.dir, &place.name, None)
-                && Arc::strong_count(&mkdir.company) > 1 =>
+                && Arc::strong_count(&mkdir.company) > SHORT_QUEUE
+                && mkdir.company.elapsed() > BRIEF_QUEUE =>
         {
             mkdirs.insert(call.tid, Mkdir { postponed: Some(mode), ..mkdir });
             Err(Error::plain(POSTPONED))
