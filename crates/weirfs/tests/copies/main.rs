@@ -35,6 +35,11 @@ fn leave_out(cluster: &Cluster, away: &[usize]) {
     let others = (0..cluster.node_count()).filter(|node| !away.contains(node));
     let others = others.flat_map(|node| ["--node", cluster.name(node)]);
     cluster.weir(&Vec::from_iter(["up"].into_iter().chain(others))).succeeds();
+    cluster.wait_status("the catalog", |status| {
+        let up = status.nodes.iter().filter(|node| node.state == "up");
+        up.count() + away.len() == cluster.node_count()
+            && status.more["catalog"]["complete"] == true
+    });
 }
 
 /// Kills every server that runs at one instant, and starts the cluster again.

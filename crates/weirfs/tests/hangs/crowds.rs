@@ -45,7 +45,8 @@ print(sum(maker.is_alive() for maker in makers), flush=True), input()";
 /// After `prepare`, has eight threads make `call` with their `n` while the catalog cannot answer, and then
 /// gives `check` a count of the calls that wait for it about paths that start with `path`.
 fn held_up(prepare: &str, call: &str, path: &str, check: impl FnOnce(&dyn Fn() -> usize)) {
-    let cluster = small("", "1GiB").start();
+    // Nobody is retired, however long the pause turns out to be.
+    let cluster = small("", "1GiB").arg("--timeout=120s").start();
     cluster.shell(0, "mkdir -p top/out").succeeds();
     let crowd = format!(
         "{prepare}
