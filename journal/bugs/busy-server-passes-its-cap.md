@@ -18,6 +18,10 @@ since it may be waiting for room that the next will make. So thousands of commit
 Tried in vain: fewer heaps of glibc's changed nothing.
 A profile showed no one record to trim: the largest is 0.9 kB of a file's 6.5.
 
+**Open.** When a cut between all nodes heals, a server's heap can grow by 30 MiB in a few seconds, before the store has spilled as much. The outside check saw 168 MiB of 160 in a debug build with these fixes,
+and 191 without the last of them: `python3 -m promises --seed 90417 --faults kill_with_open_files,cut_all`. Leave 32 MiB more than the cap.
+What grows was not measured. The catalog's queue for each peer may hold 32 MiB, and is counted only once it is resident. No test in the project shows this yet.
+
 **Test.** `a_full_node_with_all_the_open_files_that_it_takes_stays_within_the_cap`, `more_than_half_is_given_up_only_for_a_heap_that_needs_it`.
 
 **Cost.** A full node with little spill refuses new files sooner: from 6,300 that grow, where the smallest took 10,240. A small node with a large heap spills more.
