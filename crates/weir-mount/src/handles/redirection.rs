@@ -9,41 +9,45 @@ use parking_lot::Mutex;
 use weir_process::exit::{Exit, mishap};
 
 use crate::processes::process::Process;
-use crate::weak_collections::push_pruning;
 
-/// `changes` is how many there have been through the handle's node id.
 #[derive(Default)]
 pub(crate) struct Redirection(Mutex<State>);
 
 #[derive(Default)]
-struct State {
-    /// The `weir run`s that have it.
-    runs: Vec<Arc<Process>>,
-    /// The last that has ended badly, with the changes by then.
-    failed: Option<(Arc<Process>, Exit, u64)>,
+enum State {
+    #[default]
+    Unmarked,
+    /// By this `weir run` alone, with how it has ended, if badly.
+    Marked(Arc<Process>, Option<Exit>),
+    /// Several tasks have had it, so it is their script's.
+    Shared,
 }
 
 impl Redirection {
     pub fn begin(&self, run: &Arc<Process>) {
-        let mut state = self.0.lock();
-        push_pruning(&mut state.runs, run.clone(), |it| it.life.is_running());
-        state.failed = None;
+        let state = &mut *self.0.lock();
+        *state = match state {
+            State::Unmarked => State::Marked(run.clone(), None),
+            _ => State::Shared,
+        };
     }
 
-    pub fn closed_by(&self, process: &Arc<Process>, exit: Exit, changes: u64) {
+    pub fn closed_by(&self, process: &Arc<Process>, exit: Exit) {
         let is_bad = match exit {
             Exit::With(status) => mishap(status).is_some(),
             _ => exit == Exit::Hidden { is_killed: true },
         };
-        let mut state = self.0.lock();
-        if is_bad && state.runs.iter().any(|run| Arc::ptr_eq(run, process)) {
-            state.failed = Some((process.clone(), exit, changes));
+        if let State::Marked(run, end) = &mut *self.0.lock()
+            && is_bad
+            && Arc::ptr_eq(run, process)
+        {
+            *end = Some(exit);
         }
     }
 
-    /// The `weir run` that has ended badly, if nothing has been written or started since.
-    pub fn failure(&self, changes: u64) -> Option<(Arc<Process>, Exit)> {
-        let (run, exit, _) = self.0.lock().failed.take().filter(|it| it.2 == changes)?;
-        Some((run, exit))
+    /// Its only `weir run`, if that has ended badly.
+    pub fn failure(&self) -> Option<(Arc<Process>, Exit)> {
+        let State::Marked(run, end) = &*self.0.lock() else { return None };
+        Some((run.clone(), (*end)?))
     }
 }

@@ -154,6 +154,10 @@ fn git_and_busybox_wait_for_the_final_size() {
     let git = "export GIT_DIR=$SCRATCH/git GIT_WORK_TREE=.; git init -q; git status -s >&2";
     for pack in [
         &format!("{git}; echo; git add a; git cat-file -s :a"),
+        &format!(
+            "{git}; git update-index --add --cacheinfo 100644,$(git hash-object -w /dev/null),a; echo
+            git -c user.name=a -c user.email=a@b commit -qam 1; git cat-file -s HEAD:a"
+        ),
         "echo; busybox tar cf $SCRATCH/a.tar a; tar xOf $SCRATCH/a.tar | wc -c",
     ] {
         assert_eq!(beside_a_writer(pack), "100000", "{pack}");

@@ -31,6 +31,9 @@ fn a_scripts_output_outlasts_a_task_that_wrote_nothing() {
         r#"exec > log; echo a; "$@" false; true"#,
         r#"{ "$@" false; echo a; } > log"#,
         r#"{ echo a; "$@" false || "$@" true; } > log"#,
+        r#"for word in a b; do echo a | "$@" grep $word || true; done > log"#,
+        r#"{ echo a; "$@" false || true; } > log"#,
+        r#"for word in b c; do echo a | "$@" grep $word || true; done > log; echo a >> log"#,
     ];
     for script in scripts {
         in_dash(&cluster, script);
@@ -49,4 +52,15 @@ fn a_file_written_through_another_mount_ends_with_its_task() {
     assert_eq!(look(&cluster, "cat good.exit"), "1\n2\n3\n4\n");
     cluster.task(0, "w", &format!("{}; false", line("bad.exit"))).fails();
     cluster.task(2, "look", "cat bad.exit").fails_with(EIO);
+}
+
+#[test]
+fn a_task_reads_what_it_has_written_through_another_mount() {
+    let cluster = start();
+    let line = format!("echo a > {:?}; cat f.exit", cluster.path(1, "f.exit"));
+    let task = cluster.task(0, "w", &line);
+    cluster.wait_state(1, "f.exit", "growing");
+    weir_testkit::known_bug("task-waits-for-its-own-file-through-another-mount", || {
+        assert_eq!(task.wait_within(std::time::Duration::from_secs(3)).succeeds(), "a\n");
+    });
 }

@@ -28,7 +28,7 @@ const COPIER: &[Known] = &[(&["cp"], "GNU coreutils")];
 const ARCHIVERS: &[&str] = &["tar", "bsdtar", "cpio", "unzip", "wc"];
 /// So do these, with one of these arguments. `git status` must not wait.
 const PACKERS: &[(&str, &[&str])] = &[
-    ("git", &["add", "stage", "stash", "hash-object", "update-index", "-a", "-am", "--all"]),
+    ("git", &["add", "stage", "stash", "hash-object", "update-index", "--all"]),
     ("busybox", &["tar", "cpio", "ar", "wc"]),
 ];
 /// These look for their input before they open it, so they wait for it even in a step that polls.
@@ -90,7 +90,10 @@ pub(crate) async fn is_archiver(call: &Call) -> bool {
 
 async fn packs(pid: u32, program: &str) -> bool {
     let Some((_, words)) = PACKERS.iter().find(|(name, _)| *name == program) else { return false };
-    executable::arguments(pid).await.iter().any(|it| words.contains(&&**it))
+    let arguments = executable::arguments(pid).await;
+    let has_all = |it: &String| it.starts_with('-') && !it.starts_with("--") && it.contains('a');
+    arguments.iter().any(|it| words.contains(&&**it))
+        || arguments.iter().skip_while(|it| *it != "commit").any(has_all)
 }
 
 /// Whether the caller makes no use of the size of a file that grows, or that `has_failed`.

@@ -74,7 +74,7 @@ async fn close(
 ) -> Result<()> {
     let (growing, process) = (&write_handle.growing, call.process());
     let exit = process.life.of_thread(call.tid);
-    handle.redirection.closed_by(process, exit, handle.file.seen.own_changes.load(Relaxed));
+    handle.redirection.closed_by(process, exit);
     if handle.is_written_back() && !growing.has_author(process) {
         judge_mapper(call, handle, growing, exit).await;
     }
@@ -231,8 +231,8 @@ impl Handle {
         let is_written_since = last.is_some() && !write_handle.flushed.load(Relaxed);
         // A script that has it until its own end is judged by that.
         if last.as_ref().is_some_and(|last| last.exit == Exit::Running)
-            && let Some((run, exit)) =
-                self.redirection.failure(self.file.seen.own_changes.load(Relaxed))
+            && growing.len() == 0
+            && let Some((run, exit)) = self.redirection.failure()
         {
             growing.judge(&run, exit);
         }
