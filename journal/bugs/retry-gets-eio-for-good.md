@@ -15,7 +15,7 @@ A tester then showed a table that lost its header, and an index that pointed at 
 `a_retry_can_append_to_a_log_that_a_successful_task_shared`, `a_retry_does_not_start_from_what_another_task_worked_out_from_its_bytes`.
 
 **Cost.** A displaced file takes room until its successor commits, and that successor goes to disk first. If the displaced file fails meanwhile, so does its task.
-A task that leaves a shared file copies it, up to 16 MiB. Its bytes may be at a lower offset for the retry. Without the library, weir does not see a task that asks for its position after a write.
+A task that leaves a shared file copies it, up to 16 MiB. Its bytes may be at a lower offset for the retry.
 
 **Open.** The retry still gets `EIO` if the successful task had read the file, seen its size (as `fopen` and Python do when they append), cut it or written in place. Its bytes may then depend on the failed task's, so no clean version exists.
 It also does past 16 MiB, where each task's end would copy the whole file: `a_retry_can_append_to_a_large_log_that_a_successful_task_shared`. Use `weir accept`, or give each task its own file.

@@ -6,7 +6,7 @@ A task closed an SQLite database last, which copied another task's rows out of t
 **Cause.** A retry's files go back to their last commit, and its removals stay.
 
 **Fix.** Before a task removes or moves another's file that it has opened for reading, it commits [an interim version](../retrying-a-shared-file.md#versions-behind-a-file) of each file that it has since appended to, or of the database whose journal that is. Only its retry sees that.
-From a file that it has updated in place, the retry gets `EIO`. One that it has written afresh goes back as usual, since the retry writes that again. The first fix kept those too: the removal of a job's ticket then destroyed the last commit, and showed the retry half an update or a file that it would not overwrite.
+From any other database, or a file that it has updated in place or has both appended to and otherwise used, the retry gets `EIO`. One that it has written afresh goes back as usual, since the retry writes that again. The first fix kept those too: the removal of a job's ticket then destroyed the last commit, and showed the retry half an update or a file that it would not overwrite.
 It counts as cut short, should `weir salvage --restore` bring it back. Keeping the removed files instead would stall pipelines that remove them to make room.
 
 **Tests.** `tasks going_back::a_retry_finds_what_its_task_took_from_the_files_that_it_removed`, `a_retry_finds_the_rows_that_its_task_moved_out_of_another_tasks_journal`, `a_retry_is_refused_a_large_file_that_has_what_its_task_removed`,

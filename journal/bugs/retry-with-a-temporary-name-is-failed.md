@@ -8,3 +8,6 @@ A task died with a file from `mktemp` open. Its retry listed that folder, and go
 `mktemp part_XXXX` excused another worker's failed `part_0001`.
 
 **Tests.** `tasks retries::a_retry_may_list_the_folder_in_which_it_left_a_random_temporary_name`, `a_temporary_name_does_not_excuse_another_workers_failed_result`.
+
+**Open.** The first retry still gets 125 if its result looks like its temporary name, as `result.txt` does beside `result.XXXXXX`: `a_retry_may_list_a_temporary_name_that_looks_like_its_result`.
+The hidden name might then be another worker's result. Use `--task`.

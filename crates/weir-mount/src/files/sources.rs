@@ -1,6 +1,7 @@
 //! The files that a task has opened, from which its outputs may be made.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Name};
@@ -15,6 +16,9 @@ pub(crate) struct Sources {
     kept: Mutex<Latest<(Name, Name), GenId>>,
     /// When it first opened each, by inode.
     opened_ns: Mutex<Latest<u64, i64>>,
+    /// The versions of kept files that it has begun by truncation. They are no edits of what it opened.
+    emptied: Mutex<Latest<GenId, ()>>,
+    pub has_listed: AtomicBool,
 }
 
 /// A map that forgets its older half when it is full.
@@ -48,6 +52,15 @@ impl Sources {
     pub fn first_opened_ns(&self, inode: u64) -> Option<i64> {
         let Latest { newer, older } = &*self.opened_ns.lock();
         newer.get(&inode).or(older.get(&inode)).copied()
+    }
+
+    pub fn emptied(&self, version: GenId) {
+        self.emptied.lock().insert(version, ());
+    }
+
+    pub fn has_emptied(&self, version: GenId) -> bool {
+        let Latest { newer, older } = &*self.emptied.lock();
+        newer.contains_key(&version) || older.contains_key(&version)
     }
 
     pub fn opened_kept(&self, path: Name, until: Name, version: GenId) {

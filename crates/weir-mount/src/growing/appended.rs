@@ -13,10 +13,12 @@ pub(crate) struct Appended {
     /// Those of the tasks that have left, in order. The previous version ends with them.
     kept: Vec<Range<u64>>,
     is_kept_overwritten: bool,
+    pub has_had_any: bool,
 }
 
 impl Appended {
     pub fn add(&mut self, task: u64, at: Range<u64>) {
+        self.has_had_any = true;
         let Some(ranges) = self.by_task.entry(task).or_insert(Some(Vec::new())) else { return };
         match ranges.last_mut().filter(|last| last.end == at.start) {
             Some(last) => last.end = at.end,

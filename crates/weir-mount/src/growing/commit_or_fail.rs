@@ -86,7 +86,7 @@ impl GrowingFile {
             [&tasks[..], borrowers].concat()
         };
         let inputs = tasks.iter().flat_map(|task| task.identity.sources.kept_until(path));
-        let is_own = |id| tasks.iter().any(|task| task.has_written(id));
+        let is_own = |id| tasks.iter().any(|task| task.has_edited(id));
         node.spare_successors(self.id, &Vec::from_iter(inputs), is_own).await
     }
 

@@ -44,6 +44,9 @@ impl GrowingFile {
         let commit = self.state.borrow().growth.terms().commit.clone();
         let is_alone_in_task = self.state.borrow().borrowers.is_empty();
         let left = self.appended.lock().leave(task.key).filter(|_| is_alone_in_task);
+        // A listing may have told it that another has made the name.
+        let is_new = self.state.borrow().growth.start() == Start::Empty;
+        let left = left.filter(|_| !is_new || !task.identity.sources.has_listed.load(Relaxed));
         let left = left.filter(|_| matches!(commit, FileCommit::Exit | FileCommit::Close));
         let Some(((ranges, kept_bytes), (entry, file))) =
             left.zip(self.open_to_retries(node).await)
@@ -66,9 +69,10 @@ impl GrowingFile {
     }
 
     /// Whether a retry would build on what it finds here. One makes again what its task wrote afresh.
-    pub fn is_built_on_by(&self, task: &TaskState) -> bool {
+    pub fn is_built_on(&self) -> bool {
         self.state.borrow().growth.start() == Start::Copy
-            || !self.appended.lock().is_mixed(task.key)
+            || self.appended.lock().has_had_any
+            || self.named.sharers.is_database.load(Relaxed)
     }
 
     /// Whether it has changed since then, and since [`Self::keep_changes`].

@@ -128,6 +128,16 @@ fn an_output_of_a_claimed_input_does_not_free_its_successor() {
 }
 
 #[test]
+fn an_output_does_not_free_the_next_input_that_its_own_task_has_written() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    cluster.task(0, "w", "mkdir raw cal; echo old | tee raw/{a,b}").succeeds();
+    cluster.task(1, "r", "old=$(cat raw/a); echo new > raw/a; echo $old > cal/a").succeeds();
+    cluster.task(1, "r", "cp raw/b cal/b").succeeds();
+    wait_until("a later file to be freed", || is_freed(&cluster, "raw/b"));
+    assert!(!is_freed(&cluster, "raw/a"));
+}
+
+#[test]
 fn an_input_that_its_own_task_edits_is_freed() {
     let cluster = Cluster::start(WEIR, UNTIL_CAL);
     cluster.task(0, "w", "mkdir raw cal; echo old | tee raw/{a,b}").succeeds();

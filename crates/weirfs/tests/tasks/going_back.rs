@@ -152,8 +152,11 @@ fn a_retry_does_not_start_from_what_another_task_worked_out_from_its_bytes() {
         "[ -s F ] || echo head >> F; echo b >> F",
         "exec 4>> F; [ -s F ] || echo head >&4; echo b >&4",
         tell,
+        "[ -w F ] || echo head >> F; echo b >> F",
+        "dd if=/dev/null of=F conv=excl oflag=append || echo b >> F",
+        "ls; echo b >> F",
     ];
-    for (name, other) in ["u", "v", "w", "x", "y", "z"].into_iter().zip(others) {
+    for (name, other) in ["r", "s", "t", "u", "v", "w", "x", "y", "z"].into_iter().zip(others) {
         let line = format!("exec 3>> {name}; echo a >&3; {PAUSE}; exit 1");
         let first = paused(named(&cluster, 0, "w", name, &line));
         cluster.task(0, "w", &other.replace('F', name)).succeeds();
@@ -210,4 +213,26 @@ fn the_removal_of_a_ticket_passes_no_half_made_file_off_as_committed() {
     named(&cluster, 1, "w", "a", "cat image").fails_with(EIO);
     cluster.weir(&["salvage", "--restore", "image"]).succeeds();
     assert_eq!(cluster.task(2, "r", "cat image").succeeds(), "AAAA\n");
+}
+
+#[test]
+fn a_retry_does_not_start_afresh_a_new_file_that_has_gathered_removed_parts() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "echo 1 > part").succeeds();
+    named(&cluster, 0, "w", "a", "echo head > all; cat part >> all; rm part; exit 1").fails();
+    named(&cluster, 1, "w", "a", "echo 2 >> all").fails_with(EIO);
+}
+
+#[test]
+fn an_append_whose_position_was_asked_without_the_library_stays_there() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "log" }]"#);
+    let first = paused(named(&cluster, 0, "w", "a", &format!("echo a >> log; {PAUSE}; exit 1")));
+    let tell =
+        "/usr/bin/python3 -Ic 'import os; os.write(3, b\"b\"); print(os.lseek(3, 0, 1))' 3>> log";
+    let end = cluster.spawn(run(&cluster, 0, "w", &["--no-preload"], tell)).succeeds();
+    resumed(first).fails();
+    let seen = named(&cluster, 1, "w", "a", "cat log").wait();
+    weir_testkit::racing_bug("kept-appends-move-to-another-offset", || {
+        assert!(!seen.status.success() || seen.stdout.len().to_string() == end.trim())
+    });
 }

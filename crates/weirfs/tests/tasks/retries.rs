@@ -120,3 +120,13 @@ fn a_retry_starts_clean_after_such_a_rename_under_a_lock() {
     resumed(other).succeeds();
     assert_eq!(named(&cluster, 1, "w", "b", "cat f; echo good > f").succeeds(), "other\n");
 }
+
+#[test]
+fn a_retry_may_list_a_temporary_name_that_looks_like_its_result() {
+    let cluster = Cluster::start(WEIR, "");
+    let job = format!("t=$(mktemp result.XXXXXX); echo 1 > $t; {BROKEN}; mv $t result.txt; ls");
+    cluster.task(0, "w", &job).fails();
+    touch(&cluster, "mended");
+    let retry = cluster.task(0, "w", &job).wait();
+    weir_testkit::known_bug("retry-with-a-temporary-name-is-failed", || drop(retry.succeeds()));
+}

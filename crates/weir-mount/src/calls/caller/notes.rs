@@ -335,7 +335,7 @@ pub(crate) async fn will_rename(
         outdate(call, to, id, outdated(call, &path, Some(&from)).await?).await?;
         // One that grows here does this as it commits.
         if !call.fs.growing_files.contains(id) {
-            let is_own = |id| call.process().task.has_written(id);
+            let is_own = |id| call.process().task.has_edited(id);
             let inputs = call.identity().sources.kept_until(&path);
             let spared = call.fs.node.spare_successors(id, &inputs, is_own);
             let spared = call.wait(&to.path, Awaited::Cluster, spared).await?;

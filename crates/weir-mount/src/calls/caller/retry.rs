@@ -226,7 +226,7 @@ pub(crate) async fn will_give_up(call: &Call, place: &Place) -> Result<()> {
     let mut outputs = Vec::from_iter(ids.filter_map(|id| call.fs.growing_files.get(id)));
     outputs.retain(|output| match database {
         Some(database) => *output.named.path() == *database,
-        None => output.is_built_on_by(task),
+        None => output.is_built_on(),
     });
     let its_journal = database.is_some();
     for output in outputs {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use weir_core::GenId;
+use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
 use crate::files::named::NamedFile;
@@ -46,6 +47,24 @@ pub(crate) fn note_handle(call: &Call, handle: &Arc<Handle>) {
         false => handle.note_sharer(),
     }
     handle.write_handle.get().inspect(|write_handle| handle.joined(&write_handle.growing));
+}
+
+/// Whether the caller's appends could so far be kept without those of the file's other writers.
+pub(crate) fn is_apart(call: &Call, growing: &GrowingFile) -> bool {
+    let task = &call.process().task;
+    task.step.is_some()
+        && growing.has_task(|other| other.key != task.key)
+        && !growing.appended.lock().is_mixed(task.key)
+}
+
+/// Any lookup but that of a plain append tells the caller that another task has made the name.
+pub(crate) async fn will_find(call: &Call, growing: &GrowingFile) {
+    let is_append = |flags| flags & (libc::O_APPEND | libc::O_EXCL) == libc::O_APPEND;
+    if is_apart(call, growing)
+        && !matches!(Box::pin(syscall::current(call.tid)).await, Syscall::Open { flags, .. } if is_append(flags))
+    {
+        growing.appended.lock().mix(call.process().task.key);
+    }
 }
 
 /// Whether `stat` tells the caller a growing file's real size. A database must be looked at

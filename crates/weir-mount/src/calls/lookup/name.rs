@@ -1,10 +1,10 @@
 //! From a name to its entry, or to a placeholder.
 
-use weir_core::Name;
+use weir_core::{Name, State};
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::places;
+use crate::calls::caller::{places, sharing};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::placeholder;
 use crate::calls::stat::attributes::Attributes;
@@ -40,6 +40,10 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
     let path = match dir {
         Ok(dir) => match places::place_below(call, &parent, dir, name).await? {
             (place, Some(entry)) => {
+                let is_growing = entry.file().is_some_and(|it| it.current.state == State::Growing);
+                if let Some(growing) = is_growing.then(|| call.fs.growing_here(&entry)).flatten() {
+                    sharing::will_find(call, &growing).await;
+                }
                 let own_id = found::id_for_follower(call, &place, &entry).await;
                 return Ok(own_id.unwrap_or_else(|| found::found(call, place, &entry, parent_id)));
             }

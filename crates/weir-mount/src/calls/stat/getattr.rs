@@ -76,10 +76,7 @@ async fn stat_dir(call: &Call, dir: &Dir) -> Result<Attributes> {
 /// What a task appends may depend on how much others have. Some code is known to ignore its `fstat`.
 async fn will_tell_size(call: &Call, growing: &GrowingFile, may_be_fstat: bool) {
     let task = &call.process().task;
-    let is_news = task.step.is_some()
-        && growing.has_task(|other| other.key != task.key)
-        && !growing.appended.lock().is_mixed(task.key);
-    if is_news
+    if sharing::is_apart(call, growing)
         && (!may_be_fstat || Box::pin(programs::first_answer(call)).await == FirstAnswer::RealSize)
     {
         growing.appended.lock().mix(task.key);
