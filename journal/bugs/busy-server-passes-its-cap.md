@@ -20,7 +20,9 @@ A profile showed no one record to trim: the largest is 0.9 kB of a file's 6.5.
 
 **Open.** When a cut between all nodes heals, a server's heap can grow by 30 MiB in a few seconds, before the store has spilled as much. The outside check saw 168 MiB of 160 in a debug build with these fixes,
 and 191 without the last of them: `python3 -m promises --seed 90417 --faults kill_with_open_files,cut_all`. Leave 32 MiB more than the cap.
-What grows was not measured. The catalog's queue for each peer may hold 32 MiB, and is counted only once it is resident. No test in the project shows this yet.
+What grows was not measured. The catalog's queue for each peer may hold 32 MiB, and is counted only once it is resident.
+A node of 32 MiB also reaches 148 of 128 if its 10,000 open files all end while it is cut off, since their commits stall and give up their places.
+`a_node_whose_open_files_all_end_while_it_is_cut_off_stays_within_the_cap` shows that, and is expected to fail.
 
 **Test.** `a_full_node_with_all_the_open_files_that_it_takes_stays_within_the_cap`, `more_than_half_is_given_up_only_for_a_heap_that_needs_it`.
 

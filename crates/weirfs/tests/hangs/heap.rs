@@ -81,6 +81,24 @@ print(flush=True), input()";
 }
 
 #[test]
+fn a_node_whose_open_files_all_end_while_it_is_cut_off_stays_within_the_cap() {
+    let rules = r#"files = [{ path = "*/*", writer = "w", readers = ["r"], commit = "close", stream = true }]"#;
+    let cluster = small(rules, "1GiB").arg("--timeout=120s").start();
+    let open = "
+os.mkdir(str(os.getpid()))
+for n in range(500): os.write(os.open(f'{os.getpid()}/{n}', os.O_WRONLY | os.O_CREAT), b'x')
+print(flush=True), input()";
+    let mut tasks = Vec::from_iter((0..20).map(|_| python(&cluster, 0, "w", open)));
+    tasks.iter_mut().for_each(|task| drop(task.wait_for_output("\n")));
+    [1, 2].into_iter().for_each(|node| cluster.pause(node));
+    tasks.iter_mut().for_each(|task| task.send_line(""));
+    poll(Duration::from_secs(10), || (cluster.resident_bytes(0) > 129 << 20).then_some(()));
+    [1, 2].into_iter().for_each(|node| cluster.resume(node));
+    tasks.into_iter().for_each(|task| drop(task.succeeds()));
+    weir_testkit::racing_bug("busy-server-passes-its-cap", || assert_within_cap(&cluster, 32));
+}
+
+#[test]
 fn folders_that_tasks_make_and_remove_leave_nothing_in_memory() {
     const ROUND: u64 = 1000;
     const WINDOW: usize = 3;
