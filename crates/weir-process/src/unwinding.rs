@@ -189,6 +189,9 @@ pub fn pool_owner(pid: u32) -> Option<u32> {
     let command = |pid: u32| Process::new(pid as i32).and_then(|it| it.cmdline()).ok();
     let (own, (_, parent)) = (command(pid)?, super::family(pid).ok()?);
     let is_spawned = own.last().is_some_and(|word| word == "--multiprocessing-fork");
+    if own.iter().any(|word| word.starts_with("from multiprocessing.forkserver import")) {
+        return super::family(parent).ok().map(|(_, servers_parent)| servers_parent);
+    }
     (is_spawned || command(parent)? == own).then_some(parent)
 }
 

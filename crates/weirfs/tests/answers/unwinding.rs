@@ -115,6 +115,16 @@ with futures.{kind}PoolExecutor(1) as pool: list(pool.map(save, sys.argv[1:]))"#
 }
 
 #[test]
+fn an_exception_in_a_fork_servers_worker_commits_nothing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import multiprocessing
+with multiprocessing.get_context("forkserver").Pool(1) as pool:
+    pool.apply(exec, ["with open(name, name[0]) as file: file.write(name); 1 / 0", dict(name="w")])"#;
+    cluster.shell(0, &python(code)).fails_with("ZeroDivisionError");
+    cluster.task(1, "r", "cat w").fails_with(EIO);
+}
+
+#[test]
 fn an_exception_that_a_slow_job_holds_back_commits_nothing() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let writers = ["Thread", "Process"].map(|kind| {
