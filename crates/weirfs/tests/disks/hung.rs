@@ -82,6 +82,10 @@ mod as_root {
         fn cut_power(&self) {
             self.die();
             run(self.cluster, "umount", &[], &[&self.dir]);
+            // Another test's namespace may hold the dead file system, which the same image would get again.
+            let copy = self.image.with_extension("next");
+            run(self.cluster, "cp", &[], &[&self.image, &copy]);
+            run(self.cluster, "mv", &[], &[&copy, &self.image]);
             run(self.cluster, "mount", &["-o", "loop"], &[&self.image, &self.dir]);
         }
     }
