@@ -96,7 +96,8 @@ impl Stack {
     /// The arguments of `__exit__` lie side by side: a type, an object of that type, and a traceback.
     ///
     /// They stay there after that call. While it lasts, a method of Python's has its object before them,
-    /// and one of `io` has them in a tuple too. Other libraries' may leave neither sign.
+    /// and one of `io` has them in a tuple too. Other libraries' may leave neither sign, and nor
+    /// does `async with`, whose method runs after its call.
     async fn exception(&self, is_io: bool) -> Option<Exception> {
         let near = &self.words[..self.words.len().min(STACK_BYTES / 8)];
         let candidates = near.array_windows().filter(|&&[_, kind, value, traceback]| {
@@ -115,7 +116,8 @@ impl Stack {
                 && is_a(self.tid, traceback, b"traceback\0").await
                 && (!is_io
                     || self.may_point(before, 16) && is_instance(self.tid, before).await
-                    || self.has_tuple([kind, value, traceback]).await)
+                    || self.has_tuple([kind, value, traceback]).await
+                    || self.has_coroutine().await)
             {
                 return Some(Exception { kind, value });
             }
@@ -152,6 +154,15 @@ impl Stack {
                 && rest.array_windows().any(|found| *found == items)
                 && is_a(self.tid, object, b"tuple\0").await
             {
+                return true;
+            }
+        }
+        false
+    }
+
+    async fn has_coroutine(&self) -> bool {
+        for object in self.objects(STACK_BYTES) {
+            if is_a(self.tid, object, b"coroutine\0").await {
                 return true;
             }
         }

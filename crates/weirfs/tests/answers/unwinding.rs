@@ -115,6 +115,21 @@ with futures.{kind}PoolExecutor(1) as pool: list(pool.map(save, sys.argv[1:]))"#
 }
 
 #[test]
+fn an_exception_that_leaves_an_async_with_commits_nothing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import asyncio
+class Output:
+    async def __aenter__(self): self.file = open("a", "w"); return self.file
+    async def __aexit__(self, *exception): self.file.close()
+async def save():
+    async with Output() as file: file.write("half"); raise ValueError
+asyncio.run(save())"#;
+    let signals = "import signal; signal.signal(2, signal.default_int_handler)";
+    cluster.shell(0, &python(&format!("{signals}\n{code}"))).fails_with("ValueError");
+    cluster.task(1, "r", "cat a").fails_with(EIO);
+}
+
+#[test]
 fn an_exception_in_a_fork_servers_worker_commits_nothing() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let code = r#"import multiprocessing
