@@ -5,6 +5,6 @@
 **Cause.** A missing folder was waited for only if a rule spelled out its name, or took all that is in it.
 
 **Fix.** A listing of a missing folder waits for it as long as it would have waited for more inputs in it. If the writer step has `tasks`, any look waits for such a folder, since `pathlib` and `test -d` ask with `stat`.
-That leaves out names with a dot, and those at the top of the mount, where programs look for their own files.
+That leaves out names with a dot or with no digit, and those at the top of the mount, where programs look for their own files.
 
 **Test.** `answers listings::a_glob_waits_for_a_scan_that_has_not_begun`.

@@ -4,6 +4,6 @@
 
 **Cause.** The pattern could match in that folder, and `shutil.rmtree` lists in a way that [cannot wait](listing-misses-inputs-still-to-come.md).
 
-**Fix.** In a folder that the task has made, and that holds no input, such a listing goes on. The task fails at its end if the folder is still there, since it may then have been meant for the writer.
+**Fix.** `shutil.rmtree` sees what is there now, as `rm` does. The first fix let any program list a folder that its task had made and later removed. A review of it had a reader make its inbox, find it empty and remove it, with status 0.
 
 **Test.** `answers listings::a_reader_can_remove_its_own_scratch_folder_while_a_writer_runs`.

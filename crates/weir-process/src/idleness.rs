@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use procfs::process::Stat;
 
-use crate::python;
 use crate::syscall::Raw;
 
 /// For a child, a pipe or a signal, which only the task's own processes would end.
@@ -83,9 +82,6 @@ pub fn survey(top: u32, is_thorough: bool) -> Survey {
         }
         false
     });
-    if !survey.launched.is_empty() {
-        own.retain(|&(pid, tid)| !is_timing_a_child(pid, tid));
-    }
     survey.is_asleep = is_whole
         && !survey.launched.is_empty()
         && own.iter().all(|&(pid, tid)| {
@@ -95,16 +91,6 @@ pub fn survey(top: u32, is_thorough: bool) -> Survey {
     let sleeps = |&(_, tid): &(u32, u32)| super::status(tid).ok()?.voluntary_ctxt_switches;
     survey.sleeps = own.iter().filter(|_| survey.is_asleep).filter_map(sleeps).sum();
     survey
-}
-
-/// Whether a thread is in Python's `subprocess.run` with a `timeout`. That wakes, but only to look at its child.
-fn is_timing_a_child(pid: u32, tid: u32) -> bool {
-    let is_in = |known| tokio::runtime::Handle::current().block_on(python::is_in(tid, known));
-    let is_still = super::proc_file(tid, "wchan").is_some_and(|place| place != "0");
-    is_still
-        && (is_in(&[("subprocess", "_wait")])
-            || is_in(&[("selectors", "select")])
-                && !descriptors(pid).iter().any(|it| is(it, "socket:")))
 }
 
 /// When a process started, as in [`Survey::launched`].

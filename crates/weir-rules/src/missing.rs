@@ -96,6 +96,7 @@ impl Pipeline {
                 && !rule.path.as_str().contains("**")
                 && !split(dir).0.is_empty()
                 && !split(dir).1.contains(&b'.')
+                && split(dir).1.iter().any(u8::is_ascii_digit)
         };
         (is_named || below().any(is_scan) || self.tree_rule(dir).is_some_and(is_awaited))
             && !below().any(|rule| rule.is_written_by(step))
@@ -295,7 +296,9 @@ mod tests {
             assert!(waits("r", path), "{path}");
             assert!(!waits("monitor", path) && !waits("w", path), "{path}");
         }
-        for path in ["cal", "cal/own", "cal/own/a", "raw/README.md", "raw/1/a.txt", "other"] {
+        for path in
+            ["cal", "cal/own", "cal/own/a", "raw/README", "raw/1.md", "raw/1/a.txt", "other"]
+        {
             assert!(!waits("r", path), "{path}");
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use weir_core::{DirView, Kind, Name, Topic};
 use weir_node::Node;
-use weir_node::awaiting::{Walk, Why, walk, writer_of};
+use weir_node::awaiting::{Walk, walk, writer_of};
 use weir_tasks::CALM_FOR;
 
 use crate::tasks::listed::Owed;
@@ -22,13 +22,6 @@ pub(super) async fn false_listing(node: &Node, task: &TaskState) -> Option<Strin
                 "listed its inputs without a writer that was polling for {name}, and did not write \
                  that, so the writer may have more; give the folder a directory rule, or add this step to `poll`"
             ));
-        }
-    }
-    for (dir, path) in task.listed.take_scratch() {
-        if let Ok(Walk::Found(_, entry)) = walk(node, &path, true).await
-            && entry.kind == Kind::Dir(dir)
-        {
-            return Some(format!("listed {path} too soon: {}", Why::Unfilled));
         }
     }
     let (pipeline, step) = (node.pipeline(), task.step.as_deref()?);

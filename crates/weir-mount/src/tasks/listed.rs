@@ -11,7 +11,6 @@ use weir_tasks::{Excuse, POLLED_FOR, Pass};
 /// Long enough for the other folders of one glob. The writer may then be at work again.
 const EXCUSED_FOR: Duration = Duration::from_secs(1);
 const MOST_FOLDERS: usize = 256;
-const MOST_SCRATCH: usize = 1 << 16;
 
 #[derive(Default)]
 pub(crate) struct Listed {
@@ -21,8 +20,6 @@ pub(crate) struct Listed {
     /// When it last made a name that it owed.
     paid_at: Mutex<Option<Instant>>,
     awaited: Mutex<HashMap<DirId, Awaited>>,
-    /// The folders of its own that it has listed while inputs could still come in them.
-    scratch: Mutex<HashMap<DirId, Name>>,
 }
 
 /// A name for which a writer was polling when a listing went on without it.
@@ -67,24 +64,12 @@ impl Listed {
 
     /// Returns what it owes no longer, since it is about to make `path`.
     pub fn will_add(&self, path: &Name) -> Vec<Owed> {
-        let paid = Vec::from_iter(self.owed.lock().extract_if(.., |it| it.name.is_within(path)));
+        let paid = Vec::from_iter(self.owed.lock().extract_if(.., |it| it.name == *path));
         if !paid.is_empty() {
             *self.paid_at.lock() = Some(Instant::now());
             self.excuses.send_modify(BTreeMap::clear);
         }
         paid
-    }
-
-    /// False if it has too many such folders.
-    pub fn must_remove(&self, dir: DirId, path: &Name) -> bool {
-        let mut scratch = self.scratch.lock();
-        let has_room = scratch.len() < MOST_SCRATCH;
-        scratch.extend(has_room.then(|| (dir, path.clone())));
-        has_room
-    }
-
-    pub fn take_scratch(&self) -> HashMap<DirId, Name> {
-        std::mem::take(&mut self.scratch.lock())
     }
 
     pub fn take_owed(&self) -> Vec<Owed> {

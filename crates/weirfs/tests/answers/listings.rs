@@ -114,7 +114,7 @@ fn a_reader_can_remove_its_own_scratch_folder_while_a_writer_runs() {
 with tempfile.TemporaryDirectory(dir=".") as top: os.mkdir(top + "/a"); open(top + "/a/x", "w").close()"#;
     cluster.task(1, "r", &python(scratch)).succeeds();
     let kept = python(r#"os.mkdir("raw"); os.listdir(os.open("raw", os.O_RDONLY))"#);
-    cluster.task(1, "r", &kept).fails_with("listed raw too soon");
+    cluster.task(1, "r", &kept).fails_with(EIO);
 }
 
 #[test]

@@ -50,14 +50,7 @@ fn a_glob_ends_however_its_launcher_waits_for_it() {
 run = lambda: print(subprocess.run(sys.argv[1], shell=True, capture_output=True, text=True).stdout, end="")
 thread = threading.Thread(target=run); thread.start(); thread.join()"#,
     );
-    let timed = |more| {
-        python(&format!(
-            "import subprocess; print(subprocess.run(sys.argv[1], shell=True, timeout=100{more}).stdout or str(), end=str())"
-        ))
-    };
     for line in [
-        format!("{} \"{near}\"", timed("")),
-        format!("{} \"{near}\"", timed(", capture_output=True, text=True")),
         far.clone(),
         format!("{near} | sort"),
         format!("got=$({near}); echo $got"),
@@ -105,12 +98,13 @@ fn a_glob_does_not_wait_for_a_writer_that_polls_for_its_output() {
 #[test]
 fn a_reader_fails_if_the_writer_was_polling_for_something_else() {
     let cluster = Cluster::start(WEIR, PIPELINE);
-    let writer = started(&cluster, 0, "w", &polling("go"));
-    let mut reader = started(&cluster, 1, "r", "cat open/*; read -r");
-    cluster.shell(0, "echo > go").succeeds();
+    cluster.shell(0, "mkdir work").succeeds();
+    let writer = started(&cluster, 0, "w", &polling("work/go"));
+    let mut reader = started(&cluster, 1, "r", "cat open/*; mkdir -p work; read -r");
+    cluster.shell(0, "mkdir -p work; echo > work/go").succeeds();
     writer.succeeds();
     reader.send_line("");
-    reader.fails_with("polling for go");
+    reader.fails_with("polling for work/go");
 }
 
 #[test]
@@ -128,7 +122,7 @@ fn a_reader_fails_if_the_writer_gives_up_polling_and_goes_on() {
 fn a_glob_waits_for_a_writer_that_looks_for_a_name_while_it_works() {
     let cluster = Cluster::start(WEIR, &PIPELINE.replace("tasks = 2", "tasks = 1"));
     let enough = "until [ -e $SCRATCH/enough ]; do sleep 0.2; done";
-    let looks = "until [ -e $SCRATCH/enough -o -e ruled ]; do echo; sleep 0.2; done > open/a";
+    let looks = "until [ -e $SCRATCH/enough -o -e ruled ]; do sleep 0.2; done > open/a";
     let flag = format!("({enough}; touch flag) & until [ -e flag ]; do sleep 0.2; done");
     let writers = [("w", "open", looks), ("two", "counted", &flag)].map(|(step, top, work)| {
         started(

@@ -6,9 +6,10 @@
 //! the C library's way of opening one waits, and after any other a listing that comes too soon is refused.
 
 use parking_lot::Mutex;
-use weir_core::{DirId, DirView, Entry, Name};
+use weir_core::{DirId, DirView, Name};
 use weir_node::awaiting::Why::StepFailed;
-use weir_node::awaiting::{Walk, walk, writer_of};
+use weir_node::awaiting::{Walk, walk};
+use weir_process::python;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
@@ -24,6 +25,10 @@ use crate::waits::waiters::Awaited;
 const FOLDER_MAKERS: [&str; 2] = ["mkdir", "install"];
 /// These open a folder in their own way to list it.
 const FOLDER_COPIERS: [&str; 4] = ["tar", "bsdtar", "rsync", "gtar"];
+
+/// These list a folder only to remove it.
+const RMTREE: &[(&str, &str)] =
+    &[("shutil", "_rmtree_safe_fd"), ("shutil", "_rmtree_safe_fd_step")];
 
 pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> {
     let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
@@ -62,24 +67,10 @@ pub(crate) async fn check_filled(call: &Call, dir: DirId, path: &Name) -> Result
     let pipeline = call.fs.node.pipeline();
     let fillers = Fillers::of(&call.process().task, &pipeline, path);
     let folder = Folder { call, dir, path, may_wait: false, passed: Mutex::default() };
-    let filled = complete(folder, &fillers).await;
-    // A pattern may take in the caller's scratch folders, which it lists in order to remove them.
-    let is_scratch = |view: &DirView| {
-        let is_input = |name: &Name| call.is_step(|it| pipeline.awaits_name(it, &path.join(name)));
-        let is_own =
-            |entry: &Entry| writer_of(entry) == call.identity().attempt.map(|it| it.number);
-        view.info().maker == call.identity().attempt
-            && view
-                .entries()
-                .all(|(name, it)| it.file().is_none() || is_own(&it) || !is_input(&name))
-    };
-    if filled.is_err()
-        && call.look(dir, path, is_scratch).await?
-        && call.process().task.listed.must_remove(dir, path)
-    {
-        return Ok(());
+    match complete(folder, &fillers).await {
+        Err(_) if python::is_in(call.tid, RMTREE).await => Ok(()),
+        filled => filled,
     }
-    filled
 }
 
 /// For a folder that is missing. Waits for it as long as a listing of the nearest one above it would wait

@@ -157,9 +157,15 @@ impl Mount {
                         .file_rule(&it.named.path())
                         .is_some_and(|rule| !rule.readers.is_empty())
                 };
-                let inputs = files.filter_map(|id| fs.growing_files.get(id)).filter(is_input);
+                let inputs = Vec::from_iter(
+                    files.filter_map(|id| fs.growing_files.get(id)).filter(is_input),
+                );
+                // Writes need not change a file's length.
+                if inputs.iter().any(|it| it.is_open() || it.was_closed_within(LEAST_WAIT)) {
+                    task.standby.works();
+                }
                 let survey = idleness::survey(*pid, task.standby.stance().polls.is_some());
-                task.standby.note(survey, inputs.map(|it| it.len()).sum());
+                task.standby.note(survey, inputs.iter().map(|it| it.len()).sum());
             }
             writers.iter().any(|(_, task)| task.standby.stance().is_suspect())
         };
