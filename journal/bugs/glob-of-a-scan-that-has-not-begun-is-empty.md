@@ -8,3 +8,6 @@
 That leaves out names with a dot or with no digit, and those at the top of the mount, where programs look for their own files.
 
 **Test.** `answers listings::a_glob_waits_for_a_scan_that_has_not_begun`.
+
+**Open.** `pathlib`'s `glob` and `test -d` still find no folder if its name has a dot or no digit, or is at the top, or if the writer step has no `tasks`. Waiting for every missing name there was tried, and hung
+`[ -e raw/STOP ]` and `cp x raw/ack`. Give the scans' folders a directory rule. `a_look_waits_for_a_scan_whose_name_has_a_dot` is expected to fail.

@@ -34,7 +34,7 @@ pub struct Survey {
     pub worked: Duration,
     /// This and the next are only looked for on request, since a process may have thousands of descriptors.
     pub has_socket: bool,
-    /// How many of its processes can go on by themselves.
+    /// How many of its threads can go on by themselves.
     pub restless: usize,
 }
 
@@ -73,9 +73,10 @@ pub fn survey(top: u32, is_thorough: bool) -> Survey {
                 survey.worked += Duration::from_millis(ticks * 1000 / procfs::ticks_per_second());
                 let is_own_socket = |it: &PathBuf| is(it, "socket:") && !outside.contains(it);
                 survey.has_socket |= is_thorough && descriptors(pid).iter().any(is_own_socket);
-                let can_go_on = |&tid: &u32| !is_asleep(pid, tid, Some(&outside), true);
-                survey.restless +=
-                    usize::from(is_thorough && stat.state != 'Z' && threads.iter().any(can_go_on));
+                let can_go_on = |&&tid: &&u32| {
+                    is_thorough && stat.state != 'Z' && !is_asleep(pid, tid, Some(&outside), true)
+                };
+                survey.restless += threads.iter().filter(can_go_on).count();
                 own.extend(threads.iter().map(|&tid| (pid, tid)).filter(|_| stat.state != 'Z'));
                 return true;
             }

@@ -41,3 +41,19 @@ fn a_part_that_was_denied_cannot_come_later() {
     cluster.task(2, "w", "echo mask > store/sky.msk; echo again > store/sky").succeeds();
     assert_eq!(cluster.task(1, "r", "cat store/sky{,.msk}").succeeds(), "again\nmask\n");
 }
+
+#[test]
+fn a_look_waits_for_a_scan_whose_name_has_a_dot() {
+    let rules = r#"steps.w.tasks = 1
+        files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"] }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir raw").succeeds();
+    cluster.task(1, "r", "test ! -e raw/STOP").succeeds();
+    let mut reader = cluster.task(1, "r", "test -d raw/7.1");
+    wait_ended_or_waiting(&cluster, &mut reader, "raw/7.1");
+    cluster.task(0, "w", "mkdir raw/7.1").succeeds();
+    let looked = reader.wait();
+    weir_testkit::known_bug("glob-of-a-scan-that-has-not-begun-is-empty", || {
+        drop(looked.succeeds())
+    });
+}

@@ -155,6 +155,39 @@ fn a_glob_does_not_wait_for_a_writer_that_waits_in_the_mount_for_its_output() {
 }
 
 #[test]
+fn a_glob_waits_for_a_writer_of_which_only_one_thread_waits() {
+    let rules = r#"files = [
+        { path = "open/*", writer = "w", readers = ["r"], commit = "close" },
+        { path = "gains", writer = "r", readers = ["w"] },
+    ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let code = r#"import threading, time
+threading.Thread(target=open, args=["gains"], daemon=True).start()
+os.mkdir("open"); open("open/a", "w").close(); print(); input()
+open("open/b", "w").close(); os._exit(0)"#;
+    let writer = started(&cluster, 0, "w", &python(code));
+    let mut reader = cluster.task(1, "r", "ls open");
+    let has_ended = || (!reader.is_running()).then_some(());
+    assert_eq!(weir_testkit::poll(Duration::from_secs(15), has_ended), None);
+    finish(writer);
+    assert_eq!(reader.succeeds(), "a\nb\n");
+}
+
+#[test]
+fn a_glob_fails_after_a_writers_death_under_spelled_out_names_or_a_rule_with_no_writer() {
+    let rule =
+        |path, more| format!(r#"{{ path = "{path}", readers = ["r"], commit = "close"{more} }}"#);
+    let named = r#", writer = "w""#;
+    let rules = [rule("names/a", named), rule("names/b", named), rule("any/*", "")].join(", ");
+    let cluster = Cluster::start(WEIR, &format!("files = [{rules}]"));
+    cluster.shell(0, "mkdir names any").succeeds();
+    cluster.task(0, "w", "echo | tee names/a > any/a; exit 1").fails();
+    for folder in ["names", "any"] {
+        cluster.task(1, "r", &format!("ls {folder}")).fails_with(EIO);
+    }
+}
+
+#[test]
 fn readers_that_share_a_folder_with_no_writer_do_not_wait_for_each_other() {
     let rules = r#"files = [{ path = "*", readers = ["a", "b"], commit = "close" }]"#;
     let cluster = Cluster::start(WEIR, rules);

@@ -154,6 +154,9 @@ impl Folder<'_> {
             is_well = lull => is_well?,
         };
         node.sync(Topic::Dir(self.dir)).await;
+        node.sync(Topic::Roster).await;
+        let state = node.roster(|all| all.step(step));
+        let is_well = is_well && !matches!(state, StepState::Troubled | StepState::Failed);
         let is_whole = is_well || node.look(self.dir, is_there).await.is_some();
         is_whole.then_some(()).ok_or(Why::MemberFailed.at(self.path))
     }
@@ -164,7 +167,9 @@ impl Folder<'_> {
             let mut writers = fillers.anybody(self.node(), self.dir).await;
             writers.retain(|&writer| seen.insert(writer));
             if writers.is_empty() {
-                return Ok(());
+                let is_reader = |step: &str| fillers.anybodys.is_some_and(|it| it.is_reader(step));
+                let is_short = self.scan("").has_lost_a_writer(is_reader).await;
+                return if is_short { Err(Why::MemberFailed.at(self.path)) } else { Ok(()) };
             }
             for writer in writers {
                 if !self.await_task(writer).await? {

@@ -11,7 +11,7 @@ use weir_node::awaiting::{Walk, walk, writer_of};
 /// Of the folders beside it, the newest this many are looked at.
 const MOST_SIBLINGS: usize = 256;
 
-/// A folder that `step` fills.
+/// A folder that `step` fills, or any step if that is empty.
 pub(super) struct Scan<'a> {
     pub node: &'a Node,
     pub dir: DirId,
@@ -44,6 +44,16 @@ impl Scan<'_> {
             }
         }
         false
+    }
+
+    /// Whether a task that has written in it awaits its retry.
+    pub async fn has_lost_a_writer(&self, is_reader: impl Fn(&str) -> bool) -> bool {
+        let here = self.writers(self.dir, false).await;
+        self.failed_tasks().await.iter().any(|task| {
+            task.prospect == Prospect::Awaited
+                && here.contains(&task.number)
+                && !is_reader(&task.step)
+        })
     }
 
     /// Whether this attempt started after all that wrote in it, and has gone on to a later folder beside
@@ -96,7 +106,9 @@ impl Scan<'_> {
             && let Some(last) = page.last()
         {
             after = last.number;
-            own.extend(page.into_iter().filter(|task| *task.step == *self.step));
+            own.extend(
+                page.into_iter().filter(|task| self.step.is_empty() || *task.step == *self.step),
+            );
         }
         own
     }
