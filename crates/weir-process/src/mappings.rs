@@ -25,3 +25,9 @@ pub async fn may_have_inherited(pid: u32, name: Vec<u8>) -> bool {
     StatFlags::from_bits_truncate(stat.flags).contains(StatFlags::PF_FORKNOEXEC)
         && may_share(stat.ppid as u32, name).await
 }
+
+/// Whether the thread's process is seen to have loaded weir's library.
+pub async fn has_library(tid: u32) -> bool {
+    let maps = crate::sight::aside(move || crate::text_of(&format!("/proc/{tid}/maps")).ok()).await;
+    maps.is_some_and(|maps| maps.contains("/libweir-"))
+}

@@ -1,6 +1,6 @@
 //! Which of a growing file's bytes each task has appended, for those tasks that have done nothing else to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 const MOST_RANGES: usize = 1 << 16;
@@ -13,6 +13,8 @@ pub(crate) struct Appended {
     /// Those of the tasks that have left, in order. The previous version ends with them.
     kept: Vec<Range<u64>>,
     is_kept_overwritten: bool,
+    /// The tasks that may have asked for their position, unseen.
+    unseen: BTreeSet<u64>,
     pub has_had_any: bool,
 }
 
@@ -52,6 +54,10 @@ impl Appended {
         }
     }
 
+    pub fn mark_unseen(&mut self, task: u64) {
+        self.unseen.insert(task);
+    }
+
     pub fn is_mixed(&self, task: u64) -> bool {
         self.by_task.get(&task).is_some_and(Option::is_none)
     }
@@ -63,7 +69,8 @@ impl Appended {
         self.ranges -= ranges.len();
         ranges.extend(self.kept.iter().cloned());
         ranges.sort_unstable_by_key(|range| range.start);
-        let is_sound = !self.is_kept_overwritten && ranges.len() <= MOST_RANGES;
+        let is_sound =
+            !self.unseen.remove(&task) && !self.is_kept_overwritten && ranges.len() <= MOST_RANGES;
         is_sound.then(|| (ranges, bytes_in(&self.kept)))
     }
 

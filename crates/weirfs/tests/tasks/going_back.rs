@@ -229,10 +229,7 @@ fn an_append_whose_position_was_asked_without_the_library_stays_there() {
     let first = paused(named(&cluster, 0, "w", "a", &format!("echo a >> log; {PAUSE}; exit 1")));
     let tell =
         "/usr/bin/python3 -Ic 'import os; os.write(3, b\"b\"); print(os.lseek(3, 0, 1))' 3>> log";
-    let end = cluster.spawn(run(&cluster, 0, "w", &["--no-preload"], tell)).succeeds();
+    cluster.spawn(run(&cluster, 0, "w", &["--no-preload"], tell)).succeeds();
     resumed(first).fails();
-    let seen = named(&cluster, 1, "w", "a", "cat log").wait();
-    weir_testkit::racing_bug("kept-appends-move-to-another-offset", || {
-        assert!(!seen.status.success() || seen.stdout.len().to_string() == end.trim())
-    });
+    named(&cluster, 1, "w", "a", "cat log").fails_with(EIO);
 }

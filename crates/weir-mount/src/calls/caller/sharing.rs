@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use weir_core::GenId;
+use weir_process::mappings;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
@@ -55,6 +56,15 @@ pub(crate) fn is_apart(call: &Call, growing: &GrowingFile) -> bool {
     task.step.is_some()
         && growing.has_task(|other| other.key != task.key)
         && !growing.appended.lock().is_mixed(task.key)
+}
+
+/// Only the library tells the mount when a program asks where its append has gone.
+pub(crate) async fn will_append(call: &Call, growing: &GrowingFile) {
+    let task = &call.process().task;
+    let matters = task.step.is_some() && !growing.appended.lock().is_mixed(task.key);
+    if matters && !mappings::has_library(call.tid).await {
+        growing.appended.lock().mark_unseen(task.key);
+    }
 }
 
 /// Any lookup but that of a plain append tells the caller that another task has made the name.

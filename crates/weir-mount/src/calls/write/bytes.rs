@@ -8,6 +8,7 @@ use weir_node::{Held, WriteError};
 use weir_process::exit::Exit;
 
 use crate::calls::call::Call;
+use crate::calls::caller::sharing;
 use crate::calls::pages;
 use crate::calls::write::first_write::{self, Edit};
 use crate::error::{Error, Result, Why};
@@ -160,6 +161,9 @@ pub(crate) async fn write(
         handle.wrote(growing, bytes.len());
         pages::written_back(&call.fs, &handle.file, growing, offset..offset + len).await;
         return Ok(());
+    }
+    if write.offset.is_none() && write_handle.last_tid.load(Relaxed) != call.tid {
+        Box::pin(sharing::will_append(call, growing)).await;
     }
     write_handle.sign(call.process(), call.tid);
     let (mappable, mut passed_at) = (handle.mappable_peers(growing.id), None);
