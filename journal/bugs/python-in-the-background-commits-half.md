@@ -10,4 +10,4 @@ Such a close commits once the process has gone on or ended well. So does any clo
 
 **Test.** `answers unwinding`: `a_file_that_python_drops_on_its_way_out_commits_nothing`, and `a_file_that_python_drops_commits_when_the_program_goes_on`.
 
-**Cost.** A look at some hundreds of objects in each `close` by Python that could commit: 13 ms where it was 3, in single runs on a busy machine, a debug build against a release build. After `open(path, "w").write(x)` the commit waits until the process sleeps, opens another file to write or has worked for 0.3 s, and fails if it crashes first.
+**Cost.** A look at some hundreds of objects in each `close` by Python that could commit. After `open(path, "w").write(x)` the commit waits until the process sleeps, opens another file to write or has worked for 0.3 s, and fails if it crashes first.

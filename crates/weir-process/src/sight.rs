@@ -26,7 +26,7 @@ type Queue = mpsc::Sender<(Look, oneshot::Sender<Vec<u8>>)>;
 static ANCESTORS: LazyLock<DashMap<u32, Queue>> = LazyLock::new(DashMap::new);
 
 #[derive(Clone, Copy)]
-struct Look {
+pub(super) struct Look {
     tid: u32,
     /// `None` for the line that describes its system call.
     address: Option<u64>,
@@ -84,6 +84,45 @@ pub async fn memory(tid: u32, address: u64, len: usize) -> Option<Vec<u8>> {
         None => aside(move || Some(look.make())).await,
     };
     bytes.filter(|bytes| !bytes.is_empty())
+}
+
+/// A thread's memory, for many looks in a row.
+pub(super) enum Memory {
+    Open(File),
+    Shown { tid: u32, ancestor: Queue, runtime: tokio::runtime::Handle },
+}
+
+impl Memory {
+    /// Runs `work` [`aside`].
+    pub async fn examine<T: Send + 'static>(
+        tid: u32,
+        work: impl FnOnce(&Self) -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        let runtime = tokio::runtime::Handle::current();
+        aside(move || match File::open(format!("/proc/{tid}/task/{tid}/mem")) {
+            Ok(file) => work(&Self::Open(file)),
+            Err(_) => work(&Self::Shown { tid, ancestor: ancestor_of(tid)?, runtime }),
+        })
+        .await
+    }
+
+    /// Like [`memory`].
+    pub fn read(&self, address: u64, len: usize) -> Option<Vec<u8>> {
+        let len = len.min(MOST_BYTES);
+        let bytes = match self {
+            Self::Open(file) => {
+                let mut bytes = vec![0; len];
+                let got = file.read_at(&mut bytes, address).ok()?;
+                bytes.truncate(got);
+                bytes
+            }
+            Self::Shown { tid, ancestor, runtime } => {
+                let look = Look { tid: *tid, address: Some(address), len: len as u32 };
+                runtime.block_on(look.ask(ancestor.clone()))?
+            }
+        };
+        Some(bytes).filter(|bytes| !bytes.is_empty())
+    }
 }
 
 /// Runs something that reads a caller's memory, maps or files, and so may block.

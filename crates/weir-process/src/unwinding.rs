@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use procfs::process::{MMPermissions, Process, Stat};
 
+use super::sight::Memory;
 use super::{executable, sight, signals, syscall};
 
 /// From `close` up to the interpreter's loop, through a few layers of file objects.
@@ -28,6 +29,8 @@ const WAYS_OUT: [(&str, &str); 6] = [
     ("libc-", "exit"),
 ];
 
+const FLOW: [&[u8]; 3] = [b"StopIteration\0", b"GeneratorExit\0", b"SystemExit\0"];
+
 /// Why Python closes a file.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Closing {
@@ -43,12 +46,14 @@ pub enum Closing {
 pub struct Exception {
     kind: u64,
     value: u64,
+    /// It ends a loop, a generator or the process, and is passed on to nobody.
+    pub is_flow: bool,
 }
 
 impl Exception {
     /// Whether its process still has it, as a future does that has yet to be asked for its result.
     pub async fn is_kept_by(self, pid: u32) -> bool {
-        type_of(pid, self.value).await == Some(self.kind)
+        Memory::examine(pid, move |memory| type_of(memory, self.value)).await == Some(self.kind)
     }
 }
 
@@ -58,33 +63,63 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
     let sets = signals::of(tid)?;
     // Python gives up `SIGINT` before it closes what its program left open.
     let is_finalizing = (sets.caught | sets.ignored) & interrupt == 0;
-    let Some(stack) = Stack::of(pid, tid).await else {
+    let look = async {
+        let top = syscall::Raw::of(tid).await?.stack;
+        let scan = move |memory: &Memory| {
+            let stack = Stack::at(memory, top, tid == pid)?;
+            let drops_file = stack.drops_file();
+            Some((stack.exception(drops_file.is_some()), drops_file, stack.words))
+        };
+        Memory::examine(tid, scan).await
+    };
+    let Some((exception, drops_file, words)) = look.await else {
         return is_finalizing.then_some(Closing::Unasked);
     };
-    let drops_file = stack.drops_file().await;
-    if let Some(exception) = stack.exception(drops_file.is_some()).await {
+    if let Some(exception) = exception {
         return Some(Closing::ForException(exception));
     }
     // A shell has what it starts with `&` ignore the signal, which then tells nothing.
-    let is_unasked = is_finalizing || drops_file == Some(true) || stack.is_on_the_way_out().await;
+    let is_hidden = sets.ignored & interrupt != 0 || drops_file.is_some();
+    let is_unasked = is_finalizing
+        || drops_file == Some(true)
+        || is_hidden && is_on_the_way_out(tid, &words).await;
     Some(if is_unasked { Closing::Unasked } else { Closing::Asked })
 }
 
+/// Whether a stack holds an address in a function that is called only at the end, and so is not left over.
+async fn is_on_the_way_out(tid: u32, words: &[u64]) -> bool {
+    let maps = sight::aside(move || Process::new(tid as i32).ok()?.maps().ok()).await;
+    for map in maps.into_iter().flatten().filter(|it| it.perms.contains(MMPermissions::EXECUTE)) {
+        let Some(file) = executable::mapped(tid, &map) else { continue };
+        let name = file.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        // A call that never returns may be its function's last instruction.
+        let calls = words.iter().map(|word| word.wrapping_sub(1));
+        let calls = calls.filter(|call| (map.address.0..map.address.1).contains(call));
+        let offsets = Vec::from_iter(calls.map(|call| call - map.address.0 + map.offset));
+        for (_, function) in WAYS_OUT.iter().filter(|(start, _)| name.starts_with(start)) {
+            let code = executable::function(file.clone(), function).await;
+            if code.is_some_and(|code| offsets.iter().any(|at| code.contains(at))) {
+                return true;
+            }
+        }
+    }
+    false
+}
+
 /// The top of a waiting thread's stack.
-struct Stack {
-    tid: u32,
+struct Stack<'m> {
+    memory: &'m Memory,
     top: u64,
     margin_bytes: u64,
     words: Vec<u64>,
 }
 
-impl Stack {
-    async fn of(pid: u32, tid: u32) -> Option<Self> {
-        let top = syscall::Raw::of(tid).await?.stack;
-        let bytes = sight::memory(tid, top, sight::MOST_BYTES).await?;
+impl<'m> Stack<'m> {
+    fn at(memory: &'m Memory, top: u64, is_first_thread: bool) -> Option<Self> {
+        let bytes = memory.read(top, sight::MOST_BYTES)?;
         let words = bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect();
-        let margin_bytes = if tid == pid { MARGIN_BYTES } else { STACK_BYTES as u64 };
-        Some(Self { tid, top, margin_bytes, words })
+        let margin_bytes = if is_first_thread { MARGIN_BYTES } else { STACK_BYTES as u64 };
+        Some(Self { memory, top, margin_bytes, words })
     }
 
     fn may_point(&self, word: u64, alignment: u64) -> bool {
@@ -98,7 +133,7 @@ impl Stack {
     /// They stay there after that call. While it lasts, a method of Python's has its object before them,
     /// and one of `io` has them in a tuple too. Other libraries' may leave neither sign, and nor
     /// does `async with`, whose method runs after its call.
-    async fn exception(&self, is_io: bool) -> Option<Exception> {
+    fn exception(&self, is_io: bool) -> Option<Exception> {
         let near = &self.words[..self.words.len().min(STACK_BYTES / 8)];
         let candidates = near.array_windows().filter(|&&[_, kind, value, traceback]| {
             self.may_point(kind, 8)
@@ -110,49 +145,28 @@ impl Stack {
         for &[before, kind, value, traceback] in candidates.take(MOST_CANDIDATES) {
             let found = match types.entry(value) {
                 Entry::Occupied(known) => *known.get(),
-                Entry::Vacant(new) => *new.insert(type_of(self.tid, value).await),
+                Entry::Vacant(new) => *new.insert(type_of(self.memory, value)),
             };
             if found == Some(kind)
-                && is_a(self.tid, traceback, b"traceback\0").await
+                && is_a(self.memory, traceback, b"traceback\0")
                 && (!is_io
-                    || self.may_point(before, 16) && is_instance(self.tid, before).await
-                    || self.has_tuple([kind, value, traceback]).await
-                    || self.has_coroutine().await)
+                    || self.may_point(before, 16) && is_instance(self.memory, before)
+                    || self.has_tuple([kind, value, traceback])
+                    || self.has_coroutine())
             {
-                return Some(Exception { kind, value });
+                let is_flow = FLOW.iter().any(|name| has_name(self.memory, kind, name));
+                return Some(Exception { kind, value, is_flow });
             }
         }
         None
     }
 
-    /// Whether it holds an address in a function that is called only at the end, and so is not left over.
-    async fn is_on_the_way_out(&self) -> bool {
-        let tid = self.tid;
-        let maps = sight::aside(move || Process::new(tid as i32).ok()?.maps().ok()).await;
-        for map in maps.into_iter().flatten().filter(|it| it.perms.contains(MMPermissions::EXECUTE))
-        {
-            let Some(file) = executable::mapped(tid, &map) else { continue };
-            let name = file.file_name().unwrap_or_default().to_string_lossy().into_owned();
-            // A call that never returns may be its function's last instruction.
-            let calls = self.words.iter().map(|word| word.wrapping_sub(1));
-            let calls = calls.filter(|call| (map.address.0..map.address.1).contains(call));
-            let offsets = Vec::from_iter(calls.map(|call| call - map.address.0 + map.offset));
-            for (_, function) in WAYS_OUT.iter().filter(|(start, _)| name.starts_with(start)) {
-                let code = executable::function(file.clone(), function).await;
-                if code.is_some_and(|code| offsets.iter().any(|at| code.contains(at))) {
-                    return true;
-                }
-            }
-        }
-        false
-    }
-
     /// A tuple's items follow its length, or its hash.
-    async fn has_tuple(&self, items: [u64; 3]) -> bool {
+    fn has_tuple(&self, items: [u64; 3]) -> bool {
         for object in self.objects(STACK_BYTES) {
-            if let Some([_, _, 3, rest @ ..]) = words::<7>(self.tid, object).await
+            if let Some([_, _, 3, rest @ ..]) = words::<7>(self.memory, object)
                 && rest.array_windows().any(|found| *found == items)
-                && is_a(self.tid, object, b"tuple\0").await
+                && is_a(self.memory, object, b"tuple\0")
             {
                 return true;
             }
@@ -160,13 +174,8 @@ impl Stack {
         false
     }
 
-    async fn has_coroutine(&self) -> bool {
-        for object in self.objects(STACK_BYTES) {
-            if is_a(self.tid, object, b"coroutine\0").await {
-                return true;
-            }
-        }
-        false
+    fn has_coroutine(&self) -> bool {
+        self.objects(STACK_BYTES).into_iter().any(|it| is_a(self.memory, it, b"coroutine\0"))
     }
 
     /// The words among the first `bytes` that may point to objects, each once.
@@ -177,16 +186,16 @@ impl Stack {
 
     /// Whether a file object closes itself because its last reference has gone. `None` if there is
     /// no file object, as when a C library closes a file.
-    async fn drops_file(&self) -> Option<bool> {
+    fn drops_file(&self) -> Option<bool> {
         let (mut flags, mut answer) = (HashMap::new(), None);
         for object in self.objects(FILE_LAYERS_BYTES) {
-            let Some(kind) = type_of(self.tid, object).await else { continue };
+            let Some(kind) = type_of(self.memory, object) else { continue };
             let offset = match flags.entry(kind) {
                 Entry::Occupied(known) => *known.get(),
-                Entry::Vacant(new) => *new.insert(finalizing_flag(self.tid, kind).await),
+                Entry::Vacant(new) => *new.insert(finalizing_flag(self.memory, kind)),
             };
             let Some(offset) = offset else { continue };
-            if sight::memory(self.tid, object + offset, 1).await == Some(vec![1]) {
+            if self.memory.read(object + offset, 1) == Some(vec![1]) {
                 return Some(true);
             }
             answer = Some(false);
@@ -206,42 +215,42 @@ pub fn pool_owner(pid: u32) -> Option<u32> {
     (is_spawned || command(parent)? == own).then_some(parent)
 }
 
-async fn words<const N: usize>(tid: u32, address: u64) -> Option<[u64; N]> {
-    let bytes = sight::memory(tid, address, 8 * N).await?;
+fn words<const N: usize>(memory: &Memory, address: u64) -> Option<[u64; N]> {
+    let bytes = memory.read(address, 8 * N)?;
     Some(bytes.as_chunks().0.first_chunk()?.map(u64::from_ne_bytes))
 }
 
 /// An object starts with its count of references and its type. One that was freed has no count.
-async fn type_of(tid: u32, object: u64) -> Option<u64> {
-    let [references, kind] = words(tid, object).await?;
+fn type_of(memory: &Memory, object: u64) -> Option<u64> {
+    let [references, kind] = words(memory, object)?;
     (1..MARGIN_BYTES).contains(&references).then_some(kind)
 }
 
-async fn is_a(tid: u32, object: u64, name: &[u8]) -> bool {
-    let Some(kind) = type_of(tid, object).await else { return false };
-    has_name(tid, kind, name).await
+fn is_a(memory: &Memory, object: u64, name: &[u8]) -> bool {
+    let Some(kind) = type_of(memory, object) else { return false };
+    has_name(memory, kind, name)
 }
 
 /// Whether it is an object of a class that was written in Python. A type's 22nd word has its flags.
-async fn is_instance(tid: u32, object: u64) -> bool {
+fn is_instance(memory: &Memory, object: u64) -> bool {
     const HEAP_TYPE: u64 = 1 << 9;
-    let Some(kind) = type_of(tid, object).await else { return false };
-    words::<22>(tid, kind).await.is_some_and(|[.., flags]| flags & HEAP_TYPE != 0)
+    let Some(kind) = type_of(memory, object) else { return false };
+    words::<22>(memory, kind).is_some_and(|[.., flags]| flags & HEAP_TYPE != 0)
 }
 
 /// A type's fourth word points to its name.
-async fn has_name(tid: u32, kind: u64, start: &[u8]) -> bool {
-    let Some([.., name]) = words::<4>(tid, kind).await else { return false };
-    sight::memory(tid, name, start.len()).await.is_some_and(|name| name == start)
+fn has_name(memory: &Memory, kind: u64, start: &[u8]) -> bool {
+    let Some([.., name]) = words::<4>(memory, kind) else { return false };
+    memory.read(name, start.len()).is_some_and(|name| name == start)
 }
 
 /// Where the objects of a type of `io` keep `_finalizing`, their only member that is a writable `bool`.
 /// A type's 31st word points to its members, each a name, a type, an offset, flags and a description.
-async fn finalizing_flag(tid: u32, kind: u64) -> Option<u64> {
+fn finalizing_flag(memory: &Memory, kind: u64) -> Option<u64> {
     const BOOL: u32 = 14;
-    has_name(tid, kind, b"_io.").await.then_some(())?;
-    let [.., members] = words::<31>(tid, kind).await?;
-    let members = words::<40>(tid, members).await?;
+    has_name(memory, kind, b"_io.").then_some(())?;
+    let [.., members] = words::<31>(memory, kind)?;
+    let members = words::<40>(memory, members)?;
     let named = members.as_chunks::<5>().0.iter().take_while(|[name, ..]| *name != 0);
     let mut flags =
         named.filter(|[_, kind, _, flags, _]| (*kind as u32, *flags as u32) == (BOOL, 0));

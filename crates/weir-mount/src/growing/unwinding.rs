@@ -27,7 +27,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 const UNWINDING_WORK: Duration = Duration::from_millis(300);
 /// So has any that is still there after this long. It may be waiting for the file's reader.
 const LONGEST_HOLD: Duration = Duration::from_secs(10);
-/// An exception that may still be raised again holds its file for this long, and then fails it.
+/// An exception that may still be raised again holds its file for this long. Its program may be
+/// waiting for that file's reader.
 const LONGEST_DOUBT: Duration = Duration::from_secs(600);
 /// How long after one of its processes a failing task is expected to end.
 const TASK_LAG: Duration = Duration::from_secs(2);
@@ -69,7 +70,7 @@ impl GrowingFile {
             };
         }
         if let Some(sign) = sign.or(is_wanted.then_some(Sign::Wanted)) {
-            if matches!(sign, Sign::Exception(_))
+            if matches!(sign, Sign::Exception(it) if !it.is_flow)
                 && let Some(owner) = unwinding::pool_owner(process.pid)
             {
                 self.hold_for(callers.process(owner), owner, Sign::PoolOwner);
@@ -139,7 +140,9 @@ async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Op
             return mishap;
         }
         let is_in_doubt = match sign {
-            Sign::Exception(exception) => exception.is_kept_by(process.pid).await,
+            Sign::Exception(exception) => {
+                !exception.is_flow && exception.is_kept_by(process.pid).await
+            }
             sign => sign == Sign::PoolOwner,
         };
         // A process that has just let its exception go may be exiting.
@@ -147,7 +150,7 @@ async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Op
             return None;
         }
     }
-    Some("has not shown in 10 minutes whether its exception is caught".into())
+    None
 }
 
 /// How `process` ends, if badly. `None` also once it has gone on, which is not looked for after an

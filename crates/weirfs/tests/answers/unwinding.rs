@@ -202,6 +202,34 @@ worker = multiprocessing.get_context("fork").Process(target=save); worker.start(
 }
 
 #[test]
+fn a_parent_reads_the_file_whose_loop_its_worker_has_ended_by_an_exception() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import multiprocessing
+def save():
+    try:
+        with open("a", "w") as file: file.write("whole"); next(iter([]))
+    except StopIteration: pass
+worker = multiprocessing.get_context("fork").Process(target=save); worker.start(); worker.join()
+print(open("a").read())"#;
+    assert_eq!(cluster.shell(0, &python(code)).succeeds(), "whole\n");
+}
+
+#[test]
+fn a_parent_reads_the_file_that_its_worker_has_kept_after_an_error() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import multiprocessing
+def save():
+    try:
+        with open("a", "w") as file: file.write("whole"); raise EOFError
+    except EOFError: pass
+worker = multiprocessing.get_context("fork").Process(target=save); worker.start(); worker.join()
+print(open("a").read())"#;
+    let parent = cluster.shell(0, &format!("timeout 15 {}", python(code))).wait();
+    let bug = "parent-waits-for-its-workers-good-file-until-it-fails";
+    weir_testkit::known_bug(bug, || drop(parent.succeeds()));
+}
+
+#[test]
 fn a_worker_that_is_terminated_for_its_exception_commits_nothing() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let code = r#"import multiprocessing
