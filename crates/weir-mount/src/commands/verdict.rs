@@ -54,11 +54,11 @@ async fn until_there(node: &Node, path: &Name) {
     }
 }
 
-/// If `path` is there, the number of the attempt that made it.
+/// If `path` is there, the number of the attempt that made it. A folder has none, since a poll for any
+/// name below it stops there.
 async fn maker_of(node: &Node, path: &Name) -> Option<Option<u64>> {
     let Walk::Found(_, entry) = walk(node, path, true).await.ok()? else { return None };
     Some(match &entry.kind {
-        Kind::Dir(dir) => node.look(*dir, |view| view.info().maker).await.map(|it| it.number),
         Kind::Symlink(link) => link.maker.map(|it| it.number),
         _ => writer_of(&entry),
     })

@@ -98,13 +98,12 @@ fn a_glob_does_not_wait_for_a_writer_that_polls_for_its_output() {
 #[test]
 fn a_reader_fails_if_the_writer_was_polling_for_something_else() {
     let cluster = Cluster::start(WEIR, PIPELINE);
-    cluster.shell(0, "mkdir work").succeeds();
     let writer = started(&cluster, 0, "w", &polling("work/go"));
-    let mut reader = started(&cluster, 1, "r", "cat open/*; mkdir -p work; read -r");
+    let mut reader = started(&cluster, 1, "r", "all=$(cat open/*); mkdir work; echo; read -r");
     cluster.shell(0, "mkdir -p work; echo > work/go").succeeds();
     writer.succeeds();
     reader.send_line("");
-    reader.fails_with("polling for work/go");
+    reader.fails_with("polling for work");
 }
 
 #[test]

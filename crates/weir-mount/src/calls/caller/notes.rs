@@ -63,7 +63,7 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
     let entry = call.look(place.dir, &place.path, |view| view.get(&place.name)).await?;
     let is_new = adds && entry.is_none();
     call.process().task.standby.works();
-    if adds {
+    if effect == Effect::Fills {
         check_owed(call, place).await?;
     }
     let earlier = entry.and_then(|entry| identity.lineage.will_change(&place.path, &entry));
