@@ -57,3 +57,17 @@ fn a_look_waits_for_a_scan_whose_name_has_a_dot() {
         drop(looked.succeeds())
     });
 }
+
+#[test]
+fn a_look_at_a_numbered_name_beside_the_scans_does_not_wait() {
+    let rules = r#"steps.w.tasks = 1
+        files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"] }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir raw").succeeds();
+    let mut reader = cluster.task(1, "r", "test ! -e raw/ack1");
+    wait_ended_or_waiting(&cluster, &mut reader, "raw/ack1");
+    let has_ended = !reader.is_running();
+    weir_testkit::known_bug("look-for-a-numbered-name-beside-scans-hangs", || assert!(has_ended));
+    cluster.task(0, "w", "true").succeeds();
+    reader.succeeds();
+}

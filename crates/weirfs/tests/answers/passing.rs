@@ -209,3 +209,18 @@ fn two_steps_that_list_each_others_folders_are_a_circle() {
     wait_until("one to be told", || cluster.logs().contains("Resource deadlock avoided"));
     drop(tasks.map(Running::fails));
 }
+
+#[test]
+fn a_glob_outlasts_a_writer_that_idles_and_looks_for_a_stop_flag() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let writer = started(&cluster, 0, "w", &polling("STOP -o -e $SCRATCH/next"));
+    let mut reader = cluster.task(1, "r", "cat open/*");
+    weir_testkit::poll(Duration::from_secs(16), || (!reader.is_running()).then_some(()));
+    std::fs::write(cluster.scratch().join("next"), "").unwrap();
+    writer.succeeds();
+    let read = reader.wait();
+    assert!(!read.status.success() || read.stdout == "a\nb\n", "{}", read.stdout);
+    weir_testkit::racing_bug("listing-fails-if-its-writer-looks-for-a-stop-flag", || {
+        drop(read.succeeds())
+    });
+}
