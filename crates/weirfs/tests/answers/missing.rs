@@ -71,3 +71,17 @@ fn a_look_at_a_numbered_name_beside_the_scans_does_not_wait() {
     cluster.task(0, "w", "true").succeeds();
     reader.succeeds();
 }
+
+#[test]
+fn a_finished_scan_is_listed_before_the_next_scans_task_starts() {
+    let rules = r#"steps.w.tasks = 2
+        files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"] }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir -p raw/1; echo 1 > raw/1/a.vis").succeeds();
+    let mut reader = cluster.task(1, "r", "cat raw/1/*.vis");
+    wait_ended_or_waiting(&cluster, &mut reader, "raw/1");
+    let has_ended = !reader.is_running();
+    weir_testkit::known_bug("scan-by-scan-script-hangs-in-a-listing", || assert!(has_ended));
+    cluster.task(0, "w", "mkdir raw/2; echo 2 > raw/2/a.vis").succeeds();
+    assert_eq!(reader.succeeds(), "1\n");
+}

@@ -165,6 +165,22 @@ fn git_and_busybox_wait_for_the_final_size() {
 }
 
 #[test]
+fn git_add_does_not_wait_for_a_file_that_it_was_not_given() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let git = "export GIT_DIR=$SCRATCH/git GIT_WORK_TREE=.; git init -q";
+    cluster.shell(1, &format!("{git}; echo old | tee a b; git add a")).succeeds();
+    let writer = started(&cluster, 0, "w", "exec 3>> a; echo more >&3; echo; read -r");
+    let mut add = cluster.shell(1, &format!("{git}; git add b"));
+    wait_ended_or_waiting(&cluster, &mut add, "a");
+    let has_waited = add.is_running();
+    finish(writer);
+    add.succeeds();
+    weir_testkit::racing_bug("git-add-waits-for-a-file-that-it-was-not-given", || {
+        assert!(!has_waited)
+    });
+}
+
+#[test]
 fn a_header_can_be_read_after_the_path_was_resolved() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let write = "exec 3> a; echo header >&3; echo; read -r; head -c 99993 /dev/zero >&3";

@@ -88,6 +88,31 @@ assert quickest < 0.03, quickest"#;
     cluster.task(0, "w", &python(code)).succeeds();
 }
 
+#[test]
+fn a_truncation_that_loses_to_a_removal_does_not_fail_its_task() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "for n in {0..99}; do echo old > $n; done").succeeds();
+    // Both go through the names by one clock, the first later by up to 2 ms.
+    let racer = |node, lag: &str, call: &str| {
+        let code = format!(
+            r#"import time; print(); start = float(input())
+for n in range(100):
+    time.sleep(max(0, start + n * 0.03 + n % 20 * {lag} - time.time()))
+    try: {call}
+    except FileNotFoundError: pass"#
+        );
+        started(&cluster, node, "w", &python(&code))
+    };
+    let mut racers =
+        [racer(0, "1e-4", "os.truncate(str(n), 0)"), racer(1, "0", "os.unlink(str(n))")];
+    let start = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64() + 0.1;
+    racers.iter_mut().for_each(|racer| racer.send_line(&start.to_string()));
+    weir_testkit::racing_bug("truncate-that-loses-a-race-fails-its-task", || {
+        let [cutter, _] = racers.map(Running::wait);
+        cutter.succeeds();
+    });
+}
+
 mod as_root {
     use super::*;
 

@@ -59,3 +59,13 @@ fn a_file_that_is_open_to_read_can_be_written_through_dev_fd() {
         assert_eq!(cluster.task(0, "look", "cat f").succeeds(), left);
     }
 }
+
+#[test]
+fn links_that_are_moved_under_an_exit_rule_keep_their_count() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "out/*/*" }]"#);
+    make(&cluster, "mkdir out two; echo old > two/a");
+    make(&cluster, "ln two/a two/b");
+    make(&cluster, "mv two out");
+    let counts = look(&cluster, "stat -c %h out/two/a out/two/b");
+    weir_testkit::racing_bug("moved-links-count-their-old-selves", || assert_eq!(counts, "2\n2\n"));
+}

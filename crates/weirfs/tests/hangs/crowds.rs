@@ -27,6 +27,22 @@ print(os.read(events, 1 << 20).count(b'dir-'))";
 }
 
 #[test]
+fn inotify_hears_of_a_folder_that_is_made_in_a_long_queue() {
+    let cluster = small("", "1GiB").start();
+    let watch = format!(
+        "import ctypes
+libc, IN_CREATE = ctypes.CDLL(None), 0x100
+libc.inotify_add_watch(events := libc.inotify_init1(os.O_NONBLOCK), b'.', IN_CREATE)
+os.mkdir('dir-alone')
+{COMPANY}
+os.mkdir('dir-queued')
+print(os.read(events, 1 << 20).count(b'dir-'))"
+    );
+    let heard = python(&cluster, 0, "work", &watch).succeeds();
+    weir_testkit::racing_bug("inotify-misses-folders-made-in-a-crowd", || assert_eq!(heard, "2\n"));
+}
+
+#[test]
 fn a_queue_of_mkdirs_ends_within_five_seconds() {
     let cluster = small("", "1GiB").start();
     let crowd = "

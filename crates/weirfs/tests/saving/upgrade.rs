@@ -1,14 +1,14 @@
-//! What 0.4.0 had yet to save. `stored/make` writes the archive, and says what is in it.
+//! What 0.4.0 had yet to save. The scripts in `stored/` write the archives, and say what is in them.
 
 use super::*;
 
-fn upgraded() -> Cluster {
+fn upgraded(name: &str) -> Cluster {
     let cluster = Cluster::start(WEIR, "");
     cluster.weir(&["down"]).succeeds();
     fs::remove_dir_all(cluster.folder().join("data")).unwrap();
-    let stored = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saving/stored/unsaved.tar.gz");
+    let stored = format!("{}/tests/saving/stored/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut tar = cluster.command("tar");
-    tar.args(["--no-same-owner", "-xzf", stored, "-C"]).arg(cluster.folder());
+    tar.args(["--no-same-owner", "-xzf", &stored, "-C"]).arg(cluster.folder());
     cluster.spawn(tar).succeeds();
     fs::rename(cluster.folder().join("archive"), archive(&cluster)).unwrap();
     // The stored rules name it through the folder that each server runs in.
@@ -19,15 +19,23 @@ fn upgraded() -> Cluster {
 
 #[test]
 fn a_folder_that_the_last_release_did_not_save_is_saved_with_its_links_and_empty_folders() {
-    assert_eq!(saved(&upgraded(), "sets/x.ms"), ["E/", "link -> table", "table: 1"]);
+    assert_eq!(saved(&upgraded("unsaved"), "sets/x.ms"), ["E/", "link -> table", "table: 1"]);
 }
 
 #[test]
 fn what_the_last_release_had_yet_to_save_is_saved_as_it_would_have_been() {
-    let cluster = upgraded();
+    let cluster = upgraded("unsaved");
     assert_eq!(saved(&cluster, "out/z"), ["1: 3", "2: 3", "E/", "link -> 1"]);
     assert_eq!(set_aside(&cluster, "out/z"), ["1: 1", "2: 1", "3: 1", "4: 2"]);
     assert_eq!(saved(&cluster, "closed"), ["final: draft", "z/1: 2", "z/2: 2"]);
     assert_eq!(set_aside(&cluster, "closed/z"), ["1: 1", "2: 1", "3: 1"]);
     assert_eq!(saved(&cluster, "out/all"), ["1: 1", "2: 1", "3: 2", "4: 2", "deleted: 2"]);
+}
+
+#[test]
+fn the_links_of_a_task_that_failed_under_the_last_release_are_not_saved() {
+    let cluster = upgraded("failed");
+    assert_eq!(saved(&cluster, "sets/good.ms"), ["E/", "link -> table", "table: 1"]);
+    let is_saved = archive(&cluster).join("sets/bad.ms").exists();
+    weir_testkit::racing_bug("upgrade-saves-a-failed-tasks-links", || assert!(!is_saved));
 }

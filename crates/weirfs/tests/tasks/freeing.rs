@@ -182,3 +182,34 @@ fn a_look_at_a_header_through_a_large_buffer_frees_nothing() {
     let is_freed = frees(&cluster, "header", 43_200, look);
     weir_testkit::known_bug("header-peek-frees-an-input", || assert!(!is_freed));
 }
+
+#[test]
+fn an_output_does_not_free_the_next_input_that_its_own_task_has_moved_in() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    cluster.task(0, "w", "mkdir raw cal; echo old | tee raw/{a,b,c}").succeeds();
+    for (name, put) in [("a", "rm raw/a; cp next raw/a"), ("b", "mv next raw/b")] {
+        let line = format!("old=$(cat raw/{name}); echo new > next; {put}; echo $old > cal/{name}");
+        cluster.task(1, "r", &line).succeeds();
+    }
+    cluster.task(1, "r", "cp raw/c cal/c").succeeds();
+    wait_until("a later file to be freed", || is_freed(&cluster, "raw/c"));
+    let freed = ["raw/a", "raw/b"].map(|path| is_freed(&cluster, path));
+    weir_testkit::racing_bug("output-frees-a-successor-that-its-task-moved-in", || {
+        assert_eq!(freed, [false; 2])
+    });
+}
+
+#[test]
+fn a_loop_of_tasks_keeps_its_inputs_until_their_one_output_commits() {
+    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "echo 1 | tee raw{1,2}").succeeds();
+    let task = format!("$WEIR run --step r --node {} -- cat raw$n", cluster.name(1));
+    let line = format!("exec 3> all; for n in 1 2; do {task} >&3; done; {PAUSE}; kill -9 $$");
+    resumed(paused(cluster.shell(1, &line))).fails();
+    cluster.wait_state(2, "all", "failed");
+    let is_freed = is_freed(&cluster, "raw2");
+    weir_testkit::racing_bug("loop-into-one-file-frees-inputs-before-its-output", || {
+        assert!(!is_freed)
+    });
+}

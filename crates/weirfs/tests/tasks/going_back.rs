@@ -233,3 +233,15 @@ fn an_append_whose_position_was_asked_without_the_library_stays_there() {
     resumed(first).fails();
     named(&cluster, 1, "w", "a", "cat log").fails_with(EIO);
 }
+
+#[test]
+fn a_retry_does_not_start_afresh_a_new_archive_that_has_gathered_removed_parts() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "mkdir in; for n in 1 2 3; do echo $n > in/$n; done").succeeds();
+    let job = |end| format!("for f in in/*; do {end} tar rf all $f; rm $f; done");
+    named(&cluster, 0, "w", "a", &job("test $f != in/3;")).fails();
+    let retry = named(&cluster, 1, "w", "a", &format!("{}; tar xOf all", job(""))).wait();
+    weir_testkit::known_bug("retry-loses-parts-consumed-into-a-new-archive", || {
+        assert!(!retry.status.success() || retry.stdout == "1\n2\n3\n", "{}", retry.stdout)
+    });
+}
