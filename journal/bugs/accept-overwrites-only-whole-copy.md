@@ -7,3 +7,5 @@
 **Fix.** A file that is cut short sets aside what is at its path. A freed one's errand says that it is cut short, and its name is never condensed.
 
 **Test.** `saving parked::what_is_cut_short_overwrites_no_whole_copy_and_its_note_follows_it`.
+
+**Related.** That tester's case of the lost note was `carried-copy-loses-its-cut-short-mark`.

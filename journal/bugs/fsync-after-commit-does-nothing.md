@@ -13,3 +13,5 @@ It also missed an `fsync` that came while the commit was under way, which under 
 **Tests.** `copies on_disk::a_committed_file_that_is_synced_goes_to_disk` and `a_file_that_was_synced_is_on_disk_once_it_is_committed`; `a_link_to_a_synced_file_that_has_not_committed_goes_to_disk`, `a_synced_file_goes_to_both_holders_disks`, `a_file_that_is_synced_while_it_commits_goes_to_disk` and `a_sync_reaches_the_other_names_of_a_file`.
 
 **Cost.** The commit of a synced file waits for its write and three syncs of the disk.
+
+**Related.** A review found the case of a handle that may write, as `fsync-through-a-read-write-handle-misses-the-link`.

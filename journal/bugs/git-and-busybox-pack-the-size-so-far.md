@@ -8,4 +8,4 @@
 
 **Test.** `answers reads::git_and_busybox_wait_for_the_final_size`.
 
-**Cost.** `git add` also waits for any other tracked file that grows, since it looks at them all.
+**Cost.** `git add` also [waits for any other tracked file](git-add-waits-for-a-file-that-it-was-not-given.md) that grows, since it looks at them all.

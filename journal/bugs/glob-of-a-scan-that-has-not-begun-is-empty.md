@@ -11,3 +11,5 @@ That leaves out names with a dot or with no digit, and those at the top of the m
 
 **Open.** `pathlib`'s `glob` and `test -d` still find no folder if its name has a dot or no digit, or is at the top, or if the writer step has no `tasks`. Waiting for every missing name there was tried, and hung
 `[ -e raw/STOP ]` and `cp x raw/ack`. Give the scans' folders a directory rule. `a_look_waits_for_a_scan_whose_name_has_a_dot` is expected to fail.
+
+**Related.** A review of the fix found the open case, as `pathlib-glob-of-a-late-scan-is-still-empty`, and `look-for-a-plain-name-beside-scans-hangs`, which is fixed for names with no digit.

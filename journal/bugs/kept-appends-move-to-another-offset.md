@@ -6,3 +6,5 @@ Keeping them [without the failed task's bytes](retry-gets-eio-for-good.md) close
 
 **Test.** `tasks going_back::a_retry_does_not_start_from_what_another_task_worked_out_from_its_bytes`,
 `an_append_whose_position_was_asked_without_the_library_stays_there`.
+
+**Related.** A second review found the cases of the name's existence and of a program without the library, as `kept-appends-still-depend-on-a-failed-task`.

@@ -16,3 +16,5 @@ Now a rival counts from its `open`, and the thread's count of writes tells its c
 **Test.** `handles appends::large_appends_by_two_steps_stay_whole` and `large_appends_through_read_write_handles_stay_whole`, and `appends_of_many_small_buffers_stay_whole`.
 
 **Cost.** A look in `/proc` for each append of 252 KiB or more, and for each append beside an appender with another id. Not measured.
+
+**Related.** The case of `writev` was `small-writev-appends-interleave`.

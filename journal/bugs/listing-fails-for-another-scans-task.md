@@ -12,3 +12,5 @@ The first fix spared any task that had written only in another folder, also in a
 
 **Open.** Any other failed task still fails the listing: one that has written in no such folder or in an earlier one, and any in a step with `tasks`. No fix is possible. It has left the same log as one whose next file
 was meant for this folder, and there an error is the right answer. Give the scans' folders a directory rule, or run the reader again after the retry. `a_glob_outlives_the_failure_of_a_task_that_writes_elsewhere` is expected to fail.
+
+**Related.** The review's case was `listing-spares-a-task-that-died-before-its-second-scan`.

@@ -10,3 +10,5 @@ Under a rule with no writer, one counts if it has written there. A spelled-out i
 **Test.** `answers passing::a_glob_fails_after_a_writers_death_under_spelled_out_names_or_a_rule_with_no_writer`, `answers listings::a_glob_fails_with_a_writer_that_died_before_it_or_during_it`.
 
 **Cost.** Such a listing gives `EIO` until the task is run again or written off.
+
+**Related.** A review of the first fix found that it left out spelled-out names and rules with no writer: `listing-ignores-a-writer-that-died-before-it`.

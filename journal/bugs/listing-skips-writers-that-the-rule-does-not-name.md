@@ -9,3 +9,5 @@
 A review of that fix hung two readers that both wrote there, and a writer that waited in `open` for the lister's output. The rule's own readers are now left out, and such a wait counts as [polling](../when-a-listing-ends.md).
 
 **Test.** `answers passing`, and `answers listings::a_glob_under_a_rule_with_no_writer_waits_for_those_who_have_written`.
+
+**Related.** The review's case was `listings-under-a-writerless-rule-wait-for-each-other`.

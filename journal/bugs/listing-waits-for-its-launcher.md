@@ -12,3 +12,5 @@ The first fix looked only for a chain of single children on the reader's node. I
 
 **Cost.** The listing takes about a second. A launcher that waits through `ssh` or `srun`, or with a timer, shows nothing of what it waits for: there the listing gets `EDEADLK` after 10 idle minutes.
 Counting Python's timed `wait` as waiting was tried, and passed a launcher that paced its writes with it.
+
+**Related.** A review found the fault with the timed `wait`, as `listing-passes-a-launcher-that-waits-with-a-timeout`.

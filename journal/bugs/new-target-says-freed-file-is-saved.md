@@ -9,3 +9,5 @@
 The first fix had the wait give 1 for good for condensed names, which have no checksum, even if the rules only spelt the folder anew or came back to it. So such a file now remembers which folder has its copy.
 
 **Tests.** `saving parked::a_freed_file_does_not_count_as_saved_in_a_folder_that_new_rules_name` and `a_condensed_name_counts_as_saved_again_once_the_rules_name_its_own_folder`.
+
+**Related.** A review found the first fix's fault, as `respelled-save-to-disowns-freed-files`.

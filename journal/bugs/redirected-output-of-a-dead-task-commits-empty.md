@@ -8,3 +8,5 @@
 A script's own output is so not failed by a task that wrote nothing to it. The first fix asked only that nothing had been written since, and a review of it showed a loop of `grep`s failing its output when the last found nothing.
 
 **Test.** `handles outsiders::a_tasks_redirected_output_fails_with_it` and `a_scripts_output_outlasts_a_task_that_wrote_nothing`.
+
+**Related.** The review's case was `silent-last-task-fails-its-scripts-output`.

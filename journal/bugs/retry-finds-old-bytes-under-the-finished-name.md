@@ -9,3 +9,5 @@
 **Test.** `tasks going_back::a_retry_does_not_find_an_unedited_input_under_its_outputs_name`.
 
 **Cost.** The same goes for a log that a task appended to, rotated to a new name, and failed.
+
+**Related.** The tester of the promises reported it as `retry-finds-unedited-input-under-the-outputs-name`. The other tester's report had a second case, [a progress file](retry-trusts-a-progress-file.md), which is open.

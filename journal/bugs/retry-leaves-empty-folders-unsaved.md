@@ -10,3 +10,5 @@ So it did if the pipeline's first `save_to` was applied while the task ran. Foun
 **Tests.** `saving folders::a_retry_saves_the_links_and_empty_folders_that_it_finds_made` and `a_task_saves_those_that_it_made_before_any_rule_had_a_save_to`.
 
 **Cost.** Where anything is saved, a retry or a task with `--task` asks each shard one question at its end.
+
+**Related.** That tester's second case was `applied-save-to-misses-running-tasks-links`.

@@ -13,3 +13,6 @@ It counts as cut short, should `weir salvage --restore` bring it back. Keeping t
 `the_removal_of_a_ticket_passes_no_half_made_file_off_as_committed`.
 
 **Cost.** Each such removal copies those files, and waits for their second copies. The retry gets `EIO` from one that has over 16 MiB, or found no room. A ticket's removal cannot be told from a part's, so it has these costs too.
+
+**Related.** The first fix missed a journal that the failed task had made itself. Reviews of the fixes found four faults that are now fixed: `interim-version-destroys-the-last-commit` and `retry-never-succeeds-after-a-ticket-is-removed` (both above),
+`removing-inputs-takes-quadratic-time` (each removal went through all of the task's outputs) and `retry-loses-consumed-parts-of-a-new-file` (a file that began empty was taken to be written afresh). [One is open](retry-loses-parts-consumed-into-a-new-archive.md).

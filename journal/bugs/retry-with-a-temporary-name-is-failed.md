@@ -11,3 +11,5 @@ A task died with a file from `mktemp` open. Its retry listed that folder, and go
 
 **Open.** The first retry still gets 125 if its result looks like its temporary name, as `result.txt` does beside `result.XXXXXX`: `a_retry_may_list_a_temporary_name_that_looks_like_its_result`.
 The hidden name might then be another worker's result. Use `--task`.
+
+**Related.** Reviews of the fixes found `temporary-name-excuses-another-tasks-failed-output`, which is fixed, and the open case, as `retry-fails-if-its-result-looks-like-its-temporary-name`.

@@ -17,3 +17,6 @@ A task may also begin its output only after the new input has come. So it rememb
 **Open.** An output whose task never opened the input frees whichever version is there: `an_output_that_another_task_makes_late_from_an_old_input_does_not_free_its_successor`. It makes the same calls as a
 flag that rightly frees it, and the old bytes may have come through any number of files, or from outside the mount. Outside `weir run` each process is such a task. A task remembers its last 8,192 inputs at least.
 Two renames, of a committed input and of a committed output, may also miss each other within one round trip. Give each night its own folder, or use `until-read`.
+
+**Related.** A tester of the operator's commands found `weir-rm-lets-old-output-free-new-input`. Reviews of the fixes found `renamed-output-of-an-old-input-frees-the-new`, `input-edited-in-place-is-never-freed` and
+`output-of-an-old-input-frees-its-own-tasks-new-one`. Those are fixed, but for [an input that the task moves in](output-frees-a-successor-that-its-task-moved-in.md).

@@ -10,3 +10,5 @@ It also withdrew the copies of the task's own results, which `weir rm` is to lea
 **Tests.** `saving folders::what_a_task_removes_with_weir_rm_leaves_its_products_copy`, `a_tasks_own_results_are_saved_though_it_removes_them_with_weir_rm` and `a_listed_reader_can_so_remove_a_folder_that_has_failed_or_not_fired`.
 
 **Cost.** There it is one log entry at a time, and so slower than `rm -r`.
+
+**Related.** A review found the first fix's two faults, as `weir-rm-in-a-task-fails-on-a-failed-member` and `weir-rm-in-a-task-deletes-the-saved-copy`.
