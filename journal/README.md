@@ -91,6 +91,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Which task is which](which-task-is-which.md) |  |
 | [Which night a directory belongs to](which-night.md) |  |
 | [Circles of waits](circles-of-waits.md) |  |
+| [When a listing ends](when-a-listing-ends.md) |  |
 | [Finishing a night after a failure](finishing-a-night.md) |  |
 | [Saving what was committed](saving.md) |  |
 | [One saver](one-saver.md) | Each shard's leader saves: 965d4d2 |
@@ -106,7 +107,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Checking the promises from outside](checking-the-promises.md) |  |
 | [What broke on 500 machines](five-hundred-machines.md) |  |
 | [Benchmarks that do not flatter weir](benchmark-design.md) |  |
-| [What the fixes of 0.5.0 cost](what-the-fixes-cost.md) |  |
+| [What the fixes of 0.5.0 and 0.6.0 cost](what-the-fixes-cost.md) |  |
 | [0.4.0 against 0.3.0](against-the-last-release.md) |  |
 | [The road from `baseline`](from-the-baseline.md) |  |
 | [Reading the finished code against its promises](review.md) |  |

@@ -68,6 +68,11 @@ fn stored(name: &str) -> Cluster {
     cluster
 }
 
+#[test]
+fn a_cluster_stored_in_format_6_comes_back_whole() {
+    comes_back_whole(6);
+}
+
 fn comes_back_whole(format: u32) {
     let cluster = stored(&format!("format-{format}"));
     // The second start reads what the first has written anew.
