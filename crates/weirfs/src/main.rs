@@ -12,6 +12,7 @@ mod data_dir;
 mod folder;
 mod host;
 mod kernel;
+mod last_word;
 mod launch;
 mod mountpoint;
 mod paths;

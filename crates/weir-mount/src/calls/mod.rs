@@ -5,6 +5,7 @@
 //! | Module | Its calls |
 //! |---|---|
 //! | [`create`], [`lock`] | `open` of a new name; `flock` and `fcntl` |
+//! | [`xattr`] | `getxattr` |
 //! | [`open`] | `open` |
 //! | [`names`] | `mkdir`, `rename`, `unlink`, `link`, listings |
 //! | [`lookup`] | From a name to a node id |
@@ -31,3 +32,4 @@ pub mod renewal;
 pub mod signals;
 pub mod stat;
 pub mod write;
+pub mod xattr;

@@ -30,6 +30,7 @@ use crate::calls::read::short;
 use crate::calls::stat::setattr::{self, Changes};
 use crate::calls::stat::{getattr, queries};
 use crate::calls::write::{bytes, close};
+use crate::calls::xattr;
 use crate::calls::{create, directory_locks, give_error, lock, signals};
 use crate::error::Why;
 use crate::files::locks::Lock;
@@ -346,7 +347,7 @@ Box::pin(growing.look_at_closer(callers, call.process(), call.tid)).await;
     ) {
         let name = named(name);
         serve!(self, request, |call| {
-            replies::answer(&call, reply, stale::noted(&call, ino.0, queries::getxattr(&call, ino.0, &name).await).await, |reply, value| match room {
+            replies::answer(&call, reply, stale::noted(&call, ino.0, xattr::get(&call, ino.0, &name).await).await, |reply, value| match room {
                 // A growing size may have more digits by the time that it is fetched.
                 0 => reply.size(u64::MAX.ilog10() + 1),
                 room if (room as usize) < value.len() => reply.error(Errno::ERANGE),

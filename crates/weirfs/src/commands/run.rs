@@ -15,10 +15,11 @@ use serde::de::DeserializeOwned;
 use weir_net::{Cluster, NodeSpec};
 use weir_process::remnants;
 
+use crate::last_word;
 use crate::task::supervise::{Signals, Supervised, supervise};
 use crate::task::{
-    Begin, Begun, Ended, Ending, Report, SOCKET_NAME, SocketPath, WillRead, last_word, launch,
-    preload, setting, sight, to_line,
+    Begin, Begun, Ended, Ending, Report, SOCKET_NAME, SocketPath, WillRead, launch, preload,
+    setting, sight, to_line,
 };
 use crate::{folder, paths, text};
 

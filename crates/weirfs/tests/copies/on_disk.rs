@@ -46,6 +46,24 @@ fn so_does_one_that_is_drained_while_it_is_dead() {
 }
 
 #[test]
+fn a_saved_file_whose_holders_are_wiped_in_turn_survives_a_crash() {
+    let cluster = with_saved_file(cluster(5, ""));
+    for node in holders(&cluster, "f") {
+        cluster.kill(node);
+        std::fs::remove_dir_all(cluster.data_dir(node)).unwrap();
+        wait_until("a new copy", || {
+            let now = holders(&cluster, "f");
+            now.len() >= 2 && !now.contains(&node)
+        });
+        cluster.restart();
+        cluster.wait_healthy();
+    }
+    crash_all(&cluster);
+    let read = cluster.task(0, "r", "cmp f $SCRATCH/data").wait();
+    weir_testkit::racing_bug("repair-leaves-a-disk-file-in-memory", || drop(read.succeeds()));
+}
+
+#[test]
 fn a_rename_over_a_synced_file_waits_for_paused_holders() {
     let cluster = cluster(7, "").arg("--timeout").arg("60s").start();
     cluster.shell(0, "mkdir d; echo old > d/old; sync d/old").succeeds();

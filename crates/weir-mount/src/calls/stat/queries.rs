@@ -4,7 +4,6 @@ use weir_core::State;
 
 use crate::calls::call::Call;
 use crate::calls::caller::inputs;
-use crate::calls::names::{make, postponed};
 use crate::calls::stat::{getattr, polling};
 use crate::error::{Error, Result};
 use crate::files::sizes::safe_size;
@@ -38,12 +37,6 @@ pub(crate) async fn exists(call: &Call, node_id: u64) -> Result<()> {
 pub(crate) async fn getxattr(call: &Call, node_id: u64, name: &[u8]) -> Result<Vec<u8>> {
     let inode = call.fs.inodes.get(node_id)?;
     let (state, safe_bytes) = match &*inode {
-        start if let Some(path) = name.strip_prefix(weir_preload::WILL_MKDIR) => {
-            return Box::pin(postponed::announce(call, start, path)).await.map(|()| Vec::new());
-        }
-        _ if name == weir_preload::FINISH_MKDIR.to_bytes() => {
-            return Box::pin(make::finish_mkdir(call)).await.map(|()| Vec::new());
-        }
         Inode::Placeholder(_) => {
             exists(call, node_id).await?;
             return Err(Error::plain(libc::ENODATA));

@@ -1,0 +1,17 @@
+//! `getxattr`, by which the library also tells of a `mkdir`.
+
+use crate::calls::call::Call;
+use crate::calls::names::{make, postponed};
+use crate::calls::stat::queries;
+use crate::error::Result;
+
+pub(crate) async fn get(call: &Call, node_id: u64, name: &[u8]) -> Result<Vec<u8>> {
+    let inode = call.fs.inodes.get(node_id)?;
+    if let Some(path) = name.strip_prefix(weir_preload::WILL_MKDIR) {
+        Box::pin(postponed::announce(call, &inode, path)).await.map(|()| Vec::new())
+    } else if name == weir_preload::FINISH_MKDIR.to_bytes() {
+        Box::pin(make::finish_mkdir(call)).await.map(|()| Vec::new())
+    } else {
+        queries::getxattr(call, node_id, name).await
+    }
+}
