@@ -366,6 +366,24 @@ On release 0.4.0 it gives 300 to 500 violations a run.
 
 The soaks also broke P25, where the checker still demanded that an older output free a rewritten input. weir now keeps such an input, and the checker was changed to match.
 
+## The eighth check
+
+All are release builds, on one machine that was building and testing too.
+
+| Commit | Run | Violations |
+|---|---|---|
+| 1c3e282 | The first outside check, seed 4711 | 243: `crowd` 208, `clean` 35 |
+| 1c3e282 | `promises`, seed 90417 | 292: `crowd` 165, `dirlock` 74, `clean` 49, `memory` 3, `why` 1 |
+| 582b988 | `promises`, seed 90417 | 75: `dirlock` 70, `memory` 5, at up to 191 MiB of 160 |
+| 8bd650a | The first outside check, seed 4711 | 4: `clean` 2, `memory` 1, and `durable` 1, [a loss](bugs/repair-leaves-a-disk-file-in-memory.md) |
+| 8bd650a | `promises`, seed 85543 | 62: `dirlock` 57, `memory` 4 at up to 164 MiB, `restore` 1 |
+| 1c3e282 | The soak, seed 1550 with racks, an hour: 234 faults, 179,573 tasks | P8 in 3 rounds of 78, from [one bug](bugs/file-vanishes-for-a-task-that-ran-beside.md). Memory reached 162 MiB of 160 after 50 minutes |
+| 1c3e282 | `scripts/rough-night`, seed 2, 15 minutes: 34 kills, 39 restarts, 20 drains | None in 101 scans |
+| 8bd650a | The simulator, 20,000 seeds from 99000000 | [2](bugs/storm-leaves-the-root-waiting.md) |
+
+Testers who read the code and tried it as users wrote 94 cases beside these. About half were faults of 1c3e282, and the rest were faults of the fixes, or gaps in them. Reading each fix found more than the checks did.
+The fixes that read a program's intent, such as when a listing may end or what a retry may see, drew the most.
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.

@@ -1,4 +1,6 @@
-# What the fixes of 0.5.0 cost
+# What the fixes of 0.5.0 and 0.6.0 cost
+
+## 0.5.0
 
 **Small files are a third as fast, and the image of a scan of 1,600 chunks comes about 0.4 s later.** Both follow from [waiting for the log](the-logs-answer.md), by their shape; no fix was timed alone.
 Paced nights are level, and streams are level or up to a fifth slower, within a wide spread. Flat out, the last image comes sooner and writers stall longer.
@@ -33,3 +35,22 @@ weir bench latency --cores 8
 | A small record to a remote reader, p50, µs | 128, 120, 129 | **133, 144, 137** |
 
 Nothing was measured on separate hosts, where each round trip to the log costs more. Costs in availability are in each [bug's file](bugs/README.md).
+
+## 0.6.0
+
+**The image of a scan of 1,600 chunks comes about 0.3 s later again, when one thread reads it.** The cause was not looked for. Plain pairs at 64 KiB are a tenth slower, and the rest is level. The method is the same.
+
+| | 1c3e282 | 8bd650a |
+|---|---|---|
+| Real scans, last close to the image, s: listed | 1.59, 1.46, 1.62 | **1.95, 1.68, 1.72** |
+| Sorted | 1.47, 1.49, 1.43 | **1.88, 1.82, 1.81** |
+| Shuffled | 1.67, 1.65, 1.74 | **2.13, 1.75, 1.81** |
+| Pool | 0.66, 0.76, 0.88 | 0.90, 0.86, 0.87 |
+| Real scans, longest create, s | 2.13, 2.28, 1.35 | 2.20, 2.02, 1.09 |
+| Paced: last close to last image, s | 1.11, 0.92, 0.81 | 0.82, 0.63, 0.59 |
+| Flat out, GB/s | 0.98, 1.01, 0.98 | 0.93, 1.13, 1.00 |
+| Small files a second | 1,460, 1,547, 1,560 | 1,339, 1,623, 1,605 |
+| Four pairs, encrypted, GB/s: 4 KiB | 2.23, 2.33, 2.37 | 2.43, 2.45, 2.47 |
+| 64 KiB | 2.70, 2.48, 2.77 | 2.48, 3.14, 2.51 |
+| Four pairs, plain, 64 KiB | 5.17, 4.80, 4.66 | **4.38, 4.40, 4.28** |
+| A small record to a remote reader, p50, µs | 122, 137, 134 | 137, 127, 121 |

@@ -106,7 +106,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [rerun-outside-job-script-counts-twice](rerun-outside-job-script-counts-twice.md) | A job script's rank was taken for a task's |  |
 | [retries-forgets-failed-task](retries-forgets-failed-task.md) | Another task passed for a retry, and the failure was forgotten | `second-array-passes-for-a-retry` |
 | [retries-script-drops-input](retries-script-drops-input.md) | A line from `weir retries` did other work than its task | `retry-line-loses-slurm-rank`, `retry-runs-outside-its-mount`, `retries-fail-after-drain` |
-| [retry-gets-eio-for-good](retry-gets-eio-for-good.md) **(open)** | A retry gets `EIO` for good from a file that it shared |  |
+| [retry-gets-eio-for-good](retry-gets-eio-for-good.md) **(open)** | A retry got `EIO` for good from a file that it shared |  |
 | [run-exits-0-with-file-still-open](run-exits-0-with-file-still-open.md) | `weir run` exited 0 with a file still open | `run-exits-0-before-delayed-release` |
 | [sleeping-thread-gets-false-deadlock](sleeping-thread-gets-false-deadlock.md) | A thread on a timer was taken to be stuck |  |
 | [srun-in-a-script-leaves-its-step](srun-in-a-script-leaves-its-step.md) | `srun` in a task's script left the step |  |
@@ -119,7 +119,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [wait-for-retries-gives-up-early](wait-for-retries-gives-up-early.md) | `--wait-for-retries` gave up between two retries |  |
 | [wait-passes-folder-being-written](wait-passes-folder-being-written.md) | A folder that was being filled counted as whole |  |
 | [wait-passes-symlink](wait-passes-symlink.md) | A link counted as committed |  |
-| [wait-returns-for-a-half-filled-folder](wait-returns-for-a-half-filled-folder.md) **(open)** | A folder that two tasks fill passed for whole after the first |  |
+| [wait-returns-for-a-half-filled-folder](wait-returns-for-a-half-filled-folder.md) | A folder that two tasks fill passed for whole after the first |  |
 
 ## Handles
 
@@ -129,14 +129,14 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [copy-of-own-file-gets-zeros](copy-of-own-file-gets-zeros.md) **(open)** | `sendfile` beside a write gives zeros |  |
 | [directory-flock-has-two-holders](directory-flock-has-two-holders.md) **(open)** | Without the library, a directory's lock has a holder on each node |  |
 | [directory-flock-held-twice](directory-flock-held-twice.md) | A streamed directory's lock had two holders on one node |  |
-| [exit-beside-writing-thread-leaves-zeros](exit-beside-writing-thread-leaves-zeros.md) **(open)** | The library left zeros when a writing thread was ended |  |
+| [exit-beside-writing-thread-leaves-zeros](exit-beside-writing-thread-leaves-zeros.md) | The library left zeros when a writing thread was ended |  |
 | [failed-file-looks-empty-and-is-replaced](failed-file-looks-empty-and-is-replaced.md) | A failed file looked empty, and a write at its start replaced it | `patch-of-failed-file-drops-the-rest` |
 | [fallocate-cuts-file](fallocate-cuts-file.md) | `fallocate` cut a file |  |
 | [fresh-open-gets-old-generation](fresh-open-gets-old-generation.md) | A fresh `open` read the old generation |  |
 | [hard-links-diverge](hard-links-diverge.md) | Two names of a growing file diverged |  |
 | [hidden-noappend-appends](hidden-noappend-appends.md) | A hidden program's `RWF_NOAPPEND` was appended |  |
 | [killed-mapping-writer-commits](killed-mapping-writer-commits.md) **(open)** | A forked worker's death did not fail the file that it had mapped |  |
-| [large-appends-interleave](large-appends-interleave.md) **(open)** | Large appends were shuffled together |  |
+| [large-appends-interleave](large-appends-interleave.md) | Large appends were shuffled together |  |
 | [lock-with-dirty-page-deadlocks](lock-with-dirty-page-deadlocks.md) | A lock with a changed page deadlocked |  |
 | [locked-file-tells-a-size-so-far](locked-file-tells-a-size-so-far.md) | One `fcntl` lock showed a file's size so far to every task on its node |  |
 | [mapped-slice-of-other-task-lost](mapped-slice-of-other-task-lost.md) | A mapping's writer was not counted |  |
@@ -160,7 +160,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [direct-read-of-input-is-refused](direct-read-of-input-is-refused.md) | An `O_DIRECT` read was refused as read-ahead |  |
 | [error-outside-run-fails-nothing-later](error-outside-run-fails-nothing-later.md) | A process outside `weir run` committed after an error |  |
 | [fionread-tells-a-false-size](fionread-tells-a-false-size.md) **(open)** | `FIONREAD` told a false size |  |
-| [forgotten-freed-name-looks-absent](forgotten-freed-name-looks-absent.md) **(open)** | A forgotten name looked absent |  |
+| [forgotten-freed-name-looks-absent](forgotten-freed-name-looks-absent.md) | A forgotten name looked absent |  |
 | [fortran-appends-at-stand-in-size](fortran-appends-at-stand-in-size.md) | gfortran used the stand-in size | `fortran-tells-stand-in-size` |
 | [growing-file-looks-empty-and-is-deleted](growing-file-looks-empty-and-is-deleted.md) | A growing file looked empty |  |
 | [large-read-hides-a-failure](large-read-hides-a-failure.md) | A large read gave a short count for a failed file |  |
@@ -169,7 +169,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [python-exception-commits-half](python-exception-commits-half.md) **(open)** | A Python exception committed half a file |  |
 | [renamed-folder-keeps-its-old-rule](renamed-folder-keeps-its-old-rule.md) | Files that moved with their folder kept their old rule |  |
 | [repeated-name-gives-enotdir](repeated-name-gives-enotdir.md) | A missing folder was taken for the file of the same name |  |
-| [size-so-far-cuts-an-archive](size-so-far-cuts-an-archive.md) **(open)** | An archive was cut at the size so far |  |
+| [size-so-far-cuts-an-archive](size-so-far-cuts-an-archive.md) | An archive was cut at the size so far |  |
 | [slow-follower-fails-at-a-rotation](slow-follower-fails-at-a-rotation.md) | A slow follower failed at a later rotation |  |
 | [stale-read-fails-no-task](stale-read-fails-no-task.md) | Some of weir's errors failed no task | `busy-stat-loses-update`, `stat-under-a-lock-denies-a-file`, `refused-write-after-bytes-rule-fails-nothing` |
 | [two-nodes-write-one-file](two-nodes-write-one-file.md) | Writers went ahead of the log | `late-create-replaces-a-protected-file`, `writer-follows-stale-folder`, `mkdir-claim-is-won-twice`, `listing-misses-own-files` |
@@ -187,11 +187,11 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [open-files-outgrow-memory](open-files-outgrow-memory.md) | The documented number of open files did not fit |  |
 | [prefetch-of-growing-file-stops-mount](prefetch-of-growing-file-stops-mount.md) | Read-ahead waited for writers | `page-fault-waits-for-read-ahead` |
 | [removed-folders-leak](removed-folders-leak.md) | Each folder that a task made and removed leaked 850 bytes |  |
-| [repairs-fill-one-node](repairs-fill-one-node.md) **(open)** | Repair filled one node, whose writers then stalled for good |  |
+| [repairs-fill-one-node](repairs-fill-one-node.md) | Repair filled one node, whose writers then stalled for good |  |
 | [rewrites-deadlock-the-spill](rewrites-deadlock-the-spill.md) | Many rewrites at once deadlocked a spilling node, and kept their buffers | `rewrites-keep-scratch-buffers` |
 | [shared-log-deadlocks-full-cluster](shared-log-deadlocks-full-cluster.md) | A stalled append to a shared log stopped the step that makes room |  |
 | [slow-imager-fills-cluster-for-ever](slow-imager-fills-cluster-for-ever.md) | Later scans took the room that the oldest needed | `late-calibrator-fills-cluster-for-ever` |
-| [slowed-node-queues-mkdirs](slowed-node-queues-mkdirs.md) **(open)** | `mkdir`s that queued behind a slow server take long to drain |  |
+| [slowed-node-queues-mkdirs](slowed-node-queues-mkdirs.md) **(open)** | Calls that queued in one folder took long to drain |  |
 | [small-files-take-later-steps-room](small-files-take-later-steps-room.md) | Small files grew into the next step's room |  |
 | [sparse-append-cannot-be-killed](sparse-append-cannot-be-killed.md) | An append to a huge sparse file read every zero | `append-to-sparse-file-never-ends` |
 | [stalled-link-locks-its-folder](stalled-link-locks-its-folder.md) | A stalled `ln` kept its folder locked |  |
@@ -238,64 +238,131 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | Bug | What happened | Also seen as |
 |---|---|---|
 | [a-pin-leaves-a-file-open](a-pin-leaves-a-file-open.md) | A holder kept a file open for a reader that had gone |  |
+| [accept-overwrites-only-whole-copy](accept-overwrites-only-whole-copy.md) | What `weir accept` kept overwrote a whole copy, and lost its note in a rename |  |
+| [applied-directory-rule-fires-on-last-nights-success](applied-directory-rule-fires-on-last-nights-success.md) | A rule that was applied tonight fired a directory on last night's success |  |
+| [applied-keep-frees-for-last-nights-output](applied-keep-frees-for-last-nights-output.md) | A rule that was applied late freed tonight's input for last night's output |  |
 | [apply-and-back-mixes-two-versions](apply-and-back-mixes-two-versions.md) | Going back to a target mixed two versions of a folder |  |
+| [async-with-commits-half](async-with-commits-half.md) | An exception in `async with` committed half a file |  |
 | [backup-with-its-bookmarks-undoes-commits](backup-with-its-bookmarks-undoes-commits.md) **(open)** | A backup that its bookmarks do not give away can undo commits |  |
-| [busy-mapping-refused-beside-own-change](busy-mapping-refused-beside-own-change.md) **(open)** | A busy mapping is refused beside its own task's change |  |
-| [busy-server-passes-its-cap](busy-server-passes-its-cap.md) **(open)** | A busy server can pass its cap by a few MiB |  |
-| [caught-exception-fails-a-workers-file](caught-exception-fails-a-workers-file.md) **(open)** | A caught exception fails a worker's file |  |
+| [busy-holders-update-dies-with-the-next](busy-holders-update-dies-with-the-next.md) | A lock holder's closed update was lost with the next holder |  |
+| [busy-mapping-refused-beside-own-change](busy-mapping-refused-beside-own-change.md) **(open)** | A busy mapping was refused beside its own task's change |  |
+| [busy-server-passes-its-cap](busy-server-passes-its-cap.md) **(open)** | A busy server passed its cap |  |
+| [caught-exception-fails-a-workers-file](caught-exception-fails-a-workers-file.md) | A caught exception failed a worker's file |  |
 | [checker-misjudges-a-restore](checker-misjudges-a-restore.md) | The simulator's checker took a restore for a view that went back |  |
+| [checkpoint-saved-in-an-except-block-fails](checkpoint-saved-in-an-except-block-fails.md) | A file that was saved in an `except` block failed |  |
 | [circle-of-after-rules-aborts-server](circle-of-after-rules-aborts-server.md) | A directory that fired after itself aborted a server |  |
 | [cleaning-repeats-old-discard](cleaning-repeats-old-discard.md) | The cleaning of `/var/tmp` repeated an old discard |  |
 | [closed-handle-refuses-an-update](closed-handle-refuses-an-update.md) | A handle that had been closed got its task's write refused |  |
 | [copy-misses-a-mapped-change](copy-misses-a-mapped-change.md) | A copy missed what its task had just changed in a mapping |  |
-| [deleted-folder-lands-on-deleted-file](deleted-folder-lands-on-deleted-file.md) **(open)** | A deleted folder takes the place of the deleted file that followed it |  |
+| [deleted-folder-lands-on-deleted-file](deleted-folder-lands-on-deleted-file.md) | A deleted folder took the place of the deleted file that followed it |  |
 | [deleted-folder-lands-on-its-successor](deleted-folder-lands-on-its-successor.md) | A deleted folder pushed aside the file or link that had replaced it |  |
 | [disk-mounted-late-is-not-missed](disk-mounted-late-is-not-missed.md) | A disk that was mounted after the saver's first look was not missed when it went |  |
+| [drain-wipes-version-kept-behind-a-rewrite](drain-wipes-version-kept-behind-a-rewrite.md) | A drain wiped the version that was kept behind a failed rewrite |  |
+| [dropped-file-waits-while-its-writer-polls](dropped-file-waits-while-its-writer-polls.md) | A dropped file waited while its writer polled |  |
 | [failed-folder-stays-failed](failed-folder-stays-failed.md) | A failed task's folder could never be used again |  |
+| [failed-rename-removes-the-empty-target](failed-rename-removes-the-empty-target.md) **(open)** | A rename that failed removed the empty folder that it was to replace |  |
 | [fenced-saver-sets-good-copies-aside](fenced-saver-sets-good-copies-aside.md) | A saver that was being fenced out moved good copies aside |  |
-| [first-lock-of-two-readers-gets-estale](first-lock-of-two-readers-gets-estale.md) **(open)** | Two tasks that opened a file before its first lock get `ESTALE` |  |
-| [folder-reader-and-peer-wait-for-each-other](folder-reader-and-peer-wait-for-each-other.md) **(open)** | A folder's reader and a task of its writer wait for each other |  |
+| [file-vanishes-for-a-task-that-ran-beside](file-vanishes-for-a-task-that-ran-beside.md) | A failed file vanished for a task that had run beside its writer |  |
+| [first-lock-of-two-readers-gets-estale](first-lock-of-two-readers-gets-estale.md) **(open)** | Two tasks that opened a file before its first lock got `ESTALE` |  |
+| [folder-reader-and-peer-wait-for-each-other](folder-reader-and-peer-wait-for-each-other.md) | A folder's reader and a task of its writer wait for each other |  |
 | [folder-reader-waits-for-its-own-reader](folder-reader-waits-for-its-own-reader.md) | A folder's reader waited for a task that was waiting for it |  |
 | [forced-drains-vouch-for-an-old-log](forced-drains-vouch-for-an-old-log.md) | Forced drains let an old log go on without `--accept-loss` |  |
 | [forgotten-rename-deletes-the-bytes](forgotten-rename-deletes-the-bytes.md) | A shard that had forgotten a rename had the file's bytes deleted |  |
-| [forgotten-stopover-deletes-the-bytes](forgotten-stopover-deletes-the-bytes.md) **(open)** | A shard that forgets a file that passed through it has the bytes deleted |  |
+| [forgotten-stopover-deletes-the-bytes](forgotten-stopover-deletes-the-bytes.md) | A shard that forgot a file that had passed through it had the bytes deleted |  |
+| [forkserver-pools-exception-commits-half](forkserver-pools-exception-commits-half.md) | An exception in a fork server's worker committed half a file |  |
 | [freed-file-misses-third-target](freed-file-misses-third-target.md) | A freed file that was renamed twice never reached the third `save_to` folder |  |
 | [gathered-copy-meets-a-reused-node-id](gathered-copy-meets-a-reused-node-id.md) | A gathered copy could have filled a later generation's pages |  |
-| [header-after-lstat-gets-an-error](header-after-lstat-gets-an-error.md) **(open)** | Reading a header after `lstat` gets an error |  |
+| [git-add-waits-for-a-file-that-it-was-not-given](git-add-waits-for-a-file-that-it-was-not-given.md) **(open)** | `git add` waits for a file that it was not given |  |
+| [git-and-busybox-pack-the-size-so-far](git-and-busybox-pack-the-size-so-far.md) | `git add` and `busybox tar` packed a part of a growing file |  |
+| [glob-of-a-scan-that-has-not-begun-is-empty](glob-of-a-scan-that-has-not-begun-is-empty.md) **(open)** | A glob of a scan that had not begun was empty |  |
+| [header-after-lstat-gets-an-error](header-after-lstat-gets-an-error.md) | Reading a header after `lstat` gets an error |  |
 | [holders-chase-a-ring-of-forwards](holders-chase-a-ring-of-forwards.md) | Holders chased a file round a ring of forwards |  |
+| [inotify-misses-folders-made-in-a-crowd](inotify-misses-folders-made-in-a-crowd.md) **(open)** | inotify misses folders that are made in a long queue |  |
+| [kept-appends-move-to-another-offset](kept-appends-move-to-another-offset.md) | A successful task's appends moved for a retry |  |
 | [last-nights-success-fires-tonights-directory](last-nights-success-fires-tonights-directory.md) | Last night's success fired a directory that was in use tonight |  |
 | [late-joiners-retry-drops-an-update](late-joiners-retry-drops-an-update.md) | A late joiner's retry dropped a finished task's bytes |  |
 | [late-withdrawal-removes-later-copy](late-withdrawal-removes-later-copy.md) | A withdrawal took away the copy of a later file |  |
+| [listing-does-not-wait-for-a-choice-of-names](listing-does-not-wait-for-a-choice-of-names.md) | A listing did not wait for inputs that the rules spell out |  |
 | [listing-fails-for-another-scans-task](listing-fails-for-another-scans-task.md) **(open)** | A listing fails with another scan's task |  |
-| [listing-waits-for-its-launcher](listing-waits-for-its-launcher.md) **(open)** | A listing waited for the writer that had started it |  |
+| [listing-fails-if-its-writer-looks-for-a-stop-flag](listing-fails-if-its-writer-looks-for-a-stop-flag.md) **(open)** | A reader fails if its writer idles and looks for a stop flag |  |
+| [listing-misses-a-writer-that-died](listing-misses-a-writer-that-died.md) | A listing passed over a writer that had died |  |
+| [listing-skips-writers-that-the-rule-does-not-name](listing-skips-writers-that-the-rule-does-not-name.md) | A listing did not wait under a rule with no writer |  |
+| [listing-waits-for-its-launcher](listing-waits-for-its-launcher.md) | A listing waited for the writer that had started it |  |
 | [listing-waits-for-stalled-writer](listing-waits-for-stalled-writer.md) | A listing waited for a writer that only its reader could give room |  |
 | [lock-holder-misses-its-own-write](lock-holder-misses-its-own-write.md) | A lock's holder did not read its own write |  |
-| [lost-rename-leaves-two-names](lost-rename-leaves-two-names.md) **(open)** | A rename that half of the catalog has lost leaves two names |  |
+| [look-for-a-numbered-name-beside-scans-hangs](look-for-a-numbered-name-beside-scans-hangs.md) **(open)** | A look at a numbered name beside the scans waits |  |
+| [loop-into-one-file-frees-inputs-before-its-output](loop-into-one-file-frees-inputs-before-its-output.md) **(open)** | A loop of tasks with one output frees its inputs too soon |  |
+| [lost-rename-leaves-two-names](lost-rename-leaves-two-names.md) | A rename that half of the catalog had lost left two names |  |
 | [many-failures-slow-every-start](many-failures-slow-every-start.md) | Thousands of failed tasks stalled the catalog |  |
 | [missing-disks-are-erased-on-return](missing-disks-are-erased-on-return.md) | Disks that were missing at a start were erased when they came back |  |
+| [moved-folder-counts-as-fired-under-its-new-rule](moved-folder-counts-as-fired-under-its-new-rule.md) | A renamed folder passed for fired under its new rule |  |
+| [moved-folder-is-freed-by-last-nights-output](moved-folder-is-freed-by-last-nights-output.md) | Inputs that came with their folder were freed for last night's outputs |  |
+| [moved-folder-loses-cut-short-marks](moved-folder-loses-cut-short-marks.md) | A file that was cut short passed for whole once its folder had moved |  |
+| [moved-hard-link-hides-a-change](moved-hard-link-hides-a-change.md) | A hard link that was moved hid a change |  |
+| [moved-links-count-their-old-selves](moved-links-count-their-old-selves.md) **(open)** | Hard links that are moved count their old selves |  |
 | [new-file-overwrites-freed-files-copy](new-file-overwrites-freed-files-copy.md) | A new file overwrote the only copy of a freed file that had been renamed |  |
+| [new-target-says-freed-file-is-saved](new-target-says-freed-file-is-saved.md) | A freed file counted as saved in a folder that had never had it |  |
 | [old-disk-trusts-a-trailing-bookmark](old-disk-trusts-a-trailing-bookmark.md) | A disk that was known to be old voted by a bookmark that trailed |  |
-| [older-handle-misses-an-unsynced-page](older-handle-misses-an-unsynced-page.md) **(open)** | A read-only handle misses what its task has not synced in a mapping |  |
+| [older-handle-misses-an-unsynced-page](older-handle-misses-an-unsynced-page.md) **(open)** | A read-only handle missed what its task had not synced in a mapping |  |
+| [output-frees-a-successor-that-its-task-moved-in](output-frees-a-successor-that-its-task-moved-in.md) **(open)** | An output frees the next input, if its own task put that there |  |
 | [own-mapping-and-second-descriptor-disagree](own-mapping-and-second-descriptor-disagree.md) | One task's mapping and its other descriptors disagreed |  |
-| [parked-freed-file-loses-its-copy](parked-freed-file-loses-its-copy.md) **(open)** | A freed file that came back from an unsaved name was saved with another file's bytes, or not at all |  |
+| [parent-waits-for-its-workers-good-file-until-it-fails](parent-waits-for-its-workers-good-file-until-it-fails.md) **(open)** | A parent waits for its worker's good file |  |
+| [parked-freed-file-loses-its-copy](parked-freed-file-loses-its-copy.md) | A freed file under an unsaved name lost its only copy |  |
+| [pool-that-ends-well-fails-its-last-files](pool-that-ends-well-fails-its-last-files.md) | A pool that ended well failed its last files |  |
+| [pool-with-a-slow-job-commits-half](pool-with-a-slow-job-commits-half.md) | A pool with a slow job committed half a file |  |
 | [position-wrong-after-a-cut](position-wrong-after-a-cut.md) **(open)** | The position after an append is wrong once the file has been cut |  |
 | [power-cut-leaves-drafts-in-products](power-cut-leaves-drafts-in-products.md) | Power cuts left empty `.weir-*` folders in saved products |  |
 | [prepared-directory-fires-a-night-early](prepared-directory-fires-a-night-early.md) **(open)** | A directory that was prepared ahead fired a night early |  |
 | [published-folder-mixes-two-versions](published-folder-mixes-two-versions.md) | A folder that another task published by a rename was mixed with its last version |  |
+| [python-drops-a-gzip-or-a-workers-file-and-half-commits](python-drops-a-gzip-or-a-workers-file-and-half-commits.md) **(open)** | A wrapper's or a worker's dropped file commits half |  |
+| [python-gets-a-short-record-in-mid-file](python-gets-a-short-record-in-mid-file.md) **(open)** | Python got a short record in the middle of a file |  |
+| [python-in-the-background-commits-half](python-in-the-background-commits-half.md) | A file that Python dropped on its way out committed half |  |
 | [read-ahead-fails-a-task](read-ahead-fails-a-task.md) | A task failed for an error that it never saw |  |
+| [reader-cannot-open-a-wal-database](reader-cannot-open-a-wal-database.md) | A listed reader could not open a database in WAL mode |  |
+| [reader-cannot-remove-its-own-scratch-folder](reader-cannot-remove-its-own-scratch-folder.md) | A reader could not remove its own scratch folder |  |
+| [redirected-output-fails-after-its-input-is-freed](redirected-output-fails-after-its-input-is-freed.md) | An input was freed before the output that a shell had opened was committed |  |
+| [redirected-output-of-a-dead-task-commits-empty](redirected-output-of-a-dead-task-commits-empty.md) | The redirected output of a dead task was committed, empty |  |
+| [refused-folder-rename-fails-its-committed-files](refused-folder-rename-fails-its-committed-files.md) | A folder's rename that was refused failed the files in it |  |
 | [rename-refused-beside-silent-holders](rename-refused-beside-silent-holders.md) | A rename got `EINVAL` while the file's holders were silent |  |
+| [repair-leaves-a-disk-file-in-memory](repair-leaves-a-disk-file-in-memory.md) **(open)** | A repair leaves a saved file in memory |  |
+| [restored-catalog-says-old-version-is-saved](restored-catalog-says-old-version-is-saved.md) | After an accepted loss, a later version's copy passed for the restored file's |  |
+| [retry-finds-old-bytes-under-the-finished-name](retry-finds-old-bytes-under-the-finished-name.md) | A retry found an unedited input under its output's name |  |
+| [retry-leaves-empty-folders-unsaved](retry-leaves-empty-folders-unsaved.md) | Links and empty folders that a task had no note of were never saved |  |
+| [retry-loses-another-tasks-sqlite-rows](retry-loses-another-tasks-sqlite-rows.md) | A retry lost what its task had taken from another task's file |  |
+| [retry-loses-parts-consumed-into-a-new-archive](retry-loses-parts-consumed-into-a-new-archive.md) **(open)** | A retry loses the parts that its task had put in a new archive |  |
+| [retry-trusts-a-progress-file](retry-trusts-a-progress-file.md) **(open)** | A retry trusts a progress file that is ahead of its results |  |
+| [retry-with-a-temporary-name-is-failed](retry-with-a-temporary-name-is-failed.md) **(open)** | A retry was failed for listing its own temporary file's folder |  |
 | [rewritten-name-leaves-saved-product](rewritten-name-leaves-saved-product.md) | A name that was deleted from a product and written again was missing from its copy |  |
+| [rmdir-succeeds-for-a-folder-that-was-renamed](rmdir-succeeds-for-a-folder-that-was-renamed.md) | Two nodes both removed one folder, or one removed what another had renamed |  |
+| [scan-by-scan-script-hangs-in-a-listing](scan-by-scan-script-hangs-in-a-listing.md) **(open)** | A script that writes and reads scan by scan hangs |  |
 | [second-re-forming-repeats-versions](second-re-forming-repeats-versions.md) | A shard ignored the roster after a second re-forming |  |
-| [signal-lost-between-two-waits](signal-lost-between-two-waits.md) **(open)** | A signal did not end a read that the library had begun |  |
+| [short-pause-makes-drain-fail-tasks](short-pause-makes-drain-fail-tasks.md) | A short pause made a drain fail a task |  |
+| [signal-lost-between-two-waits](signal-lost-between-two-waits.md) | A signal did not end a read that the library had begun |  |
 | [sqlite-waits-for-a-new-journal](sqlite-waits-for-a-new-journal.md) | SQLite hung in `stat` of its journal, on one node |  |
 | [starved-leader-stalls-every-node](starved-leader-stalls-every-node.md) | A starved leader kept its place, and every node waited |  |
 | [stopping-node-hides-files](stopping-node-hides-files.md) | A task on a stopping node took committed files for absent |  |
+| [storm-leaves-the-root-waiting](storm-leaves-the-root-waiting.md) **(open)** | A storm of faults leaves the root waiting for the operator |  |
+| [synced-bytes-die-with-nodes-lost-in-turn](synced-bytes-die-with-nodes-lost-in-turn.md) | A failed file's synced bytes died with nodes that were lost in turn |  |
+| [task-told-it-failed-has-freed-its-input](task-told-it-failed-has-freed-its-input.md) | A task was told that it had failed, and had freed its input |  |
+| [task-waits-for-its-own-file-through-another-mount](task-waits-for-its-own-file-through-another-mount.md) **(open)** | A task waits for its own file, if it uses two mounts |  |
+| [task-writes-as-a-stranger-through-another-mount](task-writes-as-a-stranger-through-another-mount.md) | A failed task's file committed, because it was written through another node's mount |  |
 | [term-gives-up-on-a-hung-disk](term-gives-up-on-a-hung-disk.md) | A server that was told to stop gave up on a disk that hung for a while |  |
-| [thinned-directory-never-fires](thinned-directory-never-fires.md) **(open)** | A directory whose writer only removed files did not fire |  |
+| [thinned-directory-never-fires](thinned-directory-never-fires.md) | A directory whose writer only removed files did not fire |  |
 | [timer-ends-wait-when-short-of-descriptors](timer-ends-wait-when-short-of-descriptors.md) | A timer ended a wait while the server was short of descriptors |  |
+| [truncate-brings-back-a-removed-name](truncate-brings-back-a-removed-name.md) | Cutting a file to nothing brought its removed name back |  |
+| [truncate-that-loses-a-race-fails-its-task](truncate-that-loses-a-race-fails-its-task.md) **(open)** | A truncation that loses to a removal fails its task |  |
 | [two-dead-seconds-in-a-row](two-dead-seconds-in-a-row.md) | A lost rack delayed a scan by over three seconds |  |
 | [unlisted-failure-counts-twice](unlisted-failure-counts-twice.md) | A step failed though all its failed tasks had been retried |  |
 | [up-after-killed-down-fails](up-after-killed-down-fails.md) | `weir up` failed once after a killed `weir down` |  |
+| [up-one-node-drops-its-pipeline](up-one-node-drops-its-pipeline.md) | `weir up --node` dropped its new rules |  |
+| [upgrade-fires-other-nights-directories](upgrade-fires-other-nights-directories.md) | The first night after an upgrade fired other nights' directories |  |
+| [upgrade-forgets-a-failed-folder](upgrade-forgets-a-failed-folder.md) | A folder that had failed before an upgrade passed for whole |  |
 | [upgrade-mixes-unsaved-folder](upgrade-mixes-unsaved-folder.md) | An upgrade mixed a folder that was yet to be saved with its last version |  |
-| [why-asks-only-a-mute-node](why-asks-only-a-mute-node.md) **(open)** | `weir why` gave up with one node cut off |  |
+| [upgrade-saves-a-failed-tasks-links](upgrade-saves-a-failed-tasks-links.md) **(open)** | An upgrade saves a failed task's links |  |
+| [upgrade-saves-folder-without-its-links](upgrade-saves-folder-without-its-links.md) | After an upgrade, a folder was saved without its links and empty folders |  |
+| [upgrade-then-discard-deletes-unsaved-results](upgrade-then-discard-deletes-unsaved-results.md) | A discard straight after an upgrade deleted unsaved results |  |
+| [wait-saved-takes-old-copy-of-same-size](wait-saved-takes-old-copy-of-same-size.md) | `weir wait --saved` took last night's copy for a freed file's |  |
+| [weir-rm-in-a-task-mixes-two-versions](weir-rm-in-a-task-mixes-two-versions.md) | `weir rm` in a task did not count as that task's removal |  |
+| [why-asks-only-a-mute-node](why-asks-only-a-mute-node.md) | `weir why` gave up with one node cut off |  |
 | [wipe-during-founding-asks-the-operator](wipe-during-founding-asks-the-operator.md) | One wiped disk during the first start asked for `--accept-loss` |  |
+| [withdrawal-takes-a-later-link](withdrawal-takes-a-later-link.md) | A link that was made again was withdrawn from the archive |  |

@@ -44,7 +44,7 @@ pub struct FileRule {
     /// The rule leaves `commit` out, so outside `weir run` it is `"close"`.
     pub commit_is_default: bool,
     // Off by default, since a streamed file cannot be rewritten, and its readers meet its writer's
-    // failure. Readers work beside the writer: a paced night's last image came 4.5 to 6.5 times
+    // failure. Readers work beside the writer: a paced night's last image came 4.4 to 5.3 times
     // sooner than staged (docs/performance.md). Turn it on for files that are written once, from
     // start to end. See journal/the-end-of-a-night.md.
     pub stream: Stream,
@@ -54,7 +54,7 @@ pub struct FileRule {
     /// The steps whose `stat` gets the size so far. They need not be readers.
     pub poll: Vec<String>,
     // Off by default, since many programs take a short read for the end. With it a small record
-    // reaches a remote reader in 130 to 140 µs (docs/performance.md); the gain over waiting for a
+    // reaches a remote reader in 120 to 140 µs (docs/performance.md); the gain over waiting for a
     // full buffer was not measured. Turn it on for followers that read until they get 0. See
     // journal/small-calls.md.
     /// A streaming `read` returns what has arrived, without waiting for its full count.

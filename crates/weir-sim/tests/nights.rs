@@ -44,3 +44,10 @@ fn a_seed_replays_its_failure() {
 fn garbled_messages_and_logs_cause_no_panic() {
     (0..200).into_par_iter().for_each(weir_sim::fuzz::at_random);
 }
+
+/// journal/bugs/storm-leaves-the-root-waiting.md
+#[test]
+#[should_panic = "no recovery"]
+fn the_root_recovers_from_a_storm_by_itself() {
+    night::run(99_008_041).unwrap_or_else(|broken| panic!("{broken}"));
+}

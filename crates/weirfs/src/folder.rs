@@ -36,7 +36,7 @@ pub struct Recipe {
     #[arg(long, value_name = "SIZE", value_parser = weir_rules::parse_size)]
     spill: Option<u64>,
     // Off by default, since whoever is on the network could read and change files. Four pairs move
-    // 3.5 to 4.8 GB/s with it, and 2.3 to 3.0 without (docs/performance.md). Turn it on where only
+    // 3.5 to 4.5 GB/s with it, and 2.4 to 3.1 without (docs/performance.md). Turn it on where only
     // trusted hosts reach the fabric and CPU is short. See journal/the-cost-of-a-byte.md.
     /// Send files' bytes in the clear, on a fabric that you trust. Nodes still authenticate
     #[arg(long)]
