@@ -14,6 +14,8 @@ use super::originals::original;
 use crate::sys::{self, call};
 use crate::{FINISH_MKDIR, POSTPONED, WILL_MKDIR};
 
+const EFAULT: c_int = 14;
+const ERANGE: c_int = 34;
 const ENODATA: c_int = 61;
 /// The longest name of an extended attribute.
 const MAX_QUESTION_BYTES: usize = 255;
@@ -35,8 +37,8 @@ pub unsafe extern "C" fn mkdir(path: *const c_char, mode: u32) -> c_int {
         sys::set_errno(errno);
         -1
     };
-    // SAFETY: passed on to the caller.
-    let mount = match unsafe { path.as_ref().map(|path| announce(CStr::from_ptr(path))) } {
+    // SAFETY: the kernel has just read a string there.
+    let mount = match is_string(path).then(|| announce(unsafe { CStr::from_ptr(path) })) {
         Some(Ok(mount)) => mount,
         Some(Err(sys::EINTR)) => return fail(sys::EINTR),
         _ => return ask_kernel(),
@@ -55,6 +57,13 @@ pub unsafe extern "C" fn mkdir(path: *const c_char, mode: u32) -> c_int {
         Err(ENODATA) => -1,
         Err(errno) => fail(errno),
     }
+}
+
+/// A bad address must give `EFAULT`, and not a crash. The kernel tries it as an attribute's name.
+fn is_string(path: *const c_char) -> bool {
+    // SAFETY: the kernel checks both addresses, and is given no buffer.
+    let asked = unsafe { call(sys::LGETXATTR, [c"/".as_ptr() as usize, path as usize]) };
+    !matches!(asked, Err(EFAULT | ERANGE))
 }
 
 /// Returns the top of the mount, if the server may now turn the call away.
