@@ -147,6 +147,16 @@ fn a_task_resizes_a_file_beside_its_own_busy_mapping() {
     task.exit().succeeds();
 }
 
+/// Either may write that byte last.
+#[test]
+fn a_task_resizes_a_file_and_writes_the_byte_that_its_busy_mapping_does() {
+    let cluster = start();
+    let change = "os.truncate(name, 65536); put(name, b'x', 'r+b')";
+    let mut task = beside_a_busy_mapping(&cluster, "m[0] = 1", change);
+    assert_eq!(task.answer(), "None");
+    task.exit().succeeds();
+}
+
 #[test]
 fn a_task_appends_to_a_file_beside_its_own_busy_mapping() {
     let cluster = start();

@@ -403,7 +403,7 @@ class Alarm(Exception):
     pass
 
 
-def first_alarm_ends_read(path: str, size: int, delay: float) -> tuple[int, bool]:
+def first_alarm_ends_read(path: str, size: int, delay: float, second_alarm: float) -> tuple[int, bool]:
     """Reads to the end of what has come, and on. The alarm is never set before that read sleeps: as on a pipe,
     one that is handled sooner ends nothing. Also returns the descriptor."""
 
@@ -419,7 +419,7 @@ def first_alarm_ends_read(path: str, size: int, delay: float) -> tuple[int, bool
 
     signal.signal(signal.SIGALRM, on_alarm)
     sleeps = [b"%d" % number for number in (RAW_READ, RAW_PREAD, RAW_FUTEX_WAITV)]
-    fd, second_alarm, setter = reading(path), 5, threading.Thread(target=set_alarm)
+    fd, setter = reading(path), threading.Thread(target=set_alarm)
     while os.lseek(fd, 0, os.SEEK_CUR) < size:
         take(fd)
     setter.start()
@@ -437,7 +437,7 @@ def first_alarm_ends_read(path: str, size: int, delay: float) -> tuple[int, bool
 def interrupt_reads(path: str, size: int) -> None:
     """Signals end a read that waits at the end of what has come, and lose no byte."""
     for delay in [0.002, 0.005, 0.01, 0.3]:
-        fd, has_ended = first_alarm_ends_read(path, size, delay)
+        fd, has_ended = first_alarm_ends_read(path, size, delay, 5)
         assert has_ended, delay
     print("interrupted")
     while take(fd):
@@ -447,7 +447,7 @@ def interrupt_reads(path: str, size: int) -> None:
 
 def count_lost_alarms(path: str, size: int) -> None:
     """Sends itself a signal just as a wait in the library would be handed to the mount."""
-    print(sum(not first_alarm_ends_read(path, size, 0.02 + late)[1] for late in (0, 3e-5, 6e-5, 1e-4)))
+    print(sum(not first_alarm_ends_read(path, size, 0.02 + late, 2)[1] for late in (0, 3e-5, 6e-5, 1e-4)))
 
 
 def write_for_ever(path: str, count: int) -> None:
