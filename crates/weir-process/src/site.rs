@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use procfs::process::{MMPermissions, MMapPath, MemoryMap, Process};
 
-use super::{sight, syscall};
+use super::{executable, sight, syscall};
 
 /// glibc's wrapper keeps at most a frame pointer and its padding above the return address.
 const STACK_WORDS: usize = 4;
@@ -40,12 +40,6 @@ pub async fn of_fstat(tid: u32) -> Option<Site> {
         let maps = Process::new(tid as i32).ok()?.maps().ok()?;
         let words = stack.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word));
         let map_of = |at: u64| maps.iter().find(|map| (map.address.0..map.address.1).contains(&at));
-        let code_file = |map: &MemoryMap| match &map.pathname {
-            MMapPath::Path(path) if map.perms.contains(MMPermissions::EXECUTE) => {
-                Some(PathBuf::from(format!("/proc/{tid}/root")).join(path.strip_prefix("/").ok()?))
-            }
-            _ => None,
-        };
         let (map, address) = words.clone().take(STACK_WORDS).find_map(|address| {
             let map = map_of(address)?;
             map.perms.contains(MMPermissions::EXECUTE).then_some((map, address))
@@ -55,7 +49,7 @@ pub async fn of_fstat(tid: u32) -> Option<Site> {
         let objects = words.filter(|&word| word % 16 == 0 && map_of(word).is_some_and(is_heap));
         Some(Site {
             descriptor: call.arguments[0],
-            file: code_file(map)?,
+            file: executable::mapped(tid, map)?,
             offset: address - map.address.0 + map.offset,
             tid,
             objects: BTreeSet::from_iter(objects).into_iter().collect(),
