@@ -1,5 +1,6 @@
 //! What Linux can tell about the process behind a request.
 
+pub mod appends;
 pub mod descriptors;
 pub mod executable;
 pub mod exit;

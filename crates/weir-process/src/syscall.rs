@@ -168,22 +168,6 @@ pub async fn fills_python_bytes(tid: u32) -> bool {
         .is_some_and(|it| it == count.to_ne_bytes())
 }
 
-/// How many bytes the thread's write has in all.
-pub async fn write_count(tid: u32) -> Option<u64> {
-    let Raw { number, arguments: [_, address, count, ..], .. } = Raw::of(tid).await?;
-    let bytes = match number {
-        libc::SYS_write | libc::SYS_pwrite64 => count,
-        libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => {
-            let len = (count as usize).checked_mul(size_of::<libc::iovec>())?;
-            let parts = sight::memory(tid, address, len).await.filter(|it| it.len() == len)?;
-            let lengths = parts.as_chunks().0.iter().skip(1).step_by(2);
-            lengths.map(|&word| u64::from_ne_bytes(word)).fold(0, u64::saturating_add)
-        }
-        _ => return None,
-    };
-    Some(bytes.min(MOST_BYTES))
-}
-
 /// How many writes the thread has finished.
 pub async fn writes_made(tid: u32) -> Option<u64> {
     let counts = sight::aside(move || crate::proc_file(tid, "io")).await?;

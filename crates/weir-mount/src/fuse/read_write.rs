@@ -102,6 +102,7 @@ impl Edge {
         if !from_cache {
             handle.appends.store(appends, Relaxed);
         }
+        let being_served = appends.then(|| handle.file.appends.clone());
         let kernels_end = offset.saturating_add(bytes.len() as u64);
         let mut write =
             WriteRequest { offset: (!appends).then_some(offset), kernels_end, from_cache };
@@ -119,6 +120,7 @@ impl Edge {
         }
         let bytes = self.fs.node.hold(bytes);
         serve!(self, request, |mut call| {
+            let _being_served = being_served;
             let judged = match suspicion {
                 // The look at its caller may take a while, and its bytes have nowhere to wait.
                 Some(_) if !bytes.may_stall() => Err(Why::Crowded),

@@ -17,6 +17,7 @@ use weir_tasks::{Event, Growth, Phase, Seen, Start, Terms};
 use crate::eager::Eager;
 use crate::error::{Error, Result, Why};
 use crate::files::named::{Named, NamedFile};
+use crate::growing::append_turns::AppendTurns;
 use crate::growing::appended::Appended;
 use crate::growing::night_record::Events;
 use crate::growing::pace::Pace;
@@ -66,8 +67,7 @@ pub(crate) struct GrowingFile {
     pub writer: Writer,
     pub named: Arc<NamedFile>,
     pub mtime_ns: AtomicI64,
-    /// Held from finding the end of the file until an append has been made there.
-    pub appending: Arc<tokio::sync::Mutex<()>>,
+    pub append_turns: AppendTurns,
     pub appended: parking_lot::Mutex<Appended>,
     /// Its `mtime_ns` at the last [interim](super::interim) version. Held while one is made.
     pub(super) last_interim_ns: tokio::sync::Mutex<i64>,
@@ -146,7 +146,7 @@ impl GrowingFile {
             writer,
             named,
             mtime_ns: wall_ns().into(),
-            appending: Arc::default(),
+            append_turns: AppendTurns::default(),
             appended: Default::default(),
             last_interim_ns: Default::default(),
             is_displaced: false.into(),

@@ -5,6 +5,7 @@
 //! the commit or the failure. Readers get end-of-file or `EIO` from that entry alone.
 
 pub mod after_close;
+pub mod append_turns;
 pub mod appended;
 pub mod commit_or_fail;
 pub mod death;

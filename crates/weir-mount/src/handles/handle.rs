@@ -14,12 +14,12 @@ use weir_process::uring::Uring;
 use crate::error::Why;
 use crate::files::locks::{Lock, Locks};
 use crate::files::named::NamedFile;
+use crate::growing::append_turns::Requests;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::appends::{KernelEnd, Position};
 use crate::handles::claims::Claims;
 use crate::handles::guards::Guards;
-use crate::handles::long_appends::LongAppend;
 use crate::handles::passing::Passing;
 use crate::handles::redirection::Redirection;
 use crate::handles::unlisted::Unlisted;
@@ -92,7 +92,7 @@ pub(crate) struct OpenFile {
     pub content: RwLock<Content>,
     pub seen: Seen,
     pub kernel_end: KernelEnd,
-    pub long_append: LongAppend,
+    pub appends: Requests,
     pub openers: Arc<Member<Openers>>,
     pub(super) handles: Mutex<Vec<Weak<Handle>>>,
 }
@@ -178,7 +178,7 @@ impl OpenFile {
             named,
             node_id,
             kernel_end: KernelEnd::new(known_size.unwrap_or(0)),
-            long_append: LongAppend::default(),
+            appends: Requests::default(),
             content: content.into(),
             seen: Default::default(),
         });

@@ -5,7 +5,6 @@ pub mod claims;
 pub mod guards;
 pub mod handle;
 pub mod listing;
-pub mod long_appends;
 pub mod mappers;
 pub mod pages;
 pub mod passing;

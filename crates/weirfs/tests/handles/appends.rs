@@ -83,6 +83,30 @@ fn appends_of_many_small_buffers_stay_whole() {
     assert_eq!(records.chunks(30_000).filter(is_whole).count(), 200);
 }
 
+/// The last buffer is a page that another task has yet to write, so the call stops between two pieces.
+#[test]
+fn an_append_stays_whole_although_its_rival_opens_the_file_between_two_pieces() {
+    let rule =
+        r#"files = [{ path = "in", readers = ["a"], stream = true, commit = { bytes = 8192 } }]"#;
+    let cluster = Cluster::start(WEIR, rule);
+    make(&cluster, ": > records");
+    let [mut source, mut first, mut a, mut b] =
+        ["source", "first", "a", "b"].map(|step| Python::start(&cluster, 0, step));
+    source.run("f = open('in', 'wb', 0); f.write(b'a')");
+    a.run("fd = os.open('records', O_RDWR | O_APPEND)");
+    a.run("f = open('in'); late = memoryview(mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ))[:1]");
+    // Newcomers get the node id of whoever has written first.
+    first.run("fd = os.open('records', O_RDWR); os.write(fd, b'-')");
+    a.send("os.writev(fd, [b'a'] * 512 + [late])");
+    weir_testkit::wait_until("its first pieces", || first.ask("os.fstat(fd).st_size") == "513");
+    b.run("fd = os.open('records', O_WRONLY | O_APPEND)").send("os.write(fd, b'b')");
+    b.assert_blocked();
+    source.run("f.write(b'a' * 8191)");
+    assert_eq!([a.answer(), b.answer()], ["513", "1"]);
+    drop([source, first, a, b].map(|task| task.exit().succeeds()));
+    assert_eq!(look(&cluster, "tr -s a < records"), "-ab");
+}
+
 fn position_after_a_cut(no_library: &str, lock: &str) -> String {
     let cluster = Cluster::builder(WEIR, PIPELINE).env("WEIR_NO_PRELOAD", no_library).start();
     make(&cluster, "printf 0123456789 > log");

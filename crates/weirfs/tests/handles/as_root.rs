@@ -57,10 +57,46 @@ int main(void) {
     if (write(fd, "aaaa", 4) != 4 || ftruncate(fd, 12)) return 1;
     return pwritev2(fd, &patch, 1, 6, declines) == 2 && lseek(fd, 0, SEEK_END) != 12;
 }"#;
+    let cluster = with_a_blind_node();
+    cluster.shell(0, &format!("{BLIND} {}", compile(&cluster, source))).succeeds();
+}
+
+const BLIND: &str = "setpriv --bounding-set=-sys_ptrace";
+
+/// Node 0 may not inspect a program that is not dumpable.
+fn with_a_blind_node() -> Cluster {
     let cluster = start();
-    let (program, blind) = (compile(&cluster, source), "setpriv --bounding-set=-sys_ptrace");
     cluster.kill(0);
-    cluster.shell(1, &format!("cd /; {blind} \"$WEIR\" up")).succeeds();
+    cluster.shell(1, &format!("cd /; {BLIND} \"$WEIR\" up")).succeeds();
     cluster.restart();
-    cluster.shell(0, &format!("{blind} {program}")).succeeds();
+    cluster
+}
+
+#[test]
+fn hidden_programs_appends_of_many_small_buffers_stay_whole() {
+    let source = r#"#include <fcntl.h>
+#include <stdio.h>
+#include <sys/prctl.h>
+#include <sys/uio.h>
+int main(int count, char **words) {
+    prctl(PR_SET_DUMPABLE, 0);
+    int fd = open("records", O_RDWR | O_APPEND);
+    struct iovec parts[1000];
+    for (int at = 0; at < 1000; at++) parts[at] = (struct iovec){words[1], 1};
+    puts("open"), fflush(stdout), getchar();
+    for (int n = 0; n < 200; n++) if (writev(fd, parts, 1000) != 1000) return 1;
+    puts("written"), fflush(stdout), getchar();
+}"#;
+    let cluster = with_a_blind_node();
+    let program = compile(&cluster, source);
+    make(&cluster, ": > records");
+    let mut writers = ["a", "b"].map(|it| cluster.shell(0, &format!("{BLIND} {program} {it}")));
+    for said in ["open", "written"] {
+        writers.iter_mut().for_each(|writer| drop(writer.wait_for_output(said)));
+        writers.iter_mut().for_each(|writer| writer.send_line(""));
+    }
+    drop(writers.map(weir_testkit::Running::succeeds));
+    let records = look(&cluster, "cat records");
+    let is_whole = |record: &&[u8]| record.iter().all(|&byte| byte == record[0]);
+    assert_eq!(records.as_bytes().chunks(1000).filter(is_whole).count(), 400);
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use weir_node::{Held, WriteError};
 use weir_process::exit::Exit;
+use weir_process::syscall;
 
 use crate::calls::call::Call;
 use crate::calls::caller::sharing;
@@ -14,10 +15,10 @@ use crate::calls::write::first_write::{self, Edit};
 use crate::error::{Error, Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::fs::Fs;
+use crate::growing::append_turns::{Append, PIECE_BYTES};
 use crate::growing::file::GrowingFile;
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::handle::{Content, Handle, OpenFile};
-use crate::handles::long_appends::PIECE_BYTES;
 use crate::ids::inode::{Inode, Role};
 use crate::processes::second_walk::{SecondWalk, Want};
 use crate::waits::waiters::Awaited;
@@ -47,13 +48,8 @@ pub(crate) fn try_write(
     let is_routine = !write.from_cache
         && write_handle.last_tid.load(Relaxed) == tid
         && !growing.ring_slot.is_attached();
-    let may_be_a_piece = || {
-        bytes.len() as u64 >= PIECE_BYTES
-            || handle.file.long_append.is_under_way()
-            || handle.has_rival_appender()
-    };
     if !is_routine
-        || write.offset.is_none() && may_be_a_piece()
+        || write.offset.is_none() && handle.must_know_call(growing, bytes.len() as u64)
         || growing.check_offset(write.offset).is_err()
         || growing.is_decided()
         || !fs.node.is_serving()
@@ -61,8 +57,9 @@ pub(crate) fn try_write(
         return false;
     }
     let Some(_alone) = handle.file.if_alone(growing.id) else { return false };
-    let appending = write.offset.is_none().then(|| growing.appending.try_lock());
-    if matches!(appending, Some(Err(_))) {
+    let appending =
+        write.offset.is_none().then(|| growing.append_turns.try_take(handle.append(tid, None)));
+    if matches!(appending, Some(None)) {
         return false;
     }
     if write_handle.flushed.load(Relaxed) {
@@ -98,6 +95,30 @@ impl Handle {
     fn wrote(&self, growing: &GrowingFile, len: usize) {
         growing.ring_slot.close();
         self.note_write(growing, len);
+    }
+
+    /// Whether an append is worth a look at its caller, so that others can soon tell when its call is over.
+    fn must_know_call(&self, growing: &GrowingFile, len: u64) -> bool {
+        len >= PIECE_BYTES || growing.append_turns.has_overtaken() || self.has_rival_appender()
+    }
+
+    fn append(&self, tid: u32, writes_before: Option<u64>) -> Append {
+        let requests = Arc::downgrade(&self.file.appends);
+        Append { node_id: self.file.node_id, tid, writes_before, requests }
+    }
+
+    async fn turn_to_append<'a>(
+        &self,
+        growing: &'a GrowingFile,
+        tid: u32,
+        len: u64,
+    ) -> Result<impl Sized + use<'a>> {
+        let writes_before = match self.must_know_call(growing, len) {
+            true => syscall::writes_made(tid).await,
+            false => None,
+        };
+        let turn = growing.append_turns.take(self.append(tid, writes_before)).await;
+        turn.ok_or_else(|| growing.refuse(Why::Outdated))
     }
 
     /// It must have the file's turn to append.
@@ -169,31 +190,21 @@ pub(crate) async fn write(
     let (mappable, mut passed_at) = (handle.mappable_peers(growing.id), None);
     let passed = || mappable.iter().chain([&handle.file]).map(|file| &file.seen.passing);
     let written = async {
-        let piece = match write.offset {
-            None => {
-                let (turns, has_rivals) = (&growing.appending, handle.has_rival_appender());
-                Some(
-                    Box::pin(handle.file.long_append.begin(turns, (call.tid, len), has_rivals))
-                        .await,
-                )
-            }
+        let turn = match write.offset {
+            None => Some(Box::pin(handle.turn_to_append(growing, call.tid, len)).await?),
             Some(_) => None,
         };
         let offset = write.offset.unwrap_or_else(|| growing.len());
         let at = offset..offset.saturating_add(len);
         growing.check_open(at.end)?;
-        if piece.as_ref().is_some_and(|piece| !piece.fits_at(offset)) {
-            return Err(growing.refuse(Why::Outdated));
-        }
         passed_at = Some(at.clone());
         for passing in passed() {
             passing.begin(at.clone()).await;
         }
         let written = growing.writer.write_held(offset, bytes).await;
         written.map_err(|error| growing.refuse(error.into()))?;
-        if let Some(piece) = piece {
+        if turn.is_some() {
             handle.appended(growing, write, at.clone());
-            handle.file.long_append.finish(piece, at.end);
         }
         Ok(at)
     };
