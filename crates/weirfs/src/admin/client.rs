@@ -1,14 +1,15 @@
 //! Asking servers.
 
 use std::path::Path;
+use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
-use weir_core::{FailedTask, Kind, Name, NodeId};
+use weir_core::{Kind, Name, NodeId};
 use weir_net::{Cluster, Conn, DialError, Lane, Net, read_frame, write_frame};
 
 use super::{Ask, FRAME_BYTES, Facts, Listed, Overview, Vitals};
@@ -16,19 +17,19 @@ use crate::text;
 
 /// How long a server may take to say how it is.
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
-/// How long one node is given before the next is asked too.
-const STAGGER: Duration = Duration::from_millis(50);
 /// Each waits for a few round trips, to bring the server's view up to date.
 const LISTINGS_AT_ONCE: usize = 16;
 
 pub struct Client {
     pub cluster: Cluster,
     pub(super) net: Net,
+    /// The node that [`Client::through_any`] has last gone through.
+    pub(super) route: Mutex<Option<NodeId>>,
 }
 
 impl Client {
     pub fn new(cluster: Cluster) -> Result<Self> {
-        Ok(Self { net: Net::new(&cluster, None)?, cluster })
+        Ok(Self { net: Net::new(&cluster, None)?, cluster, route: Mutex::default() })
     }
 
     pub fn load(dir: &Path) -> Result<Self> {
@@ -38,7 +39,7 @@ impl Client {
     /// Sends `ask`, and leaves the reading of the frames to the caller.
     pub async fn open(&self, node: NodeId, ask: &Ask) -> Result<Conn> {
         let mut conn = self.net.dial(node, Lane::Admin).await?;
-        write_frame(&mut conn, ask).await?;
+        write_frame(&mut conn, ask).await.context(Unanswered::HungUp)?;
         Ok(conn)
     }
 
@@ -50,9 +51,7 @@ impl Client {
     /// For what a server answers from its own memory.
     pub async fn ask_soon<T: DeserializeOwned>(&self, node: NodeId, ask: &Ask) -> Result<T> {
         let limit = ANSWER_LIMIT + Duration::from_millis(2) * self.cluster.nodes.len() as u32;
-        timeout(limit, self.ask(node, ask))
-            .await
-            .map_err(|_| anyhow!("no answer within {}", text::span(limit)))?
+        timeout(limit, self.ask(node, ask)).await.or(Err(Unanswered::Within(limit)))?
     }
 
     /// Runs `work`, which may take long, but gives it up if `node` stops answering.
@@ -84,64 +83,23 @@ impl Client {
         matches!(error.downcast_ref(), Some(DialError::Refused(_)))
     }
 
-    /// A member that has just reached the catalog. One that has lost its leader is given a moment.
-    pub async fn serving_node(&self) -> Result<NodeId> {
-        let search = async {
-            loop {
-                if let Some(node) = self.find_serving().await? {
-                    return Ok(node);
-                }
-                sleep(Duration::from_millis(100)).await;
-            }
-        };
-        timeout(Duration::from_secs(10), search).await.or(Err(NoQuorum))?
-    }
-
-    async fn find_serving(&self) -> Result<Option<NodeId>> {
-        let mut ids: Vec<NodeId> = self.cluster.nodes.iter().map(|node| node.id).collect();
-        fastrand::shuffle(&mut ids);
-        let (mut asking, mut all_down) = (FuturesUnordered::new(), true);
-        while !(ids.is_empty() && asking.is_empty()) {
-            asking.extend(ids.pop().map(async |id| (id, self.reaches_catalog(id).await)));
-            match timeout(STAGGER, asking.next()).await {
-                Ok(Some((id, Ok(true)))) => return Ok(Some(id)),
-                Ok(Some((_, Err(error)))) if Self::is_down(&error) => {}
-                Ok(Some(_)) => all_down = false,
-                Ok(None) | Err(_) => {}
-            }
-        }
-        if all_down {
-            bail!(
-                "no node of the cluster in {} is running; start it with `weir up`",
-                text::path(&self.cluster.dir)
-            );
-        }
-        Ok(None)
-    }
-
-    /// A node that is cut off says that it serves until its lease ends, so it is put to the test.
-    async fn reaches_catalog(&self, node: NodeId) -> Result<bool> {
-        if !self.ask_soon::<Vitals>(node, &Ask::Vitals).await?.serving {
-            return Ok(false);
-        }
-        let empty_page = Ask::FailedTasks { after: u64::MAX };
-        self.ask::<Vec<FailedTask>>(node, &empty_page).await.map(|_| true)
-    }
-
     /// Asks the catalog through `node`, and does not wait for ever for a group without a leader.
     pub async fn ask_catalog<T: DeserializeOwned>(&self, node: NodeId, ask: &Ask) -> Result<T> {
         timeout(self.catalog_limit(), self.ask(node, ask)).await.or(Err(NoQuorum))?
     }
 
     /// Like [`Client::ask_catalog`], for a change, whose fate is unknown if no answer comes.
-    pub async fn change(&self, ask: &Ask) -> Result<NodeId> {
+    pub async fn change(&self, ask: &Ask) -> Result<()> {
         let node = self.serving_node().await?;
-        let answer = timeout(self.catalog_limit(), self.ask(node, ask)).await;
-        answer.or(Err(NoQuorum)).context("the change may or may not take effect")?.map(|()| node)
+        // It has taken part in the change, so its view shows it.
+        *self.route.lock().unwrap() = Some(node);
+        self.ask_catalog(node, ask).await.map_err(in_doubt)
     }
 
     pub async fn overview(&self, node: NodeId) -> Result<Overview> {
-        timeout(ANSWER_LIMIT * 3 / 2, self.ask(node, &Ask::Overview)).await.or(Err(NoQuorum))?
+        let limit = ANSWER_LIMIT * 3 / 2;
+        let answer = timeout(limit, self.ask(node, &Ask::Overview)).await;
+        answer.or(Err(Unanswered::Within(limit))).context(NoQuorum)?
     }
 
     /// The entries of directory `path`, by name.
@@ -203,13 +161,30 @@ impl Client {
 #[error("the cluster does not answer; `weir status` shows which nodes it lacks")]
 pub struct NoQuorum;
 
+/// One server's silence, which says nothing of the others.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Unanswered {
+    #[error("no answer within {}", text::span(*.0))]
+    Within(Duration),
+    #[error("the server hung up")]
+    HungUp,
+}
+
 /// The server's refusal, as opposed to a broken connection.
 #[derive(Debug, thiserror::Error)]
 #[error("{}", text::printable(.0))]
 pub struct Refused(String);
 
+/// Says so if `error` leaves it open whether a change was made.
+pub fn in_doubt(error: anyhow::Error) -> anyhow::Error {
+    if error.is::<NoQuorum>() || error.is::<Unanswered>() {
+        return error.context("the change may or may not take effect");
+    }
+    error
+}
+
 pub async fn next_frame<T: DeserializeOwned>(conn: &mut Conn) -> Result<T> {
     let frame: Result<T, String> =
-        read_frame(conn, FRAME_BYTES).await.context("the server hung up")?;
+        read_frame(conn, FRAME_BYTES).await.context(Unanswered::HungUp)?;
     Ok(frame.map_err(Refused)?)
 }

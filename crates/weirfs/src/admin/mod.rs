@@ -5,6 +5,7 @@
 
 mod client;
 pub mod loss;
+mod route;
 mod stalls;
 mod survey;
 
@@ -18,7 +19,7 @@ use weir_core::{
     RootOp, Rules, ShardStats, StepReport,
 };
 
-pub use client::{Client, NoQuorum, Refused, next_frame};
+pub use client::{Client, NoQuorum, Refused, in_doubt, next_frame};
 pub use survey::{NodeState, Seen, Survey};
 
 /// The most that a frame may hold: room for a large pipeline file.

@@ -33,8 +33,9 @@ pub struct Args {
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let client = Client::load(dir)?;
     let tops = args.paths.iter().map(|path| paths::inside(&client.cluster, path));
-    let (node, tops) = (client.serving_node().await?, tops.collect::<Result<Vec<_>>>()?);
-    let failed = settled_failures(&client, node, &tops).await?;
+    let tops = tops.collect::<Result<Vec<_>>>()?;
+    let look = async |node| Ok((node, settled_failures(&client, node, &tops).await?));
+    let (node, failed) = client.through_any(look).await?;
     if !args.force {
         check_away(&client, &failed).await?;
     }
@@ -66,17 +67,17 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     }
     let refused = answers.len() - sizes.len();
     ensure!(refused == 0, "{} could not be accepted", text::count(refused, "file"));
-    accept_folders(&client, node, tops).await
+    accept_folders(&client, tops).await
 }
 
-async fn accept_folders(client: &Client, node: NodeId, tops: Vec<Name>) -> Result<()> {
+async fn accept_folders(client: &Client, tops: Vec<Name>) -> Result<()> {
     let mut paths = Vec::new();
     for top in tops {
-        if let Facts::Dir(_) = client.ask_catalog(node, &Ask::Inspect(top.clone())).await? {
+        if let Facts::Dir(_) = client.query(&Ask::Inspect(top.clone())).await? {
             paths.push(top);
         }
     }
-    let ask = Ask::Accept { paths, force: false };
+    let (node, ask) = (client.serving_node().await?, Ask::Accept { paths, force: false });
     let counts: Vec<Result<u64, String>> = client.while_alive(node, client.ask(node, &ask)).await?;
     let folders = counts.into_iter().sum::<Result<u64, _>>().map_err(anyhow::Error::msg)?;
     if folders > 0 {

@@ -47,16 +47,18 @@ struct Row {
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let client = Client::load(dir)?;
     let top = paths::inside(&client.cluster, args.path.as_deref().unwrap_or(".".as_ref()))?;
-    let node = client.serving_node().await?;
-    let overview = client.overview(node).await?;
-    let (mut rows, is_deep) = (Vec::new(), args.recursive || args.path.is_none());
-    client
-        .walk(node, &top, is_deep, |path, listed| rows.push(row(path, listed, &overview)))
-        .await?;
+    let overview = client.any_overview().await?;
+    let is_deep = args.recursive || args.path.is_none();
+    let walk = async |node| {
+        let mut rows = Vec::new();
+        let note = |path, listed: &Listed| rows.push(row(path, listed, &overview));
+        client.walk(node, &top, is_deep, note).await.map(|()| rows)
+    };
+    let mut rows = client.through_any(walk).await?;
     let mut failed: Vec<_> = rows.iter_mut().filter(|row| row.failed.is_some()).collect();
     for page in failed.chunks_mut(MEASURED_AT_ONCE) {
         let ask = Ask::Survivors(page.iter_mut().filter_map(|row| row.failed.take()).collect());
-        let sizes: Vec<Option<u64>> = client.ask_catalog(node, &ask).await?;
+        let sizes: Vec<Option<u64>> = client.query(&ask).await?;
         page.iter_mut().zip(sizes).for_each(|(row, bytes)| row.bytes = bytes);
     }
     rows.sort_by(|a, b| a.path.cmp(&b.path));

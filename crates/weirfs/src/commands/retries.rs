@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
-use weir_core::{FailedTask, Launch, Name, NodeId, Prospect, RootOp, Standing, Stdin};
+use weir_core::{FailedTask, Launch, Name, Prospect, RootOp, Standing, Stdin};
 use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, Overview};
@@ -43,11 +43,10 @@ pub struct WriteOffArgs {
 
 pub async fn list(dir: &Path, args: Args) -> Result<()> {
     let client = Client::load(dir)?;
-    let node = client.serving_node().await?;
-    let overview = client.overview(node).await?;
+    let overview = client.any_overview().await?;
     args.steps.iter().try_for_each(|step| steer::report_of(&overview, step).map(drop))?;
     let is_asked = |step: &str| args.steps.is_empty() || args.steps.iter().any(|it| it == step);
-    let mut tasks = failed_tasks(&client, node).await?;
+    let mut tasks = failed_tasks(&client).await?;
     for (step, report) in overview.all_steps().into_iter().filter(|(step, _)| is_asked(step)) {
         let listed = tasks.iter().filter(|task| *task.step == *step).count() as u64;
         if report.failed > listed && !has_enough(&overview, step) {
@@ -78,9 +77,8 @@ const TOO_LONG: &str = "false # Its command line was too long to keep.";
 
 pub async fn write_off(dir: &Path, args: WriteOffArgs) -> Result<()> {
     let client = Client::load(dir)?;
-    let node = client.serving_node().await?;
-    let overview = client.overview(node).await?;
-    let mut tasks = failed_tasks(&client, node).await?;
+    let overview = client.any_overview().await?;
+    let mut tasks = failed_tasks(&client).await?;
     tasks.retain(|task| {
         (args.numbers.is_empty() || args.numbers.contains(&task.number))
             && args.step.as_ref().is_none_or(|step| *task.step == **step)
@@ -108,11 +106,11 @@ pub async fn write_off(dir: &Path, args: WriteOffArgs) -> Result<()> {
 }
 
 /// By their numbers, with those that are written off.
-pub async fn failed_tasks(client: &Client, node: NodeId) -> Result<Vec<FailedTask>> {
+pub async fn failed_tasks(client: &Client) -> Result<Vec<FailedTask>> {
     let mut all: Vec<FailedTask> = Vec::new();
     loop {
         let after = all.last().map_or(0, |task| task.number);
-        let page: Vec<_> = client.ask_catalog(node, &Ask::FailedTasks { after }).await?;
+        let page: Vec<_> = client.query(&Ask::FailedTasks { after }).await?;
         if page.is_empty() {
             return Ok(all);
         }

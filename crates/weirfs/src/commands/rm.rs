@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use weir_core::{Kind, Name, NodeId};
 
 use super::wait::node_of_task;
-use crate::admin::{Ask, Client, Facts, Listed};
+use crate::admin::{Ask, Client, Facts, Listed, in_doubt};
 use crate::{paths, text};
 
 #[derive(clap::Args)]
@@ -43,7 +43,7 @@ async fn remove(client: &Client, node: NodeId, path: &Name, recursive: bool) -> 
         return Ok(count);
     }
     let ask = Ask::Remove { path: path.clone(), recursive };
-    Ok(count + client.while_alive(node, client.ask::<u64>(node, &ask)).await?)
+    Ok(count + client.while_alive(node, client.ask::<u64>(node, &ask)).await.map_err(in_doubt)?)
 }
 
 /// What a task removes matters to `save_to`, to directory rules and to its retries, and only its mount keeps

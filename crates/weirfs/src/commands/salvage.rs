@@ -12,7 +12,9 @@ use serde_bytes::ByteBuf;
 use weir_core::{Kind, Name, NodeId};
 use weir_net::Conn;
 
-use crate::admin::{Ask, Client, Facts, Listed, Refused, Restored, Salvaged, Version, next_frame};
+use crate::admin::{
+    Ask, Client, Facts, Listed, Refused, Restored, Salvaged, Version, in_doubt, next_frame,
+};
 use crate::{paths, text};
 
 #[derive(clap::Args)]
@@ -41,10 +43,10 @@ pub struct Args {
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let client = Client::load(dir)?;
     let path = paths::inside(&client.cluster, &args.path)?;
-    let (node, shown) = (client.serving_node().await?, paths::show(&path));
+    let shown = paths::show(&path);
     let Some(dest) = args.dest else {
-        let ask = Ask::Restore(path.clone());
-        let restored = client.while_alive(node, client.ask(node, &ask)).await;
+        let (node, ask) = (client.serving_node().await?, Ask::Restore(path.clone()));
+        let restored = client.while_alive(node, client.ask(node, &ask)).await.map_err(in_doubt);
         return tell_restored(&shown, restored.with_context(|| format!("cannot restore {shown}"))?);
     };
     let version = match (args.partial, args.renamed) {
@@ -52,36 +54,8 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         (_, true) => Version::Renamed,
         _ => Version::Previous,
     };
-    let salvage = Salvage { client: &client, node, version, force: args.force };
-    let copy = async {
-        let is_folder =
-            matches!(client.ask(node, &Ask::Inspect(path.clone())).await?, Facts::Dir(_));
-        if dest == Path::new("-") {
-            ensure!(!is_folder, "it is a directory; name a place to copy it to");
-            let (mut conn, salvaged) = salvage.open(&path).await?;
-            let bytes = receive(&mut conn, &mut std::io::stdout()).await?;
-            eprintln!("{}", describe(&path, salvaged, bytes));
-            return Ok(());
-        }
-        let is_parent = dest.is_dir() && !path.is_empty();
-        let dest = if is_parent { dest.join(OsStr::from_bytes(path.split().1)) } else { dest };
-        // The copy of a file would take the link's place, even that of /dev/stdout.
-        ensure!(
-            !dest.is_symlink() || is_folder && !is_parent,
-            "{} is a link; name another place, or give - to write to standard output",
-            text::path(&dest)
-        );
-        if is_folder {
-            return salvage.folder(&path, &dest).await;
-        }
-        let (mut conn, salvaged) = salvage.open(&path).await?;
-        println!(
-            "{}",
-            describe(&path, salvaged, receive_file(&mut conn, &dest, args.force).await?)
-        );
-        Ok(())
-    };
-    client.while_alive(node, copy).await.with_context(|| format!("cannot salvage {shown}"))
+    let salvage = Salvage { client: &client, version, force: args.force };
+    salvage.copy(&path, dest).await.with_context(|| format!("cannot salvage {shown}"))
 }
 
 fn tell_restored(path: &str, Restored { files, removed, left }: Restored) -> Result<()> {
@@ -105,17 +79,57 @@ fn tell_restored(path: &str, Restored { files, removed, left }: Restored) -> Res
 
 struct Salvage<'a> {
     client: &'a Client,
-    node: NodeId,
     version: Version,
     force: bool,
 }
 
 impl Salvage<'_> {
-    async fn open(&self, path: &Name) -> Result<(Conn, Salvaged)> {
+    async fn copy(&self, path: &Name, dest: PathBuf) -> Result<()> {
+        let inspect = async |node| self.client.ask(node, &Ask::Inspect(path.clone())).await;
+        let is_folder = matches!(self.client.through_any(inspect).await?, Facts::Dir(_));
+        if dest == Path::new("-") {
+            ensure!(!is_folder, "it is a directory; name a place to copy it to");
+            let (salvaged, bytes) = self.print(path).await?;
+            eprintln!("{}", describe(path, salvaged, bytes));
+            return Ok(());
+        }
+        let is_parent = dest.is_dir() && !path.is_empty();
+        let dest = if is_parent { dest.join(OsStr::from_bytes(path.split().1)) } else { dest };
+        // The copy of a file would take the link's place, even that of /dev/stdout.
+        ensure!(
+            !dest.is_symlink() || is_folder && !is_parent,
+            "{} is a link; name another place, or give - to write to standard output",
+            text::path(&dest)
+        );
+        if is_folder {
+            return self.folder(path, &dest).await;
+        }
+        let (salvaged, bytes) = self.file(path, &dest).await?;
+        println!("{}", describe(path, salvaged, bytes));
+        Ok(())
+    }
+
+    async fn open(&self, node: NodeId, path: &Name) -> Result<(Conn, Salvaged)> {
         let ask = Ask::Salvage { path: path.clone(), version: self.version };
-        let mut conn = self.client.open(self.node, &ask).await?;
+        let mut conn = self.client.open(node, &ask).await?;
         let salvaged = next_frame(&mut conn).await?;
         Ok((conn, salvaged))
+    }
+
+    /// What has been printed cannot be taken back, so the copy stays with the node that begins it.
+    async fn print(&self, path: &Name) -> Result<(Salvaged, u64)> {
+        let open = async |node| Ok((node, self.open(node, path).await?));
+        let (node, (mut conn, salvaged)) = self.client.through_any(open).await?;
+        let out = &mut std::io::stdout();
+        Ok((salvaged, self.client.while_alive(node, receive(&mut conn, out)).await?))
+    }
+
+    async fn file(&self, path: &Name, dest: &Path) -> Result<(Salvaged, u64)> {
+        let copy = async |node| {
+            let (mut conn, salvaged) = self.open(node, path).await?;
+            Ok((salvaged, receive_file(&mut conn, dest, self.force).await?))
+        };
+        self.client.through_any(copy).await
     }
 
     /// Goes on past the files of which nothing can be had.
@@ -127,35 +141,28 @@ impl Salvage<'_> {
         let mut pending = vec![(top.clone(), dest.to_owned())];
         while let Some((dir, dest)) = pending.pop() {
             std::fs::create_dir_all(&dest).with_context(|| format!("cannot write {shown}"))?;
-            let mut listing = self.client.open(self.node, &Ask::List(dir.clone())).await?;
-            while let page @ [_, ..] = &next_frame::<Vec<Listed>>(&mut listing).await?[..] {
-                for Listed { name, entry, .. } in page {
-                    let (path, dest) = (dir.join(name), dest.join(paths::as_path(name)));
-                    match &entry.kind {
-                        // What a link in DEST leads to is outside DEST.
-                        Kind::Dir(_) if dest.is_symlink() => {
-                            std::fs::remove_file(&dest)?;
-                            pending.push((path, dest));
-                        }
-                        Kind::Dir(_) => pending.push((path, dest)),
-                        Kind::Symlink(_) if dest.is_symlink() => {}
-                        Kind::Symlink(link) => symlink(paths::as_path(&link.target), dest)?,
-                        _ if entry.file().is_none() => {}
-                        _ => match self.open(&path).await {
-                            Ok((mut conn, salvaged)) => {
-                                receive_file(&mut conn, &dest, self.force).await?;
-                                match salvaged {
-                                    Salvaged::Whole => whole += 1,
-                                    Salvaged::Previous | Salvaged::Renamed => previous += 1,
-                                    Salvaged::Part { .. } => parts += 1,
-                                }
-                            }
-                            Err(error) if error.is::<Refused>() => {
-                                missing.push(format!("{path}: {error}"))
-                            }
-                            Err(error) => return Err(error),
-                        },
+            let list = async |node| self.client.list(node, &dir).await;
+            for Listed { name, entry, .. } in self.client.through_any(list).await? {
+                let (path, dest) = (dir.join(&name), dest.join(paths::as_path(&name)));
+                match &entry.kind {
+                    // What a link in DEST leads to is outside DEST.
+                    Kind::Dir(_) if dest.is_symlink() => {
+                        std::fs::remove_file(&dest)?;
+                        pending.push((path, dest));
                     }
+                    Kind::Dir(_) => pending.push((path, dest)),
+                    Kind::Symlink(_) if dest.is_symlink() => {}
+                    Kind::Symlink(link) => symlink(paths::as_path(&link.target), dest)?,
+                    _ if entry.file().is_none() => {}
+                    _ => match self.file(&path, &dest).await {
+                        Ok((Salvaged::Whole, _)) => whole += 1,
+                        Ok((Salvaged::Previous | Salvaged::Renamed, _)) => previous += 1,
+                        Ok((Salvaged::Part { .. }, _)) => parts += 1,
+                        Err(error) if error.is::<Refused>() => {
+                            missing.push(format!("{path}: {error}"))
+                        }
+                        Err(error) => return Err(error),
+                    },
                 }
             }
         }

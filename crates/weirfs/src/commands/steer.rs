@@ -54,8 +54,7 @@ pub async fn apply(dir: &Path, args: ApplyArgs) -> Result<()> {
 /// Whichever of two commands comes here last finds the rules that won.
 pub async fn remember(client: &Client) -> Result<()> {
     let _lock = folder::lock(&client.cluster.dir)?;
-    let overview = async { client.overview(client.serving_node().await?).await };
-    remember_rules(&client.cluster, overview.await.ok().as_ref());
+    remember_rules(&client.cluster, client.any_overview().await.ok().as_ref());
     Ok(())
 }
 
@@ -74,7 +73,7 @@ pub fn remember_rules(cluster: &Cluster, overview: Option<&Overview>) {
 
 /// Returns whether `rules` were new, once every shard goes by them.
 pub async fn put_in_force(client: &Client, rules: String) -> Result<bool> {
-    let overview = client.overview(client.serving_node().await?).await?;
+    let overview = client.any_overview().await?;
     if overview.is_complete() && *overview.rules.text == rules {
         return Ok(false);
     }
@@ -89,10 +88,10 @@ pub async fn put_in_force(client: &Client, rules: String) -> Result<bool> {
         client.while_alive(node, compiled).await
     }))
     .await;
-    let node = client.change(&Ask::Change(RootOp::Apply { rules: rules.into() })).await?;
+    client.change(&Ask::Change(RootOp::Apply { rules: rules.into() })).await?;
     let deadline = Instant::now() + client.catalog_limit();
     loop {
-        let overview = client.overview(node).await?;
+        let overview = client.any_overview().await?;
         if overview.is_complete()
             && overview.answered().all(|shard| shard.rules_version >= overview.rules.version)
         {
@@ -110,8 +109,8 @@ pub async fn put_in_force(client: &Client, rules: String) -> Result<bool> {
 pub async fn expect(dir: &Path, args: ExpectArgs) -> Result<()> {
     let client = Client::load(dir)?;
     let path = paths::inside(&client.cluster, &args.dir)?;
-    let node = client.change(&Ask::Expect { dir: path.clone(), files: args.files }).await?;
-    if let Facts::Dir(info) = client.ask_catalog(node, &Ask::Inspect(path.clone())).await? {
+    client.change(&Ask::Expect { dir: path.clone(), files: args.files }).await?;
+    if let Facts::Dir(info) = client.query(&Ask::Inspect(path.clone())).await? {
         let (shown, tally) = (paths::show(&path), info.tally);
         if info.fired {
             println!("{shown} has fired with {}.", text::count(tally.committed, "file"));
@@ -131,7 +130,7 @@ pub async fn expect(dir: &Path, args: ExpectArgs) -> Result<()> {
 
 pub async fn finish(dir: &Path, args: FinishArgs) -> Result<()> {
     let client = Client::load(dir)?;
-    let overview = client.overview(client.serving_node().await?).await?;
+    let overview = client.any_overview().await?;
     let (report, shown) = (report_of(&overview, &args.step)?, text::safe(&args.step));
     client
         .change(&Ask::Change(RootOp::Finish {
@@ -148,7 +147,7 @@ pub async fn finish(dir: &Path, args: FinishArgs) -> Result<()> {
 
 pub async fn reset(dir: &Path, args: ResetArgs) -> Result<()> {
     let client = Client::load(dir)?;
-    let overview = client.overview(client.serving_node().await?).await?;
+    let overview = client.any_overview().await?;
     args.steps.iter().try_for_each(|step| report_of(&overview, step).map(drop))?;
     let steps = args.steps.iter().map(|step| step.as_str().into()).collect();
     client.change(&Ask::Change(RootOp::Reset { steps })).await?;

@@ -4,6 +4,7 @@ mod circles;
 mod folders;
 mod hosts;
 mod looking;
+mod lost_nodes;
 mod members;
 mod mounts;
 mod nights;

@@ -45,16 +45,14 @@ struct Case<'a> {
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let client = Client::load(dir)?;
     let path = paths::inside(&client.cluster, &args.path)?;
-    let node = client.serving_node().await?;
-    let survey = Survey::take(&client).await;
-    let overview = survey.overview.as_ref().ok_or(crate::admin::NoQuorum)?;
-    let failed_tasks = retries::failed_tasks(&client, node).await?;
+    let failed_tasks = retries::failed_tasks(&client).await?;
+    let (survey, overview) = (Survey::take(&client).await, &client.any_overview().await?);
     let (mut pending, mut seen, mut remedies) = (vec![(path, 0)], BTreeSet::new(), Vec::new());
     while let Some((path, depth)) = pending.pop().filter(|_| seen.len() < MOST_PATHS) {
         if !seen.insert(path.clone()) {
             continue;
         }
-        let mut case = examine(&client, node, &survey, overview, &failed_tasks, path).await?;
+        let mut case = examine(&client, &survey, overview, &failed_tasks, path).await?;
         let is_explained = case.leads.iter().all(|lead| seen.contains(lead));
         let tail = if is_explained { " the same" } else { ":" };
         case.lines.extend(case.follower.map(|step| format!("{step} is itself waiting for{tail}")));
@@ -80,7 +78,6 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
 
 async fn examine<'a>(
     client: &Client,
-    node: NodeId,
     survey: &'a Survey,
     overview: &'a Overview,
     failed_tasks: &'a [FailedTask],
@@ -101,10 +98,13 @@ async fn examine<'a>(
         follower: None,
         remedies: Vec::new(),
     };
-    match client.ask_catalog(node, &Ask::Inspect(path.clone())).await? {
+    match client.query(&Ask::Inspect(path.clone())).await? {
         Facts::Missing => case.missing(),
         Facts::Leaf(listed) => case.file(&listed),
-        Facts::Dir(info) => case.directory(&info, &client.list(node, &path).await?),
+        Facts::Dir(info) => {
+            let entries = client.through_any(async |node| client.list(node, &path).await);
+            case.directory(&info, &entries.await?);
+        }
     }
     case.programs(survey);
     Ok(case)
